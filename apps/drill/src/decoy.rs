@@ -149,7 +149,7 @@ impl Machine for Victim {
             (Lie::Freeze(_), Message::Chain(ChainMessage::Notices(_))) => {
                 self.router.charter().role(to.id) != Some(Role::Approver)
             }
-            (_, Message::Client(ClientMessage::Requests { .. })) => {
+            (_, Message::Client(ClientMessage::Requests { .. } | ClientMessage::Writes { .. })) => {
                 self.asked.insert(to.id);
                 true
             }

@@ -5,6 +5,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use crate::charter::Endorsed;
+use crate::command::Command;
 use crate::sessions::Floors;
 use crate::wire::raft::{Position, Term};
 use crate::wire::replica::{Cursor, Written};
@@ -113,11 +114,13 @@ pub enum GivenUp {
     Write(Position, Written),
     /// What a row held until an image or a settlement replaced it.
     Row(Cursor, Bytes),
+    /// A write that the range went on without, and whose result the copy did not have at hand.
+    Command(Position, Command),
 }
 
 impl GivenUp {
     pub fn series(&self) -> Series {
-        if matches!(self, Self::Write(..)) { Series::Writes } else { Series::Rows }
+        if matches!(self, Self::Row(..)) { Series::Rows } else { Series::Writes }
     }
 }
 

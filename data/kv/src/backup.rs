@@ -104,11 +104,8 @@ pub(crate) fn import(
 
 /// The import that had these effects, if it added all its items.
 pub fn import_of(effects: &[Effect]) -> Command {
-    Command::Import { items: items_of(effects) }
-}
-
-pub(crate) fn items_of(effects: &[Effect]) -> Vec<Item> {
-    effects.iter().filter_map(|row| item(row.space, row.key.clone(), row.value.clone()?)).collect()
+    let items = effects.iter().filter_map(|row| item(row.space, row.key.clone(), row.value.clone()?));
+    Command::Import { items: items.collect() }
 }
 
 #[cfg(test)]

@@ -33,7 +33,8 @@ pub use page::page;
 pub use rows::{depends_on, describe_row};
 pub use store::store;
 
-/// Raise this with any change to what an existing command does. A copy cannot check an entry of another meaning.
+/// Raise this with any change to what an existing command does. A copy takes no entry of another meaning. Entries
+/// hold no effects, so the old meaning must then stay for those that are stored.
 pub const MEANING: u8 = 1;
 
 /// The spaces in which a range keeps data.

@@ -142,11 +142,6 @@ fn erase(
     Ok(Value::Integer(taken))
 }
 
-/// The load that had these effects, if it added all its items.
-pub fn load_of(id: RestoreId, effects: &[Effect]) -> Command {
-    Command::Restore(Box::new(RestoreStep::Load(id, backup::items_of(effects))))
-}
-
 #[cfg(test)]
 mod tests {
     use countersign_types::command::Op;

@@ -8,12 +8,13 @@ use countersign_types::charter::Endorsed;
 use countersign_types::disk::Files;
 use countersign_types::dispute::Settlement;
 use countersign_types::rate::Bucket;
-use countersign_types::wire::replica::{Action, Job};
+use countersign_types::wire::replica::Job;
 use countersign_types::{Hash, Millis, RangeId, RulesVersion, codec};
 use serde::{Deserialize, Serialize};
 
 use crate::env::Env;
 use crate::limits::*;
+use crate::range::payload::Payload;
 use crate::range::state::State;
 
 #[derive(Default, Serialize, Deserialize)]
@@ -38,9 +39,9 @@ pub struct Acts {
 
 /// The purge that the copy has just applied.
 pub fn last_purge(copy: &State) -> Option<Act> {
-    let Action::Run(written, run) = copy.actions_after(copy.applied() - 1).next()?? else { return None };
-    let (Job::Purge(purge), (ticket, _)) = (run.job, written.client?) else { return None };
-    let (by, session, number) = (run.seal.sender, ticket.session, ticket.number);
+    let Payload::Work(work) = copy.payloads_after(copy.applied() - 1).next()?? else { return None };
+    let (Job::Purge(purge), ticket) = (work.job, work.ticket?) else { return None };
+    let (by, session, number) = (work.sender, ticket.session, ticket.number);
     Some(Act::new(ActKind::Purge { by, session, number, span: purge.span }, copy.range()))
 }
 

@@ -11,10 +11,11 @@ use countersign_types::disk::Space;
 use countersign_types::dispute::DisputeStep;
 use countersign_types::keys::MAX_VALUE_BYTES;
 use countersign_types::wire::MAX_ENTRY_MEMORY_BYTES;
-use countersign_types::wire::replica::{Action, Job, Run, Written};
+use countersign_types::wire::replica::{Action, Job};
 
 use crate::limits::*;
 use crate::memory::{self, Room};
+use crate::range::payload::{Payload, Work};
 use crate::work::budget::SIGNATURE_WORK;
 
 /// Before it is decoded. The logs of 0.2.0 may hold far larger entries than any command makes now.
@@ -22,15 +23,14 @@ pub fn max_memory_bytes(rules: RulesVersion) -> usize {
     if rules == RulesVersion::V1 { MAX_ENTRY_MEMORY_BYTES } else { ENTRY_MEMORY_BYTES }
 }
 
-pub fn is_oversized(entry: &Action<Written>, rules: RulesVersion) -> bool {
+pub fn is_oversized(entry: &Payload, rules: RulesVersion) -> bool {
     let is_too_long = |it: &Effect| {
         it.space == Space::Data && it.value.as_ref().is_some_and(|it| it.len() > MAX_VALUE_BYTES)
     };
-    match entry {
-        Action::Write(_) if rules == RulesVersion::V1 => false,
-        Action::Write(it) | Action::Run(it, _) => {
-            it.effects.len() > kv::MAX_EFFECTS || it.effects.iter().any(is_too_long)
-        }
+    match (entry, entry.stated()) {
+        (Payload::Other(_), _) if rules == RulesVersion::V1 => false,
+        (_, Some(it)) => it.effects.len() > kv::MAX_EFFECTS || it.effects.iter().any(is_too_long),
+        (Payload::Work(work), _) => work.claim.rows as usize > kv::MAX_EFFECTS,
         _ => false,
     }
 }
@@ -86,16 +86,19 @@ pub struct Burden {
 
 impl Burden {
     /// `bytes` is the size of its encoding.
-    pub fn admits(&mut self, entry: &Action<Written>, bytes: usize) -> bool {
-        let (rows, signatures) = match entry {
-            Action::Write(written) | Action::Run(written, _) => (written.effects.len(), 0),
-            Action::Change(change) => {
-                (0, change.consents.len() + change.warrant.certificate.signatures.len())
-            }
-            Action::Dispute(step) if let DisputeStep::Settle(it) = &**step => (0, it.signatures.len()),
-            _ => (0, 0),
+    pub fn admits(&mut self, entry: &Payload, bytes: usize) -> bool {
+        let (rows, bytes, signatures) = match entry {
+            Payload::Work(Work { claim, .. }) => (claim.rows as usize, bytes.max(claim.bytes as usize), 0),
+            Payload::Other(action) => match &**action {
+                Action::Write(written) => (written.effects.len(), bytes, 0),
+                Action::Change(it) => (0, bytes, it.consents.len() + it.warrant.certificate.signatures.len()),
+                Action::Dispute(step) if let DisputeStep::Settle(it) = &**step => {
+                    (0, bytes, it.signatures.len())
+                }
+                _ => (0, bytes, 0),
+            },
         };
-        let is_purge = matches!(entry, Action::Run(_, Run { job: Job::Purge(_), .. }));
+        let is_purge = matches!(entry, Payload::Work(Work { job: Job::Purge(_), .. }));
         let weight = memory::entry_weight(bytes, rows) + usize::from(is_purge) * PENDING_PURGE_BYTES;
         let fits = self.room.fits(self.held + self.weight, weight);
         let overdraft = self.overdraft + if fits { 0 } else { weight };
@@ -111,9 +114,9 @@ impl Burden {
 #[cfg(test)]
 mod tests {
     use countersign_memory::MemoryDisk;
-    use countersign_types::codec;
     use countersign_types::command::{AddOnly, Command, Op, Step, StepKind, Write};
     use countersign_types::sessions::Ticket;
+    use countersign_types::wire::replica::{Run, Written};
 
     use super::*;
 
@@ -137,7 +140,7 @@ mod tests {
         let run = Run { authors, meaning: kv::MEANING, once_ms: 1, job: Job::Write(command), seal };
         let payload = Action::Run(Written { client, clock_ms: 0, effects }, run).to_payload();
         // A third is to spare.
-        let entry = codec::decode_within(&payload, max_memory_bytes(RulesVersion::NEWEST) * 2 / 3).unwrap();
+        let (entry, _) = Payload::read(&payload, max_memory_bytes(RulesVersion::NEWEST) * 2 / 3).unwrap();
         assert!(!is_oversized(&entry, RulesVersion::NEWEST));
     }
 }

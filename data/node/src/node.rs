@@ -70,6 +70,10 @@ impl Machine for Node {
                 self.note_head(from, head);
                 self.server.handle(&mut self.executor, from, (session, floor), &requests);
             }
+            (Role::Router | Role::Reader, Message::Client(ClientMessage::Writes { head, writes })) => {
+                self.note_head(from, head);
+                self.server.handle_writes(&mut self.executor, from, &writes);
+            }
             (Role::Router | Role::Reader, Message::Client(ClientMessage::Unreachable(node))) => {
                 if env.role(node) == Some(Role::Node) {
                     env.peers.suspect(node);

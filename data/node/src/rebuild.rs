@@ -1,20 +1,30 @@
 //! Makes new ranges out of this node's copies, where operators have named it the survivor.
 //!
 //! The old copies may hold writes that the lost ones had committed. Those go into the store first, as many in each turn
-//! as it has room for, and until then the old copies stay. A restart begins again, which only repeats some of them.
+//! as it has room for, and until then the old copies stay. Each copy records how far it has come, so a restart
+//! runs no write twice.
 
 use std::collections::BTreeMap;
 
-use countersign_kv::restore;
+use countersign_kv::{self as kv, restore};
 use countersign_raft::{Data, Index, Position};
-use countersign_types::RangeId;
+use countersign_types::command::Effect;
+use countersign_types::disk::{DiskError, Space};
 use countersign_types::order::Shape;
 use countersign_types::wire::replica::Summary;
+use countersign_types::{Bytes, RangeId};
 
+use crate::action::Action;
 use crate::executor::Executor;
-use crate::range::past;
+use crate::range::ahead::{Ahead, Newest};
+use crate::range::payload::Payload;
+use crate::range::purge::{self, Listed};
+use crate::range::state::State;
+use crate::range::{check, past};
 use crate::replica::copy::Replica;
 use crate::replica::saved;
+use crate::replica::turn::Turn;
+use crate::work::budget::{Class, WRITE_WORK, bytes_work};
 use crate::work::scheduler::Duty;
 
 /// The new copies, and the old ones that they replace.
@@ -63,15 +73,55 @@ fn apply_more(executor: &mut Executor, source: RangeId, done: &mut (Index, Index
     let apply = executor.call(source, |Replica { state, .. }, turn| {
         // An entry that it has applied since may have overwritten a later one's rows.
         let (applied, last) = (state.applied(), state.raft.log().last().index);
+        if state.is_whole() && applied < state.raft.commit().index {
+            return false;
+        }
         let after = if done.0 == applied { done.1.clamp(applied, last) } else { applied };
-        *done = (applied, state.apply_uncommitted(after, turn.store, turn.env));
-        if done.1 > applied {
-            state.consistent_at = state.consistent_at.max(done.1);
+        *done = (applied, after);
+        for payload in state.payloads_after(after).take_while(|_| turn.env.budgets.allows(Class::Upkeep)) {
+            done.1 += 1;
+            if let Some(Err(error)) = payload.map(|it| store_effects(state, (done.1, &it), turn)) {
+                turn.out.push(Action::Halt(error));
+            }
+        }
+        if done.1 > after {
+            (state.consistent_at, state.ahead) =
+                (state.consistent_at.max(done.1), Ahead::after(state.summary.applied));
             turn.out.need(Duty::Save);
         }
         done.1 == last
     });
     apply.unwrap_or(true)
+}
+
+/// A router's write is worked out against the store, once. It may wait for the disk, but the copy has read the same rows.
+fn store_effects(
+    copy: &State,
+    (index, payload): (Index, &Payload),
+    turn: &mut Turn,
+) -> Result<(), DiskError> {
+    let (bounds, mut effects, mut deleted) = (&copy.shape().span, Vec::new(), None);
+    match (payload, payload.stated()) {
+        (_, Some(stated)) => {
+            effects.clone_from(&stated.effects);
+            if let (Payload::Work(work), Some((_, reply))) = (payload, &stated.client) {
+                deleted = purge::deleted(&work.job, bounds, Some(reply));
+            }
+        }
+        (Payload::Work(work), _) if index > copy.consistent_at => {
+            let listed =
+                purge::piece_of(&work.job).map(|piece| Listed::of((copy.range(), bounds), piece, turn.store));
+            let (listed, newest) = (listed.transpose()?, &mut Newest(&Ahead::default(), turn.store));
+            let piece = listed.as_ref().and_then(|listed| listed.piece(copy.range()));
+            check::work_out(&copy.summary, work, (bounds, piece), newest, &mut effects, &mut deleted)?;
+        }
+        _ => {}
+    }
+    kv::store(&effects, (bounds, &mut None), turn.store);
+    deleted.iter().for_each(|span| turn.store.delete_span(Space::Data, span));
+    let work = |effect: &Effect| WRITE_WORK + bytes_work(effect.value.as_ref().map_or(0, Bytes::len));
+    turn.env.budgets.charge(Class::Upkeep, 1 + effects.iter().map(work).sum::<usize>());
+    Ok(())
 }
 
 fn create(executor: &mut Executor, shape: Shape, sources: &[RangeId]) -> Option<Replica> {

@@ -11,8 +11,9 @@ use countersign_types::command::{Command, Op};
 use countersign_types::disk::Queue;
 use countersign_types::sessions::Ticket;
 use countersign_types::wire::client::{Basis, Outcome, Request, Response, Wanted};
-use countersign_types::wire::{MAX_REQUEST_MEMORY_BYTES, Packed};
-use countersign_types::{Peer, RangeId, Role, codec};
+use countersign_types::wire::write::{InPlace, Sealed, SealedWrite, WriteRequest};
+use countersign_types::wire::{MAX_BATCH_ITEMS, MAX_BATCH_MEMORY_BYTES, MAX_REQUEST_MEMORY_BYTES, Packed};
+use countersign_types::{Bytes, Peer, RangeId, Role, codec};
 use smallvec::SmallVec;
 
 use crate::executor::Executor;
@@ -85,12 +86,12 @@ impl Server {
             if self.light.calls.is_empty() {
                 prefetch(executor, chunk.iter().map(|request: &Request| (request.range, &request.command)));
             }
-            for Request { number, range, reply_room, wanted, command, seal } in chunk.drain(..) {
-                let refusal = (!may_write && command.changes_data()).then(|| "this key may only read".into());
+            for Request { number, range, reply_room, wanted, command } in chunk.drain(..) {
+                let refusal = command.writes().then(|| "a write must be sealed".into());
                 if let Some(reason) = kv::check(&command).err().or(refusal) {
                     executor.services.outgoing.respond(from, number, Outcome::Invalid(reason));
                 } else {
-                    if !may_write && !command.writes() {
+                    if !may_write {
                         let read = |range| Act::new(ActKind::Read { by: from.id, session }, range);
                         executor
                             .actions
@@ -102,11 +103,51 @@ impl Server {
                         Ticket { session, number, floor },
                         reply_room,
                         wanted,
-                        (command, seal),
+                        command,
                         &executor.env.budgets,
                     );
                     self.submit(executor, range, call);
                 }
+            }
+        }
+    }
+
+    /// The batch ends at a write that cannot be read, or once its commands have taken all the memory that a batch may.
+    pub fn handle_writes(&mut self, executor: &mut Executor, from: Peer, writes: &Packed<WriteRequest>) {
+        let (may_write, mut room) =
+            (executor.env.role(from.id) == Some(Role::Router), MAX_BATCH_MEMORY_BYTES);
+        let opened =
+            writes.views::<WriteRequest<InPlace>>().take(MAX_BATCH_ITEMS).map_while(|(request, _)| {
+                let sealed = request.write.open().ok()?;
+                let (ops, keys) = (sealed.command.ops().len(), kv::command_keys(&sealed.command));
+                room = room.checked_sub(ops * size_of::<Op>() + keys * size_of::<Bytes>())?;
+                Some((request, sealed))
+            });
+        let (mut opened, mut chunk) = (opened.fuse(), Vec::with_capacity(PREFETCHED_ITEMS));
+        loop {
+            chunk.extend(opened.by_ref().take(PREFETCHED_ITEMS));
+            if chunk.is_empty() {
+                return;
+            }
+            if self.light.calls.is_empty() {
+                prefetch(executor, chunk.iter().map(|(request, sealed)| (request.range, &sealed.command)));
+            }
+            for (WriteRequest { range, reply_room, passed_over, write }, sealed) in chunk.drain(..) {
+                let (ticket, Sealed { former, command, .. }) = (sealed.ticket(), sealed);
+                let refusal = match command.writes() {
+                    true => (!may_write && command.changes_data()).then_some("this key may only read"),
+                    false => Some("only a write is sealed"),
+                };
+                if let Some(reason) = kv::check(&command).err().or(refusal.map(Into::into)) {
+                    executor.services.outgoing.respond(from, ticket.number, Outcome::Invalid(reason));
+                    continue;
+                }
+                let wanted = passed_over.map_or(Wanted::Agreed, Wanted::AgreedWithout);
+                let mut call = Call::new(from, ticket, reply_room, wanted, command, &executor.env.budgets);
+                let (tags, bytes) = (write.tags[..].into(), write.bytes[..].into());
+                (call.sealed, call.former) =
+                    (Some(SealedWrite { charter: write.charter, tags, bytes }), former);
+                self.submit(executor, range, call);
             }
         }
     }

@@ -35,14 +35,7 @@ impl Router {
         let (range, reply_room, command) = (pending.range, pending.room.bytes() as u32, &pending.command);
         for &node in seconds.iter().filter(|&&node| pending.tally.ask(node)) {
             let batch = &mut self.links[node].opinions;
-            batch.requests.push(&Request {
-                number,
-                range,
-                reply_room,
-                wanted: Wanted::Opinion,
-                command,
-                seal: None,
-            });
+            batch.requests.push(&Request { number, range, reply_room, wanted: Wanted::Opinion, command });
             batch.count += 1;
             if batch.count == 1 {
                 self.consulted.push(node);

@@ -13,6 +13,7 @@ use countersign_types::wire::Packed;
 use countersign_types::wire::client::{ClientMessage, Outcome, Request, Response, Wanted};
 use countersign_types::wire::health::HealthMessage;
 use countersign_types::wire::routers::Serving;
+use countersign_types::wire::write::{InPlace, SealedWrite, WriteRequest};
 use countersign_types::{
     Charter, Failure, Hash, LinkEvent, Machine, Message, Millis, Now, Outbox, Peer, ProcessId, Role,
 };
@@ -316,7 +317,7 @@ impl Router {
         let queue = &self.links[node][size];
         let expected = if queue.window_bytes < WINDOW_BYTES { queue.waiting.len().min(1_024) } else { 0 };
         let mut requests = Packed::with_capacity(expected * USUAL_REQUEST_BYTES);
-        let floor = self.write_floor();
+        let (floor, mut writes) = (self.write_floor(), Packed::default());
         while let Some(&(number, _)) = self.links[node][size].waiting.front() {
             if let Some(pending) = self.table.get_mut(number)
                 && pending.stage == Stage::Queued(node)
@@ -330,19 +331,26 @@ impl Router {
                 let seal = self.seal(number, floor);
                 let pending = self.table.get_mut(number).expect("it is queued");
                 let (range, wanted) = (pending.range, pending.wanted);
-                requests.push(&Request {
-                    number,
-                    range,
-                    reply_room,
-                    wanted,
-                    command: &pending.command,
-                    seal,
-                });
+                if let Some(SealedWrite { charter, tags, bytes }) = &seal {
+                    let write = SealedWrite::<InPlace> {
+                        charter: *charter,
+                        tags: tags[..].into(),
+                        bytes: bytes[..].into(),
+                    };
+                    let passed_over =
+                        if let Wanted::AgreedWithout(node) = wanted { Some(node) } else { None };
+                    writes.push(&WriteRequest { range, reply_room, passed_over, write });
+                } else {
+                    requests.push(&Request { number, range, reply_room, wanted, command: &pending.command });
+                }
                 self.counters.attempts += 1;
                 (pending.has_left, pending.sent_ms) = (true, now.steady_ms);
                 self.table.enter(number, Stage::Sent(node), now.steady_ms, RESEND.first_ms);
             }
             self.links[node][size].waiting.pop_front();
+        }
+        if !writes.is_empty() {
+            out.send(node, ClientMessage::Writes { head: self.chain.head(), writes });
         }
         if !requests.is_empty() {
             let (head, session) = (self.chain.head(), self.session);

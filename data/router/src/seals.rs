@@ -5,10 +5,11 @@
 
 use countersign_types::command::{Command, Reply};
 use countersign_types::report::{Evidence, Kind, Report};
-use countersign_types::seal::{Receipts, Seal, Subject};
+use countersign_types::seal::Receipts;
 use countersign_types::sessions::Ticket;
 use countersign_types::wire::client::{Outcome, Wanted};
-use countersign_types::{Now, ProcessId};
+use countersign_types::wire::write::{Sealed, SealedWrite, push_tag};
+use countersign_types::{Now, ProcessId, codec};
 
 use crate::Router;
 use crate::limits::{EXTRA_TAGS, MAX_HOPS};
@@ -27,19 +28,19 @@ pub struct Mistrust {
 
 impl Router {
     /// `None` for a read.
-    pub(crate) fn seal(&mut self, number: u64, floor: u64) -> Option<Seal> {
+    pub(crate) fn seal(&mut self, number: u64, floor: u64) -> Option<SealedWrite<Vec<u8>>> {
         let pending = self.table.get_mut(number).filter(|pending| pending.command.writes())?;
         let (identity, charter, mistrust) = (self.chain.identity(), self.chain.charter(), &pending.mistrust);
-        let former = mistrust.as_ref().and_then(|it| it.former);
-        let subject =
-            Subject::write(Ticket { session: self.session, number, floor }, former, &pending.command);
-        let mut seal =
-            Seal { sender: identity.id, charter: charter.number, former, tags: Default::default() };
+        let (ticket, former) =
+            (Ticket { session: self.session, number, floor }, mistrust.as_ref().and_then(|it| it.former));
+        let (mut tags, bytes) = (Vec::new(), codec::encode(&Sealed::new(ticket, former, &pending.command)));
         let (members, _) = self.leaders.members(self.chain.map(), pending.range);
         for &node in members.iter().chain(mistrust.iter().flat_map(|it| &it.extra)) {
-            seal.tags.extend(self.keys.with(node, identity, charter).map(|key| (node, key.tag(&subject))));
+            if let Some(key) = self.keys.with(node, identity, charter) {
+                push_tag(&mut tags, node, key.seal(&bytes));
+            }
         }
-        Some(seal)
+        Some(SealedWrite { charter: charter.number, tags, bytes })
     }
 
     /// Returns whether the next attempt will have a tag that the last one lacked.
@@ -73,13 +74,16 @@ impl Router {
         let Some(pending) = self.table.get_mut(number) else { return };
         let (identity, charter, command) = (self.chain.identity(), self.chain.charter(), &pending.command);
         let (members, voters) = self.leaders.members(self.chain.map(), pending.range);
-        let ticket = Ticket { session: self.session, number, floor: 0 };
-        let subject = Subject::reply(ticket, (!command.writes()).then_some(command), &reply);
+        let read = (!command.writes()).then_some(command);
         let (mut count, mut spoiled) = (0, None);
         for &node in members.iter().filter(|&&node| node != leader) {
             let Some((_, tag)) = receipts.iter().find(|(from, _)| *from == node) else { continue };
             let Some(key) = self.keys.with(node, identity, charter) else { continue };
-            if key.tag(&subject) == *tag { count += 1 } else { spoiled = Some(node) }
+            if key.receipt(self.session, number, read, &reply) == *tag {
+                count += 1
+            } else {
+                spoiled = Some(node)
+            }
         }
         let is_agreed = count >= least_followers(voters);
         // A mark says nothing about the data.

@@ -37,7 +37,8 @@ impl Network {
     pub fn arrivals(&self, random: &mut Random, message: &Message) -> usize {
         // A router counts on each attempt arriving at most once, as it does on a real link: a refusal would
         // not mean "nothing was written" if a second copy of the attempt could still come.
-        let is_attempt = matches!(message, Message::Client(ClientMessage::Requests { .. }));
+        let is_attempt =
+            matches!(message, Message::Client(ClientMessage::Requests { .. } | ClientMessage::Writes { .. }));
         if happens(random, self.loss_percent) {
             0
         } else {

@@ -4,6 +4,7 @@ use anyhow::{Result, anyhow, bail, ensure};
 use countersign_types::Role;
 use countersign_types::disk::Space;
 use countersign_types::dispute::{Disclosure, GivenUp, Inquiry, Kept, Series};
+use countersign_types::wire::raft::Position;
 use countersign_types::wire::replica::Cursor;
 use serde_json::json;
 
@@ -46,7 +47,9 @@ pub fn run(Args { node: name, rows, json, access }: Args) -> Result<()> {
         (page, count) = (next.filter(|next| *next > from), count + kept.len());
         for kept in kept {
             match kept.what {
-                GivenUp::Write(entry, _) => writes.push(((kept.range, entry), kept)),
+                GivenUp::Write(entry, _) | GivenUp::Command(entry, _) => {
+                    writes.push(((kept.range, entry), kept))
+                }
                 GivenUp::Row(..) => show(kept, json),
             }
         }
@@ -63,6 +66,19 @@ pub fn run(Args { node: name, rows, json, access }: Args) -> Result<()> {
 fn show(Kept { range, unix_ms, what }: Kept, json: bool) {
     let (entry, reply, rows) = match what {
         GivenUp::Row(row, value) => (None, None, vec![(row, Some(value))]),
+        GivenUp::Command(entry, command) if json => {
+            let command = plain(&format!("{command:?}"));
+            return say_json(
+                &json!({ "time_ms": unix_ms, "range": range, "entry": entry, "command": command, "rows": [] }),
+            );
+        }
+        GivenUp::Command(Position { term, index }, command) => {
+            let command = abridge(Some(&plain(&format!("{command:?}"))));
+            return say(format_args!(
+                "{}  range {range}, entry {index} of term {term}: {command}",
+                date(unix_ms)
+            ));
+        }
         GivenUp::Write(entry, written) => {
             let effects = written.effects.into_iter().filter(|effect| effect.space != Space::Past);
             let rows = effects.map(|effect| (Cursor { space: effect.space, key: effect.key }, effect.value));

@@ -6,10 +6,11 @@ use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 use super::Packed;
 use super::raft::{Index, Term};
+use super::write::WriteRequest;
 use crate::block::Head;
 use crate::command::{Command, Effect, Reply, Value};
 use crate::dispute::{Disclosure, Inquiry};
-use crate::seal::{Receipts, Seal};
+use crate::seal::Receipts;
 use crate::snapshot::{CutReply, CutRequest, SnapshotId};
 use crate::{ProcessId, RangeId, Version, codec};
 
@@ -22,6 +23,10 @@ pub enum ClientMessage {
         /// Every request of the session below this number is settled, and will not be sent again.
         floor: u64,
         requests: Packed<Request>,
+    },
+    Writes {
+        head: Head,
+        writes: Packed<WriteRequest>,
     },
     Responses {
         head: Head,
@@ -52,8 +57,6 @@ pub struct Request<C = Command> {
     pub reply_room: u32,
     pub wanted: Wanted,
     pub command: C,
-    /// For a write.
-    pub seal: Option<Seal>,
 }
 
 /// No answer rests on one copy's word. For a read, the router asks the leader and enough other voters at once,

@@ -13,6 +13,7 @@ mod protocol;
 pub mod raft;
 pub mod replica;
 pub mod routers;
+pub mod write;
 
 use serde::{Deserialize, Serialize};
 

@@ -89,6 +89,7 @@ macro_rules! kinds {
 
 kinds! {
     Client::Requests:     CLIENTS     => NODE,        BATCH;
+    Client::Writes:       CLIENTS     => NODE,        BATCH;
     Client::Responses:    NODE        => CLIENTS,     BATCH;
     Client::Unreachable:  CLIENTS     => NODE,        SMALL;
     Client::CutRequest:   CLIENTS     => NODE,        SMALL;

@@ -8,13 +8,14 @@ use smallvec::SmallVec;
 use super::client::Fingerprint;
 use super::image::{ImageNote, Piece};
 use super::raft::{Index, Position, RaftMessage, Term};
+use super::write::Logged;
 use super::{Lane, Packed};
 use crate::block::Head;
 use crate::command::{Command, Effect, Reply};
 use crate::disk::Space;
 use crate::dispute::{Dispute, DisputeStep, History};
 use crate::order::{Change, Ending, Shape, Step};
-use crate::restore::{Closed, RestoreId};
+use crate::restore::Closed;
 use crate::seal::{Seal, Tag};
 use crate::sessions::{Floors, Sessions, Ticket};
 use crate::{Bytes, CopyId, Hash, Millis, ProcessId, RangeId, Signature, Version, codec};
@@ -31,7 +32,7 @@ pub enum Action<W = Arc<Written>> {
     /// Every copy hashes the piece of its data that begins here.
     Inspect(Arc<Inspection>),
     /// Every copy works out the job for itself, and stores its own result. The leader's comes first, for the
-    /// others to compare theirs with.
+    /// others to compare theirs with. Release 0.3.0 logged routers' writes so too.
     Run(W, Run),
     /// Every copy evaluates a long read as it applies this, and tells the leader its digest.
     Query(Arc<LongRead>),
@@ -41,6 +42,8 @@ pub enum Action<W = Arc<Written>> {
     /// The leader has lost its majority. It has answered for no entry after this index, and answers for none without
     /// logging another first.
     Unanswered(Index),
+    /// A router's write.
+    Sealed(Box<Logged>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -64,7 +67,7 @@ pub struct Run {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Job {
-    /// A plain `SET` of the first effect's key and value, which are not logged twice.
+    /// A plain `SET` of the first effect's key and value, as 0.3.0 logged it.
     Set,
     Write(Command),
     /// A transaction that its `WATCH` stops. The leader judges that from the log.
@@ -82,8 +85,15 @@ pub enum Job {
     /// An import of the effects' rows, as 0.3.0 logged it.
     Import,
     Purge(Box<Purge>),
-    /// A restore's load of the effects' rows, which are not logged twice.
-    Load(RestoreId),
+}
+
+impl Job {
+    pub fn command(&self) -> Option<&Command> {
+        match self {
+            Self::Write(command) | Self::Abort(command) | Self::Read(command, ..) => Some(command),
+            _ => None,
+        }
+    }
 }
 
 /// A [`Command::Purge`]. Its effects are the old values that it keeps, and its reply says what it deletes.
@@ -126,16 +136,6 @@ pub struct Written {
     pub client: Option<(Ticket, Reply)>,
     pub clock_ms: Millis,
     pub effects: Vec<Effect>,
-}
-
-/// A [`Written`] whose keys and values lie in its encoding, so that reading one allocates nothing.
-#[derive(Debug, Deserialize)]
-pub struct WrittenView<'a> {
-    #[serde(with = "super::logged_client")]
-    pub client: Option<(Ticket, Reply)>,
-    pub clock_ms: Millis,
-    #[serde(borrow)]
-    pub effects: SmallVec<[Effect<&'a [u8]>; 1]>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -136,6 +136,7 @@ pub fn histories(folder: &dyn DataFolder) -> Histories {
             Action::Write(written) | Action::Run(written, _) => {
                 written.client.as_ref().map(|(ticket, _)| ticket.session)
             }
+            Action::Sealed(logged) => logged.write.open().ok().map(|sealed| sealed.session),
             _ => None,
         })
     };

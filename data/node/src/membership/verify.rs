@@ -5,19 +5,19 @@ use countersign_chain::{Claim, Denial, Excuse, StepError, WarrantError};
 use countersign_kv as kv;
 use countersign_raft::Verdict;
 use countersign_rules::step::StepRefusal;
-use countersign_types::codec::DecodeError;
 use countersign_types::command::Command;
 use countersign_types::dispute::DisputeStep;
 use countersign_types::order::{Change, Consent, Shape};
 use countersign_types::report::{Evidence, Kind, Report};
 use countersign_types::wire::replica::{Action as Entry, Job, Summary, Written};
-use countersign_types::{Millis, ProcessId, Signed, codec};
+use countersign_types::{Millis, ProcessId, Signed};
 
 use crate::action::Action;
 use crate::burden::{self, Burden};
 use crate::env::Env;
 use crate::limits::NOTES_WORK;
 use crate::range::decoded::Decoded;
+use crate::range::payload::Payload;
 use crate::range::state::Verified;
 use crate::range::{disputed, evaluate};
 use crate::trust::clock::ClockBound;
@@ -94,33 +94,60 @@ impl EntryCheck<'_> {
     /// `shape` is the membership just before the entry.
     pub fn check(&mut self, shape: &Shape, payload: &[u8]) -> Verdict<Verified> {
         let rules = self.env.chain.charter().rules;
-        let entry = match payload {
-            [] => Ok(Entry::Open),
-            _ => codec::decode_within(payload, burden::max_memory_bytes(rules)),
+        let (entry, write) = match Payload::read(payload, burden::max_memory_bytes(rules)) {
+            Ok(read) => read,
+            Err(error) => {
+                return self.refuse_malformed(shape, &format!("an entry that cannot be read: {error}"));
+            }
         };
-        if entry.as_ref().is_ok_and(|entry| burden::is_oversized(entry, rules)) {
-            self.refuse_malformed(shape, "an entry that is larger than any command makes");
-            return Verdict::Refuse;
-        }
-        if entry.as_ref().is_ok_and(|entry| !self.burden.admits(entry, payload.len())) {
-            return Verdict::Refuse;
-        }
-        let verdict = if payload.is_empty() { Verdict::Accept } else { self.judge(shape, &entry) };
+        let verdict = match &entry {
+            _ if burden::is_oversized(&entry, rules) => {
+                self.refuse_malformed(shape, "an entry that is larger than any command makes")
+            }
+            _ if !self.burden.admits(&entry, payload.len()) => Verdict::Refuse,
+            _ if payload.is_empty() => Verdict::Accept,
+            Payload::Other(other) if matches!(**other, Entry::Change(_)) => self.judge(shape, other),
+            _ if shape.is_sealed => self.refuse_malformed(shape, "an entry for a range that is sealed"),
+            _ if entry
+                .stated()
+                .is_some_and(|it| !it.effects.iter().all(|effect| kv::owns(&shape.span, effect))) =>
+            {
+                let report =
+                    |detail| Report::observed(Kind::Trespass, self.from.node, Some(shape.range), detail);
+                Objection::Forged("it wrote outside the range".into()).raise(
+                    self.from.node,
+                    report,
+                    self.out,
+                );
+                Verdict::Refuse
+            }
+            Payload::Work(work) if !is_possible(&work.job) => {
+                self.refuse_malformed(shape, "a command that no router may send")
+            }
+            _ if self.is_swamped && adds_data(&entry) => Verdict::Refuse,
+            Payload::Work(work) => {
+                let seal = seals::check(shape, work, write, self.env)
+                    .and_then(|()| seals::check_times((shape, self.applied), work, self.env));
+                match self.judge_seal(shape, seal) {
+                    Verdict::Accept => self.judge_clock(shape, work.clock.now_ms),
+                    refusal => refusal,
+                }
+            }
+            Payload::Other(other) => self.judge(shape, other),
+        };
         if !matches!(verdict, Verdict::Refuse) {
-            self.decoded.push(entry.ok());
+            self.decoded.push(entry);
         }
         verdict
     }
 
-    fn judge(&mut self, shape: &Shape, entry: &Result<Entry<Written>, DecodeError>) -> Verdict<Verified> {
+    #[cold]
+    fn judge(&mut self, shape: &Shape, entry: &Entry<Written>) -> Verdict<Verified> {
         let report = |kind, detail| Report::observed(kind, self.from.node, Some(shape.range), detail);
         match entry {
-            Ok(entry) if shape.is_sealed && !matches!(entry, Entry::Change(_)) => {
-                self.refuse_malformed(shape, "an entry for a range that is sealed")
-            }
-            Ok(Entry::Open | Entry::Doubt(_) | Entry::Unanswered(_)) => return Verdict::Accept,
-            Ok(Entry::Inspect(inspection)) => return self.judge_clock(shape, inspection.clock_ms),
-            Ok(Entry::Dispute(step)) => {
+            Entry::Open | Entry::Doubt(_) | Entry::Unanswered(_) => return Verdict::Accept,
+            Entry::Inspect(inspection) => return self.judge_clock(shape, inspection.clock_ms),
+            Entry::Dispute(step) => {
                 let DisputeStep::Settle(settlement) = &**step else { return Verdict::Accept };
                 let charter = settlement.value.charter;
                 let objection = if self.env.chain.ledger().lineage().knows(charter) {
@@ -131,48 +158,22 @@ impl EntryCheck<'_> {
                 };
                 objection.raise(self.from.node, |detail| report(Kind::Malformed, detail), self.out);
             }
-            Ok(Entry::Query(read)) if kv::check(&read.command).is_ok() && read.command.is_comparable() => {
+            Entry::Query(read) if kv::check(&read.command).is_ok() && read.command.is_comparable() => {
                 return self.judge_seal(shape, seals::check_route(shape, read.command.route()));
             }
-            Ok(Entry::Query(_)) => self.refuse_malformed(shape, "a read that no router may send"),
-            Ok(Entry::Run(_, run)) if !is_possible(&run.job) => {
-                self.refuse_malformed(shape, "a command that no router may send")
-            }
-            Ok(entry @ (Entry::Write(written) | Entry::Run(written, _)))
-                if written.effects.iter().all(|effect| kv::owns(&shape.span, effect)) =>
-            {
-                let adds_data = || written.effects.iter().any(|effect| effect.value.is_some());
-                return match entry {
-                    _ if self.is_swamped && adds_data() => Verdict::Refuse,
-                    Entry::Run(_, run) => {
-                        let seal = seals::check(shape, written, run, self.env)
-                            .and_then(|()| seals::check_times((shape, self.applied), written, run, self.env));
-                        match self.judge_seal(shape, seal) {
-                            Verdict::Accept => self.judge_clock(shape, written.clock_ms),
-                            refusal => refusal,
-                        }
-                    }
-                    _ => self.judge_seal(shape, seals::check_unsealed(self.env)),
-                };
-            }
-            Ok(Entry::Write(_) | Entry::Run(..)) => {
-                let objection = Objection::Forged("it wrote outside the range".into());
-                objection.raise(self.from.node, |detail| report(Kind::Trespass, detail), self.out);
-            }
-            Ok(Entry::Change(change)) => match self.env.chain.verify_step(shape, change, self.own) {
+            Entry::Query(_) => return self.refuse_malformed(shape, "a read that no router may send"),
+            Entry::Write(_) => return self.judge_seal(shape, seals::check_unsealed(self.env)),
+            Entry::Change(change) => match self.env.chain.verify_step(shape, change, self.own) {
                 Ok(step) => return Verdict::Change(Verified(step)),
                 Err(error) => {
                     let evidence =
                         Evidence::Change { shape: shape.clone(), change: Box::new(Change::clone(change)) };
                     let report = |detail| Report { evidence, ..report(Kind::ForgedMembership, detail) };
-                    Objection::to(change, error, self.from.node, self.env).raise(
-                        self.from.node,
-                        report,
-                        self.out,
-                    );
+                    let objection = Objection::to(change, error, self.from.node, self.env);
+                    objection.raise(self.from.node, report, self.out);
                 }
             },
-            Err(error) => self.refuse_malformed(shape, &format!("an entry that cannot be read: {error}")),
+            Entry::Run(..) | Entry::Sealed(_) => unreachable!("they are read as work"),
         }
         Verdict::Refuse
     }
@@ -209,10 +210,12 @@ impl EntryCheck<'_> {
         Verdict::Refuse
     }
 
-    fn refuse_malformed(&mut self, shape: &Shape, what: &str) {
+    #[cold]
+    fn refuse_malformed(&mut self, shape: &Shape, what: &str) -> Verdict<Verified> {
         self.burden.work += NOTES_WORK;
         let report = |detail| Report::observed(Kind::Malformed, self.from.node, Some(shape.range), detail);
         Objection::Forged(format!("it sent {what}")).raise(self.from.node, report, self.out);
+        Verdict::Refuse
     }
 }
 
@@ -223,14 +226,17 @@ fn is_possible(job: &Job) -> bool {
         }
         Job::Purge(purge) => kv::check(&Command::Purge { span: purge.span.clone() }).is_ok(),
         Job::Read(read, ..) => kv::check(read).is_ok() && !read.writes() && evaluate::reads_single_keys(read),
-        Job::Set
-        | Job::Abort(_)
-        | Job::Repeat
-        | Job::Expire
-        | Job::Sweep
-        | Job::Open(_)
-        | Job::Import
-        | Job::Load(_) => true,
+        _ => true,
+    }
+}
+
+fn adds_data(entry: &Payload) -> bool {
+    match (entry, entry.stated()) {
+        (_, Some(written)) => written.effects.iter().any(|effect| effect.value.is_some()),
+        (Payload::Work(work), _) => {
+            work.claim.rows > 0 && work.job.command().is_some_and(|it| !kv::only_deletes(it))
+        }
+        _ => false,
     }
 }
 

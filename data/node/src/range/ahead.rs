@@ -98,6 +98,14 @@ impl Ahead {
         place.map(|place| &self.effect(place).value)
     }
 
+    /// What it has worked out for this entry, if that is a write and is among these.
+    pub fn written(&self, Position { term, index }: Position) -> Option<&Written> {
+        match self.outcomes.iter().rev().nth(self.through.index.checked_sub(index)? as usize)? {
+            (own, Outcome::Write(written)) if *own == term => Some(written),
+            _ => None,
+        }
+    }
+
     /// Notes that the last entry also deletes a span.
     pub fn push_purge(&mut self, span: Span) {
         self.still_since = None;

@@ -2,9 +2,10 @@
 
 use countersign_kv as kv;
 use countersign_types::command::{Command, Reply};
-use countersign_types::seal::{Key, Seal};
+use countersign_types::seal::Key;
 use countersign_types::sessions::Ticket;
 use countersign_types::wire::client::{Basis, Outcome, Wanted};
+use countersign_types::wire::write::SealedWrite;
 use countersign_types::{Peer, ProcessId};
 
 use super::purge::Listed;
@@ -17,8 +18,9 @@ pub struct Call {
     pub reply_room: u32,
     pub wanted: Wanted,
     pub command: Command,
-    /// A read's only names its sender.
-    pub seal: Seal,
+    /// For a write: what its router sent, and the numbers that it has had before.
+    pub sealed: Option<SealedWrite>,
+    pub former: Option<(u64, u64)>,
     pub class: Class,
     /// It has counted towards its range's load.
     pub is_counted: bool,
@@ -35,7 +37,7 @@ impl Call {
         ticket: Ticket,
         reply_room: u32,
         wanted: Wanted,
-        (command, seal): (Command, Option<Seal>),
+        command: Command,
         budgets: &Budgets,
     ) -> Self {
         let class =
@@ -46,7 +48,8 @@ impl Call {
             reply_room,
             wanted,
             command,
-            seal: Seal { sender: from.id, ..seal.unwrap_or_default() },
+            sealed: None,
+            former: None,
             class,
             is_counted: false,
             is_fetched: false,
@@ -57,7 +60,9 @@ impl Call {
 
     /// About the memory that it takes while it waits.
     pub fn weight(&self) -> usize {
-        size_of::<Self>() + kv::command_bytes(&self.command)
+        size_of::<Self>()
+            + kv::command_bytes(&self.command)
+            + self.sealed.as_ref().map_or(0, |it| it.bytes.len())
     }
 
     /// The follower whose agreement its router does not want.

@@ -5,25 +5,27 @@ use std::collections::VecDeque;
 
 use countersign_raft::Index;
 use countersign_types::command::Op;
-use countersign_types::wire::replica::{Action, Job, Run, Written};
 
+use super::payload::Payload;
 use crate::limits::*;
 
 #[derive(Default)]
 pub struct Decoded {
     /// The index of the first.
     next: Index,
-    actions: VecDeque<Action<Written>>,
+    actions: VecDeque<Payload>,
     /// Entries that came after those.
     passed_over: Index,
 }
 
 impl Decoded {
-    /// Takes each entry that a message adds to the log, in order. `None` stands for one that it need not keep.
-    pub fn push(&mut self, action: Option<Action<Written>>) {
-        match action.filter(|_| self.passed_over == 0 && self.actions.len() < DECODED_ENTRIES) {
-            Some(action) => self.actions.push_back(action),
-            None => self.passed_over += 1,
+    /// Takes each entry that a message adds to the log, in order.
+    #[inline]
+    pub fn push(&mut self, entry: Payload) {
+        if self.actions.len() < DECODED_ENTRIES {
+            self.actions.push_back(entry);
+        } else {
+            self.passed_over += 1;
         }
     }
 
@@ -32,7 +34,7 @@ impl Decoded {
         self.next = last + 1 - self.passed_over - self.actions.len() as Index;
     }
 
-    pub fn take(&mut self, index: Index) -> Option<Action<Written>> {
+    pub fn take(&mut self, index: Index) -> Option<Payload> {
         let action = self.actions.pop_front_if(|_| self.next == index)?;
         self.next += 1;
         Some(action)
@@ -41,10 +43,10 @@ impl Decoded {
     /// The keys that their commands read.
     pub fn keys(&self) -> impl Iterator<Item = &[u8]> {
         let ops = self.actions.iter().flat_map(|action| match action {
-            Action::Run(_, Run { job: Job::Write(command) | Job::Read(command, ..), .. }) => command.ops(),
+            Payload::Work(work) if let Some(command) = work.job.command() => command.ops(),
             _ => &[],
         });
-        ops.flat_map(Op::keys).map(|key| &key[..])
+        ops.filter(|op| !matches!(op, Op::Set { .. })).flat_map(Op::keys).map(|key| &key[..])
     }
 
     pub fn clear(&mut self) {

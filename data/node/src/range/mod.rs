@@ -10,6 +10,7 @@ pub mod evaluate;
 pub mod expiry;
 pub mod opening;
 pub mod past;
+pub mod payload;
 pub mod purge;
 pub mod query;
 pub mod state;

@@ -8,7 +8,7 @@
 use countersign_kv::{self as kv, Stored};
 use countersign_raft::Environment;
 use countersign_types::disk::{DiskError, Store};
-use countersign_types::wire::replica::{Job, Written};
+use countersign_types::wire::replica::Job;
 
 use super::ahead::Newest;
 use super::evaluate;
@@ -56,15 +56,7 @@ impl Opener {
             let open = |newest: &mut Newest| kv::snapshot::open(id, bounds, clock, &mut Stored(newest));
             match evaluate::on_newest(&copy.ahead, store, (Class::Light, usize::MAX, may_wait), env, open)? {
                 Ok(effects) if effects.is_empty() => {}
-                Ok(effects) => {
-                    writes.log(
-                        copy,
-                        (Job::Open(id), Default::default()),
-                        clock,
-                        Written { client: None, clock_ms: 0, effects },
-                        out,
-                    );
-                }
+                Ok(effects) => writes.log_upkeep(copy, Job::Open(id), clock, effects, out),
                 Err(blocked) => return Ok(Err(blocked)),
             }
         }

@@ -7,7 +7,7 @@ use countersign_raft::Index;
 use countersign_types::command::{Command, Op, Reply};
 use countersign_types::disk::{DiskError, Queue, Rows, Store};
 use countersign_types::order::half_votes;
-use countersign_types::seal::{Subject, Tag};
+use countersign_types::seal::Tag;
 use countersign_types::wire::client::{Basis, Fingerprint};
 use countersign_types::wire::replica::LongRead;
 use countersign_types::{Hash, snapshot};
@@ -105,8 +105,10 @@ pub fn query_logged(copy: &State, logged: Arc<LongRead>, env: &Env) -> Option<Ta
     let read = move |rows: &mut dyn Rows| {
         let reply = kv::read(&logged.command, &bounds, usize::MAX, rows)?;
         let hash = check::hash(Fingerprint::of(Some(&reply), &[]));
-        let subject = Subject::reply(logged.ticket, Some(&logged.command), &reply);
-        Ok((index, reply, hash, key.map(|key| key.tag(&subject))))
+        let receipt = key.map(|key| {
+            key.receipt(logged.ticket.session, logged.ticket.number, Some(&logged.command), &reply)
+        });
+        Ok((index, reply, hash, receipt))
     };
     env.has_room_to_read(queue).then(|| Task::new(queue, read))
 }

@@ -14,11 +14,13 @@ use countersign_types::dispute::DisputeStep;
 use countersign_types::order::{Order, Seat, Shape};
 use countersign_types::report::{Kind, Report};
 use countersign_types::sessions::{Recall, Ticket};
-use countersign_types::wire::replica::{Action, Inspection, LongRead, Summary, Written, WrittenView};
-use countersign_types::{ProcessId, RangeId};
+use countersign_types::wire::replica::{Action, Inspection, LongRead, Summary, Written};
+use countersign_types::{ProcessId, RangeId, codec};
+use serde::Serialize;
 
 use super::ahead::{Ahead, Outcome};
-use super::{disputed, purge};
+use super::disputed;
+use super::payload::Payload;
 use crate::action::Actions;
 use crate::env::Env;
 use crate::limits::*;
@@ -198,21 +200,38 @@ impl State {
     }
 
     /// `None` stands for an entry that has been altered.
-    pub fn actions_after(&self, index: Index) -> impl Iterator<Item = Option<Action<WrittenView<'_>>>> {
+    pub fn payloads_after(&self, index: Index) -> impl Iterator<Item = Option<Payload>> {
         (index + 1..)
             .zip(self.raft.log().entries_after(index))
-            .map(|(index, entry)| entry.is_intact(index).then(|| Action::from_payload(entry.payload).ok())?)
+            .map(|(index, entry)| entry.is_intact(index).then(|| Payload::of(entry.payload))?)
     }
 
     /// Appends an entry that changes no members, and returns its index and its size.
     pub fn propose(&mut self, action: &Action<&Written>, out: &mut Actions) -> (Index, usize) {
         assert!(!matches!(action, Action::Change(_)), "a membership entry needs its verified step");
-        action.encode_payload(&mut out.scratch);
+        self.propose_encoded(action, out)
+    }
+
+    /// The same, for what is encoded as such an action is.
+    #[inline]
+    pub fn propose_encoded(&mut self, action: &impl Serialize, out: &mut Actions) -> (Index, usize) {
+        codec::encode_into(action, &mut out.scratch);
         out.need(Duty::Flush);
         let proposed = (self.raft.propose(&out.scratch), out.scratch.len());
         out.scratch.clear();
         out.scratch.shrink_to(BATCH_BYTES);
         proposed
+    }
+
+    /// For the entry that it has just proposed.
+    #[inline]
+    pub fn note_worked_out(&mut self, outcome: Outcome) {
+        self.ahead.push(self.raft.term(), outcome);
+        assert_eq!(
+            self.ahead.through,
+            self.raft.log().last(),
+            "a leader builds on all the entries in its log"
+        );
     }
 
     /// Applies committed entries through `stop`, until the turn has no more room or one concerns other jobs.
@@ -298,26 +317,6 @@ impl State {
         child.unchecked_through = if self.is_checked() { 0 } else { Index::MAX };
         child.accused_at = if self.is_accused() { child.applied() } else { 0 };
         child
-    }
-
-    /// For a rebuild: applies the writes after `through` that may have been committed by the copies that are lost, as
-    /// far as the turn has room. Returns how far that was.
-    pub fn apply_uncommitted(&self, mut through: Index, store: &mut dyn Store, env: &Env) -> Index {
-        for action in self.actions_after(through).take_while(|_| env.budgets.allows(Class::Upkeep)) {
-            through += 1;
-            if let Some(Action::Write(written) | Action::Run(written, _)) = &action {
-                kv::store(&written.effects, (&self.shape().span, &mut None), store);
-                let work =
-                    |effect: &Effect<&[u8]>| WRITE_WORK + bytes_work(effect.value.map_or(0, <[u8]>::len));
-                env.budgets.charge(Class::Upkeep, 1 + written.effects.iter().map(work).sum::<usize>());
-            }
-            if let Some(Action::Run(WrittenView { client: Some((_, reply)), .. }, run)) = &action
-                && let Some(span) = purge::deleted(&run.job, &self.shape().span, Some(reply))
-            {
-                store.delete_span(Space::Data, &span);
-            }
-        }
-        through
     }
 }
 

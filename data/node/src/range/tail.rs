@@ -9,14 +9,17 @@
 
 use countersign_kv as kv;
 use countersign_raft::{Index, Position, Term};
+use countersign_types::command::{Command, Effect, Op, Reply, Value};
 use countersign_types::disk::Space;
 use countersign_types::dispute::{GivenUp, History};
 use countersign_types::order::Seat;
 use countersign_types::report::Kind;
 use countersign_types::wire::raft::{Entry, Slice};
-use countersign_types::wire::replica::{Action as Payload, Body, Written};
+use countersign_types::wire::replica::{Action, Body, Job, Written};
 
 use super::answers::Answers;
+use super::check;
+use super::payload::{Payload, Work};
 use super::state::State;
 use crate::action::Actions;
 use crate::env::Env;
@@ -44,6 +47,27 @@ struct Dropped {
     first_row: String,
     /// The number of writes that it last reported.
     reported: Option<usize>,
+}
+
+/// What to keep of an entry, and the name of its first row. `None` unless it may have changed a client's data.
+fn given_up(copy: &State, position: Position, payload: Payload) -> Option<(GivenUp, String)> {
+    let written = match (payload.stated().or(copy.ahead.written(position)).cloned(), payload) {
+        (Some(written), _) => written,
+        (None, Payload::Work(Work { job: Job::Write(command), ticket, claim, clock, .. }))
+            if claim.rows > 0 =>
+        {
+            let Command::One(Op::Set { key, value }) = command else {
+                let row = check::command_subject(&command);
+                return Some((GivenUp::Command(position, command), row));
+            };
+            let effects = vec![Effect { space: Space::Data, key, value: Some(value) }];
+            Written { client: ticket.zip(Some(Reply::One(Value::Ok))), clock_ms: clock.now_ms, effects }
+        }
+        _ => return None,
+    };
+    let row = written.effects.iter().find(|it| it.space != Space::Past && written.client.is_some())?;
+    let row = kv::describe_row(row.space, &row.key);
+    Some((GivenUp::Write(position, written), row))
 }
 
 impl Tail {
@@ -96,8 +120,8 @@ impl Tail {
         // A leader finds where two logs part by working backwards.
         self.dropped.take_if(|dropped| dropped.last != last);
         let none = || {
-            let answered_through = match copy.actions_after(last.index - 1).next() {
-                Some(Some(Payload::Unanswered(index))) => index,
+            let answered_through = match copy.payloads_after(last.index - 1).next() {
+                Some(Some(Payload::Other(action))) if let Action::Unanswered(index) = *action => index,
                 _ => last.index,
             };
             Dropped { first: last.index + 1, last, answered_through, ..Dropped::default() }
@@ -113,16 +137,13 @@ impl Tail {
             }
             out.work += KEEP_WORK + entry.payload.len() / NOTE_BYTES_PER_WORK;
             dropped.first = index;
-            if let Ok(Payload::Write(written) | Payload::Run(written, _)) =
-                Payload::<Written>::from_payload(entry.payload)
-                && let Some(row) =
-                    written.effects.iter().find(|it| it.space != Space::Past && written.client.is_some())
+            let position = Position { term: entry.term, index };
+            if let Some((what, row)) = Payload::of(entry.payload).and_then(|it| given_up(copy, position, it))
             {
-                (dropped.writes, dropped.first_row) =
-                    (dropped.writes + 1, kv::describe_row(row.space, &row.key));
-                out.work += written.effects.len();
-                dropped.first_write = Some(index);
-                out.given_up.push(GivenUp::Write(Position { term: entry.term, index }, written));
+                (dropped.writes, dropped.first_row, dropped.first_write) =
+                    (dropped.writes + 1, row, Some(index));
+                out.work += if let GivenUp::Write(_, written) = &what { written.effects.len() } else { 1 };
+                out.given_up.push(what);
             }
         }
         out.given_up[already..].reverse();
@@ -187,7 +208,7 @@ impl Tail {
     /// For a leader, which some voter has told of its doubt.
     pub fn log_doubt(copy: &mut State, since: Term, env: &Env, out: &mut Actions) {
         if !copy.summary.history.doubts(&(since..copy.raft.term())) && copy.may_log_upkeep(env) {
-            copy.propose(&Payload::Doubt(since), out);
+            copy.propose(&Action::Doubt(since), out);
         }
     }
 
@@ -198,7 +219,7 @@ impl Tail {
         }
         if copy.raft.serves() && !copy.raft.is_transferring() && !copy.latest().is_sealed {
             answers.interrupt_all(out);
-            copy.propose(&Payload::Unanswered(answers.answered_through()), out);
+            copy.propose(&Action::Unanswered(answers.answered_through()), out);
         }
     }
 }

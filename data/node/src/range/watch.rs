@@ -2,12 +2,13 @@
 
 use countersign_raft::Index;
 use countersign_types::Bytes;
-use countersign_types::command::{Command, Mark, Op};
+use countersign_types::command::Mark;
 use countersign_types::disk::Space;
 use countersign_types::order::Step;
-use countersign_types::wire::replica::{Action, Job, Run};
+use countersign_types::wire::replica::{Action, Job};
 use smallvec::SmallVec;
 
+use super::payload::{Payload, Work, named_keys};
 use super::state::State;
 use crate::work::budget::{Budgets, Class};
 
@@ -21,13 +22,7 @@ pub enum Watched {
     Unfinished,
 }
 
-/// The keys that any copy may change when it runs a write, whatever it holds. `None` stands for all.
-pub fn named_keys(command: &Command) -> Option<impl Iterator<Item = &Bytes>> {
-    let is_named = matches!(command, Command::One(_) | Command::Atomic { .. } | Command::Snapshot(_));
-    is_named.then(|| command.ops().iter().filter(|op| op.writes()).flat_map(Op::keys))
-}
-
-/// An entry's effects are only its leader's word. Unless the entry `is_agreed`, all the keys that it names count.
+/// An entry's claim is only its leader's word. Unless the entry `is_agreed`, all the keys that it names count.
 pub fn check(
     copy: &State,
     watches: &mut [(Bytes, Mark)],
@@ -44,7 +39,7 @@ pub fn check(
     marks.sort_unstable();
     let Some(oldest) = marks.iter().map(|&(_, index)| index).min() else { return Watched::Unchanged };
     let (mut items, mut through, mut result) = (0, oldest, Watched::Unchanged);
-    for action in copy.actions_after(oldest) {
+    for payload in copy.payloads_after(oldest) {
         // An entry that is not committed may be replaced, so no mark is moved past one.
         if items >= ITEMS_PER_WORK * budgets.step_work(class) && through <= copy.applied() {
             result = Watched::Unfinished;
@@ -56,20 +51,26 @@ pub fn check(
             let earliest = marks.get(marks.partition_point(|&(key, _)| **key < *written));
             earliest.is_some_and(|&(key, index)| **key == *written && index < through)
         };
-        let may_have_changed = match &action {
-            Some(Action::Run(_, Run { job: Job::Purge(purge), .. })) => {
+        let may_have_changed = match &payload {
+            Some(Payload::Work(Work { job: Job::Purge(purge), .. })) => {
                 marks.iter().any(|&(key, index)| purge.span.contains(key) && index < through)
             }
-            Some(Action::Run(_, Run { job: Job::Write(command), .. })) if !is_agreed(through) => {
-                named_keys(command).is_none_or(|mut keys| keys.any(|key| is_watched(key)))
+            Some(Payload::Work(Work { job: Job::Write(command), claim, .. })) => {
+                let unchanged = if is_agreed(through) { claim.unchanged } else { 0 };
+                let is_changed = |at| unchanged.checked_shr(at).is_none_or(|bits| bits & 1 == 0);
+                named_keys(command)
+                    .is_none_or(|keys| (0..).zip(keys).any(|(at, key)| is_watched(key) && is_changed(at)))
             }
-            Some(Action::Write(written) | Action::Run(written, _)) => {
-                written.effects.iter().any(|effect| is_watched(effect.key) && effect.space == Space::Data)
+            Some(payload) if let Some(written) = payload.stated() => {
+                written.effects.iter().any(|effect| is_watched(&effect.key) && effect.space == Space::Data)
             }
-            Some(Action::Dispute(_)) | None => true,
-            // The key may have left in a split, been written, and come back.
-            Some(Action::Change(change)) => change.step == Step::Absorb,
-            Some(_) => false,
+            Some(Payload::Other(action)) => match &**action {
+                // The key may have left in a split, been written, and come back.
+                Action::Change(change) => change.step == Step::Absorb,
+                other => matches!(other, Action::Dispute(_)),
+            },
+            Some(Payload::Work(_)) => false,
+            None => true,
         };
         if may_have_changed {
             result = Watched::MayHaveChanged;

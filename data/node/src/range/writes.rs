@@ -1,20 +1,21 @@
-//! The leader works out a command, and logs it with its result for the other copies to check.
+//! The leader works out a command, and logs it with a claim to its result for the other copies to check.
 
 use countersign_kv::{self as kv, Clock};
 use countersign_raft::{Environment, Index};
 use countersign_types::command::{Command, Effect, Op, Reply};
 use countersign_types::disk::{DiskError, Store};
-use countersign_types::restore::RestoreStep;
 use countersign_types::seal::Seal;
 use countersign_types::sessions::Recall;
 use countersign_types::wire::client::{Fingerprint, Outcome};
-use countersign_types::wire::replica::{Action as Payload, Job, Purge, Run, Written};
-use countersign_types::{Millis, Span};
+use countersign_types::wire::replica::{Action, Job, Run, Written};
+use countersign_types::wire::write::{Decision, Logged, SealedWrite};
+use countersign_types::{Bytes, Millis, Span};
 
 use super::ahead;
 use super::answers::Answers;
 use super::call::{Call, needs_room};
 use super::evaluate;
+use super::payload::{self, Payload};
 use super::state::State;
 use super::watch::{self, Watched};
 use crate::action::Actions;
@@ -51,10 +52,10 @@ fn group(key: &[u8], groups: usize) -> usize {
 impl Writes {
     /// For a copy that has just been elected. The range's clock goes on from the latest entry.
     pub fn new(copy: &State, env: &Env) -> Self {
-        let clocks = copy.actions_after(copy.applied()).map(|action| match action {
-            Some(Payload::Write(written) | Payload::Run(written, _)) => written.clock_ms,
-            Some(Payload::Inspect(inspection)) => inspection.clock_ms,
-            _ => 0,
+        let clocks = copy.payloads_after(copy.applied()).flatten().map(|payload| match &payload {
+            Payload::Work(work) => work.clock.now_ms,
+            Payload::Other(action) if let Action::Inspect(inspection) = &**action => inspection.clock_ms,
+            _ => payload.stated().map_or(0, |written| written.clock_ms),
         });
         let (clock_ms, opening) =
             (clocks.fold(copy.summary.clock_ms, Millis::max), copy.raft.log().last().index);
@@ -118,7 +119,7 @@ impl Writes {
             return Ok(Attempt::Answered(Outcome::Overloaded));
         }
         if let Some(reply) = first_reply {
-            self.log_call(copy, call, (Job::Repeat, reply, Vec::new()), env, out);
+            self.log_reply(copy, call, (Job::Repeat, reply), env, out);
             return Ok(Attempt::Logged);
         }
         if let Some(refusal) = seals::refusal(copy, call, env) {
@@ -141,8 +142,7 @@ impl Writes {
                 Watched::Unchanged => {}
                 Watched::Unfinished => return Ok(Attempt::Blocked(Blocked::Costly)),
                 Watched::MayHaveChanged => {
-                    let job = Job::Abort(call.command.clone());
-                    self.log_call(copy, call, (job, Reply::Aborted, Vec::new()), env, out);
+                    self.log_write(copy, call, (Decision::Abort, Reply::Aborted, Vec::new()), env, out);
                     return Ok(Attempt::Logged);
                 }
             }
@@ -176,19 +176,14 @@ impl Writes {
         if self.is_overloaded(kv::reply_bytes(&reply), store, env) {
             return Ok(Attempt::Answered(Outcome::Overloaded));
         }
-        let job = match (&call.command, &effects[..]) {
-            (Command::One(Op::Set { .. }), [_, ..]) => Job::Set,
-            (Command::Restore(step), _)
-                if let RestoreStep::Load(id, _) = **step
-                    && kv::restore::load_of(id, &effects) == call.command =>
-            {
-                Job::Load(id)
-            }
-            (command, _) if command.writes() => Job::Write(command.clone()),
-            (command, _) => Job::Read(command.clone(), Fingerprint::of(Some(&reply), &[]), call.ticket),
-        };
-        *if matches!(job, Job::Read(..)) { &mut out.stats.reads } else { &mut out.stats.writes } += 1;
-        self.log_call(copy, call, (job, reply, effects), env, out);
+        if call.sealed.is_some() {
+            out.stats.writes += 1;
+            self.log_write(copy, call, (Decision::Run, reply, effects), env, out);
+        } else {
+            out.stats.reads += 1;
+            let job = Job::Read(call.command.clone(), Fingerprint::of(Some(&reply), &[]), call.ticket);
+            self.log_reply(copy, call, (job, reply), env, out);
+        }
         Ok(Attempt::Logged)
     }
 
@@ -211,10 +206,10 @@ impl Writes {
             return Ok(Attempt::Blocked(Blocked::Cold));
         };
         let deleted = kv::purge::deleted(span, &bounds, &reply);
-        let purge = Purge { span: span.clone(), piece: piece.map(|piece| piece.span.clone()) };
+        let decision = piece.map_or(Decision::Run, |piece| Decision::Piece(piece.span.clone().into()));
         self.awaited = piece.map(|_| copy.raft.log().last().index).filter(|&index| index > copy.applied());
         out.stats.writes += 1;
-        self.log_call(copy, call, (Job::Purge(Box::new(purge)), reply, effects), env, out);
+        self.log_write(copy, call, (decision, reply, effects), env, out);
         deleted.into_iter().for_each(|span| copy.ahead.push_purge(span));
         Ok(Attempt::Logged)
     }
@@ -226,66 +221,80 @@ impl Writes {
         }
     }
 
-    fn log_call(
+    /// Appends the bytes that the router has sealed, with a claim to this result.
+    #[inline]
+    fn log_write(
         &mut self,
         copy: &mut State,
         call: &Call,
-        (job, reply, effects): (Job, Reply, Vec<Effect>),
+        (decision, reply, effects): (Decision, Reply, Vec<Effect>),
         env: &Env,
         out: &mut Actions,
     ) {
-        let (rows, client) =
-            (effects.len(), (!matches!(job, Job::Read(..))).then(|| (call.ticket, reply.clone())));
-        let reply_bytes = if client.is_none() { kv::reply_bytes(&reply) } else { 0 };
-        let (index, bytes) = self.log(
-            copy,
-            (job, call.seal.clone()),
-            self.clock(env),
-            Written { client, clock_ms: 0, effects },
-            out,
-        );
-        self.answers.hold(index, call, reply, memory::entry_weight(bytes, rows) + reply_bytes, env);
+        let (Clock { now_ms: clock_ms, once_ms }, rows) = (self.clock(env), effects.len());
+        let claim = payload::claim(Some(&call.command), Some(&reply), &effects);
+        let SealedWrite { charter, tags, bytes } = call.sealed.as_ref().expect("it came as a write");
+        let write = SealedWrite { charter: *charter, tags, bytes };
+        self.note_keys(copy, payload::named_keys(&call.command));
+        let logged =
+            Logged { meaning: kv::MEANING, clock_ms, once_ms, decision, claim, sender: call.from.id, write };
+        let (index, bytes) = copy.propose_encoded(&(<Logged>::KIND, logged), out);
+        let written = Written { client: Some((call.ticket, reply.clone())), clock_ms, effects };
+        copy.note_worked_out(ahead::Outcome::Write(written));
+        let bytes = bytes.max(claim.bytes as usize);
+        self.answers.hold(index, call, reply, memory::entry_weight(bytes, rows), env);
         env.budgets.charge(call.class, rows * WRITE_WORK + bytes_work(bytes));
     }
 
-    /// For the entry that is about to be logged. This copy may be the altered one, so it goes by the keys that the job
-    /// names, and not by those that it has changed here.
-    fn note_keys(&mut self, copy: &State, job: &Job, effects: &[Effect]) {
+    /// Appends a read or a repeat, so that the followers give their receipts for the reply.
+    fn log_reply(
+        &mut self,
+        copy: &mut State,
+        call: &Call,
+        (job, reply): (Job, Reply),
+        env: &Env,
+        out: &mut Actions,
+    ) {
+        let client = (job == Job::Repeat).then(|| (call.ticket, reply.clone()));
+        let reply_bytes = if client.is_none() { kv::reply_bytes(&reply) } else { 0 };
+        let (clock, seal) = (self.clock(env), Seal { sender: call.from.id, ..Seal::default() });
+        let run = Run { authors: Default::default(), meaning: kv::MEANING, once_ms: 0, job, seal };
+        let written = Written { client, clock_ms: clock.now_ms, effects: Vec::new() };
+        let (index, bytes) = copy.propose(&Action::Run(&written, run), out);
+        copy.note_worked_out(ahead::Outcome::Nothing);
+        self.answers.hold(index, call, reply, memory::entry_weight(bytes, 0) + reply_bytes, env);
+        env.budgets.charge(call.class, bytes_work(bytes));
+    }
+
+    /// For the entry that is about to be logged. This copy may be the altered one, so it goes by the keys that the entry
+    /// names, and not by those that it has changed here. `None` stands for all.
+    #[inline]
+    fn note_keys<'a>(&mut self, copy: &State, keys: Option<impl Iterator<Item = &'a Bytes>>) {
         let index = copy.raft.log().last().index + 1;
         if index - copy.applied() > KEY_GROUPS as Index && self.written_at.len() == KEY_GROUPS {
             self.written_at = self.written_at.repeat(BUSY_KEY_GROUPS / KEY_GROUPS);
         }
         let groups = self.written_at.len();
-        match job {
-            Job::Write(command) if let Some(keys) = watch::named_keys(command) => {
-                keys.for_each(|key| self.written_at[group(key, groups)] = index)
-            }
-            Job::Write(_) | Job::Purge(_) => self.written_at.fill(index),
-            _ => effects.iter().for_each(|effect| self.written_at[group(&effect.key, groups)] = index),
+        match keys {
+            Some(keys) => keys.for_each(|key| self.written_at[group(key, groups)] = index),
+            None => self.written_at.fill(index),
         }
     }
 
-    /// Appends a job with the result that this copy got at `clock`. Returns the entry's index and size.
-    pub fn log(
+    /// Appends a job of the range's own upkeep, with the effects that this copy got at `clock`.
+    pub fn log_upkeep(
         &mut self,
         copy: &mut State,
-        (job, seal): (Job, Seal),
+        job: Job,
         clock: Clock,
-        mut written: Written,
+        effects: Vec<Effect>,
         out: &mut Actions,
-    ) -> (Index, usize) {
-        written.clock_ms = clock.now_ms;
-        let changes_nothing = matches!(job, Job::Read(..) | Job::Repeat);
-        // A plain `SET` has no id, and a zero takes one byte.
-        let once_ms = if matches!(job, Job::Set) { 0 } else { clock.once_ms };
-        self.note_keys(copy, &job, &written.effects);
-        let run = Run { authors: Default::default(), meaning: kv::MEANING, once_ms, job, seal };
-        let (index, bytes) = copy.propose(&Payload::Run(&written, run), out);
-        copy.ahead.push(
-            copy.raft.term(),
-            if changes_nothing { ahead::Outcome::Nothing } else { ahead::Outcome::Write(written) },
-        );
-        assert_eq!(copy.ahead.through.index, index, "a leader builds on all the entries in its log");
-        (index, bytes)
+    ) {
+        self.note_keys(copy, Some(effects.iter().map(|effect| &effect.key)));
+        let (authors, seal) = Default::default();
+        let run = Run { authors, meaning: kv::MEANING, once_ms: clock.once_ms, job, seal };
+        let written = Written { client: None, clock_ms: clock.now_ms, effects };
+        copy.propose(&Action::Run(&written, run), out);
+        copy.note_worked_out(ahead::Outcome::Write(written));
     }
 }

@@ -288,13 +288,7 @@ impl Leader {
         if let Some(effects) =
             self.expiry.finish(copy, expired, env, out).filter(|_| !self.disputes.is_any(copy))
         {
-            self.writes.log(
-                copy,
-                (Job::Expire, Default::default()),
-                clock,
-                Written { client: None, clock_ms: 0, effects },
-                out,
-            );
+            self.writes.log_upkeep(copy, Job::Expire, clock, effects, out);
         }
     }
 
@@ -306,10 +300,7 @@ impl Leader {
         let clock = self.writes.clock(env);
         let confirm = |newest: &mut Newest| past::confirm(&found, &copy.shape().span, clock, newest);
         match evaluate::on_newest(&copy.ahead, *store, (Class::Upkeep, usize::MAX, true), env, confirm) {
-            Ok(effects) => {
-                let written = Written { client: None, clock_ms: 0, effects: effects.unwrap_or_default() };
-                self.writes.log(copy, (Job::Sweep, Default::default()), clock, written, out);
-            }
+            Ok(effects) => self.writes.log_upkeep(copy, Job::Sweep, clock, effects.unwrap_or_default(), out),
             Err(error) => out.push(crate::action::Action::Halt(error)),
         }
     }

@@ -6,11 +6,12 @@ use countersign_chain::VerifiedStep;
 use countersign_raft::{Data, Entry, Fence, Index, Raft, Saved, Unwritten};
 use countersign_types::disk::DiskError;
 use countersign_types::order::{Seat, Shape};
-use countersign_types::wire::replica::{Action, Summary, WrittenView};
+use countersign_types::wire::replica::{Action, Summary};
 use countersign_types::{Bytes, CopyId};
 
 use super::copy::Replica;
 use crate::env::Env;
+use crate::range::payload::Payload;
 use crate::range::state::{State, Verified};
 use crate::storage::record::{LiveCopy, SavedCopy};
 
@@ -78,9 +79,8 @@ pub fn replay(
         stored.iter().map(|&Entry { term, ref payload, seal }| Entry { term, payload: &payload[..], seal });
     let mut result = Ok(is_intact);
     let change = |shape: &Shape, payload: &[u8]| {
-        let Ok(Action::<WrittenView<'_>>::Change(change)) = Action::from_payload(payload) else {
-            return None;
-        };
+        let Some(Payload::Other(action)) = Payload::of(payload) else { return None };
+        let Action::Change(change) = *action else { return None };
         let damaged = |why| {
             DiskError::Damaged(format!("range {} has an impossible step in its log: {why}", shape.range))
         };

@@ -8,15 +8,17 @@ use countersign_raft::{Environment, Index, Position};
 use countersign_types::Millis;
 use countersign_types::charter::Endorsed;
 use countersign_types::command::Command;
+use countersign_types::disk::Space;
 use countersign_types::dispute::{Dispute, DisputeStep, MAX_DISPUTES, Settlement};
 use countersign_types::report::Kind;
 use countersign_types::sessions::Floors;
 use countersign_types::wire::client::Outcome;
-use countersign_types::wire::replica::{Action as Payload, Cursor};
+use countersign_types::wire::replica::{Action as Entered, Cursor, Job};
 
 use crate::action::Actions;
 use crate::env::Env;
 use crate::limits::*;
+use crate::range::payload::{Payload, Work};
 use crate::range::state::State;
 use crate::range::{check, disputed};
 use crate::work::scheduler::Duty;
@@ -67,12 +69,19 @@ impl Disputes {
             return false;
         };
         // A write since then may have made the copies alike.
-        for action in copy.actions_after(compared) {
-            if let Some(Payload::Write(written) | Payload::Run(written, _)) = action {
-                rows.retain(|row| {
-                    written.effects.iter().all(|it| (it.space, it.key) != (row.space, &row.key[..]))
-                });
-            }
+        for payload in copy.payloads_after(compared).flatten() {
+            rows.retain(|row| match (&payload, payload.stated()) {
+                (_, Some(written)) => {
+                    written.effects.iter().all(|it| (it.space, &it.key) != (row.space, &row.key))
+                }
+                (Payload::Work(Work { job: Job::Write(command), claim, .. }), _) => {
+                    claim.rows == 0 || !kv::depends_on(command, row.space, &row.key)
+                }
+                (Payload::Work(Work { job: Job::Purge(purge), .. }), _) => {
+                    row.space == Space::Data && !purge.span.contains(&row.key)
+                }
+                _ => true,
+            });
         }
         if rows.len() < self.suspects.len() {
             return false;
@@ -121,7 +130,7 @@ impl Disputes {
     }
 
     fn log(&mut self, copy: &mut State, step: DisputeStep, out: &mut Actions) {
-        (self.logged, _) = copy.propose(&Payload::Dispute(Arc::new(step)), out);
+        (self.logged, _) = copy.propose(&Entered::Dispute(Arc::new(step)), out);
     }
 
     /// Its latest entry about disputes has been applied.

@@ -8,7 +8,7 @@ use countersign_raft::{Environment, Index};
 use countersign_types::command::Reply;
 use countersign_types::order::Seat;
 use countersign_types::wire::client::Outcome;
-use countersign_types::wire::replica::{Action as Payload, Body, Digest, LongRead};
+use countersign_types::wire::replica::{Action as Entered, Body, Digest, LongRead};
 use countersign_types::{Hash, Millis, Peer, ProcessId};
 
 use super::poll::Poll;
@@ -18,6 +18,7 @@ use crate::env::Env;
 use crate::limits::*;
 use crate::range::answers::Answers;
 use crate::range::call::{Call, needs_room};
+use crate::range::payload::Payload;
 use crate::range::state::State;
 use crate::range::{ahead, check};
 use crate::work::scheduler::Duty;
@@ -64,7 +65,7 @@ impl Results {
         }
         let command =
             Arc::new(LongRead { sender: to.id, ticket: call.ticket, command: call.command.clone() });
-        let (index, _) = copy.propose(&Payload::Query(command.clone()), out);
+        let (index, _) = copy.propose(&Entered::Query(command.clone()), out);
         copy.ahead.push(copy.raft.term(), ahead::Outcome::Query(command));
         let (subject, until) = (check::command_subject(&call.command), env.now() + QUERY_MS);
         let asked = Asked {
@@ -114,20 +115,16 @@ impl Results {
         let log = copy.raft.log();
         let is_own = index > log.base().index && log.term_at(index) == Some(copy.raft.term());
         let entry = is_own.then(|| log.entries_after(index - 1).next()).flatten();
-        let Some(Ok(Payload::Run(claimed, run))) = entry.map(|entry| check::decode(copy, index, &entry))
-        else {
+        let Some(Ok(Payload::Work(work))) = entry.map(|entry| check::decode(copy, index, &entry)) else {
             return Some(digest);
         };
         let (case, _) = self.dissent.get_or_insert_with(|| {
-            let (hash, mut poll) = (check::claimed_hash(&claimed, &run.job), Poll::new(index));
+            let (hash, mut poll) = (check::hash(work.claim), Poll::new(index));
             poll.add(
                 copy.raft.me(),
                 Digest { index, hash, is_checked: index > copy.unchecked_through, rows: None, receipt: None },
             );
-            (
-                Case { poll, subject: check::subject(&claimed, &run.job), until: env.now() + AGREEMENT_MS },
-                hash,
-            )
+            (Case { poll, subject: check::subject(&work), until: env.now() + AGREEMENT_MS }, hash)
         });
         if case.poll.index == index {
             case.poll.add(from, Digest { rows: None, ..digest });

@@ -1,9 +1,11 @@
 //! The leader logs what no router sent, or what one sent before.
 
+use countersign_types::codec;
 use countersign_types::command::{Command, Op, Write};
 use countersign_types::seal::Tag;
 use countersign_types::sessions::Sessions;
 use countersign_types::wire::client::Fingerprint;
+use countersign_types::wire::write::{Decision, Logged, Sealed, SealedWrite, push_tag};
 
 use super::*;
 
@@ -63,6 +65,66 @@ fn a_write_that_differs_from_what_was_sealed_is_not_logged() {
     }
     let mut rig = Rig::with_data();
     assert!(rig.log(&counted(&rig, TICKET, None, 1)));
+}
+
+/// The same increment in today's form, with the claim that it leaves `sum`.
+fn logged(rig: &Rig, ticket: Ticket, sum: i64) -> Logged {
+    let (charter, me) = (&rig.genesis.charter, rig.shape.voters[0].node);
+    let (sender, bytes) =
+        (charter.by_name("r0").unwrap(), codec::encode(&Sealed::new(ticket, None, increment())));
+    let (key, mut tags) =
+        (Key::between(rig.node.chain().identity(), &charter.member(sender).unwrap().key), Vec::new());
+    push_tag(&mut tags, me, key.seal(&bytes));
+    let effects = [Effect { space: Space::Data, key: "n".into(), value: Some(sum.to_string().into()) }];
+    let claim = countersign_node::claim(Some(&increment()), Some(&Reply::One(Value::Integer(sum))), &effects);
+    let (write, once_ms) =
+        (SealedWrite { charter: 0, tags: tags.into(), bytes: bytes.into() }, charter.limits.once_ms);
+    Logged {
+        meaning: countersign_kv::MEANING,
+        clock_ms: 0,
+        once_ms,
+        decision: Decision::Run,
+        claim,
+        sender,
+        write,
+    }
+}
+
+#[test]
+fn an_entry_whose_bytes_are_not_those_that_were_sealed_is_not_logged() {
+    let forgeries: [fn(&mut Logged); 7] = [
+        |it| it.write.tags = Default::default(),
+        |it| it.sender = ProcessId(0),
+        |it| it.decision = Decision::Abort,
+        |it| it.meaning += 1,
+        |it| it.claim.rows = u32::MAX,
+        |it| {
+            it.write.bytes =
+                codec::encode(&Sealed::new(Ticket { floor: 99, ..TICKET }, None, increment())).into()
+        },
+        |it| it.write.bytes = codec::encode(&Sealed::new(TICKET, Some((1, 1)), increment())).into(),
+    ];
+    for forge in forgeries {
+        let mut rig = Rig::with_data();
+        let mut entry = logged(&rig, TICKET, 1);
+        forge(&mut entry);
+        rig.log(&Action::Sealed(entry.into()));
+        assert_eq!(rig.copy().last.index, 1);
+    }
+}
+
+#[test]
+fn a_copy_stores_its_own_result_and_gives_a_receipt_only_for_a_true_claim() {
+    let mut rig = Rig::with_data();
+    assert!(rig.log(&Action::Sealed(logged(&rig, TICKET, 1).into())));
+    assert!(!rig.log(&Action::Sealed(logged(&rig, Ticket { number: 101, ..TICKET }, 7).into())));
+    let mut hidden = logged(&rig, Ticket { number: 102, ..TICKET }, 3);
+    hidden.claim.unchanged = 1;
+    assert!(
+        !rig.log(&Action::Sealed(hidden.into())),
+        "a transaction that watches the key would miss the write"
+    );
+    assert_eq!(rig.disk.contents(Space::Data)[&b"n"[..]], b"3"[..]);
 }
 
 #[test]

@@ -39,7 +39,7 @@ fn bodies(sent: &Sent) -> Vec<Body> {
 }
 
 fn is_request(sent: &Sent) -> bool {
-    matches!(sent.message, Message::Client(ClientMessage::Requests { .. }))
+    matches!(sent.message, Message::Client(ClientMessage::Requests { .. } | ClientMessage::Writes { .. }))
 }
 
 pub fn has_digest(sent: &Sent) -> bool {
@@ -94,10 +94,10 @@ fn intercept(cluster: &mut Cluster) -> (Sent, Ticket) {
     cluster.submit(0, increment());
     cluster.heal();
     let sent = cluster.lost.pop().unwrap();
-    let Message::Client(ClientMessage::Requests { session, floor, ref requests, .. }) = sent.message else {
+    let Message::Client(ClientMessage::Writes { ref writes, .. }) = sent.message else {
         unreachable!("only requests were lost")
     };
-    let ticket = Ticket { session, number: requests.iter().next().unwrap().number, floor };
+    let ticket = writes.iter().next().unwrap().write.open().unwrap().ticket();
     (sent, ticket)
 }
 

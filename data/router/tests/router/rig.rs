@@ -8,11 +8,12 @@ use countersign_memory::MemoryDisk;
 use countersign_router::Router;
 use countersign_types::command::{Command, Op, Reply, Route, Value};
 use countersign_types::machine::TICK_MS;
-use countersign_types::seal::{Key, Receipts, Subject, Tag};
+use countersign_types::seal::{Key, Receipts, Tag};
 use countersign_types::sessions::Ticket;
 use countersign_types::wire::client::{ClientMessage, Outcome, Request, Response, Wanted};
 use countersign_types::wire::health::HealthMessage;
 use countersign_types::wire::routers::RouterReport;
+use countersign_types::wire::write::{SealedWrite, WriteRequest};
 use countersign_types::{
     Bytes, Charter, Failure, Genesis, Hash, Identity, Limits, Machine, Member, Message, Millis, Now, Outbox,
     ProcessId, Role, SecretKey,
@@ -38,12 +39,14 @@ fn secret(index: usize) -> SecretKey {
     SecretKey::from_seed([index as u8; 32])
 }
 
-/// One `Requests` message.
+/// What the router has sent one node at once.
 pub struct Batch {
     pub to: ProcessId,
     pub session: u64,
     pub floor: u64,
     pub requests: Vec<Request>,
+    /// The writes among those, as they were sealed.
+    pub writes: Vec<SealedWrite>,
 }
 
 pub struct Rig {
@@ -155,8 +158,8 @@ impl Rig {
 
     pub fn receipt(&self, node: ProcessId, number: u64, reply: &Reply) -> (ProcessId, Tag) {
         let (ticket, command) = &self.asked[&number];
-        let subject = Subject::reply(*ticket, (!command.writes()).then_some(command), reply);
-        (node, self.keys[usize::from(node.0)].tag(&subject))
+        let read = (!command.writes()).then_some(command);
+        (node, self.keys[usize::from(node.0)].receipt(ticket.session, ticket.number, read, reply))
     }
 
     pub fn respond_all(&mut self, from: ProcessId, mut responses: Vec<Response>) {
@@ -223,9 +226,27 @@ impl Rig {
     fn flush(&mut self) {
         self.router.flush(self.now, &mut self.out).unwrap();
         let (mut claims, mut asked) = (HashMap::new(), Vec::new());
+        let mut has_writes = false;
         for (peer, message) in std::mem::take(&mut self.out.messages) {
-            let to = peer.id;
+            let (to, follows_writes) = (peer.id, std::mem::take(&mut has_writes));
             match message {
+                Message::Client(ClientMessage::Writes { writes, .. }) => {
+                    let mut batch =
+                        Batch { to, session: 0, floor: 0, requests: Vec::new(), writes: Vec::new() };
+                    for WriteRequest { range, reply_room, passed_over, write } in writes.iter() {
+                        let sealed = write.open().unwrap();
+                        let (ticket @ Ticket { session, number, floor }, command) =
+                            (sealed.ticket(), sealed.command);
+                        (batch.session, batch.floor) = (session, floor);
+                        self.asked.insert(number, (ticket, command.clone()));
+                        let wanted = passed_over.map_or(Wanted::Agreed, Wanted::AgreedWithout);
+                        batch.requests.push(Request { number, range, reply_room, wanted, command });
+                        batch.writes.push(write);
+                    }
+                    assert!(batch.requests.iter().all(|it| it.command.writes()) && !writes.is_empty());
+                    self.batches.push(batch);
+                    has_writes = true;
+                }
                 Message::Client(ClientMessage::Requests { session, floor, requests, .. }) => {
                     let (opinions, requests): (Vec<_>, Vec<_>) =
                         requests.iter().partition(|it| it.wanted == Wanted::Opinion);
@@ -243,12 +264,15 @@ impl Rig {
                     );
                     let reads = requests.iter().filter(|it| it.wanted == Wanted::Claim);
                     claims.extend(reads.map(|it| (it.number, (to, it.command.clone()))));
-                    self.batches.extend((!requests.is_empty()).then_some(Batch {
-                        to,
-                        session,
-                        floor,
-                        requests,
-                    }));
+                    assert!(requests.iter().all(|it| !it.command.writes()), "a write is sealed");
+                    match self.batches.last_mut().filter(|batch| follows_writes && batch.to == to) {
+                        _ if requests.is_empty() => {}
+                        Some(batch) => {
+                            batch.requests.extend(requests);
+                            batch.requests.sort_by_key(|it| it.number);
+                        }
+                        None => self.batches.push(Batch { to, session, floor, requests, writes: Vec::new() }),
+                    }
                 }
                 Message::Client(ClientMessage::Unreachable(down)) => self.hints.push((to, down)),
                 Message::Health(HealthMessage::Unreached { node, .. }) => self.complaints.push((to, node)),

@@ -1,9 +1,10 @@
 //! A leader that lies to the router, and a follower that lies through it.
 
+use countersign_types::codec;
 use countersign_types::command::{Command, Op, Reply, Value, Write};
-use countersign_types::seal::Subject;
 use countersign_types::sessions::Ticket;
 use countersign_types::wire::client::{Outcome, Response, Wanted};
+use countersign_types::wire::write::Sealed;
 use countersign_types::{Failure, ProcessId};
 
 use crate::rig::{NODES, OK, Rig, done, set};
@@ -60,11 +61,12 @@ fn a_write_is_sealed_for_every_voter_and_for_a_copy_that_the_map_lacks() {
     let (leader, number) = rig.only_request();
     rig.respond(leader, number, Outcome::NeedsTag(stranger(&rig)));
     let [batch] = &rig.sent()[..] else { panic!("it asks again") };
-    let subject =
-        Subject::write(Ticket { session: batch.session, number, floor: batch.floor }, None, &set("a"));
+    let ticket = Ticket { session: batch.session, number, floor: batch.floor };
+    let bytes = codec::encode(&Sealed::new(ticket, None, set("a")));
+    assert_eq!(batch.writes[0].bytes, bytes);
     for node in rig.voters("a").into_iter().chain([stranger(&rig)]) {
-        let tag = rig.keys[usize::from(node.0)].tag(&subject);
-        assert_eq!(batch.requests[0].seal.as_ref().unwrap().tag_for(node), Some(tag));
+        let tag = rig.keys[usize::from(node.0)].seal(&bytes);
+        assert_eq!(batch.writes[0].tag_for(node), Some(tag));
     }
 }
 
@@ -77,10 +79,7 @@ fn a_write_under_a_new_number_names_the_old_ones_and_holds_the_floor_below_them(
     rig.sent();
     rig.respond(leader, first + 10, Outcome::Forgotten(first + 19));
     let [batch] = &rig.sent()[..] else { panic!("it asks again") };
-    assert_eq!(
-        (batch.floor, batch.requests[0].seal.as_ref().unwrap().former),
-        (first, Some((first, first + 10)))
-    );
+    assert_eq!((batch.floor, batch.writes[0].open().unwrap().former), (first, Some((first, first + 10))));
     rig.answer(batch, &done(OK));
     rig.submit(set("a"));
     assert_eq!(rig.sent()[0].floor, first + 21);

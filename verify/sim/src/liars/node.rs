@@ -5,13 +5,14 @@
 //! shows no two followers different logs, and refuses no write that it goes on to log. No other node fails meanwhile.
 
 use countersign_types::command::{Command, Op, Reply, Value, Write};
-use countersign_types::seal::{Seal, Tag};
+use countersign_types::seal::Tag;
 use countersign_types::sessions::Sessions;
-use countersign_types::wire::client::{ClientMessage, Outcome, Request, Response};
+use countersign_types::wire::client::{ClientMessage, Outcome, Response};
 use countersign_types::wire::image::{ImageNote, Manifest, Offer};
 use countersign_types::wire::raft::{Position, RaftMessage, Slice};
 use countersign_types::wire::replica::{Body, Note, ReplicaMessage};
-use countersign_types::{Bytes, Hash, Message, Peer, ProcessId, RangeId, Role, Span};
+use countersign_types::wire::write::{Sealed, push_tag};
+use countersign_types::{Bytes, Hash, Message, Peer, ProcessId, RangeId, Role, Span, codec};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
@@ -92,10 +93,7 @@ impl World<'_> {
     fn scheme(&mut self, liar: ProcessId) -> Verdict {
         let old = self.lies.node.requests.choose(&mut self.random).cloned();
         match (self.lies.node.tells.choose(&mut self.random), old) {
-            (
-                Some(Lie::ForgedWrite),
-                Some((router, ClientMessage::Requests { head, session, floor, requests })),
-            ) => {
+            (Some(Lie::ForgedWrite), Some((router, ClientMessage::Writes { head, writes }))) => {
                 let key = workload::key(
                     self.random.random_range(0..LETTERS),
                     pick(&mut self.random, &["register", "counter"]),
@@ -105,18 +103,24 @@ impl World<'_> {
                     1 => Command::One(Write::Delete { keys: vec![key] }.into()),
                     _ => Command::Purge { span: Span { start: key, end: None } },
                 };
-                let Some(genuine) = requests.iter().find(|it| it.seal.is_some()) else { return Ok(()) };
-                let mut seal = genuine.seal.clone().unwrap_or_default();
-                let missing = self.scenario.with_role(Role::Node).into_iter().map(|node| (node, Tag([0; 8])));
-                seal = Seal { tags: seal.tags.iter().copied().chain(missing).collect(), ..seal };
-                let forged =
-                    Request { number: genuine.number + (1 << 20), command, seal: Some(seal), ..genuine };
-                self.note("lie: forged write", format_args!("{forged:?}"));
-                self.deceive(
-                    liar,
-                    router,
-                    ClientMessage::Requests { head, session, floor, requests: vec![forged].into() },
-                )
+                let mut forged = writes.iter().next().expect("no batch is empty");
+                let genuine = forged.write.open().expect("its router is honest");
+                let (sealed, mut tags) = (
+                    Sealed {
+                        number: genuine.number + (1 << 20),
+                        above_floor: genuine.above_floor + (1 << 20),
+                        command,
+                        ..genuine
+                    },
+                    forged.write.tags.to_vec(),
+                );
+                self.scenario
+                    .with_role(Role::Node)
+                    .into_iter()
+                    .for_each(|node| push_tag(&mut tags, node, Tag([0; 8])));
+                (forged.write.tags, forged.write.bytes) = (tags.into(), codec::encode(&sealed).into());
+                self.note("lie: forged write", format_args!("{sealed:?}"));
+                self.deceive(liar, router, ClientMessage::Writes { head, writes: vec![forged].into() })
             }
             (Some(Lie::Replay), Some((router, requests))) => {
                 self.note("lie: replayed writes", format_args!("{requests:?}"));
@@ -150,7 +154,8 @@ impl World<'_> {
     }
 
     pub(super) fn overhear_as_node(&mut self, from: ProcessId, to: Peer, message: &Message) {
-        if let Message::Client(requests @ ClientMessage::Requests { .. }) = message
+        if let Message::Client(requests @ (ClientMessage::Requests { .. } | ClientMessage::Writes { .. })) =
+            message
             && self.scenario.lying_node == Some(to.id)
         {
             let (from, known) = (self.process(from).peer(), &mut self.lies.node.requests);

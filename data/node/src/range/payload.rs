@@ -1,0 +1,164 @@
+//! An entry as a copy reads it. Whichever release logged a job, it is [`Work`] from here on.
+
+use countersign_kv::{self as kv, Clock};
+use countersign_types::codec::{self, DecodeError};
+use countersign_types::command::{Command, Effect, Op, Reply};
+use countersign_types::disk::Space;
+use countersign_types::seal::Seal;
+use countersign_types::sessions::Ticket;
+use countersign_types::wire::client::Fingerprint;
+use countersign_types::wire::replica::{Action, Job, Purge, Run, Written};
+use countersign_types::wire::write::{Claim, Decision, InPlace, Logged, SealedWrite};
+use countersign_types::{Bytes, ProcessId};
+use smallvec::SmallVec;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+#[expect(clippy::large_enum_variant, reason = "nearly every entry is the large one")]
+pub enum Payload {
+    Work(Work),
+    Other(Box<Action<Written>>),
+}
+
+/// What every copy works out for itself.
+pub struct Work {
+    pub job: Job,
+    /// `None` for a read, and for the range's own upkeep.
+    pub ticket: Option<Ticket>,
+    pub meaning: u8,
+    pub clock: Clock,
+    pub sender: ProcessId,
+    pub charter: u32,
+    pub former: Option<(u64, u64)>,
+    pub claim: Claim,
+    /// The leader's whole result. Upkeep lists its rows so, and 0.3.0 logged every write with it, and with such a seal.
+    pub stated: Option<Box<(Written, Seal)>>,
+}
+
+impl Payload {
+    /// Also returns the bytes that a router has sealed, if the entry has any. Its lists may take `memory_bytes`.
+    #[inline]
+    pub fn read(
+        payload: &[u8],
+        memory_bytes: usize,
+    ) -> Result<(Self, Option<SealedWrite<InPlace<'_>>>), DecodeError> {
+        let action = match payload {
+            [<Logged>::KIND, rest @ ..] => return Self::read_sealed(rest),
+            [] => Action::Open,
+            _ => codec::decode_within(payload, memory_bytes)?,
+        };
+        match action {
+            Action::Run(written, run) => Ok((Self::Work(Work::stated(written, run)), None)),
+            // Its kind is spelled in a roundabout way.
+            Action::Sealed(_) => Err(DecodeError::Trailing(payload.len())),
+            other => Ok((Self::Other(other.into()), None)),
+        }
+    }
+
+    #[inline]
+    fn read_sealed(bytes: &[u8]) -> Result<(Self, Option<SealedWrite<InPlace<'_>>>), DecodeError> {
+        let Logged::<InPlace> { meaning, clock_ms, once_ms, decision, claim, sender, write } =
+            codec::decode(bytes)?;
+        let sealed = write.open()?;
+        let (ticket, former, charter) = (Some(sealed.ticket()), sealed.former, write.charter);
+        let job = match (decision, sealed.command) {
+            (Decision::Abort, command) => Job::Abort(command),
+            (Decision::Piece(piece), Command::Purge { span }) => {
+                Job::Purge(Purge { span, piece: Some(*piece) }.into())
+            }
+            (_, Command::Purge { span }) => Job::Purge(Purge { span, piece: None }.into()),
+            (_, command) => Job::Write(command),
+        };
+        let clock = Clock { now_ms: clock_ms, once_ms };
+        let work = Work { job, ticket, meaning, clock, sender, charter, former, claim, stated: None };
+        Ok((Self::Work(work), Some(write)))
+    }
+
+    /// For an entry of this copy's own log.
+    pub fn of(payload: &[u8]) -> Option<Self> {
+        Self::read(payload, usize::MAX).ok().map(|(payload, _)| payload)
+    }
+
+    /// The result that it holds, if it is of a kind that holds one.
+    pub fn stated(&self) -> Option<&Written> {
+        match self {
+            Self::Work(work) => work.stated.as_ref().map(|it| &it.0),
+            Self::Other(action) if let Action::Write(written) = &**action => Some(written),
+            Self::Other(_) => None,
+        }
+    }
+}
+
+impl Work {
+    fn stated(written: Written, Run { meaning, once_ms, job, seal, .. }: Run) -> Self {
+        let job = match (job, &written.effects[..]) {
+            (Job::Set, [Effect { space: Space::Data, key, value: Some(value) }, ..]) => {
+                Job::Write(Command::One(Op::Set { key: key.clone(), value: value.clone() }))
+            }
+            (Job::Import, rows) => Job::Write(kv::backup::import_of(rows)),
+            (job, _) => job,
+        };
+        let (ticket, reply) = written.client.as_ref().map(|(ticket, reply)| (*ticket, reply)).unzip();
+        let claim = match job {
+            Job::Read(_, fingerprint, _) => read_claim(fingerprint),
+            _ => claim(job.command(), reply, &written.effects),
+        };
+        let (clock, Seal { sender, charter, former, .. }) =
+            (Clock { now_ms: written.clock_ms, once_ms }, &seal);
+        let (sender, charter, former) = (*sender, *charter, *former);
+        Self {
+            job,
+            ticket,
+            meaning,
+            clock,
+            sender,
+            charter,
+            former,
+            claim,
+            stated: Some((written, seal).into()),
+        }
+    }
+
+    /// The rows that upkeep is about.
+    pub fn rows(&self) -> &[Effect] {
+        self.stated.as_ref().map_or(&[], |it| &it.0.effects)
+    }
+
+    /// What stands for this result of it.
+    #[inline]
+    pub fn claim_of(&self, reply: Option<&Reply>, effects: &[Effect]) -> Claim {
+        match self.job {
+            Job::Read(..) => read_claim(Fingerprint::of(reply, effects)),
+            _ => claim(self.job.command(), reply, effects),
+        }
+    }
+}
+
+fn read_claim(fingerprint: Fingerprint) -> Claim {
+    Claim { hash: xxh3_64(&fingerprint.0), ..Claim::default() }
+}
+
+/// The keys that any copy may change when it runs a write, whatever it holds. `None` stands for all.
+#[inline]
+pub fn named_keys(command: &Command) -> Option<impl Iterator<Item = &Bytes>> {
+    let is_named = matches!(command, Command::One(_) | Command::Atomic { .. } | Command::Snapshot(_));
+    is_named.then(|| command.ops().iter().filter(|op| op.writes()).flat_map(Op::keys))
+}
+
+/// Entries store this, so it must never change.
+pub fn claim(command: Option<&Command>, reply: Option<&Reply>, effects: &[Effect]) -> Claim {
+    let mut encoded = SmallVec::<[u8; 64]>::new();
+    codec::encode_into(&reply, &mut encoded);
+    let (mut hash, mut bytes, mut unchanged) = (xxh3_64(&encoded), reply.map_or(0, kv::reply_bytes), 0);
+    for Effect { space, key, value } in effects {
+        let value = value.as_deref().inspect(|value| bytes += value.len()).map_or(0, xxh3_64);
+        hash = xxh3_64_with_seed(key, hash.rotate_left(8) ^ value ^ *space as u64);
+    }
+    let is_searched = |it: &&Command| !matches!(it, Command::One(Op::Set { .. })) && effects.len() <= 64;
+    if let Some(keys) = command.filter(is_searched).and_then(named_keys) {
+        for (bit, key) in (0..u64::BITS).zip(keys) {
+            unchanged |=
+                u64::from(!effects.iter().any(|it| it.space == Space::Data && it.key == *key)) << bit;
+        }
+    }
+    Claim { hash, unchanged, rows: effects.len() as u32, bytes: bytes as u32 }
+}
