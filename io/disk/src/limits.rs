@@ -40,8 +40,8 @@ pub const SHARES: usize = 32;
 /// Threads' heaps take about this much whatever the setting, so it comes off first, up to a quarter.
 pub const FIXED_BYTES: usize = 32 << 20;
 pub const MEMORY_MIN_BYTES: usize = 64 << 10;
-/// Puts are gathered up to this weight, so that their places in the cache can be prefetched together.
-pub const UNFILED_BYTES: usize = 32 << 10;
+/// A buffer's rows are found by 32 bits, and writes that are under way still enter a full one.
+pub const BUFFER_MAX_BYTES: usize = 1 << 30;
 /// The one that was recorded longest ago is forgotten first.
 pub const GAPS_MAX: usize = 256;
 /// A lookup hands back up to this many of the rows that it has read.

@@ -5,16 +5,15 @@
 //! each, and evicts those that have none left.
 
 use std::cell::Cell;
-use std::hash::BuildHasher;
 
 use countersign_types::Span;
 use countersign_types::disk::Space;
-use foldhash::quality::RandomState;
 use hashbrown::HashTable;
 use smallvec::SmallVec;
 
 use super::erased::{Erased, Stamp};
-use super::row::Row;
+use super::key::Key;
+use super::row::{Row, touch};
 
 /// A table that doubles holds up the event loop, so there are many, and each is small.
 const SHARDS: usize = 64;
@@ -49,8 +48,20 @@ struct Slot {
     row: Row,
 }
 
-fn weight(row: &Row) -> usize {
-    row.allocated_bytes() + OVERHEAD_BYTES
+/// An eighth is added for the allocator's size classes.
+fn weight(row_bytes: usize) -> usize {
+    row_bytes + row_bytes / 8 + OVERHEAD_BYTES
+}
+
+impl Slot {
+    fn weight(&self) -> usize {
+        weight(self.row.bytes().len())
+    }
+}
+
+#[inline]
+fn locate(hash: u64) -> (usize, Tag) {
+    (hash as usize % SHARDS, Tag((hash >> 32) as u32))
 }
 
 #[derive(Default)]
@@ -66,21 +77,24 @@ impl Shard {
         self.slots.find(tag.place(), |slot| slot.tag == tag)
     }
 
-    /// Returns its uses.
-    fn remove(&mut self, tag: Tag) -> Option<u8> {
-        let (slot, _) = self.slots.find_entry(tag.place(), |slot| slot.tag == tag).ok()?.remove();
-        self.bytes -= weight(&slot.row);
-        Some(slot.uses.get())
+    fn remove(&mut self, tag: Tag) {
+        if let Ok(entry) = self.slots.find_entry(tag.place(), |slot| slot.tag == tag) {
+            self.bytes -= entry.remove().0.weight();
+        }
     }
 
     /// No slot may have its tag.
     fn insert(&mut self, slot: Slot, max_bytes: usize) {
-        let Some(others_bytes) = max_bytes.checked_sub(weight(&slot.row)) else { return };
-        while self.bytes > others_bytes {
+        let Some(others_bytes) = max_bytes.checked_sub(slot.weight()) else { return };
+        self.shrink(others_bytes);
+        self.bytes += slot.weight();
+        self.slots.insert_unique(slot.tag.place(), slot, |slot| slot.tag.place());
+    }
+
+    fn shrink(&mut self, max_bytes: usize) {
+        while self.bytes > max_bytes {
             self.advance_hand();
         }
-        self.bytes += weight(&slot.row);
-        self.slots.insert_unique(slot.tag.place(), slot, |slot| slot.tag.place());
     }
 
     fn advance_hand(&mut self) {
@@ -90,14 +104,12 @@ impl Shard {
         let Ok(entry) = self.slots.get_bucket_entry(at) else { return };
         match entry.get().uses.get().checked_sub(1) {
             Some(uses) => entry.get().uses.set(uses),
-            None => self.bytes -= weight(&entry.remove().0.row),
+            None => self.bytes -= entry.remove().0.weight(),
         }
     }
 }
 
-/// Rows are filed under a hash with a secret seed, so clients cannot pick keys that crowd one part of a table.
 pub struct RowCache {
-    hasher: RandomState,
     shards: Vec<Shard>,
     shard_bytes: usize,
     erased: Erased,
@@ -106,7 +118,6 @@ pub struct RowCache {
 impl RowCache {
     pub fn new(bytes: usize) -> Self {
         Self {
-            hasher: RandomState::default(),
             shards: (0..SHARDS).map(|_| Shard::default()).collect(),
             shard_bytes: bytes / SHARDS,
             erased: Erased::default(),
@@ -118,26 +129,19 @@ impl RowCache {
         self.shard_bytes = bytes / SHARDS;
     }
 
-    #[inline]
-    fn locate(&self, space: Space, key: &[u8]) -> (usize, Tag) {
-        let hash = self.hasher.hash_one((space as u8, key));
-        (hash as usize % SHARDS, Tag((hash >> 32) as u32))
-    }
-
     /// In these short loops the processor waits for many keys' memory at once.
-    pub fn prefetch<'a>(&self, keys: impl Iterator<Item = (Space, &'a [u8])>, lines: usize) {
-        let places: SmallVec<[_; PREFETCHED_ROWS]> =
-            keys.map(|(space, key)| self.locate(space, key)).collect();
+    pub fn prefetch(&self, hashes: impl Iterator<Item = u64>) {
+        let places: SmallVec<[_; PREFETCHED_ROWS]> = hashes.map(locate).collect();
         let slots: SmallVec<[_; PREFETCHED_ROWS]> =
             places.iter().filter_map(|&(shard, tag)| self.shards[shard].find(tag)).collect();
-        slots.iter().for_each(|slot| slot.row.touch(lines));
+        slots.iter().for_each(|slot| touch(slot.row.bytes()));
     }
 
     #[inline]
-    pub fn get(&self, space: Space, key: &[u8]) -> Option<&Row> {
-        let (shard, tag) = self.locate(space, key);
+    pub fn get(&self, key: Key<'_>) -> Option<&Row> {
+        let (shard, tag) = locate(key.hash);
         let Slot { uses, stamp, row, .. } = self.shards[shard].find(tag)?;
-        if !row.is_for(space, key) || self.erased.hides(space, key, stamp.get()) {
+        if !row.is_for(key) || self.erased.hides(key.space, key.bytes, stamp.get()) {
             return None;
         }
         stamp.set(self.erased.now());
@@ -145,12 +149,14 @@ impl RowCache {
         Some(row)
     }
 
-    /// Keeps a row that was read, evicting others as needed. A `ONCE` id is seldom read twice.
-    pub fn admit(&mut self, space: Space, key: &[u8], row: Row) {
-        if space == Space::Once {
-            return;
-        }
-        let (shard, tag) = self.locate(space, key);
+    /// A `ONCE` id is seldom read twice.
+    pub fn takes(space: Space) -> bool {
+        space != Space::Once
+    }
+
+    /// Keeps a row that was read, evicting others as needed.
+    pub fn admit(&mut self, hash: u64, row: Row) {
+        let (shard, tag) = locate(hash);
         self.shards[shard].remove(tag);
         let slot = Slot { tag, uses: 0.into(), stamp: self.erased.now().into(), row };
         self.shards[shard].insert(slot, self.shard_bytes);
@@ -164,21 +170,23 @@ impl RowCache {
         }
     }
 
-    /// Hashing comes first, so that the processor waits for many of the lookups at once.
-    pub fn forget<'a>(&mut self, space: Space, keys: impl Iterator<Item = &'a [u8]>) {
-        let places: SmallVec<[_; 1]> = keys.map(|key| self.locate(space, key)).collect();
-        places.into_iter().for_each(|(shard, tag)| _ = self.shards[shard].remove(tag));
+    pub fn forget(&mut self, key: Key<'_>) {
+        let (shard, tag) = locate(key.hash);
+        self.shards[shard].remove(tag);
     }
 
     /// Takes note of a write. A client's new key gets in only if there is room, so that a stream of writes evicts
     /// nothing.
-    pub fn update(&mut self, space: Space, row: &Row) {
-        let (shard, tag) = self.locate(space, row.key());
-        let shard = &mut self.shards[shard];
-        let has_room = shard.bytes + weight(row) <= self.shard_bytes;
-        if let Some(uses) = shard.remove(tag).or((space == Space::Data && has_room).then_some(0)) {
-            let slot = Slot { tag, uses: uses.into(), stamp: self.erased.now().into(), row: row.clone() };
-            shard.insert(slot, self.shard_bytes);
+    pub fn update(&mut self, key: Key<'_>, value: Option<&[u8]>) {
+        let ((shard, tag), stamp) = (locate(key.hash), self.erased.now().into());
+        let (shard, bytes) = (&mut self.shards[shard], weight(Row::length(key, value)));
+        if let Some(slot) = shard.slots.find_mut(tag.place(), |slot| slot.tag == tag) {
+            shard.bytes = shard.bytes - slot.weight() + bytes;
+            slot.row.set(key, value);
+            slot.stamp = stamp;
+            shard.shrink(self.shard_bytes);
+        } else if key.space == Space::Data && shard.bytes + bytes <= self.shard_bytes {
+            shard.insert(Slot { tag, uses: 0.into(), stamp, row: Row::new(key, value) }, self.shard_bytes);
         }
     }
 }
@@ -191,10 +199,11 @@ mod tests {
     fn rows_in_use_outlast_a_stream_of_others_and_the_cache_keeps_to_its_size() {
         let mut cache = RowCache::new(4 << 20);
         let mut read = |number: u32| {
-            let key = number.to_be_bytes();
-            let was_cached = cache.get(Space::Data, &key).is_some();
+            let bytes = number.to_be_bytes();
+            let key = Key::new(Space::Data, &bytes);
+            let was_cached = cache.get(key).is_some();
             if !was_cached {
-                cache.admit(Space::Data, &key, Row::new(Space::Data, &key, Some(&[0; 200])));
+                cache.admit(key.hash, Row::new(key, Some(&[0; 200])));
             }
             was_cached
         };
@@ -205,7 +214,7 @@ mod tests {
         }
         assert!(hits > 195_000, "{hits}");
         for shard in &cache.shards {
-            assert_eq!(shard.bytes, shard.slots.iter().map(|slot| weight(&slot.row)).sum());
+            assert_eq!(shard.bytes, shard.slots.iter().map(Slot::weight).sum());
             assert!(shard.bytes <= cache.shard_bytes);
         }
     }

@@ -72,8 +72,8 @@ fn write(shared: &Shared, frozen: &Frozen, stop: &Stop) -> io::Result<()> {
 }
 
 fn outermost_row(frozen: &Frozen, space: Space, span: &Span, reverse: bool) -> Option<Bytes> {
-    let owed = frozen.buffer.deferred.scan((space, span, reverse), |_, _| Ok(None));
-    let sources = owed.into_iter().chain(frozen.buffer.scan(space, span.clone(), reverse));
+    let owed = frozen.buffer.deferred.scan((space, span, reverse), true, |_| Ok(None));
+    let sources = owed.into_iter().chain([frozen.buffer.scan((space, span, reverse), true)]);
     let entries = Merged::new(sources, reverse).expect("memory is readable");
     entries.flatten().find(|entry| entry.value.is_some()).map(|entry| Bytes::copy_from_slice(entry.key()))
 }
@@ -89,9 +89,10 @@ fn write_run(shared: &Shared, frozen: &Frozen, space: Space) -> io::Result<Run> 
     let owed = version.as_ref().map(|version| {
         deferred::settle((&frozen.buffer.deferred, &frozen.buffer.erased), version, &shared.tables)
     });
-    for entry in
-        Merged::new(owed.into_iter().chain(frozen.buffer.scan(space, Span::default(), false)), false)?
-    {
+    for entry in Merged::new(
+        owed.into_iter().chain([frozen.buffer.scan((space, &Span::default(), false), true)]),
+        false,
+    )? {
         let entry = entry?;
         while cuts.next_if(|cut| ***cut <= *entry.key()).is_some() {
             writer.end_table()?;

@@ -14,102 +14,93 @@ use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 use super::erased::Erased;
+use super::key::Key;
+use super::log::Log;
 use super::manifest::Version;
-use super::merge::{Source, around};
-use super::row::Row;
-use super::stack::{Item, MOST_UNSORTED, Stack};
+use super::merge::{Source, around, or_failed};
 use super::table::{Entry, Tables};
-use super::written::Written;
 use crate::limits::*;
 
 /// Gives a row of what lies beneath a buffer.
-pub trait Beneath: Fn(Space, &[u8]) -> io::Result<Option<ByteView>> {}
+pub trait Beneath: Fn(Key<'_>) -> io::Result<Option<ByteView>> {}
 
-impl<F: Fn(Space, &[u8]) -> io::Result<Option<ByteView>>> Beneath for F {}
+impl<F: Fn(Key<'_>) -> io::Result<Option<ByteView>>> Beneath for F {}
 
 /// A note's value is this and then the old value, if the buffer had that. Otherwise it is the row's space and key.
 const READ: u8 = u8::MAX;
 
 /// The old value that a note stands for, or `None` if an earlier checkpoint has one under its key.
-fn unless_earlier(note: &Row, beneath: &impl Beneath) -> io::Result<Option<ByteView>> {
-    if beneath(Space::Past, note.key())?.is_some() {
+fn unless_earlier(note: &Entry, beneath: &impl Beneath) -> io::Result<Option<ByteView>> {
+    if beneath(Key::new(Space::Past, note.key()))?.is_some() {
         return Ok(None);
     }
-    let noted = note.entry().value.expect("a note has a value");
+    let noted = note.value.as_ref().expect("a note has a value");
     Ok(Some(match noted[0] {
         READ => noted.slice(1..),
-        space => old_value::encode(beneath(Space::ALL[usize::from(space)], &noted[1..])?.as_deref()).into(),
+        space => {
+            old_value::encode(beneath(Key::new(Space::ALL[usize::from(space)], &noted[1..]))?.as_deref())
+                .into()
+        }
     }))
 }
 
-fn read(note: &Row, beneath: &impl Beneath) -> io::Result<Option<ByteView>> {
-    unless_earlier(note, beneath)?.map_or_else(|| beneath(Space::Past, note.key()), |value| Ok(Some(value)))
+fn read(note: Entry, beneath: &impl Beneath) -> io::Result<Entry> {
+    let value = match unless_earlier(&note, beneath)? {
+        None => beneath(Key::new(Space::Past, note.key()))?,
+        noted => noted,
+    };
+    Ok(Entry { value, ..note })
 }
 
 /// Notes, by their keys in [`Space::Past`]. The buffer's rows and deleted spans are all newer.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub struct Deferred {
-    notes: Stack,
-    written: Written,
+    pub notes: Log,
 }
 
 impl Deferred {
-    /// It adds its keys to the buffer's filter.
-    pub fn new(written: Written) -> Self {
-        Self { notes: Stack::default(), written }
+    pub fn holds(&self, key: Key<'_>) -> bool {
+        key.space == Space::Past && self.notes.get(key).is_some()
     }
 
-    pub fn within<'a>(&self, spans: impl Iterator<Item = &'a Span>) -> Self {
-        Self { notes: self.notes.within(spans), written: self.written.clone() }
-    }
-
-    fn note(&self, key: &[u8]) -> Option<&Row> {
-        let find = || self.notes.get_unsorted(key).or_else(|| self.notes.get_sorted(key));
-        Some(&self.written.may_hold(key).then(find)??.row)
-    }
-
-    pub fn holds(&self, key: &[u8]) -> bool {
-        self.note(key).is_some()
-    }
-
-    /// `buffered` is the buffer's own news of the row. Returns the memory that the note takes.
-    pub fn add(&mut self, under: &[u8], (space, key): (Space, &[u8]), buffered: Option<Row>) -> usize {
+    /// `buffered` is the buffer's own news of the row.
+    pub fn add(&mut self, under: Key<'_>, key: Key<'_>, buffered: Option<Option<ByteView>>) {
         let mut noted = SmallVec::<[u8; 128]>::new();
-        noted.push(if buffered.is_some() { READ } else { space as u8 });
+        noted.push(if buffered.is_some() { READ } else { key.space as u8 });
         match buffered {
-            Some(row) => noted.extend_from_slice(&old_value::encode(row.entry().value.as_deref())),
-            None => noted.extend_from_slice(key),
+            Some(value) => noted.extend_from_slice(&old_value::encode(value.as_deref())),
+            None => noted.extend_from_slice(key.bytes),
         }
-        let note = Row::new(Space::Past, under, Some(&noted));
-        let bytes = note.weight();
-        self.written.add(under);
-        self.notes.unsorted.push(Item::new(note, 0));
-        if self.notes.unsorted.len() >= MOST_UNSORTED {
-            self.sort();
-        }
-        bytes
-    }
-
-    pub fn sort(&mut self) {
-        self.notes.sort(&mut |_| unreachable!("no key is noted twice"));
+        self.notes.put(under, Some(&noted), 0);
     }
 
     /// A row of what lies beneath, with these old values added.
-    pub fn get(&self, space: Space, key: &[u8], beneath: impl Beneath) -> io::Result<Option<ByteView>> {
-        match (space == Space::Past).then(|| self.note(key)).flatten() {
-            Some(note) => read(note, &beneath),
-            None => beneath(space, key),
+    #[inline]
+    pub fn get(&self, key: Key<'_>, beneath: impl Beneath) -> io::Result<Option<ByteView>> {
+        match (key.space == Space::Past).then(|| self.notes.get(key)).flatten() {
+            Some(place) => Ok(read(self.notes.entry(place).0, &beneath)?.value),
+            None => beneath(key),
         }
     }
 
-    /// `None` for any other space than theirs. They must be sorted, and the span must not be empty.
+    fn notes_in<'a>(
+        &'a self,
+        span: &Span,
+        reverse: bool,
+        may_wait: bool,
+    ) -> io::Result<impl Iterator<Item = Entry> + use<'a>> {
+        Ok(self.notes.scan((Space::Past, span, reverse), may_wait)?.map(|place| self.notes.entry(place).0))
+    }
+
+    /// `None` for any other space than theirs. The span must not be empty.
     pub fn scan<'a>(
         &'a self,
         (space, span, reverse): (Space, &Span, bool),
+        may_wait: bool,
         beneath: impl Beneath + 'a,
     ) -> Option<Source<'a>> {
-        let entry = move |note: &Item| Ok(Entry { value: read(&note.row, &beneath)?, ..note.row.entry() });
-        (space == Space::Past).then(|| -> Source<'a> { Box::new(self.notes.scan(span, reverse).map(entry)) })
+        let notes = (space == Space::Past).then(|| self.notes_in(span, reverse, may_wait))?;
+        Some(or_failed(notes.map(|notes| notes.map(move |note| read(note, &beneath)))))
     }
 }
 
@@ -172,17 +163,18 @@ pub fn settle<'a>(
     let all = Span::default();
     around(&all, erased.within(Space::Past, &all), false, move |span| {
         let (unwaiting, mut fetched_rows) = (tables.unwaiting(), 0_usize);
-        let waiting = move |space, key: &[u8]| version.get(tables, space, key);
-        Box::new(deferred.notes.scan(&span, false).filter_map(move |Item { row: note, .. }| {
+        let waiting = move |key: Key<'_>| version.get(tables, key.space, key.bytes);
+        Box::new(deferred.notes_in(&span, false, true).expect("it may wait").filter_map(move |note| {
             fetched_rows = fetched_rows.saturating_sub(1);
-            let mut value = unless_earlier(note, &|space, key: &[u8]| version.get(&unwaiting, space, key));
+            let mut value =
+                unless_earlier(&note, &|key: Key<'_>| version.get(&unwaiting, key.space, key.bytes));
             if value.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock) {
                 if fetched_rows == 0 {
                     fetched_rows = fetch(deferred, note.key(), &waiting);
                 }
-                value = unless_earlier(note, &waiting);
+                value = unless_earlier(&note, &waiting);
             }
-            Some(value.transpose()?.map(|value| Entry { value: Some(value), ..note.entry() }))
+            Some(value.transpose()?.map(|value| Entry { value: Some(value), ..note }))
         }))
     })
 }
@@ -190,11 +182,15 @@ pub fn settle<'a>(
 /// Brings the rows from `first` on into the caches, so that the disk has several reads at once. Returns how many.
 fn fetch(deferred: &Deferred, first: &[u8], beneath: &(impl Beneath + Sync)) -> usize {
     let from = Span { start: Bytes::copy_from_slice(first), end: None };
-    let notes: Vec<_> = deferred.notes.scan(&from, false).take(FETCHING_THREADS * FETCHED_ROWS).collect();
+    let notes: Vec<_> = deferred
+        .notes_in(&from, false, true)
+        .expect("it may wait")
+        .take(FETCHING_THREADS * FETCHED_ROWS)
+        .collect();
     thread::scope(|scope| {
         for part in notes.chunks(FETCHED_ROWS) {
             // The caller makes every read again, and meets any error itself.
-            let read = move || part.iter().for_each(|note| _ = unless_earlier(&note.row, beneath));
+            let read = move || part.iter().for_each(|note| _ = unless_earlier(note, beneath));
             thread::Builder::new().spawn_scoped(scope, read).ok();
         }
     });

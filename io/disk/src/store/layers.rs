@@ -1,6 +1,6 @@
 //! Reads the buffer, the frozen buffer and the runs as one store.
 
-use std::{io, iter};
+use std::io;
 
 use byteview::ByteView;
 use countersign_types::Span;
@@ -8,9 +8,9 @@ use countersign_types::disk::{Space, Visit};
 
 use super::buffer::Buffer;
 use super::deferred::Beneath;
+use super::key::Key;
 use super::manifest::Version;
 use super::merge::{Source, around, merged};
-use super::row::Row;
 use super::shared::View;
 use super::table::Tables;
 
@@ -22,37 +22,32 @@ pub struct Layers<'a> {
 }
 
 impl Layers<'_> {
-    /// The key must fit in a [`Row`].
-    pub fn get(self, space: Space, key: &[u8]) -> io::Result<Row> {
-        let frozen = || self.view.frozen.as_ref().filter(|_| space != Space::Past)?.buffer.get(space, key);
-        if let Some(row) = self.buffer.get(space, key).or_else(frozen) {
-            return Ok(row);
+    /// The value may keep a whole chunk or block alive.
+    pub fn get(self, key: Key<'_>) -> io::Result<Option<ByteView>> {
+        match self.buffer.get(key) {
+            Some(value) => Ok(value),
+            None => self.buffer.deferred.get(key, |key| self.saved(key)),
         }
-        let value = match space {
-            Space::Past => self.buffer.deferred.get(space, key, |space, key| self.saved(space, key)),
-            _ => self.in_runs(space, key),
-        };
-        Ok(Row::new(space, key, value?.as_deref()))
     }
 
     /// A row as it was at the last call for a checkpoint.
-    fn saved(self, space: Space, key: &[u8]) -> io::Result<Option<ByteView>> {
-        let Some(frozen) = &self.view.frozen else { return self.in_runs(space, key) };
-        match frozen.buffer.get(space, key) {
-            Some(row) => Ok(row.entry().value),
-            None => frozen.buffer.deferred.get(space, key, |space, key| self.in_runs(space, key)),
+    fn saved(self, key: Key<'_>) -> io::Result<Option<ByteView>> {
+        let Some(frozen) = &self.view.frozen else { return self.in_runs(key) };
+        match frozen.buffer.get(key) {
+            Some(value) => Ok(value),
+            None => frozen.buffer.deferred.get(key, |key| self.in_runs(key)),
         }
     }
 
-    fn in_runs(self, space: Space, key: &[u8]) -> io::Result<Option<ByteView>> {
-        self.view.version.get(self.tables, space, key)
+    fn in_runs(self, key: Key<'_>) -> io::Result<Option<ByteView>> {
+        self.view.version.get(self.tables, key.space, key.bytes)
     }
 
     pub fn scan(self, space: Space, span: &Span, reverse: bool, visit: Visit<'_>) -> io::Result<()> {
         if span.is_empty() {
             return Ok(());
         }
-        let Version { spaces, gaps, .. } = &*self.view.version;
+        let (Version { spaces, gaps, .. }, may_wait) = (&*self.view.version, self.tables.may_wait);
         let runs = move |part: Span| {
             gaps[space as usize].scan(&part, reverse, move |part| {
                 merged(
@@ -63,13 +58,11 @@ impl Layers<'_> {
         };
         let saved = move |part: Span| match &self.view.frozen {
             Some(frozen) => {
-                over(&frozen.buffer, space, part, reverse, runs, move |space, key| self.in_runs(space, key))
+                over(&frozen.buffer, (space, &part, reverse), may_wait, runs, move |key| self.in_runs(key))
             }
             None => runs(part),
         };
-        for entry in
-            over(self.buffer, space, span.clone(), reverse, saved, |space, key| self.saved(space, key))
-        {
+        for entry in over(self.buffer, (space, span, reverse), may_wait, saved, |key| self.saved(key)) {
             let entry = entry?;
             if !visit(entry.key(), entry.value.as_deref()) {
                 break;
@@ -82,16 +75,15 @@ impl Layers<'_> {
 /// Reads a buffer together with what it does not hide of all that lies `beneath`.
 fn over<'a>(
     buffer: &'a Buffer,
-    space: Space,
-    span: Span,
-    reverse: bool,
+    (space, span, reverse): (Space, &Span, bool),
+    may_wait: bool,
     mut beneath: impl FnMut(Span) -> Source<'a> + 'a,
     get: impl Beneath + Copy + 'a,
 ) -> Source<'a> {
-    let beneath = move |part: Span| match buffer.deferred.scan((space, &part, reverse), get) {
+    let beneath = move |part: Span| match buffer.deferred.scan((space, &part, reverse), may_wait, get) {
         Some(owed) => merged([beneath(part), owed], reverse),
         None => beneath(part),
     };
-    let beneath = around(&span, buffer.erased.within(space, &span), reverse, beneath);
-    merged(iter::once(beneath).chain(buffer.scan(space, span, reverse)), reverse)
+    let beneath = around(span, buffer.erased.within(space, span), reverse, beneath);
+    merged([beneath, buffer.scan((space, span, reverse), may_wait)], reverse)
 }

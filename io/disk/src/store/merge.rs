@@ -33,8 +33,12 @@ pub fn around<'a>(
 
 /// [`Merged`] as a source of its own.
 pub fn merged<'a>(oldest_first: impl IntoIterator<Item = Source<'a>>, reverse: bool) -> Source<'a> {
-    match Merged::new(oldest_first, reverse) {
-        Ok(merged) => Box::new(merged),
+    or_failed(Merged::new(oldest_first, reverse))
+}
+
+pub fn or_failed<'a>(source: io::Result<impl Iterator<Item = io::Result<Entry>> + 'a>) -> Source<'a> {
+    match source {
+        Ok(source) => Box::new(source),
         Err(error) => Box::new(iter::once(Err(error))),
     }
 }

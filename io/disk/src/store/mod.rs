@@ -10,7 +10,6 @@
 //! Rows reach disk only through a checkpoint, which freezes the whole buffer at once. That is why a crash
 //! leaves exactly the state at one checkpoint.
 
-mod batch;
 mod buffer;
 mod cache;
 mod checkpoint;
@@ -19,10 +18,13 @@ mod deferred;
 mod erased;
 mod gaps;
 mod hollow;
+mod key;
 mod layers;
+mod log;
 mod manifest;
 mod merge;
 mod moment;
+mod order;
 pub mod peek;
 mod plan;
 mod purge;
@@ -35,10 +37,8 @@ mod salvage;
 mod sample;
 mod shared;
 mod sink;
-mod stack;
 mod table;
 mod trim;
-mod written;
 
 use std::any::Any;
 use std::path::Path;
@@ -60,11 +60,12 @@ use crate::{Options, Wake};
 use buffer::Buffer;
 use cache::RowCache;
 use deferred::Recent;
+use key::{KEY_MAX_BYTES, Key};
 use layers::Layers;
 use manifest::Manifest;
 use moment::{Held, Moment};
 use readers::{Found, Readers, Subject};
-use row::{KEY_MAX_BYTES, Row};
+use row::Row;
 use shared::{Frozen, Retired, Shared, View};
 use table::Tables;
 
@@ -73,9 +74,6 @@ pub const FOLDER: &str = "store";
 /// So many single deletes may be a span's, and are saved as soon, for compaction to [cut out](hollow).
 const MANY_DELETES: u64 = 4 * hollow::LEAST_TOMBSTONES;
 
-/// The processor sees the rest of a row coming by itself, once it has loaded this many lines of memory.
-const READ_LINES: usize = 6;
-
 /// The [`Store`] in `DIR/store`.
 pub struct DirStore {
     readers: Readers,
@@ -83,9 +81,7 @@ pub struct DirStore {
     _compactor: Worker,
     unwaiting: Tables,
     shared: Arc<Shared>,
-    /// The latest puts, which enter the buffer and the cache together, and before anything reads either.
-    unfiled: Vec<(Space, Row)>,
-    unfiled_bytes: usize,
+    /// Its latest puts are filed, and enter the cache, together and before anything reads either.
     buffer: Buffer,
     /// Whether the buffer holds a delete of a client's key.
     frees_space: bool,
@@ -149,9 +145,7 @@ impl DirStore {
             readers: Readers::new(&shared),
             unwaiting: shared.tables.unwaiting(),
             shared,
-            unfiled: Vec::new(),
-            unfiled_bytes: 0,
-            buffer: Buffer::new(CHECKPOINT_SHARE * share_bytes),
+            buffer: Buffer::default(),
             frees_space: false,
             deletes: 0,
             cache: RowCache::new(ROW_CACHE_SHARE * share_bytes),
@@ -192,27 +186,20 @@ impl DirStore {
 
     #[inline]
     fn file_puts(&mut self) {
-        if !self.unfiled.is_empty() {
+        if self.buffer.rows.unfiled().len() > 0 {
             self.file_some_puts();
         }
     }
 
     fn file_some_puts(&mut self) {
-        self.cache.prefetch(self.unfiled.iter().map(|(space, row)| (*space, row.key())), 1);
-        for (space, row) in self.unfiled.drain(..) {
-            self.cache.update(space, &row);
-            self.buffer.put(space, row);
-        }
-        self.unfiled_bytes = 0;
-    }
-
-    fn sort(&mut self, spaces: &[Space]) {
-        self.file_puts();
-        spaces.iter().for_each(|&space| self.buffer.sort(space));
+        let puts = self.buffer.rows.unfiled().filter(|(key, _)| RowCache::takes(key.space));
+        self.cache.prefetch(puts.clone().map(|(key, _)| key.hash));
+        puts.for_each(|(key, value)| self.cache.update(key, value));
+        self.buffer.rows.file();
     }
 
     fn moment(&mut self) -> Moment {
-        self.sort(&Space::ALL);
+        self.file_puts();
         Moment { buffer: self.buffer.clone(), view: self.shared.view() }
     }
 
@@ -220,10 +207,11 @@ impl DirStore {
     fn admit(&mut self, Found { checkpoints, rows }: Found) {
         if checkpoints == Some(self.checkpoints) && !rows.is_empty() {
             self.file_puts();
-            for (space, row) in rows {
-                let newest = self.buffer.get(space, row.key()).unwrap_or_else(|| row.clone());
-                if space != Space::Past || !self.buffer.deferred.holds(row.key()) {
-                    self.cache.admit(space, row.key(), newest);
+            for row in rows {
+                let key = row.key();
+                if !self.buffer.deferred.holds(key) {
+                    let newer = self.buffer.get(key).map(|value| Row::new(key, value.as_deref()));
+                    self.cache.admit(key.hash, newer.unwrap_or(row));
                 }
             }
         }
@@ -236,9 +224,17 @@ impl DirStore {
         read: impl FnOnce(Layers<'_>) -> io::Result<T>,
     ) -> Result<Option<T>, DiskError> {
         let tables = if may_wait { &self.shared.tables } else { &self.unwaiting };
-        match read(Layers { buffer: &self.buffer, view: &self.shared.view(), tables }) {
+        match read(Layers { buffer: &self.buffer, view: &lock(&self.shared.view), tables }) {
             Err(error) if !may_wait && error.kind() == io::ErrorKind::WouldBlock => Ok(None),
             result => result.map(Some).map_err(|error| tables.folder.error(&error)),
+        }
+    }
+
+    #[inline]
+    fn cached(&self, key: Key<'_>) -> Option<Option<Bytes>> {
+        match RowCache::takes(key.space).then(|| self.cache.get(key)).flatten() {
+            Some(row) => Some(row.value(key)),
+            None => (key.bytes.len() > KEY_MAX_BYTES).then_some(None),
         }
     }
 
@@ -248,12 +244,18 @@ impl DirStore {
         space: Space,
         key: &[u8],
     ) -> Result<Option<Option<Bytes>>, DiskError> {
-        if let Some(value) = self.get_cached(space, key) {
+        self.file_puts();
+        let key = Key::new(space, key);
+        if let Some(value) = self.cached(key) {
             return Ok(Some(value));
         }
-        let Some(row) = self.read(may_wait, |layers| layers.get(space, key))? else { return Ok(None) };
-        let value = row.value();
-        self.cache.admit(space, key, row);
+        let Some(found) = self.read(may_wait, |layers| layers.get(key))? else { return Ok(None) };
+        if !RowCache::takes(space) {
+            return Ok(Some(found.as_deref().map(Bytes::copy_from_slice)));
+        }
+        let row = Row::new(key, found.as_deref());
+        let value = row.value(key);
+        self.cache.admit(key.hash, row);
         Ok(Some(value))
     }
 }
@@ -282,7 +284,7 @@ impl Rows for DirStore {
     }
 
     fn scan(&mut self, space: Space, span: &Span, reverse: bool, visit: Visit<'_>) -> Result<(), DiskError> {
-        self.sort(&[space]);
+        self.file_puts();
         self.read(true, |layers| layers.scan(space, span, reverse, visit)).map(drop)
     }
 }
@@ -290,7 +292,7 @@ impl Rows for DirStore {
 impl Store for DirStore {
     fn get_cached(&mut self, space: Space, key: &[u8]) -> Option<Option<Bytes>> {
         self.file_puts();
-        self.cache.get(space, key).map(Row::value).or((key.len() > KEY_MAX_BYTES).then_some(None))
+        self.cached(Key::new(space, key))
     }
 
     fn get_warm(&mut self, space: Space, key: &[u8]) -> Result<Option<Option<Bytes>>, DiskError> {
@@ -304,12 +306,12 @@ impl Store for DirStore {
         reverse: bool,
         visit: Visit<'_>,
     ) -> Result<bool, DiskError> {
-        self.sort(&[space]);
+        self.file_puts();
         Ok(self.read(false, |layers| layers.scan(space, span, reverse, visit))?.is_some())
     }
 
     fn prefetch(&mut self, keys: &mut dyn Iterator<Item = &[u8]>) {
-        self.cache.prefetch(keys.map(|key| (Space::Data, key)), READ_LINES);
+        self.cache.prefetch(keys.map(|key| Key::new(Space::Data, key).hash));
     }
 
     fn spawn_read(&mut self, queue: Queue, job: Job) {
@@ -345,10 +347,7 @@ impl Store for DirStore {
             self.kept.forget(key);
         }
         self.deletes += u64::from(value.is_none() && space == Space::Data);
-        let row = Row::new(space, key, value);
-        self.unfiled_bytes += row.weight();
-        self.unfiled.push((space, row));
-        if self.unfiled_bytes >= UNFILED_BYTES.min(self.share_bytes / 2) {
+        if self.buffer.rows.push(Key::new(space, key), value, self.buffer.erased.now()) {
             self.file_puts();
         }
     }
@@ -358,18 +357,18 @@ impl Store for DirStore {
             return;
         }
         self.file_puts();
-        match self.buffer.get(Space::Past, under) {
-            None if !self.buffer.deferred.holds(under) => {
-                self.cache.forget(Space::Past, [under].into_iter());
-                self.buffer.bytes +=
-                    self.buffer.deferred.add(under, (space, key), self.buffer.get(space, key));
+        let (row, past) = (Key::new(space, key), Key::new(Space::Past, under));
+        match self.buffer.get(past) {
+            None if !self.buffer.deferred.holds(past) => {
+                self.cache.forget(past);
+                self.buffer.deferred.add(past, row, self.buffer.get(row));
                 self.owed.0 += 1;
                 if self.owed.0.is_multiple_of(NOTES_PER_LOOK) {
                     self.owed.1 = deferred::pressure(self.owed.0, self.usage());
                 }
             }
             // The deletion would hide a note.
-            Some(row) if !row.has_value() => match self.get(space, key) {
+            Some(None) => match self.get(space, key) {
                 Ok(old) => self.write(Space::Past, under, Some(&old_value::encode(old.as_deref()))),
                 Err(error) => _ = self.shared.failure.set(error),
             },
@@ -383,14 +382,11 @@ impl Store for DirStore {
         if rows.is_empty() || !keys().all(|key| self.fits(key)) {
             return;
         }
-        self.sort(&[space]);
-        if self.buffer.has_place_for(space, span) {
-            // The cache may remember an older value, or that a key was absent.
-            self.cache.forget(space, keys());
-            self.buffer.put_batch(space, span.clone(), rows);
-        } else {
-            rows.iter().for_each(|(key, value)| self.write(space, key, Some(value)));
-        }
+        self.file_puts();
+        let keys: Vec<_> = keys().map(|key| Key::new(space, key)).collect();
+        // The cache may remember an older value, or that a key was absent.
+        keys.iter().for_each(|key| self.cache.forget(*key));
+        self.buffer.put_copied(space, span, keys.into_iter().zip(rows.iter().map(|(_, value)| &value[..])));
     }
 
     fn delete_span(&mut self, space: Space, span: &Span) {
@@ -407,13 +403,14 @@ impl Store for DirStore {
     }
 
     fn checkpoint(&mut self) -> u64 {
-        self.sort(&Space::ALL);
+        self.file_puts();
+        let next = self.buffer.successor();
         let mut view = lock(&self.shared.view);
         assert!(view.frozen.is_none(), "the last checkpoint is not durable yet");
         self.checkpoints += 1;
         self.owed = (0, Pressure::Low);
         (self.frees_space, self.deletes, self.last_checkpoint) = (false, 0, Some(Instant::now()));
-        let buffer = mem::replace(&mut self.buffer, Buffer::new(CHECKPOINT_SHARE * self.share_bytes));
+        let buffer = mem::replace(&mut self.buffer, next);
         view.frozen =
             Some(Arc::new(Frozen { number: self.checkpoints, buffer, settles_damage: self.damage_taken }));
         drop(view);
@@ -424,7 +421,7 @@ impl Store for DirStore {
     }
 
     fn checkpointed(&mut self) -> Result<u64, DiskError> {
-        self.shared.buffered_bytes.store(self.buffer.bytes as u64, Ordering::Relaxed);
+        self.shared.buffered_bytes.store(self.buffer.bytes() as u64, Ordering::Relaxed);
         // A small store has few indexes and filters, and rows get the room that those leave.
         self.cache.resize(ROW_CACHE_SHARE * self.share_bytes + self.shared.tables.unused_cache_bytes());
         match self.shared.failure.get() {
@@ -434,9 +431,10 @@ impl Store for DirStore {
     }
 
     fn pressure(&self) -> Pressure {
-        if self.buffer.bytes >= BUFFER_SHARE * self.share_bytes {
+        let share_bytes = self.share_bytes.min(BUFFER_MAX_BYTES / BUFFER_SHARE);
+        if self.buffer.bytes() >= BUFFER_SHARE * share_bytes {
             Pressure::Stalled
-        } else if self.buffer.bytes >= CHECKPOINT_SHARE * self.share_bytes || self.should_hurry() {
+        } else if self.buffer.bytes() >= CHECKPOINT_SHARE * share_bytes || self.should_hurry() {
             Pressure::WantsCheckpoint.max(self.owed.1)
         } else {
             self.owed.1
@@ -450,9 +448,8 @@ impl Store for DirStore {
     fn usage(&self) -> Usage {
         let view = self.shared.view();
         let buffers = view.frozen.iter().map(|frozen| &frozen.buffer).chain([&self.buffer]);
-        let keys =
-            view.version.keys + buffers.clone().map(|buffer| buffer.keys[Space::Data as usize]).sum::<u64>();
-        let buffered_bytes = buffers.map(|buffer| buffer.bytes as u64).sum::<u64>();
+        let keys = view.version.keys + buffers.clone().map(|buffer| buffer.rows.keys).sum::<u64>();
+        let buffered_bytes = buffers.map(|buffer| buffer.bytes() as u64).sum::<u64>();
         Usage {
             stored_bytes: view.version.bytes + buffered_bytes,
             row_bytes: view.version.row_bytes + buffered_bytes,

@@ -8,10 +8,12 @@ use std::{io, mem};
 use countersign_types::disk::{DiskError, Job, Queue, Rows, Space, Visit};
 use countersign_types::{Bytes, Span};
 
+use super::cache::RowCache;
+use super::key::{KEY_MAX_BYTES, Key};
 use super::layers::Layers;
 use super::moment::{Held, Moment};
 use super::queue::WorkQueue;
-use super::row::{KEY_MAX_BYTES, Row};
+use super::row::Row;
 use super::shared::Shared;
 use crate::limits::*;
 use crate::worker::{Stop, Worker, lock};
@@ -52,7 +54,7 @@ pub struct Found {
     /// How many checkpoints had begun by then. Until the next, the buffer holds every write since.
     /// `None` for a frozen view, whose rows may be of any age.
     pub checkpoints: Option<u64>,
-    pub rows: Vec<(Space, Row)>,
+    pub rows: Vec<Row>,
 }
 
 type Finished = (Box<dyn Any + Send>, Found);
@@ -131,7 +133,6 @@ fn run(shared: &Shared, queue: Queue, tasks: &WorkQueue<Task>, results: &Results
             shared.met_tombstones.store(true, Ordering::Relaxed);
         }
         let found = Found { checkpoints, rows: reader.found };
-        // While a clone of the buffer lives, each write to the buffer copies a path of its tree.
         drop((buffer, view));
         results.progress.fetch_add(1, Ordering::Relaxed);
         results.unfinished[queue as usize].fetch_sub(1, Ordering::Relaxed);
@@ -149,7 +150,7 @@ fn run(shared: &Shared, queue: Queue, tasks: &WorkQueue<Task>, results: &Results
 struct Reader<'a> {
     layers: Layers<'a>,
     queue: Queue,
-    found: Vec<(Space, Row)>,
+    found: Vec<Row>,
     tombstones: usize,
     results: &'a Results,
     stop: &'a Stop,
@@ -170,10 +171,11 @@ impl Rows for Reader<'_> {
             return Ok(None);
         }
         self.results.progress.fetch_add(1, Ordering::Relaxed);
-        let row = self.checked(self.layers.get(space, key))?;
-        let value = row.value();
-        if self.queue == Queue::Lookup && self.found.len() < FOUND_ROWS_MAX {
-            self.found.push((space, row));
+        let key = Key::new(space, key);
+        let row = Row::new(key, self.checked(self.layers.get(key))?.as_deref());
+        let value = row.value(key);
+        if self.queue == Queue::Lookup && RowCache::takes(space) && self.found.len() < FOUND_ROWS_MAX {
+            self.found.push(row);
         }
         Ok(value)
     }

@@ -1,4 +1,4 @@
-//! A key and its value in memory.
+//! A key and its value, as the cache holds them.
 
 use std::hint::black_box;
 
@@ -7,78 +7,73 @@ use countersign_types::Bytes;
 use countersign_types::disk::Space;
 use smallvec::SmallVec;
 
-use super::table::Entry;
+use super::key::Key;
 
-/// A key has 16 bits of length, and tables of earlier formats add a byte to it.
-pub const KEY_MAX_BYTES: usize = u16::MAX as usize - 1;
-
-const SPACE_AT: usize = 3;
 const KEY_AT: usize = 4;
-
 const CACHE_LINE_BYTES: usize = 64;
+/// The processor sees the rest of a row coming by itself, once it has loaded this many lines of memory.
+const TOUCHED_LINES: usize = 6;
 
-/// Besides its own bytes, a row costs a reference count, an allocator's rounding, and its place in the buffer.
-const OVERHEAD_BYTES: usize = 128;
+/// Loads a row's first bytes into the processor's cache.
+#[inline]
+pub fn touch(row: &[u8]) {
+    let Some(last) = row.len().checked_sub(1) else { return };
+    black_box((0..TOUCHED_LINES).fold(0, |all, line| all | row[last.min(line * CACHE_LINE_BYTES)]));
+}
 
-/// One allocation, shared by the buffer, the cache and readers: the key's length (2 bytes), whether there is
-/// a value (1), the space (1), the key and the value. It is a copy, because a caller's bytes may be part of
-/// a much larger message that they would keep alive.
-#[derive(Clone)]
+/// One allocation: the key's length (2 bytes), the space (1), whether there is a value (1), the key and the value. It
+/// is a copy, because a caller's bytes may be part of a much larger message that they would keep alive.
 pub struct Row(ByteView);
 
+fn header(key: Key<'_>, has_value: bool) -> [u8; KEY_AT] {
+    (key.bytes.len() as u32 | (key.space as u32) << 16 | u32::from(has_value) << 24).to_le_bytes()
+}
+
 impl Row {
-    /// The key must not be longer than [`KEY_MAX_BYTES`].
-    pub fn new(space: Space, key: &[u8], value: Option<&[u8]>) -> Self {
-        let mut head = SmallVec::<[u8; 128]>::new();
-        head.extend_from_slice(&(key.len() as u16).to_le_bytes());
-        head.extend_from_slice(&[u8::from(value.is_some()), space as u8]);
-        head.extend_from_slice(key);
+    /// The key must not be longer than [`KEY_MAX_BYTES`](super::key::KEY_MAX_BYTES).
+    pub fn new(key: Key<'_>, value: Option<&[u8]>) -> Self {
+        let mut head = SmallVec::<[u8; 128]>::from_slice(&header(key, value.is_some()));
+        head.extend_from_slice(key.bytes);
         Self(ByteView::fused(&head, value.unwrap_or_default()))
     }
 
-    #[inline]
-    fn value_at(&self) -> usize {
-        KEY_AT + usize::from(u16::from_le_bytes([self.0[0], self.0[1]]))
+    /// Becomes this row. It keeps its memory if that has the right length, and no reply holds on to it.
+    pub fn set(&mut self, key: Key<'_>, value: Option<&[u8]>) {
+        if self.0.len() == Self::length(key, value)
+            && let Some(mut bytes) = self.0.get_mut()
+        {
+            let (head, rest) = bytes.split_at_mut(KEY_AT);
+            let (old_key, old_value) = rest.split_at_mut(key.bytes.len());
+            head.copy_from_slice(&header(key, value.is_some()));
+            old_key.copy_from_slice(key.bytes);
+            return old_value.copy_from_slice(value.unwrap_or_default());
+        }
+        *self = Self::new(key, value);
+    }
+
+    pub fn length(key: Key<'_>, value: Option<&[u8]>) -> usize {
+        KEY_AT + key.bytes.len() + value.map_or(0, <[u8]>::len)
     }
 
     #[inline]
-    pub fn has_value(&self) -> bool {
-        self.0[2] != 0
+    pub fn bytes(&self) -> &[u8] {
+        &self.0
+    }
+
+    pub fn key(&self) -> Key<'_> {
+        let length = usize::from(u16::from_le_bytes([self.0[0], self.0[1]]));
+        Key::new(Space::ALL[usize::from(self.0[2])], &self.0[KEY_AT..][..length])
     }
 
     #[inline]
-    pub fn key(&self) -> &[u8] {
-        &self.0[KEY_AT..self.value_at()]
+    pub fn is_for(&self, key: Key<'_>) -> bool {
+        let bytes = self.bytes();
+        bytes[..3] == header(key, false)[..3] && bytes[KEY_AT..].get(..key.bytes.len()) == Some(key.bytes)
     }
 
+    /// It must [be for](Self::is_for) this key.
     #[inline]
-    pub fn is_for(&self, space: Space, key: &[u8]) -> bool {
-        self.0[SPACE_AT] == space as u8 && self.key() == key
-    }
-
-    /// Loads the row's first bytes into the processor's cache.
-    pub fn touch(&self, lines: usize) {
-        let lines = self.0.iter().step_by(CACHE_LINE_BYTES).take(lines);
-        black_box(lines.fold(0, |all, byte| all | byte));
-    }
-
-    #[inline]
-    pub fn value(&self) -> Option<Bytes> {
-        self.has_value().then(|| Bytes::part_of(&self.0, self.value_at()..self.0.len()))
-    }
-
-    pub fn entry(&self) -> Entry {
-        let value = self.has_value().then(|| self.0.slice(self.value_at()..));
-        Entry { key: self.0.slice(KEY_AT..self.value_at()), value }
-    }
-
-    /// An eighth is added for the allocator's size classes.
-    pub fn allocated_bytes(&self) -> usize {
-        self.0.len() + self.0.len() / 8
-    }
-
-    /// The memory that keeping this row in a buffer takes.
-    pub fn weight(&self) -> usize {
-        self.allocated_bytes() + OVERHEAD_BYTES
+    pub fn value(&self, key: Key<'_>) -> Option<Bytes> {
+        (self.0[3] != 0).then(|| Bytes::part_of(&self.0, KEY_AT + key.bytes.len()..self.0.len()))
     }
 }

@@ -341,6 +341,23 @@ fn buffered_tombstones_that_slow_a_job_ask_for_a_checkpoint() {
     assert_eq!(store.pressure(), Pressure::WantsCheckpoint);
 }
 
+#[test]
+fn the_event_loop_sorts_a_few_new_rows_for_a_listing_and_leaves_many_to_a_job() {
+    let dir = tempfile::tempdir().unwrap();
+    let (_, mut store) = open_node(dir.path(), Options::default(), Arc::new(|| ())).unwrap();
+    let count_after = |store: &mut DirStore, numbers: std::ops::Range<u64>| {
+        numbers.rev().for_each(|number| store.put(Space::Data, key(number), Some("row".into())));
+        let mut count = 0;
+        let mut visit = |key: &[u8], _: Option<&[u8]>| (*key == *super::key(count), count += 1).0;
+        store.scan_warm(Space::Data, &Span::default(), false, &mut visit).unwrap().then_some(count)
+    };
+    assert_eq!(count_after(&mut store, 0..100), Some(100));
+    assert_eq!(count_after(&mut store, 0..10_000), None);
+    store.spawn_read(Queue::Listing, Box::new(|rows| Box::new(contents(rows, Space::Data).unwrap().len())));
+    assert_eq!(job_result::<usize>(&mut store), 10_000);
+    assert_eq!(count_after(&mut store, 9_950..10_050), Some(10_050));
+}
+
 /// Merges would rewrite every table of a copied range, since clients write all over it afterwards.
 #[test]
 fn a_copied_range_is_written_once() {

@@ -143,7 +143,7 @@ pub struct Tables {
     stored_bytes: Arc<AtomicU64>,
     stored_rows: Arc<AtomicU64>,
     fills_cache: bool,
-    may_wait: bool,
+    pub may_wait: bool,
 }
 
 impl Tables {
