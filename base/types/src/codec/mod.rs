@@ -1,23 +1,28 @@
 //! The one binary encoding, used on the wire, on disk and under signatures.
 
-mod metered;
+mod decoder;
 
 use std::marker::PhantomData;
 
-use serde::de::DeserializeSeed;
 use serde::{Deserialize, Serialize};
 use smallvec::{Array, SmallVec};
 
-use self::metered::Meter;
+use self::decoder::Decoder;
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum DecodeError {
     #[error("malformed data: {0}")]
-    Malformed(#[from] postcard::Error),
+    Malformed(postcard::Error),
     #[error("{0} bytes follow the end of the value")]
     Trailing(usize),
     #[error("lists that would take too much memory")]
     Swollen,
+}
+
+impl From<postcard::Error> for DecodeError {
+    fn from(error: postcard::Error) -> Self {
+        if error == decoder::SWOLLEN { Self::Swollen } else { Self::Malformed(error) }
+    }
 }
 
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
@@ -86,69 +91,93 @@ impl<A: Append> postcard::ser_flavors::Flavor for Appender<'_, A> {
     }
 }
 
-/// The same, for any writer that cannot fail.
-pub fn encode_to<T: Serialize + ?Sized>(value: &T, writer: impl std::io::Write) {
-    postcard::to_io(value, writer).expect("our types have known lengths, and the writer takes everything");
-}
-
+#[inline]
 pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, DecodeError> {
-    match postcard::take_from_bytes(bytes)? {
-        (value, []) => Ok(value),
-        (_, rest) => Err(DecodeError::Trailing(rest.len())),
-    }
+    decode_within(bytes, usize::MAX)
 }
 
 /// Decodes what may be a lie. An item of a list can take one byte here and hundreds once decoded, so the value's lists
 /// and boxes may take only `memory_bytes`.
+#[inline]
 pub fn decode_within<'a, T: Deserialize<'a>>(bytes: &'a [u8], memory_bytes: usize) -> Result<T, DecodeError> {
-    match take(bytes, &Meter(Some(memory_bytes).into()))? {
-        (value, []) => Ok(value),
-        (_, rest) => Err(DecodeError::Trailing(rest.len())),
-    }
+    let mut decoder = Decoder { rest: bytes, memory_bytes };
+    let value = decoder.take(PhantomData)?;
+    if decoder.rest.is_empty() { Ok(value) } else { Err(DecodeError::Trailing(decoder.rest.len())) }
 }
 
 /// The same for the value at the start of `bytes`, whatever follows it.
+#[inline]
 pub fn decode_prefix<'a, T: Deserialize<'a>>(bytes: &'a [u8], memory_bytes: usize) -> Result<T, DecodeError> {
-    take(bytes, &Meter(Some(memory_bytes).into())).map(|(value, _)| value)
+    Ok(Decoder { rest: bytes, memory_bytes }.take(PhantomData)?)
 }
 
 /// Decodes values that were encoded one after another, each with its own bytes. It stops at one that is
 /// malformed, or that takes them all together past the bound of [`decode_within`], or alone past `item_bytes`.
+#[inline]
 pub fn take_each<'a, T: Deserialize<'a>>(
     mut bytes: &'a [u8],
     mut memory_bytes: usize,
     item_bytes: usize,
 ) -> impl Iterator<Item = (T, &'a [u8])> {
-    std::iter::from_fn(move || {
-        let allowed = memory_bytes.min(item_bytes);
-        let meter = Meter(Some(allowed).into());
-        let (value, rest) = take(Some(bytes).filter(|bytes| !bytes.is_empty())?, &meter).ok()?;
-        memory_bytes -= allowed - meter.0.get()?;
-        let taken = &bytes[..bytes.len() - rest.len()];
-        bytes = rest;
-        Some((value, taken))
-    })
-}
-
-#[inline]
-fn take<'a, T: Deserialize<'a>>(bytes: &'a [u8], meter: &Meter) -> Result<(T, &'a [u8]), DecodeError> {
-    let mut decoder = postcard::Deserializer::from_bytes(bytes);
-    match meter.seed(PhantomData).deserialize(&mut decoder) {
-        Ok(value) => Ok((value, decoder.finalize()?)),
-        Err(_) if meter.0.get().is_none() => Err(DecodeError::Swollen),
-        Err(error) => Err(error.into()),
-    }
+    std::iter::from_fn(
+        #[inline(always)]
+        move || {
+            let allowed = memory_bytes.min(item_bytes);
+            let mut decoder =
+                Decoder { rest: Some(bytes).filter(|it| !it.is_empty())?, memory_bytes: allowed };
+            let value = decoder.take(PhantomData).ok()?;
+            memory_bytes -= allowed - decoder.memory_bytes;
+            let taken;
+            (taken, bytes) = (&bytes[..bytes.len().saturating_sub(decoder.rest.len())], decoder.rest);
+            Some((value, taken))
+        },
+    )
 }
 
 /// Decodes values that were encoded one after another.
-pub fn decode_each<'a, T: Deserialize<'a>>(mut bytes: &'a [u8]) -> Result<Vec<T>, DecodeError> {
-    let mut values = Vec::new();
-    while !bytes.is_empty() {
-        let (value, rest) = postcard::take_from_bytes(bytes)?;
-        values.push(value);
-        bytes = rest;
+pub fn decode_each<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<Vec<T>, DecodeError> {
+    let (mut values, mut decoder) = (Vec::new(), Decoder { rest: bytes, memory_bytes: usize::MAX });
+    while !decoder.rest.is_empty() {
+        values.push(decoder.take(PhantomData)?);
     }
     Ok(values)
+}
+
+/// For `#[serde(with = "codec::raw")]` on a `[u8; 8]` or a `[u8; 16]`. The encoding is the same, but serde passes an
+/// array a byte at a time. Postcard passes a float's eight bytes at once and as they are, so they go as floats.
+pub mod raw {
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    #[inline]
+    pub fn serialize<S: Serializer, const N: usize>(bytes: &[u8; N], to: S) -> Result<S::Ok, S::Error> {
+        let word = |at: usize| f64::from_le_bytes(bytes.as_chunks().0[at]);
+        if const { is_short(N) } { word(0).serialize(to) } else { (word(0), word(1)).serialize(to) }
+    }
+
+    #[inline]
+    pub fn deserialize<'de, D: Deserializer<'de>, const N: usize>(from: D) -> Result<[u8; N], D::Error> {
+        let words =
+            if const { is_short(N) } { [f64::deserialize(from)?, 0.0] } else { <_>::deserialize(from)? };
+        Ok(*words.map(f64::to_le_bytes).as_flattened().first_chunk().expect("it has room for two words"))
+    }
+
+    const fn is_short(length: usize) -> bool {
+        assert!(length == 8 || length == 16);
+        length == 8
+    }
+}
+
+/// For `#[serde(with = "codec::fixed")]` on a `u64` that is usually large: eight bytes, and a tenth of the work.
+pub mod fixed {
+    #[inline]
+    pub fn serialize<S: serde::Serializer>(number: &u64, to: S) -> Result<S::Ok, S::Error> {
+        super::raw::serialize(&number.to_le_bytes(), to)
+    }
+
+    #[inline]
+    pub fn deserialize<'de, D: serde::Deserializer<'de>>(from: D) -> Result<u64, D::Error> {
+        super::raw::deserialize(from).map(u64::from_le_bytes)
+    }
 }
 
 /// The length of the encoding of `value`.
@@ -159,7 +188,50 @@ pub fn size<T: Serialize + ?Sized>(value: &T) -> usize {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeMap;
+
+    use rand::{RngExt, SeedableRng};
+
     use super::*;
+
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    enum Any {
+        Numbers(u16, u32, u64, u128, i64),
+        Short(u16),
+        Long(u64),
+        Fields { flag: bool, text: String, byte: Option<u8> },
+        Lists(Vec<u32>, BTreeMap<u8, crate::Bytes>),
+    }
+
+    #[test]
+    fn any_bytes_decode_as_postcard_decodes_them() {
+        let (mut random, mut accepted) = (rand_xoshiro::Xoshiro256PlusPlus::seed_from_u64(0), 0);
+        for _ in 0..200_000 {
+            let high_percent = random.random_range(0..100);
+            let mut bytes = vec![random.random_range(0..6)];
+            for _ in 0..random.random_range(0..24) {
+                let low = random.random::<u8>() >> random.random_range(1..8);
+                bytes.push(low | u8::from(random.random_ratio(high_percent, 100)) << 7);
+            }
+            let ours = take_each::<Any>(&bytes, usize::MAX, usize::MAX).next();
+            let theirs = postcard::take_from_bytes(&bytes).ok();
+            accepted += usize::from(ours.is_some());
+            assert_eq!(ours.map(|(value, taken)| (value, &bytes[taken.len()..])), theirs, "{bytes:?}");
+        }
+        assert!(accepted > 20_000);
+    }
+
+    /// Some of these are not numbers as floats.
+    #[test]
+    fn raw_arrays_keep_their_encoding() {
+        #[derive(Debug, PartialEq, Serialize, Deserialize)]
+        struct Raw(#[serde(with = "raw")] [u8; 8], #[serde(with = "raw")] [u8; 16]);
+        for bits in [0x7ff0_0000_0000_0001, u64::MAX, 0x0102_0304_0506_0708] {
+            let arrays = (bits.to_le_bytes(), (u128::from(bits) << 64 | 9).to_le_bytes());
+            assert_eq!(encode(&Raw(arrays.0, arrays.1)), encode(&arrays));
+            assert_eq!(decode(&encode(&arrays)), Ok(Raw(arrays.0, arrays.1)));
+        }
+    }
 
     #[test]
     fn lists_and_boxes_count_at_their_size_in_memory() {
