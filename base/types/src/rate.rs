@@ -1,4 +1,6 @@
-//! The one rate limit and the one back-off.
+//! The one rate limit, the one back-off and the one rule for gathering.
+
+use std::time::Duration;
 
 use crate::Millis;
 
@@ -64,9 +66,37 @@ impl Backoff {
     }
 }
 
+/// How far apart to start the rounds of some work whose every round has a fixed cost, such as a wake-up or a sync.
+///
+/// The gap follows the number of sources that a round served. A longer gap makes that number grow only if they do not
+/// wait for each other's answers, so the gap holds under such load and ends with it.
+#[derive(Clone, Copy, Debug)]
+pub struct Gathering {
+    /// As many as one request can involve, so that a lone client never waits.
+    pub free_sources: u32,
+    pub gap_per_source: Duration,
+    pub most_gap: Duration,
+}
+
+impl Gathering {
+    /// The next gap, after a round that served `sources` and followed a gap of `last`. It is a moving average.
+    pub fn gap(self, last: Duration, sources: u32) -> Duration {
+        let wanted = self.gap_per_source * sources.saturating_sub(self.free_sources);
+        (3 * last + wanted.min(self.most_gap)) / 4
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_gap_follows_the_sources_and_ends_with_them() {
+        let us = Duration::from_micros;
+        let rule = Gathering { free_sources: 3, gap_per_source: us(100), most_gap: us(1_000) };
+        let after = |gap, sources| (0..100).fold(us(gap), |gap, _| rule.gap(gap, sources)).as_micros();
+        assert_eq!([after(1_000, 8), after(1_000, 449), after(1_000, 3)], [500, 1_000, 0]);
+    }
 
     const RATE: Rate = Rate { per_s: 8, burst: 64 };
 

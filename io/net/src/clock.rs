@@ -9,5 +9,9 @@ static STARTED: LazyLock<Instant> = LazyLock::new(Instant::now);
 
 pub fn now() -> Now {
     let unix = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-    Now { steady_ms: STARTED.elapsed().as_millis() as Millis, unix_ms: unix.as_millis() as Millis }
+    Now { steady_ms: steady_ms_at(Instant::now()), unix_ms: unix.as_millis() as Millis }
+}
+
+pub(crate) fn steady_ms_at(instant: Instant) -> Millis {
+    instant.duration_since(*STARTED).as_millis() as Millis
 }

@@ -4,9 +4,8 @@
 //! goes on in further frames. Each lane's frames stay in order, but the lanes interleave, so a ping waits for one
 //! burst of a snapshot and not for all of it.
 
-use std::io;
-
 use bytes::{Buf, BufMut, BytesMut};
+use byteview::{Builder, ByteView};
 use countersign_types::wire::policy::{Admitted, Breach, Channel};
 use countersign_types::wire::{Lane, Protocol};
 use countersign_types::{Message, codec};
@@ -63,26 +62,26 @@ impl Outgoing {
         let (queue, left) = (&mut self.lanes[lane as usize], LABEL_BYTES + bytes);
         queue.reserve(left + left.div_ceil(MAX_PAYLOAD_BYTES) * HEADER_BYTES);
         let label = (kind as u8, (bytes as u32).to_le_bytes());
-        codec::encode_to(&(label, spelled), Framer { queue, lane, left, left_in_frame: 0 });
+        codec::encode_into(&(label, spelled), &mut Framer { queue, lane, left, left_in_frame: 0 });
         Ok(bytes)
     }
 
-    /// Moves whole frames to `burst` until it is full, most urgent lane first.
-    pub fn fill(&mut self, burst: &mut Vec<u8>) {
-        for queue in self.lanes.iter_mut().filter(|queue| !queue.is_empty()) {
-            let room = BURST_BYTES - burst.len();
-            if queue.len() <= room {
-                // The memory goes too: most links are idle most of the time.
-                burst.extend_from_slice(&std::mem::take(queue));
-                continue;
-            }
-            let mut rest = &queue[..room];
+    /// Gives `send` as many whole frames as make a burst, most urgent lane first, where they lie.
+    pub fn take_burst<R>(&mut self, send: impl FnOnce([&[u8]; LANES]) -> R) -> R {
+        let mut room = BURST_BYTES;
+        let parts = self.lanes.each_ref().map(|queue| {
+            let fitting = queue.len().min(room);
+            let mut rest = &queue[..fitting];
+            room -= fitting;
             while split(&mut rest).is_some() {}
-            let whole = room - rest.len();
-            burst.extend_from_slice(&queue[..whole]);
-            queue.advance(whole);
-            return;
+            &queue[..fitting - rest.len()]
+        });
+        let (lengths, sent) = (parts.map(<[u8]>::len), send(parts));
+        for (queue, length) in self.lanes.iter_mut().zip(lengths).filter(|(_, length)| *length > 0) {
+            // The memory goes too: most links are idle most of the time.
+            if length == queue.len() { *queue = BytesMut::new() } else { queue.advance(length) }
         }
+        sent
     }
 
     pub fn held_bytes(&self) -> usize {
@@ -98,22 +97,23 @@ struct Framer<'a> {
     left_in_frame: usize,
 }
 
-impl io::Write for Framer<'_> {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        if self.left_in_frame == 0 {
-            self.left_in_frame = self.left.min(MAX_PAYLOAD_BYTES);
-            self.left -= self.left_in_frame;
-            self.queue.put_u8(PART + self.lane as u8);
-            self.queue.put_u16_le(self.left_in_frame as u16);
-        }
-        let taken = bytes.len().min(self.left_in_frame);
-        self.queue.extend_from_slice(&bytes[..taken]);
-        self.left_in_frame -= taken;
-        Ok(taken)
+impl codec::Append for Framer<'_> {
+    fn push(&mut self, byte: u8) {
+        self.extend(&[byte]);
     }
 
-    fn flush(&mut self) -> io::Result<()> {
-        Ok(())
+    fn extend(&mut self, mut bytes: &[u8]) {
+        while !bytes.is_empty() {
+            if self.left_in_frame == 0 {
+                self.left_in_frame = self.left.min(MAX_PAYLOAD_BYTES);
+                self.left -= self.left_in_frame;
+                self.queue.put_u8(PART + self.lane as u8);
+                self.queue.put_u16_le(self.left_in_frame as u16);
+            }
+            let (taken, rest) = bytes.split_at(bytes.len().min(self.left_in_frame));
+            self.queue.extend_from_slice(taken);
+            (self.left_in_frame, bytes) = (self.left_in_frame - taken.len(), rest);
+        }
     }
 }
 
@@ -130,7 +130,7 @@ pub(crate) enum Frame<'a> {
 struct Unfinished {
     missing_bytes: usize,
     /// `None` if it was refused, and is being skipped.
-    kept: Option<(Admitted, Vec<u8>)>,
+    kept: Option<(Admitted, Builder)>,
 }
 
 /// What has arrived and has not been handled.
@@ -184,7 +184,7 @@ impl Incoming {
 
     pub fn held_bytes(&self) -> usize {
         let kept = self.lanes.iter().filter_map(|lane| lane.kept.as_ref());
-        self.rest.len() + kept.map(|(_, bytes)| bytes.capacity()).sum::<usize>()
+        self.rest.len() + kept.map(|(_, bytes)| bytes.len()).sum::<usize>()
     }
 }
 
@@ -201,21 +201,27 @@ impl Unfinished {
         let missing_bytes = self.missing_bytes.checked_sub(part.len());
         self.missing_bytes = missing_bytes.ok_or(LinkError::Protocol("a message longer than its label"))?;
 
-        let decode = |admitted: Admitted, bytes: &[u8]| {
-            admitted.decode(bytes).map_or_else(Frame::Refused, Frame::Message)
-        };
         match verdict {
             Some(Err(breach)) => return Ok(Some(Frame::Refused(breach))),
-            Some(Ok(admitted)) if self.missing_bytes == 0 => return Ok(Some(decode(admitted, part))),
+            // Decoding makes the one copy.
+            Some(Ok(admitted)) if self.missing_bytes == 0 => return Ok(Some(admitted.decode(part).into())),
             Some(Ok(admitted)) => {
-                self.kept = Some((admitted, Vec::with_capacity(part.len() + self.missing_bytes)))
+                self.kept = Some((admitted, ByteView::builder(part.len() + self.missing_bytes)))
             }
             None => {}
         }
         if let Some((_, bytes)) = &mut self.kept {
-            bytes.extend_from_slice(part);
+            let end = bytes.len() - self.missing_bytes;
+            bytes[end - part.len()..end].copy_from_slice(part);
         }
-        Ok(self.kept.take_if(|_| self.missing_bytes == 0).map(|(admitted, bytes)| decode(admitted, &bytes)))
+        let whole = self.kept.take_if(|_| self.missing_bytes == 0);
+        Ok(whole.map(|(admitted, bytes)| admitted.decode_in_place(&bytes.freeze().into()).into()))
+    }
+}
+
+impl From<Result<Message, Breach>> for Frame<'_> {
+    fn from(decoded: Result<Message, Breach>) -> Self {
+        decoded.map_or_else(Self::Refused, Self::Message)
     }
 }
 
@@ -295,8 +301,7 @@ mod tests {
         ) {
             let (mut outgoing, mut stream, mut expected) = (Outgoing::default(), Vec::new(), Vec::new());
             let mut write = |outgoing: &mut Outgoing| {
-                let mut burst = Vec::new();
-                outgoing.fill(&mut burst);
+                let burst = outgoing.take_burst(|parts| parts.concat());
                 assert!(!burst.is_empty() && burst.len() <= BURST_BYTES);
                 stream.extend(burst);
             };

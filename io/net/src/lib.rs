@@ -5,18 +5,16 @@
 //! | Module | Job |
 //! |---|---|
 //! | `tls` | TLS 1.3 in which each end proves an Ed25519 key |
-//! | `connection` | One socket and its TLS state, using buffers shared by all |
+//! | `stream` | One socket and its TLS state. A router's clients have them too |
 //! | `frame` | Messages cut into frames, so that an urgent one overtakes a long one |
 //! | `greeting` | The first frame each way, and who may open a link to whom |
 //! | `link` | One link's stages, and the check that it still carries traffic |
 //! | `links` | All links: dialling, accepting, routing, and each key's share of time and memory |
-//! | `pace` | How long messages gather on a busy link |
 //! | `network` | The loop |
 //!
 //! Their bounds stand together in `limits`.
 
 mod clock;
-mod connection;
 pub mod descriptors;
 mod error;
 mod frame;
@@ -26,8 +24,8 @@ mod link;
 mod links;
 mod network;
 mod observer;
-mod pace;
 mod resolver;
+mod stream;
 mod tls;
 
 pub use clock::now;
@@ -37,6 +35,7 @@ pub use mio;
 pub use network::{FOREIGN_TOKENS, Network};
 pub use observer::{Heard, Observer};
 pub use resolver::{Lookup, resolve};
+pub use stream::Stream;
 
 const _: () =
     assert!(!countersign_types::crypto::FORGEABLE, "forgeable signatures are for the simulator only");

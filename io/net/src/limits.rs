@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use countersign_types::rate::{Backoff, Rate};
+use countersign_types::rate::{Backoff, Gathering, Rate};
 use countersign_types::{Millis, Role};
 
 // One turn of the loop.
@@ -22,6 +22,15 @@ pub const KEY_READ_BYTES_PER_TURN: usize = READ_BYTES_PER_TURN / 2;
 pub const BURSTS_PER_TURN: usize = 8;
 /// A turn with this much work is logged, since every request waited for it.
 pub const LONG_TURN: Duration = Duration::from_millis(50);
+/// A loop's sources are the sockets that a turn reads. One write brings its leader a sync and two acknowledgments. A
+/// socket's gap is several times what reading and answering it costs. A write waits for about six turns.
+pub const TURNS: Gathering = Gathering {
+    free_sources: 3,
+    gap_per_source: Duration::from_micros(64),
+    most_gap: Duration::from_millis(1),
+};
+/// A sleep overruns by this much, so a shorter one is skipped.
+pub const LEAST_PAUSE: Duration = Duration::from_micros(50);
 /// How often deadlines are looked at.
 pub const SWEEP_EVERY_MS: Millis = 100;
 /// The least time between two warnings, so that a stranger cannot fill the log.
@@ -123,25 +132,6 @@ pub const ANSWER_WITHIN_MS: Millis = 3_000;
 pub const PROBE_IDLE_GUEST_MS: Millis = 30_000;
 /// What a process sent before it stopped has been read this long after its successor has opened a link.
 pub const SUCCEEDED_WITHIN_MS: Millis = 1_000;
-
-// Gathering.
-
-/// A link's writes are never kept further apart than this, and a shorter wait than the least is not worth a timer.
-pub const MOST_GAP: Duration = Duration::from_millis(32);
-pub const LEAST_GAP: Duration = Duration::from_micros(100);
-/// Nor further than this for each link that is in use. A few links carry few packets however often they are written,
-/// and their round trip is long only because a process is busy.
-pub const GAP_PER_LINK: Duration = Duration::from_micros(160);
-/// A process starts its turns this far apart after a tick with so many events, from so many links. With fewer
-/// links batches form by themselves, and with fewer events there is nothing to gather.
-pub const PACED_TURN: Duration = Duration::from_micros(500);
-pub const PACED_EVENTS: usize = 80;
-pub const PACED_LINKS: usize = 12;
-/// This much fills a few packets, so it need not wait for more.
-pub const GATHERED_BYTES: usize = 48 << 10;
-/// How often a process that is sending measures its round trip. Each answer may take a packet of its own.
-pub const SAMPLE_EVERY: Duration = Duration::from_millis(10);
-pub const WRITES_PER_SAMPLE: usize = 16;
 
 const _: () = assert!(2 * MAX_DEBT_MS < ANSWER_WITHIN_MS);
 const _: () = assert!(countersign_types::wire::MAX_MESSAGE_BYTES < *HELD_BYTES.start());

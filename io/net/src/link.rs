@@ -5,16 +5,15 @@
 //! back. An exchange of requests and replies never causes an extra packet, and neither does an idle link.
 
 use std::net::{IpAddr, SocketAddr};
-use std::time::Instant;
 
 use countersign_types::wire::policy::Channel;
 use countersign_types::{Message, Millis, Peer};
 
 use crate::LinkError;
-use crate::connection::{Connection, WireBuffer};
 use crate::frame::{self, Incoming, Outgoing};
 use crate::greeting::{Greeting, Stamp};
-use crate::limits::{ANSWER_WITHIN_MS, GATHERED_BYTES, PROBE_AFTER_MS, PROBE_IDLE_GUEST_MS};
+use crate::limits::{ANSWER_WITHIN_MS, PROBE_AFTER_MS, PROBE_IDLE_GUEST_MS};
+use crate::stream::Stream;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Stage {
@@ -32,11 +31,9 @@ pub(crate) enum Stage {
     Open,
 }
 
-/// Working space that all links share.
-#[derive(Default)]
-pub(crate) struct Buffers {
-    pub wire: WireBuffer,
-    pub burst: Vec<u8>,
+pub(crate) struct Connection {
+    pub stream: Stream,
+    pub address: SocketAddr,
 }
 
 pub(crate) struct Link {
@@ -49,7 +46,7 @@ pub(crate) struct Link {
     pub stamp: Stamp,
     /// From the other end to this one, once the link is open.
     pub channel: Option<Channel>,
-    pub connection: Option<Box<Connection>>,
+    pub connection: Option<Connection>,
     /// The addresses that this dial has yet to try, the next one last.
     pub untried: Vec<SocketAddr>,
     /// Messages cannot be encoded before the two ends have agreed on a protocol, so until then they wait here.
@@ -61,11 +58,6 @@ pub(crate) struct Link {
     pub listed_to_read: bool,
     pub listed_to_write: bool,
     pub owes_answer: bool,
-    /// A probe is to go with the next write.
-    pub owes_probe: bool,
-    /// When the probe left by which the round trip is being measured.
-    pub probed_at: Option<Instant>,
-    pub written_at: Option<Instant>,
     /// What its key's account shows it as holding.
     pub counted_bytes: usize,
     /// When it was first made to wait, since all that it had sent was last read.
@@ -94,9 +86,6 @@ impl Link {
             listed_to_read: false,
             listed_to_write: false,
             owes_answer: false,
-            owes_probe: false,
-            probed_at: None,
-            written_at: None,
             counted_bytes: 0,
             behind_since: None,
             unanswered_since: None,
@@ -126,61 +115,53 @@ impl Link {
         self.peer.is_some_and(|peer| peer.guest != 0) && now >= self.heard_at + PROBE_IDLE_GUEST_MS
     }
 
-    pub fn greet(&mut self, greeting: &Greeting, buffers: &mut Buffers) -> Result<(), LinkError> {
-        let connection = self.connection.as_mut().ok_or(LinkError::Closed)?;
-        connection.send(&greeting.to_frame(), &mut buffers.wire)
+    pub fn stream(&self) -> Option<&Stream> {
+        self.connection.as_ref().map(|connection| &connection.stream)
+    }
+
+    pub fn greet(&mut self, greeting: &Greeting) -> Result<(), LinkError> {
+        self.connection.as_mut().ok_or(LinkError::Closed)?.stream.send(&[&greeting.to_frame()]).map(drop)
     }
 
     pub fn can_read(&self) -> bool {
-        self.incoming.has_whole_frame() || self.connection.as_ref().is_some_and(|c| c.is_readable())
+        self.incoming.has_whole_frame() || self.stream().is_some_and(Stream::is_readable)
     }
 
     /// Whether a call to [`Self::write`] would get anything out.
     pub fn can_write(&self) -> bool {
         let has_frames = self.is_open() && (self.owes_answer || self.outgoing.held_bytes() > 0);
-        self.connection.as_ref().is_some_and(|c| c.is_writable() && (has_frames || c.has_unsent()))
-    }
-
-    /// Whether all that it has to write is a few messages, which more may soon join.
-    pub fn may_gather(&self) -> bool {
-        let is_few = (1..GATHERED_BYTES).contains(&self.outgoing.held_bytes());
-        is_few
-            && self.is_open()
-            && !self.owes_answer
-            && self.connection.as_ref().is_some_and(|c| !c.has_unsent())
+        self.stream().is_some_and(|stream| stream.is_writable() && (has_frames || stream.has_unsent()))
     }
 
     /// Writes one burst.
-    pub fn write(&mut self, now: Millis, buffers: &mut Buffers) -> Result<(), LinkError> {
+    pub fn write(&mut self, now: Millis) -> Result<(), LinkError> {
         let (open, idle) = (self.is_open(), self.is_idle_guest(now));
-        let Some(connection) = &mut self.connection else { return Ok(()) };
-        connection.resume()?;
+        let Some(Connection { stream, .. }) = &mut self.connection else { return Ok(()) };
+        let has_room = stream.resume()?;
         if !open {
             return Ok(());
         }
 
-        let burst = &mut buffers.burst;
-        burst.clear();
+        let mut signals = Vec::new();
         let has_messages = self.outgoing.held_bytes() > 0;
         let ignored = has_messages && now >= *self.unanswered_since.get_or_insert(now) + PROBE_AFTER_MS;
         if (ignored || idle) && self.deadline.is_none() {
             self.deadline = Some(now + ANSWER_WITHIN_MS);
-            self.owes_probe = true;
+            frame::put(&mut signals, frame::PROBE, &[]);
         }
-        if std::mem::take(&mut self.owes_probe) {
-            frame::put(burst, frame::PROBE, &[]);
+        if !has_room {
+            return stream.send(&[&signals]).map(drop);
         }
-        if !connection.has_unsent() {
-            if std::mem::take(&mut self.owes_answer) {
-                frame::put(burst, frame::ANSWER, &[]);
-            }
-            self.outgoing.fill(burst);
+        if std::mem::take(&mut self.owes_answer) {
+            frame::put(&mut signals, frame::ANSWER, &[]);
         }
-        if burst.is_empty() { Ok(()) } else { connection.send(burst, &mut buffers.wire) }
+        self.outgoing
+            .take_burst(|[urgent, normal, bulk]| stream.send(&[&signals, urgent, normal, bulk]))
+            .map(drop)
     }
 
     pub fn held_bytes(&self) -> usize {
-        let in_connection = self.connection.as_ref().map_or(0, |connection| connection.held_bytes());
-        self.early_bytes + self.outgoing.held_bytes() + self.incoming.held_bytes() + in_connection
+        let in_stream = self.stream().map_or(0, Stream::held_bytes);
+        self.early_bytes + self.outgoing.held_bytes() + self.incoming.held_bytes() + in_stream
     }
 }

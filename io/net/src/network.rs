@@ -8,14 +8,14 @@ use std::time::{Duration, Instant};
 
 use countersign_types::disk::DiskError;
 use countersign_types::machine::TICK_MS;
-use countersign_types::{Charter, Identity, Machine, Message, Millis, Now, Outbox, Peer, Role};
+use countersign_types::{Charter, Identity, Machine, Message, Millis, Now, Outbox, Peer};
 use mio::event::Event;
 use mio::net::TcpListener;
 use mio::{Events, Interest, Poll, Registry, Token, Waker};
-use rustix::event::{PollFd, PollFlags};
 use socket2::{Domain, Socket, Type};
 
-use crate::limits::{ACCEPTS_PER_TURN, EVENTS_PER_TURN, HELD_BYTES, LISTEN_BACKLOG, SWEEP_EVERY_MS};
+use crate::clock::steady_ms_at;
+use crate::limits::*;
 use crate::links::{Input, Links};
 use crate::{LinkError, Lookup, now};
 
@@ -39,9 +39,10 @@ pub struct Network {
     own: Option<Peer>,
     to_self: Vec<Message>,
     out: Outbox,
-    /// When a flush last sent something, and until when the next has been put off.
-    flushed_at: Option<Instant>,
-    flush_due: Option<Instant>,
+    /// When this turn began, the sockets that it has had to read, and how long after it the next may begin.
+    began: Instant,
+    reads: u32,
+    gap: Duration,
     next_tick: Millis,
     next_sweep: Millis,
     /// Why each link was lost in the last turn.
@@ -68,8 +69,9 @@ impl Network {
             own,
             to_self: Vec::new(),
             out: Outbox::default(),
-            flushed_at: None,
-            flush_due: None,
+            began: Instant::now(),
+            reads: 0,
+            gap: Duration::ZERO,
             next_tick: 0,
             next_sweep: 0,
             lost: Vec::new(),
@@ -98,6 +100,12 @@ impl Network {
     /// Ends the present or the next wait, from any thread.
     pub fn waker(&self) -> Arc<Waker> {
         self.waker.clone()
+    }
+
+    /// Counts this many reads of other sockets toward the gap before the next turn. A gap saves nothing on a client
+    /// that waits for each answer, so they should be reads of clients that were still owed one.
+    pub fn count_reads(&mut self, reads: u32) {
+        self.reads += reads;
     }
 
     /// Messages put here leave with the next flush.
@@ -129,6 +137,7 @@ impl Network {
         self.links.advance(now.steady_ms);
         self.links.adopt(machine.charter());
         for event in &self.events {
+            self.reads += u32::from(event.is_readable() && event.token().0 < FOREIGN_TOKENS.start);
             match event.token() {
                 WAKER => {}
                 LISTENER => self.accepting = true,
@@ -156,31 +165,17 @@ impl Network {
         self.lost.iter().for_each(|(peer, _)| machine.handle_link_down(now, *peer, out));
         if now.steady_ms >= self.next_tick {
             self.next_tick = now.steady_ms + TICK_MS;
-            self.links.review_pace();
             machine.handle_tick(now, out);
         }
         now
     }
 
     /// Flushes the machine, and sends what it has said since the last flush, unless the flush fails.
-    ///
-    /// A busy node's messages gather on each link. A busy router puts off the whole flush instead, so that its
-    /// requests can still be combined.
     pub fn flush(&mut self, machine: &mut impl Machine) -> Result<(), DiskError> {
-        let (began, role) = (Instant::now(), self.links.role);
-        let is_client = matches!(role, Role::Router | Role::Reader);
-        self.flush_due = self.links.pace.holds_until(self.flushed_at.filter(|_| is_client), began);
-        if self.flush_due.is_some() {
-            self.links.write(false);
-            return Ok(());
-        }
         let flushed =
             machine.flush(now(), &mut self.out).and_then(|()| Ok(machine.charter().rules.check_known()?));
         flushed.inspect_err(|_| self.out.messages.clear())?;
         self.links.adopt(machine.charter());
-        if !self.out.messages.is_empty() {
-            self.flushed_at = Some(began);
-        }
         for (to, message) in self.out.messages.drain(..) {
             if Some(to) == self.own {
                 self.to_self.push(message);
@@ -188,30 +183,28 @@ impl Network {
                 self.links.send(to, message);
             }
         }
-        self.links.write(role == Role::Node);
+        self.links.write();
         Ok(())
     }
 
     fn wait(&mut self, max_wait: Duration) {
-        self.links.end_turn(now().steady_ms);
-        let unsent = !self.to_self.is_empty() || (!self.out.messages.is_empty() && self.flush_due.is_none());
+        let ended = Instant::now();
+        let steady_ms = steady_ms_at(ended);
+        self.links.end_turn(steady_ms);
+        let unsent = !self.to_self.is_empty() || !self.out.messages.is_empty();
         let busy = self.accepting || unsent || self.links.is_busy();
-        if !busy && !max_wait.is_zero() {
-            self.links.pace.pause();
-        }
-        let until_tick = if busy { 0 } else { self.next_tick.saturating_sub(now().steady_ms) };
+        let until_tick = if busy { 0 } else { self.next_tick.saturating_sub(steady_ms) };
         let mut wait = max_wait.min(Duration::from_millis(until_tick));
-        if let Some(due) =
-            self.links.gathered_at.into_iter().chain(self.flush_due).min().filter(|_| !wait.is_zero())
-        {
-            // Epoll rounds a wait up to a millisecond, and `ppoll` does not. If it fails, the wait is only shorter.
-            let timeout = std::mem::take(&mut wait).min(due.saturating_duration_since(Instant::now()));
-            let mut epoll = [PollFd::new(self.poll.registry(), PollFlags::IN)];
-            let _ = rustix::event::poll(&mut epoll, Some(&timeout.try_into().expect("it is short")));
+        // A wake-up and a system call each cost more than the request that they bring, so a busy loop lets some gather.
+        self.gap = TURNS.gap(self.gap, std::mem::take(&mut self.reads));
+        let pause = (self.began + self.gap).saturating_duration_since(ended).min(wait);
+        if pause >= LEAST_PAUSE {
+            std::thread::sleep(pause);
+            wait -= pause;
         }
         match self.poll.poll(&mut self.events, Some(wait)) {
             Err(error) if error.kind() != ErrorKind::Interrupted => panic!("polling cannot fail: {error}"),
-            _ => self.links.pace.begin_turn(self.events.iter().count()),
+            _ => self.began = Instant::now(),
         }
     }
 
@@ -236,7 +229,7 @@ impl Network {
 
 impl Drop for Network {
     fn drop(&mut self) {
-        self.links.write(false);
+        self.links.write();
     }
 }
 

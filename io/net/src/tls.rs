@@ -30,7 +30,7 @@ const SECRET_KEY_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\
 /// Starts sessions that prove one key.
 pub(crate) struct Tls {
     client: Arc<ClientConfig>,
-    server: Arc<ServerConfig>,
+    pub server: Arc<ServerConfig>,
 }
 
 impl Tls {
@@ -68,10 +68,6 @@ impl Tls {
     pub fn dial(&self, host: IpAddr) -> Result<Session, Error> {
         UnbufferedClientConnection::new(self.client.clone(), host.into()).map(Session::Client)
     }
-
-    pub fn accept(&self) -> Result<Session, Error> {
-        UnbufferedServerConnection::new(self.server.clone()).map(Session::Server)
-    }
 }
 
 /// One end of a TLS connection. It owns no buffers, which keeps an idle link small.
@@ -91,63 +87,77 @@ macro_rules! either_end {
 }
 
 impl Session {
+    pub fn accept(config: Arc<ServerConfig>) -> Result<Self, Error> {
+        UnbufferedServerConnection::new(config).map(Self::Server)
+    }
+
     /// The key that the other end proved, once the handshake is over.
     pub fn proven_key(&self) -> Option<PublicKey> {
         let state: &CommonState = either_end!(self, end => end);
         state.peer_certificates().filter(|_| !state.is_handshaking())?.first().and_then(raw_key)
     }
 
-    /// Decrypts the whole records in `received` onto `plain`, and appends handshake messages to `replies`.
-    /// Returns how many bytes it is done with. The next call must begin with the rest.
+    /// Decrypts the whole records in `received`, and appends handshake messages or an alert to `replies`. Returns how
+    /// many bytes it is done with, and whether more may come. The next call must begin with the rest.
     pub fn open(
         &mut self,
         received: &mut [u8],
-        plain: &mut Vec<u8>,
+        deliver: &mut dyn FnMut(&[u8]),
         replies: &mut Vec<u8>,
-    ) -> Result<usize, LinkError> {
-        let mut used = 0;
+    ) -> Result<(usize, bool), Error> {
+        let (mut used, mut failure) = (0, None);
         loop {
             let rest = &mut received[used..];
-            let more =
-                either_end!(self, end => step(end.process_tls_records(rest), &mut used, plain, replies)?);
-            if !more {
-                return Ok(used);
+            let next =
+                either_end!(self, end => step(end.process_tls_records(rest), &mut used, deliver, replies));
+            match (next, failure.take()) {
+                (_, Some(error)) => return Err(error),
+                // The step after a failure gives the alert.
+                (Err(error), _) => failure = Some(error),
+                (Ok(Some(is_open)), _) => return Ok((used, is_open)),
+                (Ok(None), _) => {}
             }
         }
     }
 
-    /// Encrypts `plain` into `sealed`, and returns the length. `unread` is what [`Self::open`] left, to
-    /// which rustls may hold offsets.
-    pub fn seal(&mut self, unread: &mut [u8], plain: &[u8], sealed: &mut [u8]) -> Result<usize, LinkError> {
-        let length = either_end!(self, end => match end.process_tls_records(unread).state? {
-            ConnectionState::WriteTraffic(mut traffic) => traffic.encrypt(plain, sealed).ok(),
+    /// Encrypts `plain`, or else the notice that nothing follows, into `wire`, and returns the length. `unread` is what
+    /// [`Self::open`] left, to which rustls may hold offsets.
+    pub fn encrypt(
+        &mut self,
+        unread: &mut [u8],
+        plain: Option<&[u8]>,
+        wire: &mut [u8],
+    ) -> Result<usize, LinkError> {
+        let length = either_end!(self, end => match (end.process_tls_records(unread).state?, plain) {
+            (ConnectionState::WriteTraffic(mut traffic), Some(plain)) => traffic.encrypt(plain, wire).ok(),
+            (ConnectionState::WriteTraffic(mut traffic), None) => traffic.queue_close_notify(wire).ok(),
             _ => None,
         });
         length.ok_or(LinkError::Protocol("TLS is not ready for data"))
     }
 }
 
-/// Does what rustls asks for, and returns whether to ask it again.
+/// Does what rustls asks for. Once it asks for nothing, returns whether more may come.
 fn step<End>(
     status: UnbufferedStatus<'_, '_, End>,
     used: &mut usize,
-    plain: &mut Vec<u8>,
+    deliver: &mut dyn FnMut(&[u8]),
     replies: &mut Vec<u8>,
-) -> Result<bool, LinkError> {
+) -> Result<Option<bool>, Error> {
     *used += status.discard;
     match status.state? {
         ConnectionState::ReadTraffic(mut traffic) => {
             while let Some(record) = traffic.next_record().transpose()? {
                 *used += record.discard;
-                plain.extend_from_slice(record.payload);
+                deliver(record.payload);
             }
         }
         ConnectionState::EncodeTlsData(data) => append(data, replies),
         ConnectionState::TransmitTlsData(data) => data.done(),
-        ConnectionState::BlockedHandshake | ConnectionState::WriteTraffic(_) => return Ok(false),
-        _ => return Err(LinkError::Closed),
+        ConnectionState::BlockedHandshake | ConnectionState::WriteTraffic(_) => return Ok(Some(true)),
+        _ => return Ok(Some(false)),
     }
-    Ok(true)
+    Ok(None)
 }
 
 fn append<End>(mut data: EncodeTlsData<'_, End>, replies: &mut Vec<u8>) {
@@ -278,11 +288,12 @@ mod tests {
 
     /// The keys that the dialling end and the accepting end are proved to hold.
     fn shake_hands(dialler: &Tls, listener: &Tls) -> Result<[Option<PublicKey>; 2], LinkError> {
-        let (mut client, mut server) = (dialler.dial([127, 0, 0, 1].into())?, listener.accept()?);
+        let (mut client, mut server) =
+            (dialler.dial([127, 0, 0, 1].into())?, Session::accept(listener.server.clone())?);
         let (mut to_client, mut to_server) = (Vec::new(), Vec::new());
         for _ in 0..2 {
-            client.open(&mut std::mem::take(&mut to_client), &mut Vec::new(), &mut to_server)?;
-            server.open(&mut std::mem::take(&mut to_server), &mut Vec::new(), &mut to_client)?;
+            client.open(&mut std::mem::take(&mut to_client), &mut |_| {}, &mut to_server)?;
+            server.open(&mut std::mem::take(&mut to_server), &mut |_| {}, &mut to_client)?;
         }
         Ok([server.proven_key(), client.proven_key()])
     }

@@ -14,7 +14,7 @@ use std::collections::VecDeque;
 use std::fmt::Display;
 use std::io;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use countersign_types::machine::TICK_MS;
 use countersign_types::rate::Bucket;
@@ -28,8 +28,7 @@ use self::accounts::{Account, Stopwatch};
 use self::strangers::Strangers;
 use crate::greeting::{self, Stamp};
 use crate::limits::*;
-use crate::link::{Buffers, Link, Stage};
-use crate::pace::Pace;
+use crate::link::{Link, Stage};
 use crate::resolver::Resolver;
 use crate::tls::Tls;
 use crate::{LinkError, descriptors};
@@ -55,7 +54,7 @@ struct Retry {
 
 pub(crate) struct Links {
     identity: Identity,
-    pub role: Role,
+    role: Role,
     charter: Arc<Charter>,
     listens: bool,
     tls: Tls,
@@ -94,16 +93,12 @@ pub(crate) struct Links {
     to_dial: VecDeque<Slot>,
     to_read: VecDeque<Slot>,
     to_write: VecDeque<Slot>,
-    /// Links that are listed to write, but were written a moment ago, and when the first of them is due.
-    gathering: Vec<Slot>,
-    pub gathered_at: Option<Instant>,
-    pub pace: Pace,
     /// Links with something to read, whose keys have spent their shares.
     deferred: Vec<Slot>,
     /// Links whose loss the machine has not yet been told of.
     pub lost: Vec<(Peer, LinkError)>,
 
-    buffers: Buffers,
+    /// What the link that is being read has sent, decrypted.
     plain: Vec<u8>,
 }
 
@@ -148,12 +143,8 @@ impl Links {
             to_dial: VecDeque::new(),
             to_read: VecDeque::new(),
             to_write: VecDeque::new(),
-            gathering: Vec::new(),
-            gathered_at: None,
-            pace: Pace::default(),
             deferred: Vec::new(),
             lost: Vec::new(),
-            buffers: Buffers::default(),
             plain: Vec::new(),
         })
     }
@@ -169,11 +160,6 @@ impl Links {
         if work > LONG_TURN {
             tracing::warn!(work_ms = work.as_millis() as u64, "a turn of the event loop took long");
         }
-    }
-
-    pub fn review_pace(&mut self) {
-        let is_busy = |link: &Link| link.is_open() && self.now - link.heard_at <= TICK_MS;
-        self.pace.review(self.table.iter().filter(|(_, link)| is_busy(link)).count());
     }
 
     /// Whether there is work that no event will announce.
@@ -291,8 +277,10 @@ impl Links {
     fn close(&mut self, slot: Slot, error: LinkError) {
         let link = self.remove(slot);
         let is_silent = matches!(error, LinkError::Silent);
-        if let Some(connection) = link.connection.as_ref().filter(|_| is_silent) {
-            connection.abandon();
+        if let Some(stream) = link.stream().filter(|_| is_silent) {
+            // The kernel would go on resending for minutes, into a network that may be silent only because it is
+            // full. If this fails, the socket closes in the usual way.
+            let _ = socket2::SockRef::from(&stream.socket).set_linger(Some(Duration::ZERO));
         }
         if error.is_routine() {
             tracing::debug!(peer = self.name(link.peer), %error, "link closed");

@@ -19,11 +19,10 @@ use mio::Token;
 use mio::net::TcpStream;
 
 use super::{Links, Slot};
-use crate::connection::Connection;
 use crate::greeting::{self, Greeting, Stamp};
 use crate::limits::*;
-use crate::link::{Link, Stage};
-use crate::{LinkError, Refusal};
+use crate::link::{Connection, Link, Stage};
+use crate::{LinkError, Refusal, Stream};
 
 impl Links {
     /// Makes a link to hold messages for `to`, if it can be dialled.
@@ -88,12 +87,19 @@ impl Links {
     }
 
     fn connect(&mut self, slot: Slot, address: SocketAddr) -> Result<(), LinkError> {
-        let (socket, session) = (TcpStream::connect(address)?, self.tls.dial(address.ip())?);
-        let connection = Connection::new(socket, address, session, &self.registry, Token(slot))?;
+        let stream = Stream::dialled(TcpStream::connect(address)?, self.tls.dial(address.ip())?)?;
+        let connection = self.register(stream, address, slot)?;
         let link = &mut self.table[slot];
-        (link.connection, link.incoming) = (Some(Box::new(connection)), Default::default());
+        (link.connection, link.incoming) = (Some(connection), Default::default());
         link.enter(Stage::Connecting, self.now + CONNECT_WITHIN_MS);
         Ok(())
+    }
+
+    fn register(&self, mut stream: Stream, address: SocketAddr, slot: Slot) -> Result<Connection, LinkError> {
+        #[cfg(target_os = "linux")]
+        socket2::SockRef::from(&stream.socket).set_tcp_notsent_lowat(KERNEL_UNSENT_BYTES)?;
+        stream.register(&self.registry, Token(slot))?;
+        Ok(Connection { stream, address })
     }
 
     /// Closes a link whose connection has failed, unless it is a dial with another address to try.
@@ -108,20 +114,18 @@ impl Links {
     }
 
     pub fn accept(&mut self, socket: TcpStream, address: SocketAddr) {
-        let is_mute =
-            |link: &Link| link.connection.as_ref().is_some_and(|c| c.received_bytes == 0) && !link.can_read();
+        let is_mute = |link: &Link| link.stream().is_some_and(|it| it.traffic_bytes == 0) && !link.can_read();
         while self.strangers.count() >= self.max_strangers()
             && let Some(slot) = self.strangers.least_wanted(|slot| is_mute(&self.table[slot]))
         {
             self.warn(None, "more connections wait to prove a key than there is room for");
             self.close(slot, LinkError::Replaced);
         }
-        let token = Token(self.table.vacant_key());
-        let session = self.tls.accept().map_err(LinkError::Tls);
-        match session.and_then(|session| Connection::new(socket, address, session, &self.registry, token)) {
+        let stream = Stream::accepted(socket, Some(self.tls.server.clone()));
+        match stream.and_then(|stream| self.register(stream, address, self.table.vacant_key())) {
             Ok(connection) => {
                 let mut link = Link::new(Stage::AwaitingHello, self.now + HELLO_WITHIN_MS);
-                link.connection = Some(Box::new(connection));
+                link.connection = Some(connection);
                 self.strangers.add(address.ip(), self.table.insert(link));
             }
             Err(error) => self.warn(None, &error),
@@ -131,14 +135,14 @@ impl Links {
     /// Says hello on a link that we dialled, once TLS has shown who answered.
     pub(super) fn say_hello(&mut self, slot: Slot) -> Result<(), LinkError> {
         let link = &mut self.table[slot];
-        let Some(key) = link.connection.as_ref().and_then(|c| c.proven_key()) else { return Ok(()) };
+        let Some(key) = link.stream().and_then(Stream::proven_key) else { return Ok(()) };
         if self.charter.by_key(&key).map(Peer::from) != link.peer {
             return Err(LinkError::WrongKey);
         }
         self.stamp.serial += 1;
         link.enter(Stage::AwaitingWelcome, self.now + SET_UP_WITHIN_MS);
         let (cluster, listens, stamp) = (self.identity.cluster, self.listens, self.stamp);
-        link.greet(&Greeting::Hello { cluster, listens, stamp, build: Build::THIS }, &mut self.buffers)
+        link.greet(&Greeting::Hello { cluster, listens, stamp, build: Build::THIS })
     }
 
     /// Returns who is at the other end, if the greeting opens the link or comes under a key that has been replaced.
@@ -165,7 +169,7 @@ impl Links {
                 }
                 self.stamp.serial += 1;
                 let welcome = Greeting::Welcome { stamp: self.stamp, build: Build::THIS };
-                self.table[slot].greet(&welcome, &mut self.buffers)?;
+                self.table[slot].greet(&welcome)?;
                 self.open(slot, peer, stamp, protocol).map(|()| Some((peer, LinkEvent::Opened(build))))
             }
             (Stage::AwaitingHello, _, Err(LinkError::Version(_))) => {
@@ -193,7 +197,7 @@ impl Links {
         if cluster != self.identity.cluster {
             return Err(Refusal::OtherCluster);
         }
-        let key = self.table[slot].connection.as_ref().and_then(|c| c.proven_key());
+        let key = self.table[slot].stream().and_then(Stream::proven_key);
         let (id, role) = greeting::admit(&self.charter, self.role, &key.ok_or(Refusal::UnknownKey)?)?;
         if listens && id != self.identity.id && greeting::listens(role) {
             return Ok((id.into(), role));
@@ -211,7 +215,7 @@ impl Links {
     }
 
     fn former_owner(&self, slot: Slot) -> Option<ProcessId> {
-        let key = self.table[slot].connection.as_ref()?.proven_key()?;
+        let key = self.table[slot].stream()?.proven_key()?;
         let mut members = (0..).map(ProcessId).zip(&self.charter.members);
         members.find(|(_, it)| it.key == key || it.former_keys.contains(&key)).map(|(id, _)| id)
     }
@@ -266,6 +270,6 @@ impl Links {
         self.warn(None, LinkError::Refused(refusal));
         let link = &mut self.table[slot];
         link.stage = Stage::Parked;
-        link.greet(&Greeting::Refused(refusal), &mut self.buffers)
+        link.greet(&Greeting::Refused(refusal))
     }
 }

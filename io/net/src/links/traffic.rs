@@ -9,15 +9,15 @@ use super::{Input, Links, Slot};
 use crate::LinkError;
 use crate::frame::Frame;
 use crate::limits::*;
-use crate::link::Stage;
+use crate::link::{Connection, Stage};
 
 impl Links {
     pub fn handle_event(&mut self, event: &Event) {
         let slot = event.token().0;
         let Some(link) = self.table.get_mut(slot) else { return };
-        let Some(connection) = &mut link.connection else { return };
-        connection.note(event);
-        let readable = connection.is_readable();
+        let Some(Connection { stream, .. }) = &mut link.connection else { return };
+        stream.note(event);
+        let readable = stream.is_readable();
         if link.stage == Stage::Connecting && !readable {
             link.enter(Stage::Securing, self.now + SET_UP_WITHIN_MS);
         }
@@ -136,15 +136,19 @@ impl Links {
         deliver: &mut impl FnMut(Peer, Input),
     ) -> Result<usize, LinkError> {
         let link = &mut self.table[slot];
-        let Some(connection) = &mut link.connection else { return Ok(0) };
-        if link.stage == Stage::AwaitingHello && connection.has_hung_up() {
+        let Some(Connection { stream, .. }) = &mut link.connection else { return Ok(0) };
+        if link.stage == Stage::AwaitingHello && stream.has_hung_up() {
             // Its dialler has given up, and a process that is behind must not spend its time on such.
             return Err(LinkError::Closed);
         }
         link.incoming.resume(plain);
         let is_behind = link.incoming.has_whole_frame();
-        let bytes = if is_behind { 0 } else { connection.receive(&mut self.buffers.wire, plain)? };
-        if link.peer.is_none() && connection.received_bytes > MAX_STRANGER_BYTES {
+        let earlier_bytes = stream.traffic_bytes;
+        if !is_behind && !stream.read(BURST_BYTES, |text| plain.extend_from_slice(text))? {
+            return Err(LinkError::Closed);
+        }
+        let bytes = stream.traffic_bytes - earlier_bytes;
+        if link.peer.is_none() && stream.traffic_bytes > MAX_STRANGER_BYTES {
             return Err(LinkError::Protocol("an oversized handshake"));
         }
         match link.stage {
@@ -176,9 +180,7 @@ impl Links {
                     deliver(from, Input::Event(LinkEvent::Refused(breach)));
                 }
                 (Some(Frame::Probe), _) => link.owes_answer = true,
-                (Some(Frame::Answer), _) => {
-                    link.probed_at.take().into_iter().for_each(|at| self.pace.note_round_trip(at.elapsed()))
-                }
+                (Some(Frame::Answer), _) => {}
                 _ => break,
             }
             if rest.is_empty() || Instant::now() >= deadline {
@@ -190,32 +192,17 @@ impl Links {
     }
 
     /// Sends what is queued. Unless it is more than a burst, each link makes one system call.
-    /// If it `gathers`, a link that was written a moment ago waits for a later call.
-    pub fn write(&mut self, gathers: bool) {
-        let now = Instant::now();
-        self.to_write.extend(self.gathering.drain(..));
-        self.gathered_at = None;
+    pub fn write(&mut self) {
         for _ in 0..self.to_write.len() {
             let Some(slot) = self.to_write.pop_front() else { break };
             let Some(link) = self.table.get_mut(slot) else { continue };
-            if link.may_gather() {
-                if let Some(due) = self.pace.holds_until(link.written_at.filter(|_| gathers), now) {
-                    self.gathered_at = Some(self.gathered_at.map_or(due, |first| first.min(due)));
-                    self.gathering.push(slot);
-                    continue;
-                }
-                if self.pace.takes_sample(now) {
-                    (link.owes_probe, link.probed_at) = (true, Some(now));
-                }
-                link.written_at = Some(now);
-            }
             link.listed_to_write = false;
-            let mut outcome = link.write(self.now, &mut self.buffers);
+            let mut outcome = link.write(self.now);
             for _ in 1..BURSTS_PER_TURN {
                 if outcome.is_err() || !link.can_write() {
                     break;
                 }
-                outcome = link.write(self.now, &mut self.buffers);
+                outcome = link.write(self.now);
             }
             match outcome {
                 Err(error) => self.fail(slot, error),
