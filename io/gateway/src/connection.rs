@@ -1,7 +1,8 @@
 //! One client's socket and RESP session, from the first byte to a clean close.
 
-use std::io;
+use std::io::Write;
 
+use countersign_net::{LinkError, Stream};
 use countersign_resp::{Admission, Service, Session};
 use countersign_types::Millis;
 
@@ -9,7 +10,6 @@ use crate::gauges::Counts;
 use crate::limits::{
     HANDSHAKE_BYTES, LINGER_MS, LOGIN_WITHIN_MS, MOST_BYTES_OF_ONE_ANONYMOUS, WRITES_PER_VISIT,
 };
-use crate::stream::Stream;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Phase {
@@ -20,6 +20,14 @@ enum Phase {
         until_ms: Millis,
     },
     Closed,
+}
+
+/// Tells a client that there is no room for it, unless that would take a handshake.
+pub fn say_full(stream: &mut Stream) {
+    if !stream.is_encrypted() {
+        // Best effort: it is closed either way.
+        let _ = stream.socket.write(b"-ERR max number of clients reached\r\n");
+    }
 }
 
 pub struct Connection {
@@ -57,10 +65,10 @@ impl Connection {
     /// What a user sent before its login ended does not count, or a new password would close its whole pool.
     pub fn anonymous_bytes(&mut self) -> Option<usize> {
         if self.session.is_authenticated() {
-            self.stream.forget_traffic();
+            self.stream.traffic_bytes = 0;
             return None;
         }
-        Some(match self.stream.traffic_bytes() {
+        Some(match self.stream.traffic_bytes {
             0 => 0,
             traffic => (HANDSHAKE_BYTES + traffic).min(MOST_BYTES_OF_ONE_ANONYMOUS),
         })
@@ -73,12 +81,12 @@ impl Connection {
         service: &mut Service,
         admission: Admission,
         sent_ms: Millis,
-        buffer: &mut [u8],
+        most_bytes: usize,
     ) -> usize {
         let open = self.phase == Phase::Open;
-        let share = if open { self.session.wanted_bytes().min(buffer.len()) } else { buffer.len() };
+        let share = if open { self.session.wanted_bytes().min(most_bytes) } else { most_bytes };
         let mut count = 0;
-        let more = self.stream.read(&mut buffer[..share], |bytes| {
+        let more = self.stream.read(share, |bytes| {
             count += bytes.len();
             if open {
                 self.session.handle_bytes(service, admission, sent_ms, bytes);
@@ -126,7 +134,12 @@ impl Connection {
         expired || busy || was_authenticated != self.session.is_authenticated()
     }
 
-    fn try_write(&mut self, service: &mut Service, counts: &mut Counts, now_ms: Millis) -> io::Result<()> {
+    fn try_write(
+        &mut self,
+        service: &mut Service,
+        counts: &mut Counts,
+        now_ms: Millis,
+    ) -> Result<(), LinkError> {
         for _ in 0..WRITES_PER_VISIT {
             if !self.stream.is_writable() || (!self.stream.has_unsent() && self.session.output().is_empty()) {
                 break;
@@ -155,7 +168,8 @@ mod tests {
         let mut service = Service::new(vec![crate::users::create("default", b"sesame")], 0);
         for (input, is_closed) in [("AUTH sesame\r\n", false), ("AUTH wrong\r\n", true)] {
             let socket = mio::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
-            let mut connection = Connection::new(Stream::new(socket, None), Session::new(&mut service), 0);
+            let mut connection =
+                Connection::new(Stream::accepted(socket, None).unwrap(), Session::new(&mut service), 0);
             connection.session.handle_bytes(&mut service, Admission::Admit, 0, input.as_bytes());
             let mut counts = Counts::default();
             connection.tick(&mut service, &mut counts, LOGIN_WITHIN_MS - 1);

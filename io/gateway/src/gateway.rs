@@ -7,21 +7,20 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use countersign_credentials::{FileError, random};
-use countersign_net::{FOREIGN_TOKENS, Network, descriptors};
+use countersign_net::{FOREIGN_TOKENS, Network, Stream, descriptors};
 use countersign_resp::{Service, User};
 use countersign_router::Router;
 use countersign_types::wire::routers::Serving;
 use countersign_types::{Hash, Millis, Now, Role};
 use mio::Token;
 use mio::net::TcpStream;
-use rustls::ServerConnection;
 
+use crate::connection::say_full;
 use crate::gauges::Gauges;
 use crate::limits::*;
 use crate::listener::Listener;
 use crate::shard::Input;
 use crate::stats::Stats;
-use crate::stream::Stream;
 use crate::thread::{Handle, Thread};
 use crate::{Config, GatewayError, Tls, TlsFiles, users};
 
@@ -205,13 +204,12 @@ impl Gateway {
     /// Returns whether a shard took the client. In a full router one does so only in place of a client without
     /// a login, or else anyone could keep every user out by holding connections open.
     fn assign(&mut self, socket: TcpStream, loads: &[Load], is_full: bool) -> bool {
-        let tls = self.tls.as_ref().map(|tls| ServerConnection::new(tls.config.clone()));
-        let Ok(tls) = tls.transpose() else { return false };
-        let mut stream = Stream::new(socket, tls);
+        let tls = self.tls.as_ref().map(|tls| tls.config.clone());
+        let Ok(mut stream) = Stream::accepted(socket, tls) else { return false };
         let shard = if is_full {
             let shards = (0..loads.len()).filter(|&shard| loads[shard].anonymous > 0);
             let Some(shard) = shards.max_by_key(|&shard| loads[shard].anonymous) else {
-                stream.say_full();
+                say_full(&mut stream);
                 return false;
             };
             shard

@@ -5,7 +5,6 @@
 //!
 //! | Module | Job |
 //! |---|---|
-//! | `stream` | One client's socket, with or without TLS |
 //! | `connection` | That socket and its session, from first byte to a clean close |
 //! | `slots` | All connections, and which need attention |
 //! | `admission` | Whose input is read next, and when it is refused instead |
@@ -28,7 +27,6 @@ mod listener;
 mod shard;
 mod slots;
 mod stats;
-mod stream;
 mod thread;
 mod tls;
 pub mod users;

@@ -10,7 +10,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Instant;
 
-use countersign_net::FOREIGN_TOKENS;
+use countersign_net::{FOREIGN_TOKENS, Stream};
 use countersign_resp::{Admission, Info, Service, Session, Ticket, User};
 use countersign_types::command::{Command, Reply};
 use countersign_types::{Failure, Millis};
@@ -18,7 +18,7 @@ use mio::event::Event;
 use mio::{Registry, Token};
 
 use crate::admission::{AdmissionQueue, Waiter};
-use crate::connection::Connection;
+use crate::connection::{Connection, say_full};
 use crate::gauges::{Counts, Gauges};
 use crate::limits::{
     ADMITTED_BYTES_PER_TURN, ANONYMOUS_TIME_PER_TURN, FAST_PATH_BYTES, MAX_ANONYMOUS_BYTES,
@@ -26,7 +26,6 @@ use crate::limits::{
     VISITS_PER_TURN,
 };
 use crate::slots::{Slot, Slots};
-use crate::stream::Stream;
 
 /// What the gateway tells a shard.
 pub enum Input {
@@ -52,15 +51,15 @@ pub struct Shard {
     logins: VecDeque<usize>,
     /// How many of the slots to visit have had the first half of their visit.
     visits: usize,
-    buffer: Box<[u8]>,
+    /// The reads of clients that were still owed a reply, which a later turn would have gathered.
+    pub early_reads: u32,
     counts: Counts,
 }
 
 impl Shard {
     pub fn new(number: usize, gauges: Arc<Gauges>, service: Service) -> Self {
         let (slots, admission, logins, counts) = Default::default();
-        let buffer = vec![0; READ_BYTES].into();
-        Self { number, gauges, service, slots, admission, logins, visits: 0, buffer, counts }
+        Self { number, gauges, service, slots, admission, logins, visits: 0, early_reads: 0, counts }
     }
 
     pub fn handle_input(&mut self, input: Input, registry: &Registry, now_ms: Millis) {
@@ -84,10 +83,13 @@ impl Shard {
             (self.slots.all.vacant_key(), self.slots.oldest_anonymous().filter(|_| displaces));
         if index >= MAX_CONNECTIONS || (displaces && displaced.is_none()) {
             self.counts.rejected += 1;
-            return stream.say_full();
+            return say_full(&mut stream);
         }
         displaced.into_iter().for_each(|index| self.reject(index));
-        match stream.register(registry, Token(FOREIGN_TOKENS.start + index)).and_then(|()| stream.peer()) {
+        match stream
+            .register(registry, Token(FOREIGN_TOKENS.start + index))
+            .and_then(|()| stream.socket.peer_addr())
+        {
             Ok(address) => {
                 let mut session = Session::new(&mut self.service);
                 session.set_address(address);
@@ -101,7 +103,7 @@ impl Shard {
     fn reject(&mut self, index: usize) {
         // An error would pass for the reply to a command that is in flight, and may yet take effect.
         if let Some(connection) = self.slots.all[index].connection.as_mut().filter(|c| c.session.is_idle()) {
-            connection.stream.say_full();
+            say_full(&mut connection.stream);
         }
         self.slots.close(index);
         self.counts.rejected += 1;
@@ -266,7 +268,8 @@ impl Shard {
         let Some(connection) = self.slots.all[index].connection.as_mut().filter(|c| c.can_read()) else {
             return 0;
         };
-        let bytes = connection.read(&mut self.service, admission, sent_ms, &mut self.buffer[..max_bytes]);
+        self.early_reads += u32::from(!connection.session.is_idle());
+        let bytes = connection.read(&mut self.service, admission, sent_ms, max_bytes);
         if connection.session.is_authenticated() {
             self.admission.note(admission, bytes);
         }

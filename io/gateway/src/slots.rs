@@ -127,11 +127,11 @@ impl Slots {
 
 #[cfg(test)]
 mod tests {
+    use countersign_net::Stream;
     use countersign_resp::{Admission, Service, Session};
     use mio::net::TcpStream;
 
     use super::*;
-    use crate::stream::Stream;
 
     #[test]
     fn clients_without_a_login_are_closed_before_any_user() {
@@ -141,7 +141,8 @@ mod tests {
         for input in [&format!("AUTH sesame\r\n{}", "x".repeat(999)), "", "x", "AUTH sesame\r\n"] {
             let mut session = Session::new(&mut service);
             session.handle_bytes(&mut service, Admission::Admit, 0, input.as_bytes());
-            let stream = Stream::new(TcpStream::connect(listener.local_addr().unwrap()).unwrap(), None);
+            let stream =
+                Stream::accepted(TcpStream::connect(listener.local_addr().unwrap()).unwrap(), None).unwrap();
             slots.insert(Connection::new(stream, session, 0));
         }
         assert_eq!((slots.oldest_anonymous(), slots.beyond(1)), (Some(1), vec![3, 1, 2]));

@@ -67,7 +67,6 @@ impl Stream {
     }
 
     pub fn register(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
-        self.socket.set_nodelay(true)?;
         registry.register(&mut self.socket, token, Interest::READABLE | Interest::WRITABLE)
     }
 
@@ -75,6 +74,10 @@ impl Stream {
         self.hung_up |= event.is_read_closed() || event.is_error();
         self.readable |= event.is_readable() || self.hung_up;
         self.writable |= event.is_writable() || event.is_error();
+    }
+
+    pub fn is_encrypted(&self) -> bool {
+        self.tls.is_some()
     }
 
     pub fn is_readable(&self) -> bool {

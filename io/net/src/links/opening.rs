@@ -96,6 +96,7 @@ impl Links {
     }
 
     fn register(&self, mut stream: Stream, address: SocketAddr, slot: Slot) -> Result<Connection, LinkError> {
+        stream.socket.set_nodelay(true)?;
         #[cfg(target_os = "linux")]
         socket2::SockRef::from(&stream.socket).set_tcp_notsent_lowat(KERNEL_UNSENT_BYTES)?;
         stream.register(&self.registry, Token(slot))?;
