@@ -22,7 +22,7 @@ const SHORT_BYTES: usize = 1024;
 const UNHASHED_BYTES: usize = 64 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Tag(pub [u8; 8]);
+pub struct Tag(#[serde(with = "codec::raw")] pub [u8; 8]);
 
 /// Followers' tags for one reply.
 pub type Receipts = SmallVec<[(ProcessId, Tag); 2]>;

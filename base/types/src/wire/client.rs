@@ -90,7 +90,7 @@ pub struct Basis {
 
 /// Stands for a result when two copies compare theirs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Fingerprint(pub [u8; 16]);
+pub struct Fingerprint(#[serde(with = "codec::raw")] pub [u8; 16]);
 
 impl Fingerprint {
     pub fn of(reply: Option<&Reply>, effects: &[Effect]) -> Self {

@@ -24,6 +24,7 @@ pub struct Entry<P = Bytes> {
     pub payload: P,
     /// A checksum that the leader makes once, and that goes wherever the entry does. A disk's or a link's own
     /// checksums are made anew at each hop, and so pass whatever was altered between two of them.
+    #[serde(with = "crate::codec::raw")]
     pub seal: [u8; 8],
 }
 
