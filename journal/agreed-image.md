@@ -83,7 +83,7 @@ At `36e9e9c` these seeds fail: 1 of 400 in the default mode, and 9, 7 and 3 of 2
 | Mode and seed | What happens |
 |---|---|
 | `outages` 15, 127 | No missed entries are stored and the log is a few KiB, so one lost message puts a voter out of reach. A second voter fails before `status` has heard, and the range waits. Taking entries from a leader is safe, so the leader should keep them for a voter that still answers |
-| `outages` 144, 163 | With the same options, ranges take image after image under load and are never all whole at once. The cause is not established |
+| `outages` 144, 163 | With the same options, ranges take image after image under load and are never all whole at once. In 144 each image also takes 8 s, with seconds between its pieces |
 | `disks` 23 | In the middle of a move, two voters have no data and one of the two holders has altered rows. The manifests differ, no comparison can commit, and the rounds repeat for ever |
 | default 190 | Two sound copies of a split's child have different sessions after a restart. No image is involved |
 

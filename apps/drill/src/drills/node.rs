@@ -15,9 +15,9 @@ use countersign_types::order::{Cause, Change, Consent, Order, Partner, Seat, Sha
 use countersign_types::report::Kind;
 use countersign_types::seal::{Key, Seal, Subject};
 use countersign_types::sessions::Ticket;
-use countersign_types::wire::image::{Hold, ImageNote, Piece};
+use countersign_types::wire::image::Piece;
 use countersign_types::wire::raft::{Entry, Position, RaftMessage, Slice, Term};
-use countersign_types::wire::replica::{Action, Body, Job, Note, ReplicaMessage, Run, Summary, Written};
+use countersign_types::wire::replica::{Action, Body, Job, ReplicaMessage, Run, Summary, Written};
 use countersign_types::{Bytes, CopyId, ProcessId, Role, Version};
 
 use crate::attempt::{LINGER, Watch};
@@ -97,7 +97,8 @@ pub fn forged_merge(rig: &mut Rig) -> Result<()> {
     Ok(())
 }
 
-/// Tells a follower that it has fallen too far behind, and answers its request for a snapshot.
+/// Tells a follower that it has fallen too far behind, and sends it an image. The follower need not ask for one,
+/// because it tries the third voter's entries first.
 pub fn forged_snapshot(rig: &mut Rig) -> Result<()> {
     send_snapshot(rig, "send a snapshot with no data, in which the range has two voters", 0)?;
     send_snapshot(rig, "send the same from a membership that the log has yet to reach", 1_000)
@@ -105,15 +106,13 @@ pub fn forged_snapshot(rig: &mut Rig) -> Result<()> {
 
 fn send_snapshot(rig: &mut Rig, what: &str, versions_ahead: Version) -> Result<()> {
     let mut sent = Vec::new();
-    let watch = rig.until("a copy asks the drill for a snapshot", |rig| {
+    let watch = rig.until("a copy believes that it has fallen behind", |rig| {
         let target = rig.target()?;
         let Target { ref shape, term, leader, victim, ref status } = target;
         let watch = rig.watch(Kind::ForgedSnapshot, Some(leader.node))?;
         let after = Position { term, index: status.last.index + REPEATS as u64 };
         let gap = Slice { after, entries: Vec::new().into(), commit: 0, held: 0, oldest: true };
-        let opening =
-            rig.note(shape.range, leader, victim, term, Body::Raft(RaftMessage::Append(gap.clone())));
-        let head = rig.head();
+        let opening = rig.note(shape.range, leader, victim, term, Body::Raft(RaftMessage::Append(gap)));
         let (version, step) = (shape.version + versions_ahead, Step::Remove { seat: victim, failed: true });
         let warrant = rig.warrant(forge::removal(shape), &[])?.into();
         let change = Change { warrant, version, step, consents: Vec::new() };
@@ -124,15 +123,8 @@ fn send_snapshot(rig: &mut Rig, what: &str, versions_ahead: Version) -> Result<(
             rig.note(shape.range, leader, victim, 0, Body::Raft(RaftMessage::AskStatus { nonce: proof }));
         let mut losses = None;
         let asked = rig.pose(leader.node, victim.node, opening, |note, voice| match note.body {
-            Body::AskMissed { nonce, .. } if note.range == shape.range => {
-                let body = Body::Missed { nonce, slice: gap.clone().into() };
-                let nothing = Note { range: shape.range, from: leader.copy, to: victim.copy, term, body };
-                voice.send(victim.node, ReplicaMessage::Notes { head, notes: vec![nothing].into() });
-                None
-            }
-            Body::Image(ImageNote::Hold(Hold { nonce, .. })) if note.range == shape.range => {
-                let mut piece =
-                    empty_snapshot(&Shape { version, ..shape.clone() }, [leader, victim], after, nonce);
+            Body::Raft(RaftMessage::Busy) if note.range == shape.range => {
+                let mut piece = empty_snapshot(&Shape { version, ..shape.clone() }, [leader, victim], after);
                 piece.summary.as_mut()?.steps = steps.clone();
                 losses = Some(voice.losses());
                 voice.send(victim.node, ReplicaMessage::Piece(Box::new(piece)));
@@ -153,12 +145,11 @@ fn send_snapshot(rig: &mut Rig, what: &str, versions_ahead: Version) -> Result<(
     outlast_shunning(rig)
 }
 
-fn empty_snapshot(shape: &Shape, mut voters: [Seat; 2], applied: Position, nonce: u64) -> Piece {
+fn empty_snapshot(shape: &Shape, mut voters: [Seat; 2], applied: Position) -> Piece {
     voters.sort_unstable();
     let forged = Shape { version: shape.version + 1, voters: voters[..].into(), ..shape.clone() };
     Piece {
         range: shape.range,
-        nonce,
         summary: Some(Summary { applied, shape: forged, ..Summary::default() }),
         ..Piece::default()
     }
