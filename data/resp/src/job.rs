@@ -1,6 +1,5 @@
 //! Builds one request's reply from the results of the commands that it needed.
 
-use countersign_kv::{MAX_REPLY_BYTES, value_bytes};
 use countersign_types::command::{Command, Fault, Reply, Value};
 use countersign_types::{Failure, Millis};
 
@@ -10,25 +9,15 @@ use crate::key_count::KeyCount;
 use crate::limits::{ANSWER_WITHIN_MS, INFO_WITHIN_MS};
 use crate::listing::{Range, Scan};
 use crate::purge::Purge;
+use crate::scatter::Scatter;
 use crate::transaction::Transaction;
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub(crate) enum Job {
     Done(Frame),
+    #[default]
     One,
-    /// `MGET` across groups, with a part for each run of keys that share one.
-    Gather {
-        parts: Vec<Value>,
-        keys: usize,
-        parts_left: usize,
-        bytes: usize,
-    },
-    /// `DEL` or `EXISTS` across groups, with a part for each key.
-    Sum {
-        total: i64,
-        parts_left: usize,
-        failure: Option<Failure>,
-    },
+    Scatter(Box<Scatter>),
     Watch,
     /// `None` stands for the result of the next operation.
     Exec {
@@ -45,7 +34,8 @@ pub(crate) enum Job {
 
 pub(crate) enum Step {
     Wait,
-    Send(Command),
+    /// With the number of its part.
+    Send(usize, Command),
     Done(Frame),
 }
 
@@ -64,31 +54,7 @@ impl Job {
             (Job::Purge(purge), result) => purge.absorb(result, age_ms),
             (_, Ok(Reply::One(Value::Fault(fault @ Fault::NoSnapshot)))) => Step::Done(fault.into()),
             (Job::Snapshots { .. }, Ok(Reply::Snapshots(managed))) => Step::Done((*managed).into()),
-            (Job::One, Ok(Reply::One(value))) => Step::Done(value.into()),
-            (Job::Gather { .. }, Ok(Reply::One(Value::Fault(fault)))) => Step::Done(fault.into()),
-            (Job::Gather { parts, keys, parts_left, bytes }, Ok(Reply::One(value))) => {
-                (*bytes, *parts_left) = (*bytes + value_bytes(&value), *parts_left - 1);
-                parts[part] = value;
-                match *parts_left {
-                    _ if *bytes > MAX_REPLY_BYTES => Step::Done(Fault::ReplyTooLarge.into()),
-                    0 => Step::Done(join(std::mem::take(parts), *keys).ok_or(Failure::Unknown)?),
-                    _ => Step::Wait,
-                }
-            }
-            // It waits for every part even after a failure, so as to tell whether anything was deleted.
-            (Job::Sum { total, parts_left, failure }, result) => {
-                match result {
-                    Ok(Reply::One(Value::Integer(count))) => *total = total.saturating_add(count),
-                    Ok(_) | Err(Failure::Unknown) => *failure = Some(Failure::Unknown),
-                    Err(certain) => drop(failure.get_or_insert(certain)),
-                }
-                *parts_left -= 1;
-                match failure.take_if(|_| *parts_left == 0) {
-                    Some(failure) => return Err(if *total > 0 { Failure::Unknown } else { failure }),
-                    None if *parts_left == 0 => Step::Done(Frame::Integer(*total)),
-                    None => Step::Wait,
-                }
-            }
+            (Job::Scatter(scatter), result) => scatter.absorb(part, result)?,
             (Job::Watch, Ok(Reply::Mark(mark))) => {
                 transaction.mark(mark);
                 Step::Done(Frame::OK)
@@ -144,23 +110,10 @@ impl Job {
             Job::Range(range) => range.out_of_time(),
             Job::Scan(scan) => Some(scan.reply(cursors)),
             Job::Count(count) => Some(count.reply(None)),
-            Job::Gather { .. } | Job::Sum { .. } => {
-                Some(Frame::error(if writes { "UNKNOWN" } else { "TRYAGAIN" }, CAUSE))
-            }
+            Job::Scatter(_) => Some(Frame::error(if writes { "UNKNOWN" } else { "TRYAGAIN" }, CAUSE)),
             _ => None,
         }
     }
-}
-
-fn join(parts: Vec<Value>, keys: usize) -> Option<Frame> {
-    let mut values = Vec::with_capacity(keys);
-    for part in parts {
-        match part {
-            Value::List(run) => values.extend(run.into_iter().map(Frame::from)),
-            one => values.push(one.into()),
-        }
-    }
-    (values.len() == keys).then_some(Frame::Array(values))
 }
 
 fn interleave(replies: Vec<Option<Frame>>, values: Vec<Value>) -> Option<Frame> {

@@ -45,7 +45,7 @@ impl KeyCount {
     pub(crate) fn step(&mut self) -> Step {
         match self.unread.pop() {
             None => Step::Done(self.reply(Some(self.keys))),
-            Some(span) if self.read < self.max_keys => Step::Send(page(span, false, MAX_SCAN_KEYS, false)),
+            Some(span) if self.read < self.max_keys => Step::Send(0, page(span, false, MAX_SCAN_KEYS, false)),
             Some(_) => Step::Done(self.reply(None)),
         }
     }

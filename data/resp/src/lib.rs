@@ -11,14 +11,15 @@
 //!
 //! - `parser` cuts bytes into arguments, and `request` gives them meaning. Neither knows any state.
 //! - `session` takes requests in order. `login` and `transaction` hold what a connection remembers.
-//! - `lanes` decides which commands may be in flight together, and batches those that had to wait.
-//! - `job` turns one or more results into a request's reply, and `listing` and `key_count` do so for
-//!   those that page.
+//! - `lanes` decides which commands may be in flight together, and `batch` joins those that had to wait.
+//! - `job` turns one or more results into a request's reply, and `listing`, `key_count` and `scatter` do
+//!   so for those that have many.
 //! - `user` says what a user may do, and [`access`] records who did what.
 //!
 //! [`Command`]: countersign_types::command::Command
 
 pub mod access;
+mod batch;
 mod counts;
 mod cursors;
 mod frame;
@@ -33,6 +34,7 @@ mod login;
 mod parser;
 mod purge;
 mod request;
+mod scatter;
 mod service;
 mod session;
 mod transaction;

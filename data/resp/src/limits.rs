@@ -51,6 +51,11 @@ pub(crate) const IN_FLIGHT_BYTES: usize = 3 << 19;
 pub(crate) const MAX_BATCH_COMMANDS: usize = 1024;
 pub(crate) const MAX_BATCH_BYTES: usize = 1 << 20;
 
+/// How far back in a batch a `GET` or `SET` looks for the last operation on its key.
+pub(crate) const FOLDED_WITHIN_OPS: usize = 16;
+/// How many parts of one `MGET`, `EXISTS` or `DEL` exist at a time.
+pub(crate) const MAX_PARTS: usize = 1024;
+
 /// Each watched key is compared with all the others.
 pub(crate) const MAX_WATCHED_KEYS: usize = 1024;
 

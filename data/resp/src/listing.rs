@@ -33,7 +33,7 @@ impl Range {
             return Step::Done(Frame::error("ERR", advice));
         }
         match self.unread.clone().filter(|span| !span.is_empty() && self.pairs_left > 0) {
-            Some(span) => Step::Send(page(span, self.reverse, self.pairs_left, true)),
+            Some(span) => Step::Send(0, page(span, self.reverse, self.pairs_left, true)),
             None => Step::Done(Frame::Array(std::mem::take(&mut self.items))),
         }
     }
@@ -94,7 +94,7 @@ impl Scan {
     pub(crate) fn step(&mut self, cursors: &Cursors) -> Step {
         let may_read = self.keys_left > 0 && self.pages_left > 0 && self.bytes < MAX_REPLY_BYTES;
         match self.unread.last() {
-            Some(span) if may_read => Step::Send(page(span.clone(), false, self.keys_left, false)),
+            Some(span) if may_read => Step::Send(0, page(span.clone(), false, self.keys_left, false)),
             _ => Step::Done(self.reply(cursors)),
         }
     }

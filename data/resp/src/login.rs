@@ -45,6 +45,16 @@ impl Login {
         lapses
     }
 
+    /// Whether a `GET` or a `SET` of this key needs no further check, and no line in the access log.
+    #[inline]
+    pub(crate) fn allows_as_it_is(&self, service: &Service, key: &[u8], writes: bool) -> bool {
+        let user = self.user.as_ref().filter(|_| self.users_edition == service.users_edition);
+        user.is_some_and(|user| {
+            user.check_key(key).is_ok()
+                && !(writes && (user.read_only || user.is_write_once(key) || service.access.with_writes))
+        })
+    }
+
     /// A record for the access log that names this client.
     pub(crate) fn record(&self, event: Event) -> Record {
         let user = self.user.as_ref().map(|user| user.name.clone().into());

@@ -28,7 +28,7 @@ impl Purge {
                 if age_ms >= PURGE_WITHIN_MS {
                     return Step::Done(self.out_of_time());
                 }
-                Step::Send(Command::Purge { span: self.rest.clone() })
+                Step::Send(0, Command::Purge { span: self.rest.clone() })
             }
             Ok(_) => Step::Done(self.stopped(&Failure::Unknown)),
             Err(failure) => Step::Done(self.stopped(&failure)),

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering};
 
 use countersign_types::Millis;
-use foldhash::quality::FixedState;
+use foldhash::fast::FixedState;
 
 use crate::access::{AccessLog, Record};
 use crate::counts::{CommandCount, CommandCounts};

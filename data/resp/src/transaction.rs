@@ -154,14 +154,15 @@ impl Transaction {
     }
 }
 
-pub(crate) fn check_same_group(first: &[u8], other: &[u8]) -> Result<(), Frame> {
-    if group(first) == group(other) {
-        return Ok(());
-    }
-    Err(Frame::error(
+fn check_same_group(first: &[u8], other: &[u8]) -> Result<(), Frame> {
+    if group(first) == group(other) { Ok(()) } else { Err(cross_slot()) }
+}
+
+pub(crate) fn cross_slot() -> Frame {
+    Frame::error(
         "CROSSSLOT",
         "keys in one atomic command or transaction must begin with the same {tag}, as {alice}:balance and \
          {alice}:record:1 do. To change several tags, send one command for each under ONCE; to batch \
          commands, pipeline them without MULTI (in redis-py, pipeline(transaction=False))",
-    ))
+    )
 }

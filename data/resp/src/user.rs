@@ -94,6 +94,7 @@ impl User {
         Ok(Op::AddOnly(Box::new(AddOnly { write_once, id, write })))
     }
 
+    #[inline]
     pub(crate) fn check_key(&self, key: &[u8]) -> Result<(), Denial> {
         if self.prefixes.is_empty() || self.prefixes.iter().any(|prefix| begins_with(key, prefix)) {
             return Ok(());
@@ -138,7 +139,8 @@ impl User {
         }
     }
 
-    fn is_write_once(&self, key: &[u8]) -> bool {
+    #[inline]
+    pub(crate) fn is_write_once(&self, key: &[u8]) -> bool {
         self.add_only || self.write_once.iter().any(|prefix| begins_with(key, prefix))
     }
 

@@ -210,7 +210,7 @@ impl Cluster {
         self.wires.turn(*id, router, now, ticks);
         while let Some((tag, result)) = router.poll_done() {
             assert!(result.is_ok(), "{result:?}");
-            self.session.handle_result(&mut self.service, Ticket(tag as u16), result);
+            self.session.handle_result(&mut self.service, Ticket(tag as u32), result);
         }
         while let output @ [first, ..] = self.session.output() {
             assert!(*first != b'-', "{}", output.escape_ascii());

@@ -128,7 +128,11 @@ pub(super) fn once(mut arguments: Arguments) -> Parsed {
     let Request::Op(op) = table::parse(command, arguments).map_err(Mistake::at_once)? else {
         return Err(not_a_write());
     };
-    Ok(Request::Op(Op::Once { id, write: Box::new(op.into_write().ok_or_else(not_a_write)?) }))
+    let write = match op {
+        Op::Write(write) => write,
+        op => Box::new(op.into_write().ok_or_else(not_a_write)?),
+    };
+    Ok(Request::Op(Op::Once { id, write }))
 }
 
 /// `RANGE start end [LIMIT n] [REV]`. No key lies below the empty one, so an empty `end` means no bound.

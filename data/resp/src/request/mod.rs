@@ -8,8 +8,10 @@ mod table;
 use std::fmt::Display;
 
 use countersign_types::command::Op;
+use countersign_types::keys::MAX_KEY_BYTES;
 use countersign_types::snapshot::{Manage, SnapshotId};
 use countersign_types::{Bytes, Span};
+use smallvec::SmallVec;
 
 use crate::frame::{Frame, Protocol};
 use crate::glob::Glob;
@@ -136,6 +138,15 @@ impl<'a> Arguments<'a> {
         self.clone().next().and_then(CommandId::find)
     }
 
+    /// The key of a `GET`, or the key and value of a `SET` without options, if they are within their limits.
+    #[inline]
+    pub(crate) fn get_or_set(&self, command: Option<CommandId>) -> Option<(&'a [u8], Option<&'a [u8]>)> {
+        let mut words = self.clone();
+        let is_plain = matches!((command?, words.len()), (CommandId::GET, 2) | (CommandId::SET, 3));
+        let (key, value) = (words.nth(1)?, words.next());
+        (is_plain && key.len() <= MAX_KEY_BYTES).then_some((key, value))
+    }
+
     fn word(&mut self) -> Parsed<&'a [u8]> {
         self.next().ok_or_else(Mistake::syntax)
     }
@@ -159,8 +170,8 @@ impl<'a> Arguments<'a> {
     }
 
     /// The next word in lower case, for matching against names.
-    fn keyword(&mut self) -> Option<Vec<u8>> {
-        self.next().map(|word| word[..word.len().min(MAX_QUOTED_BYTES)].to_ascii_lowercase())
+    fn keyword(&mut self) -> Option<SmallVec<[u8; 16]>> {
+        self.next().map(|word| word.iter().take(MAX_QUOTED_BYTES).map(u8::to_ascii_lowercase).collect())
     }
 }
 

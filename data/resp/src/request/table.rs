@@ -32,7 +32,7 @@ const fn entry(
     Entry { name, arity, flag, keys, parse }
 }
 
-/// Searched in order, so the commonest come first.
+/// Searched in order, so the commonest come first. [`CommandId`] knows the places of the first two.
 pub(super) static COMMANDS: &[Entry] = &[
     entry("get", 2, "readonly", Keys::First, data::get),
     entry("set", -3, "write", Keys::First, data::set),
@@ -86,6 +86,10 @@ pub(super) static COMMANDS: &[Entry] = &[
 pub(crate) struct CommandId(u8);
 
 impl CommandId {
+    pub(crate) const GET: Self = Self(0);
+    pub(crate) const SET: Self = Self(1);
+
+    #[inline]
     pub(crate) fn find(name: &[u8]) -> Option<Self> {
         let position = COMMANDS.iter().position(|entry| entry.name.as_bytes().eq_ignore_ascii_case(name));
         position.map(|position| Self(position as u8))
@@ -110,7 +114,7 @@ impl CommandId {
 
     /// Whether it reads or writes keys, and leaves nothing behind on its connection unless a transaction is open.
     pub(crate) fn is_data(self) -> bool {
-        matches!(self.entry().flag, "readonly" | "write")
+        matches!(self, Self::GET | Self::SET) || matches!(self.entry().flag, "readonly" | "write")
     }
 
     pub(super) fn entry(self) -> &'static Entry {

@@ -6,11 +6,13 @@
 //! Of those only the name is read, and a run of them is only a count.
 
 use countersign_kv::MAX_COMMAND_BYTES;
-use countersign_types::Millis;
+use countersign_types::command::{Command, Op};
+use countersign_types::{Bytes, Millis};
 
 use super::{Session, Started, Waiting};
 use crate::frame::{Frame, OVERLOADED};
 use crate::job::Job;
+use crate::lanes::{Owner, QUEUED_BYTES};
 use crate::limits::{
     LEAST_REQUEST_BYTES, MAX_HELD_BYTES, MAX_REQUESTS, MAX_UNAUTHENTICATED_BYTES, MAX_WRITING_BYTES,
     SHARE_REQUESTS,
@@ -54,6 +56,15 @@ impl Session {
                     }
                     self.usual_bytes = (7 * self.usual_bytes + arguments.sent_bytes()) / 8;
                     let bytes = arguments.size_bytes();
+                    if is_plain
+                        && !self.running_alone
+                        && let Some((key, value)) = arguments.get_or_set(command)
+                        && self.login.allows_as_it_is(service, key, value.is_some())
+                    {
+                        let (key, value) = (key.into(), value.map(Bytes::from));
+                        self.begin_get_or_set(command, key, value, bytes, arrived_ms);
+                        continue;
+                    }
                     // Parsing can be costly, so a client without a login gets none.
                     let is_refused =
                         is_settled && !is_authenticated && command.is_some_and(CommandId::needs_login);
@@ -98,6 +109,37 @@ impl Session {
         max_bytes.min(SHARE_REQUESTS * self.usual_bytes.max(LEAST_REQUEST_BYTES))
     }
 
+    /// The short way for the commonest requests, when nothing stands in their way.
+    #[inline]
+    fn begin_get_or_set(
+        &mut self,
+        command: Option<CommandId>,
+        key: Bytes,
+        value: Option<Bytes>,
+        bytes: usize,
+        arrived_ms: Millis,
+    ) {
+        let owner = Owner { request: self.oldest + self.started.len() as u64, part: 0 };
+        let (writes, protocol) = (value.is_some(), self.login.protocol);
+        let (writing_bytes, bytes) = (if writes { bytes } else { 0 }, bytes + QUEUED_BYTES);
+        self.pending_bytes += bytes;
+        self.writing_bytes += writing_bytes;
+        self.started.push_back(Started {
+            command,
+            arrived_ms,
+            bytes,
+            protocol,
+            writes,
+            writing_bytes,
+            ..Started::default()
+        });
+        let op = match value {
+            Some(value) => Op::Set { key, value },
+            None => Op::Get { key },
+        };
+        self.lanes.push(owner, Command::One(op));
+    }
+
     fn refuse_unread(&mut self, service: &mut Service, command: Option<CommandId>, arrived_ms: Millis) {
         let (frame, protocol, bytes) = (Frame::Overloaded(1), self.login.protocol, OVERLOADED.len());
         service.refused += 1;
@@ -110,19 +152,7 @@ impl Session {
             }
             Some(_) => {
                 let job = Job::Done(frame);
-                self.started.push_back(Started {
-                    snapshot: None,
-                    job,
-                    command: None,
-                    denial: None,
-                    arrived_ms,
-                    bytes,
-                    protocol,
-                    writes: false,
-                    writing_bytes: 0,
-                    sent: false,
-                    is_advancing: false,
-                });
+                self.started.push_back(Started { job, arrived_ms, bytes, protocol, ..Started::default() });
             }
         }
         self.pending_bytes += bytes;

@@ -23,7 +23,7 @@ use crate::access::Record;
 use crate::frame::{Frame, Protocol};
 use crate::info::Info;
 use crate::job::{Job, Step};
-use crate::lanes::{Lanes, Owner, Ticket, rewind};
+use crate::lanes::{Lanes, Owner, Results, Ticket, rewind};
 use crate::limits::{ANSWER_WITHIN_MS, KEPT_REQUESTS, LARGE_REPLY_BYTES, MAX_HELD_BYTES};
 use crate::login::Login;
 use crate::parser::Parser;
@@ -42,7 +42,7 @@ struct Waiting {
     bytes: usize,
 }
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 struct Started {
     job: Job,
     command: Option<CommandId>,
@@ -98,7 +98,7 @@ pub struct Session {
     /// Set by `QUIT` and by a protocol error, after which input is ignored.
     ending: bool,
     /// Results on their way to their requests. Kept between calls only to save allocating it.
-    results: Vec<(Owner, Result<Reply, Failure>)>,
+    results: Results,
 }
 
 impl Session {
@@ -140,7 +140,7 @@ impl Session {
 
     /// Whether [`Session::poll_command`] has anything to do.
     pub fn has_command(&self) -> bool {
-        self.newest().is_some_and(|newest| self.lanes.is_ready(newest))
+        self.lanes.is_ready(|| self.newest())
     }
 
     /// The last request whose commands may leave.
@@ -153,9 +153,11 @@ impl Session {
     }
 
     pub fn handle_result(&mut self, service: &mut Service, ticket: Ticket, result: Result<Reply, Failure>) {
-        match self.lanes.complete(ticket, result, &mut self.results) {
-            Some((owner, result)) => self.absorb(service, owner, result),
-            None => self.absorb_results(service),
+        if let Some(owner) = self.lanes.complete(ticket) {
+            self.absorb(service, owner, result);
+        } else {
+            self.lanes.settle(ticket, result, &mut self.results);
+            self.absorb_results(service);
         }
         self.advance(service);
     }
@@ -260,12 +262,16 @@ impl Session {
         self.had_large_reply |= bytes >= LARGE_REPLY_BYTES;
         started.bytes += bytes;
         self.pending_bytes += bytes;
+        if let (Job::One, Ok(Reply::One(_))) = (&started.job, &result) {
+            let Ok(Reply::One(value)) = result else { return };
+            return started.job = Job::Done(value.into());
+        }
         let age_ms = service.now_ms.saturating_sub(started.arrived_ms);
         started.is_advancing |= result.is_ok() && age_ms > ANSWER_WITHIN_MS / 2;
         match started.job.absorb(owner.part, result, age_ms, &mut self.transaction, &service.cursors) {
             Ok(Step::Wait) => {}
-            Ok(Step::Send(command)) => {
-                self.lanes.push(owner, command.at(started.snapshot.as_deref().copied()))
+            Ok(Step::Send(part, command)) => {
+                self.lanes.push(Owner { part, ..owner }, command.at(started.snapshot.as_deref().copied()))
             }
             Ok(Step::Done(frame)) => started.job = Job::Done(frame),
             Err(failure) => started.job = Job::Done(Frame::failure(&failure, started.writes)),
@@ -340,12 +346,7 @@ fn runs_alone(request: &Request) -> bool {
 }
 
 fn breaks_write_once(reply: &Reply) -> bool {
-    let first = match reply {
-        Reply::One(value) => Some(value),
-        Reply::Each(values) => values.first(),
-        _ => None,
-    };
-    first == Some(&Value::Fault(Fault::WriteOnce))
+    crate::batch::values(reply).first() == Some(&Value::Fault(Fault::WriteOnce))
 }
 
 fn is_within_one_tag(span: &Span) -> bool {

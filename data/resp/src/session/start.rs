@@ -1,8 +1,8 @@
 //! Starts a request: checks that its user may make it, then answers it or hands its commands to the lanes.
 
-use std::slice;
+use std::{iter, slice};
 
-use countersign_types::command::{Command, Op, Value, Write};
+use countersign_types::command::{Command, Op};
 use countersign_types::keys::group;
 use countersign_types::{Bytes, Failure, Span};
 
@@ -13,12 +13,13 @@ use crate::glob::Glob;
 use crate::job::{Job, Step};
 use crate::key_count::KeyCount;
 use crate::lanes::{Owner, QUEUED_BYTES};
-use crate::limits::MAX_BATCH_COMMANDS;
+use crate::limits::MAX_PARTS;
 use crate::listing::{Range, Scan};
 use crate::purge::Purge;
 use crate::request::{CommandId, Request};
+use crate::scatter::Scatter;
 use crate::service::Service;
-use crate::transaction::{Execution, check_same_group};
+use crate::transaction::{Execution, cross_slot};
 
 /// A job, and whether it writes.
 type Start = (Job, bool);
@@ -136,48 +137,25 @@ impl Session {
     fn start_op(&mut self, service: &mut Service, op: Op) -> Result<Start, Frame> {
         let op = self.allow(service, |user| user.authorize(op))?;
         let writes = op.writes();
-        let first = group(op.key());
-        if op.keys().skip(1).any(|key| group(key) != first) {
-            return Ok((self.scatter(service, &op)?, writes));
+        let is_one_group = op.keys().skip(1).all(|key| group(key) == group(op.key()));
+        if is_one_group {
+            countersign_kv::check_key_count(op.keys().count())
+                .map_err(|broken| Frame::error("ERR", broken))?;
+        } else if !Scatter::suits(&op) {
+            return Err(cross_slot());
         }
-        countersign_kv::check_key_count(op.keys().count()).map_err(|broken| Frame::error("ERR", broken))?;
         self.note_writes(service, slice::from_ref(&op))?;
-        self.send(0, Command::One(op));
-        Ok((Job::One, writes))
-    }
-
-    /// Runs an operation in parts, if it is one of those that promise no atomicity across groups.
-    fn scatter(&mut self, service: &mut Service, op: &Op) -> Result<Job, Frame> {
-        let on_one_key: fn(Bytes) -> Op = match op {
-            Op::GetMany { keys } => return Ok(self.gather(keys)),
-            Op::Exists { .. } => |key| Op::Exists { keys: vec![key] },
-            Op::Write(write) if matches!(**write, Write::Delete { .. }) => {
-                |key| Write::Delete { keys: vec![key] }.into()
-            }
-            _ => {
-                let checked = op.keys().try_for_each(|key| check_same_group(op.key(), key));
-                return Err(checked.expect_err("the keys have several groups"));
-            }
-        };
-        self.note_writes(service, slice::from_ref(op))?;
-        for (part, key) in op.keys().enumerate() {
-            self.send(part, Command::One(on_one_key(key.clone())));
+        if is_one_group {
+            self.send(0, Command::One(op));
+            return Ok((Job::One, writes));
         }
-        Ok(Job::Sum { total: 0, parts_left: op.keys().count(), failure: None })
-    }
-
-    fn gather(&mut self, keys: &[Bytes]) -> Job {
-        let runs = keys.chunk_by(|one, next| group(one) == group(next));
-        let mut parts = 0;
-        for run in runs.flat_map(|run| run.chunks(MAX_BATCH_COMMANDS)) {
-            let op = match run {
-                [key] => Op::Get { key: key.clone() },
-                _ => Op::GetMany { keys: run.to_vec() },
-            };
-            self.send(parts, Command::One(op));
-            parts += 1;
-        }
-        Job::Gather { parts: vec![Value::Nil; parts], keys: keys.len(), parts_left: parts, bytes: 0 }
+        let mut scatter = Box::new(Scatter::new(op));
+        iter::from_fn(|| scatter.next_part())
+            .take(MAX_PARTS)
+            .for_each(|(part, command)| self.send(part, command));
+        // Later requests must not get into a lane before its last parts do.
+        self.running_alone |= scatter.has_unsent();
+        Ok((Job::Scatter(scatter), writes))
     }
 
     fn start_watch(&mut self, service: &mut Service, keys: Vec<Bytes>) -> Result<Start, Frame> {
@@ -239,7 +217,7 @@ impl Session {
     fn start_listing(&mut self, first: Step, job: Job) -> Result<Start, Frame> {
         match first {
             Step::Done(frame) => return Ok(done(frame)),
-            Step::Send(page) => check_limits(&page).map(|()| self.send(0, page))?,
+            Step::Send(part, page) => check_limits(&page).map(|()| self.send(part, page))?,
             Step::Wait => {}
         }
         Ok((job, false))

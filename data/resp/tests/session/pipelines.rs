@@ -2,7 +2,7 @@
 
 use countersign_resp::ANSWER_WITHIN_MS;
 use countersign_types::Failure;
-use countersign_types::command::{Command, Reply};
+use countersign_types::command::{Command, Op, Reply};
 use countersign_types::keys::MAX_VALUE_BYTES;
 use proptest::collection::vec;
 use proptest::prelude::*;
@@ -32,6 +32,41 @@ fn what_queues_behind_a_command_leaves_as_one_batch() {
     assert!(matches!(&batch.1, Command::Atomic { ops, .. } if ops.len() == 4));
     world.complete(batch);
     assert_eq!(world.take_first_words(), [":1", ":2", "+OK", "-ERR", ":3"]);
+}
+
+#[test]
+fn reads_never_travel_with_writes() {
+    let mut world = World::new();
+    world.send("GET {a}1; GET {a}2; INCR {a}1; INCR {a}2; GET {a}1; EXISTS {a}2; INCR {a}1");
+    for (count, writes) in [(2, false), (2, true), (2, false), (1, true)] {
+        let command = world.take_only_command();
+        assert_eq!(command.1.ops().iter().map(Op::writes).collect::<Vec<_>>(), vec![writes; count]);
+        world.complete(command);
+    }
+    assert_eq!(world.take_output(), "$-1 $-1 :1 :1 $1 1 :1 :2");
+}
+
+#[test]
+fn gets_and_sets_of_one_key_leave_as_the_first_read_and_the_last_write() {
+    let mut world = World::new();
+    world.send("GET a; GET a; SET a 1; GET a; SET a 2; SET a 3; GET a");
+    for op in [Op::Get { key: "a".into() }, Op::Set { key: "a".into(), value: "3".into() }] {
+        let command = world.take_only_command();
+        assert_eq!(command.1, Command::One(op));
+        world.complete(command);
+    }
+    assert_eq!(world.take_output(), "$-1 $-1 +OK $1 1 +OK +OK $1 3");
+}
+
+#[test]
+fn a_command_with_very_many_groups_runs_a_part_at_a_time_and_is_not_overtaken() {
+    let mut world = World::new();
+    let keys: String = (0..20_000).map(|at| format!(" k{at}")).collect();
+    world.script("SET k19999 old => +OK");
+    world.send(&format!("DEL{keys}; SET k19999 new; MGET{keys}"));
+    assert!(world.session.buffered_bytes() < 3 << 20);
+    world.run_commands();
+    assert_eq!(world.take_output(), format!(":1 +OK *20000 {}$3 new", "$-1 ".repeat(19_999)));
 }
 
 #[test]
@@ -197,9 +232,11 @@ fn every_request_is_answered_in_time_and_a_late_write_is_not_overtaken() {
 
 #[test]
 fn a_reply_of_the_wrong_shape_is_not_believed() {
-    for (requests, expected) in
-        [("INCR a", vec!["-UNKNOWN"]), ("INCR a; GET a", vec!["-UNKNOWN", "-TRYAGAIN"])]
-    {
+    for (requests, expected) in [
+        ("INCR a", vec!["-UNKNOWN"]),
+        ("SET a 1; GET a", vec!["-UNKNOWN", "-TRYAGAIN"]),
+        ("INCR a; INCR a", vec!["-UNKNOWN"; 2]),
+    ] {
         let mut world = World::new();
         world.send(requests);
         let (ticket, _) = world.take_only_command();
@@ -228,6 +265,8 @@ fn a_client_that_does_not_read_holds_bounded_memory_and_loses_nothing() {
 fn request() -> impl Strategy<Value = String> {
     let forms = [
         "GET K",
+        "GET K; SET K N; GET K; GET L",
+        "MULTI; SET K N; GET K; EXEC",
         "SET K N",
         "INCRBY K N",
         "ONCE N ADJUST K -2 MIN 0",
