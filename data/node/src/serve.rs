@@ -6,11 +6,12 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use countersign_kv as kv;
+use countersign_raft::Environment;
 use countersign_types::acts::{Act, ActKind};
 use countersign_types::command::{Command, Op};
 use countersign_types::disk::Queue;
 use countersign_types::sessions::Ticket;
-use countersign_types::wire::client::{Basis, Outcome, Request, Response, Wanted};
+use countersign_types::wire::client::{Outcome, Request, Response, Wanted};
 use countersign_types::wire::write::{InPlace, Sealed, SealedWrite, WriteRequest};
 use countersign_types::wire::{MAX_BATCH_ITEMS, MAX_BATCH_MEMORY_BYTES, MAX_REQUEST_MEMORY_BYTES, Packed};
 use countersign_types::{Bytes, Peer, RangeId, Role, codec};
@@ -21,7 +22,7 @@ use crate::limits::*;
 use crate::range::call::Call;
 use crate::range::evaluate;
 use crate::range::purge::Listed;
-use crate::range::query::{Query, Read};
+use crate::range::query::{Query, Read, SlowRead};
 use crate::range::writes::Attempt;
 use crate::replica::copy::Served;
 use crate::replica::turn::Done;
@@ -46,11 +47,10 @@ pub struct Server {
 
 fn respond(executor: &mut Executor, call: &Call, outcome: Outcome) {
     let outcome = match outcome {
-        Outcome::Opinion(_) | Outcome::NeedsRoom(_) => outcome,
-        _ if call.wanted == Wanted::Opinion => Outcome::Opinion(None),
+        _ if call.wanted == Wanted::Opinion => Outcome::Opinion(Default::default()),
         Outcome::NotLeader(None) if is_unproved(executor, call) => Outcome::Unproved,
         Outcome::Done(..)
-        | Outcome::Claim(..)
+        | Outcome::NeedsRoom(_)
         | Outcome::NotLeader(_)
         | Outcome::NeedsTag(_)
         | Outcome::NotHere => outcome,
@@ -207,24 +207,27 @@ impl Server {
         let Some(range) = executor.replicas.route(hint, call.command.route()) else {
             return respond(executor, &call, Outcome::NotHere);
         };
+        if matches!(call.wanted, Wanted::Claim | Wanted::Opinion) {
+            let key = executor.env.key_with(call.from.id).unwrap_or_default();
+            match read(executor, range, call.as_read(&key)) {
+                Some(Query::Done(outcome)) => {
+                    count_read(executor, &call);
+                    return executor.services.outgoing.respond(call.from, call.ticket.number, outcome);
+                }
+                Some(Query::Cold) => return self.fetch(executor, range, call),
+                Some(Query::Slow(queue, read)) => return self.read_slowly(executor, call, queue, read),
+                None if call.wanted == Wanted::Opinion => return respond(executor, &call, Outcome::NotHere),
+                None => {}
+            }
+        }
         match executor.ask(range, |replica, turn| replica.serve(&mut call, turn)) {
             None | Some(Served::Write(Attempt::Logged)) => {}
-            Some(Served::Read(Query::Done(reply), basis)) => {
-                count_read(executor, &call);
-                let key = executor.env.key_with(call.from.id).unwrap_or_default();
-                respond(executor, &call, call.testify(reply, basis, key))
-            }
             Some(Served::Refused(outcome) | Served::Write(Attempt::Answered(outcome))) => {
                 respond(executor, &call, outcome)
             }
             Some(Served::Wait) => _ = executor.call(range, |replica, turn| replica.hold(call, turn)),
             Some(Served::Write(Attempt::Blocked(Blocked::Costly))) => self.postpone(executor, range, call),
-            Some(Served::Write(Attempt::Blocked(Blocked::Cold)) | Served::Read(Query::Cold, _)) => {
-                self.fetch(executor, range, call)
-            }
-            Some(Served::Read(Query::Slow(queue, read), basis)) => {
-                self.read_slowly(executor, call, queue, read, basis)
-            }
+            Some(Served::Write(Attempt::Blocked(Blocked::Cold))) => self.fetch(executor, range, call),
         }
     }
 
@@ -263,12 +266,12 @@ impl Server {
     }
 
     /// The task sees the store as it is now.
-    fn read_slowly(&mut self, executor: &mut Executor, call: Call, queue: Queue, read: Read, basis: Basis) {
+    fn read_slowly(&mut self, executor: &mut Executor, call: Call, queue: Queue, read: SlowRead) {
         if !self.answering.contains(&name(&call)) && self.reserve(executor, &call, Some(queue)) {
             self.answering.insert(name(&call));
             let key = executor.env.key_with(call.from.id).unwrap_or_default();
             executor.spawn(Task::new(queue, move |rows| {
-                let outcome = call.testify(read(&call.command, rows)?, basis, key);
+                let outcome = read(call.as_read(&key), rows)?;
                 let response = codec::encode(&Response { number: call.ticket.number, outcome });
                 Ok(Done::Read(call, response))
             }));
@@ -281,6 +284,21 @@ impl Server {
         count_read(executor, &call);
         executor.services.outgoing.respond_encoded(call.from, response);
     }
+}
+
+/// A copy's claim or opinion, if it is in a position to give one.
+fn read(executor: &mut Executor, range: RangeId, read: Read) -> Option<Query> {
+    let Executor { env, replicas, services, actions, fault, .. } = executor;
+    let replica = replicas.get_mut(range)?;
+    let query = replica.read(read, &mut *services.store, env, actions);
+    services.scheduler.request(
+        range,
+        std::mem::take(&mut actions.duties),
+        &mut replica.books.queued,
+        env.now(),
+    );
+    // The node stops without sending anything.
+    query.map_err(|error| fault.get_or_insert(error)).ok()?
 }
 
 /// What a read's attempts at one node have in common.

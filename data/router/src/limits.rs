@@ -23,6 +23,10 @@ pub const EXTRA_TAGS: usize = 6;
 
 /// How long a leader's claim waits for the followers' opinions, at least.
 pub const OPINION_MS: Millis = 30;
+/// Two copies answer at different moments, so a write can come between them. They are asked this many times in all.
+pub const READ_TRIES: u8 = 4;
+/// No honest opinion has more.
+pub const MAX_VERSIONS: usize = 8;
 /// A follower that could give no opinion of a range is not asked about it for this long, unless there is no other.
 pub const PASS_OVER_TICKS: u32 = ticks(2_000);
 /// With its largest last request, such a batch still fits in a message.

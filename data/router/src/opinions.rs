@@ -1,15 +1,16 @@
 //! Asks a range's followers for their opinions of a read, beside its leader, and settles the read when they agree.
 //!
-//! The router never judges between copies. If they do not agree in time, it has the leader take the read through
-//! the range's log, where all copies answer at one entry and the one at fault is found.
+//! The router never judges between copies. If they differ, it asks both again. If that fails too, or one is late, it
+//! has the leader take the read through the range's log, where all copies answer at one entry and the one at fault is found.
 
+use countersign_kv::reply_bytes;
 use countersign_types::command::{Command, Reply};
 use countersign_types::wire::client::{ClientMessage, Request, Wanted};
 use countersign_types::wire::{MAX_BATCH_ITEMS, Packed};
 use countersign_types::{Millis, Now, Outbox, ProcessId};
 
 use crate::Router;
-use crate::limits::{OPINION_BATCH_BYTES, OPINION_MS, PASS_OVER_TICKS};
+use crate::limits::{LARGE_BYTES, OPINION_BATCH_BYTES, OPINION_MS, PASS_OVER_TICKS, READ_TRIES};
 use crate::table::Stage;
 use crate::tally::{Count, Tally};
 
@@ -31,6 +32,7 @@ impl Router {
             self.leaders.seconds(self.chain.map(), (pending.range, leader), self.ticks, &self.links);
         if seconds.is_empty() {
             pending.wanted = Wanted::Agreed;
+            self.counters.reads_through_log += 1 + pending.sharers.len() as u64;
         }
         let (range, reply_room, command) = (pending.range, pending.room.bytes() as u32, &pending.command);
         for &node in seconds.iter().filter(|&&node| pending.tally.ask(node)) {
@@ -83,7 +85,9 @@ impl Router {
                         self.ticks.wrapping_add(PASS_OVER_TICKS),
                     );
                 }
-                self.take_through_log(now, number);
+                // A large reply takes so long that writes would come between again.
+                let is_large = pending.tally.claimed().is_some_and(|reply| reply_bytes(reply) > LARGE_BYTES);
+                self.ask_again(now, number, if is_large { 1 } else { READ_TRIES });
             }
         }
     }
@@ -102,15 +106,21 @@ impl Router {
                 continue;
             }
             pending.tally.silent().for_each(|node| self.links[node].is_doubted = true);
-            self.take_through_log(now, number);
+            self.ask_again(now, number, 1);
         }
     }
 
-    fn take_through_log(&mut self, now: Now, number: u64) {
+    /// Through the log, if the copies have had this many `tries`.
+    fn ask_again(&mut self, now: Now, number: u64, tries: u8) {
         let Some(pending) = self.table.get_mut(number) else { return };
-        let (leader, hops) = (std::mem::take(&mut pending.tally).claimant(), pending.hops);
-        pending.wanted = Wanted::Agreed;
-        self.counters.reads_through_log += 1;
+        let (leader, hops, reads) =
+            (pending.tally.claimant(), pending.hops, 1 + pending.sharers.len() as u64);
+        if pending.tally.start_over() < tries {
+            self.counters.reads_asked_again += reads;
+        } else {
+            pending.wanted = Wanted::Agreed;
+            self.counters.reads_through_log += reads;
+        }
         // Otherwise another attempt is already on its way.
         if leader.is_some_and(|leader| pending.stage == Stage::Sent(leader)) {
             self.dispatch(now, number, hops);

@@ -45,7 +45,9 @@ pub struct Counters {
     pub redirects: u64,
     /// Redirects to a node that the map does not allow. A map that lags causes these too.
     pub redirects_refused: u64,
-    /// Reads on which the copies that were asked did not agree in time.
+    /// The times that a read's copies did not agree, and were asked again.
+    pub reads_asked_again: u64,
+    /// Reads that took an entry in the log, since no two copies agreed on them in time.
     pub reads_through_log: u64,
     /// Replies that came without enough receipts.
     pub answers_refused: u64,

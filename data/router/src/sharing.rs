@@ -1,7 +1,6 @@
 //! Lets reads of one key share a request.
 //!
-//! No split can divide a hot key's load, and while it is being written each of its reads takes an entry in the log. A
-//! request that has not left yet is answered after every read that has joined it began, so its reply is right for all.
+//! No split can divide a hot key's load. A request that has not left yet is answered after every read that has joined it began, so its reply is right for all.
 
 use std::hash::BuildHasher;
 

@@ -5,20 +5,17 @@
 
 use countersign_types::ProcessId;
 use countersign_types::command::Reply;
-use countersign_types::wire::client::{Basis, Fingerprint};
+use countersign_types::wire::client::{Basis, Fingerprint, Opinion};
 use smallvec::SmallVec;
 
-#[derive(Clone, Copy)]
-enum Said {
-    Nothing,
-    Abstained,
-    Opinion(Fingerprint, Basis),
-}
+use crate::limits::MAX_VERSIONS;
 
 #[derive(Default)]
 pub struct Tally {
     claim: Option<(ProcessId, Reply, Basis)>,
-    asked: SmallVec<[(ProcessId, Said); 1]>,
+    asked: SmallVec<[(ProcessId, Option<Opinion>); 1]>,
+    /// How many times the copies have all spoken without agreeing.
+    misses: u8,
 }
 
 pub enum Count {
@@ -32,21 +29,30 @@ pub enum Count {
 impl Tally {
     /// Returns false if the node has answered already.
     pub fn ask(&mut self, node: ProcessId) -> bool {
-        let said = self.asked.iter().find(|(asked, _)| *asked == node).map(|(_, said)| *said);
-        if said.is_none() {
-            self.asked.push((node, Said::Nothing));
+        if self.asked.iter().all(|(asked, _)| *asked != node) {
+            self.asked.push((node, None));
         }
-        matches!(said, None | Some(Said::Nothing))
+        self.asked.iter().any(|(asked, said)| *asked == node && said.is_none())
+    }
+
+    /// Forgets what was said, and returns how many times it has now done so.
+    pub fn start_over(&mut self) -> u8 {
+        *self = Self { misses: self.misses.saturating_add(1), ..Self::default() };
+        self.misses
     }
 
     pub fn note_claim(&mut self, from: ProcessId, reply: Reply, basis: Basis) {
         self.claim = Some((from, reply, basis));
     }
 
-    pub fn note_opinion(&mut self, from: ProcessId, opinion: Option<(Fingerprint, Basis)>) {
+    pub fn note_opinion(&mut self, from: ProcessId, opinion: Opinion) {
         if let Some((_, said)) = self.asked.iter_mut().find(|(asked, _)| *asked == from) {
-            *said = opinion.map_or(Said::Abstained, |(fingerprint, basis)| Said::Opinion(fingerprint, basis));
+            *said = Some(if opinion.len() > MAX_VERSIONS { Opinion::new() } else { opinion });
         }
+    }
+
+    pub fn claimed(&self) -> Option<&Reply> {
+        self.claim.as_ref().map(|(_, reply, _)| reply)
     }
 
     pub fn claimant(&self) -> Option<ProcessId> {
@@ -55,18 +61,17 @@ impl Tally {
 
     /// Those who were asked for an opinion, and have not answered.
     pub fn silent(&self) -> impl Iterator<Item = ProcessId> {
-        self.others().filter(|(_, said)| matches!(said, Said::Nothing)).map(|(node, _)| node)
+        self.others().filter(|(_, said)| said.is_none()).map(|(node, _)| node)
     }
 
-    /// One who has answered, but was in no position to judge the claim.
+    /// One who has answered, but was in no position to judge the claim. Any follower may lag for a moment, so that
+    /// counts only if the read has missed before.
     pub fn unfit(&self) -> Option<ProcessId> {
         let (_, _, claim) = self.claim.as_ref()?;
-        let is_unfit = |said: &Said| match said {
-            Said::Nothing => false,
-            Said::Abstained => true,
-            Said::Opinion(_, basis) => !covers(basis, claim),
+        let is_fit = |(_, basis): &(_, Basis)| {
+            is_in_step(basis, claim) && (self.misses == 0 || basis.index >= claim.index)
         };
-        self.others().find(|(_, said)| is_unfit(said)).map(|(node, _)| node)
+        self.others().find(|(_, said)| said.is_some_and(|it| !it.iter().any(is_fit))).map(|(node, _)| node)
     }
 
     /// The map gives the range this many `voters`. `expected` is a follower's fingerprint of a reply.
@@ -78,8 +83,7 @@ impl Tally {
         let Some((_, reply, claim)) = &self.claim else { return Count::Open };
         let (mut votes, mut followers) = (0_u8, 0);
         for (node, said) in self.others() {
-            if let Said::Opinion(fingerprint, basis) = said
-                && covers(&basis, claim)
+            if let Some(&(fingerprint, basis)) = said.and_then(|it| it.iter().find(|it| covers(&it.1, claim)))
                 && Some(fingerprint) == expected(node, reply)
             {
                 (votes, followers) = (votes.saturating_add(basis.votes), followers + 1);
@@ -94,8 +98,9 @@ impl Tally {
         }
     }
 
-    fn others(&self) -> impl Iterator<Item = (ProcessId, Said)> {
-        self.asked.iter().copied().filter(|(node, _)| Some(*node) != self.claimant())
+    fn others(&self) -> impl Iterator<Item = (ProcessId, Option<&Opinion>)> {
+        let others = self.asked.iter().filter(|(node, _)| Some(*node) != self.claimant());
+        others.map(|(node, said)| (*node, said.as_ref()))
     }
 }
 
@@ -104,9 +109,13 @@ pub fn least_followers(voters: usize) -> usize {
     (voters.max(3) - 1) / 2
 }
 
-/// Whether the opinion is of the same leader and members, and allows for all that the claim does. It must not
-/// rest on a later write, which may never be committed, and could by chance give a wrong claim's value.
-fn covers(opinion: &Basis, claim: &Basis) -> bool {
+/// Whether the opinion is of the same leader and members.
+fn is_in_step(opinion: &Basis, claim: &Basis) -> bool {
     (opinion.range, opinion.term, opinion.version) == (claim.range, claim.term, claim.version)
-        && (opinion.rests_on..=opinion.index).contains(&claim.index)
+}
+
+/// Whether this version allows for all that the claim does. It must not rest on a later write, which may never be
+/// committed, and could by chance give a wrong claim's value.
+fn covers(opinion: &Basis, claim: &Basis) -> bool {
+    is_in_step(opinion, claim) && (opinion.rests_on..=opinion.index).contains(&claim.index)
 }

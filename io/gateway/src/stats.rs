@@ -153,6 +153,7 @@ impl Stats {
             .field("commands_routed", sum(|it| it.submitted))
             .field("commands_in_flight", routing.iter().map(|it| it.unsettled).sum::<usize>())
             .field("attempts", sum(|it| it.attempts))
+            .field("reads_asked_again", sum(|it| it.reads_asked_again))
             .field("reads_through_log", sum(|it| it.reads_through_log))
             .field("redirects", sum(|it| it.redirects))
             .field("redirects_refused", sum(|it| it.redirects_refused))

@@ -65,7 +65,7 @@ pub struct Request<C = Command> {
 pub enum Wanted {
     /// [`Outcome::Done`], through the range's log.
     Agreed,
-    /// The leader's own reply to a read. It may take the longer way instead.
+    /// The leader's own reply to a read.
     Claim,
     /// A follower's fingerprint of its own reply.
     Opinion,
@@ -87,6 +87,10 @@ pub struct Basis {
     /// In a claim, the half votes that the leader lacks of a quorum. In an opinion, the follower's own.
     pub votes: u8,
 }
+
+/// The versions of a reply that a follower vouches for: one, unless its rows are being written. It has none if the
+/// copy is in no position to judge.
+pub type Opinion = SmallVec<[(Fingerprint, Basis); 1]>;
 
 /// Stands for a result when two copies compare theirs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -118,8 +122,7 @@ pub enum Outcome {
     /// A quorum of the voters has each worked this out.
     Done(Reply, Receipts),
     Claim(Reply, Basis),
-    /// `None` if the copy is in no position to give one.
-    Opinion(Option<(Fingerprint, Basis)>),
+    Opinion(Opinion),
     NotLeader(Option<ProcessId>),
     /// The node has no copy that holds the key.
     NotHere,

@@ -8,7 +8,7 @@ use std::hash::BuildHasher;
 use std::sync::Arc;
 
 use countersign_raft::{Index, Position, Term};
-use countersign_types::command::{Command, Effect, Op, Reply};
+use countersign_types::command::{Command, Effect, Reply};
 use countersign_types::disk::{DiskError, Rows, Space, Visit};
 use countersign_types::dispute::DisputeStep;
 use countersign_types::sessions::{self, Sessions, Ticket};
@@ -18,9 +18,13 @@ use foldhash::fast::RandomState;
 use hashbrown::HashTable;
 use smallvec::SmallVec;
 
+use crate::work::budget::{Budgets, Class};
+
 /// Going through this many unapplied keys costs about as much as one lookup.
 const OVERLAY_PER_LISTED_KEY: usize = 16;
 const SEARCHED_PER_WORK: usize = 64;
+/// A follower is seldom more of its leader's messages ahead of what it has applied.
+const STOPS: usize = 6;
 
 /// What applying an entry comes to.
 pub enum Outcome {
@@ -72,6 +76,7 @@ pub struct Ahead {
     sessions: SmallVec<[Ticket; 2]>,
     /// What it will take to remember their replies.
     reply_bytes: usize,
+    stops: [Index; STOPS],
 }
 
 impl Ahead {
@@ -198,10 +203,42 @@ impl Ahead {
         (self.sessions.len() + outcomes + self.purges.len()) / SEARCHED_PER_WORK
     }
 
-    /// The last of these writes to any key that the command names, or 0.
-    pub fn written_at(&self, command: &Command) -> Index {
-        let writes = command.ops().iter().flat_map(Op::keys).filter_map(|key| self.find(Space::Data, key));
-        writes.map(|place| place.index).chain(self.purges.last().map(|(index, _)| *index)).max().unwrap_or(0)
+    /// Notes that a leader's message ended with the last entry. A leader commits up to such ends.
+    pub fn note_stop(&mut self) {
+        if !self.outcomes.is_empty() && self.stops[0] != self.through.index {
+            self.stops.copy_within(..STOPS - 1, 1);
+            self.stops[0] = self.through.index;
+        }
+    }
+
+    /// The latest of those, newest first.
+    pub fn stops(&self) -> impl Iterator<Item = Index> {
+        self.stops.into_iter()
+    }
+
+    /// The effects on which a read depends, oldest first, and the entry through which there are no others. The search
+    /// ends before a purge, and once it has done `work_max`.
+    pub fn changes(
+        &self,
+        read: &Command,
+        work_max: usize,
+        budgets: &Budgets,
+    ) -> (Vec<(Index, Effect)>, Index) {
+        let (mut through, mut changes) = (self.through.index - self.outcomes.len() as Index, Vec::new());
+        let last = self.purges.first().map_or(self.through.index, |(index, _)| index - 1);
+        let (keys, mut searched) = (countersign_kv::command_keys(read).max(1), 0);
+        while through < last {
+            let effects = effects_at(&self.outcomes, self.through.index, through + 1);
+            searched += 1 + keys * effects.len();
+            if searched > work_max * SEARCHED_PER_WORK {
+                break;
+            }
+            through += 1;
+            let found = effects.iter().filter(|it| countersign_kv::depends_on(read, it.space, &it.key));
+            changes.extend(found.map(|effect| (through, effect.clone())));
+        }
+        budgets.charge(Class::Light, work_max.min(searched / SEARCHED_PER_WORK));
+        (changes, through)
     }
 
     /// Whether any of these writes may change the reply to a read.

@@ -4,12 +4,12 @@ use countersign_kv as kv;
 use countersign_types::command::{Command, Reply};
 use countersign_types::seal::Key;
 use countersign_types::sessions::Ticket;
-use countersign_types::wire::client::{Basis, Outcome, Wanted};
+use countersign_types::wire::client::{Outcome, Wanted};
 use countersign_types::wire::write::SealedWrite;
 use countersign_types::{Peer, ProcessId};
 
 use super::purge::Listed;
-use crate::limits::ALWAYS_HASHED_BYTES;
+use super::query::Read;
 use crate::work::budget::{Budgets, Class, LOOKUP_WORK, WRITE_WORK, bytes_work};
 
 pub struct Call {
@@ -70,18 +70,9 @@ impl Call {
         if let Wanted::AgreedWithout(node) = self.wanted { Some(node) } else { None }
     }
 
-    /// What one copy says to a read, with the key that it shares with the sender.
-    pub fn testify(&self, reply: Reply, basis: Basis, key: Key) -> Outcome {
-        match self.wanted {
-            // The leader will refuse such a reply too, and the router will ask both again.
-            Wanted::Opinion
-                if let Some(refusal) = needs_room(&reply, self.reply_room.max(ALWAYS_HASHED_BYTES)) =>
-            {
-                refusal
-            }
-            Wanted::Opinion => Outcome::Opinion(Some((key.fingerprint(&reply), basis))),
-            _ => needs_room(&reply, self.reply_room).unwrap_or(Outcome::Claim(reply, basis)),
-        }
+    pub fn as_read<'a>(&'a self, key: &'a Key) -> Read<'a> {
+        let &Self { ref command, wanted, reply_room, is_fetched, .. } = self;
+        Read { command, wanted, reply_room, key, is_fetched }
     }
 }
 

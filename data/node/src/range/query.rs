@@ -1,34 +1,61 @@
-//! Evaluates a read against all that is applied: at once if that is quick, and otherwise in the background.
+//! Answers a read outside the log: at once if that is quick, and otherwise in the background.
+//!
+//! A leader answers from what it has applied, whatever writes are under way. A follower cannot know how far that is,
+//! so it vouches for each version of the reply that it holds and that the leader may have stopped at.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use countersign_kv as kv;
 use countersign_raft::Index;
-use countersign_types::command::{Command, Op, Reply};
-use countersign_types::disk::{DiskError, Queue, Rows, Store};
+use countersign_types::command::{Command, Effect, Op, Reply};
+use countersign_types::disk::{DiskError, Queue, Rows, Space, Store, Visit};
 use countersign_types::order::half_votes;
-use countersign_types::seal::Tag;
-use countersign_types::wire::client::{Basis, Fingerprint};
+use countersign_types::seal::{Key, Tag};
+use countersign_types::wire::client::{Basis, Fingerprint, Outcome, Wanted};
 use countersign_types::wire::replica::LongRead;
-use countersign_types::{Hash, snapshot};
+use countersign_types::{Bytes, Hash, Span, snapshot};
 
-use super::ahead::Newest;
-use super::call::Call;
+use super::call::needs_room;
+use super::check;
 use super::state::State;
-use super::{check, evaluate};
 use crate::env::Env;
 use crate::limits::*;
 use crate::work::background::Task;
-use crate::work::budget::{Blocked, Class, Metered};
+use crate::work::budget::{Blocked, Class, Metered, bytes_work};
 
-pub type Read = Box<dyn FnOnce(&Command, &mut dyn Rows) -> Result<Reply, DiskError> + Send>;
+/// A request for a claim or an opinion.
+#[derive(Clone, Copy)]
+pub struct Read<'a> {
+    pub command: &'a Command,
+    pub wanted: Wanted,
+    pub reply_room: u32,
+    /// The key that this node shares with its sender.
+    pub key: &'a Key,
+    /// A background task has read its rows.
+    pub is_fetched: bool,
+}
+
+pub type SlowRead = Box<dyn FnOnce(Read, &mut dyn Rows) -> Result<Outcome, DiskError> + Send>;
 
 pub enum Query {
-    Done(Reply),
+    Done(Outcome),
     /// Its row must be fetched first.
     Cold,
     /// It must be evaluated in the background, against the store as it is now.
-    Slow(Queue, Read),
+    Slow(Queue, SlowRead),
+}
+
+impl Read<'_> {
+    #[inline]
+    fn testify(self, reply: Reply, basis: Basis) -> Outcome {
+        match self.wanted {
+            // The leader will refuse such a reply too, and the router will ask both again.
+            Wanted::Opinion => needs_room(&reply, self.reply_room.max(ALWAYS_HASHED_BYTES))
+                .unwrap_or_else(|| Outcome::Opinion([(self.key.fingerprint(&reply), basis)].into())),
+            _ => needs_room(&reply, self.reply_room).unwrap_or(Outcome::Claim(reply, basis)),
+        }
+    }
 }
 
 /// A leader's or a follower's, for a reply as of `index`.
@@ -39,22 +66,103 @@ pub fn basis(copy: &State, index: Index) -> Basis {
     Basis { range: shape.range, term: copy.raft.term(), version: shape.version, index, rests_on: 0, votes }
 }
 
-pub fn query(copy: &State, call: &Call, store: &mut dyn Store, env: &Env) -> Result<Query, DiskError> {
+/// Evaluates a read against what is applied, with `changes` laid over that.
+pub fn query(
+    copy: &State,
+    read: Read,
+    changes: &[(Index, Effect)],
+    basis: Basis,
+    store: &mut dyn Store,
+    env: &Env,
+) -> Result<Query, DiskError> {
     let (bounds, tombstones_max) = (&copy.shape().span, env.options.piece_bytes / ITEM_OVERHEAD_BYTES);
-    let mut rows = Metered::new(store, env.budgets.step_work(Class::Light), call.is_fetched);
-    let reply = kv::read(&call.command, bounds, tombstones_max, &mut rows);
-    env.budgets.charge(call.class, rows.work);
+    let mut rows = Metered::new(store, env.budgets.step_work(Class::Light), read.is_fetched);
+    let reply = kv::read(read.command, bounds, tombstones_max, &mut Changed(changes, &mut rows));
+    env.budgets.charge(Class::Light, rows.work);
     Ok(match rows.blocked {
-        None => Query::Done(reply?),
-        Some(Blocked::Cold) if matches!(call.command, Command::One(Op::Get { .. })) => Query::Cold,
+        None => Query::Done(read.testify(reply?, basis)),
+        Some(Blocked::Cold) if matches!(read.command, Command::One(Op::Get { .. })) => Query::Cold,
         Some(_) => {
-            let bounds = bounds.clone();
-            let read = move |command: &Command, rows: &mut dyn Rows| {
-                kv::read(command, &bounds, tombstones_max, rows)
+            let (bounds, changes) = (bounds.clone(), changes.to_vec());
+            let slow = move |read: Read, rows: &mut dyn Rows| {
+                let reply = kv::read(read.command, &bounds, tombstones_max, &mut Changed(&changes, rows))?;
+                Ok(read.testify(reply, basis))
             };
-            Query::Slow(queue(&call.command), Box::new(read))
+            Query::Slow(queue(read.command), Box::new(slow))
         }
     })
+}
+
+/// A follower's versions of the reply. The newest is always among them, and older ones as far as they are quick.
+pub fn opinion(copy: &State, read: Read, store: &mut dyn Store, env: &Env) -> Result<Query, DiskError> {
+    let mut basis = basis(copy, copy.ahead.through.index);
+    if !copy.ahead.touches(read.command) {
+        return query(copy, read, &[], basis, store, env);
+    }
+    let (work_max, began) = (env.budgets.step_work(Class::Light), env.budgets.total());
+    let (changes, through) = copy.ahead.changes(read.command, work_max, &env.budgets);
+    let stops = copy.ahead.stops().chain([copy.applied()]);
+    let mut counts: Vec<_> = stops.map(|stop| changes.partition_point(|(index, _)| *index <= stop)).collect();
+    counts.dedup();
+    let mut version = |count: usize| {
+        let (taken, later) = changes.split_at(count);
+        basis.rests_on = taken.last().map_or(0, |(index, _)| *index);
+        basis.index = later.first().map_or(through, |(index, _)| index - 1);
+        let bytes = taken.last().and_then(|(_, effect)| effect.value.as_ref()).map_or(0, Bytes::len);
+        env.budgets.charge(Class::Light, 1 + bytes_work(bytes));
+        query(copy, read, taken, basis, store, env)
+    };
+    let mut newest = version(changes.len())?;
+    if let Query::Done(Outcome::Opinion(versions)) = &mut newest {
+        let has_room = |_: &usize| env.budgets.total() - began < work_max as u64;
+        for count in counts.into_iter().filter(|&count| count < changes.len()).take_while(has_room) {
+            if let Query::Done(Outcome::Opinion(older)) = version(count)? {
+                versions.extend(older);
+            }
+        }
+    }
+    Ok(newest)
+}
+
+/// Rows with the effects of later entries laid over them, oldest first.
+struct Changed<'a, R: ?Sized>(&'a [(Index, Effect)], &'a mut R);
+
+impl<R: Rows + ?Sized> Rows for Changed<'_, R> {
+    fn get(&mut self, space: Space, key: &[u8]) -> Result<Option<Bytes>, DiskError> {
+        match self.0.iter().rfind(|(_, effect)| effect.space == space && effect.key == key) {
+            Some((_, effect)) => Ok(effect.value.clone()),
+            None => self.1.get(space, key),
+        }
+    }
+
+    fn scan(&mut self, space: Space, span: &Span, reverse: bool, visit: Visit<'_>) -> Result<(), DiskError> {
+        let within = self.0.iter().filter(|(_, it)| it.space == space && span.contains(&it.key));
+        let mut changed: BTreeMap<_, _> = within.map(|(_, it)| (&it.key[..], it.value.as_deref())).collect();
+        if changed.is_empty() {
+            return self.1.scan(space, span, reverse, visit);
+        }
+        // Gives the next change, unless it comes after this stored key.
+        let mut next = |stored: Option<&[u8]>| {
+            let first = if reverse { changed.last_entry() } else { changed.first_entry() }?;
+            let is_due = |stored| if reverse { *first.key() >= stored } else { *first.key() <= stored };
+            stored.is_none_or(is_due).then(|| first.remove_entry())
+        };
+        let mut goes_on = true;
+        self.1.scan(space, span, reverse, &mut |stored, old| {
+            while let Some((key, value)) = next(Some(stored)) {
+                goes_on = visit(key, value);
+                if !goes_on || key == stored {
+                    return goes_on;
+                }
+            }
+            goes_on = visit(stored, old);
+            goes_on
+        })?;
+        while goes_on && let Some((key, value)) = next(None) {
+            goes_on = visit(key, value);
+        }
+        Ok(())
+    }
 }
 
 fn queue(command: &Command) -> Queue {
@@ -67,28 +175,6 @@ fn queue(command: &Command) -> Queue {
         _ if kv::command_bytes(command) < SHORT_COMMAND_BYTES => Queue::Lookup,
         _ => Queue::Listing,
     }
-}
-
-/// A follower's reply, as of the last entry that it has evaluated if it can.
-pub fn opinion(
-    copy: &State,
-    call: &Call,
-    store: &mut dyn Store,
-    env: &Env,
-) -> Result<(Query, Basis), DiskError> {
-    let mut index = copy.ahead.through.index;
-    if copy.ahead.touches(&call.command) {
-        let limits = (call.class, env.budgets.step_work(Class::Light), call.is_fetched);
-        let read = |newest: &mut Newest| kv::read(&call.command, &copy.shape().span, 0, newest);
-        if evaluate::reads_single_keys(&call.command)
-            && let Ok(reply) = evaluate::on_newest(&copy.ahead, store, limits, env, read)?
-        {
-            let rests_on = copy.ahead.written_at(&call.command);
-            return Ok((Query::Done(reply), Basis { rests_on, ..basis(copy, index) }));
-        }
-        index = copy.applied();
-    }
-    Ok((query(copy, call, store, env)?, basis(copy, index)))
 }
 
 /// A logged read's index, and its reply with that reply's hash and receipt.

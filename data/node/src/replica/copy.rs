@@ -4,7 +4,7 @@ use std::hint::black_box;
 
 use countersign_raft::{Environment, Index, NextTick, Output, Position, RaftMessage, Slice, Term};
 use countersign_types::charter::Endorsed;
-use countersign_types::disk::{DiskError, Lsn};
+use countersign_types::disk::{DiskError, Lsn, Store};
 use countersign_types::dispute::Settlement;
 use countersign_types::order::{Seat, Shape, Statement, Step};
 use countersign_types::wire::client::{Outcome, Wanted};
@@ -35,7 +35,7 @@ use crate::range::answers::Match;
 use crate::range::call::Call;
 use crate::range::check::Checker;
 use crate::range::past;
-use crate::range::query;
+use crate::range::query::{self, Query, Read};
 use crate::range::state::{Applied, State};
 use crate::range::tail::Tail;
 use crate::scrub::digest::Digests;
@@ -212,9 +212,10 @@ impl Replica {
         let worked = turn.env.budgets.total();
         turn.env.local.requests.update(|count| count + 1);
         let served = match &mut self.leader {
-            _ if call.wanted == Wanted::Opinion => self.give_opinion(call, turn),
             Some(leader) => leader.serve(&mut self.state, call, turn).inspect(|served| {
-                leader.count(call, served, turn.env.budgets.total() - worked, turn);
+                if matches!(served, Served::Write(_)) && !std::mem::replace(&mut call.is_counted, true) {
+                    leader.count(&call.command, turn.env.budgets.total() - worked, true, turn.env, turn.out);
+                }
             }),
             None if raft.is_candidate() => Ok(Served::Wait),
             None => {
@@ -229,19 +230,30 @@ impl Replica {
         })
     }
 
-    /// Only an entry of the leader's term shows that this copy's log so far is the leader's.
-    fn give_opinion(&mut self, call: &Call, Turn { env, store, .. }: &mut Turn) -> Result<Served, DiskError> {
-        let copy = &mut self.state;
-        let is_fit = self.leader.is_none() && !copy.latest().is_sealed;
-        if !is_fit
-            || copy.raft.witnessed_term() != Some(copy.ahead.through.term)
-            || !call.command.is_comparable()
-            || countersign_kv::restore::refuses(&copy.summary.closed, &call.command)
-        {
-            return Ok(Served::Refused(Outcome::Opinion(None)));
+    /// Gives a claim or an opinion, if the copy is in a position to. Nothing that it does needs settling.
+    pub fn read(
+        &mut self,
+        read: Read,
+        store: &mut dyn Store,
+        env: &Env,
+        out: &mut Actions,
+    ) -> Result<Option<Query>, DiskError> {
+        let copy = &self.state;
+        env.local.requests.update(|count| count + 1);
+        match (read.wanted, &mut self.leader) {
+            _ if !read.command.is_comparable() => Ok(None),
+            (Wanted::Claim, Some(leader)) => leader.claim(copy, read, store, env, out),
+            // Only an entry of the leader's term shows that this copy's log so far is the leader's.
+            (Wanted::Opinion, None)
+                if copy.raft.witnessed_term() == Some(copy.ahead.through.term)
+                    && !copy.latest().is_sealed
+                    && !countersign_kv::restore::refuses(&copy.summary.closed, read.command) =>
+            {
+                self.consents.note_request(env);
+                query::opinion(copy, read, store, env).map(Some)
+            }
+            _ => Ok(None),
         }
-        self.consents.note_request(env);
-        query::opinion(copy, call, *store, env).map(|(query, basis)| Served::Read(query, basis))
     }
 
     /// Keeps a request until the copy can serve it, or knows who does.
@@ -731,6 +743,7 @@ impl Replica {
                 turn.out.push(Action::Halt(error));
             }
         }
+        self.state.ahead.note_stop();
         turn.out.decoded.clear();
     }
 

@@ -5,12 +5,13 @@ use std::sync::Arc;
 use countersign_kv as kv;
 use countersign_raft::{Environment, Index, Term};
 use countersign_types::command::{Command, Mark, Reply};
-use countersign_types::disk::DiskError;
+use countersign_types::disk::{DiskError, Store};
 use countersign_types::order::{Seat, Step};
-use countersign_types::wire::client::{Basis, Outcome, Wanted};
+use countersign_types::wire::client::Outcome;
 use countersign_types::wire::replica::{Action, Cursor, Inspection, Job, Written};
 
 use super::turn::{Tenure, Turn};
+use crate::action::Actions;
 use crate::env::Env;
 use crate::leadership::{Leadership, Reason};
 use crate::membership::consent::Consents;
@@ -22,7 +23,7 @@ use crate::range::evaluate;
 use crate::range::expiry::{Expired, Expiry};
 use crate::range::opening::Opener;
 use crate::range::past::{self, Sweeper, Swept};
-use crate::range::query::{self, Query};
+use crate::range::query::{self, Query, Read};
 use crate::range::state::{State, Verified};
 use crate::range::writes::{Attempt, Writes};
 use crate::scrub::comparisons::Comparisons;
@@ -39,7 +40,6 @@ pub enum Served {
     /// The copy is about to lead, or about to know who does.
     Wait,
     Write(Attempt),
-    Read(Query, Basis),
 }
 
 pub struct Leader {
@@ -113,32 +113,49 @@ impl Leader {
             || self.pace.as_ref().is_some_and(|pace| pace.holds_writes(copy, env))
     }
 
-    pub fn serve(&mut self, copy: &mut State, call: &mut Call, turn: &mut Turn) -> Result<Served, DiskError> {
-        let (Turn { env, store, .. }, writes) = (&mut *turn, call.command.writes());
-        // A follower's opinion would take in the writes that are under way.
-        let may_claim = call.wanted == Wanted::Claim
-            && call.command.is_comparable()
-            && !copy.ahead.touches(&call.command);
-        if !may_claim || Self::pauses_reads(copy) {
-            // Routers then keep the range's requests apart, where they take no room from the node's other ranges.
-            if !copy.raft.hears_majority(*env) || self.writes.answers.is_stalled(copy, env) {
-                return Ok(Served::Refused(Outcome::NotLeader(None)));
-            }
-            if Self::pauses_writes(copy) || (self.holds_changes(copy, env) && call.command.changes_data()) {
-                return Ok(Served::Wait);
-            }
+    /// `None` if the read must wait or be refused, which is for [`Self::serve`] to say.
+    pub fn claim(
+        &mut self,
+        copy: &State,
+        read: Read,
+        store: &mut dyn Store,
+        env: &Env,
+        out: &mut Actions,
+    ) -> Result<Option<Query>, DiskError> {
+        if Self::pauses_reads(copy) || self.refusal(copy, read.command).is_some() {
+            return Ok(None);
         }
-        if let Some(refusal) = self.disputes.refusal(copy, &call.command) {
+        let (basis, before) =
+            (query::basis(copy, self.writes.changed_at(copy, read.command)), env.budgets.total());
+        let query = query::query(copy, read, &[], basis, store, env)?;
+        if !read.is_fetched {
+            let least =
+                if matches!(query, Query::Slow(..)) { env.budgets.step_work(Class::Light) } else { 0 };
+            self.count(read.command, (env.budgets.total() - before).max(least as u64), false, env, out);
+        }
+        Ok(Some(query))
+    }
+
+    #[inline]
+    fn refusal(&self, copy: &State, command: &Command) -> Option<Outcome> {
+        let is_closed = || kv::restore::refuses(&copy.summary.closed, command);
+        self.disputes.refusal(copy, command).or_else(|| is_closed().then_some(Outcome::Restoring))
+    }
+
+    /// Takes a command through the log.
+    pub fn serve(&mut self, copy: &mut State, call: &mut Call, turn: &mut Turn) -> Result<Served, DiskError> {
+        let (env, writes) = (turn.env, call.command.writes());
+        // Routers then keep the range's requests apart, where they take no room from the node's other ranges.
+        if !copy.raft.hears_majority(env) || self.writes.answers.is_stalled(copy, env) {
+            return Ok(Served::Refused(Outcome::NotLeader(None)));
+        }
+        if Self::pauses_writes(copy) || (self.holds_changes(copy, env) && call.command.changes_data()) {
+            return Ok(Served::Wait);
+        }
+        if let Some(refusal) = self.refusal(copy, &call.command) {
             return Ok(Served::Refused(refusal));
         }
-        if kv::restore::refuses(&copy.summary.closed, &call.command) {
-            return Ok(Served::Refused(Outcome::Restoring));
-        }
         let route = call.command.route();
-        if may_claim {
-            let basis = query::basis(copy, self.writes.changed_at(copy, &call.command));
-            return query::query(copy, call, *store, env).map(|query| Served::Read(query, basis));
-        }
         if !writes {
             return self.log_read(copy, call, turn).map(Served::Write);
         }
@@ -157,16 +174,10 @@ impl Leader {
     }
 
     /// Adds a request to the range's load, with the work that it has just taken.
-    pub fn count(&mut self, call: &mut Call, served: &Served, work: u64, Turn { env, out, .. }: &mut Turn) {
-        let work = match served {
-            Served::Refused(_) | Served::Wait => return,
-            Served::Read(Query::Slow(..), _) => work.max(env.budgets.step_work(Class::Light) as u64),
-            _ => work,
-        };
-        if !std::mem::replace(&mut call.is_counted, true) {
-            self.splits.count_request(call.command.route(), work, env, out);
-            self.leadership.heat.count(work, !matches!(served, Served::Read(..)), env, out);
-        }
+    #[inline]
+    pub fn count(&mut self, command: &Command, work: u64, is_logged: bool, env: &Env, out: &mut Actions) {
+        self.splits.count_request(command.route(), work, env, out);
+        self.leadership.heat.count(work, is_logged, env, out);
     }
 
     fn open_snapshots(

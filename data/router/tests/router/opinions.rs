@@ -12,15 +12,24 @@ fn reply(value: &'static str) -> Reply {
     Reply::One(Value::Bytes(value.into()))
 }
 
-fn opine(rig: &mut Rig, node: ProcessId, number: u64, opinion: Option<(&'static str, Basis)>) {
+fn opine(
+    rig: &mut Rig,
+    node: ProcessId,
+    number: u64,
+    opinion: impl IntoIterator<Item = (&'static str, Basis)>,
+) {
     let key = rig.keys[usize::from(node.0)];
-    let opinion = opinion.map(|(value, basis)| (key.fingerprint(&reply(value)), basis));
-    rig.respond(node, number, Outcome::Opinion(opinion));
+    let opinion = opinion.into_iter().map(|(value, basis)| (key.fingerprint(&reply(value)), basis));
+    rig.respond(node, number, Outcome::Opinion(opinion.collect()));
 }
 
 /// Submits a read, and returns its number and the follower that is asked.
 fn read(rig: &mut Rig) -> (u64, ProcessId) {
     rig.submit(get("a"));
+    asked(rig)
+}
+
+fn asked(rig: &mut Rig) -> (u64, ProcessId) {
     let (to, number) = rig.only_request();
     assert_eq!(to, rig.voters("a")[0]);
     let [(second, asked)] = std::mem::take(&mut rig.consulted)[..] else { panic!("one follower is asked") };
@@ -59,7 +68,7 @@ fn a_claim_and_an_equal_opinion_answer_a_read_in_either_order() {
 }
 
 #[test]
-fn any_other_opinion_sends_the_read_through_the_log() {
+fn any_other_opinion_has_the_copies_asked_again_and_at_last_through_the_log() {
     for other in [
         Some(("7", BASIS)),
         Some(("100", Basis { term: 5, ..BASIS })),
@@ -71,11 +80,35 @@ fn any_other_opinion_sends_the_read_through_the_log() {
         None,
     ] {
         let mut rig = Rig::new();
-        let (number, second) = read(&mut rig);
-        claim(&mut rig, number, BASIS);
-        opine(&mut rig, second, number, other);
-        assert_goes_through_the_log(&mut rig, number);
+        rig.submit(get("a"));
+        let numbers = [(); 4].map(|()| {
+            let (number, second) = asked(&mut rig);
+            claim(&mut rig, number, BASIS);
+            opine(&mut rig, second, number, other);
+            number
+        });
+        assert_goes_through_the_log(&mut rig, numbers[0]);
+        assert_eq!(
+            (rig.router.counters().reads_asked_again, rig.router.counters().reads_through_log),
+            (3, 1)
+        );
     }
+}
+
+#[test]
+fn only_the_version_at_the_leaders_entry_confirms_a_claim() {
+    let versions = |values: [_; 3]| {
+        let bases = [(72, 80), (65, 71), (0, 64)].map(|(rests_on, index)| Basis { rests_on, index, ..BASIS });
+        values.into_iter().zip(bases)
+    };
+    let mut rig = Rig::new();
+    let (number, second) = read(&mut rig);
+    claim(&mut rig, number, BASIS);
+    opine(&mut rig, second, number, versions(["100", "7", "100"]));
+    assert_eq!((rig.results(), asked(&mut rig)), (vec![], (number, second)));
+    claim(&mut rig, number, BASIS);
+    opine(&mut rig, second, number, versions(["7", "100", "7"]));
+    assert_eq!(rig.results(), [(0, Ok(reply("100")))]);
 }
 
 #[test]
@@ -105,10 +138,9 @@ fn a_silent_follower_delays_one_read_and_is_passed_over_until_it_is_heard() {
 fn a_follower_that_abstains_is_passed_over_for_a_while() {
     let mut rig = Rig::new();
     let (number, second) = read(&mut rig);
-    rig.respond(second, number, Outcome::Opinion(None));
+    opine(&mut rig, second, number, None);
     claim(&mut rig, number, BASIS);
-    assert_goes_through_the_log(&mut rig, number);
-    let (number, third) = read(&mut rig);
+    let (number, third) = asked(&mut rig);
     assert_eq!(third, rig.voters("a")[2]);
     opine(&mut rig, third, number, Some(("100", BASIS)));
     claim(&mut rig, number, BASIS);

@@ -228,11 +228,11 @@ impl World<'_> {
                     Outcome::Done(reply, Default::default())
                 }
             }
-            Outcome::Opinion(Some((mut fingerprint, basis)))
-                if self.tells(Lie::FalseWitness, "lie: false witness") =>
+            Outcome::Opinion(mut versions)
+                if !versions.is_empty() && self.tells(Lie::FalseWitness, "lie: false witness") =>
             {
-                fingerprint.0[0] ^= 1;
-                Outcome::Opinion(Some((fingerprint, basis)))
+                versions.iter_mut().for_each(|(fingerprint, _)| fingerprint.0[0] ^= 1);
+                Outcome::Opinion(versions)
             }
             honest => honest,
         };

@@ -166,13 +166,18 @@ impl Replica {
     }
 
     pub fn newest(&self) -> Data {
-        let unapplied = self.applied + 1..=self.log.last;
+        self.as_of(self.log.last)
+    }
+
+    /// Its data at this entry, or at the one that it has applied if that is later.
+    pub fn as_of(&self, index: u8) -> Data {
+        let unapplied = self.applied + 1..=index;
         unapplied.fold(self.data, |data, index| data.after(self.log.at(index).job, self.outcome(index)))
     }
 
-    /// Its last write to the row that it has not applied, or 0.
-    pub fn written_ahead(&self) -> u8 {
-        (self.applied + 1..=self.log.last).rfind(|&index| self.outcome(index).effect.is_some()).unwrap_or(0)
+    /// Its writes to the row that it has not applied.
+    pub fn written_ahead(&self) -> impl Iterator<Item = u8> {
+        (self.applied + 1..=self.log.last).filter(|&index| self.outcome(index).effect.is_some())
     }
 
     fn push(&mut self, entry: Entry, outcome: Outcome) {

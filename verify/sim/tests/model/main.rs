@@ -23,6 +23,7 @@ enum Guard {
     OpinionsAreOfTheSameTerm,
     OpinionsAreNewEnough,
     OpinionsRestOnCommits,
+    VersionsEndAtTheNextWrite,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -174,6 +175,7 @@ fn each_guard_is_needed() {
         (OpinionsAreOfTheSameTerm, READS, RIGHT_READS),
         (OpinionsAreNewEnough, READS, RIGHT_READS),
         (OpinionsRestOnCommits, READS, RIGHT_READS),
+        (VersionsEndAtTheNextWrite, READS, RIGHT_READS),
     ];
     for (guard, bounds, property) in cases {
         let broken =

@@ -32,10 +32,9 @@ struct Word {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 struct Testimony {
     is_claim: bool,
-    value: u8,
     term: u8,
-    index: u8,
-    rests_on: u8,
+    /// Each with its value, the entry that it rests on, and its index.
+    versions: [Option<(u8, u8, u8)>; 3],
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -320,30 +319,26 @@ impl<const N: usize> State<N> {
     fn testimony(&self, at: usize, bounds: &Bounds) -> Option<Testimony> {
         let copy = &self.copies[at];
         if copy.leads {
-            let is_fit = copy.serves() && copy.written_ahead() == 0;
+            let is_fit = copy.serves();
             let changes = |&index: &u8| {
                 let entry = copy.log.at(index);
                 entry.job == Job::Open || entry.claimed.effect.is_some()
             };
             let index = (1..=copy.applied).rfind(changes).unwrap_or(0);
-            return is_fit.then_some(Testimony {
-                is_claim: true,
-                value: copy.data.value,
-                term: copy.term,
-                index,
-                rests_on: 0,
-            });
+            let versions = [Some((copy.data.value, 0, index)), None, None];
+            return is_fit.then_some(Testimony { is_claim: true, term: copy.term, versions });
         }
         let is_fit = !copy.has_given_up
             && (!copy.is_recovering || !bounds.has(Guard::OpinionsWaitForRecovery))
             && (copy.is_in_step() || !bounds.has(Guard::OpinionsWaitForTheLeadersLog));
-        let (value, rests_on) = (copy.newest().value, copy.written_ahead());
-        is_fit.then_some(Testimony {
-            is_claim: false,
-            value,
-            term: copy.term,
-            index: copy.log.last,
-            rests_on,
+        is_fit.then(|| {
+            let (mut versions, mut ends) = ([None; 3], copy.written_ahead().map(|index| index - 1));
+            for (at, rests_on) in [0].into_iter().chain(copy.written_ahead()).enumerate() {
+                let value = copy.as_of(rests_on).value;
+                let end = ends.next().filter(|_| bounds.has(Guard::VersionsEndAtTheNextWrite));
+                versions[at] = Some((value, rests_on, end.unwrap_or(copy.log.last)));
+            }
+            Testimony { is_claim: false, term: copy.term, versions }
         })
     }
 
@@ -356,21 +351,32 @@ impl<const N: usize> State<N> {
             return;
         }
         let mut tally = Tally::default();
+        let claimed = said.iter().flatten().find(|it| it.is_claim).and_then(|it| it.versions[0]);
+        let claimed = claimed.map(|(value, ..)| Reply::One(Value::Integer(value.into())));
         for (copy, it) in (0..N).filter_map(|copy| Some((copy, said[copy]?))) {
-            let (node, reply) = (seat(copy).node, Reply::One(Value::Integer(it.value.into())));
             let is_blind = |guard| !it.is_claim && !bounds.has(guard);
-            let basis = Basis {
-                range: RangeId(0),
-                term: if bounds.has(Guard::OpinionsAreOfTheSameTerm) { it.term.into() } else { 0 },
-                version: 0,
-                index: if is_blind(Guard::OpinionsAreNewEnough) { u64::MAX } else { it.index.into() },
-                rests_on: if is_blind(Guard::OpinionsRestOnCommits) { 0 } else { it.rests_on.into() },
-                votes: if it.is_claim { 2 * (Self::MAJORITY as u8 - 1) } else { 2 },
+            let version = |(value, rests_on, index): (u8, u8, u8)| {
+                let basis = Basis {
+                    range: RangeId(0),
+                    term: if bounds.has(Guard::OpinionsAreOfTheSameTerm) { it.term.into() } else { 0 },
+                    version: 0,
+                    index: if is_blind(Guard::OpinionsAreNewEnough) { u64::MAX } else { index.into() },
+                    rests_on: if is_blind(Guard::OpinionsRestOnCommits) { 0 } else { rests_on.into() },
+                    votes: if it.is_claim { 2 * (Self::MAJORITY as u8 - 1) } else { 2 },
+                };
+                (Reply::One(Value::Integer(value.into())), basis)
             };
+            let (node, mut versions) =
+                (seat(copy).node, Vec::from_iter(it.versions.into_iter().flatten().map(version)));
             if it.is_claim {
+                let (reply, basis) = versions.remove(0);
                 tally.note_claim(node, reply, basis);
             } else if tally.ask(node) {
-                tally.note_opinion(node, Some((Fingerprint::of(Some(&reply), &[]), basis)));
+                // Any of them may be the one that the router compares, if their entries overlap.
+                versions.sort_by_key(|(reply, _)| Some(reply) != claimed.as_ref());
+                let hashed =
+                    versions.iter().map(|(reply, basis)| (Fingerprint::of(Some(reply), &[]), *basis));
+                tally.note_opinion(node, hashed.collect());
             }
         }
         if let Count::Agreed(_, Reply::One(Value::Integer(value))) =
