@@ -179,7 +179,11 @@ impl EntryCheck<'_> {
     }
 
     fn judge_clock(&mut self, shape: &Shape, clock_ms: Millis) -> Verdict<Verified> {
-        if self.from.is_author && !self.from.is_recovering && !self.clock.admit(clock_ms, self.env) {
+        // A leader is not to blame for the time that an image or an earlier leader's entry has brought.
+        self.clock.follow(self.applied.clock_ms, self.env);
+        if !self.from.is_author || self.from.is_recovering {
+            self.clock.follow(clock_ms, self.env);
+        } else if !self.clock.admit(clock_ms, self.env) {
             let detail = "its clock has run faster than its followers'".into();
             let report = Report::observed(Kind::LeaderDoubted, self.from.node, Some(shape.range), detail);
             self.out.push(Action::Report(report.into()));

@@ -21,6 +21,13 @@ pub fn slack_ms(env: &Env) -> Millis {
 }
 
 impl ClockBound {
+    /// Goes on from a time that the range has had already.
+    pub fn follow(&mut self, clock_ms: Millis, env: &Env) {
+        if self.began_at.is_some() && clock_ms > self.latest[0].max(self.latest[1]) {
+            self.admit(clock_ms, env);
+        }
+    }
+
     /// Whether the time in an entry that was made since this node started is plausible.
     pub fn admit(&mut self, clock_ms: Millis, env: &Env) -> bool {
         let (now, claimed) = (env.now(), clock_ms.saturating_add(slack_ms(env)));
