@@ -56,7 +56,9 @@ impl Results {
     /// Logs a long read. Returns false if there is no room for it.
     pub fn ask(&mut self, copy: &mut State, call: &Call, env: &Env, out: &mut Actions) -> bool {
         let (to, number) = (call.from, call.ticket.number);
-        if self.queries.iter().flat_map(|(_, asked)| asked).any(|it| (it.to, it.number) == (to, number)) {
+        // A follower with no room skips a read in silence. So once the leader has finished, a repeat is logged again.
+        let is_running = |it: &Asked| (it.to, it.number) == (to, number) && it.reply.is_none();
+        if self.queries.iter().flat_map(|(_, asked)| asked).any(is_running) {
             return true;
         }
         self.queries.retain(|(_, asked)| asked.is_some());
