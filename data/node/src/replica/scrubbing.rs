@@ -122,10 +122,10 @@ impl Scrubbing<'_> {
         if let (DisputeStep::Settle(settlement), [_, ..]) = (step, &rulings[..]) {
             turn.out.acts.push(crate::acts::settled(settlement, copy.range(), turn.env));
         }
-        turn.spawn(
-            (!rulings.is_empty()).then(|| disputed::turned_down(rulings.clone())),
-            Finished::TurnedDown,
-        );
+        // What each task finds is kept in one turn.
+        for some in rulings.chunks(turn.env.budgets.step_rows()) {
+            turn.spawn(Some(disputed::turned_down(some.to_vec())), Finished::TurnedDown);
+        }
         turn.env.budgets.charge(Class::Apply, rulings.len() * WRITE_WORK);
         for (Cursor { space, key }, value) in rulings {
             past::settle(Effect { space, key, value }, &mut copy.summary, turn.store);
