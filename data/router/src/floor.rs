@@ -13,7 +13,7 @@ use crate::table::{Pending, Stage};
 
 /// Later writes to `span` wait until the floor has passed `number`, whose outcome is unknown. Mostly it has already,
 /// since earlier numbers have earlier deadlines.
-struct Fence {
+pub struct Fence {
     number: u64,
     span: Span,
     waiting: Vec<u64>,
@@ -23,7 +23,7 @@ struct Fence {
 pub struct Floor {
     /// The first number of each write that has had several and may still run, by its present one.
     pub renumbered: BTreeMap<u64, u64>,
-    fences: Vec<Fence>,
+    pub fences: Vec<Fence>,
 }
 
 impl Router {
@@ -54,10 +54,7 @@ impl Router {
 
     /// Parks a new write that lies behind a fence, and returns whether it has.
     pub(crate) fn wait_at_fence(&mut self, now: Now, number: u64) -> bool {
-        if self.floor.fences.is_empty() {
-            return false;
-        }
-        let Some(write) = self.table.get(number).filter(|it| it.command.writes()) else { return false };
+        let Some(write) = self.table.get(number).filter(|it| it.writes) else { return false };
         let span = self.reach(write);
         let Some(fence) = self.floor.fences.iter_mut().find(|fence| fence.span.overlaps(&span)) else {
             return false;
@@ -67,8 +64,7 @@ impl Router {
         true
     }
 
-    pub(crate) fn lift_fences(&mut self, now: Now) {
-        let floor = self.write_floor();
+    pub(crate) fn lift_fences(&mut self, now: Now, floor: u64) {
         let lifted: Vec<_> = self.floor.fences.extract_if(.., |fence| fence.number < floor).collect();
         for number in lifted.into_iter().flat_map(|fence| fence.waiting) {
             if self.table.is_parked(number) && !self.wait_at_fence(now, number) {

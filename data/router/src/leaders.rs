@@ -37,6 +37,15 @@ struct Known {
     passed_over: Option<(ProcessId, u32)>,
 }
 
+impl Known {
+    #[cold]
+    fn fill(&mut self, map: &Map, range: RangeId) {
+        (self.candidates, self.voters) = (candidates(map, range), map.voters(range).len() as u8);
+        // While a copy moves, the map cannot say who makes a quorum.
+        self.needed = self.voters / 2 + u8::from(map.order(range).is_some());
+    }
+}
+
 /// Guesses, by range.
 #[derive(Default)]
 pub struct Leaders(Vec<Known>);
@@ -80,6 +89,7 @@ impl Leaders {
 
     /// The followers to ask for their opinions, as far as they are up. They are the next in line to lead, so
     /// the caches that reads keep warm are those that a failover needs.
+    #[inline]
     pub fn seconds(
         &mut self,
         map: &Map,
@@ -96,24 +106,31 @@ impl Leaders {
         };
         let after = known.candidates.iter().position(|&node| node == leader).unwrap_or(0);
         let (earlier, later) = known.candidates.split_at(after);
-        let up = later.iter().chain(earlier).copied().filter(|&node| node != leader && !links[node].down);
-        let ranked =
-            up.clone().filter(|&node| !is_last_resort(node)).chain(up.filter(|&node| is_last_resort(node)));
-        ranked.take(known.needed.into()).collect()
+        let mut seconds = Candidates::new();
+        for (nodes, are_last) in [(later, false), (earlier, false), (later, true), (earlier, true)] {
+            for &node in nodes.iter().filter(|&&node| node != leader && !links[node].down) {
+                if seconds.len() == known.needed.into() {
+                    return seconds;
+                } else if is_last_resort(node) == are_last {
+                    seconds.push(node);
+                }
+            }
+        }
+        seconds
     }
 
     /// The range's candidates, and the number of its voters.
+    #[inline]
     pub fn members(&mut self, map: &Map, range: RangeId) -> (&[ProcessId], usize) {
         let known = self.filled(map, range);
         (&known.candidates, known.voters.into())
     }
 
+    #[inline]
     fn filled(&mut self, map: &Map, range: RangeId) -> &mut Known {
         let known = self.known(range);
         if known.candidates.is_empty() {
-            (known.candidates, known.voters) = (candidates(map, range), map.voters(range).len() as u8);
-            // While a copy moves, the map cannot say who makes a quorum.
-            known.needed = known.voters / 2 + u8::from(map.order(range).is_some());
+            known.fill(map, range);
         }
         known
     }
@@ -126,6 +143,7 @@ impl Leaders {
         self.known(range).leader = Some(node);
     }
 
+    #[inline]
     fn known(&mut self, range: RangeId) -> &mut Known {
         let slot = range.0 as usize;
         if slot >= self.0.len() {

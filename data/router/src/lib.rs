@@ -22,6 +22,7 @@
 //! A retry keeps its number, by which nodes apply a write only once. The router remembers which attempts
 //! went unanswered, and reports a write as not done only if there are none.
 
+mod batches;
 mod cuts;
 mod floor;
 mod leaders;

@@ -11,8 +11,8 @@ use countersign_types::wire::{MAX_BATCH_ITEMS, MAX_MESSAGE_BYTES};
 pub const DEADLINE_MS: Millis = 3_500;
 /// How long an attempt may go unanswered, by the number of earlier ones that did.
 pub const RESEND: Backoff = Backoff { first_ms: 500, most_ms: 2_000 };
-/// It may wait longer by twice what its node's slowest recent answer took, but by no more than this.
-pub const MAX_RESEND_STRETCH_MS: Millis = 1_500;
+/// Any wait for an answer grows by three times what its node's slowest recent one took, but by no more than this.
+pub const MAX_STRETCH_MS: Millis = 1_500;
 /// A request this old is given a timer. Younger ones need none.
 pub const STRAGGLE_MS: Millis = 400;
 /// Redirects that a request follows at once. Nodes that point at each other get no more than that.

@@ -12,7 +12,7 @@ use countersign_types::{Millis, ProcessId};
 use crate::limits::*;
 use crate::opinions::Batch;
 use crate::queue::{Queue, Size};
-use crate::table::{Pending, Room};
+use crate::table::{Pending, Room, Stage};
 
 #[derive(Default)]
 pub struct Link {
@@ -62,7 +62,7 @@ impl Link {
 
     /// Whether the first of a queue may be sent.
     pub fn has_room(&self, pending: &Pending, now_ms: Millis) -> bool {
-        let (size, queue) = (pending.size(), &self[pending.size()]);
+        let (size, queue) = (pending.size, &self[pending.size]);
         if size == Size::Small || self.shared_ticks == 0 || queue.has_stood(YIELD_MS, now_ms) {
             return queue.window_bytes < WINDOW_BYTES;
         }
@@ -70,23 +70,20 @@ impl Link {
             && (now_ms >= self.rests_until_ms || !pending.is_heavy_write())
     }
 
-    /// Moves a waiting request into its window, and returns the largest reply that it may have.
-    pub fn send(&mut self, pending: &mut Pending) -> usize {
-        let requests: usize = self.queues.iter().map(Queue::requests).sum();
-        pending.room = Room {
-            charged: pending.bytes + pending.expected_reply_bytes.max(2 * self.usual_reply_bytes),
-            lent: (SPARE_REPLY_BYTES - self.lent_bytes) / (2 * requests),
-        };
-        self.lent_bytes += pending.room.lent;
-        self[pending.size()].enter_window(pending.room.charged);
-        pending.room.bytes()
+    /// What each request of a batch may borrow of the spare room. Together they leave half for later ones.
+    pub fn spare_bytes_each(&self) -> usize {
+        (SPARE_REPLY_BYTES - self.lent_bytes) / (2 * self.queues.iter().map(Queue::requests).sum::<usize>())
     }
 
-    pub fn leave_window(&mut self, pending: &Pending) {
-        self.lent_bytes -= pending.room.lent;
-        self[pending.size()].leave_window(pending.room.charged);
+    /// Moves a waiting request into its window.
+    pub fn send(&mut self, pending: &mut Pending, lent: usize) {
+        let reply_bytes = pending.trouble().expected_reply_bytes.max(2 * self.usual_reply_bytes);
+        pending.room = Room { charged: pending.bytes + reply_bytes, lent };
+        self.lent_bytes += lent;
+        self[pending.size].enter_window(pending.room.charged);
     }
 
+    #[inline]
     pub fn note_reply(&mut self, pending: &Pending, bytes: usize, now_ms: Millis) {
         let took_ms = now_ms - pending.sent_ms;
         if pending.is_heavy_write() {
@@ -94,7 +91,7 @@ impl Link {
             self.rests_until_ms = self.rests_until_ms.max(now_ms + rest_ms);
         }
         if bytes <= LARGE_BYTES {
-            if pending.size() == Size::Small && !pending.command.ops().is_empty() {
+            if pending.size == Size::Small && !pending.command.ops().is_empty() {
                 self.shared_ticks = SHARED_TICKS;
             }
             self.usual_reply_bytes = (self.usual_reply_bytes * 15 + bytes) / 16;
@@ -103,14 +100,9 @@ impl Link {
         self.recent_replies += 1;
     }
 
-    /// How long an attempt may go unanswered, after `timeouts` earlier ones did.
-    pub fn resend_ms(&self, timeouts: u8) -> Millis {
-        RESEND.wait_ms(timeouts.into()) + MAX_RESEND_STRETCH_MS.min(2 * self.slowest_ms)
-    }
-
-    /// How long after an attempt at this node the followers' opinions may come.
-    pub fn opinion_ms(&self) -> Millis {
-        OPINION_MS + MAX_RESEND_STRETCH_MS.min(3 * self.slowest_ms)
+    /// How long to wait for what it answers within `least_ms` while it is quick.
+    pub fn timeout_ms(&self, least_ms: Millis) -> Millis {
+        least_ms + MAX_STRETCH_MS.min(3 * self.slowest_ms)
     }
 
     pub fn set_down(&mut self, down: bool) {
@@ -194,6 +186,19 @@ impl Links {
     pub fn tick(&mut self, node: ProcessId, tick: u32) -> Check {
         let down_ticks = DOWN_TICKS + MAX_DOWN_STRETCH_TICKS.min(4 * self.usual_silent_ticks);
         self[node].tick(tick, down_ticks)
+    }
+
+    /// Frees what a request holds at its node.
+    #[inline]
+    pub fn release(&mut self, pending: &mut Pending) {
+        let stage = std::mem::replace(&mut pending.stage, Stage::Parked);
+        let (Stage::Queued(node) | Stage::Sent(node) | Stage::Resting(node)) = stage else { return };
+        let link = &mut self[node];
+        link[pending.size].held_bytes -= pending.bytes;
+        if stage != Stage::Queued(node) {
+            link.lent_bytes -= pending.room.lent;
+            link[pending.size].leave_window(pending.room.charged);
+        }
     }
 }
 

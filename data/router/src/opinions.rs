@@ -100,7 +100,7 @@ impl Router {
             let Some(pending) = self.table.get_mut(number) else { continue };
             let Some(leader) = pending.tally.claimant() else { continue };
             if pending.stage == Stage::Sent(leader)
-                && now.steady_ms < pending.sent_ms + self.links[leader].opinion_ms()
+                && now.steady_ms < pending.sent_ms + self.links[leader].timeout_ms(OPINION_MS)
             {
                 self.claimed.push_back((now.steady_ms, number));
                 continue;

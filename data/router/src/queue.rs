@@ -8,12 +8,19 @@ use std::collections::VecDeque;
 
 use countersign_types::Millis;
 
-use crate::limits::{CROWD_REQUESTS, STANDING_QUEUE_MS, WINDOW_BYTES};
+use crate::limits::{CROWD_REQUESTS, LARGE_BYTES, STANDING_QUEUE_MS, WINDOW_BYTES};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Size {
     Small,
     Large,
+}
+
+impl Size {
+    /// For a request and its reply together.
+    pub fn of(bytes: usize) -> Self {
+        if bytes > LARGE_BYTES { Self::Large } else { Self::Small }
+    }
 }
 
 #[derive(Default)]

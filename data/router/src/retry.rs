@@ -9,15 +9,17 @@ use crate::Router;
 use crate::leaders::candidates;
 use crate::limits::{MAX_HOPS, NUMBER_LEAD_US, OVERLOAD_WAIT_MS, RESEND, REST_MS};
 use crate::link::Link;
+use crate::queue::Size;
 use crate::table::{Pending, Stage};
 
 impl Router {
     /// The node to ask for `range`, unless all its candidates are down.
+    #[inline]
     pub(crate) fn choose(&mut self, range: RangeId) -> Option<ProcessId> {
-        let guess = self.leaders.guess(range);
-        if guess.is_some_and(|node| !self.links[node].down) {
-            return guess;
-        }
+        self.leaders.guess(range).filter(|&node| !self.links[node].down).or_else(|| self.choose_anew(range))
+    }
+
+    fn choose_anew(&mut self, range: RangeId) -> Option<ProcessId> {
         let map = self.chain.map();
         let node = self.leaders.rotate(map, range, |node| !self.links[node].down)?;
         // An idle range has no other reason to look at its leader.
@@ -28,12 +30,13 @@ impl Router {
     }
 
     /// `node` has served `range`, so the requests that waited for its leader go there.
+    #[inline]
     pub(crate) fn found_leader(&mut self, now: Now, range: RangeId, node: ProcessId) {
-        if self.links[node].down {
-            return;
+        let is_news = self.leaders.guess(range) != Some(node) || self.searches.covers(range);
+        if is_news && !self.links[node].down {
+            self.leaders.believe(self.chain.map(), range, node);
+            self.end_search(now, range);
         }
-        self.leaders.believe(self.chain.map(), range, node);
-        self.end_search(now, range);
     }
 
     fn end_search(&mut self, now: Now, range: RangeId) {
@@ -78,7 +81,7 @@ impl Router {
             },
             Outcome::Overloaded => {
                 if is_shed(pending, &self.links[from], now) {
-                    self.settle(now, number, Err(Failure::Overloaded));
+                    self.give_up(now, number, Failure::Overloaded);
                 } else {
                     self.table.enter(number, Stage::Resting(from), now.steady_ms, REST_MS);
                 }
@@ -88,7 +91,7 @@ impl Router {
             Outcome::TagFull => self.fail(now, from, number, range, Failure::TagFull),
             Outcome::Disputed(row) => self.fail(now, from, number, range, Failure::Disputed(row)),
             Outcome::Restoring => self.fail(now, from, number, range, Failure::Restoring),
-            Outcome::Invalid(reason) => self.settle(now, number, Err(Failure::Invalid(reason))),
+            Outcome::Invalid(reason) => self.give_up(now, number, Failure::Invalid(reason)),
             Outcome::Forgotten(through) => self.renumber(now, from, number, through),
             Outcome::NeedsRoom(bytes) => self.make_room(now, from, number, bytes as usize),
         }
@@ -134,12 +137,14 @@ impl Router {
         let expired = now.steady_ms >= pending.deadline_ms;
         match pending.stage {
             Stage::Sent(node) if !expired => {
-                let resend_at = pending.sent_ms + self.links[node].resend_ms(pending.timeouts);
+                let timeouts = pending.trouble().timeouts;
+                let resend_at =
+                    pending.sent_ms + self.links[node].timeout_ms(RESEND.wait_ms(timeouts.into()));
                 if now.steady_ms < resend_at {
                     let wait_ms = RESEND.first_ms.min(resend_at - now.steady_ms);
                     return self.table.enter(number, Stage::Sent(node), now.steady_ms, wait_ms);
                 }
-                pending.timeouts = pending.timeouts.saturating_add(1);
+                pending.trouble_mut().timeouts = timeouts.saturating_add(1);
                 pending.doubt(node);
                 self.counters.timeouts += 1;
                 self.search(now, number, node);
@@ -148,7 +153,7 @@ impl Router {
                 self.table.enter(number, Stage::Queued(node), now.steady_ms, OVERLOAD_WAIT_MS);
             }
             Stage::Resting(_) if !expired => self.dispatch(now, number, 0),
-            Stage::Queued(_) | Stage::Resting(_) => self.settle(now, number, Err(Failure::Overloaded)),
+            Stage::Queued(_) | Stage::Resting(_) => self.give_up(now, number, Failure::Overloaded),
             Stage::Sent(_) | Stage::Parked => {
                 let failure = if self.searches.is_unproved(pending.range) {
                     Failure::Unproved
@@ -156,7 +161,7 @@ impl Router {
                     Failure::Unavailable
                 };
                 self.abandon(number);
-                self.settle(now, number, Err(failure));
+                self.give_up(now, number, failure);
             }
         }
     }
@@ -217,7 +222,7 @@ impl Router {
         if self.table.get_mut(number).is_some_and(|pending| pending.in_doubt()) {
             self.table.enter(number, Stage::Resting(from), now.steady_ms, REST_MS);
         } else {
-            self.settle(now, number, Err(failure));
+            self.give_up(now, number, failure);
         }
         self.found_leader(now, range, from);
     }
@@ -229,7 +234,9 @@ impl Router {
         if bytes <= pending.room.bytes() || bytes > MAX_MESSAGE_BYTES {
             return self.search(now, number, from);
         }
-        pending.expected_reply_bytes = bytes + bytes / 4;
+        let expected = bytes + bytes / 4;
+        (pending.trouble_mut().expected_reply_bytes, pending.size) =
+            (expected, Size::of(pending.bytes + expected));
         let (range, hops) = (pending.range, pending.hops);
         self.leaders.believe(self.chain.map(), range, from);
         self.dispatch(now, number, hops);
@@ -244,12 +251,15 @@ impl Router {
         }
         self.table.skip_past(through);
         if self.withdraw(number).is_some_and(|pending| pending.in_doubt()) {
-            return self.settle(now, number, Err(Failure::Unknown));
+            return self.give_up(now, number, Failure::Unknown);
         }
-        let Some(pending) = self.table.remove(number) else { return };
-        let hops = pending.hops;
-        let (old, number) = (number, self.table.insert(pending));
-        self.note_renumbered(old, number);
+        let Some(mut pending) = self.table.remove(number) else { return };
+        let (hops, first) = (pending.hops, pending.trouble().former.map_or(number, |(first, _)| first));
+        pending.trouble_mut().former = Some((first, number));
+        self.floor.renumbered.remove(&number);
+        let number = self.table.next_number();
+        self.floor.renumbered.insert(number, first);
+        self.table.insert(pending);
         if hops < MAX_HOPS { self.dispatch(now, number, hops + 1) } else { self.place(now, number, None) }
     }
 }
@@ -257,7 +267,7 @@ impl Router {
 /// Whether a request has waited long enough for an overloaded node. A write in doubt never has, since only
 /// an answer can spare its client an unknown outcome.
 fn is_shed(pending: &Pending, link: &Link, now: Now) -> bool {
-    link[pending.size()].is_crowded()
+    link[pending.size].is_crowded()
         && now.steady_ms >= pending.submitted_ms + OVERLOAD_WAIT_MS
         && !pending.in_doubt()
 }

@@ -1,19 +1,17 @@
-//! The path of a request that meets no trouble: admission, the node's queue, the batch and the reply.
+//! The path of a request that meets no trouble: admission, the node's queue and the reply.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use countersign_chain::{ChainClient, OpenError, Start, Touched};
-use countersign_kv::{command_bytes, reply_bytes};
+use countersign_kv::reply_bytes;
 use countersign_types::command::{Command, Reply};
 use countersign_types::disk::{DiskError, Files};
 use countersign_types::rate::Bucket;
 use countersign_types::seal::Keys;
-use countersign_types::wire::Packed;
-use countersign_types::wire::client::{ClientMessage, Outcome, Request, Response, Wanted};
+use countersign_types::wire::client::{ClientMessage, Outcome, Response, Wanted};
 use countersign_types::wire::health::HealthMessage;
 use countersign_types::wire::routers::Serving;
-use countersign_types::wire::write::{InPlace, SealedWrite, WriteRequest};
 use countersign_types::{
     Charter, Failure, Hash, LinkEvent, Machine, Message, Millis, Now, Outbox, Peer, ProcessId, Role,
 };
@@ -21,20 +19,14 @@ use countersign_types::{
 use crate::cuts::CutMail;
 use crate::floor::Floor;
 use crate::leaders::Leaders;
-use crate::limits::{
-    BOTTLENECK_SHARE, DEADLINE_MS, HELD_BYTES, HINT_TICKS, OVERLOAD_WAIT_MS, REQUEST_OVERHEAD_BYTES, RESEND,
-    WINDOW_BYTES,
-};
+use crate::limits::{BOTTLENECK_SHARE, DEADLINE_MS, HELD_BYTES, HINT_TICKS, OVERLOAD_WAIT_MS};
 use crate::link::{Check, Links};
 use crate::log::Log;
 use crate::outages::Outages;
 use crate::queue::Size;
 use crate::search::Searches;
 use crate::sharing::LatestReads;
-use crate::table::{Pending, Room, Stage, Table};
-
-/// Only sizes a batch's first allocation.
-const USUAL_REQUEST_BYTES: usize = 128;
+use crate::table::{Pending, Stage, Table};
 
 /// Totals since the router opened.
 #[derive(Clone, Debug, Default)]
@@ -66,6 +58,8 @@ pub struct Router {
     pub(crate) links: Links,
     pub(crate) leaders: Leaders,
     pub(crate) keys: Keys,
+    /// The encoding of the write that is being sealed.
+    pub(crate) sealing: Vec<u8>,
     pub(crate) floor: Floor,
     pub(crate) searches: Searches,
     pub(crate) latest_reads: LatestReads,
@@ -113,6 +107,7 @@ impl Router {
             links: Links::default(),
             leaders: Leaders::default(),
             keys: Keys::default(),
+            sealing: Vec::new(),
             floor: Floor::default(),
             searches: Searches::default(),
             latest_reads: LatestReads::default(),
@@ -145,41 +140,23 @@ impl Router {
         self.counters.submitted += 1;
         let range = self.chain.map().route(command.route());
         let node = if self.searches.covers(range) { None } else { self.choose(range) };
-        let pending = Pending {
-            tag,
-            sharers: Vec::new(),
-            bytes: command_bytes(&command) + REQUEST_OVERHEAD_BYTES,
-            wanted: if command.is_comparable() { Wanted::Claim } else { Wanted::Agreed },
-            tally: Default::default(),
-            mistrust: None,
-            command,
-            range,
-            stage: Stage::Parked,
-            expected_reply_bytes: 0,
-            room: Room::default(),
-            submitted_ms: now.steady_ms,
-            deadline_ms: now.steady_ms.saturating_add(self.patience_ms),
-            has_left: false,
-            sent_ms: 0,
-            due_ms: 0,
-            hops: 0,
-            timeouts: 0,
-            unanswered: Default::default(),
-        };
+        let pending = Pending::new(tag, command, range, now.steady_ms, self.patience_ms);
         if !self.admits(now, node, &pending) {
             // Without a node to ask, room is short only because the range is down.
             let failure = if node.is_some() { Failure::Overloaded } else { Failure::Unavailable };
-            return self.finish(now, &pending, Err(failure));
+            return self.fail_clients(now, &pending, failure);
         }
         if !self.join(&pending) {
-            let number = self.table.insert(pending);
-            if !self.wait_at_fence(now, number) {
+            let number = self.table.next_number();
+            self.table.insert(pending);
+            if self.floor.fences.is_empty() || !self.wait_at_fence(now, number) {
                 self.place(now, number, node);
             }
         }
     }
 
     /// The next result and its tag.
+    #[inline]
     pub fn poll_done(&mut self) -> Option<(u64, Result<Reply, Failure>)> {
         self.done.pop_front()
     }
@@ -241,13 +218,14 @@ impl Router {
         let free = HELD_BYTES.saturating_sub(self.table.bytes());
         match node.map(|node| &self.links[node]) {
             Some(link) => {
-                link.held_bytes() + pending.bytes <= free && !link[pending.size()].is_backed_up(now.steady_ms)
+                link.held_bytes() + pending.bytes <= free && !link[pending.size].is_backed_up(now.steady_ms)
             }
             None => HELD_BYTES / 2 + pending.bytes <= free,
         }
     }
 
     /// Queues a request that is nowhere for `node`, or parks it if there is none.
+    #[inline]
     pub(crate) fn place(&mut self, now: Now, number: u64, node: Option<ProcessId>) {
         let Some(pending) = self.table.get_mut(number) else { return };
         let Some(node) = node else {
@@ -258,49 +236,46 @@ impl Router {
         if !link.has_waiting() {
             self.backlog.push(node);
         }
-        let queue = &mut link[pending.size()];
+        let queue = &mut link[pending.size];
         queue.waiting.push_back((number, now.steady_ms));
         queue.held_bytes += pending.bytes;
-        self.table.enter(number, Stage::Queued(node), now.steady_ms, OVERLOAD_WAIT_MS);
+        let due_ms = pending.enter(Stage::Queued(node), now.steady_ms, OVERLOAD_WAIT_MS);
+        self.table.set_timer(number, due_ms);
     }
 
-    /// Takes a request away from its node. The caller must place or settle it.
+    /// Takes a request away from its node. The caller must place it or end it.
     pub(crate) fn withdraw(&mut self, number: u64) -> Option<&mut Pending> {
         let pending = self.table.get_mut(number)?;
-        let stage = std::mem::replace(&mut pending.stage, Stage::Parked);
-        if let Stage::Sent(node) | Stage::Resting(node) = stage {
-            self.links[node].leave_window(pending);
-        }
-        if let Stage::Queued(node) | Stage::Sent(node) | Stage::Resting(node) = stage {
-            self.links[node][pending.size()].held_bytes -= pending.bytes;
-        }
+        self.links.release(pending);
         Some(pending)
     }
 
-    pub(crate) fn settle(&mut self, now: Now, number: u64, result: Result<Reply, Failure>) {
-        self.withdraw(number);
-        if let Some(pending) = self.table.remove(number) {
-            if result.is_ok() {
-                self.floor.renumbered.remove(&number);
-            } else if pending.in_doubt() {
-                self.fence(number, &pending);
-            }
-            self.finish(now, &pending, result);
+    pub(crate) fn succeed(&mut self, now: Now, number: u64, leader: ProcessId, reply: Reply) {
+        let Some(mut pending) = self.table.remove(number) else { return };
+        self.links.release(&mut pending);
+        if pending.trouble().former.is_some() {
+            self.floor.renumbered.remove(&number);
         }
+        self.outages.note_success(pending.range);
+        for &tag in &pending.sharers {
+            self.done.push_back((tag, Ok(reply.clone())));
+        }
+        self.done.push_back((pending.tag, Ok(reply)));
+        self.found_leader(now, pending.range, leader);
     }
 
-    fn finish(&mut self, now: Now, pending: &Pending, mut result: Result<Reply, Failure>) {
-        match &result {
-            Ok(_) => self.outages.note_success(pending.range),
-            Err(failure) => result = Err(self.note_failure(now, pending, failure.clone())),
+    pub(crate) fn give_up(&mut self, now: Now, number: u64, failure: Failure) {
+        let Some(mut pending) = self.table.remove(number) else { return };
+        self.links.release(&mut pending);
+        if pending.in_doubt() {
+            self.fence(number, &pending);
         }
-        self.done.extend(pending.sharers.iter().map(|&tag| (tag, result.clone())));
-        self.done.push_back((pending.tag, result));
+        self.fail_clients(now, &pending, failure);
     }
 
-    /// Returns the failure that clients are told of.
-    fn note_failure(&mut self, now: Now, pending: &Pending, failure: Failure) -> Failure {
-        if let Some(why) = self.diagnose(now, pending.range, &failure, &pending.unanswered) {
+    #[cold]
+    fn fail_clients(&mut self, now: Now, pending: &Pending, failure: Failure) {
+        if let Some(why) = self.diagnose(now, pending.range, &failure, &pending.trouble().unanswered) {
             self.outages.note_failure(pending.range, pending.submitted_ms, now.steady_ms, why);
         }
         let failure = if pending.in_doubt() { Failure::Unknown } else { failure };
@@ -311,60 +286,15 @@ impl Router {
             Failure::Unknown => self.counters.unknown += 1,
             _ => {}
         }
-        failure
-    }
-
-    /// Sends `node` as much of one queue as its window allows, in one message.
-    fn send_batch(&mut self, now: Now, node: ProcessId, size: Size, out: &mut Outbox) {
-        let queue = &self.links[node][size];
-        let expected = if queue.window_bytes < WINDOW_BYTES { queue.waiting.len().min(1_024) } else { 0 };
-        let mut requests = Packed::with_capacity(expected * USUAL_REQUEST_BYTES);
-        let (floor, mut writes) = (self.write_floor(), Packed::default());
-        while let Some(&(number, _)) = self.links[node][size].waiting.front() {
-            if let Some(pending) = self.table.get_mut(number)
-                && pending.stage == Stage::Queued(node)
-                && pending.size() == size
-            {
-                if !self.links[node].has_room(pending, now.steady_ms) {
-                    break;
-                }
-                let reply_room = self.links[node].send(pending) as u32;
-                self.ask_opinions(number, node, out);
-                let seal = self.seal(number, floor);
-                let pending = self.table.get_mut(number).expect("it is queued");
-                let (range, wanted) = (pending.range, pending.wanted);
-                if let Some(SealedWrite { charter, tags, bytes }) = &seal {
-                    let write = SealedWrite::<InPlace> {
-                        charter: *charter,
-                        tags: tags[..].into(),
-                        bytes: bytes[..].into(),
-                    };
-                    let passed_over =
-                        if let Wanted::AgreedWithout(node) = wanted { Some(node) } else { None };
-                    writes.push(&WriteRequest { range, reply_room, passed_over, write });
-                } else {
-                    requests.push(&Request { number, range, reply_room, wanted, command: &pending.command });
-                }
-                self.counters.attempts += 1;
-                (pending.has_left, pending.sent_ms) = (true, now.steady_ms);
-                self.table.enter(number, Stage::Sent(node), now.steady_ms, RESEND.first_ms);
-            }
-            self.links[node][size].waiting.pop_front();
-        }
-        if !writes.is_empty() {
-            out.send(node, ClientMessage::Writes { head: self.chain.head(), writes });
-        }
-        if !requests.is_empty() {
-            let (head, session) = (self.chain.head(), self.session);
-            out.send(node, ClientMessage::Requests { head, session, floor, requests });
-        }
+        self.done
+            .extend(pending.sharers.iter().chain([&pending.tag]).map(|&tag| (tag, Err(failure.clone()))));
     }
 
     fn handle_response(&mut self, now: Now, from: ProcessId, Response { number, outcome }: Response) {
         let Some(pending) = self.table.get_mut(number) else { return };
         let awaited = pending.stage == Stage::Sent(from);
         // A late reply to an earlier attempt is as good as any. A late refusal says nothing.
-        let was_asked = awaited || pending.unanswered.contains(&from);
+        let was_asked = awaited || pending.trouble().unanswered.contains(&from);
         match outcome {
             Outcome::Done(reply, receipts) if was_asked => {
                 self.links[from].note_reply(pending, reply_bytes(&reply), now.steady_ms);
@@ -377,13 +307,6 @@ impl Router {
             Outcome::Opinion(opinion) => self.count(now, number, |tally| tally.note_opinion(from, opinion)),
             refusal if awaited => self.handle_refusal(now, from, number, refusal),
             _ => {}
-        }
-    }
-
-    pub(crate) fn succeed(&mut self, now: Now, number: u64, leader: ProcessId, reply: Reply) {
-        if let Some(&mut Pending { range, .. }) = self.table.get_mut(number) {
-            self.settle(now, number, Ok(reply));
-            self.found_leader(now, range, leader);
         }
     }
 
@@ -469,7 +392,8 @@ impl Machine for Router {
 
     fn flush(&mut self, now: Now, out: &mut Outbox) -> Result<(), DiskError> {
         self.table.advance(now.steady_ms);
-        self.lift_fences(now);
+        let floor = self.write_floor();
+        self.lift_fences(now, floor);
         self.cut_mail.send(out);
         self.evacuate(now);
         for (&(voter, down), told) in self.hints.iter_mut().filter(|(_, told)| !**told) {
@@ -478,8 +402,8 @@ impl Machine for Router {
         }
         let mut backlog = std::mem::take(&mut self.backlog);
         backlog.retain(|&node| {
-            self.send_batch(now, node, Size::Small, out);
-            self.send_batch(now, node, Size::Large, out);
+            self.send_batch(now, node, Size::Small, floor, out);
+            self.send_batch(now, node, Size::Large, floor, out);
             self.links[node].has_waiting()
         });
         self.backlog = backlog;

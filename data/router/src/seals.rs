@@ -1,4 +1,4 @@
-//! Seals each write for every copy, and believes a leader's reply only with its followers' receipts.
+//! Believes a leader's reply only with its followers' receipts.
 //!
 //! A receipt that does not fit was spoiled by the follower or by the leader, and the router cannot tell which. So it
 //! asks again without that follower. If another's does not fit either, it is the leader that lies.
@@ -6,61 +6,23 @@
 use countersign_types::command::{Command, Reply};
 use countersign_types::report::{Evidence, Kind, Report};
 use countersign_types::seal::Receipts;
-use countersign_types::sessions::Ticket;
 use countersign_types::wire::client::{Outcome, Wanted};
-use countersign_types::wire::write::{Sealed, SealedWrite, push_tag};
-use countersign_types::{Now, ProcessId, codec};
+use countersign_types::{Now, ProcessId};
 
 use crate::Router;
 use crate::limits::{EXTRA_TAGS, MAX_HOPS};
 use crate::table::Stage;
 use crate::tally::least_followers;
 
-/// What only a request that has met with trouble needs.
-#[derive(Default)]
-pub struct Mistrust {
-    /// Copies that this router's map does not show.
-    extra: Vec<ProcessId>,
-    /// The leader that last passed on a receipt that did not fit, and whose that was.
-    spoiled: Option<(ProcessId, ProcessId)>,
-    former: Option<(u64, u64)>,
-}
-
 impl Router {
-    /// `None` for a read.
-    pub(crate) fn seal(&mut self, number: u64, floor: u64) -> Option<SealedWrite<Vec<u8>>> {
-        let pending = self.table.get_mut(number).filter(|pending| pending.command.writes())?;
-        let (identity, charter, mistrust) = (self.chain.identity(), self.chain.charter(), &pending.mistrust);
-        let (ticket, former) =
-            (Ticket { session: self.session, number, floor }, mistrust.as_ref().and_then(|it| it.former));
-        let (mut tags, bytes) = (Vec::new(), codec::encode(&Sealed::new(ticket, former, &pending.command)));
-        let (members, _) = self.leaders.members(self.chain.map(), pending.range);
-        for &node in members.iter().chain(mistrust.iter().flat_map(|it| &it.extra)) {
-            if let Some(key) = self.keys.with(node, identity, charter) {
-                push_tag(&mut tags, node, key.seal(&bytes));
-            }
-        }
-        Some(SealedWrite { charter: charter.number, tags, bytes })
-    }
-
     /// Returns whether the next attempt will have a tag that the last one lacked.
     pub(crate) fn add_tag(&mut self, number: u64, node: ProcessId) -> bool {
         let is_node = self.is_node(node);
         let Some(pending) = self.table.get_mut(number).filter(|_| is_node) else { return false };
-        let extra = &mut pending.mistrust.get_or_insert_default().extra;
+        let extra = &mut pending.trouble_mut().unmapped;
         let is_new = !extra.contains(&node) && extra.len() < EXTRA_TAGS;
         extra.extend(is_new.then_some(node));
         is_new
-    }
-
-    pub(crate) fn note_renumbered(&mut self, old: u64, number: u64) {
-        if let Some(pending) = self.table.get_mut(number) {
-            let former = &mut pending.mistrust.get_or_insert_default().former;
-            let first = former.map_or(old, |(first, _)| first);
-            *former = Some((first, old));
-            self.floor.renumbered.remove(&old);
-            self.floor.renumbered.insert(number, first);
-        }
     }
 
     pub(crate) fn handle_done(
@@ -74,29 +36,29 @@ impl Router {
         let Some(pending) = self.table.get_mut(number) else { return };
         let (identity, charter, command) = (self.chain.identity(), self.chain.charter(), &pending.command);
         let (members, voters) = self.leaders.members(self.chain.map(), pending.range);
-        let read = (!command.writes()).then_some(command);
-        let (mut count, mut spoiled) = (0, None);
+        let read = (!pending.writes).then_some(command);
+        let (mut lacking, mut spoiled) = (least_followers(voters), None);
         for &node in members.iter().filter(|&&node| node != leader) {
             let Some((_, tag)) = receipts.iter().find(|(from, _)| *from == node) else { continue };
             let Some(key) = self.keys.with(node, identity, charter) else { continue };
             if key.receipt(self.session, number, read, &reply) == *tag {
-                count += 1
+                lacking -= 1
             } else {
                 spoiled = Some(node)
             }
+            if lacking == 0 {
+                break;
+            }
         }
-        let is_agreed = count >= least_followers(voters);
+        let is_agreed = lacking == 0;
         // A mark says nothing about the data.
         if is_agreed || matches!((command, &reply), (Command::Watch { .. }, Reply::Mark(_))) {
             return self.succeed(now, number, leader, reply);
         }
         self.counters.answers_refused += 1;
-        let earlier = std::mem::replace(
-            &mut pending.mistrust.get_or_insert_default().spoiled,
-            spoiled.map(|it| (leader, it)),
-        );
+        let earlier = std::mem::replace(&mut pending.trouble_mut().spoiled, spoiled.map(|it| (leader, it)));
         // A follower that lags behind a change of keys can spoil the receipt for a read, but takes no such write.
-        let is_second = command.writes()
+        let is_second = pending.writes
             && spoiled.zip(earlier).is_some_and(|(one, (by, other))| by == leader && one != other);
         if receipts.is_empty() || is_second {
             let detail = "it gave a reply that the range's other copies do not vouch for".into();

@@ -22,6 +22,7 @@ struct Search {
 pub struct Searches(BTreeMap<RangeId, Search>);
 
 impl Searches {
+    #[inline]
     pub fn covers(&self, range: RangeId) -> bool {
         self.0.contains_key(&range)
     }

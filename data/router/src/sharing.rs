@@ -21,6 +21,7 @@ impl Default for LatestReads {
 
 impl Router {
     /// Returns whether the command has joined a request. If not, it must be the next to enter the table.
+    #[inline]
     pub(crate) fn join(&mut self, new: &Pending) -> bool {
         let Command::One(Op::Get { key }) = &new.command else { return false };
         let group = foldhash::fast::FixedState::default().hash_one(key) as usize % SHARED_KEYS;
@@ -33,7 +34,7 @@ impl Router {
             && first.command == new.command
         {
             // It is charged as if it were sent, since its client needs as much room for the reply.
-            self.links[node][first.size()].held_bytes += new.bytes;
+            self.links[node][first.size].held_bytes += new.bytes;
             self.table.share(*latest, new);
             return true;
         }

@@ -7,15 +7,14 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 
+use countersign_kv::command_bytes;
 use countersign_types::command::Command;
 use countersign_types::wire::client::Wanted;
 use countersign_types::{Millis, ProcessId, RangeId};
 use slab::Slab;
-use smallvec::SmallVec;
 
-use crate::limits::{HEAVY_WRITE_BYTES, LARGE_BYTES, STRAGGLE_MS};
+use crate::limits::{HEAVY_WRITE_BYTES, REQUEST_OVERHEAD_BYTES, STRAGGLE_MS};
 use crate::queue::Size;
-use crate::seals::Mistrust;
 use crate::tally::Tally;
 
 /// One slow request pins the ring's start, so the ring's length needs a bound of its own.
@@ -53,15 +52,15 @@ pub struct Pending {
     /// The tags of the reads that have [joined](crate::sharing) it.
     pub sharers: Vec<u64>,
     pub command: Command,
+    pub writes: bool,
     pub wanted: Wanted,
     pub tally: Tally,
-    pub mistrust: Option<Box<Mistrust>>,
     pub range: RangeId,
     pub stage: Stage,
     /// Its charge against the bounds on memory.
     pub bytes: usize,
-    /// 0 until a node has asked for more room. It changes only while the request is at no node.
-    pub expected_reply_bytes: usize,
+    /// It changes only while the request is at no node.
+    pub size: Size,
     pub room: Room,
     pub submitted_ms: Millis,
     pub deadline_ms: Millis,
@@ -69,31 +68,94 @@ pub struct Pending {
     pub has_left: bool,
     pub sent_ms: Millis,
     /// When its present stage times out.
-    pub due_ms: Millis,
+    due_ms: Millis,
+    straggles: bool,
     pub hops: u8,
-    pub timeouts: u8,
-    /// The nodes that were sent an attempt which they did not refuse.
-    pub unanswered: SmallVec<[ProcessId; 4]>,
+    trouble: Option<Box<Trouble>>,
 }
 
+/// What only a request that has met with trouble needs.
+#[derive(Default)]
+pub struct Trouble {
+    /// The nodes that were sent an attempt which they did not refuse.
+    pub unanswered: Vec<ProcessId>,
+    pub timeouts: u8,
+    /// 0 until a node has asked for more room.
+    pub expected_reply_bytes: usize,
+    /// Copies that this router's map does not show.
+    pub unmapped: Vec<ProcessId>,
+    /// The leader that last passed on a receipt that did not fit, and whose that was.
+    pub spoiled: Option<(ProcessId, ProcessId)>,
+    /// The first and the last of the numbers that it has had before.
+    pub former: Option<(u64, u64)>,
+}
+
+static NO_TROUBLE: Trouble = Trouble {
+    unanswered: Vec::new(),
+    timeouts: 0,
+    expected_reply_bytes: 0,
+    unmapped: Vec::new(),
+    spoiled: None,
+    former: None,
+};
+
 impl Pending {
-    pub fn size(&self) -> Size {
-        if self.bytes + self.expected_reply_bytes > LARGE_BYTES { Size::Large } else { Size::Small }
+    #[inline]
+    pub fn new(tag: u64, command: Command, range: RangeId, now_ms: Millis, patience_ms: Millis) -> Self {
+        let (bytes, deadline_ms) =
+            (command_bytes(&command) + REQUEST_OVERHEAD_BYTES, now_ms.saturating_add(patience_ms));
+        Self {
+            tag,
+            sharers: Vec::new(),
+            writes: command.writes(),
+            wanted: if command.is_comparable() { Wanted::Claim } else { Wanted::Agreed },
+            tally: Tally::default(),
+            range,
+            stage: Stage::Parked,
+            bytes,
+            size: Size::of(bytes),
+            room: Room::default(),
+            submitted_ms: now_ms,
+            deadline_ms,
+            has_left: false,
+            sent_ms: 0,
+            due_ms: deadline_ms,
+            straggles: false,
+            hops: 0,
+            trouble: None,
+            command,
+        }
+    }
+
+    pub fn trouble(&self) -> &Trouble {
+        self.trouble.as_deref().unwrap_or(&NO_TROUBLE)
+    }
+
+    pub fn trouble_mut(&mut self) -> &mut Trouble {
+        self.trouble.get_or_insert_default()
     }
 
     pub fn is_heavy_write(&self) -> bool {
-        self.bytes > HEAVY_WRITE_BYTES && self.command.writes()
+        self.bytes > HEAVY_WRITE_BYTES && self.writes
     }
 
     /// Whether an earlier attempt may have changed something, or yet may.
     pub fn in_doubt(&self) -> bool {
-        !self.unanswered.is_empty() && self.command.writes()
+        self.writes && !self.trouble().unanswered.is_empty()
     }
 
     pub fn doubt(&mut self, node: ProcessId) {
-        if !self.unanswered.contains(&node) {
-            self.unanswered.push(node);
+        if !self.trouble().unanswered.contains(&node) {
+            self.trouble_mut().unanswered.push(node);
         }
+    }
+
+    /// Moves to a stage that times out after `wait_ms`, or at the deadline if that is sooner. The result is for
+    /// [`Table::set_timer`]. It is mostly `None`, since a request gets its timer on leaving the ring.
+    #[must_use]
+    pub fn enter(&mut self, stage: Stage, now_ms: Millis, wait_ms: Millis) -> Option<Millis> {
+        (self.stage, self.due_ms) = (stage, self.deadline_ms.min(now_ms.saturating_add(wait_ms)));
+        (self.straggles || self.due_ms < now_ms + STRAGGLE_MS).then_some(self.due_ms)
     }
 }
 
@@ -129,14 +191,17 @@ impl Table {
         self.stragglers.first_key_value().map_or(self.base, |(&number, _)| number)
     }
 
-    pub fn insert(&mut self, pending: Pending) -> u64 {
+    /// Gives it the next number.
+    #[inline]
+    pub fn insert(&mut self, pending: Pending) {
         if self.ring.len() == RING_SLOTS {
             self.shift();
         }
         self.bytes += pending.bytes;
         self.count += 1 + pending.sharers.len();
-        self.ring.push_back(Some(self.requests.insert(pending) as u32));
-        self.next_number() - 1
+        let place = self.requests.vacant_entry();
+        self.ring.push_back(Some(place.key() as u32));
+        place.insert(pending).straggles = false;
     }
 
     pub fn next_number(&self) -> u64 {
@@ -151,6 +216,7 @@ impl Table {
         self.count += 1;
     }
 
+    #[inline]
     fn place(&self, number: u64) -> Option<usize> {
         let place = match number.checked_sub(self.base) {
             Some(slot) => self.ring.get(usize::try_from(slot).ok()?)?.as_ref(),
@@ -163,6 +229,7 @@ impl Table {
         self.place(number).map(|place| &self.requests[place])
     }
 
+    #[inline]
     pub fn get_mut(&mut self, number: u64) -> Option<&mut Pending> {
         self.place(number).map(|place| &mut self.requests[place])
     }
@@ -171,6 +238,7 @@ impl Table {
         self.get(number).is_some_and(|pending| pending.stage == Stage::Parked)
     }
 
+    #[inline]
     pub fn remove(&mut self, number: u64) -> Option<Pending> {
         let place = match number.checked_sub(self.base) {
             Some(slot) => self.ring.get_mut(usize::try_from(slot).ok()?)?.take(),
@@ -182,14 +250,14 @@ impl Table {
         Some(pending)
     }
 
-    /// Moves a request to a stage that times out after `wait_ms`, or at its deadline if that is sooner.
     pub fn enter(&mut self, number: u64, stage: Stage, now_ms: Millis, wait_ms: Millis) {
-        let straggles = number < self.base;
-        let Some(pending) = self.get_mut(number) else { return };
-        let due_ms = pending.deadline_ms.min(now_ms.saturating_add(wait_ms));
-        (pending.stage, pending.due_ms) = (stage, due_ms);
-        // Anything due later than this gets its timer on leaving the ring.
-        if straggles || due_ms < now_ms + STRAGGLE_MS {
+        let due_ms = self.get_mut(number).and_then(|pending| pending.enter(stage, now_ms, wait_ms));
+        self.set_timer(number, due_ms);
+    }
+
+    #[inline]
+    pub fn set_timer(&mut self, number: u64, due_ms: Option<Millis>) {
+        if let Some(due_ms) = due_ms {
             self.timers.push(Reverse((due_ms, number)));
         }
     }
@@ -238,7 +306,9 @@ impl Table {
 
     fn shift(&mut self) {
         if let Some(Some(place)) = self.ring.pop_front() {
-            self.timers.push(Reverse((self.requests[place as usize].due_ms, self.base)));
+            let pending = &mut self.requests[place as usize];
+            pending.straggles = true;
+            self.timers.push(Reverse((pending.due_ms, self.base)));
             self.stragglers.insert(self.base, place);
         }
         self.base += 1;
