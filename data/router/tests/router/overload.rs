@@ -162,6 +162,7 @@ fn silence_is_borne_for_longer_while_it_is_usual() {
 #[test]
 fn a_range_that_is_down_is_never_called_overloaded() {
     let mut rig = Rig::new();
+    rig.silent = rig.voters("k").into();
     rig.voters("k").into_iter().for_each(|node| rig.disconnect(node));
     let value = Bytes::from(vec![0; 1 << 20]);
     (0..1_000).for_each(|_| _ = rig.submit(Command::One(Op::Set { key: "k".into(), value: value.clone() })));
