@@ -28,6 +28,7 @@ const MARGIN_BYTES: usize = 48 << 20;
 
 /// Huge pages make a large node faster. They are taken and given back only whole, which wastes tens of MiB.
 const HUGE_PAGES_FROM_BYTES: usize = 512 << 20;
+const HUGE_PAGE_BYTES: usize = 2 << 20;
 const SMALL_PURGE_KIB: c_long = 64;
 const SMALL_PURGE_DELAY_MS: c_long = 100;
 /// A large node gives memory back when it has too much, and otherwise only after hours.
@@ -59,6 +60,9 @@ pub fn tune_allocator(memory_bytes: usize) -> io::Result<()> {
     if memory_bytes >= HUGE_PAGES_FROM_BYTES {
         option_set(sys::mi_option_purge_delay, LARGE_PURGE_DELAY_MS);
         option_set(sys::mi_option_arena_purge_immediate_size, (memory_bytes >> 10) as c_long);
+        option_set(sys::mi_option_arena_purge_min_size, (HUGE_PAGE_BYTES >> 10) as c_long);
+        // What has been freed so far is due to go back in seconds, and all that is free then would go with it.
+        mimalloc::collect(true);
     } else {
         // A kernel that refuses this has no huge pages to turn off.
         #[cfg(target_os = "linux")]
@@ -84,7 +88,7 @@ fn watch(memory_bytes: usize) {
             // The first use of a huge page can take a virtual machine 6 ms, so this thread comes before the event loop.
             // This is the lowest free piece, which the allocator hands out next. Mostly it is ready already.
             let mut piece = Box::<[u8]>::new_uninit_slice(GROWTH_BYTES);
-            piece.iter_mut().step_by(page_bytes).for_each(|byte| _ = byte.write(0));
+            piece.iter_mut().step_by(HUGE_PAGE_BYTES / 2).for_each(|byte| _ = byte.write(0));
             black_box(piece);
         }
         thread::sleep(if is_near { NEAR_WATCH_EVERY } else { WATCH_EVERY });
