@@ -9,11 +9,10 @@ use std::cell::Cell;
 use countersign_types::Span;
 use countersign_types::disk::Space;
 use hashbrown::HashTable;
-use smallvec::SmallVec;
 
 use super::erased::{Erased, Stamp};
 use super::key::Key;
-use super::row::{Row, touch};
+use super::row::{ROW_LINES, Row, touch};
 
 /// A table that doubles holds up the event loop, so there are many, and each is small.
 const SHARDS: usize = 64;
@@ -23,7 +22,7 @@ const MOST_USES: u8 = 3;
 const OVERHEAD_BYTES: usize = 8 + size_of::<Slot>() * 3 / 2;
 /// The hand jumps after this many slots. If it went round in order, the table would be full just ahead of it.
 const SLOTS_IN_A_ROW: usize = 8;
-const PREFETCHED_ROWS: usize = 64;
+const PREFETCHED_ROWS: usize = 32;
 /// Spreads the bits of a number over a whole word.
 const SCATTER: u64 = 0x9e37_79b9_7f4a_7c15;
 /// The cache knows the bounds of at least this many of the latest deleted spans. A row that has not been used
@@ -131,10 +130,15 @@ impl RowCache {
 
     /// In these short loops the processor waits for many keys' memory at once.
     pub fn prefetch(&self, hashes: impl Iterator<Item = u64>) {
-        let places: SmallVec<[_; PREFETCHED_ROWS]> = hashes.map(locate).collect();
-        let slots: SmallVec<[_; PREFETCHED_ROWS]> =
-            places.iter().filter_map(|&(shard, tag)| self.shards[shard].find(tag)).collect();
-        slots.iter().for_each(|slot| touch(slot.row.bytes()));
+        let mut hashes = hashes.peekable();
+        while hashes.peek().is_some() {
+            let (mut some, mut rows) = ([0; PREFETCHED_ROWS], [&[][..]; PREFETCHED_ROWS]);
+            let count = some.iter_mut().zip(&mut hashes).map(|(to, hash)| *to = hash).count();
+            for (row, (shard, tag)) in rows.iter_mut().zip(some[..count].iter().copied().map(locate)) {
+                *row = self.shards[shard].find(tag).map_or(&[], |slot| slot.row.bytes());
+            }
+            rows[..count].iter().for_each(|row| touch(row, ROW_LINES));
+        }
     }
 
     #[inline]

@@ -18,7 +18,7 @@ use smallvec::SmallVec;
 use super::erased::Stamp;
 use super::key::Key;
 use super::order::Order;
-use super::row::touch;
+use super::row::{ROW_LINES, touch};
 use super::table::Entry;
 
 /// A chunk ends with the row that takes it to this length.
@@ -192,6 +192,8 @@ impl Log {
     pub fn rows(&self, chunks: Range<usize>) -> impl Iterator<Item = (Place, Logged<'_>)> {
         chunks.flat_map(|number| {
             let (chunk, mut offset) = (self.chunk(number), 0);
+            // Each row says where the next begins, so the processor could not otherwise wait for several at once.
+            touch(&chunk[..chunk.len().min(CHUNK_BYTES)], usize::MAX);
             iter::from_fn(move || {
                 let (place, row) = (offset < chunk.len())
                     .then(|| (Place::new(number, offset), Logged::at(chunk, offset)))?;
@@ -201,14 +203,15 @@ impl Log {
         })
     }
 
-    /// Its parts keep the whole chunk alive.
+    /// The value keeps the whole chunk alive.
     pub fn entry(&self, place: Place) -> (Entry, Stamp) {
         let ((chunk, offset), row) = (place.split(), self.row(place));
-        let part = |part: &[u8], at: usize| match self.sealed_chunk(chunk) {
-            Some(chunk) => chunk.slice(offset + HEADER_BYTES + at..offset + HEADER_BYTES + at + part.len()),
-            None => ByteView::new(part),
-        };
-        (Entry { key: part(row.key, 0), value: row.value.map(|value| part(value, row.key.len())) }, row.stamp)
+        let end = offset + row.length();
+        let value = row.value.map(|value| match self.sealed_chunk(chunk) {
+            Some(chunk) => chunk.slice(end - value.len()..end),
+            None => ByteView::new(value),
+        });
+        (Entry { key: Bytes::copy_from_slice(row.key), value }, row.stamp)
     }
 
     #[inline]
@@ -240,7 +243,8 @@ impl Log {
         let next_few = move || {
             count = MOST_TOUCHED.min(2 * count + 1);
             let few: SmallVec<[_; MOST_TOUCHED]> = places.by_ref().take(count).collect();
-            few.iter().map(|place| place.split()).for_each(|(chunk, at)| touch(&self.chunk(chunk)[at..]));
+            let rows: SmallVec<[_; MOST_TOUCHED]> = few.iter().map(|&place| self.row(place)).collect();
+            rows.iter().for_each(|row| touch(row.value.unwrap_or_default(), ROW_LINES));
             (!few.is_empty()).then_some(few)
         };
         Ok(iter::from_fn(next_few).flatten())

@@ -12,13 +12,13 @@ use super::key::Key;
 const KEY_AT: usize = 4;
 const CACHE_LINE_BYTES: usize = 64;
 /// The processor sees the rest of a row coming by itself, once it has loaded this many lines of memory.
-const TOUCHED_LINES: usize = 6;
+pub const ROW_LINES: usize = 6;
 
-/// Loads a row's first bytes into the processor's cache.
+/// Loads the first bytes into the processor's cache.
 #[inline]
-pub fn touch(row: &[u8]) {
-    let Some(last) = row.len().checked_sub(1) else { return };
-    black_box((0..TOUCHED_LINES).fold(0, |all, line| all | row[last.min(line * CACHE_LINE_BYTES)]));
+pub fn touch(bytes: &[u8], lines: usize) {
+    let lines = bytes.as_chunks::<CACHE_LINE_BYTES>().0.iter().take(lines);
+    black_box(lines.fold(bytes.last().copied().unwrap_or(0), |all, line| all | line[0]));
 }
 
 /// One allocation: the key's length (2 bytes), the space (1), whether there is a value (1), the key and the value. It

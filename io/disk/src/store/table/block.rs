@@ -70,13 +70,16 @@ pub fn unseal(bytes: &ByteView, start: usize, address: Address) -> io::Result<(B
 }
 
 pub fn shared_bytes(one: &[u8], other: &[u8]) -> usize {
-    one.iter().zip(other).take_while(|(one, other)| one == other).count()
+    let words =
+        one.as_chunks::<8>().0.iter().zip(other.as_chunks().0).take_while(|(one, other)| one == other);
+    let whole = 8 * words.count();
+    whole + one[whole..].iter().zip(&other[whole..]).take_while(|(one, other)| one == other).count()
 }
 
 /// `shared` counts the leading bytes that `key` has in common with the one before it in the block.
 pub fn push_row(contents: &mut Vec<u8>, shared: usize, key: &[u8], value: Option<&[u8]>) {
     let lengths = (shared, key.len() - shared, value.map_or(0, |value| value.len() + 1));
-    postcard::to_io(&lengths, &mut *contents).expect("a vector takes any bytes");
+    contents.extend_from_slice(postcard::to_slice(&lengths, &mut [0; 16]).expect("three short numbers fit"));
     contents.extend_from_slice(&key[shared..]);
     contents.extend_from_slice(value.unwrap_or_default());
 }

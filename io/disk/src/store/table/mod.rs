@@ -48,7 +48,7 @@ const ENTRY_OVERHEAD_BYTES: usize = 4;
 
 /// A key and its value, or the news that it was deleted.
 pub struct Entry {
-    pub key: ByteView,
+    pub key: Bytes,
     pub value: Option<ByteView>,
 }
 

@@ -9,7 +9,7 @@ use std::{iter, mem};
 
 use byteview::ByteView;
 use countersign_types::disk::OPEN_TABLES_MIN;
-use countersign_types::{Span, codec};
+use countersign_types::{Bytes, Span, codec};
 use quick_cache::sync::Cache;
 use serde::de::DeserializeOwned;
 
@@ -261,7 +261,7 @@ fn decode(contents: ByteView, span: &Span) -> io::Result<Vec<Entry>> {
     let (mut cursor, mut rows) = (Cursor::new(contents), Vec::with_capacity(16));
     while cursor.advance()? && span.ends_after(&cursor.key) {
         if !rows.is_empty() || *cursor.key >= *span.start {
-            rows.push(Entry { key: ByteView::new(&cursor.key), value: cursor.value() });
+            rows.push(Entry { key: Bytes::copy_from_slice(&cursor.key), value: cursor.value() });
         }
     }
     Ok(rows)

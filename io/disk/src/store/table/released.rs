@@ -91,7 +91,7 @@ fn stored_key(space: Space, key: &[u8]) -> Slice {
 fn entry(stored: lsm_tree::Result<InternalValue>) -> io::Result<Entry> {
     let stored = stored.map_err(read_error)?;
     let value = (!stored.is_tombstone()).then(|| stored.value.into());
-    Ok(Entry { key: ByteView::from(stored.key.user_key).slice(1..), value })
+    Ok(Entry { key: Bytes::copy_from_slice(&stored.key.user_key[1..]), value })
 }
 
 pub struct Table(lsm_tree::Table);
