@@ -42,8 +42,6 @@ pub const FIXED_BYTES: usize = 32 << 20;
 pub const MEMORY_MIN_BYTES: usize = 64 << 10;
 /// A buffer's rows are found by 32 bits, and writes that are under way still enter a full one.
 pub const BUFFER_MAX_BYTES: usize = 1 << 30;
-/// The one that was recorded longest ago is forgotten first.
-pub const GAPS_MAX: usize = 256;
 /// A lookup hands back up to this many of the rows that it has read.
 pub const FOUND_ROWS_MAX: usize = 256;
 /// A scan reads one block at first, or a walk several, and four times as much each time, up to this.
@@ -86,8 +84,6 @@ pub const OVERDUE_PART: u64 = 5;
 pub const RESTS_FOR: Duration = Duration::from_secs(15);
 /// A step that mostly drops rows writes little, so it also ends after taking this many.
 pub const STEP_ROWS_MAX: usize = 1 << 20;
-/// Other merges wait while these are read, for about a second.
-pub const STEP_TABLES_MAX: usize = 8;
 
 // Leaving the cores and the disk to requests.
 

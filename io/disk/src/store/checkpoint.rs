@@ -4,8 +4,8 @@ use std::io;
 use std::sync::atomic::Ordering;
 use std::thread::{self, Thread};
 
+use countersign_types::Span;
 use countersign_types::disk::Space;
-use countersign_types::{Bytes, Span};
 
 use super::deferred;
 use super::manifest::SPACES;
@@ -61,21 +61,10 @@ fn write(shared: &Shared, frozen: &Frozen, stop: &Stop) -> io::Result<()> {
         for (runs, run) in version.spaces.iter_mut().zip(runs).filter(|(_, run)| !run.0.is_empty()) {
             runs.push(run);
         }
-        version.gaps = SPACES.map(|space| {
-            version.gaps[space as usize]
-                .after_adding(|span, reverse| outermost_row(frozen, space, span, reverse))
-        });
         if frozen.settles_damage {
             version.lost.clear();
         }
     })
-}
-
-fn outermost_row(frozen: &Frozen, space: Space, span: &Span, reverse: bool) -> Option<Bytes> {
-    let owed = frozen.buffer.deferred.scan((space, span, reverse), true, |_| Ok(None));
-    let sources = owed.into_iter().chain([frozen.buffer.scan((space, span, reverse), true)]);
-    let entries = Merged::new(sources, reverse).expect("memory is readable");
-    entries.flatten().find(|entry| entry.value.is_some()).map(|entry| Bytes::copy_from_slice(entry.key()))
 }
 
 /// A long stretch of copied rows gets tables of its own, so that they can [sink](super::sink).

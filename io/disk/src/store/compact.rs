@@ -12,11 +12,11 @@ use std::{io, thread};
 use countersign_types::disk::Space;
 use countersign_types::{Bytes, Span};
 
+use super::dead::deleted_bytes;
 use super::hollow::cut_hollows;
 use super::manifest::SPACES;
 use super::merge::Merged;
 use super::plan;
-use super::purge::{Dead, purge};
 use super::rest::Rest;
 use super::run::{Run, RunWriter};
 use super::shared::Shared;
@@ -74,16 +74,15 @@ struct Work {
 }
 
 impl Work {
-    /// Takes one step of a purge and one of a merge, and returns whether there was any to take. A merge rewrites
+    /// Takes one step of a merge, and returns whether there was any to take. A merge rewrites
     /// the cut tables in its way, so single ones are rewritten only when there is none.
     fn advance(&mut self, shared: &Shared, uncached: &Tables, stop: &Stop) -> io::Result<bool> {
         let space = self.space;
         let runs = cut_hollows(shared, uncached, space, self.seen_runs, stop)?;
         self.seen_runs = sink(shared, uncached, space, self.seen_runs..runs, stop)?;
-        let purged = purge(shared, uncached, space, stop)?;
-        self.plan_merge(shared, purged);
+        self.plan_merge(shared);
         let Some(merge) = self.merges.pop() else {
-            return Ok(purged || trim(shared, uncached, space, stop)?);
+            return trim(shared, uncached, space, stop);
         };
         let (rest, removed_runs) = step(shared, uncached, space, merge, stop)?;
         self.merges.extend(rest);
@@ -91,20 +90,19 @@ impl Work {
         Ok(true)
     }
 
-    /// While a purge goes on the oldest run is left to it, since it may free enough for far less.
-    fn plan_merge(&mut self, shared: &Shared, is_purging: bool) {
+    fn plan_merge(&mut self, shared: &Shared) {
         let version = shared.version();
         let runs = &version.spaces[self.space as usize][..self.seen_runs];
         let Some((oldest, newer @ [_, ..])) = runs.split_first() else { return };
-        let free = self.merges.last().map_or(usize::from(is_purging), |merge| merge.runs.end);
+        let free = self.merges.last().map_or(0, |merge| merge.runs.end);
         let (bytes, floor_bytes) = (runs.iter().map(Run::bytes).collect::<Vec<_>>(), shared.floor_bytes());
         let frees_enough = || {
-            let deleted_bytes = Dead::estimate(oldest, newer).bytes();
+            let deleted_bytes = deleted_bytes(oldest, newer);
             // A kept row is written once, so newer ones replace nothing.
             (self.space != Space::Kept || has_deletes(newer))
                 && plan::should_merge_all(&bytes, deleted_bytes, floor_bytes, self.merged_all_at.elapsed())
         };
-        let may_merge_all = !is_purging && self.merges.first().is_none_or(|merge| merge.runs.start > 0);
+        let may_merge_all = self.merges.first().is_none_or(|merge| merge.runs.start > 0);
         let first = if may_merge_all && (shared.reserve.is_low() && has_deletes(newer) || frees_enough()) {
             // It takes over the merges of newer runs, which may stop at any step.
             self.merges.clear();
@@ -134,7 +132,7 @@ fn step(
     stop: &Stop,
 ) -> io::Result<(Option<Merge>, usize)> {
     let _reshaping = shared.reshape();
-    // Since the last step, a purged or sunk table may have come to lie across its end. That is merged whole.
+    // Since the last step, a sunk table may have come to lie across its end. That is merged whole.
     if let Some(start) = shared.version().spaces[space as usize][merge.runs.start].start_around(&merge.next) {
         merge.next = start;
     }
@@ -186,7 +184,7 @@ fn merge_slice(
     let is_overdue = drops_deletes && {
         let runs = &version.spaces[space as usize];
         let bytes: Vec<_> = runs.iter().map(Run::bytes).collect();
-        plan::is_overdue(&bytes, Dead::estimate(&runs[0], &runs[1..]).bytes(), merge.began.elapsed())
+        plan::is_overdue(&bytes, deleted_bytes(&runs[0], &runs[1..]), merge.began.elapsed())
     };
 
     while let Some((source, key)) = merged.peek() {

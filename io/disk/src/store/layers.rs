@@ -9,7 +9,6 @@ use countersign_types::disk::{Space, Visit};
 use super::buffer::Buffer;
 use super::deferred::Beneath;
 use super::key::Key;
-use super::manifest::Version;
 use super::merge::{Source, around, merged};
 use super::shared::View;
 use super::table::Tables;
@@ -47,14 +46,9 @@ impl Layers<'_> {
         if span.is_empty() {
             return Ok(());
         }
-        let (Version { spaces, gaps, .. }, may_wait) = (&*self.view.version, self.tables.may_wait);
+        let (runs, may_wait) = (&self.view.version.spaces[space as usize], self.tables.may_wait);
         let runs = move |part: Span| {
-            gaps[space as usize].scan(&part, reverse, move |part| {
-                merged(
-                    spaces[space as usize].iter().map(|run| run.scan(self.tables, part.clone(), reverse)),
-                    reverse,
-                )
-            })
+            merged(runs.iter().map(|run| run.scan(self.tables, part.clone(), reverse)), reverse)
         };
         let saved = move |part: Span| match &self.view.frozen {
             Some(frozen) => {

@@ -11,7 +11,6 @@ use countersign_types::keys::successor;
 use countersign_types::{Bytes, Span, codec};
 use serde::{Deserialize, Serialize};
 
-use super::gaps::Gaps;
 use super::run::{Piece, Run};
 use super::table::{Facts, Probe, ReleasedFacts, Table, Tables, file_name};
 use crate::folder::{Folder, damaged};
@@ -111,7 +110,6 @@ impl Manifest {
 pub struct Version {
     pub spaces: [Vec<Run>; Space::COUNT],
     pub lost: Vec<(Space, Span)>,
-    pub gaps: [Gaps; Space::COUNT],
     /// Of all its files.
     pub bytes: u64,
     /// Of the entries outside [`Space::Kept`], before compression.

@@ -14,9 +14,9 @@ mod buffer;
 mod cache;
 mod checkpoint;
 mod compact;
+mod dead;
 mod deferred;
 mod erased;
-mod gaps;
 mod hollow;
 mod key;
 mod layers;
@@ -27,7 +27,6 @@ mod moment;
 mod order;
 pub mod peek;
 mod plan;
-mod purge;
 mod queue;
 mod readers;
 mod rest;
@@ -168,7 +167,7 @@ impl DirStore {
         self.shared.version().spaces[space as usize].iter().any(|run| run.start_around(key).is_some())
     }
 
-    /// Before deletes are in a checkpoint they free no space, and form no [gap](gaps) that scans can skip.
+    /// Before deletes are in a checkpoint they free no space, and cannot be [cut out](hollow).
     fn should_hurry(&self) -> bool {
         let has_waited = |time| self.last_checkpoint.is_none_or(|last| last.elapsed() >= time);
         let is_urgent = || self.nearly_full() || self.shared.met_tombstones.load(Ordering::Relaxed);

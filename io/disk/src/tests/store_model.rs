@@ -303,34 +303,6 @@ fn a_frozen_view_keeps_only_the_tables_of_its_spans_and_only_while_it_lives() {
 }
 
 #[test]
-fn only_the_first_scan_crosses_a_purged_span_and_later_rows_show_in_it() {
-    let dir = tempfile::tempdir().unwrap();
-    let (_, mut store) = open_node(dir.path(), Options::default(), Arc::new(|| ())).unwrap();
-    (0..5000).for_each(|number| store.put(Space::Data, key(number), Some("row".into())));
-    checkpoint(&mut store);
-    (0..1000).for_each(|number| store.put(Space::Data, key(number), None));
-    checkpoint(&mut store);
-    let oldest = |store: &mut DirStore| {
-        let (mut tombstones, mut found) = (0, None);
-        let mut visit = |key: &[u8], value: Option<&[u8]>| {
-            tombstones += usize::from(value.is_none());
-            found = value.map(|_| Bytes::copy_from_slice(key));
-            found.is_none()
-        };
-        store.scan(Space::Data, &Span::default(), false, &mut visit).unwrap();
-        (tombstones, found.unwrap())
-    };
-    assert_eq!([oldest(&mut store), oldest(&mut store)], [(1000, key(1000)), (0, key(1000))]);
-
-    store.put(Space::Data, key(500), Some("back".into()));
-    assert_eq!(oldest(&mut store), (0, key(500)));
-    checkpoint(&mut store);
-    assert_eq!(oldest(&mut store), (0, key(500)));
-    store.put(Space::Data, key(500), None);
-    assert_eq!(oldest(&mut store), (1, key(1000)));
-}
-
-#[test]
 fn buffered_tombstones_that_slow_a_job_ask_for_a_checkpoint() {
     let dir = tempfile::tempdir().unwrap();
     let (_, mut store) = open_node(dir.path(), Options::default(), Arc::new(|| ())).unwrap();
