@@ -7,16 +7,16 @@
 
 use std::collections::VecDeque;
 use std::fs::{self, File};
-use std::io::{self, Read};
+use std::io::{self, Write};
 use std::os::unix::fs::MetadataExt;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 
 use countersign_types::disk::Lsn;
 
 use super::sector::{PAYLOAD_BYTES, SECTOR_BYTES};
-use crate::folder::Folder;
+use crate::folder::{DIRECT_ALIGNMENT, Folder, bypass_page_cache};
 use crate::limits::*;
 use crate::reserve::{Reserve, is_full};
 use crate::worker::Stop;
@@ -27,6 +27,7 @@ const SEGMENT_MIN_BYTES: u64 = 256 << 10;
 const SEGMENT_MAX_BYTES: u64 = 32 << 20;
 const _: () = assert!(SEGMENT_MAX_BYTES / SECTOR_BYTES as u64 <= 1 << 16, "a sector's index has 16 bits");
 
+const ZEROS_BYTES: usize = 128 << 10;
 const SPARE_DRAFT: &str = "spare.draft";
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -59,15 +60,37 @@ impl Segment {
     }
 }
 
-fn create_spare(folder: &Folder, bytes: u64) -> io::Result<Segment> {
+/// A sync waits for all that its disk has been given, so the zeros go a little at a time, with a `pause` between.
+fn create_spare(folder: &Folder, bytes: u64, mut pause: impl FnMut()) -> io::Result<Segment> {
     let spare = Segment { generation: 0, start: 0, bytes };
-    let mut file = io::BufWriter::with_capacity(SEGMENT_MIN_BYTES as usize, folder.create(SPARE_DRAFT)?);
-    let filled = io::copy(&mut io::repeat(0).take(bytes), &mut file).and_then(|_| Ok(file.into_inner()?));
-    match filled {
-        Ok(file) => {
-            folder.sync(&file).and_then(|()| folder.rename(SPARE_DRAFT, &spare.name())).map(|()| spare)
+    let (mut file, zeros) =
+        (bypass_page_cache(folder.create(SPARE_DRAFT)?), vec![0; ZEROS_BYTES + DIRECT_ALIGNMENT]);
+    let zeros = &zeros[zeros.as_ptr().addr().wrapping_neg() % DIRECT_ALIGNMENT..][..ZEROS_BYTES];
+    let filled = (0..bytes).step_by(ZEROS_BYTES).try_for_each(|at| {
+        if at >= SEGMENT_MIN_BYTES {
+            pause();
         }
+        file.write_all(zeros)
+    });
+    match filled {
+        Ok(()) => folder.sync(&file).and_then(|()| folder.rename(SPARE_DRAFT, &spare.name())).map(|()| spare),
         Err(error) => folder.remove(SPARE_DRAFT).and(Err(error)),
+    }
+}
+
+/// A spare that a thread of its own fills in step with the log, so that no sync waits for it.
+struct Spare {
+    thread: JoinHandle<io::Result<Segment>>,
+    /// Each message ends one pause, and closing it ends them all.
+    steps: mpsc::Sender<()>,
+    bytes: u64,
+    allowed_bytes: u64,
+}
+
+impl Spare {
+    fn finish(self) -> Option<io::Result<Segment>> {
+        drop(self.steps);
+        self.thread.join().ok()
     }
 }
 
@@ -78,8 +101,7 @@ pub struct Segments {
     /// In order of both generation and start.
     live: Vec<Segment>,
     free: VecDeque<Segment>,
-    /// A spare being filled on a thread of its own, so that no sync waits for it.
-    spare: Option<JoinHandle<io::Result<Segment>>>,
+    spare: Option<Spare>,
     generation: u64,
 }
 
@@ -121,14 +143,22 @@ impl Segments {
         if self.free.is_empty() && self.spare.is_none() {
             let length = (start - self.live[0].start) / 2;
             let bytes = length.clamp(SEGMENT_MIN_BYTES, SEGMENT_MAX_BYTES).next_power_of_two();
-            let folder = self.folder.clone();
-            self.spare = Some(
-                thread::Builder::new()
-                    .name("wal-spare".into())
-                    .spawn(move || create_spare(&folder, bytes))?,
-            );
+            let (folder, (steps, pauses)) = (self.folder.clone(), mpsc::channel());
+            let fill = move || create_spare(&folder, bytes, || _ = pauses.recv());
+            let thread = thread::Builder::new().name("wal-spare".into()).spawn(fill)?;
+            self.spare = Some(Spare { thread, steps, bytes, allowed_bytes: SEGMENT_MIN_BYTES });
         }
         Ok((segment, File::options().write(true).open(self.folder.path(&segment.name()))?))
+    }
+
+    /// The spare is to be ready when the last segment is three quarters full.
+    pub fn note_filled(&mut self, filled_bytes: usize) {
+        let Some((spare, last)) = self.spare.as_mut().zip(self.live.last()) else { return };
+        while spare.allowed_bytes < spare.bytes * filled_bytes as u64 * 4 / (3 * last.capacity() as u64)
+            && spare.steps.send(()).is_ok()
+        {
+            spare.allowed_bytes += ZEROS_BYTES as u64;
+        }
     }
 
     fn take_free(&mut self) -> io::Result<Segment> {
@@ -144,16 +174,16 @@ impl Segments {
             }
             self.folder.remove(&segment.name())?;
         }
-        match self.spare.take().and_then(|spare| spare.join().ok()) {
+        match self.spare.take().and_then(Spare::finish) {
             Some(Ok(spare)) => Ok(spare),
             Some(Err(error)) if !is_full(&error) => Err(error),
-            _ => create_spare(&self.folder, SEGMENT_MIN_BYTES),
+            _ => create_spare(&self.folder, SEGMENT_MIN_BYTES, || ()),
         }
     }
 }
 
 impl Drop for Segments {
     fn drop(&mut self) {
-        self.spare.take().map(JoinHandle::join);
+        self.spare.take().map(Spare::finish);
     }
 }

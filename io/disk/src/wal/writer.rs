@@ -69,6 +69,7 @@ impl Writer {
             }
             self.folder.sync(&self.file)?;
             self.synced = self.filled;
+            self.segments.note_filled(self.filled);
         }
         Ok(())
     }
