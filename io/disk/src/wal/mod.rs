@@ -12,9 +12,11 @@ mod writer;
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, OnceLock};
+use std::time::{Duration, Instant};
 use std::{io, mem, thread};
 
 use countersign_types::disk::{DiskError, Lsn, Wal};
+use countersign_types::rate::Gathering;
 
 use crate::Wake;
 use crate::folder::Folder;
@@ -30,11 +32,19 @@ pub const FOLDER: &str = "wal";
 /// node had recorded the damage would leave a shortened log that looks intact.
 const DAMAGE_MARK: &str = "not-intact";
 
+/// A sync costs the kernel as much as some twenty writes cost the node. Its sources are the turns that it serves.
+const SYNCS: Gathering = Gathering {
+    free_sources: 1,
+    gap_per_source: Duration::from_micros(500),
+    most_gap: Duration::from_millis(1),
+};
+
 struct Shared {
     folder: Arc<Folder>,
     reserve: Arc<Reserve>,
     wake: Wake,
-    submitted: Mutex<Vec<u8>>,
+    /// What waits for the next sync, and the number of turns that it came from.
+    submitted: Mutex<(Vec<u8>, u32)>,
     synced: AtomicU64,
     released: Arc<AtomicU64>,
     failure: OnceLock<DiskError>,
@@ -44,13 +54,15 @@ impl Shared {
     fn sync_batches(&self, segments: Segments, mut marked: bool, stop: &Stop) -> io::Result<()> {
         let start = self.synced.load(Ordering::Acquire);
         let mut writer = Writer::start(self.folder.clone(), self.reserve.clone(), segments, start, stop)?;
-        let mut batch = Vec::new();
+        let (mut batch, mut gap) = (Vec::new(), Duration::ZERO);
         while !stop.is_raised() {
-            mem::swap(&mut batch, &mut lock(&self.submitted));
+            let turns;
+            (batch, turns) = mem::replace(&mut *lock(&self.submitted), (batch, 0));
             if batch.is_empty() {
                 thread::park();
                 continue;
             }
+            let began = Instant::now();
             writer.write_and_sync(&batch, stop)?;
             if mem::take(&mut marked) {
                 self.folder.remove(DAMAGE_MARK)?;
@@ -60,6 +72,8 @@ impl Shared {
             (self.wake)();
             batch.clear();
             batch.shrink_to(KEPT_BUFFER_BYTES);
+            gap = SYNCS.gap(gap, turns);
+            thread::sleep(gap.saturating_sub(began.elapsed()));
         }
         Ok(())
     }
@@ -146,11 +160,12 @@ impl Wal for DirWal {
             return;
         }
         let mut submitted = lock(&self.shared.submitted);
-        if submitted.is_empty() {
-            mem::swap(&mut *submitted, &mut self.buffer);
+        if submitted.1 == 0 {
+            mem::swap(&mut submitted.0, &mut self.buffer);
         } else {
-            submitted.append(&mut self.buffer);
+            submitted.0.append(&mut self.buffer);
         }
+        submitted.1 += 1;
         drop(submitted);
         self.syncer.as_ref().expect("the log is replayed before any append").thread().unpark();
     }
