@@ -35,6 +35,8 @@ pub enum Action {
     Refuse(ProcessId, Denial),
     /// The data in this span is no longer the copy's.
     Discard(Span),
+    /// A sound copy of these keys has taken an image from past a split.
+    NoteSkipped(Span),
     /// It has taken in this many bytes of entries that it had missed.
     CaughtUp(usize),
     /// It wants a turn to take missed entries, an image or manifests.

@@ -371,10 +371,10 @@ impl Executor {
                     env.chain.report(env.clock, *report)
                 }
                 Action::Refuse(from, denial) => env.chain.refuse(env.clock, from, denial),
-                Action::Discard(span) => {
+                Action::Discard(span) => services.trash.add(span, now),
+                Action::NoteSkipped(span) => {
                     env.local.skipped.retain(|old| !span.covers(old));
-                    env.local.skipped.push(span.clone());
-                    services.trash.add(span, now)
+                    env.local.skipped.push(span)
                 }
                 Action::CaughtUp(bytes) => {
                     // Like any other entries, they are not held to the rate of repair.

@@ -383,6 +383,10 @@ fn begin(copy: &mut State, summary: Summary, receiver: &mut Receiver, Turn { env
     tracing::info!(range = copy.range().0, "image begun");
     if copy.owns_keys() && summary.shape.span != copy.shape().span {
         out.push(Action::Discard(copy.shape().span.clone()));
+        // A disk that has failed skips a split through no leader's doing, and may have lost the child's entries too.
+        if copy.raft.is_ready() {
+            out.push(Action::NoteSkipped(copy.shape().span.clone()));
+        }
     }
     if !receiver.manifest.is_checked {
         let detail = "it has taken data from the only copy that is left, and keeps what it had before".into();
