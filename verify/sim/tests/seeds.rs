@@ -51,6 +51,26 @@ fn a_lying_node_forges_nothing_and_gets_no_sound_one_blamed() {
 }
 
 #[test]
+fn ranges_serve_in_time_through_outages_with_no_operator() {
+    let total = run_all(Mode::Outages, 0..30);
+    let restarts =
+        ["clean", "crash", "power loss"].map(|how| format!("restarts beside a failed node: {how}"));
+    let others = ["losses of a whole range's copy", "fault: hours pass", "wound: node lost"];
+    for what in restarts.iter().map(String::as_str).chain(others) {
+        assert!(total.count(what) > 0, "no seed had any {what:?}:\n{total}");
+    }
+    assert_eq!(total.count("operator: vouch"), 0);
+}
+
+#[test]
+fn no_write_is_lost_with_a_disk_while_its_other_holder_is_silent() {
+    let total = run_all(Mode::Disks, 0..40);
+    for what in ["wound: last synced moments lost", "new key: replaced host"] {
+        assert!(total.count(what) > 0, "no seed had any {what:?}:\n{total}");
+    }
+}
+
+#[test]
 fn no_garbled_message_makes_a_process_panic() {
     let total = run_all(Mode::Fuzz, 0..20);
     assert!(total.count("garbled messages") > 10_000, "{total}");
