@@ -18,8 +18,6 @@ use crate::{Charter, Identity, ProcessId, PublicKey, codec};
 
 /// Beyond this size it is quicker to hash the bytes with BLAKE3 first.
 const SHORT_BYTES: usize = 1024;
-/// BLAKE3 is quick only on pieces of many kilobytes.
-const UNHASHED_BYTES: usize = 64 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tag(#[serde(with = "codec::raw")] pub [u8; 8]);
@@ -74,42 +72,14 @@ impl<'a> Sealable<'a> {
     }
 }
 
-/// Hashes a long encoding as it is made, so that megabytes are not copied only to be hashed.
-#[derive(Default)]
-struct Spill {
-    unhashed: SmallVec<[u8; SHORT_BYTES]>,
-    hasher: Option<Box<blake3::Hasher>>,
-}
-
-impl codec::Append for Spill {
-    #[inline]
-    fn push(&mut self, byte: u8) {
-        self.unhashed.push(byte);
-    }
-
-    #[inline]
-    fn extend(&mut self, bytes: &[u8]) {
-        if self.unhashed.len() + bytes.len() > UNHASHED_BYTES {
-            self.hasher.get_or_insert_default().update(&self.unhashed).update(bytes);
-            self.unhashed.clear();
-        } else {
-            self.unhashed.extend_from_slice(bytes);
-        }
-    }
-}
-
 /// Gives `take` a short string that stands for `what` and for nothing else.
 #[inline]
 fn shortened<T>(purpose: Purpose, what: &impl Serialize, take: impl FnOnce(&[u8]) -> T) -> T {
-    let mut spill = Spill::default();
-    codec::encode_into(&(purpose, what), &mut spill);
-    let hash = match &mut spill.hasher {
-        None if spill.unhashed.len() <= SHORT_BYTES => return take(&spill.unhashed),
-        None => blake3::hash(&spill.unhashed),
-        Some(hasher) => hasher.update(&spill.unhashed).finalize(),
-    };
-    // No purpose is encoded so.
-    take(&[&[u8::MAX][..], hash.as_bytes()].concat())
+    codec::with_encoding(&(purpose, what), |bytes| match Sealable::new(bytes) {
+        Sealable::Short(bytes) => take(bytes),
+        // No purpose is encoded so.
+        Sealable::Long(hash) => take(&[&[u8::MAX][..], hash.as_bytes()].concat()),
+    })
 }
 
 impl Subject {
@@ -135,11 +105,6 @@ impl Subject {
             return Self::of(Purpose::LongSet, &(ticket, former, key, blake3::hash(value).as_bytes()));
         }
         Self::of(Purpose::Set, &(ticket, former, key, value))
-    }
-
-    /// A write's number names its command. A `read` has no seal, so its receipt must.
-    pub fn reply(ticket: Ticket, read: Option<&Command>, reply: &Reply) -> Self {
-        Self::of(Purpose::Receipt, &(ticket.session, ticket.number, read, reply))
     }
 }
 
@@ -176,7 +141,9 @@ impl Key {
 
     /// A write's number names its command. A `read` has no seal, so its receipt must.
     pub fn receipt(&self, session: u64, number: u64, read: Option<&Command>, reply: &Reply) -> Tag {
-        shortened(Purpose::Receipt, &(session, number, read, reply), |bytes| self.mac(bytes))
+        #[derive(Serialize)]
+        struct Fixed(#[serde(with = "codec::fixed")] u64);
+        shortened(Purpose::Receipt, &(Fixed(session), Fixed(number), read, reply), |bytes| self.mac(bytes))
     }
 
     fn mac(&self, bytes: &[u8]) -> Tag {
@@ -256,7 +223,7 @@ mod tests {
 
     #[test]
     fn a_long_subject_is_the_hash_of_its_whole_encoding() {
-        let parts: Vec<_> = [9, UNHASHED_BYTES, 40_000, 40_000, 9].map(|bytes| "x".repeat(bytes)).into();
+        let parts = "x".repeat(SHORT_BYTES);
         let hash = blake3::hash(&codec::encode(&(Purpose::Reply, &parts)));
         assert_eq!(Subject::of(Purpose::Reply, &parts).0[1..], hash.as_bytes()[..]);
     }
@@ -274,13 +241,18 @@ mod tests {
             Subject::set(Ticket { session: 2, ..TICKET }, None, b"k", b"v"),
             Subject::set(TICKET, None, b"k", &long),
             Subject::set(TICKET, None, b"l", &long),
-            Subject::reply(TICKET, None, &Reply::Aborted),
-            Subject::reply(TICKET, Some(&get), &Reply::Aborted),
-            Subject::reply(TICKET, None, &Reply::One(Value::Ok)),
+        ];
+        let receipts = [
+            key.receipt(1, 5, None, &Reply::Aborted),
+            key.receipt(2, 5, None, &Reply::Aborted),
+            key.receipt(1, 6, None, &Reply::Aborted),
+            key.receipt(1, 5, Some(&get), &Reply::Aborted),
+            key.receipt(1, 5, None, &Reply::One(Value::Ok)),
         ];
         let (hash, longer) = (blake3::hash(&long), [&long[..], &[0]].concat());
         let encodings = [&b""[..], b"\0", &subjects[0].0, &long, &longer, hash.as_bytes()];
         let tags = subjects.iter().map(|it| key.tag(it).0).chain(encodings.map(|it| key.seal(it).0));
-        assert_eq!(tags.collect::<BTreeSet<_>>().len(), subjects.len() + encodings.len());
+        let tags: Vec<_> = tags.chain(receipts.map(|it| it.0)).collect();
+        assert_eq!(BTreeSet::from_iter(&tags).len(), tags.len());
     }
 }

@@ -13,7 +13,6 @@
 use countersign_types::command::{Value, Write};
 use countersign_types::{Bytes, Hash, Millis, Span, codec, keys};
 use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
 
 use crate::Clock;
 
@@ -32,9 +31,7 @@ pub struct Kept {
 
 impl Kept {
     pub fn encode(&self) -> Bytes {
-        let mut bytes = SmallVec::<[u8; 128]>::new();
-        codec::encode_into(self, &mut bytes);
-        bytes[..].into()
+        codec::with_encoding(self, Bytes::copy_from_slice)
     }
 
     pub fn decode(stored: &[u8]) -> Option<Self> {
@@ -49,14 +46,21 @@ impl Kept {
 /// Where `id` is kept for the group of `data_key`.
 pub fn key(data_key: &[u8], id: &[u8]) -> Bytes {
     let group = keys::group(data_key);
-    let mut key = SmallVec::<[u8; 128]>::new();
-    match group.contains(&0) {
-        true => key.extend(escaped(group)),
-        false => key.extend_from_slice(group),
-    }
-    key.extend_from_slice(&END_OF_GROUP);
-    key.extend_from_slice(id);
-    key[..].into()
+    codec::with_buffer(|key| {
+        match has_zero(group) {
+            true => key.extend(escaped(group)),
+            false => key.extend_from_slice(group),
+        }
+        key.extend_from_slice(&END_OF_GROUP);
+        key.extend_from_slice(id);
+        key[..].into()
+    })
+}
+
+/// Most keys have nothing to escape.
+#[inline]
+pub(crate) fn has_zero(text: &[u8]) -> bool {
+    memchr::memchr(0, text).is_some()
 }
 
 /// The group and the id that [`key`] joined.
@@ -80,7 +84,7 @@ pub(crate) fn span(bounds: &Span) -> Span {
 
 /// Whether a stored key lies in that span.
 pub(crate) fn is_within(key: &[u8], bounds: &Span) -> bool {
-    let is_before = |bound: &Bytes| match bound.contains(&0) {
+    let is_before = |bound: &Bytes| match has_zero(bound) {
         true => key.iter().copied().lt(escaped(bound)),
         false => *key < **bound,
     };

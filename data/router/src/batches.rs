@@ -1,24 +1,57 @@
-//! Turns the requests that wait for a node into one message of reads and one of writes, and seals the writes.
+//! Turns the requests that wait for a node into one message of reads and one of writes.
+//!
+//! Each is encoded once. A write's bytes are sealed for every copy, and a read's also go to the followers whose opinions
+//! it needs. If there is no one to ask, the read goes through the log.
 
 use countersign_types::seal::Sealable;
 use countersign_types::sessions::Ticket;
-use countersign_types::wire::Packed;
 use countersign_types::wire::client::{ClientMessage, Request, Wanted};
 use countersign_types::wire::write::{InPlace, Sealed, SealedWrite, WriteRequest, push_tag};
+use countersign_types::wire::{MAX_BATCH_ITEMS, Packed};
 use countersign_types::{Now, Outbox, ProcessId, codec};
 
 use crate::Router;
-use crate::limits::{LARGE_BYTES, RESEND};
+use crate::leaders::Candidates;
+use crate::limits::{OPINION_BATCH_BYTES, RESEND};
 use crate::queue::Size;
 use crate::table::Stage;
 
+/// The requests for opinions that will go to one node at the end of this turn.
+pub struct Opinions {
+    requests: Packed<Request>,
+    count: usize,
+}
+
+impl Opinions {
+    /// Takes the encoding of the request for the `claim`.
+    fn add(&mut self, claim: &[u8]) {
+        self.requests.push(&Wanted::Opinion);
+        self.requests.extend_encoded(&claim[codec::size(&Wanted::Claim)..]);
+        self.count += 1;
+    }
+
+    fn is_full(&self) -> bool {
+        self.count >= MAX_BATCH_ITEMS || self.requests.bytes().len() >= OPINION_BATCH_BYTES
+    }
+}
+
 impl Router {
+    pub(crate) fn send_opinions(&mut self, floor: u64, out: &mut Outbox) {
+        let (head, session) = (self.chain.head(), self.session);
+        for node in self.consulted.drain(..) {
+            if let Some(Opinions { requests, .. }) = self.links[node].opinions.take() {
+                out.send(node, ClientMessage::Requests { head, session, floor, requests });
+            }
+        }
+    }
+
     /// Sends `node` as much of one queue as its window allows.
     pub(crate) fn send_batch(&mut self, now: Now, node: ProcessId, size: Size, floor: u64, out: &mut Outbox) {
         if self.links[node][size].waiting.is_empty() {
             return;
         }
         let (mut requests, mut writes) = (Packed::reused(), Packed::reused());
+        let (head, session) = (self.chain.head(), self.session);
         let lent = self.links[node].spare_bytes_each();
         while let Some(&(number, _)) = self.links[node][size].waiting.front() {
             let link = &mut self.links[node];
@@ -34,43 +67,48 @@ impl Router {
             (pending.has_left, pending.sent_ms) = (true, now.steady_ms);
             let due_ms = pending.enter(Stage::Sent(node), now.steady_ms, RESEND.first_ms);
             let (range, reply_room) = (pending.range, pending.room.bytes() as u32);
+            let (map, identity, charter) = (self.chain.map(), self.chain.identity(), self.chain.charter());
             if pending.writes {
-                let (ticket, trouble) = (Ticket { session: self.session, number, floor }, pending.trouble());
-                let (identity, charter, buffer) =
-                    (self.chain.identity(), self.chain.charter(), &mut self.sealing);
-                buffer.clear();
-                codec::encode_into(&Sealed::new(ticket, trouble.former, &pending.command), buffer);
-                let (sealable, mut tags) = (Sealable::new(buffer), smallvec::SmallVec::<[u8; 64]>::new());
-                for &copy in self.leaders.members(self.chain.map(), range).0.iter().chain(&trouble.unmapped) {
-                    if let Some(key) = self.keys.with(copy, identity, charter) {
-                        push_tag(&mut tags, copy, key.seal_shared(&sealable));
-                    }
-                }
-                let write = SealedWrite::<InPlace> {
-                    charter: charter.number,
-                    tags: tags[..].into(),
-                    bytes: buffer[..].into(),
-                };
+                let (ticket, trouble) = (Ticket { session, number, floor }, pending.trouble());
                 let passed_over =
                     if let Wanted::AgreedWithout(node) = pending.wanted { Some(node) } else { None };
-                writes.push(&WriteRequest { range, reply_room, passed_over, write });
-            } else {
-                self.ask_opinions(number, node, out);
-                let pending = self.table.get(number).expect("it has just been sent");
-                requests.push(&Request {
-                    number,
-                    range,
-                    reply_room,
-                    wanted: pending.wanted,
-                    command: &pending.command,
+                codec::with_encoding(&Sealed::new(ticket, trouble.former, &pending.command), |bytes| {
+                    let sealable = Sealable::new(bytes);
+                    self.tags.clear();
+                    for &copy in self.leaders.members(map, range).0.iter().chain(&trouble.unmapped) {
+                        if let Some(key) = self.keys.with(copy, identity, charter) {
+                            push_tag(&mut self.tags, copy, key.seal_shared(&sealable));
+                        }
+                    }
+                    let (charter, tags) = (charter.number, self.tags[..].into());
+                    let write = SealedWrite::<InPlace> { charter, tags, bytes: bytes.into() };
+                    writes.push(&WriteRequest { range, reply_room, passed_over, write });
                 });
+            } else {
+                let mut seconds = Candidates::new();
+                if pending.wanted == Wanted::Claim {
+                    self.leaders.seconds(map, (range, node), self.ticks, &self.links, &mut seconds);
+                    if seconds.is_empty() {
+                        pending.wanted = Wanted::Agreed;
+                        self.counters.reads_through_log += 1 + pending.sharers.len() as u64;
+                    }
+                }
+                let (start, wanted, command) = (requests.bytes().len(), pending.wanted, &pending.command);
+                requests.push(&Request { wanted, number, range, reply_room, command });
+                for &second in seconds.iter().filter(|&&second| pending.tally.ask(second)) {
+                    let batch = &mut self.links[second].opinions;
+                    let opinions = batch.get_or_insert_with(|| {
+                        self.consulted.push(second);
+                        Opinions { requests: Packed::reused(), count: 0 }
+                    });
+                    opinions.add(&requests.bytes()[start..]);
+                    if let Some(Opinions { requests, .. }) = batch.take_if(|it| it.is_full()) {
+                        out.send(second, ClientMessage::Requests { head, session, floor, requests });
+                    }
+                }
             }
             self.table.set_timer(number, due_ms);
         }
-        if self.sealing.capacity() > LARGE_BYTES {
-            self.sealing = Vec::new();
-        }
-        let (head, session) = (self.chain.head(), self.session);
         if !writes.is_empty() {
             out.send(node, ClientMessage::Writes { head, writes });
         }

@@ -87,7 +87,7 @@ impl Leaders {
         self.0.get_mut(range.0 as usize).into_iter().for_each(|known| known.candidates.clear());
     }
 
-    /// The followers to ask for their opinions, as far as they are up. They are the next in line to lead, so
+    /// Lists the followers to ask for their opinions, as far as they are up. They are the next in line to lead, so
     /// the caches that reads keep warm are those that a failover needs.
     #[inline]
     pub fn seconds(
@@ -96,7 +96,8 @@ impl Leaders {
         (range, leader): (RangeId, ProcessId),
         tick: u32,
         links: &Links,
-    ) -> Candidates {
+        seconds: &mut Candidates,
+    ) {
         let known = self.filled(map, range);
         known.passed_over.take_if(|(_, until)| tick.wrapping_sub(*until) < u32::MAX / 2);
         let is_last_resort = |node| {
@@ -106,17 +107,15 @@ impl Leaders {
         };
         let after = known.candidates.iter().position(|&node| node == leader).unwrap_or(0);
         let (earlier, later) = known.candidates.split_at(after);
-        let mut seconds = Candidates::new();
         for (nodes, are_last) in [(later, false), (earlier, false), (later, true), (earlier, true)] {
             for &node in nodes.iter().filter(|&&node| node != leader && !links[node].down) {
                 if seconds.len() == known.needed.into() {
-                    return seconds;
+                    return;
                 } else if is_last_resort(node) == are_last {
                     seconds.push(node);
                 }
             }
         }
-        seconds
     }
 
     /// The range's candidates, and the number of its voters.

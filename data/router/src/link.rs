@@ -9,8 +9,8 @@ use std::ops::{Index, IndexMut};
 
 use countersign_types::{Millis, ProcessId};
 
+use crate::batches::Opinions;
 use crate::limits::*;
-use crate::opinions::Batch;
 use crate::queue::{Queue, Size};
 use crate::table::{Pending, Room, Stage};
 
@@ -21,7 +21,7 @@ pub struct Link {
     pub is_doubted: bool,
     /// By its own account it is slow, or has lately been.
     pub on_probation: bool,
-    pub opinions: Batch,
+    pub opinions: Option<Opinions>,
     /// Ticks without a sign of life while one was expected.
     silent_ticks: u32,
     /// While it is down: the last node that named it as a leader, and when.

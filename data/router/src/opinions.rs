@@ -1,64 +1,19 @@
-//! Asks a range's followers for their opinions of a read, beside its leader, and settles the read when they agree.
+//! Settles a read when its leader's claim and its followers' opinions agree.
 //!
 //! The router never judges between copies. If they differ, it asks both again. If that fails too, or one is late, it
 //! has the leader take the read through the range's log, where all copies answer at one entry and the one at fault is found.
 
 use countersign_kv::reply_bytes;
-use countersign_types::command::{Command, Reply};
-use countersign_types::wire::client::{ClientMessage, Request, Wanted};
-use countersign_types::wire::{MAX_BATCH_ITEMS, Packed};
-use countersign_types::{Millis, Now, Outbox, ProcessId};
+use countersign_types::command::Reply;
+use countersign_types::wire::client::Wanted;
+use countersign_types::{Millis, Now};
 
 use crate::Router;
-use crate::limits::{LARGE_BYTES, OPINION_BATCH_BYTES, OPINION_MS, PASS_OVER_TICKS, READ_TRIES};
+use crate::limits::{LARGE_BYTES, OPINION_MS, PASS_OVER_TICKS, READ_TRIES};
 use crate::table::Stage;
 use crate::tally::{Count, Tally};
 
-/// The requests for opinions that will go to one node at the end of this turn.
-#[derive(Default)]
-pub struct Batch {
-    requests: Packed<Request<Command>>,
-    count: usize,
-}
-
 impl Router {
-    /// For a read that is being sent to `leader`. If there is no one to ask, it goes through the log instead.
-    pub(crate) fn ask_opinions(&mut self, number: u64, leader: ProcessId, out: &mut Outbox) {
-        let Some(pending) = self.table.get_mut(number).filter(|pending| pending.wanted == Wanted::Claim)
-        else {
-            return;
-        };
-        let seconds =
-            self.leaders.seconds(self.chain.map(), (pending.range, leader), self.ticks, &self.links);
-        if seconds.is_empty() {
-            pending.wanted = Wanted::Agreed;
-            self.counters.reads_through_log += 1 + pending.sharers.len() as u64;
-        }
-        let (range, reply_room, command) = (pending.range, pending.room.bytes() as u32, &pending.command);
-        for &node in seconds.iter().filter(|&&node| pending.tally.ask(node)) {
-            let batch = &mut self.links[node].opinions;
-            batch.requests.push(&Request { number, range, reply_room, wanted: Wanted::Opinion, command });
-            batch.count += 1;
-            if batch.count == 1 {
-                self.consulted.push(node);
-            }
-        }
-        for node in seconds {
-            let batch = &self.links[node].opinions;
-            if batch.count >= MAX_BATCH_ITEMS || batch.requests.bytes().len() >= OPINION_BATCH_BYTES {
-                self.send_opinions(node, out);
-            }
-        }
-    }
-
-    pub(crate) fn send_opinions(&mut self, node: ProcessId, out: &mut Outbox) {
-        let Batch { requests, count } = std::mem::take(&mut self.links[node].opinions);
-        if count > 0 {
-            let (head, session, floor) = (self.chain.head(), self.session, self.table.floor());
-            out.send(node, ClientMessage::Requests { head, session, floor, requests });
-        }
-    }
-
     /// Adds something that a copy has said to a read's tally, and acts on the count.
     pub(crate) fn count(&mut self, now: Now, number: u64, note: impl FnOnce(&mut Tally)) {
         let Some(pending) = self.table.get_mut(number).filter(|pending| pending.wanted == Wanted::Claim)

@@ -58,8 +58,8 @@ pub struct Router {
     pub(crate) links: Links,
     pub(crate) leaders: Leaders,
     pub(crate) keys: Keys,
-    /// The encoding of the write that is being sealed.
-    pub(crate) sealing: Vec<u8>,
+    /// Those of the write that is being sealed.
+    pub(crate) tags: Vec<u8>,
     pub(crate) floor: Floor,
     pub(crate) searches: Searches,
     pub(crate) latest_reads: LatestReads,
@@ -107,7 +107,7 @@ impl Router {
             links: Links::default(),
             leaders: Leaders::default(),
             keys: Keys::default(),
-            sealing: Vec::new(),
+            tags: Vec::new(),
             floor: Floor::default(),
             searches: Searches::default(),
             latest_reads: LatestReads::default(),
@@ -407,9 +407,7 @@ impl Machine for Router {
             self.links[node].has_waiting()
         });
         self.backlog = backlog;
-        while let Some(node) = self.consulted.pop() {
-            self.send_opinions(node, out);
-        }
+        self.send_opinions(floor, out);
         self.chain.followed().map_or(Ok(()), ChainClient::check_disk)
     }
 

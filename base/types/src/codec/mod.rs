@@ -2,12 +2,14 @@
 
 mod decoder;
 
+use std::cell::Cell;
 use std::marker::PhantomData;
 
 use serde::{Deserialize, Serialize};
-use smallvec::{Array, SmallVec};
 
 use self::decoder::Decoder;
+
+const KEPT_BUFFER_BYTES: usize = 128 << 10;
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum DecodeError {
@@ -37,32 +39,44 @@ pub fn encode_into<T: Serialize + ?Sized>(value: &T, bytes: &mut impl Append) {
     postcard::serialize_with_flavor(value, Appender(bytes)).expect("our types have known lengths");
 }
 
+/// Lends `work` an empty buffer that this thread keeps, for bytes that are used at once.
+#[inline]
+pub fn with_buffer<R>(work: impl FnOnce(&mut Vec<u8>) -> R) -> R {
+    thread_local!(static BUFFER: Cell<Vec<u8>> = const { Cell::new(Vec::new()) });
+    let mut buffer = BUFFER.take();
+    let result = work(&mut buffer);
+    buffer.clear();
+    if buffer.capacity() <= KEPT_BUFFER_BYTES {
+        BUFFER.set(buffer);
+    }
+    result
+}
+
+/// Lends `take` the encoding of `value`, which is not allocated unless it is long.
+#[inline]
+pub fn with_encoding<T: Serialize + ?Sized, R>(value: &T, take: impl FnOnce(&[u8]) -> R) -> R {
+    with_buffer(|buffer| {
+        encode_into(value, buffer);
+        take(buffer)
+    })
+}
+
 /// What an encoding can be appended to.
 pub trait Append {
     fn push(&mut self, byte: u8);
     fn extend(&mut self, bytes: &[u8]);
 }
 
-macro_rules! append {
-    () => {
-        #[inline]
-        fn push(&mut self, byte: u8) {
-            self.push(byte);
-        }
-
-        #[inline]
-        fn extend(&mut self, bytes: &[u8]) {
-            self.extend_from_slice(bytes);
-        }
-    };
-}
-
 impl Append for Vec<u8> {
-    append!();
-}
+    #[inline]
+    fn push(&mut self, byte: u8) {
+        self.push(byte);
+    }
 
-impl<A: Array<Item = u8>> Append for SmallVec<A> {
-    append!();
+    #[inline]
+    fn extend(&mut self, bytes: &[u8]) {
+        self.extend_from_slice(bytes);
+    }
 }
 
 struct Appender<'a, A>(&'a mut A);

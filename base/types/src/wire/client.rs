@@ -49,13 +49,14 @@ pub enum ClientMessage {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Request<C = Command> {
+    /// It comes first, so that the rest of a read's encoding serves for its opinion too.
+    pub wanted: Wanted,
     /// Grows within a session, from the Unix time in microseconds at its start. A retry keeps its number.
     pub number: u64,
     /// Where the router's map puts the command. The node goes by the key if that is out of date.
     pub range: RangeId,
     /// The largest reply that the router has room for. A larger one gives [`Outcome::NeedsRoom`].
     pub reply_room: u32,
-    pub wanted: Wanted,
     pub command: C,
 }
 
@@ -100,11 +101,7 @@ impl Fingerprint {
     pub fn of(reply: Option<&Reply>, effects: &[Effect]) -> Self {
         let hash = match (reply, effects) {
             (Some(Reply::One(Value::Bytes(value))), []) => xxh3_128_with_seed(value, 1),
-            _ => {
-                let mut bytes = SmallVec::<[u8; 2048]>::new();
-                codec::encode_into(&(reply, effects), &mut bytes);
-                xxh3_128_with_seed(&bytes, 0)
-            }
+            _ => codec::with_encoding(&(reply, effects), |bytes| xxh3_128_with_seed(bytes, 0)),
         };
         Self(hash.to_le_bytes())
     }

@@ -10,7 +10,6 @@ use countersign_types::wire::client::Fingerprint;
 use countersign_types::wire::replica::{Action, Job, Purge, Run, Written};
 use countersign_types::wire::write::{Claim, Decision, InPlace, Logged, SealedWrite};
 use countersign_types::{Bytes, ProcessId};
-use smallvec::SmallVec;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 #[expect(clippy::large_enum_variant, reason = "nearly every entry is the large one")]
@@ -146,9 +145,8 @@ pub fn named_keys(command: &Command) -> Option<impl Iterator<Item = &Bytes>> {
 
 /// Entries store this, so it must never change.
 pub fn claim(command: Option<&Command>, reply: Option<&Reply>, effects: &[Effect]) -> Claim {
-    let mut encoded = SmallVec::<[u8; 64]>::new();
-    codec::encode_into(&reply, &mut encoded);
-    let (mut hash, mut bytes, mut unchanged) = (xxh3_64(&encoded), reply.map_or(0, kv::reply_bytes), 0);
+    let (mut hash, mut bytes, mut unchanged) =
+        (codec::with_encoding(&reply, xxh3_64), reply.map_or(0, kv::reply_bytes), 0);
     for Effect { space, key, value } in effects {
         let value = value.as_deref().inspect(|value| bytes += value.len()).map_or(0, xxh3_64);
         hash = xxh3_64_with_seed(key, hash.rotate_left(8) ^ value ^ *space as u64);
