@@ -52,6 +52,7 @@ impl Router {
         }
         let (mut requests, mut writes) = (Packed::reused(), Packed::reused());
         let (head, session) = (self.chain.head(), self.session);
+        self.links[node].asked_ms.get_or_insert(now.steady_ms);
         let lent = self.links[node].spare_bytes_each();
         while let Some(&(number, _)) = self.links[node][size].waiting.front() {
             let link = &mut self.links[node];

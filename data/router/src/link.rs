@@ -7,7 +7,7 @@
 
 use std::ops::{Index, IndexMut};
 
-use countersign_types::{Millis, ProcessId};
+use countersign_types::{Failure, Millis, ProcessId};
 
 use crate::batches::Opinions;
 use crate::limits::*;
@@ -26,6 +26,8 @@ pub struct Link {
     silent_ticks: u32,
     /// While it is down: the last node that named it as a leader, and when.
     pub follower: Option<(ProcessId, Millis)>,
+    /// When it was first sent a request since it last responded to any.
+    pub asked_ms: Option<Millis>,
     queues: [Queue; 2],
     /// A moving average over small requests.
     usual_reply_bytes: usize,
@@ -58,6 +60,22 @@ impl Link {
     /// Large replies do not count: to stop reading clients' input for them would hold up everyone's.
     pub fn is_saturated(&self) -> bool {
         self[Size::Small].is_saturated(2 * self.usual_reply_bytes) || self[Size::Large].is_saturated(0)
+    }
+
+    /// Whether a request has waited long enough in a crowd. A write in doubt never has, since only
+    /// an answer can spare its client an unknown outcome.
+    pub fn sheds(&self, pending: &Pending, now_ms: Millis) -> bool {
+        self[pending.size].is_crowded()
+            && now_ms >= pending.submitted_ms + OVERLOAD_WAIT_MS
+            && !pending.in_doubt()
+    }
+
+    /// What to call a lack of room here. A node that responds to nothing is stuck, and less work would not help.
+    pub fn lack(&self, now_ms: Millis) -> Failure {
+        match self.asked_ms {
+            Some(asked_ms) if now_ms >= asked_ms + OVERLOAD_WAIT_MS => Failure::Unavailable,
+            _ => Failure::Overloaded,
+        }
     }
 
     /// Whether the first of a queue may be sent.

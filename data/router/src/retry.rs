@@ -8,7 +8,6 @@ use countersign_types::{Failure, Now, ProcessId, RangeId};
 use crate::Router;
 use crate::leaders::candidates;
 use crate::limits::{MAX_HOPS, NUMBER_LEAD_US, OVERLOAD_WAIT_MS, RESEND, REST_MS};
-use crate::link::Link;
 use crate::queue::Size;
 use crate::table::{Pending, Stage};
 
@@ -80,7 +79,7 @@ impl Router {
                 false => self.handle_refusal(now, from, number, Outcome::Overloaded),
             },
             Outcome::Overloaded => {
-                if is_shed(pending, &self.links[from], now) {
+                if self.links[from].sheds(pending, now.steady_ms) {
                     self.give_up(now, number, Failure::Overloaded);
                 } else {
                     self.table.enter(number, Stage::Resting(from), now.steady_ms, REST_MS);
@@ -149,11 +148,13 @@ impl Router {
                 self.counters.timeouts += 1;
                 self.search(now, number, node);
             }
-            Stage::Queued(node) if !expired && !is_shed(pending, &self.links[node], now) => {
+            Stage::Queued(node) if !expired && !self.links[node].sheds(pending, now.steady_ms) => {
                 self.table.enter(number, Stage::Queued(node), now.steady_ms, OVERLOAD_WAIT_MS);
             }
             Stage::Resting(_) if !expired => self.dispatch(now, number, 0),
-            Stage::Queued(_) | Stage::Resting(_) => self.give_up(now, number, Failure::Overloaded),
+            Stage::Queued(node) | Stage::Resting(node) => {
+                self.give_up(now, number, self.links[node].lack(now.steady_ms))
+            }
             Stage::Sent(_) | Stage::Parked => {
                 let failure = if self.searches.is_unproved(pending.range) {
                     Failure::Unproved
@@ -262,12 +263,4 @@ impl Router {
         self.table.insert(pending);
         if hops < MAX_HOPS { self.dispatch(now, number, hops + 1) } else { self.place(now, number, None) }
     }
-}
-
-/// Whether a request has waited long enough for an overloaded node. A write in doubt never has, since only
-/// an answer can spare its client an unknown outcome.
-fn is_shed(pending: &Pending, link: &Link, now: Now) -> bool {
-    link[pending.size].is_crowded()
-        && now.steady_ms >= pending.submitted_ms + OVERLOAD_WAIT_MS
-        && !pending.in_doubt()
 }

@@ -143,7 +143,7 @@ impl Router {
         let pending = Pending::new(tag, command, range, now.steady_ms, self.patience_ms);
         if !self.admits(now, node, &pending) {
             // Without a node to ask, room is short only because the range is down.
-            let failure = if node.is_some() { Failure::Overloaded } else { Failure::Unavailable };
+            let failure = node.map_or(Failure::Unavailable, |node| self.links[node].lack(now.steady_ms));
             return self.fail_clients(now, &pending, failure);
         }
         if !self.join(&pending) {
@@ -336,6 +336,7 @@ impl Machine for Router {
             Message::Client(ClientMessage::Responses { head, responses }) if self.is_node(from.id) => {
                 self.chain.note_head(now, from, head, out);
                 self.links.hear(from.id);
+                self.links[from.id].asked_ms = None;
                 for response in responses.iter() {
                     self.handle_response(now, from.id, response);
                 }

@@ -170,3 +170,13 @@ fn a_range_that_is_down_is_never_called_overloaded() {
     let results = rig.results();
     assert!(results.len() == 1_000 && results.iter().all(|(_, result)| *result == Err(Failure::Unavailable)));
 }
+
+#[test]
+fn nor_is_one_whose_nodes_answer_pings_and_nothing_else() {
+    let mut rig = Rig::new();
+    (0..20_000).for_each(|key| _ = rig.submit(get(&format!("k{key}"))));
+    rig.wait(DEADLINE_MS + 100);
+    let results = rig.results();
+    let others: Vec<_> = results.iter().filter(|(_, result)| *result != Err(Failure::Unavailable)).collect();
+    assert_eq!((results.len(), others.len()), (20_000, 0), "{:?}", others[0]);
+}
