@@ -6,6 +6,8 @@ use countersign_types::command::{Fault, Value};
 use countersign_types::snapshot::{Listed, Managed};
 use countersign_types::{Bytes, Failure};
 
+use crate::limits::LARGE_REPLY_BYTES;
+
 pub(crate) const CRLF: &[u8] = b"\r\n";
 pub(crate) const OVERLOADED: &[u8] = b"-TRYAGAIN the cluster is overloaded; nothing was written\r\n";
 
@@ -83,6 +85,15 @@ impl Frame {
             }
     }
 
+    /// Copies its values out of any larger buffer. One that is large itself is most of that buffer.
+    pub(crate) fn keep(&mut self) {
+        match self {
+            Frame::Bulk(bytes) if bytes.len() < LARGE_REPLY_BYTES => *bytes = bytes.kept(),
+            Frame::Array(items) => items.iter_mut().for_each(Frame::keep),
+            _ => {}
+        }
+    }
+
     pub(crate) fn encode(&self, protocol: Protocol, out: &mut Vec<u8>) {
         let resp3 = protocol == Protocol::Resp3;
         match self {
@@ -126,6 +137,7 @@ impl From<Fault> for Frame {
 }
 
 impl From<Value> for Frame {
+    #[inline]
     fn from(value: Value) -> Self {
         match value {
             Value::Ok => Frame::OK,
@@ -171,17 +183,20 @@ fn error_kind(fault: Fault) -> &'static str {
     }
 }
 
+#[inline]
 fn line(marker: u8, text: &[u8], out: &mut Vec<u8>) {
     out.push(marker);
     out.extend_from_slice(text);
     out.extend_from_slice(CRLF);
 }
 
+#[inline]
 pub(crate) fn number(marker: u8, number: impl itoa::Integer, out: &mut Vec<u8>) {
     line(marker, itoa::Buffer::new().format(number).as_bytes(), out);
 }
 
 fn blob(marker: u8, bytes: &[u8], out: &mut Vec<u8>) {
+    out.reserve(bytes.len() + 16);
     number(marker, bytes.len(), out);
     out.extend_from_slice(bytes);
     out.extend_from_slice(CRLF);

@@ -12,7 +12,7 @@ use countersign_types::{Bytes, Failure};
 
 use crate::frame::Frame;
 use crate::job::Step;
-use crate::limits::MAX_BATCH_COMMANDS;
+use crate::limits::{MAX_BATCH_COMMANDS, MAX_PARTS};
 
 #[derive(Debug)]
 pub(crate) struct Scatter {
@@ -96,6 +96,9 @@ impl Scatter {
                 match value {
                     Value::List(run) => places.iter_mut().zip(run).for_each(|(place, it)| *place = it.into()),
                     one => places[0] = one.into(),
+                }
+                if self.sent > MAX_PARTS {
+                    places.iter_mut().for_each(Frame::keep);
                 }
             }
             (Outcome::Sum { total, .. }, Ok(Reply::One(Value::Integer(count)))) => {

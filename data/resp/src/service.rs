@@ -29,6 +29,7 @@ pub struct Service {
     pub(crate) hasher: FixedState,
     connections: Arc<AtomicI64>,
     pub(crate) refused: u64,
+    pub(crate) spare_buffers: Vec<Vec<u8>>,
 }
 
 impl Service {
@@ -46,6 +47,7 @@ impl Service {
             hasher,
             connections: Arc::default(),
             refused: 0,
+            spare_buffers: Vec::new(),
         }
     }
 

@@ -120,9 +120,10 @@ impl Parser {
         self.line.len() + self.data.len() + size_of_val(&self.places[..])
     }
 
-    /// Gives back its buffers, unless a request has begun to arrive.
+    /// Gives back its buffers, unless a request has begun to arrive, or they hold no more than a usual one needs.
     pub(crate) fn shrink(&mut self) {
-        if matches!(self.awaiting, Awaiting::Request) && self.line.is_empty() {
+        let is_small = self.data.capacity() + self.line.capacity() == 0 && self.places.capacity() <= 16;
+        if matches!(self.awaiting, Awaiting::Request) && self.line.is_empty() && !is_small {
             *self = Self::default();
         }
     }

@@ -145,7 +145,7 @@ impl Session {
         service.refused += 1;
         service.counts.record(command, &frame, 0);
         match self.started.back_mut() {
-            None => return self.output.push(&frame, protocol),
+            None => return self.output.push(&frame, protocol, &mut service.spare_buffers),
             Some(Started { job: Job::Done(Frame::Overloaded(count)), bytes: run_bytes, .. }) => {
                 *count += 1;
                 *run_bytes += bytes;

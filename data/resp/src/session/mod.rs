@@ -60,6 +60,8 @@ struct Started {
     sent: bool,
     /// Whether any was answered in the second half of its time, which shows that no one range has used that up.
     is_advancing: bool,
+    /// Whether its reply has waited long enough to be given memory of its own.
+    is_kept: bool,
 }
 
 /// The request that is being started.
@@ -155,6 +157,9 @@ impl Session {
     pub fn handle_result(&mut self, service: &mut Service, ticket: Ticket, result: Result<Reply, Failure>) {
         if let Some(owner) = self.lanes.complete(ticket) {
             self.absorb(service, owner, result);
+            if owner.request != self.oldest {
+                return;
+            }
         } else {
             self.lanes.settle(ticket, result, &mut self.results);
             self.absorb_results(service);
@@ -165,6 +170,13 @@ impl Session {
     /// Answers the requests that are out of time. Call it at least every 100 ms.
     pub fn handle_tick(&mut self, service: &mut Service, now_ms: Millis) {
         self.check_login(service);
+        // A value may be a slice of a node's whole message, which no bound would count.
+        for started in self.started.iter_mut().filter(|it| !it.is_kept) {
+            if let Job::Done(frame) = &mut started.job {
+                started.is_kept = true;
+                frame.keep();
+            }
+        }
         if std::mem::take(&mut self.had_large_reply) {
             self.flowing_until_ms = now_ms + ANSWER_WITHIN_MS;
         }
@@ -185,8 +197,7 @@ impl Session {
 
     /// Notes that the first `written` bytes of [`Session::output`] have been written.
     pub fn advance_output(&mut self, service: &mut Service, written: usize) {
-        self.output.advance(written);
-        self.advance(service);
+        self.output.advance(written, &mut service.spare_buffers);
     }
 
     /// Whether every request has been answered, and every answer written.
@@ -201,7 +212,6 @@ impl Session {
             return;
         }
         self.parser.shrink();
-        self.output = Output::default();
         if self.started.capacity().max(self.waiting.capacity()) > KEPT_REQUESTS {
             (self.waiting, self.started, self.results) = Default::default();
             self.lanes.shrink();
@@ -282,14 +292,12 @@ impl Session {
     /// any, is unfinished, and none is waiting unless one has started.
     fn advance(&mut self, service: &mut Service) {
         loop {
-            while let Some(Started { job: Job::Done(frame), command, arrived_ms, protocol, bytes, .. }) =
-                self.started.front()
-            {
-                let took_ms = service.now_ms.saturating_sub(*arrived_ms);
-                service.counts.record(*command, frame, took_ms);
-                self.output.push(frame, *protocol);
-                self.pending_bytes -= bytes;
-                self.writing_bytes -= self.started.pop_front().map_or(0, |done| done.writing_bytes);
+            while let Some(done @ Started { job: Job::Done(frame), .. }) = self.started.front() {
+                service.counts.record(done.command, frame, service.now_ms.saturating_sub(done.arrived_ms));
+                self.output.push(frame, done.protocol, &mut service.spare_buffers);
+                self.pending_bytes -= done.bytes;
+                self.writing_bytes -= done.writing_bytes;
+                self.started.pop_front();
                 self.oldest += 1;
             }
             rewind(&mut self.started);
@@ -323,8 +331,7 @@ impl Session {
             protocol,
             writes,
             writing_bytes: self.writing_bytes - others_writing,
-            sent: false,
-            is_advancing: false,
+            ..Started::default()
         });
         if !self.results.is_empty() {
             service.refused += 1;

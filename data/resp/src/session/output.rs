@@ -8,6 +8,8 @@ use crate::frame::{self, CRLF, Frame, Protocol};
 
 /// A buffer that a large reply grew past this is given back once it is written.
 const KEPT_BUFFER_BYTES: usize = 64 << 10;
+/// For each thread.
+const SPARE_BUFFERS: usize = 128;
 /// A value this large is written from where it lies. Copying it would cost more than the extra system calls.
 const UNCOPIED_BYTES: usize = 128 << 10;
 
@@ -21,7 +23,12 @@ pub(super) struct Output {
 }
 
 impl Output {
-    pub(super) fn push(&mut self, frame: &Frame, protocol: Protocol) {
+    /// An output that is empty has no buffer, and takes the `spare` that was used last, which is still in the cache.
+    #[inline]
+    pub(super) fn push(&mut self, frame: &Frame, protocol: Protocol, spare: &mut Vec<Vec<u8>>) {
+        if self.bytes.capacity() == 0 {
+            self.bytes = spare.pop().unwrap_or_default();
+        }
         match frame {
             Frame::Bulk(value) if value.len() >= UNCOPIED_BYTES => {
                 frame::number(b'$', value.len(), &mut self.bytes);
@@ -45,7 +52,7 @@ impl Output {
     }
 
     /// Moves the rest forward only once half has been written, so a slow reader costs linear time.
-    pub(super) fn advance(&mut self, written: usize) {
+    pub(super) fn advance(&mut self, written: usize, spare: &mut Vec<Vec<u8>>) {
         if let Some(piece) = self.pieces.front_mut() {
             *piece = piece.slice(written..piece.len());
             self.pieces_bytes -= written;
@@ -57,6 +64,10 @@ impl Output {
             self.bytes.drain(..self.written);
             self.bytes.shrink_to(KEPT_BUFFER_BYTES.max(2 * self.bytes.len()));
             self.written = 0;
+            if self.bytes.is_empty() {
+                let buffer = std::mem::take(&mut self.bytes);
+                spare.extend((spare.len() < SPARE_BUFFERS).then_some(buffer));
+            }
         }
     }
 }
@@ -77,13 +88,13 @@ mod tests {
             let mut write = |output: &mut Output, room: usize| {
                 let count = room.min(output.next().len());
                 written.extend_from_slice(&output.next()[..count]);
-                output.advance(count);
+                output.advance(count, &mut Vec::new());
                 written.len()
             };
             for (step, (bytes, room)) in steps.into_iter().enumerate() {
                 let frame = Frame::Bulk(vec![step as u8; bytes].into());
                 frame.encode(Protocol::Resp2, &mut expected);
-                output.push(&frame, Protocol::Resp2);
+                output.push(&frame, Protocol::Resp2, &mut Vec::new());
                 prop_assert_eq!(write(&mut output, room) + output.len(), expected.len());
             }
             while !output.next().is_empty() {
