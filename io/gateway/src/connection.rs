@@ -8,7 +8,7 @@ use countersign_types::Millis;
 
 use crate::gauges::Counts;
 use crate::limits::{
-    HANDSHAKE_BYTES, LINGER_MS, LOGIN_WITHIN_MS, MOST_BYTES_OF_ONE_ANONYMOUS, WRITES_PER_VISIT,
+    HANDSHAKE_BYTES, LINGER_MS, LOGIN_WITHIN_MS, MOST_BYTES_OF_ONE_ANONYMOUS, PROMPT_MS, WRITES_PER_VISIT,
 };
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -36,11 +36,12 @@ pub struct Connection {
     phase: Phase,
     /// When it was accepted, or last seen logged in.
     trusted_ms: Millis,
+    written_ms: Millis,
 }
 
 impl Connection {
     pub fn new(stream: Stream, session: Session, now_ms: Millis) -> Self {
-        Self { stream, session, phase: Phase::Open, trusted_ms: now_ms }
+        Self { stream, session, phase: Phase::Open, trusted_ms: now_ms, written_ms: now_ms }
     }
 
     pub fn can_read(&self) -> bool {
@@ -54,6 +55,11 @@ impl Connection {
 
     pub fn can_write(&self) -> bool {
         self.stream.is_writable() && !self.session.output().is_empty()
+    }
+
+    /// Whether input that comes now was not set off by the last reply: another is owed, or it lay idle in a pool.
+    pub fn sends_unprompted(&self, now_ms: Millis) -> bool {
+        !self.session.is_idle() || now_ms >= self.written_ms + PROMPT_MS
     }
 
     pub fn is_closed(&self) -> bool {
@@ -146,6 +152,7 @@ impl Connection {
             }
             let count = self.stream.write(self.session.output())?;
             self.session.advance_output(service, count);
+            self.written_ms = now_ms;
             counts.socket_writes += 1;
             counts.output_bytes += count as u64;
         }

@@ -51,15 +51,15 @@ pub struct Shard {
     logins: VecDeque<usize>,
     /// How many of the slots to visit have had the first half of their visit.
     visits: usize,
-    /// The reads of clients that were still owed a reply, which a later turn would have gathered.
-    pub early_reads: u32,
+    /// The reads of clients that would have sent as much had they been answered later, so that waiting slows none of them.
+    pub unprompted_reads: u32,
     counts: Counts,
 }
 
 impl Shard {
     pub fn new(number: usize, gauges: Arc<Gauges>, service: Service) -> Self {
         let (slots, admission, logins, counts) = Default::default();
-        Self { number, gauges, service, slots, admission, logins, visits: 0, early_reads: 0, counts }
+        Self { number, gauges, service, slots, admission, logins, visits: 0, unprompted_reads: 0, counts }
     }
 
     pub fn handle_input(&mut self, input: Input, registry: &Registry, now_ms: Millis) {
@@ -268,7 +268,7 @@ impl Shard {
         let Some(connection) = self.slots.all[index].connection.as_mut().filter(|c| c.can_read()) else {
             return 0;
         };
-        self.early_reads += u32::from(!connection.session.is_idle());
+        self.unprompted_reads += u32::from(connection.sends_unprompted(self.service.now_ms));
         let bytes = connection.read(&mut self.service, admission, sent_ms, max_bytes);
         if connection.session.is_authenticated() {
             self.admission.note(admission, bytes);

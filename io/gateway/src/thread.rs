@@ -101,7 +101,7 @@ impl Thread {
                 self.flights.insert(Flight { slot, ticket, writes: command.writes(), since_us: now_us });
             self.snapshots.submit(&mut self.router, now, flight as u64, command);
         });
-        self.network.count_reads(std::mem::take(&mut self.shard.early_reads));
+        self.network.count_reads(std::mem::take(&mut self.shard.unprompted_reads));
         if self.network.flush(&mut self.router).is_err() {
             return false;
         }
