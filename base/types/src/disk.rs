@@ -208,6 +208,9 @@ pub trait Store: Rows {
     /// Runs a job on another thread, against a view that this store made. It must read only the view's spans.
     fn spawn_read_at(&mut self, view: &Frozen, queue: Queue, job: Job);
 
+    /// Lookups are handed to their threads together, and may wait for this call. It ends each turn.
+    fn start_reads(&mut self) {}
+
     /// The results of the jobs that have ended since the last call, in any order.
     fn take_finished(&mut self) -> Vec<Box<dyn Any + Send>>;
 

@@ -180,6 +180,7 @@ impl Machine for Node {
         env.starts.flush(wal.synced, |saved| wal.append(&Record::Starts(saved.clone())), sent);
         services.wal.submit(now.steady_ms);
         env.local.sync_waiting_since = services.wal.waiting_since;
+        services.store.start_reads();
         env.budgets.end_turn();
         fault.clone().map_or(Ok(()), Err)?;
         services.outgoing.drain_into(out);

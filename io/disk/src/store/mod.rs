@@ -42,7 +42,7 @@ mod trim;
 use std::any::Any;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::sync::{Arc, Mutex, OnceLock};
+use std::sync::{Arc, Mutex, OnceLock, Weak};
 use std::time::Instant;
 use std::{io, mem};
 
@@ -82,6 +82,8 @@ pub struct DirStore {
     shared: Arc<Shared>,
     /// Its latest puts are filed, and enter the cache, together and before anything reads either.
     buffer: Buffer,
+    /// A turn's jobs share this until something is written.
+    last_moment: Weak<Moment>,
     /// Whether the buffer holds a delete of a client's key.
     frees_space: bool,
     deletes: u64,
@@ -145,6 +147,7 @@ impl DirStore {
             unwaiting: shared.tables.unwaiting(),
             shared,
             buffer: Buffer::default(),
+            last_moment: Weak::new(),
             frees_space: false,
             deletes: 0,
             cache: RowCache::new(ROW_CACHE_SHARE * share_bytes),
@@ -248,7 +251,12 @@ impl DirStore {
         if let Some(value) = self.cached(key) {
             return Ok(Some(value));
         }
-        let Some(found) = self.read(may_wait, |layers| layers.get(key))? else { return Ok(None) };
+        let Some(found) = self.read(may_wait, |layers| layers.get(key))? else {
+            if self.unwaiting.expects_to_block() {
+                self.readers.expect(key);
+            }
+            return Ok(None);
+        };
         if !RowCache::takes(space) {
             return Ok(Some(found.as_deref().map(Bytes::copy_from_slice)));
         }
@@ -314,7 +322,11 @@ impl Store for DirStore {
     }
 
     fn spawn_read(&mut self, queue: Queue, job: Job) {
-        let subject = Subject::Present { moment: self.moment(), checkpoints: self.checkpoints };
+        // Every change adds to the buffer's weight.
+        let shared = self.last_moment.upgrade().filter(|it| it.buffer.bytes() == self.buffer.bytes());
+        let moment = shared.unwrap_or_else(|| Arc::new(self.moment()));
+        self.last_moment = Arc::downgrade(&moment);
+        let subject = Subject::Present { moment, checkpoints: self.checkpoints };
         self.readers.spawn(queue, subject, job);
     }
 
@@ -325,6 +337,11 @@ impl Store for DirStore {
     fn spawn_read_at(&mut self, view: &disk::Frozen, queue: Queue, job: Job) {
         let held = view.0.clone().downcast().expect("this store made the view");
         self.readers.spawn(queue, Subject::Held(held), job);
+    }
+
+    fn start_reads(&mut self) {
+        self.last_moment = Weak::new();
+        self.readers.start_lookups();
     }
 
     fn take_finished(&mut self) -> Vec<Box<dyn Any + Send>> {
@@ -407,6 +424,7 @@ impl Store for DirStore {
         let mut view = lock(&self.shared.view);
         assert!(view.frozen.is_none(), "the last checkpoint is not durable yet");
         self.checkpoints += 1;
+        self.last_moment = Weak::new();
         self.owed = (0, Pressure::Low);
         (self.frees_space, self.deletes, self.last_checkpoint) = (false, 0, Some(Instant::now()));
         let buffer = mem::replace(&mut self.buffer, next);

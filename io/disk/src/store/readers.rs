@@ -1,6 +1,11 @@
 //! The threads that run background reads. Each queue has its own, which start when they are first needed.
+//!
+//! A thread that sleeps for each read of the disk spends more on sleeping than on reading. So a turn's lookups go to
+//! one thread, with the keys that the event loop could not read. It starts the disk on all of those, and by the
+//! time that it has waited for the first block, it finds most of the others in the kernel's cache.
 
 use std::any::Any;
+use std::collections::VecDeque;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
 use std::{io, mem};
@@ -23,6 +28,11 @@ const PROGRESS_EVERY_BYTES: usize = 16 << 10;
 /// Crossing this many takes a millisecond or two.
 const MANY_TOMBSTONES: usize = 8192;
 
+/// A thread takes this many lookups at once.
+const BATCH_JOBS: usize = 16;
+/// A lookup that reads more rows than this leaves the rest of its batch to another thread.
+const SHORT_LOOKUP_ROWS: usize = 4;
+
 /// Lookups mostly wait for the disk, which takes many at once. The others mostly need a core.
 fn threads_max(queue: Queue) -> usize {
     match queue {
@@ -34,11 +44,10 @@ fn threads_max(queue: Queue) -> usize {
 }
 
 /// What a job reads.
-#[expect(clippy::large_enum_variant, reason = "nearly every job reads the present")]
 pub enum Subject {
     /// The store as it was when the job was given.
     Present {
-        moment: Moment,
+        moment: Arc<Moment>,
         checkpoints: u64,
     },
     Held(Arc<Mutex<Held>>),
@@ -47,6 +56,12 @@ pub enum Subject {
 struct Task {
     job: Job,
     subject: Subject,
+}
+
+#[derive(Default)]
+struct Batch {
+    tasks: VecDeque<Task>,
+    missed: Vec<(Space, Bytes)>,
 }
 
 /// The rows that a lookup read, so that the event loop need not read them again.
@@ -63,12 +78,13 @@ type Finished = (Box<dyn Any + Send>, Found);
 struct Results {
     finished: Mutex<Vec<Finished>>,
     progress: AtomicU64,
+    /// The batches in each queue.
     unfinished: [AtomicUsize; Queue::COUNT],
 }
 
 #[derive(Default)]
 struct Pool {
-    tasks: Arc<WorkQueue<Task>>,
+    tasks: Arc<WorkQueue<Batch>>,
     threads: Vec<Worker>,
 }
 
@@ -80,20 +96,51 @@ impl Drop for Pool {
 
 pub struct Readers {
     pools: [Pool; Queue::COUNT],
+    lookups: Batch,
     results: Arc<Results>,
     shared: Arc<Shared>,
 }
 
 impl Readers {
     pub fn new(shared: &Arc<Shared>) -> Self {
-        Self { pools: Default::default(), results: Arc::default(), shared: shared.clone() }
+        Self {
+            pools: Default::default(),
+            lookups: Batch::default(),
+            results: Arc::default(),
+            shared: shared.clone(),
+        }
+    }
+
+    /// Says that a lookup is about to want this row, and that nothing has asked the disk for it.
+    pub fn expect(&mut self, key: Key<'_>) {
+        self.lookups.missed.push((key.space, Bytes::copy_from_slice(key.bytes)));
+    }
+
+    pub fn spawn(&mut self, queue: Queue, subject: Subject, job: Job) {
+        if queue != Queue::Lookup {
+            return self.give(queue, Batch { tasks: [Task { job, subject }].into(), missed: Vec::new() });
+        }
+        self.lookups.tasks.push_back(Task { job, subject });
+        if self.lookups.tasks.len() == BATCH_JOBS {
+            self.start_lookups();
+        }
+    }
+
+    pub fn start_lookups(&mut self) {
+        let batch = mem::take(&mut self.lookups);
+        if !batch.tasks.is_empty() {
+            self.give(Queue::Lookup, batch);
+        }
     }
 
     /// Fails the store if the queue has no thread and none can be started.
-    pub fn spawn(&mut self, queue: Queue, subject: Subject, job: Job) {
+    fn give(&mut self, queue: Queue, batch: Batch) {
         let pool = &mut self.pools[queue as usize];
         let ahead = self.results.unfinished[queue as usize].fetch_add(1, Ordering::Relaxed);
-        if ahead >= pool.threads.len() && pool.threads.len() < threads_max(queue) {
+        // One more is kept, for a batch to be handed on to.
+        if ahead + usize::from(queue == Queue::Lookup) >= pool.threads.len()
+            && pool.threads.len() < threads_max(queue)
+        {
             let (shared, tasks, results) = (self.shared.clone(), pool.tasks.clone(), self.results.clone());
             match Worker::spawn("read", move |stop| run(&shared, queue, &tasks, &results, stop)) {
                 Ok(thread) => pool.threads.push(thread),
@@ -101,10 +148,11 @@ impl Readers {
                 Err(_) => {}
             }
         }
-        pool.tasks.give(Task { job, subject });
+        pool.tasks.give(batch);
     }
 
     pub fn take_finished(&mut self) -> Vec<Finished> {
+        self.start_lookups();
         mem::take(&mut lock(&self.results.finished))
     }
 
@@ -113,37 +161,52 @@ impl Readers {
     }
 }
 
-fn run(shared: &Shared, queue: Queue, tasks: &WorkQueue<Task>, results: &Results, stop: &Stop) {
+fn run(shared: &Shared, queue: Queue, tasks: &WorkQueue<Batch>, results: &Results, stop: &Stop) {
     let tables = &match queue {
-        Queue::Lookup | Queue::Listing => shared.tables.clone(),
+        Queue::Lookup => shared.tables.ignoring_warmth(),
+        Queue::Listing => shared.tables.clone(),
         Queue::Walk | Queue::Comparison => shared.tables.uncached(),
     };
     if queue != Queue::Lookup {
         super::lower_priority();
     }
-    while let Some(Task { job, subject }) = tasks.take() {
-        let (Moment { buffer, view }, checkpoints) = match subject {
-            Subject::Present { moment, checkpoints } => (moment, Some(checkpoints)),
-            Subject::Held(held) => (lock(&held).moment(), None),
-        };
-        let layers = Layers { buffer: &buffer, view: &view, tables };
-        let mut reader = Reader { layers, queue, found: Vec::new(), tombstones: 0, results, stop };
-        let result = job(&mut reader);
-        if reader.tombstones >= MANY_TOMBSTONES {
-            shared.met_tombstones.store(true, Ordering::Relaxed);
+    let (unwaiting, unfinished) = (&tables.unwaiting(), &results.unfinished[queue as usize]);
+    while let Some(Batch { tasks: mut rest, mut missed }) = tasks.take() {
+        while let Some(Task { job, subject }) = rest.pop_front() {
+            let (moment, checkpoints) = match subject {
+                Subject::Present { moment, checkpoints } => (moment, Some(checkpoints)),
+                Subject::Held(held) => (Arc::new(lock(&held).moment()), None),
+            };
+            let layers = Layers { buffer: &moment.buffer, view: &moment.view, tables };
+            for (space, key) in missed.drain(..) {
+                // This starts the disk. The job makes the read again, and meets any error itself.
+                _ = Layers { tables: unwaiting, ..layers }.get(Key::new(space, &key));
+            }
+            let hand_on = &mut || {
+                if !rest.is_empty() {
+                    unfinished.fetch_add(1, Ordering::Relaxed);
+                    tasks.give(Batch { tasks: mem::take(&mut rest), missed: Vec::new() });
+                }
+            };
+            let mut reader =
+                Reader { layers, queue, found: Vec::new(), gets: 0, tombstones: 0, hand_on, results, stop };
+            let result = job(&mut reader);
+            if reader.tombstones >= MANY_TOMBSTONES {
+                shared.met_tombstones.store(true, Ordering::Relaxed);
+            }
+            let found = Found { checkpoints, rows: reader.found };
+            drop(moment);
+            results.progress.fetch_add(1, Ordering::Relaxed);
+            let mut finished = lock(&results.finished);
+            finished.push((result, found));
+            // Whoever takes the first result takes the others too.
+            let is_first = finished.len() == 1;
+            drop(finished);
+            if is_first {
+                (shared.wake)();
+            }
         }
-        let found = Found { checkpoints, rows: reader.found };
-        drop((buffer, view));
-        results.progress.fetch_add(1, Ordering::Relaxed);
-        results.unfinished[queue as usize].fetch_sub(1, Ordering::Relaxed);
-        let mut finished = lock(&results.finished);
-        finished.push((result, found));
-        // Whoever takes the first result takes the others too.
-        let is_first = finished.len() == 1;
-        drop(finished);
-        if is_first {
-            (shared.wake)();
-        }
+        unfinished.fetch_sub(1, Ordering::Relaxed);
     }
 }
 
@@ -151,7 +214,9 @@ struct Reader<'a> {
     layers: Layers<'a>,
     queue: Queue,
     found: Vec<Row>,
+    gets: usize,
     tombstones: usize,
+    hand_on: &'a mut dyn FnMut(),
     results: &'a Results,
     stop: &'a Stop,
 }
@@ -171,6 +236,10 @@ impl Rows for Reader<'_> {
             return Ok(None);
         }
         self.results.progress.fetch_add(1, Ordering::Relaxed);
+        self.gets += 1;
+        if self.gets > SHORT_LOOKUP_ROWS {
+            (self.hand_on)();
+        }
         let key = Key::new(space, key);
         let row = Row::new(key, self.checked(self.layers.get(key))?.as_deref());
         let value = row.value(key);
@@ -181,6 +250,7 @@ impl Rows for Reader<'_> {
     }
 
     fn scan(&mut self, space: Space, span: &Span, reverse: bool, visit: Visit<'_>) -> Result<(), DiskError> {
+        (self.hand_on)();
         let mut bytes = 0;
         let scanned = self.layers.scan(space, span, reverse, &mut |key, value| {
             self.tombstones += usize::from(value.is_none());

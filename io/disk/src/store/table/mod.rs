@@ -144,6 +144,7 @@ pub struct Tables {
     stored_rows: Arc<AtomicU64>,
     fills_cache: bool,
     pub may_wait: bool,
+    minds_warmth: bool,
 }
 
 impl Tables {
@@ -163,6 +164,7 @@ impl Tables {
             released: Arc::new(released::Caches::new(cache_bytes / 2)),
             fills_cache: true,
             may_wait: true,
+            minds_warmth: true,
         })
     }
 
@@ -176,9 +178,18 @@ impl Tables {
         Self { may_wait: false, ..self.clone() }
     }
 
+    /// It reads alike whether or not most blocks are missing from the kernel's cache.
+    pub fn ignoring_warmth(&self) -> Self {
+        Self { minds_warmth: false, ..self.clone() }
+    }
+
+    fn is_cold(&self) -> bool {
+        self.minds_warmth && self.caches.warmth.is_cold()
+    }
+
     /// Whether this handle reads no blocks for now, since most would have to come from the disk.
     pub fn expects_to_block(&self) -> bool {
-        !self.may_wait && self.caches.warmth.is_cold()
+        !self.may_wait && self.is_cold()
     }
 
     /// Keeps an id from being given to a new table, even though its file may be missing.

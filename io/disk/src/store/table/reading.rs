@@ -124,7 +124,7 @@ impl<'a> Reading<'a> {
             caches.warmth.try_read(&file, &mut bytes, at)?;
         } else if !fills_cache {
             read_once(&file, &mut bytes, at)?;
-        } else if !(caches.warmth.is_cold() && caches.warmth.try_read(&file, &mut bytes, at).is_ok()) {
+        } else if !(self.tables.is_cold() && caches.warmth.try_read(&file, &mut bytes, at).is_ok()) {
             file.read_exact_at(&mut bytes, at)?;
         }
         Ok(bytes.freeze())
