@@ -33,6 +33,7 @@ const SMALL_PURGE_KIB: c_long = 64;
 const SMALL_PURGE_DELAY_MS: c_long = 100;
 /// A large node gives memory back when it has too much, and otherwise only after hours.
 const LARGE_PURGE_DELAY_MS: c_long = 3_600_000;
+const ROUTER_PURGE_DELAY_MS: c_long = 60_000;
 /// The allocator grows by pieces of this size, and one is kept ready once the node has shown itself to be busy.
 const GROWTH_BYTES: usize = 32 << 20;
 const BUSY_BYTES: usize = 96 << 20;
@@ -71,6 +72,12 @@ pub fn tune_allocator(memory_bytes: usize) -> io::Result<()> {
         option_set(sys::mi_option_purge_delay, SMALL_PURGE_DELAY_MS);
     }
     thread::Builder::new().name("memory".into()).spawn(move || watch(memory_bytes)).map(drop)
+}
+
+/// For a router, whose buffers come and go with its load. By default they would go back to the kernel within seconds.
+pub fn keep_freed_memory() {
+    option_set(sys::mi_option_purge_delay, ROUTER_PURGE_DELAY_MS);
+    mimalloc::collect(true);
 }
 
 fn watch(memory_bytes: usize) {

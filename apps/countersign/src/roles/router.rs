@@ -53,6 +53,7 @@ impl TlsArgs {
 }
 
 pub fn run(args: &Args, log: Arc<Log>) -> Result<()> {
+    super::memory::keep_freed_memory();
     let (mut stop, reload_wanted) = (args.process.watch_for_stop()?, SignalFlag::new(SIGHUP)?);
     let threads = args.threads.map_or_else(|| Config::default_threads(1), usize::from);
     let (users, tls) = (users::load(&args.users)?, args.tls.files());
