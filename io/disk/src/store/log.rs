@@ -21,8 +21,8 @@ use super::order::Order;
 use super::row::{ROW_LINES, touch};
 use super::table::Entry;
 
-/// A chunk ends with the row that takes it to this length.
-const CHUNK_BYTES: usize = if cfg!(test) { 512 } else { 16 << 10 };
+/// A chunk ends with the row that takes it to this length, which mostly leaves it within 16 KiB.
+const CHUNK_BYTES: usize = if cfg!(test) { 512 } else { 15 << 10 };
 /// Four numbers: the place of the row that had its slot before or 0, its stamp, the length of its value plus one or
 /// 0, and the length of its key with its space.
 const HEADER_BYTES: usize = 16;
@@ -118,7 +118,8 @@ impl Log {
         self.open.extend_from_slice(header.as_flattened());
         self.open.extend_from_slice(key.bytes);
         self.open.extend_from_slice(value.unwrap_or_default());
-        self.bytes += self.open.len() - offset + OVERHEAD_BYTES;
+        // An eighth is added for the allocator's size classes.
+        self.bytes += (self.open.len() - offset) * 9 / 8 + OVERHEAD_BYTES;
         self.open.len() >= CHUNK_BYTES
     }
 
