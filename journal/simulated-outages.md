@@ -1,0 +1,65 @@
+# Simulated outages, new keys, and what "whole" means
+
+## The problem
+
+0.3.0 passed 101,000 seeds with no wrong answer, and on real machines it lost a write when a host was replaced, and stopped for 58 s after one pause.
+The simulator had never changed a key. It kept storms short while a disk recovered, so no timer ever ran out. And it asked only that the cluster be well 120 s after a storm.
+
+## One definition of whole
+
+`status` counted a copy once it had recovered, and `can-stop` had a similar test of its own.
+
+| Option | Result |
+|---|---|
+| Each copy says whether it is behind | A follower that was paused does not know. Not enough |
+| The leader allows a lag of 1,000 entries | That is milliseconds of small writes, or a gigabyte of large ones |
+| **The leader names each follower that lacks what was committed a heartbeat ago** | Kept. A copy also names itself while it pulls or has no leader |
+
+`rules::whole` joins those lists with the map, and the simulator asks the approvers' `status`. Both tests in `spare.rs` fail on 0.3.0. The first passed
+there with 150 MiB and no load, and failed with 450 MiB under load. An answer can still be a second old, so the 2 s hold only where missed entries cover that second.
+
+## The new modes, on the old protocols
+
+Hours pass at once, since simulating them would take 180,000 ticks each. A process that is up takes that for a pause.
+
+| Of 300 seeds | Failed as |
+|---|---|
+| `outages`: 96 | A restart beside a failed node waited |
+| 20 | A range never became whole. In the three that we traced, a copy was still pulling snapshots after 120 s |
+| 16 | An honest leader's clock was doubted after hours |
+| 5 | A whole range stopped after one loss. In the three that we traced, a copy was still kin |
+| 3 | A range did not serve 10 s after the storm |
+| `disks`: 67 | A committed entry was lost, or a term had two leaders |
+
+The stall of kin beside a voter that is behind every log came only after we added a storm that keeps one link broken for long.
+
+## What it found
+
+| Fault | Change |
+|---|---|
+| After a rotation, whoever lagged in the log accused an honest process: of a false report, an unendorsed decision, a forged consent or a false answer | The accusation waits to see whether a newer charter comes. We first patched two cases apart, and then found the claims that already did this |
+| A copy that became leader during its own check compared manifests of two indexes, and gave up sound data | A manifest names its index |
+| Damage to the one row that listed all pages of replies left the copies without them | Each copy's row names its pages |
+| After a merge, snapshots lived for as long as the two clocks had differed | Their times move to the merged clock |
+| A follower skipped a long read, and its repeats were ignored for 4 s | A repeat is logged again |
+| An emptied disk skipped a split, and its child waited for ever beside a voter that was behind | Only a sound copy's skip counts against the leader |
+| A leader was blamed for the time that an image had brought | The follower's bound follows that time |
+| The rows that a settlement turned down were kept in one turn | A turn's worth at a time. We first blamed the check, and rewrote it to no effect |
+
+The outage mode no longer draws nodes that keep no missed entries. With those, 8 of 1,120 seeds missed the 2 s, and without them 4 of 1,920, on a later commit.
+A profile of the simulator is flat, with no function above 4%, so a seed still costs about a second.
+
+## What is open
+
+These seeds replay at `edf2c84`. Those of 0.3.0's long run no longer replay, but failures like them still come.
+
+| Failure | Seeds | What we know |
+|---|---|---|
+| **A page lists an altered row** | `disks` 1006156 | After power losses, both other voters took the altered copy's image as a single source, though no disk had failed. In 1014167 an alteration reached every copy too |
+| **A snapshot shows an effect without its cause** | 1044048 | A session was altered, and another node restarted cleanly. Not traced |
+| A copy differs, is doubted, or gives up its data without a known cause | 47, such as 1040777 and 1004517 | The first has a new key and an empty disk, and no alteration. Not traced |
+| A node is lost before a new cluster's copies have met | 31, such as 1004405 | A copy that has never recovered looks like an empty disk, so neither a proof nor operators' word covers it |
+| Other stalls | 85, most in `disks` | In an earlier run, the two holders of a range with five copies differed, and too few others could commit the dispute |
+| A repair takes over 120 s under load | 122, such as `outages` 1011608 | In earlier ones, with pieces of 128 bytes, the transfer began again after 40 s on another node |
+| A range serves late | 53, such as `outages` 1000131 | In three a restarted copy still lacked its proof after 10 s. The rest are not traced |
+| False reports, late changes of leader, failed requests and a cold read | 18 | Not traced |
