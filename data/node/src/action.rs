@@ -59,6 +59,8 @@ pub struct Actions {
     pub acts: Vec<Act>,
     /// The nodes whose copies are being told to give up their data.
     pub diverged: Vec<(ProcessId, Index)>,
+    /// A call that usually changes nothing has changed something that the copy's jobs must follow.
+    pub has_news: bool,
     /// When the copy wants to be called again.
     pub duties: Duties,
     /// Counters since the node started.

@@ -3,14 +3,15 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use countersign_raft::{Data, Environment, Index, Output};
-use countersign_types::RangeId;
+use countersign_raft::{Data, Environment, Index, Output, Position, RaftMessage};
 use countersign_types::disk::{DiskError, Store};
-use countersign_types::dispute::{Kept, Series};
+use countersign_types::dispute::{GivenUp, Kept, Series};
 use countersign_types::order::{Seat, Shape};
 use countersign_types::report::Kind;
 use countersign_types::wire::health::NodeStats;
-use countersign_types::wire::replica::{Body, Note, Summary};
+use countersign_types::wire::replica::{Body, Matched, Note, Summary, Usual};
+use countersign_types::{ProcessId, RangeId, codec};
+use serde::Serialize;
 
 use crate::action::{Action, Actions};
 use crate::env::Env;
@@ -18,7 +19,7 @@ use crate::limits::*;
 use crate::memory::Footprint;
 use crate::outgoing::Outgoing;
 use crate::range::call::Call;
-use crate::range::state::altered;
+use crate::range::state::{State, altered};
 use crate::replica::copy::Replica;
 use crate::replica::saved;
 use crate::replica::turn::{Child, Done, Spawned, Turn};
@@ -29,7 +30,7 @@ use crate::storage::missed::MissedLogs;
 use crate::storage::pages::Pages;
 use crate::storage::record::{Record, Tombstone};
 use crate::storage::trash::Trash;
-use crate::storage::wal::SharedWal;
+use crate::storage::wal::{Promise, SharedWal};
 use crate::transfer::intake::Intake;
 use crate::work::background::{Background, Task};
 use crate::work::budget::Class;
@@ -66,10 +67,12 @@ pub struct Executor {
     spawned: Spawned,
     /// Notes from copies to themselves.
     own_notes: VecDeque<Note>,
-    /// Log positions in the order of their appending, which is the order in which they are trimmed.
+    /// The copies whose logs hold entries, in the order in which they are trimmed. Each is with its last index at the
+    /// time that it joined the line.
     retained: VecDeque<(RangeId, Index)>,
 }
 
+#[inline]
 fn recount(env: &mut Env, replica: &mut Replica) {
     let now = replica.footprint();
     env.local.memory.recount(env.me, &mut replica.books.counted, now);
@@ -122,15 +125,16 @@ impl Executor {
         let replica = self.replicas.get_mut(range)?;
         let (store, out, spawned) = (&mut *self.services.store, &mut self.actions, &mut self.spawned);
         let (background, owner) = (&mut self.services.background, (range, replica.state.raft.me().copy));
-        let mut turn = Turn { env: &self.env, store, out, spawned, background, owner };
+        let outgoing = &mut self.services.outgoing;
+        let mut turn = Turn { env: &self.env, store, out, outgoing, spawned, background, owner };
         let result = call(replica, &mut turn);
         let out = &mut *turn.out;
-        if settles || !out.raft.is_empty() || !out.list.is_empty() || !replica.books.queued.covers(out.duties)
-        {
+        if settles || std::mem::take(&mut out.has_news) || !out.raft.is_empty() || !out.list.is_empty() {
             replica.settle(&mut turn);
             self.carry_out(range);
         } else {
-            out.duties = Default::default();
+            let duties = std::mem::take(&mut out.duties);
+            self.services.scheduler.request(range, duties, &mut replica.books.queued, self.env.now());
             recount(&mut self.env, replica);
         }
         Some(result)
@@ -238,11 +242,30 @@ impl Executor {
 
     /// Lets out the promises whose records are now durable.
     pub fn release_promises(&mut self) {
-        while let Some((node, note)) = self.services.wal.pop_released() {
-            if node == self.env.me {
-                self.deliver(Seat { node, copy: note.from }, note);
-            } else {
-                self.services.outgoing.note(node, &note);
+        while let Some(promise) = self.services.wal.pop_released() {
+            let node = self.env.me;
+            match promise {
+                Promise::Note(to, note) if to == node => {
+                    let note: Note = codec::decode(note).expect("it was encoded here");
+                    self.deliver(Seat { node, copy: note.from }, note);
+                }
+                Promise::Note(to, note) => {
+                    self.services.outgoing.add_note(to, |notes| notes.extend_from_slice(note))
+                }
+                Promise::Written(range, copy, Position { term, index }) => {
+                    self.ask(range, |Replica { state: State { raft, .. }, .. }, turn| {
+                        let (me, commit) = (Seat { node, copy }, raft.commit());
+                        if raft.me() == me {
+                            raft.appended(
+                                (me, term),
+                                (index, commit.index, true),
+                                turn.env,
+                                &mut turn.out.raft,
+                            );
+                        }
+                        turn.out.has_news = raft.commit() != commit;
+                    });
+                }
             }
         }
     }
@@ -265,40 +288,37 @@ impl Executor {
         false
     }
 
-    /// Drops the oldest applied entries while the logs are over their budget.
+    /// Drops old applied entries while the logs are over their budget. One visit to a copy frees many, but none that came
+    /// after it joined the line.
     pub fn trim_logs(&mut self) {
         const MOST_HELD_BACK: usize = 16;
         let (budget, mut held_back) = (self.env.options.log_bytes, 0);
         while self.env.local.memory.log > budget && held_back < MOST_HELD_BACK {
-            let Some(&(range, index)) = self.retained.front() else { break };
+            let Some(&(range, joined_at)) = self.retained.front() else { break };
+            let index = self.replicas.get(range).map_or(0, Replica::older_entries).min(joined_at);
             let is_overfull = self.env.local.memory.log > PINNED_LOG_FACTOR * budget;
             if !self.keep_missed(range, index, is_overfull) {
                 break;
             }
             self.retained.pop_front();
             let Some(replica) = self.replicas.get_mut(range) else { continue };
-            if !replica.trim(index) {
-                self.retained.push_back((range, index));
-                held_back += 1;
-            }
+            held_back += usize::from(!replica.trim(index));
+            replica.books.is_retained = false;
+            retain(&mut self.retained, replica);
             recount(&mut self.env, replica);
         }
     }
 
+    /// Writes the copy's record, and sends its acknowledgment. Most calls come to no more than that.
     fn carry_out(&mut self, range: RangeId) {
-        let Self { env, services, actions, own_notes, .. } = self;
+        let Self { env, services, actions, .. } = self;
         let replica = self.replicas.get_mut(range).expect("it has just been called");
         recount(env, replica);
-        let (Replica { state, books, .. }, now) = (replica, env.now());
-        let (me, term) = (state.raft.me(), state.raft.term());
-
-        for what in actions.given_up.drain(..) {
-            let kept = Kept { range, unix_ms: env.clock.unix_ms, what };
-            services.keep.add(&kept, &mut *services.store, env);
-            // A row is replaced by a checkpoint that also holds this, but an entry by the next record.
-            if kept.what.series() == Series::Writes {
-                services.wal.append(&Record::Kept(kept));
-            }
+        retain(&mut self.retained, replica);
+        let Replica { state, books, checker, .. } = replica;
+        let me = state.raft.me();
+        if !actions.given_up.is_empty() {
+            services.keep_given_up(range, &mut actions.given_up, env);
         }
         // Before the promises below, which rest on it.
         if let Some(unwritten) = state.raft.take_unwritten().filter(|_| !env.local.is_replaying) {
@@ -306,91 +326,60 @@ impl Executor {
             env.local.unsynced_bytes = books.logged_at - services.wal.synced;
             actions.duties.insert(Duty::Save);
         }
-        let (log, latest) = (state.raft.log(), state.latest());
-        if !state.raft.needs_flush() && std::mem::replace(&mut books.retained, log.last()) != log.last() {
-            self.retained.push_back((range, log.last().index));
+        let is_synced = books.logged_at <= services.wal.synced;
+        let mut matched = checker.news(state, state.ahead.through.index);
+        if let [.., Output::Send { to, term, message: RaftMessage::Appended { index, commit, ready }, .. }] =
+            actions.raft[..]
+        {
+            let is_same = |(leader, it): &&mut (Seat, Matched<_>)| {
+                (*leader, state.raft.term(), it.through) == (to, term, index)
+            };
+            if let Some((_, matched)) = matched.as_mut().filter(is_same) {
+                matched.appended = Some((commit, ready));
+                actions.raft.pop();
+            } else if to == me {
+                services.wal.hold_written(range, me.copy, Position { term, index });
+                actions.raft.pop();
+            }
         }
+        let (term, latest) = (state.raft.term(), state.latest());
         if books.pinged.replace(latest.version) != Some(latest.version) {
             latest
                 .members()
                 .filter(|seat| seat.node != me.node)
                 .for_each(|seat| env.peers.add_partner(seat.node));
         }
-
-        let is_synced = books.logged_at <= services.wal.synced;
-        let mut send = |services: &mut Services, to: Seat, term, body, after_sync: bool| {
-            let note = Note { range, from: me.copy, to: to.copy, term, body };
-            if after_sync && !is_synced {
-                services.wal.hold(to.node, note);
-            } else if to.node == me.node {
-                own_notes.push_back(note);
-            } else {
-                services.outgoing.note(to.node, &note);
-            }
-        };
-        let dead_after_ms = env.limits().dead_after_ms;
-        for output in actions.raft.drain(..) {
-            match output {
-                Output::Send { to, term, message, after_sync } => {
-                    send(services, to, term, Body::Raft(message), after_sync)
-                }
-                Output::Probe(node) => env.peers.probe(node),
-                Output::Suspect(node) => env.peers.suspect(node),
-                Output::Shun(node) => env.peers.shun(node, now, dead_after_ms),
-                Output::Save => {
-                    books.saved_by = services.checkpoints.request();
-                    [Duty::Save, Duty::AwaitSave].into_iter().for_each(|duty| actions.duties.insert(duty));
-                }
-                Output::Altered(index) => _ = self.fault.get_or_insert(altered(range, index)),
-                Output::FetchImage(_) | Output::Progress | Output::RecoveredAlone => {}
-            }
+        let has_more = !actions.raft.is_empty() || !actions.list.is_empty();
+        if has_more {
+            carry_out_actions(replica, env, services, actions, &mut self.own_notes, &mut self.fault);
         }
-        for action in actions.list.drain(..) {
-            match action {
-                Action::Send(to, body) => send(services, to, term, body, false),
-                Action::Promise(to, body) => send(services, to, term, body, true),
-                Action::PromiseForNode(to, body) => {
-                    services.wal.hold(to.node, Note { range, from: me.copy, to: to.copy, term, body })
-                }
-                Action::SendPiece(to, piece) => services.outgoing.piece(to, piece),
-                Action::Respond(to, number, outcome) => services.outgoing.respond(to, number, outcome),
-                Action::TookUnverified if state.is_checked() => {
-                    tracing::warn!(%range, "took a write whose seal it cannot verify, and will compare its copy");
-                    state.unchecked_through = Index::MAX;
-                    [Duty::Save, Duty::Tick].into_iter().for_each(|duty| actions.duties.insert(duty));
-                    services.checkpoints.request();
-                }
-                Action::TookUnverified => {}
-                Action::Probe(node) => env.peers.probe(node),
-                Action::Shun(node) => env.peers.shun(node, now, dead_after_ms),
-                Action::Report(report) => {
-                    if report.kind == Kind::WritesDropped {
-                        services.keep.pin(range, &mut *services.store);
-                        services.checkpoints.request();
-                    }
-                    env.chain.report(env.clock, *report)
-                }
-                Action::Refuse(from, denial) => env.chain.refuse(env.clock, from, denial),
-                Action::Discard(span) => services.trash.add(span, now),
-                Action::NoteSkipped(span) => {
-                    env.local.skipped.retain(|old| !span.covers(old));
-                    env.local.skipped.push(span)
-                }
-                Action::CaughtUp(bytes) => {
-                    // Like any other entries, they are not held to the rate of repair.
-                    services.intake.note_piece(range, 0);
-                    actions.stats.copied_bytes += bytes as u64;
-                }
-                Action::AwaitIntake => services.intake.add(range, state.healthy_voters(env)),
-                Action::LogChecked => _ = services.wal.append(&Record::Checked { range, copy: me.copy }),
-                Action::Refund(duty, cost) => services.scheduler.refund(duty, cost),
-                Action::Halt(error) => _ = self.fault.get_or_insert(error),
-            }
+        if let Some((leader, Matched { after, through, unchecked_through, appended, ref receipts })) = matched
+        {
+            let matched = Matched {
+                after,
+                through,
+                unchecked_through,
+                appended,
+                receipts: receipts.as_flattened().into(),
+            };
+            let note = Note { range, from: me.copy, to: leader.copy, term, body: Usual::Matched(matched) };
+            services.send(leader.node, &note, !is_synced);
         }
-        services.scheduler.request(range, std::mem::take(&mut actions.duties), &mut books.queued, now);
+        services.scheduler.request(
+            range,
+            std::mem::take(&mut actions.duties),
+            &mut replica.books.queued,
+            env.now(),
+        );
         env.local.background_reads = services.background.counts;
         env.local.has_unapplied = services.scheduler.waiting(Duty::Apply) > 0;
+        if has_more || !self.spawned.is_empty() {
+            self.take_over(range);
+        }
+    }
 
+    #[cold]
+    fn take_over(&mut self, range: RangeId) {
         let Spawned { children, absorbed, released, is_overruled } = std::mem::take(&mut self.spawned);
         self.released.extend(released.into_iter().map(|call| (range, call)));
         absorbed.into_iter().for_each(|range| self.bury(range));
@@ -399,7 +388,115 @@ impl Executor {
             self.start_over(range);
         }
         while let Some(note) = self.own_notes.pop_front() {
-            self.deliver(Seat { node: me.node, copy: note.from }, note);
+            self.deliver(Seat { node: self.env.me, copy: note.from }, note);
+        }
+    }
+}
+
+/// Puts the copy in line to be trimmed, if its log holds entries.
+#[inline]
+fn retain(retained: &mut VecDeque<(RangeId, Index)>, Replica { state, books, .. }: &mut Replica) {
+    let log = state.raft.log();
+    if !books.is_retained && log.last().index > log.base().index {
+        books.is_retained = true;
+        retained.push_back((state.range(), log.last().index));
+    }
+}
+
+impl Services {
+    #[inline]
+    fn send(&mut self, to: ProcessId, note: &Note<impl Serialize>, must_wait: bool) {
+        if must_wait { self.wal.hold(to, note) } else { self.outgoing.note(to, note) }
+    }
+
+    #[cold]
+    fn keep_given_up(&mut self, range: RangeId, given_up: &mut Vec<GivenUp>, env: &Env) {
+        for what in given_up.drain(..) {
+            let kept = Kept { range, unix_ms: env.clock.unix_ms, what };
+            self.keep.add(&kept, &mut *self.store, env);
+            // A row is replaced by a checkpoint that also holds this, but an entry by the next record.
+            if kept.what.series() == Series::Writes {
+                self.wal.append(&Record::Kept(kept));
+            }
+        }
+    }
+}
+
+#[cold]
+fn carry_out_actions(
+    Replica { state, books, .. }: &mut Replica,
+    env: &mut Env,
+    services: &mut Services,
+    actions: &mut Actions,
+    own_notes: &mut VecDeque<Note>,
+    fault: &mut Option<DiskError>,
+) {
+    let (range, me, term, now) = (state.range(), state.raft.me(), state.raft.term(), env.now());
+    let is_synced = books.logged_at <= services.wal.synced;
+    let mut send = |services: &mut Services, to: Seat, term, body, after_sync: bool| {
+        let note = Note { range, from: me.copy, to: to.copy, term, body };
+        match after_sync && !is_synced {
+            false if to.node == me.node => own_notes.push_back(note),
+            must_wait => services.send(to.node, &note, must_wait),
+        }
+    };
+    let dead_after_ms = env.limits().dead_after_ms;
+    for output in actions.raft.drain(..) {
+        match output {
+            Output::Send { to, term, message, after_sync } => {
+                send(services, to, term, Body::Raft(message), after_sync)
+            }
+            Output::Probe(node) => env.peers.probe(node),
+            Output::Suspect(node) => env.peers.suspect(node),
+            Output::Shun(node) => env.peers.shun(node, now, dead_after_ms),
+            Output::Save => {
+                books.saved_by = services.checkpoints.request();
+                [Duty::Save, Duty::AwaitSave].into_iter().for_each(|duty| actions.duties.insert(duty));
+            }
+            Output::Altered(index) => _ = fault.get_or_insert(altered(range, index)),
+            Output::FetchImage(_) | Output::Progress | Output::RecoveredAlone => {}
+        }
+    }
+    for action in actions.list.drain(..) {
+        match action {
+            Action::Send(to, body) => send(services, to, term, body, false),
+            Action::Promise(to, body) => send(services, to, term, body, true),
+            Action::PromiseForNode(to, body) => {
+                services.wal.hold(to.node, &Note { range, from: me.copy, to: to.copy, term, body })
+            }
+            Action::SendPiece(to, piece) => services.outgoing.piece(to, piece),
+            Action::Respond(to, number, outcome) => services.outgoing.respond(to, number, outcome),
+            Action::TookUnverified if state.is_checked() => {
+                tracing::warn!(%range, "took a write whose seal it cannot verify, and will compare its copy");
+                state.unchecked_through = Index::MAX;
+                [Duty::Save, Duty::Tick].into_iter().for_each(|duty| actions.duties.insert(duty));
+                services.checkpoints.request();
+            }
+            Action::TookUnverified => {}
+            Action::Probe(node) => env.peers.probe(node),
+            Action::Shun(node) => env.peers.shun(node, now, dead_after_ms),
+            Action::Report(report) => {
+                if report.kind == Kind::WritesDropped {
+                    services.keep.pin(range, &mut *services.store);
+                    services.checkpoints.request();
+                }
+                env.chain.report(env.clock, *report)
+            }
+            Action::Refuse(from, denial) => env.chain.refuse(env.clock, from, denial),
+            Action::Discard(span) => services.trash.add(span, now),
+            Action::NoteSkipped(span) => {
+                env.local.skipped.retain(|old| !span.covers(old));
+                env.local.skipped.push(span)
+            }
+            Action::CaughtUp(bytes) => {
+                // Like any other entries, they are not held to the rate of repair.
+                services.intake.note_piece(range, 0);
+                actions.stats.copied_bytes += bytes as u64;
+            }
+            Action::AwaitIntake => services.intake.add(range, state.healthy_voters(env)),
+            Action::LogChecked => _ = services.wal.append(&Record::Checked { range, copy: me.copy }),
+            Action::Refund(duty, cost) => services.scheduler.refund(duty, cost),
+            Action::Halt(error) => _ = fault.get_or_insert(error),
         }
     }
 }

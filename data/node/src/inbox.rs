@@ -4,12 +4,15 @@ use countersign_raft::{RaftMessage, Status};
 use countersign_types::order::Seat;
 use countersign_types::report::{Kind, Report};
 use countersign_types::wire::image::Piece;
-use countersign_types::wire::replica::{Body, Note};
-use countersign_types::wire::{MAX_BATCH_ITEMS, Packed};
-use countersign_types::{Height, ProcessId};
+use countersign_types::wire::replica::{Body, Note, Usual};
+use countersign_types::wire::{MAX_BATCH_ITEMS, MAX_BATCH_MEMORY_BYTES, Packed};
+use countersign_types::{Height, ProcessId, codec};
+use serde::Deserialize;
 
+use crate::env::Env;
 use crate::executor::Executor;
 use crate::limits::*;
+use crate::range::state::State;
 use crate::replica::copy::Replica;
 use crate::{merged, placement, unread};
 
@@ -20,37 +23,89 @@ pub fn handle_notes(
     batch: &Packed<Note>,
     room: &mut usize,
 ) -> Packed<Note> {
-    let (mut notes, mut chunk) =
-        (batch.views::<Note>().take(MAX_BATCH_ITEMS).peekable(), Vec::with_capacity(PREFETCHED_ITEMS));
-    let (mut read_bytes, mut rest) = (0, Packed::default());
     executor.take_work();
-    while notes.peek().is_some() {
+    // The usual notes are read where they lie. A batch seldom has any other.
+    let rest = read(executor, batch.bytes(), room, |executor, note: Note<Usual>, encoded| {
+        if !deliver_usual(executor, from, &note) {
+            codec::decode(encoded).into_iter().for_each(|note| handle_note(executor, from, height, note));
+        }
+        1
+    });
+    let rest = read(executor, rest, room, |executor, note: Note, encoded| {
+        let work = unread::work(&note.body);
+        if unread::is_oversized(&note, encoded.len()) {
+            let detail = "it sent a longer list than any copy has".into();
+            let report = Report::observed(Kind::Malformed, from, Some(note.range), detail);
+            executor.env.chain.report(executor.env.clock, report);
+        } else {
+            handle_note(executor, from, height, note);
+        }
+        work
+    });
+    let mut unread = Packed::default();
+    if *room == 0 {
+        unread.extend_encoded(rest);
+    }
+    unread
+}
+
+/// Handles the leading notes that have a `B`, while there is `room`, and returns the rest. `handle` returns a note's work.
+#[inline]
+fn read<'a, B: Deserialize<'a>>(
+    executor: &mut Executor,
+    mut bytes: &'a [u8],
+    room: &mut usize,
+    mut handle: impl FnMut(&mut Executor, Note<B>, &[u8]) -> usize,
+) -> &'a [u8] {
+    let mut notes =
+        codec::take_each::<Note<B>>(bytes, MAX_BATCH_MEMORY_BYTES, usize::MAX).take(MAX_BATCH_ITEMS);
+    let (mut chunk, mut is_last) = (Vec::with_capacity(bytes.len().min(PREFETCHED_ITEMS)), false);
+    while *room > 0 && !is_last {
         chunk.extend(notes.by_ref().take(PREFETCHED_ITEMS));
+        is_last = chunk.len() < PREFETCHED_ITEMS;
         executor.replicas.prefetch(chunk.iter().map(|(note, _)| (note.range, true)));
         for (note, encoded) in chunk.drain(..) {
-            if *room == 0 {
-                rest.extend_encoded(&batch.bytes()[read_bytes..]);
-                return rest;
+            if *room > 0 {
+                let work = handle(executor, note, encoded) + encoded.len() / NOTE_BYTES_PER_WORK;
+                (bytes, *room) = (&bytes[encoded.len()..], room.saturating_sub(work + executor.take_work()));
             }
-            let work = unread::work(&note, encoded.len());
-            if unread::is_oversized(&note, encoded.len()) {
-                let detail = "it sent a longer list than any copy has".into();
-                executor.env.chain.report(
-                    executor.env.clock,
-                    Report::observed(Kind::Malformed, from, Some(note.range), detail),
-                );
-            } else {
-                handle_note(executor, from, height, note);
-            }
-            read_bytes += encoded.len();
-            *room = room.saturating_sub(work + executor.take_work());
         }
     }
-    rest
+    bytes
+}
+
+/// Returns false, having done nothing, unless the sender is a member that may be listened to.
+#[inline]
+fn deliver_usual(executor: &mut Executor, node: ProcessId, note: &Note<Usual>) -> bool {
+    let (Executor { env, replicas, services, .. }, sender) = (&mut *executor, Seat { node, copy: note.from });
+    let is_usual = replicas.state(note.range).is_some_and(|copy| {
+        copy.raft.me().copy == note.to
+            && copy.raft.members().includes(sender)
+            && node != env.me
+            && services.outgoing.has_room_for(node, TURN_BYTES)
+            && is_admitted(env, copy, node)
+    });
+    is_usual
+        && executor
+            .call(note.range, |replica, turn| replica.handle_usual((sender, note.term), &note.body, turn))
+            .is_some()
+}
+
+/// A node that was shut out is heard again only once the range's voters have recorded that.
+#[inline]
+fn is_admitted(env: &mut Env, copy: &State, node: ProcessId) -> bool {
+    let Some(rank) = env.starts.rank_to_admit(node, env.chain.charter()) else { return true };
+    let voters = copy.latest().voters.iter().map(|seat| seat.node).chain([node]);
+    let unaware: Vec<_> =
+        voters.filter(|&voter| voter != env.me && !env.starts.is_known_to(voter, rank)).collect();
+    unaware.iter().for_each(|&voter| env.starts.ask(voter));
+    unaware.is_empty()
 }
 
 fn handle_note(executor: &mut Executor, node: ProcessId, height: Height, note: Note) {
-    if node == executor.env.me || !executor.services.outgoing.has_room_for(node, &note) {
+    let is_fetch = matches!(note.body, Body::Raft(RaftMessage::Fetch { .. }));
+    let most_bytes = if is_fetch { TURN_FETCHED_BYTES } else { TURN_BYTES };
+    if node == executor.env.me || !executor.services.outgoing.has_room_for(node, most_bytes) {
         return;
     }
     let (range, sender) = (note.range, Seat { node, copy: note.from });
@@ -61,13 +116,8 @@ fn handle_note(executor: &mut Executor, node: ProcessId, height: Height, note: N
         return answer_for_the_gone(executor, sender, &note);
     };
     let env = &mut executor.env;
-    if let Some(rank) = env.starts.rank_to_admit(node, env.chain.charter()) {
-        let voters = copy.latest().voters.iter().map(|seat| seat.node).chain([node]);
-        let unaware: Vec<_> =
-            voters.filter(|&voter| voter != env.me && !env.starts.is_known_to(voter, rank)).collect();
-        if !unaware.is_empty() {
-            return unaware.into_iter().for_each(|voter| env.starts.ask(voter));
-        }
+    if !is_admitted(env, copy, node) {
+        return;
     }
     // Questions and answers pass between copies that may no longer know each other.
     let is_status = matches!(note.body, Body::Raft(RaftMessage::Status { .. }));
@@ -111,7 +161,7 @@ fn answer_for_the_gone(Executor { env, replicas, services, .. }: &mut Executor, 
             nonce,
             status: Box::new(Status::of_members(shape.version, shape.voters.clone())),
         },
-        Body::Raft(RaftMessage::Appended { .. }) => RaftMessage::Resign,
+        _ if note.body.appended().is_some() => RaftMessage::Resign,
         _ => return,
     };
     // A seat that waits for an earlier copy here to be dismissed answers too, as the empty copy that it

@@ -94,10 +94,6 @@ pub const BATCH_BYTES: usize = 1 << 20;
 pub const TURN_BYTES: usize = 16 << 20;
 /// The same for runs of the log that it asks for, which it can do without end.
 pub const TURN_FETCHED_BYTES: usize = 4 << 20;
-/// A new batch has room for a lone item, and for as much as the last batch had. A turn may write to hundreds
-/// of peers, and most of them may get little.
-pub const LEAST_ROOM_BYTES: usize = 512;
-pub const MOST_ROOM_BYTES: usize = 64 << 10;
 
 // What another node can cost this one
 

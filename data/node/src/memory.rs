@@ -30,22 +30,27 @@ pub struct Memory {
 
 impl Memory {
     /// `counted` is what the copy said before.
+    #[inline]
     pub fn recount(&mut self, me: ProcessId, counted: &mut Footprint, now: Footprint) {
         let before = std::mem::replace(counted, now);
-        if before != now {
-            self.count(me, now, usize::wrapping_add);
-            self.count(me, before, usize::wrapping_sub);
+        (self.log, self.replies) =
+            (self.log + now.log - before.log, self.replies + now.replies - before.replies);
+        if before.held != now.held {
+            self.count(me, now.held, before.held);
+        }
+        if before.taken != now.taken {
+            self.count(now.taken.0, now.taken.1, 0);
+            self.count(before.taken.0, 0, before.taken.1);
         }
     }
 
-    fn count(&mut self, me: ProcessId, part: Footprint, change: fn(usize, usize) -> usize) {
-        (self.log, self.replies) = (change(self.log, part.log), change(self.replies, part.replies));
-        for (leader, bytes) in [(me, part.held), part.taken] {
-            let at = usize::from(leader.0);
-            self.by_leader.resize(self.by_leader.len().max(at + 1), 0);
-            (self.pending, self.by_leader[at]) =
-                (change(self.pending, bytes), change(self.by_leader[at], bytes));
+    #[inline]
+    fn count(&mut self, leader: ProcessId, more: usize, less: usize) {
+        let at = usize::from(leader.0);
+        if at >= self.by_leader.len() {
+            self.by_leader.resize(at + 1, 0);
         }
+        (self.pending, self.by_leader[at]) = (self.pending + more - less, self.by_leader[at] + more - less);
     }
 
     /// What one of `leader`'s ranges may hold. It is a part of what is still free, and a leader's own count twice against

@@ -5,41 +5,40 @@ use std::collections::BTreeMap;
 use countersign_types::block::Head;
 use countersign_types::wire::client::{ClientMessage, Outcome, Response};
 use countersign_types::wire::image::Piece;
-use countersign_types::wire::raft::RaftMessage;
-use countersign_types::wire::replica::{Body, Note, ReplicaMessage};
+use countersign_types::wire::replica::{Note, ReplicaMessage};
 use countersign_types::wire::{MAX_BATCH_ITEMS, Packed};
 use countersign_types::{Outbox, Peer, ProcessId, codec};
+use serde::Serialize;
 
 use crate::limits::*;
 
-/// The batches that are forming, by receiver.
-struct Batches<To, T> {
-    /// Each with its count of items.
-    open: BTreeMap<To, (Packed<T>, usize)>,
-    /// The size of the largest recent batch. The next begins with that much room, so that it is seldom copied to grow.
-    usual_bytes: usize,
-}
+/// The batches that are forming, by receiver, each with its count of items.
+struct Batches<To, T>(BTreeMap<To, (Packed<T>, usize)>);
 
 impl<To, T> Default for Batches<To, T> {
     fn default() -> Self {
-        Self { open: BTreeMap::new(), usual_bytes: 0 }
+        Self(BTreeMap::new())
     }
 }
 
 impl<To: Ord, T> Batches<To, T> {
     /// Returns the batch if it is now full.
-    fn add(&mut self, to: To, add: impl FnOnce(&mut Packed<T>)) -> Option<Packed<T>> {
-        let room = LEAST_ROOM_BYTES + self.usual_bytes.min(MOST_ROOM_BYTES);
-        let batch = self.open.entry(to).or_insert_with(|| (Packed::with_capacity(room), 0));
-        add(&mut batch.0);
-        batch.1 += 1;
-        (batch.0.bytes().len() >= BATCH_BYTES || batch.1 >= MAX_BATCH_ITEMS).then(|| std::mem::take(batch).0)
+    #[inline]
+    fn add(&mut self, to: To, add: impl FnOnce(&mut Vec<u8>)) -> Option<Packed<T>> {
+        let (batch, items) = match self.0.get_mut(&to) {
+            Some(open) => open,
+            None => self.0.entry(to).or_insert((Packed::reused(), 0)),
+        };
+        add(batch.bytes_mut());
+        *items += 1;
+        (batch.bytes().len() >= BATCH_BYTES || *items >= MAX_BATCH_ITEMS).then(|| {
+            *items = 0;
+            std::mem::take(batch)
+        })
     }
 
     fn pop(&mut self) -> Option<(To, Packed<T>)> {
-        let (to, (batch, _)) = self.open.pop_first()?;
-        self.usual_bytes = batch.bytes().len().max(self.usual_bytes - self.usual_bytes / 16);
-        Some((to, batch))
+        self.0.pop_first().map(|(to, (batch, _))| (to, batch))
     }
 }
 
@@ -55,8 +54,14 @@ pub struct Outgoing {
 }
 
 impl Outgoing {
-    pub fn note(&mut self, to: ProcessId, note: &Note) {
-        if let Some(notes) = self.notes.add(to, |notes| notes.push(note)) {
+    #[inline]
+    pub fn note(&mut self, to: ProcessId, note: &Note<impl Serialize>) {
+        self.add_note(to, |notes| codec::encode_into(note, notes));
+    }
+
+    #[inline]
+    pub fn add_note(&mut self, to: ProcessId, add: impl FnOnce(&mut Vec<u8>)) {
+        if let Some(notes) = self.notes.add(to, add) {
             *self.bulk_bytes.entry(to).or_default() += notes.bytes().len();
             self.out.send(to, ReplicaMessage::Notes { head: self.head, notes });
         }
@@ -68,24 +73,20 @@ impl Outgoing {
     }
 
     /// A note of a few bytes can ask for megabytes, so a node's notes are ignored while this is false.
-    pub fn has_room_for(&self, node: ProcessId, note: &Note) -> bool {
-        let most = if matches!(note.body, Body::Raft(RaftMessage::Fetch { .. })) {
-            TURN_FETCHED_BYTES
-        } else {
-            TURN_BYTES
-        };
-        self.bulk_bytes.get(&node).is_none_or(|&bytes| bytes < most)
+    #[inline]
+    pub fn has_room_for(&self, node: ProcessId, most_bytes: usize) -> bool {
+        self.bulk_bytes.get(&node).is_none_or(|&bytes| bytes < most_bytes)
     }
 
     pub fn respond(&mut self, to: Peer, number: u64, outcome: Outcome) {
-        self.add_response(to, |responses| responses.push(&Response { number, outcome }));
+        self.add_response(to, |responses| codec::encode_into(&Response { number, outcome }, responses));
     }
 
     pub fn respond_encoded(&mut self, to: Peer, response: &[u8]) {
-        self.add_response(to, |responses| responses.extend_encoded(response));
+        self.add_response(to, |responses| responses.extend_from_slice(response));
     }
 
-    fn add_response(&mut self, to: Peer, add: impl FnOnce(&mut Packed<Response>)) {
+    fn add_response(&mut self, to: Peer, add: impl FnOnce(&mut Vec<u8>)) {
         if let Some(responses) = self.responses.add(to, add) {
             self.out.send(to, ClientMessage::Responses { head: self.head, responses });
         }

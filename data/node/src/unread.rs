@@ -9,13 +9,9 @@ use countersign_types::{Height, ProcessId};
 use crate::limits::*;
 use crate::work::budget::SIGNATURE_WORK;
 
-/// What a note of this size costs, besides any entries that it adds to a log.
-pub fn work(note: &Note, bytes: usize) -> usize {
-    let own = match note.body {
-        Body::AskConsent { .. } | Body::Consent { .. } => SIGNATURE_WORK,
-        _ => 1,
-    };
-    own + bytes / NOTE_BYTES_PER_WORK
+/// What a note costs, besides its size and any entries that it adds to a log.
+pub fn work(body: &Body) -> usize {
+    if matches!(body, Body::AskConsent { .. } | Body::Consent { .. }) { SIGNATURE_WORK } else { 1 }
 }
 
 /// Whether it has a longer list than any copy sends. Copies go through such lists again and again.

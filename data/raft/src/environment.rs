@@ -1,7 +1,7 @@
 //! All that Raft learns from its owner, and all that it asks for.
 
 use countersign_types::order::{Seat, Voters};
-use countersign_types::wire::raft::{Index, RaftMessage, Term};
+use countersign_types::wire::raft::{Index, RaftMessage, SliceView, Term};
 use countersign_types::{Millis, ProcessId, RangeId, Version};
 
 use crate::limits::Timer;
@@ -75,6 +75,27 @@ pub enum Output {
     RecoveredAlone,
     /// The leader's next change of membership may have become possible.
     Progress,
+}
+
+/// Where outputs go. An owner may encode entries straight from the log, and so save a copy of them for each follower.
+pub trait Outputs {
+    fn push(&mut self, output: Output);
+
+    fn append(&mut self, to: Seat, term: Term, slice: SliceView) {
+        self.push(Output::Send {
+            to,
+            term,
+            message: RaftMessage::Append(slice.to_slice()),
+            after_sync: false,
+        });
+    }
+}
+
+impl Outputs for Vec<Output> {
+    #[inline]
+    fn push(&mut self, output: Output) {
+        self.push(output);
+    }
 }
 
 /// When a copy next needs a tick. An idle one needs none.

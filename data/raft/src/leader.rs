@@ -1,11 +1,11 @@
 //! The leader's side of replication: what each follower holds, what to send it, and what is committed.
 
 use countersign_types::order::Seat;
-use countersign_types::wire::raft::{Index, RaftMessage};
+use countersign_types::wire::raft::{Index, RaftMessage, SliceView};
 use countersign_types::{Millis, ProcessId};
 use smallvec::SmallVec;
 
-use crate::environment::{Environment, NextTick, Output};
+use crate::environment::{Environment, NextTick, Output, Outputs};
 use crate::limits::{SLICE_BYTES, Timer};
 use crate::members::Change;
 use crate::state::State;
@@ -35,12 +35,13 @@ impl Progress {
         flushed: Index,
         max_bytes: usize,
         now: Millis,
-        out: &mut Vec<Output>,
+        out: &mut impl Outputs,
     ) {
         // A follower that lacks the oldest entry here could use none of those that follow.
         let max_bytes = if self.sent < state.log.base().index { 0 } else { max_bytes };
-        let (mut slice, last) = state.log.slice(self.sent, flushed, max_bytes, state.commit.index);
-        slice.held = state.held.0;
+        let (run, last) = state.log.run(self.sent, flushed, max_bytes);
+        let slice =
+            SliceView { commit: state.commit.index, held: state.held.0, ..run.with(run.entries[..].into()) };
         // A new entry was made in this very turn. One that a follower has missed may have lain for long.
         if self.probing.is_some() && !state.check_own(&slice, out) {
             return;
@@ -52,16 +53,17 @@ impl Progress {
         if self.probing.is_some() || self.sent < flushed {
             self.probing = Some(slice.after.index);
         }
-        state.send(self.seat, RaftMessage::Append(slice), out);
+        out.append(self.seat, state.term, slice);
     }
 
     /// Sends the follower what it lacks, unless it has yet to answer a probe.
+    #[inline]
     fn stream<C: Change>(
         &mut self,
         state: &State<C>,
         flushed: Index,
         env: &dyn Environment,
-        out: &mut Vec<Output>,
+        out: &mut impl Outputs,
     ) {
         if self.probing.is_none() && self.sent < flushed && env.hears(self.seat.node) {
             self.send(state, flushed, SLICE_BYTES, env.now(), out);
@@ -141,7 +143,7 @@ impl Leader {
     }
 
     /// Sends the new entries to the followers, while its own disk takes them.
-    pub fn flush<C: Change>(&mut self, state: &State<C>, env: &dyn Environment, out: &mut Vec<Output>) {
+    pub fn flush<C: Change>(&mut self, state: &State<C>, env: &dyn Environment, out: &mut impl Outputs) {
         let (index, commit) = (state.log.last().index, state.commit.index);
         if std::mem::replace(&mut self.flushed, index) < index {
             state.promise(state.me, RaftMessage::Appended { index, commit, ready: true }, out);
@@ -211,19 +213,22 @@ impl Leader {
         }
     }
 
-    /// The last index that may be committed by counting its copies.
+    /// The last index that may be committed by counting its copies, if that is not committed yet.
     pub fn committable<C: Change>(&self, state: &State<C>) -> Option<Index> {
         let shape = state.members.latest();
         let held = |node| if node == state.me.node { self.durable } else { self.matched(node) };
         let indexes = shape.voters.iter().map(|seat| held(seat.node));
-        let index = indexes.filter(|&index| shape.is_quorum(|node| held(node) >= index)).max()?;
+        let is_new = |&index: &Index| index > state.commit.index;
+        let index =
+            indexes.filter(is_new).filter(|&index| shape.is_quorum(|node| held(node) >= index)).max()?;
         // An earlier term's entry may be on a majority and still be replaced, until one of this term is.
         (state.log.term_at(index) == Some(state.term)).then_some(index)
     }
 
     /// The last index that every other voter is known to hold.
     pub fn held_by_all<C: Change>(&self, state: &State<C>) -> Index {
-        state.other_voters().map(|seat| self.matched(seat.node)).fold(state.commit.index, Index::min)
+        let voters = self.followers.iter().filter(|it| state.members.latest().learner != Some(it.seat));
+        voters.map(|it| it.matched).fold(state.commit.index, Index::min)
     }
 
     /// Tells the followers the commit index now, rather than with the next entry.
@@ -242,6 +247,7 @@ impl Leader {
     }
 
     /// Lets the successor stand once it holds the whole log, and no entry is in doubt.
+    #[inline]
     pub fn continue_transfer<C: Change>(
         &mut self,
         state: &State<C>,

@@ -42,8 +42,10 @@ mod raft;
 mod recovery;
 mod state;
 
-pub use countersign_types::wire::raft::{Entry, Index, Position, RaftMessage, Slice, Status, Term};
-pub use environment::{Environment, NextTick, Output, Trust};
+pub use countersign_types::wire::raft::{
+    Entry, Index, Position, RaftMessage, Slice, SliceView, Status, Term,
+};
+pub use environment::{Environment, NextTick, Output, Outputs, Trust};
 pub use limits::Timer;
 pub use log::Log;
 pub use members::{Change, Members, Verdict};

@@ -4,13 +4,14 @@
 //! message or one record of the write-ahead log carries, and what one commit applies. Applied entries stay until
 //! the owner trims them, for copies that fall behind.
 
+use std::borrow::Cow;
 use std::collections::VecDeque;
 use std::hash::{Hash, Hasher};
 use std::hint::black_box;
 
 use countersign_types::codec;
-use countersign_types::wire::Packed;
-use countersign_types::wire::raft::{Entry, Index, Position, Slice, Term};
+use countersign_types::wire::raft::{Entry, Index, Position, Slice, Term, entries_in};
+use countersign_types::wire::write::InPlace;
 
 use crate::limits::{BUNDLE_BYTES, BUNDLE_OVERHEAD_BYTES};
 
@@ -29,23 +30,14 @@ impl Bundle {
     }
 
     /// Where the entries after `index` begin.
+    #[inline]
     fn offset_after(&self, index: Index) -> usize {
-        if index >= self.last.index {
-            return self.bytes.len();
+        match index {
+            _ if index <= self.after => 0,
+            _ if index >= self.last.index => self.bytes.len(),
+            _ => entries_in(&self.bytes).take((index - self.after) as usize).map(|(_, it)| it.len()).sum(),
         }
-        let skipped = decode(&self.bytes).take(index.saturating_sub(self.after) as usize);
-        skipped.map(|(_, bytes)| bytes.len()).sum()
     }
-}
-
-fn decode(bytes: &[u8]) -> impl Iterator<Item = (Entry<&[u8]>, &[u8])> {
-    codec::take_each(bytes, usize::MAX, usize::MAX)
-}
-
-/// The encoded entries of some or all of a bundle.
-struct Run<'a> {
-    last: Index,
-    bytes: &'a [u8],
 }
 
 #[derive(Clone, Debug, Default, Eq)]
@@ -53,6 +45,8 @@ pub struct Log {
     /// The position just before the first entry. It is applied, and so committed.
     base: Position,
     last: Position,
+    /// The entries from this one on are known to be of the last one's term.
+    term_began: Index,
     bundles: VecDeque<Bundle>,
     /// Whether the last bundle may take more entries.
     open: bool,
@@ -97,19 +91,24 @@ impl Log {
 
     /// The number of bundles that have no entry after `index`. It is sought from the end, where nearly every
     /// answer lies and the memory is still cached.
+    #[inline]
     fn bundles_through(&self, index: Index) -> usize {
         const NEAR_BUNDLES: usize = 8;
+        if self.bundles.back().is_some_and(|last| (last.after..last.last.index).contains(&index)) {
+            return self.bundles.len() - 1;
+        }
         let is_through = |bundle: &Bundle| bundle.last.index <= index;
         let near = self.bundles.iter().rev().take(NEAR_BUNDLES).position(is_through);
         near.map_or_else(|| self.bundles.partition_point(is_through), |later| self.bundles.len() - later)
     }
 
+    #[inline]
     pub fn term_at(&self, index: Index) -> Option<Term> {
         if index >= self.last.index {
             (index == self.last.index).then_some(self.last.term)
         } else if index <= self.base.index {
             (index == self.base.index).then_some(self.base.term)
-        } else if self.base.term == self.last.term {
+        } else if index >= self.term_began {
             Some(self.last.term)
         } else {
             Some(self.bundles[self.bundles_through(index - 1)].last.term)
@@ -120,20 +119,15 @@ impl Log {
         self.term_at(position.index) == Some(position.term)
     }
 
-    fn runs_after(&self, index: Index) -> impl Iterator<Item = Run<'_>> {
-        self.bundles.range(self.bundles_through(index)..).map(move |bundle| Run {
-            last: bundle.last.index,
-            bytes: &bundle.bytes[bundle.offset_after(index)..],
-        })
-    }
-
+    #[inline]
     pub fn entries_after(&self, index: Index) -> impl Iterator<Item = Entry<&[u8]>> {
-        self.runs_after(index).flat_map(|run| decode(run.bytes)).map(|(entry, _)| entry)
+        self.encoded(index, self.last.index).flat_map(entries_in).map(|(entry, _)| entry)
     }
 
     /// The encodings of the entries after `index`, in parts, as far as `through`.
+    #[inline]
     pub fn encoded(&self, index: Index, through: Index) -> impl Iterator<Item = &[u8]> {
-        let bundles = self.bundles.range(self.bundles_through(index)..);
+        let bundles = (self.bundles_through(index)..).map_while(|at| self.bundles.get(at));
         bundles
             .take_while(move |bundle| bundle.after.max(index) < through)
             .map(move |bundle| &bundle.bytes[bundle.offset_after(index)..bundle.offset_after(through)])
@@ -147,51 +141,48 @@ impl Log {
         Some(&mut bundle.bytes[bytes])
     }
 
-    /// About `max_bytes` of the entries after `index`.
-    pub fn copy_after(&self, index: Index, max_bytes: usize) -> Packed<Entry> {
-        self.slice(index, Index::MAX, max_bytes, 0).0.entries
-    }
-
-    /// The entries after `index`, or after the base if that is later, and the index of the last of them. It
-    /// has no bundle that ends after `through`.
-    pub(crate) fn slice(
+    /// The entries after `index`, or after the base if that is later, and the index of the last of them. They end at
+    /// `through`, or with the bundle that takes them past `max_bytes`. Those of one bundle are not copied.
+    #[inline]
+    pub(crate) fn run(
         &self,
         index: Index,
         through: Index,
         max_bytes: usize,
-        commit: Index,
-    ) -> (Slice, Index) {
+    ) -> (Slice<Cow<'_, [u8]>>, Index) {
         let index = index.clamp(self.base.index, self.last.index);
         let after = Position { index, term: self.term_at(index).unwrap_or(self.base.term) };
-        let (mut runs, mut entries, mut last) = (self.runs_after(index), Packed::default(), index);
-        while entries.bytes().len() < max_bytes
-            && let Some(run) = runs.next().filter(|run| run.last <= through)
+        let (mut at, mut entries, mut last) = (self.bundles_through(index), Cow::Borrowed(&[][..]), index);
+        while let Some(bundle) = self.bundles.get(at).filter(|_| last < through && entries.len() < max_bytes)
         {
-            entries.extend_encoded(run.bytes);
-            last = run.last;
+            let part = &bundle.bytes[bundle.offset_after(index)..bundle.offset_after(through)];
+            if entries.is_empty() {
+                entries = part.into()
+            } else {
+                entries.to_mut().extend_from_slice(part)
+            }
+            (at, last) = (at + 1, bundle.last.index.min(through));
         }
-        (Slice { after, entries, commit, held: 0, oldest: index == self.base.index }, last)
+        (Slice { after, entries, commit: 0, held: 0, oldest: index == self.base.index }, last)
     }
 
-    /// The same, but it may end inside a bundle, at the committed entry `through`.
-    pub fn committed(&self, index: Index, through: Index, max_bytes: usize) -> (Slice, Index) {
-        let (mut slice, last) = self.slice(index, through, max_bytes, through);
-        if last >= through || slice.entries.bytes().len() >= max_bytes {
-            return (slice, last);
-        }
-        let bundle = &self.bundles[self.bundles_through(last)];
-        slice.entries.extend_encoded(&bundle.bytes[bundle.offset_after(last)..bundle.offset_after(through)]);
-        (slice, through)
+    /// The same as a copy, which says that the log is committed through `commit`.
+    pub fn slice(&self, index: Index, through: Index, max_bytes: usize, commit: Index) -> (Slice, Index) {
+        let (run, last) = self.run(index, through, max_bytes);
+        (Slice { commit, ..run.with::<InPlace>(run.entries[..].into()).to_slice() }, last)
     }
 
     /// `following_bytes` of encoded entries are likely to come next, so that a bundle need not grow for them.
     pub(crate) fn push(&mut self, Entry { term, payload, seal }: Entry<&[u8]>, following_bytes: usize) {
         assert!(term >= self.last.term, "terms never fall within a log");
         let after = self.last.index;
+        if term > self.last.term {
+            self.term_began = after + 1;
+        }
         self.last = Position { term, index: after + 1 };
         let has_room = |bundle: &Bundle| bundle.last.term == term && bundle.bytes.len() < BUNDLE_BYTES;
-        let entry = Entry { term, payload: serde_bytes::Bytes::new(payload), seal };
-        let bytes = codec::size(&entry);
+        let head = (term, InPlace::from(payload));
+        let bytes = codec::size(&head) + seal.len();
         if !(self.open && self.bundles.back().is_some_and(has_room)) {
             self.seal();
             let bytes = Vec::with_capacity(bytes + following_bytes.min(BUNDLE_BYTES));
@@ -200,11 +191,13 @@ impl Log {
         }
         let bundle = self.bundles.back_mut().expect("a bundle is open");
         bundle.last = self.last;
-        codec::encode_into(&entry, &mut bundle.bytes);
+        codec::encode_into(&head, &mut bundle.bytes);
+        bundle.bytes.extend_from_slice(&seal);
         self.weight += bytes;
     }
 
     /// Ends the last bundle, and gives back the room that it had to grow in.
+    #[inline]
     pub(crate) fn seal(&mut self) {
         if std::mem::take(&mut self.open)
             && let Some(bundle) = self.bundles.back_mut()
@@ -229,7 +222,7 @@ impl Log {
             bundle.last.index = index;
         }
         self.last = self.bundles.back().map_or(self.base, |bundle| bundle.last);
-        self.open = false;
+        (self.open, self.term_began) = (false, self.last.index);
     }
 
     /// Drops the entries up to and including `index`.
@@ -283,7 +276,7 @@ mod tests {
                 assert_eq!(slice.entries, following.clone().into());
                 let through = (base + last) / 2;
                 let encoded = log.encoded(index, through).collect::<Vec<_>>().concat();
-                let (committed, end) = log.committed(index, through, usize::MAX);
+                let (committed, end) = log.slice(index, through, usize::MAX, through);
                 assert_eq!(encoded, committed.entries.bytes());
                 assert_eq!(end, through.max(slice.after.index));
                 assert_eq!(

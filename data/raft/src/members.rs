@@ -54,8 +54,9 @@ impl<C: Change> Members<C> {
     }
 
     /// The membership that decides majorities.
+    #[inline]
     pub fn latest(&self) -> &Shape {
-        self.after(self.changes.len())
+        self.changes.last().map_or(&self.base, |(_, change)| change.shape())
     }
 
     pub fn committed(&self) -> &Shape {
@@ -82,7 +83,7 @@ impl<C: Change> Members<C> {
     }
 
     pub fn includes(&self, seat: Seat) -> bool {
-        self.current().any(|shape| shape.members().any(|member| member == seat))
+        self.current().any(|shape| shape.voters.contains(&seat) || shape.learner == Some(seat))
     }
 
     /// Whether the copy is a learner, if only by an entry that it does not know to be committed, and no voter.

@@ -1,11 +1,11 @@
 //! One copy's roles, and what takes it from one to another.
 
 use countersign_types::order::{Seat, Shape};
-use countersign_types::wire::raft::{Entry, Index, Position, RaftMessage, Slice, Term};
+use countersign_types::wire::raft::{Entry, Index, Position, RaftMessage, Slice, SliceView, Term};
 use countersign_types::{Millis, ProcessId};
 
 use crate::election::{self, Ballot};
-use crate::environment::{Environment, NextTick, Output};
+use crate::environment::{Environment, NextTick, Output, Outputs};
 use crate::leader::Leader;
 use crate::limits::{KEEPS_UP_ENTRIES, SLICE_BYTES, Timer};
 use crate::log::Log;
@@ -291,21 +291,25 @@ impl<C: Change> Raft<C> {
             Fetch { after } => {
                 let State { log, commit, .. } = &self.state;
                 let (slice, _) = log.slice(after, self.flushed(), SLICE_BYTES, commit.index);
-                if self.state.check_own(&slice, out) {
+                if self.state.check_own(&slice.view(), out) {
                     self.state.send(from, Fetched { slice, last: log.last() }, out);
                 }
             }
             Fetched { slice, last } => self.handle_fetched(from, (&slice, last), check, env, out),
 
-            Append(_) | Appended { .. } if term < self.state.term => self.reply(from, StaleTerm, out),
+            Append(slice) => self.append((from, term), &slice.view(), check, env, out),
+            Appended { index, commit, ready } => {
+                self.appended((from, term), (index, commit, ready), env, out)
+            }
             _ if term < self.state.term => {}
-            Append(slice) => self.handle_append(from, &slice, check, env, out),
             TimeoutNow if self.role == (Role::Follower { leader: Some(from) }) && self.may_stand(env) => {
                 self.campaign(false, env, out)
             }
-            Appended { .. } if !self.leads() => self.reply(from, Resign, out),
-            Appended { .. } | Rejected { .. } | Busy => self.handle_follower(from, message, env, out),
-            StaleTerm | TimeoutNow | Vote { .. } | Status { .. } => {}
+            Rejected { after, hint } if let Role::Leader(leader) = &mut self.role => {
+                leader.handle_rejected(&self.state, from, (after, hint), env.now(), out)
+            }
+            Busy if let Role::Leader(leader) = &mut self.role => leader.handle_busy(from),
+            Rejected { .. } | Busy | StaleTerm | TimeoutNow | Vote { .. } | Status { .. } => {}
         }
     }
 
@@ -332,6 +336,7 @@ impl<C: Change> Raft<C> {
     }
 
     /// Takes note of the term of any message from a member. Returns whether that is the current one.
+    #[inline]
     pub fn observe_term(&mut self, term: Term, env: &dyn Environment) -> bool {
         if term > self.state.term {
             (self.state.term, self.state.must_write, self.voted_for) = (term, true, None);
@@ -341,6 +346,7 @@ impl<C: Change> Raft<C> {
     }
 
     /// What to write before the latest outputs are carried out.
+    #[inline]
     pub fn take_unwritten(&mut self) -> Option<Unwritten> {
         if !self.leads() {
             self.state.log.seal();
@@ -516,7 +522,7 @@ impl<C: Change> Raft<C> {
     }
 
     /// Releases the entries that have been proposed, so that a turn's entries share a message and a record.
-    pub fn flush(&mut self, env: &dyn Environment, out: &mut Vec<Output>) {
+    pub fn flush(&mut self, env: &dyn Environment, out: &mut impl Outputs) {
         if let Role::Leader(leader) = &mut self.role {
             self.state.log.seal();
             leader.flush(&self.state, env, out);
@@ -538,25 +544,22 @@ impl<C: Change> Raft<C> {
         }
     }
 
-    fn handle_follower(
+    /// Handles a [`RaftMessage::Appended`].
+    #[inline]
+    pub fn appended(
         &mut self,
-        from: Seat,
-        message: RaftMessage,
+        (from, term): (Seat, Term),
+        (index, commit, ready): (Index, Index, bool),
         env: &dyn Environment,
         out: &mut Vec<Output>,
     ) {
-        let Role::Leader(leader) = &mut self.role else { return };
-        match message {
-            RaftMessage::Appended { index, commit, ready } => {
-                leader.handle_appended(&self.state, from, (index, commit, ready), env, out);
-                let index = leader.committable(&self.state);
-                self.commit_through(index.unwrap_or(0), env, out);
-            }
-            RaftMessage::Rejected { after, hint } => {
-                leader.handle_rejected(&self.state, from, (after, hint), env.now(), out)
-            }
-            _ => leader.handle_busy(from),
+        if !self.observe_term(term, env) {
+            return self.reply(from, RaftMessage::StaleTerm, out);
         }
+        let Role::Leader(leader) = &mut self.role else { return self.reply(from, RaftMessage::Resign, out) };
+        leader.handle_appended(&self.state, from, (index, commit, ready), env, out);
+        let index = leader.committable(&self.state);
+        self.commit_through(index.unwrap_or(0), env, out);
     }
 
     fn commit_through(&mut self, index: Index, env: &dyn Environment, out: &mut Vec<Output>) {
@@ -578,14 +581,18 @@ impl<C: Change> Raft<C> {
 
 /// Following, and recovering.
 impl<C: Change> Raft<C> {
-    fn handle_append(
+    /// Handles a [`RaftMessage::Append`].
+    pub fn append(
         &mut self,
-        from: Seat,
-        slice: &Slice,
+        (from, term): (Seat, Term),
+        slice: &SliceView,
         check: impl FnMut(&Shape, &[u8]) -> Verdict<C>,
         env: &dyn Environment,
         out: &mut Vec<Output>,
     ) {
+        if !self.observe_term(term, env) {
+            return self.reply(from, RaftMessage::StaleTerm, out);
+        }
         // Either the sender lies, or a voter has voted for both.
         if self.leads() {
             return self.resign(env, out);
@@ -667,7 +674,7 @@ impl<C: Change> Raft<C> {
         if !is_wanted || self.is_busy() || self.following(env).is_some() {
             return;
         }
-        match self.state.accept(from, slice, check, out) {
+        match self.state.accept(from, &slice.view(), check, out) {
             Fit::Through(index) if index > slice.after.index && index < last.index => {
                 self.recovery.note_progress(env);
                 self.state.send(from, RaftMessage::Fetch { after: index }, out);
@@ -733,7 +740,7 @@ impl<C: Change> Raft<C> {
     ) {
         self.observe_term(term, env);
         if self.state.awaits_image && !self.state.awaits_save && !self.leads() {
-            self.state.accept(from, slice, check, out);
+            self.state.accept(from, &slice.view(), check, out);
         }
     }
 

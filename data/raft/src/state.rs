@@ -1,10 +1,10 @@
 //! What a copy keeps whatever its role: its term, its log, and who is in the group.
 
 use countersign_types::order::{Seat, Shape};
-use countersign_types::wire::raft::{Entry, Index, Position, RaftMessage, Slice, Status, Term};
+use countersign_types::wire::raft::{Entry, Index, Position, RaftMessage, SliceView, Status, Term};
 use serde::{Deserialize, Serialize};
 
-use crate::environment::{Environment, Output};
+use crate::environment::{Environment, Output, Outputs};
 use crate::log::Log;
 use crate::members::{Change, Members, Verdict};
 
@@ -94,12 +94,13 @@ impl<C: Change> State<C> {
         }
     }
 
-    pub fn send(&self, to: Seat, message: RaftMessage, out: &mut Vec<Output>) {
+    pub fn send(&self, to: Seat, message: RaftMessage, out: &mut impl Outputs) {
         out.push(Output::Send { to, term: self.term, message, after_sync: false });
     }
 
     /// Sends a message that must not leave before this copy's term and entries are on disk.
-    pub fn promise(&self, to: Seat, message: RaftMessage, out: &mut Vec<Output>) {
+    #[inline]
+    pub fn promise(&self, to: Seat, message: RaftMessage, out: &mut impl Outputs) {
         out.push(Output::Send { to, term: self.term, message, after_sync: true });
     }
 
@@ -151,10 +152,10 @@ impl<C: Change> State<C> {
     }
 
     /// Whether the entries of a slice from this copy's log are as they were made. If not, the owner is told.
-    pub fn check_own(&self, slice: &Slice, out: &mut Vec<Output>) -> bool {
-        let mut entries = (slice.after.index + 1..).zip(slice.entries.views::<Entry<&[u8]>>());
+    pub fn check_own(&self, slice: &SliceView, out: &mut impl Outputs) -> bool {
+        let mut entries = (slice.after.index + 1..).zip(slice.entries());
         let altered = entries.find(|(index, (entry, _))| !entry.is_intact(*index));
-        out.extend(altered.as_ref().map(|(index, _)| Output::Altered(*index)));
+        altered.iter().for_each(|(index, _)| out.push(Output::Altered(*index)));
         altered.is_none()
     }
 
@@ -167,6 +168,7 @@ impl<C: Change> State<C> {
     }
 
     /// Commits through `index`, or as far as the log goes. Returns whether that changed the membership.
+    #[inline]
     pub fn commit_through(&mut self, index: Index) -> bool {
         let index = index.min(self.log.last().index);
         if index <= self.commit.index || self.data != Data::Whole {
@@ -180,7 +182,7 @@ impl<C: Change> State<C> {
     pub fn accept(
         &mut self,
         from: Seat,
-        slice: &Slice,
+        slice: &SliceView,
         mut check: impl FnMut(&Shape, &[u8]) -> Verdict<C>,
         out: &mut Vec<Output>,
     ) -> Fit {
@@ -194,8 +196,8 @@ impl<C: Change> State<C> {
             return if slice.oldest { Fit::TooFar } else { Fit::Gap(hint) };
         }
 
-        let (mut index, mut following_bytes) = (slice.after.index, slice.entries.bytes().len());
-        for (entry, encoded) in slice.entries.views::<Entry<&[u8]>>() {
+        let (mut index, mut following_bytes) = (slice.after.index, slice.entries.len());
+        for (entry, encoded) in slice.entries() {
             let term = entry.term;
             following_bytes -= encoded.len();
             // Its sender finds out when it sends the entry again. An altered term could pass for that of an entry here.
@@ -213,7 +215,9 @@ impl<C: Change> State<C> {
                     Verdict::Change(change) => Some(change),
                     Verdict::Refuse => break,
                 };
-                self.truncate(index);
+                if index < self.log.last().index {
+                    self.truncate(index);
+                }
                 self.append(entry, change, following_bytes);
             }
             index += 1;
@@ -238,6 +242,7 @@ impl<C: Change> State<C> {
     }
 
     /// `through` is the last index that may be written yet.
+    #[inline]
     pub fn take_unwritten(&mut self, through: Index) -> Option<Unwritten> {
         let after = std::mem::replace(&mut self.written, through);
         // Until an image is saved, a replay would meet the older log, whose entries may have been overruled.

@@ -166,9 +166,7 @@ impl Leader {
         )
         .into();
         let slice = Slice { after: self.last, entries, commit, held: 0, oldest: false };
-        let holds = |(_, reply)| {
-            matches!(reply, Body::Raft(RaftMessage::Appended { index, .. }) if index == end).then_some(())
-        };
+        let holds = |(_, reply): (_, Body)| (reply.appended() == Some(end)).then_some(());
         Ok(self.ask(rig, Body::Raft(RaftMessage::Append(slice)), holds)?.len() + 1 == self.shape.voters.len())
     }
 

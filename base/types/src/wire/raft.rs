@@ -3,9 +3,10 @@
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::Packed;
+use super::write::InPlace;
+use super::{MAX_PACKED_ITEMS, Packed};
 use crate::order::Voters;
-use crate::{Bytes, Version};
+use crate::{Bytes, Version, codec};
 
 pub type Term = u64;
 pub type Index = u64;
@@ -40,11 +41,45 @@ impl<P: AsRef<[u8]>> Entry<P> {
     }
 }
 
+/// The entries that are encoded in `bytes`, each with its encoding. They end at one that is malformed.
+#[inline]
+pub fn entries_in(bytes: &[u8]) -> impl Iterator<Item = (Entry<&[u8]>, &[u8])> {
+    codec::take_each(bytes, 0, 0)
+}
+
+/// A [`Slice`] whose entries lie in a message or in the log.
+pub type SliceView<'a> = Slice<InPlace<'a>>;
+
+impl<E> Slice<E> {
+    pub fn with<F>(&self, entries: F) -> Slice<F> {
+        Slice { after: self.after, entries, commit: self.commit, held: self.held, oldest: self.oldest }
+    }
+}
+
+impl Slice {
+    pub fn view(&self) -> SliceView<'_> {
+        self.with(self.entries.bytes().into())
+    }
+}
+
+impl<'a> SliceView<'a> {
+    #[inline]
+    pub fn entries(&self) -> impl Iterator<Item = (Entry<&'a [u8]>, &'a [u8])> {
+        entries_in(self.entries).take(MAX_PACKED_ITEMS)
+    }
+
+    pub fn to_slice(&self) -> Slice {
+        let mut entries = Packed::default();
+        entries.extend_encoded(self.entries);
+        self.with(entries)
+    }
+}
+
 /// A run of a log.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Slice {
+pub struct Slice<E = Packed<Entry>> {
     pub after: Position,
-    pub entries: Packed<Entry>,
+    pub entries: E,
     pub commit: Index,
     /// Every voter holds the log through this index. Copies keep what follows, for those that lag.
     pub held: Index,

@@ -7,8 +7,8 @@ use smallvec::SmallVec;
 
 use super::client::Fingerprint;
 use super::image::{ImageNote, Piece};
-use super::raft::{Index, Position, RaftMessage, Term};
-use super::write::Logged;
+use super::raft::{Index, Position, RaftMessage, SliceView, Term};
+use super::write::{InPlace, Logged};
 use super::{Lane, Packed};
 use crate::block::Head;
 use crate::command::{Command, Effect, Reply};
@@ -242,17 +242,68 @@ impl ReplicaMessage {
 
 /// From one copy to another.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Note {
+pub struct Note<B = Body> {
     pub range: RangeId,
     pub from: CopyId,
     pub to: CopyId,
     pub term: Term,
-    pub body: Body,
+    pub body: B,
+}
+
+/// The bodies that every write brings, as they lie in a message. Each is encoded as the [`Body`] of the same name is.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Usual<'a> {
+    Raft(#[serde(borrow)] UsualRaft<'a>),
+    Matched(#[serde(borrow)] Matched<InPlace<'a>>),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum UsualRaft<'a> {
+    Append(#[serde(borrow)] SliceView<'a>),
+    Appended { index: Index, commit: Index, ready: bool },
+}
+
+/// The sender worked out the same results as the leader for the entries after `after`, through `through`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Matched<B = Bytes> {
+    pub after: Index,
+    pub through: Index,
+    /// Its results through this entry may share another copy's fault.
+    pub unchecked_through: Index,
+    /// With a commit index and whether the sender is ready, this is also a [`RaftMessage::Appended`] for `through`.
+    pub appended: Option<(Index, bool)>,
+    /// For the clients' entries among those, unless it has sent them before. Each is an index and a tag, of eight bytes each.
+    pub receipts: B,
+}
+
+#[inline]
+pub fn spell_receipt(index: Index, tag: Tag) -> [u8; 16] {
+    (u128::from(index) | u128::from(u64::from_le_bytes(tag.0)) << 64).to_le_bytes()
+}
+
+impl<B: AsRef<[u8]>> Matched<B> {
+    #[inline]
+    pub fn receipts(&self) -> impl Iterator<Item = (Index, Tag)> {
+        let pairs = self.receipts.as_ref().as_chunks().0.as_chunks().0.iter();
+        pairs.map(|&[index, tag]| (Index::from_le_bytes(index), Tag(tag)))
+    }
+}
+
+impl Body {
+    /// The index through which it acknowledges the log, if it does.
+    pub fn appended(&self) -> Option<Index> {
+        match self {
+            Self::Raft(RaftMessage::Appended { index, .. }) => Some(*index),
+            Self::Matched(matched) => matched.appended.map(|_| matched.through),
+            _ => None,
+        }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Body {
     Raft(RaftMessage),
+    Matched(Matched),
     Image(ImageNote),
 
     /// `through` is what a voter must hold to count as caught up.
@@ -269,15 +320,6 @@ pub enum Body {
         rebuilt_at: Index,
     },
 
-    /// The sender worked out the same results as the leader for the entries after `after`, through `through`.
-    Matched {
-        after: Index,
-        through: Index,
-        /// Its results through this entry may share another copy's fault.
-        unchecked_through: Index,
-        /// For the clients' entries among those, unless it has sent them before.
-        receipts: Vec<(Index, Tag)>,
-    },
     Digest(Box<Digest>),
     /// The receiver's digest at this entry is a wrong one. That is only a hint, which the receiver checks.
     Diverged {

@@ -19,7 +19,9 @@ const MAX_TAGS: usize = 64;
 /// What a router seals.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Sealed<C = Command> {
+    #[serde(with = "codec::fixed")]
     pub session: u64,
+    #[serde(with = "codec::fixed")]
     pub number: u64,
     /// The floor lies close below the number, so its distance is shorter to spell.
     pub above_floor: u64,
@@ -112,6 +114,7 @@ pub enum Decision {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Claim {
     /// Of the reply and the effects. It shows faults and not lies, since a receipt names the follower's own reply.
+    #[serde(with = "codec::fixed")]
     pub hash: u64,
     /// A bit for each of the first keys that the command may write, which is set if it has left that key alone.
     pub unchanged: u64,

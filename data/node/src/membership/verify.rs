@@ -87,7 +87,7 @@ pub struct EntryCheck<'a> {
     pub env: &'a Env,
     pub out: &'a mut Vec<Action>,
     pub decoded: &'a mut Decoded,
-    pub burden: &'a mut Burden,
+    pub burden: Burden,
 }
 
 impl EntryCheck<'_> {

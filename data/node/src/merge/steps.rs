@@ -8,7 +8,7 @@ use countersign_raft::Environment;
 use countersign_rules::step::Stage;
 use countersign_types::Millis;
 use countersign_types::disk::{DiskError, Store};
-use countersign_types::order::{Order, Step, Task};
+use countersign_types::order::{Change, Order, Step, Task};
 
 use crate::env::Env;
 use crate::limits::*;
@@ -24,12 +24,17 @@ pub struct Poster {
 
 impl Poster {
     /// An unchecked copy may share a fault with another, and the merged range would not know.
+    #[inline]
     pub fn post(&mut self, copy: &State, env: &Env) {
         let last = copy.summary.steps.last().filter(|change| change.warrant.order.partner().is_some());
         // Nearly every copy ends here. One whose range has just been given an order is called to follow the map.
-        if last.is_none() && !self.has_posted && env.chain.map().merges_open() == 0 {
-            return;
+        if last.is_some() || self.has_posted || env.chain.map().merges_open() > 0 {
+            self.post_stand(copy, last, env);
         }
+    }
+
+    #[cold]
+    fn post_stand(&mut self, copy: &State, last: Option<&Arc<Change>>, env: &Env) {
         // A replay must find it sealed too, so an image counts only once it is saved.
         let is_saved = copy.applied() > copy.consistent_at || !copy.raft.awaits_save();
         let is_sound = copy.is_checked() && copy.is_whole() && is_saved;

@@ -5,8 +5,9 @@ use std::collections::VecDeque;
 use countersign_raft::{Environment, Index};
 use countersign_types::command::Reply;
 use countersign_types::order::Seat;
-use countersign_types::seal::{Receipts, Tag};
+use countersign_types::seal::Receipts;
 use countersign_types::wire::client::Outcome;
+use countersign_types::wire::replica::Matched;
 use countersign_types::{Millis, Peer, ProcessId};
 use smallvec::SmallVec;
 
@@ -15,6 +16,7 @@ use super::state::State;
 use crate::action::{Action, Actions};
 use crate::env::Env;
 use crate::limits::*;
+use crate::outgoing::Outgoing;
 use crate::work::scheduler::Duty;
 
 struct Held {
@@ -115,17 +117,20 @@ impl Answers {
         self.answered_through
     }
 
-    pub fn note(&mut self, news: Match, receipts: &[(Index, Tag)]) {
-        let (node, first) = (news.seat.node, receipts.first().map_or(Index::MAX, |(index, _)| *index));
-        let mut at = self.held.partition_point(|held| held.index < first);
-        for &(index, tag) in receipts {
-            while let Some(held) = self.held.get_mut(at).filter(|held| held.index <= index) {
+    #[inline]
+    pub fn note(&mut self, seat: Seat, matched: &Matched<impl AsRef<[u8]>>) {
+        let (Matched { after, through, unchecked_through, .. }, node) = (matched, seat.node);
+        let mut at = None;
+        for (index, tag) in matched.receipts() {
+            let at = at.get_or_insert_with(|| self.held.partition_point(|held| held.index < index));
+            while let Some(held) = self.held.get_mut(*at).filter(|held| held.index <= index) {
                 if held.index == index && held.passed_over != Some(node) && !held.is_backed_by(node) {
                     held.receipts.push((node, tag));
                 }
-                at += 1;
+                *at += 1;
             }
         }
+        let news = Match { seat, after: *after, through: *through, unchecked_through: *unchecked_through };
         match self.matches.iter_mut().find(|known| known.seat.node == news.seat.node) {
             Some(known)
                 if known.seat == news.seat && known.through > news.through && known.after == news.after => {}
@@ -140,7 +145,8 @@ impl Answers {
     }
 
     /// Sends the replies that are ready.
-    pub fn release(&mut self, copy: &State, env: &Env, out: &mut Actions) {
+    #[inline]
+    pub fn release(&mut self, copy: &State, env: &Env, out: &mut Actions, outgoing: &mut Outgoing) {
         let mut at = 0;
         while let Some(index) =
             self.held.get(at).map(|held| held.index).filter(|&index| index <= copy.applied())
@@ -148,7 +154,8 @@ impl Answers {
             if copy.latest().is_quorum(|node| node == env.me || self.held[at].is_backed_by(node)) {
                 let held = self.take(at);
                 out.stats.commit_ms += env.now() - held.since;
-                self.answer(held, out);
+                self.answered_through = self.answered_through.max(held.index);
+                outgoing.respond(held.to, held.number, Outcome::Done(held.reply, held.receipts));
                 continue;
             }
             out.need(Duty::TickLater);
@@ -161,13 +168,9 @@ impl Answers {
         }
     }
 
-    fn answer(&mut self, held: Held, out: &mut Actions) {
-        self.answered_through = self.answered_through.max(held.index);
-        out.push(Action::Respond(held.to, held.number, Outcome::Done(held.reply, held.receipts)));
-    }
-
+    #[inline]
     fn take(&mut self, at: usize) -> Held {
-        let held = self.held.remove(at).expect("it is held");
+        let held = if at == 0 { self.held.pop_front() } else { self.held.remove(at) }.expect("it is held");
         self.bytes -= held.bytes;
         held
     }

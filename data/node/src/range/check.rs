@@ -7,14 +7,16 @@ use countersign_kv as kv;
 use countersign_raft::{Entry, Index};
 use countersign_types::command::{Command, Effect, Reply, Route};
 use countersign_types::disk::{DiskError, Queue, Rows, Space, Store};
-use countersign_types::order::Step;
+use countersign_types::order::{Seat, Step};
 use countersign_types::report::{Kind, Report};
-use countersign_types::seal::Tag;
 use countersign_types::sessions::Recall;
-use countersign_types::wire::replica::{Action as Entered, Body, Digest, Job, Summary, Written};
+use countersign_types::wire::replica::{
+    Action as Entered, Body, Digest, Job, Matched, Summary, Written, spell_receipt,
+};
 use countersign_types::wire::write::Claim;
 use countersign_types::{Hash, Span};
 use serde::Serialize;
+use smallvec::SmallVec;
 
 use super::ahead::{Ahead, Newest, Outcome};
 use super::payload::{Payload, Work};
@@ -30,6 +32,8 @@ use crate::work::background::Task;
 use crate::work::budget::{Class, WRITE_WORK, bytes_work};
 use crate::work::scheduler::Duty;
 
+type Receipts = SmallVec<[[u8; 16]; 2]>;
+
 #[derive(Default)]
 pub struct Checker {
     /// The rows of the entries through this index have been brought into the caches.
@@ -44,7 +48,7 @@ pub struct Checker {
     /// It has got the leader's result for every entry since this one, and has told the leader of `told`.
     matched_after: Index,
     told: Index,
-    receipts: Vec<(Index, Tag)>,
+    receipts: Receipts,
 }
 
 /// The last entry whose rows are in the caches, and its keys if it is a purge that needs them.
@@ -61,7 +65,7 @@ impl Checker {
     ) -> Result<Option<Task<Fetched>>, DiskError> {
         if !copy.is_whole() || !copy.raft.log().holds(copy.ahead.through) {
             copy.ahead = Ahead::after(copy.summary.applied);
-            (self.waits_for, self.listed, self.receipts) = (0, None, Vec::new());
+            (self.waits_for, self.listed, self.receipts) = (0, None, SmallVec::new());
             (self.matched_after, self.told, self.fetched_through) = (copy.applied(), copy.applied(), 0);
         }
         // Before a restart it may have dissented.
@@ -69,7 +73,6 @@ impl Checker {
             self.matched_after = self.matched_after.max(copy.applied());
         }
         if !copy.has_unchecked() || self.is_fetching {
-            self.tell_matched(copy, copy.ahead.through.index, out);
             return Ok(None);
         }
         let is_awaited = !copy.raft.leads() && !env.local.is_replaying;
@@ -147,7 +150,20 @@ impl Checker {
                     };
                     let own = work.claim_of(reply.as_ref(), &effects);
                     if own != work.claim {
-                        self.tell_matched(copy, index - 1, out);
+                        if let Some((
+                            leader,
+                            Matched { after, through, unchecked_through, appended, receipts },
+                        )) = self.news(copy, index - 1)
+                        {
+                            let matched = Matched {
+                                after,
+                                through,
+                                unchecked_through,
+                                appended,
+                                receipts: receipts.as_flattened().into(),
+                            };
+                            out.push(Action::Promise(leader, Body::Matched(matched)));
+                        }
                         (self.matched_after, self.told) = (index, index);
                         dissent(copy, (index, work), own, env, out);
                         // Only the size that the leader claimed was weighed when the entry was taken.
@@ -157,7 +173,8 @@ impl Checker {
                     } else if let Some(reply) =
                         reply.as_ref().filter(|_| is_awaited && entry.term == copy.raft.term())
                     {
-                        self.receipts.extend(seals::receipt(work, reply, env).map(|tag| (index, tag)));
+                        self.receipts
+                            .extend(seals::receipt(work, reply, env).map(|tag| spell_receipt(index, tag)));
                     }
                     // Later entries are judged by the keys that it closes or opens.
                     if reply.as_ref().and_then(kv::restore::changed_by).is_some() {
@@ -179,7 +196,6 @@ impl Checker {
             copy.ahead.push(entry.term, outcome);
             deleted.into_iter().for_each(|span| copy.ahead.push_purge(span));
         }
-        self.tell_matched(copy, copy.ahead.through.index, out);
         self.is_fetching = fetch.is_some();
         if self.is_fetching {
             self.fetched_page = copy.summary.sessions.pages.iter().fold(0, |row, page| page.row.max(row));
@@ -201,25 +217,18 @@ impl Checker {
         self.told = 0;
     }
 
-    /// It goes with the acknowledgement of the same entries.
-    fn tell_matched(&mut self, copy: &State, through: Index, out: &mut Actions) {
+    /// What it has yet to tell its leader of the entries through this one. That must wait until they are on disk.
+    #[inline]
+    pub fn news(&mut self, copy: &State, through: Index) -> Option<(Seat, Matched<Receipts>)> {
         // Only an entry of the present term shows that the log so far is this leader's.
-        if through > self.told.max(self.matched_after)
-            && copy.raft.log().term_at(through) == Some(copy.raft.term())
-            && !copy.raft.leads()
-            && let Some(leader) = copy.raft.known_leader()
-        {
-            self.told = through;
-            out.push(Action::Promise(
-                leader,
-                Body::Matched {
-                    after: self.matched_after,
-                    through,
-                    unchecked_through: copy.unchecked_through,
-                    receipts: std::mem::take(&mut self.receipts),
-                },
-            ));
-        }
+        let is_news = !copy.raft.leads()
+            && through > self.told.max(self.matched_after)
+            && copy.raft.log().term_at(through) == Some(copy.raft.term());
+        let leader = copy.raft.known_leader().filter(|_| is_news)?;
+        let (after, unchecked_through) = (self.matched_after, copy.unchecked_through);
+        let receipts = std::mem::take(&mut self.receipts);
+        self.told = through;
+        Some((leader, Matched { after, through, unchecked_through, appended: None, receipts }))
     }
 }
 
@@ -341,8 +350,8 @@ fn dissent(copy: &State, (index, work): (Index, &Work), own: Claim, env: &Env, o
 /// Brings the rows of the entry at `index`, and of some that follow it, into the caches.
 fn fetch_rows(copy: &State, index: Index) -> Task<Fetched> {
     let (range, is_next) = (copy.range(), copy.applied() + 1 == index);
-    let (entries, bounds) =
-        (copy.raft.log().copy_after(index - 1, FETCHED_LOG_BYTES), copy.shape().span.clone());
+    let entries = copy.raft.log().slice(index - 1, Index::MAX, FETCHED_LOG_BYTES, 0).0.entries;
+    let bounds = copy.shape().span.clone();
     let pages = copy.summary.sessions.pages.clone();
     Task::new(Queue::Lookup, move |rows| {
         let mut through = index - 1;

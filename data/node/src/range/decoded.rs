@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 
 use countersign_raft::Index;
 use countersign_types::command::Op;
+use countersign_types::disk::Store;
 
 use super::payload::Payload;
 use crate::limits::*;
@@ -34,21 +35,27 @@ impl Decoded {
         self.next = last + 1 - self.passed_over - self.actions.len() as Index;
     }
 
+    #[inline]
     pub fn take(&mut self, index: Index) -> Option<Payload> {
         let action = self.actions.pop_front_if(|_| self.next == index)?;
         self.next += 1;
         Some(action)
     }
 
-    /// The keys that their commands read.
-    pub fn keys(&self) -> impl Iterator<Item = &[u8]> {
+    /// Loads the rows that their commands read into the processor's cache. A plain `SET` reads none.
+    #[inline]
+    pub fn prefetch(&self, store: &mut dyn Store) {
         let ops = self.actions.iter().flat_map(|action| match action {
             Payload::Work(work) if let Some(command) = work.job.command() => command.ops(),
             _ => &[],
         });
-        ops.filter(|op| !matches!(op, Op::Set { .. })).flat_map(Op::keys).map(|key| &key[..])
+        let mut reading = ops.filter(|op| !matches!(op, Op::Set { .. })).peekable();
+        if reading.peek().is_some() {
+            store.prefetch(&mut reading.flat_map(Op::keys).map(|key| &key[..]).take(PREFETCHED_KEYS));
+        }
     }
 
+    #[inline]
     pub fn clear(&mut self) {
         self.actions.clear();
         (self.next, self.passed_over) = (0, 0);

@@ -14,7 +14,7 @@ use countersign_types::disk::Space;
 use countersign_types::dispute::{GivenUp, History};
 use countersign_types::order::Seat;
 use countersign_types::report::Kind;
-use countersign_types::wire::raft::{Entry, Slice};
+use countersign_types::wire::raft::SliceView;
 use countersign_types::wire::replica::{Action, Body, Job, Written};
 
 use super::answers::Answers;
@@ -74,11 +74,12 @@ impl Tail {
     /// Keeps the entries that a leader's slice is about to replace. Returns whether the copy has committed any of
     /// them. Raft must then not see the slice, since it takes committed entries to be the same everywhere. Nor
     /// must it while this gives `None`, because some are left to keep when the slice comes again.
+    #[inline]
     pub fn is_overruled_by(
         &mut self,
         copy: &State,
         (leader, term): (Seat, Term),
-        slice: &Slice,
+        slice: &SliceView,
         out: &mut Actions,
     ) -> Option<bool> {
         let Some(index) = Self::conflict(copy, term, slice) else { return Some(false) };
@@ -93,12 +94,13 @@ impl Tail {
     }
 
     /// The first index at which the slice contradicts this copy's log.
-    fn conflict(copy: &State, term: Term, slice: &Slice) -> Option<Index> {
+    #[inline]
+    fn conflict(copy: &State, term: Term, slice: &SliceView) -> Option<Index> {
         let log = copy.raft.log();
         if term <= log.last().term || term < copy.raft.term() || slice.after == log.last() {
             return None;
         }
-        let entries = (slice.after.index + 1..).zip(slice.entries.views::<Entry<&[u8]>>());
+        let entries = (slice.after.index + 1..).zip(slice.entries());
         let terms = entries.map_while(|(index, (entry, _))| entry.is_intact(index).then_some(entry.term));
         let mut theirs =
             (slice.after.index..=log.last().index).zip([slice.after.term].into_iter().chain(terms));
@@ -110,6 +112,7 @@ impl Tail {
 
     /// Sets aside the writes at the end of the log for which `is_dropped` holds, from the last one back, for as
     /// long as one step may take. Returns whether that was all.
+    #[cold]
     fn keep(&mut self, copy: &State, is_dropped: impl Fn(Position) -> bool, out: &mut Actions) -> bool {
         let (log, last) = (copy.raft.log(), copy.raft.log().last());
         let is_dropped =

@@ -2,14 +2,14 @@
 
 use std::hint::black_box;
 
-use countersign_raft::{Environment, Index, NextTick, Output, Position, RaftMessage, Slice, Term};
+use countersign_raft::{Environment, Index, NextTick, Output, Raft, RaftMessage, Slice, SliceView, Term};
 use countersign_types::charter::Endorsed;
 use countersign_types::disk::{DiskError, Lsn, Store};
 use countersign_types::dispute::Settlement;
 use countersign_types::order::{Seat, Shape, Statement, Step};
 use countersign_types::wire::client::{Outcome, Wanted};
 use countersign_types::wire::image::{ImageNote, Piece};
-use countersign_types::wire::replica::Body;
+use countersign_types::wire::replica::{Body, Matched, Usual, UsualRaft};
 use countersign_types::{Millis, ProcessId, Version};
 
 use super::images::Images;
@@ -18,7 +18,7 @@ pub use super::leader::Served;
 use super::scrubbing::Scrubbing;
 use super::turn::{Child, Finished, Turn};
 use crate::action::{Action, Actions};
-use crate::burden::{Burden, Hoard};
+use crate::burden::Hoard;
 use crate::env::Env;
 use crate::heat::Cost;
 use crate::leadership::Leadership;
@@ -31,12 +31,11 @@ use crate::merge::absorb;
 use crate::merge::candidate::Candidate;
 use crate::merge::steps::Poster;
 use crate::range::ahead::Ahead;
-use crate::range::answers::Match;
 use crate::range::call::Call;
 use crate::range::check::Checker;
 use crate::range::past;
 use crate::range::query::{self, Query, Read};
-use crate::range::state::{Applied, State};
+use crate::range::state::{Applied, State, Verified};
 use crate::range::tail::Tail;
 use crate::scrub::digest::Digests;
 use crate::split::Splits;
@@ -52,7 +51,7 @@ pub struct Replica {
     /// Requests that arrived between leaders.
     waiting: Vec<Call>,
     waiting_bytes: usize,
-    checker: Checker,
+    pub checker: Checker,
     consents: Consents,
     removal: Removal,
     candidate: Candidate,
@@ -75,10 +74,20 @@ pub struct Books {
     pub saved_by: u64,
     /// Its part of the node's totals.
     pub counted: Footprint,
-    /// The end of its log, when that was last put in line to be trimmed.
-    pub retained: Position,
+    /// Its log is in line to be trimmed.
+    pub is_retained: bool,
     /// The membership whose nodes the node pings.
     pub pinged: Option<Version>,
+}
+
+/// How a message's entries come.
+#[derive(Default)]
+struct Offered {
+    /// How far their sender says that the log is committed.
+    commit: Index,
+    /// As in [`Sender`] and [`EntryCheck`].
+    is_author: bool,
+    is_swamped: bool,
 }
 
 /// Its life, and its state as others see it.
@@ -121,6 +130,7 @@ impl Replica {
         self.state.raft.resign(turn.env, &mut turn.out.raft);
     }
 
+    #[inline]
     pub fn footprint(&self) -> Footprint {
         let answers = self.leader.as_ref().map_or(0, |it| it.writes.answers.bytes + it.results.bytes());
         Footprint {
@@ -180,6 +190,12 @@ impl Replica {
     /// The last index that neither a voter nor the receiver of an image may ask for.
     pub fn unwanted_through(&self) -> Index {
         self.state.raft.held_by_all().min(self.pin().unwrap_or(Index::MAX))
+    }
+
+    /// The end of the entries to drop next: half of its log, or only a little if a voter may still ask for them.
+    pub fn older_entries(&self) -> Index {
+        let (base, last) = (self.state.raft.log().base().index, self.state.raft.log().last().index);
+        self.unwanted_through().clamp(base + (last - base).div_ceil(16), base + (last - base).div_ceil(2))
     }
 
     /// Drops the applied entries through `index`. Returns false if some are not applied yet.
@@ -295,10 +311,41 @@ impl Replica {
 
 /// Messages, duties and the results of tasks.
 impl Replica {
+    #[inline]
+    pub fn handle_usual(&mut self, sender: (Seat, Term), body: &Usual, turn: &mut Turn) {
+        match *body {
+            Usual::Raft(UsualRaft::Append(ref slice)) => self.append(sender, slice, turn),
+            Usual::Raft(UsualRaft::Appended { index, commit, ready }) => {
+                self.state.raft.appended(sender, (index, commit, ready), turn.env, &mut turn.out.raft)
+            }
+            Usual::Matched(ref matched) => self.handle_matched(sender, matched, turn),
+        }
+    }
+
+    #[inline]
+    fn handle_matched(
+        &mut self,
+        (from, term): (Seat, Term),
+        matched: &Matched<impl AsRef<[u8]>>,
+        turn: &mut Turn,
+    ) {
+        let (raft, env) = (&mut self.state.raft, turn.env);
+        if let Some((commit, ready)) = matched.appended {
+            raft.appended((from, term), (matched.through, commit, ready), env, &mut turn.out.raft);
+        }
+        let is_current = raft.observe_term(term, env) && raft.leads();
+        if let Some(leader) = self.leader.as_mut().filter(|_| is_current) {
+            leader.writes.answers.note(from, matched);
+            leader.results.handle_matches(&self.state, &leader.writes.answers, env, turn.out);
+        }
+    }
+
     pub fn handle(&mut self, from: Seat, term: Term, body: Body, turn: &mut Turn) {
         let env = turn.env;
         match body {
+            Body::Raft(RaftMessage::Append(slice)) => return self.append((from, term), &slice.view(), turn),
             Body::Raft(message) => return self.step(from, term, message, turn),
+            Body::Matched(matched) => return self.handle_matched((from, term), &matched, turn),
             Body::Image(note) => return self.handle_image(from, note, turn),
             Body::AskMissed { nonce, commit, last } => {
                 return Images::give_missed(&self.state, from, nonce, (commit, last), turn);
@@ -331,13 +378,6 @@ impl Replica {
                     env,
                 );
                 leader.drive(&mut self.state, &mut self.consents, turn);
-            }
-            (Body::Matched { after, through, unchecked_through, receipts }, Some(leader)) => {
-                leader
-                    .writes
-                    .answers
-                    .note(Match { seat: from, after, through, unchecked_through }, &receipts);
-                leader.results.handle_matches(&self.state, &leader.writes.answers, env, turn.out);
             }
             (Body::Doubt(since), Some(_)) => Tail::log_doubt(&mut self.state, since, env, turn.out),
             (body, _) => self.scrubbing().handle(from, body, turn),
@@ -378,95 +418,93 @@ impl Replica {
     }
 
     fn step(&mut self, from: Seat, term: Term, message: RaftMessage, turn: &mut Turn) {
-        let (env, mut is_swamped) = (turn.env, false);
-        if let RaftMessage::Append(slice) = &message
-            && !self.may_take((from, term), slice, turn)
-        {
-            return;
-        }
         match &message {
             RaftMessage::AskStatus { .. } if term < self.state.raft.term() => self.tell_history(from, turn),
             RaftMessage::Status { nonce, status } => {
                 self.removal.handle_status(self.state.raft.me().copy, from, *nonce, status)
             }
-            RaftMessage::Append(slice) if slice.entries.is_empty() => self.checker.repeat(),
-            RaftMessage::Append(_) => {
-                self.checker.repeat();
-                self.consents.note_request(env);
-                // A full disk sits out while the others can commit without it. Otherwise the leader takes only deletes.
-                is_swamped = env.is_swamped(turn.store)
-                    || (self.state.applied() < self.state.raft.commit().index
-                        && self.state.is_whole()
-                        && env.local.memory.log > PINNED_LOG_FACTOR * env.options.log_bytes)
-                    || (env.local.disk_full && self.state.has_room(env));
-            }
             _ => {}
         }
-        let is_author = matches!(&message, RaftMessage::Append(slice) if slice.after.term == term);
-        let sender = Sender { node: from.node, is_author, is_recovering: !self.state.raft.is_ready() };
-        let burden = &mut self.burden(
-            (from, term),
-            if let RaftMessage::Append(it) = &message { it.commit } else { 0 },
-            turn,
-        );
-        let is_append = matches!(message, RaftMessage::Append(_));
-        let (own, Actions { list: out, decoded, raft, .. }) =
-            (self.consents.given.as_deref(), &mut *turn.out);
-        let (clock, applied) = (&mut self.clock, &self.state.summary);
-        let mut entries = EntryCheck {
-            from: sender,
-            own,
-            is_swamped,
-            is_stuck: false,
-            clock,
-            applied,
-            env,
-            out,
-            decoded,
-            burden,
+        let env = turn.env;
+        let step = |raft: &mut Raft<_>, check: &mut EntryCheck, out: &mut _| {
+            raft.step((from, term), message, |shape, entry| check.check(shape, entry), env, out)
         };
-        self.state.raft.step((from, term), message, |shape, entry| entries.check(shape, entry), env, raft);
-        if entries.is_stuck {
-            self.state.raft.fall_behind(from, raft);
+        if self.take_entries((from, term), Offered::default(), turn, step) {
+            self.state.raft.fall_behind(from, &mut turn.out.raft);
         }
-        self.bear(from.node, burden, turn);
-        if is_append {
-            turn.out.decoded.end_at(self.state.raft.log().last().index);
-            turn.store.prefetch(&mut turn.out.decoded.keys().take(PREFETCHED_KEYS));
+    }
+
+    fn append(&mut self, sender @ (from, term): (Seat, Term), slice: &SliceView, turn: &mut Turn) {
+        if !self.may_take(sender, slice, turn) {
+            return;
         }
+        let (env, copy) = (turn.env, &self.state);
+        self.checker.repeat();
+        if !slice.entries.is_empty() {
+            self.consents.note_request(env);
+        }
+        // A full disk sits out while the others can commit without it. Otherwise the leader takes only deletes.
+        let is_swamped = env.is_swamped(turn.store)
+            || (copy.applied() < copy.raft.commit().index
+                && copy.is_whole()
+                && env.local.memory.log > PINNED_LOG_FACTOR * env.options.log_bytes)
+            || (env.local.disk_full && copy.has_room(env));
+        let offered = Offered { commit: slice.commit, is_author: slice.after.term == term, is_swamped };
+        let append = |raft: &mut Raft<_>, check: &mut EntryCheck, out: &mut _| {
+            raft.append(sender, slice, |shape, entry| check.check(shape, entry), env, out)
+        };
+        if self.take_entries(sender, offered, turn, append) {
+            self.state.raft.fall_behind(from, &mut turn.out.raft);
+        }
+        turn.out.decoded.prefetch(turn.store);
     }
 
     fn take_missed(&mut self, sender: (Seat, Term), slice: &Slice, turn: &mut Turn) {
         // A sender that has committed less may have a tail that was overruled itself.
-        if slice.after.index <= slice.commit && !self.may_take(sender, slice, turn) {
+        if slice.after.index <= slice.commit && !self.may_take(sender, &slice.view(), turn) {
             return;
         }
         let (env, before) = (turn.env, self.state.raft.commit().index);
-        let burden = &mut self.burden(sender, slice.commit, turn);
-        let (own, Actions { list: out, decoded, raft, .. }) =
-            (self.consents.given.as_deref(), &mut *turn.out);
-        let from =
-            Sender { node: sender.0.node, is_author: false, is_recovering: !self.state.raft.is_ready() };
-        let (clock, applied) = (&mut self.clock, &self.state.summary);
-        let mut entries = EntryCheck {
-            from,
-            own,
-            is_swamped: false,
-            is_stuck: false,
-            clock,
-            applied,
-            env,
-            out,
-            decoded,
-            burden,
-        };
-        self.state.raft.take_committed(sender, slice, |shape, entry| entries.check(shape, entry), env, raft);
-        self.bear(sender.0.node, burden, turn);
+        let offered = Offered { commit: slice.commit, ..Offered::default() };
+        self.take_entries(sender, offered, turn, |raft, check, out| {
+            raft.take_committed(sender, slice, |shape, entry| check.check(shape, entry), env, out)
+        });
         self.images.note_missed(&mut self.state, before, slice, turn);
     }
 
+    /// Has Raft `take` a message, with the check for any entries in it. Returns whether the copy is stuck at one.
+    #[inline]
+    fn take_entries(
+        &mut self,
+        (from, term): (Seat, Term),
+        Offered { commit, is_author, is_swamped }: Offered,
+        Turn { env, store, out, .. }: &mut Turn,
+        take: impl FnOnce(&mut Raft<Verified>, &mut EntryCheck, &mut Vec<Output>),
+    ) -> bool {
+        let State { raft, summary, .. } = &mut self.state;
+        let burden = self.hoard.burden(commit, raft.log().last().term == term, env.room(from.node, *store));
+        let mut check = EntryCheck {
+            from: Sender { node: from.node, is_author, is_recovering: !raft.is_ready() },
+            own: self.consents.given.as_deref(),
+            is_swamped,
+            is_stuck: false,
+            clock: &mut self.clock,
+            applied: summary,
+            env,
+            out: &mut out.list,
+            decoded: &mut out.decoded,
+            burden,
+        };
+        take(raft, &mut check, &mut out.raft);
+        self.hoard.add(from.node, raft.log(), &check.burden);
+        out.work += check.burden.work;
+        check.decoded.end_at(raft.log().last().index);
+        check.is_stuck
+    }
+
     /// Not before it has kept what the slice would replace, and not if it has committed any of that.
-    fn may_take(&mut self, sender: (Seat, Term), slice: &Slice, turn: &mut Turn) -> bool {
+    #[inline]
+    fn may_take(&mut self, sender: (Seat, Term), slice: &SliceView, turn: &mut Turn) -> bool {
         let is_overruled = self.tail.is_overruled_by(&self.state, sender, slice, turn.out);
         if is_overruled == Some(true) && !self.images.is_past_catching_up() {
             // Only an image on which the voters agree can show that the sender is right.
@@ -474,16 +512,6 @@ impl Replica {
             self.images.want(&mut self.state, false, turn);
         }
         is_overruled == Some(false)
-    }
-
-    fn burden(&self, (from, term): (Seat, Term), commit: Index, turn: &Turn) -> Burden {
-        let room = turn.env.room(from.node, turn.store);
-        self.hoard.burden(commit, self.state.raft.log().last().term == term, room)
-    }
-
-    fn bear(&mut self, from: ProcessId, burden: &Burden, Turn { out, .. }: &mut Turn) {
-        self.hoard.add(from, self.state.raft.log(), burden);
-        out.work += burden.work;
     }
 
     /// Whether it may be about to apply a split, which would bring the child its data.
@@ -549,7 +577,7 @@ impl Replica {
         let (env, copy) = (turn.env, &mut self.state);
         match (duty, &mut self.leader) {
             (Duty::Tick | Duty::TickLater | Duty::TickForNotice, _) => self.tick(turn),
-            (Duty::Flush, _) => copy.raft.flush(env, &mut turn.out.raft),
+            (Duty::Flush, _) => copy.raft.flush(env, turn),
             (Duty::Apply, _) => {
                 self.check(turn);
                 self.apply(turn);
@@ -663,7 +691,8 @@ impl Replica {
 
 /// What follows from any call.
 impl Replica {
-    /// Brings the jobs into line with Raft, applies what is committed, and asks for the next call.
+    /// Brings the jobs into line with Raft, applies what is committed, and asks for the next call. Every write comes
+    /// through here several times, so each job is asked only if a field that is at hand says that it has work.
     pub fn settle(&mut self, turn: &mut Turn) {
         while let Some((node, index)) = turn.out.diverged.pop() {
             self.leader.iter_mut().for_each(|leader| leader.driver.void_consent(node, index));
@@ -674,7 +703,39 @@ impl Replica {
         if self.state.has_unapplied() && !turn.env.local.has_unapplied {
             self.apply(turn);
         }
-        self.hoard.release(self.state.applied(), self.state.raft.log());
+        if turn.out.raft.iter().any(|output| !matches!(output, Output::Send { .. })) {
+            self.follow_outputs(turn);
+        }
+        let env = turn.env;
+        if let Some(leader) = &mut self.leader {
+            leader.writes.hasten_listing(&mut self.state, env, turn.out);
+            leader.writes.answers.release(&self.state, env, turn.out, turn.outgoing);
+        }
+        if !self.waiting.is_empty() {
+            self.review_waiting(turn);
+        }
+        self.poster.post(&self.state, env);
+        let raft = &self.state.raft;
+        // A leader wants no earlier tick than this one, unless it is handing over.
+        if !(raft.leads() && self.books.queued.contains(Duty::TickLater)) || raft.is_transferring() {
+            match raft.next_tick(env) {
+                NextTick::Soon => turn.out.need(Duty::Tick),
+                NextTick::Later => turn.out.need(Duty::TickLater),
+                NextTick::ForNotice => turn.out.need(Duty::TickForNotice),
+                NextTick::Never => {}
+            }
+        }
+        if raft.needs_flush() {
+            turn.out.need(Duty::Flush);
+        }
+        if self.state.has_unapplied() {
+            turn.out.need(Duty::Apply);
+        }
+        self.hoard.release(self.state.applied(), raft.log());
+    }
+
+    #[cold]
+    fn follow_outputs(&mut self, turn: &mut Turn) {
         let (mut has_progressed, mut origin) = (false, None);
         for output in &turn.out.raft {
             match *output {
@@ -694,48 +755,45 @@ impl Replica {
             leader.drive(&mut self.state, &mut self.consents, turn);
             self.check(turn);
         }
+    }
 
-        self.leader.iter_mut().for_each(|it| it.writes.hasten_listing(&mut self.state, turn.env, turn.out));
+    #[cold]
+    fn review_waiting(&mut self, turn: &mut Turn) {
         let (env, copy) = (turn.env, &self.state);
-        if let Some(leader) = &mut self.leader {
-            leader.writes.answers.release(copy, env, turn.out);
-        }
         let is_paused = || copy.raft.leads() && Leader::pauses_writes(copy) && copy.raft.hears_majority(env);
-        let is_frozen = || self.leader.as_ref().is_some_and(|leader| leader.holds_changes(copy, env));
-        if !self.waiting.is_empty() && is_frozen() {
+        if self.leader.as_ref().is_some_and(|leader| leader.holds_changes(copy, env)) {
             turn.out.need(Duty::Tick);
-        } else if !self.waiting.is_empty() && !copy.raft.is_candidate() && !is_paused() {
+        } else if !copy.raft.is_candidate() && !is_paused() {
             self.release_waiting(turn);
-        }
-        self.poster.post(&self.state, env);
-        match self.state.raft.next_tick(env) {
-            NextTick::Soon => turn.out.need(Duty::Tick),
-            NextTick::Later => turn.out.need(Duty::TickLater),
-            NextTick::ForNotice => turn.out.need(Duty::TickForNotice),
-            NextTick::Never => {}
-        }
-        if self.state.raft.needs_flush() {
-            turn.out.need(Duty::Flush);
-        }
-        if self.state.has_unapplied() {
-            turn.out.need(Duty::Apply);
         }
     }
 
+    #[inline]
     fn follow_role(&mut self, turn: &mut Turn) {
-        let led = self.state.raft.leads().then(|| self.state.raft.term());
-        if let Some(deposed) = self.leader.take_if(|leader| Some(leader.term) != led) {
+        if self.leader.as_ref().map(|leader| leader.term)
+            != self.state.raft.leads().then(|| self.state.raft.term())
+        {
+            self.change_role(turn);
+        }
+    }
+
+    #[cold]
+    fn change_role(&mut self, turn: &mut Turn) {
+        if let Some(deposed) = self.leader.take() {
             self.tail.note_deposed(deposed.term, &deposed.writes.answers);
             deposed.interrupt(turn);
             turn.out.need(Duty::Tick);
         }
-        if led.is_some() && self.leader.is_none() {
-            self.leader = Some(Box::new(Leader::new(&self.state, turn)));
-        }
+        self.leader = self.state.raft.leads().then(|| Box::new(Leader::new(&self.state, turn)));
     }
 
+    #[inline]
     fn check(&mut self, turn: &mut Turn) {
-        match self.checker.check(&mut self.state, turn.store, turn.env, turn.out) {
+        let copy = &mut self.state;
+        if copy.ahead.through == copy.raft.log().last() && copy.is_whole() && !turn.env.local.is_replaying {
+            return;
+        }
+        match self.checker.check(copy, turn.store, turn.env, turn.out) {
             Ok(fetch) => turn.spawn(fetch, Finished::Fetched),
             Err(error) => {
                 // Its results are lost, and it may be called again before the node stops.

@@ -1,15 +1,17 @@
 //! What a copy is given when it is called, and where its results go.
 
-use countersign_raft::{Index, Slice, Term};
+use countersign_raft::{Index, Output, Outputs, Slice, SliceView, Term};
 use countersign_types::disk::Store;
 use countersign_types::dispute::{Disclosure, GivenUp};
 use countersign_types::order::Seat;
 use countersign_types::wire::image::Piece;
+use countersign_types::wire::replica::{Note, Usual, UsualRaft};
 use countersign_types::{CopyId, Peer, RangeId};
 
 use crate::action::Actions;
 use crate::env::Env;
 use crate::gauge::Gauged;
+use crate::outgoing::Outgoing;
 use crate::range::call::Call;
 use crate::range::check::Fetched;
 use crate::range::expiry::Expired;
@@ -27,6 +29,8 @@ pub struct Turn<'a> {
     pub env: &'a Env,
     pub store: &'a mut dyn Store,
     pub out: &'a mut Actions,
+    /// For what every write sends. Whatever must wait for the disk is an action.
+    pub outgoing: &'a mut Outgoing,
     pub spawned: &'a mut Spawned,
     pub background: &'a mut Background<Done>,
     /// The copy that is called.
@@ -43,6 +47,12 @@ pub struct Spawned {
     pub released: Vec<Call>,
     /// The range has gone on without entries that the copy had committed, so it must begin again.
     pub is_overruled: bool,
+}
+
+impl Spawned {
+    pub fn is_empty(&self) -> bool {
+        self.children.is_empty() && self.absorbed.is_empty() && self.released.is_empty() && !self.is_overruled
+    }
 }
 
 /// The upper half of a split.
@@ -91,6 +101,7 @@ pub enum Finished {
 
 impl Turn<'_> {
     /// The task sees the store as it is at this moment, before any further entry is applied.
+    #[inline]
     pub fn spawn<T: 'static>(
         &mut self,
         task: Option<Task<T>>,
@@ -100,5 +111,18 @@ impl Turn<'_> {
             let (range, copy) = self.owner;
             self.background.spawn(self.store, task.map(move |found| Done::Replica(range, copy, wrap(found))));
         }
+    }
+}
+
+impl Outputs for Turn<'_> {
+    #[inline]
+    fn push(&mut self, output: Output) {
+        self.out.raft.push(output);
+    }
+
+    #[inline]
+    fn append(&mut self, to: Seat, term: Term, slice: SliceView) {
+        let ((range, from), body) = (self.owner, Usual::Raft(UsualRaft::Append(slice)));
+        self.outgoing.note(to.node, &Note { range, from, to: to.copy, term, body });
     }
 }

@@ -137,6 +137,7 @@ impl Results {
     }
 
     /// Counts the followers that got the leader's result for the entry in dispute, if there is one.
+    #[inline]
     pub fn handle_matches(&mut self, copy: &State, answers: &Answers, env: &Env, out: &mut Actions) {
         let Some((case, hash)) = &mut self.dissent else { return };
         let index = case.poll.index;

@@ -74,7 +74,7 @@ impl MissedLogs {
         if stretch.is_given_up || stretch.through >= wanted {
             return false;
         }
-        let (slice, last) = log.committed(after.max(stretch.through), applied, MISSED_ROW_BYTES);
+        let (slice, last) = log.slice(after.max(stretch.through), applied, MISSED_ROW_BYTES, applied);
         let row = codec::encode(&slice);
         env.budgets.charge(Class::Upkeep, WRITE_WORK + bytes_work(row.len()));
         store.write(Space::Kept, &key(range, last), Some(&row));

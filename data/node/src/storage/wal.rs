@@ -2,13 +2,21 @@
 
 use std::collections::VecDeque;
 
-use countersign_raft::{Log, Unwritten};
+use countersign_raft::{Log, Position, Unwritten};
 use countersign_types::disk::{DiskError, Lsn, Progress, RunPage, Wal};
 use countersign_types::wire::replica::Note;
 use countersign_types::{CopyId, Millis, ProcessId, RangeId, codec};
+use serde::Serialize;
 
 use super::record::{LogRecord, Record};
 use crate::limits::*;
+
+/// `N` stands for a note's encoding.
+pub enum Promise<N> {
+    Note(ProcessId, N),
+    /// A leader's own entries are durable through this one.
+    Written(RangeId, CopyId, Position),
+}
 
 pub struct SharedWal {
     wal: Box<dyn Wal>,
@@ -16,7 +24,10 @@ pub struct SharedWal {
     pub page: Option<(Box<dyn RunPage>, Progress)>,
     /// Since when it has had unsynced records and made no progress.
     pub waiting_since: Option<Millis>,
-    promises: VecDeque<(Lsn, ProcessId, Note)>,
+    promises: VecDeque<(Lsn, Promise<usize>)>,
+    /// The encodings of the notes among those, after the bytes of some that are released.
+    promised: Vec<u8>,
+    released_bytes: usize,
     /// Room to encode in, which holds nothing between uses.
     scratch: Vec<u8>,
 }
@@ -29,6 +40,8 @@ impl SharedWal {
             page: None,
             waiting_since: None,
             promises: VecDeque::new(),
+            promised: Vec::new(),
+            released_bytes: 0,
             scratch: Vec::new(),
         }
     }
@@ -55,8 +68,15 @@ impl SharedWal {
     }
 
     /// Keeps a note until all that has been appended is durable.
-    pub fn hold(&mut self, to: ProcessId, note: Note) {
-        self.promises.push_back((self.end(), to, note));
+    #[inline]
+    pub fn hold(&mut self, to: ProcessId, note: &Note<impl Serialize>) {
+        let before = self.promised.len();
+        codec::encode_into(note, &mut self.promised);
+        self.promises.push_back((self.end(), Promise::Note(to, self.promised.len() - before)));
+    }
+
+    pub fn hold_written(&mut self, range: RangeId, copy: CopyId, last: Position) {
+        self.promises.push_back((self.end(), Promise::Written(range, copy, last)));
     }
 
     /// Learns what is durable. Returns how long that took, if there is more than before.
@@ -75,8 +95,20 @@ impl SharedWal {
         Ok(self.wal.synced()? >= self.end())
     }
 
-    pub fn pop_released(&mut self) -> Option<(ProcessId, Note)> {
-        self.promises.pop_front_if(|(lsn, ..)| *lsn <= self.synced).map(|(_, to, note)| (to, note))
+    #[inline]
+    pub fn pop_released(&mut self) -> Option<Promise<&[u8]>> {
+        match self.promises.pop_front_if(|(lsn, _)| *lsn <= self.synced) {
+            Some((_, Promise::Note(to, bytes))) => {
+                self.released_bytes += bytes;
+                Some(Promise::Note(to, &self.promised[self.released_bytes - bytes..self.released_bytes]))
+            }
+            Some((_, Promise::Written(range, copy, last))) => Some(Promise::Written(range, copy, last)),
+            None => {
+                self.promised.drain(..std::mem::take(&mut self.released_bytes));
+                self.promised.shrink_to(BATCH_BYTES.max(2 * self.promised.len()));
+                None
+            }
+        }
     }
 
     /// Starts to sync what has been appended.

@@ -101,7 +101,7 @@ pub fn answer(copy: &State, (commit, last): (Index, Index), stored: Option<Slice
     let (log, own_commit) = (copy.raft.log(), copy.raft.commit().index);
     let mut slice = stored.unwrap_or_else(|| {
         let max_bytes = if log.base().index <= last { slice_bytes(env) } else { 0 };
-        log.committed(commit, own_commit, max_bytes).0
+        log.slice(commit, own_commit, max_bytes, own_commit).0
     });
     let is_intact = |(index, (entry, _)): (Index, (Entry<&[u8]>, _))| entry.is_intact(index);
     if slice.after.index > last || !(slice.after.index + 1..).zip(slice.entries.views()).all(is_intact) {

@@ -91,8 +91,8 @@ impl Duties {
         self.0 &= !(1 << duty as u32);
     }
 
-    pub fn covers(self, others: Self) -> bool {
-        others.0 & !self.0 == 0
+    pub fn contains(self, duty: Duty) -> bool {
+        self.0 & 1 << duty as u32 != 0
     }
 }
 
@@ -113,6 +113,7 @@ pub struct Scheduler {
 
 impl Scheduler {
     /// Queues the range for each of the `wanted` duties for which it is not `queued` already.
+    #[inline]
     pub fn request(&mut self, range: RangeId, wanted: Duties, queued: &mut Duties, now: Millis) {
         let mut new = wanted.0 & !queued.0;
         queued.0 |= new;

@@ -39,7 +39,7 @@ impl Rig {
             Slice { after, entries: vec![entry].into(), commit: after.index + 1, held: 0, oldest: true };
         let mut sent = self.tell(self.shape.voters[1], after.term, [Body::Raft(RaftMessage::Append(slice))]);
         sent.extend(self.turn(|_, _, _| {}));
-        let last = |body| if let Body::Matched { mut receipts, .. } = body { receipts.pop() } else { None };
+        let last = |body| if let Body::Matched(matched) = body { matched.receipts().last() } else { None };
         bodies(sent).into_iter().filter_map(last).find(|(index, _)| *index > after.index).map(|(_, tag)| tag)
     }
 }

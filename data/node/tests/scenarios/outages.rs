@@ -3,8 +3,7 @@
 use countersign_node::Options;
 use countersign_types::command::Op;
 use countersign_types::disk::{Space, Store};
-use countersign_types::wire::raft::RaftMessage;
-use countersign_types::wire::replica::{Body, Note, ReplicaMessage};
+use countersign_types::wire::replica::{Note, ReplicaMessage};
 use countersign_types::{Message, ProcessId, Span, codec};
 use rand::{RngExt, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
@@ -103,7 +102,7 @@ fn a_new_leader_takes_no_write_until_it_has_applied_an_entry_of_its_own() {
     let [leader, heir, third] = cluster.voters();
     cluster.write("a");
     let before = cluster.copy(heir, FIRST).unwrap().last;
-    let is_ack = |note: Note| matches!(note.body, Body::Raft(RaftMessage::Appended { .. }));
+    let is_ack = |note: Note| note.body.appended().is_some();
     cluster.lose(move |sent| match &sent.message {
         Message::Replica(ReplicaMessage::Notes { notes, .. }) => {
             sent.from.id == third && notes.iter().any(is_ack)

@@ -10,7 +10,7 @@ use countersign_types::sessions::Sessions;
 use countersign_types::wire::client::{ClientMessage, Outcome, Response};
 use countersign_types::wire::image::{ImageNote, Manifest, Offer};
 use countersign_types::wire::raft::{Position, RaftMessage, Slice};
-use countersign_types::wire::replica::{Body, Note, ReplicaMessage};
+use countersign_types::wire::replica::{Body, Matched, Note, ReplicaMessage, spell_receipt};
 use countersign_types::wire::write::{Sealed, push_tag};
 use countersign_types::{Bytes, Hash, Message, Peer, ProcessId, RangeId, Role, Span, codec};
 use rand::RngExt;
@@ -272,11 +272,13 @@ impl World<'_> {
                 let offer = pick(&mut self.random, &[Offer::NoData, Offer::Behind, Offer::Hashing, manifest]);
                 vec![Body::Image(ImageNote::Offer { nonce, commit, offer })]
             }
-            Body::Matched { after, through, mut receipts, .. }
-                if self.tells(Lie::FalseWitness, "lie: false witness") =>
-            {
-                receipts.iter_mut().for_each(|(_, tag)| tag.0[0] ^= 1);
-                vec![Body::Matched { after, through, unchecked_through: 0, receipts }]
+            Body::Matched(matched) if self.tells(Lie::FalseWitness, "lie: false witness") => {
+                let mut receipts = Vec::new();
+                for (index, mut tag) in matched.receipts() {
+                    tag.0[0] ^= 1;
+                    receipts.extend(spell_receipt(index, tag));
+                }
+                vec![Body::Matched(Matched { unchecked_through: 0, receipts: receipts.into(), ..matched })]
             }
             Body::Digest(mut digest) if self.tells(Lie::FalseWitness, "lie: false witness") => {
                 (digest.hash, digest.is_checked) = (Hash(self.random.random()), true);

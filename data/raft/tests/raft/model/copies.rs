@@ -357,9 +357,11 @@ impl Copies {
                     let sent = copy.carry_out(outputs);
                     (copy, sent)
                 };
-                return runs_of(&source.log().committed(0, source.commit().index, usize::MAX).0)
-                    .map(take)
-                    .collect();
+                return runs_of(
+                    &source.log().slice(0, source.commit().index, usize::MAX, source.commit().index).0,
+                )
+                .map(take)
+                .collect();
             }
             Input::StopWaiting if !copy.is_old_unnoticed && !copy.is_unknown => {
                 copy.tick(&View { others_are_lost: true, silent: Nodes(!0), ..*CALM })
