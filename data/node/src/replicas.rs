@@ -82,9 +82,7 @@ impl Replicas {
 
     /// The range for a command. `hint` is right unless the router's map lacks a split.
     pub fn route(&self, hint: RangeId, route: Route<'_>) -> Option<RangeId> {
-        let fits = |range: &RangeId| {
-            self.state(*range).is_some_and(|it| it.owns_keys() && route.lies_in(&it.shape().span))
-        };
+        let fits = |range: &RangeId| self.state(*range).is_some_and(|it| it.holds(route));
         if fits(&hint) {
             return Some(hint);
         }

@@ -43,6 +43,8 @@ pub struct Server {
     heavy: Backlog,
     /// The reads that tasks are answering. A router sends a slow one again, which must not start it again.
     answering: BTreeSet<(Peer, u64, bool)>,
+    /// Room for the reads that are prefetched together.
+    chunk: Vec<Request>,
 }
 
 fn respond(executor: &mut Executor, call: &Call, outcome: Outcome) {
@@ -71,6 +73,7 @@ impl Server {
         !self.light.calls.is_empty() || !self.heavy.calls.is_empty()
     }
 
+    /// Answers at once the reads that are quick, which is nearly all. Only the others become calls.
     pub fn handle(
         &mut self,
         executor: &mut Executor,
@@ -78,36 +81,43 @@ impl Server {
         (session, floor): (u64, u64),
         requests: &Packed<Request>,
     ) {
-        let may_write = executor.env.role(from.id) == Some(Role::Router);
+        let is_router = executor.env.role(from.id) == Some(Role::Router);
+        let key = &executor.env.key_with(from.id).unwrap_or_default();
         let (mut requests, mut chunk) =
-            (requests.batch(MAX_REQUEST_MEMORY_BYTES).peekable(), Vec::with_capacity(PREFETCHED_ITEMS));
-        while requests.peek().is_some() {
+            (requests.batch(MAX_REQUEST_MEMORY_BYTES), std::mem::take(&mut self.chunk));
+        loop {
             chunk.extend(requests.by_ref().take(PREFETCHED_ITEMS));
             if self.light.calls.is_empty() {
-                prefetch(executor, chunk.iter().map(|request: &Request| (request.range, &request.command)));
+                prefetch(executor, chunk.iter().map(|request| (request.range, &request.command)));
             }
-            for Request { number, range, reply_room, wanted, command } in chunk.drain(..) {
-                let refusal = command.writes().then(|| "a write must be sealed".into());
-                if let Some(reason) = kv::check(&command).err().or(refusal) {
+            for &mut Request { number, range, reply_room, wanted, ref mut command } in &mut chunk {
+                let refusal = || command.writes().then(|| "a write must be sealed".into());
+                if let Some(reason) = kv::check(command).err().or_else(refusal) {
                     executor.services.outgoing.respond(from, number, Outcome::Invalid(reason));
-                } else {
-                    if !may_write {
-                        let read = |range| Act::new(ActKind::Read { by: from.id, session }, range);
-                        executor
-                            .actions
-                            .acts
-                            .extend(executor.replicas.route(range, command.route()).map(read));
-                    }
-                    let call = Call::new(
-                        from,
-                        Ticket { session, number, floor },
-                        reply_room,
-                        wanted,
-                        command,
-                        &executor.env.budgets,
-                    );
+                    continue;
+                }
+                if !is_router {
+                    let read = |range| Act::new(ActKind::Read { by: from.id, session }, range);
+                    executor.actions.acts.extend(executor.replicas.route(range, command.route()).map(read));
+                }
+                let mut left = Query::Unfit;
+                if self.has_room(executor, Class::Light) {
+                    let read = Read { command, wanted, reply_room, key, is_fetched: false };
+                    let Some(query) = answer(executor, range, (from, number), &read) else { continue };
+                    left = query;
+                }
+                // Any command will do in its place, since the chunk is about to be cleared.
+                let command = std::mem::replace(command, Command::Import { items: Vec::new() });
+                let ticket = Ticket { session, number, floor };
+                let call = Call::new(from, ticket, reply_room, wanted, command, &executor.env.budgets);
+                if let Some(call) = self.read_later(executor, range, call, left) {
                     self.submit(executor, range, call);
                 }
+            }
+            let is_last = chunk.len() < PREFETCHED_ITEMS;
+            chunk.clear();
+            if is_last {
+                return self.chunk = chunk;
             }
         }
     }
@@ -194,8 +204,12 @@ impl Server {
         self.backlog(call.class).bytes -= call.weight();
     }
 
+    fn has_room(&mut self, executor: &Executor, class: Class) -> bool {
+        executor.env.budgets.allows(class) && self.backlog(class).calls.is_empty()
+    }
+
     fn submit(&mut self, executor: &mut Executor, hint: RangeId, call: Call) {
-        if executor.env.budgets.allows(call.class) && self.backlog(call.class).calls.is_empty() {
+        if self.has_room(executor, call.class) {
             self.dispatch(executor, hint, call);
         } else if self.reserve(executor, &call, None) {
             self.backlog(call.class).calls.push_back((hint, call));
@@ -209,15 +223,11 @@ impl Server {
         };
         if matches!(call.wanted, Wanted::Claim | Wanted::Opinion) {
             let key = executor.env.key_with(call.from.id).unwrap_or_default();
-            match read(executor, range, call.as_read(&key)) {
-                Some(Query::Done(outcome)) => {
-                    count_read(executor, &call);
-                    return executor.services.outgoing.respond(call.from, call.ticket.number, outcome);
-                }
-                Some(Query::Cold) => return self.fetch(executor, range, call),
-                Some(Query::Slow(queue, read)) => return self.read_slowly(executor, call, queue, read),
-                None if call.wanted == Wanted::Opinion => return respond(executor, &call, Outcome::NotHere),
-                None => {}
+            let left = answer(executor, range, (call.from, call.ticket.number), &call.as_read(&key));
+            match left.and_then(|left| self.read_later(executor, range, call, left)) {
+                Some(unfit) if unfit.wanted == Wanted::Claim => call = unfit,
+                Some(unfit) => return respond(executor, &unfit, Outcome::NotHere),
+                None => return,
             }
         }
         match executor.ask(range, |replica, turn| replica.serve(&mut call, turn)) {
@@ -229,6 +239,22 @@ impl Server {
             Some(Served::Write(Attempt::Blocked(Blocked::Costly))) => self.postpone(executor, range, call),
             Some(Served::Write(Attempt::Blocked(Blocked::Cold))) => self.fetch(executor, range, call),
         }
+    }
+
+    /// Starts the task that a read needs. Returns the call if it needs none, since its copy could not answer it.
+    fn read_later(
+        &mut self,
+        executor: &mut Executor,
+        range: RangeId,
+        call: Call,
+        left: Query,
+    ) -> Option<Call> {
+        match left {
+            Query::Cold => self.fetch(executor, range, call),
+            Query::Slow(queue, read) => self.read_slowly(executor, call, queue, read),
+            Query::Done(_) | Query::Unfit => return Some(call),
+        }
+        None
     }
 
     /// Puts off a request that has done all that one step may. A heavy one keeps its place, since it may be
@@ -271,7 +297,7 @@ impl Server {
             self.answering.insert(name(&call));
             let key = executor.env.key_with(call.from.id).unwrap_or_default();
             executor.spawn(Task::new(queue, move |rows| {
-                let outcome = read(call.as_read(&key), rows)?;
+                let outcome = read(&call.as_read(&key), rows)?;
                 let response = codec::encode(&Response { number: call.ticket.number, outcome });
                 Ok(Done::Read(call, response))
             }));
@@ -281,33 +307,37 @@ impl Server {
     pub fn handle_read(&mut self, executor: &mut Executor, call: Call, response: &[u8]) {
         self.release(&call);
         self.answering.remove(&name(&call));
-        count_read(executor, &call);
+        executor.stats().reads += u64::from(call.wanted == Wanted::Claim);
         executor.services.outgoing.respond_encoded(call.from, response);
     }
 }
 
-/// A copy's claim or opinion, if it is in a position to give one.
-fn read(executor: &mut Executor, range: RangeId, read: Read) -> Option<Query> {
+/// Sends the claim or the opinion of this very range, or else returns what stands in the way.
+#[inline(always)]
+fn answer(executor: &mut Executor, range: RangeId, (to, number): (Peer, u64), read: &Read) -> Option<Query> {
     let Executor { env, replicas, services, actions, fault, .. } = executor;
-    let replica = replicas.get_mut(range)?;
+    env.budgets.charge(Class::Light, 1);
+    let Some(replica) = replicas.get_mut(range).filter(|it| it.state.holds(read.command.route())) else {
+        return Some(Query::Unfit);
+    };
     let query = replica.read(read, &mut *services.store, env, actions);
-    services.scheduler.request(
-        range,
-        std::mem::take(&mut actions.duties),
-        &mut replica.books.queued,
-        env.now(),
-    );
-    // The node stops without sending anything.
-    query.map_err(|error| fault.get_or_insert(error)).ok()?
+    let duties = std::mem::take(&mut actions.duties);
+    services.scheduler.request(range, duties, &mut replica.books.queued, env.now());
+    match query {
+        Ok(Query::Done(outcome)) => {
+            actions.stats.reads += u64::from(read.wanted == Wanted::Claim);
+            services.outgoing.respond(to, number, outcome)
+        }
+        Ok(left) => return Some(left),
+        // The node stops without sending anything.
+        Err(error) => _ = fault.get_or_insert(error),
+    }
+    None
 }
 
 /// What a read's attempts at one node have in common.
 fn name(call: &Call) -> (Peer, u64, bool) {
     (call.from, call.ticket.number, call.wanted == Wanted::Opinion)
-}
-
-fn count_read(executor: &mut Executor, call: &Call) {
-    executor.stats().reads += u64::from(call.wanted != Wanted::Opinion);
 }
 
 fn prefetch<'a>(
@@ -317,10 +347,17 @@ fn prefetch<'a>(
     if commands.len() > 1 {
         executor.replicas.prefetch(commands.clone().map(|(range, command)| (range, command.writes())));
         let mut keys = SmallVec::<[&[u8]; PREFETCHED_KEYS]>::new();
-        // A plain `SET` reads nothing.
-        for op in commands.flat_map(|(_, command)| command.ops()).filter(|op| !matches!(op, Op::Set { .. })) {
-            op.keys().take(PREFETCHED_KEYS - keys.len()).for_each(|key| keys.push(key));
+        for (_, command) in commands {
+            for op in command.ops() {
+                match op {
+                    _ if keys.len() == PREFETCHED_KEYS => break,
+                    Op::Get { key } => keys.push(key),
+                    // It reads nothing.
+                    Op::Set { .. } => {}
+                    _ => keys.extend(op.keys().take(PREFETCHED_KEYS - keys.len()).map(|key| &key[..])),
+                }
+            }
         }
-        executor.services.store.prefetch(&mut keys.into_iter());
+        executor.services.store.prefetch(&mut keys.iter().copied());
     }
 }

@@ -52,6 +52,7 @@ pub struct Request<C = Command> {
     /// It comes first, so that the rest of a read's encoding serves for its opinion too.
     pub wanted: Wanted,
     /// Grows within a session, from the Unix time in microseconds at its start. A retry keeps its number.
+    #[serde(with = "codec::fixed")]
     pub number: u64,
     /// Where the router's map puts the command. The node goes by the key if that is out of date.
     pub range: RangeId,
@@ -76,6 +77,7 @@ pub enum Wanted {
 
 /// What a copy's reply to a read rests on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "Words", into = "Words")]
 pub struct Basis {
     pub range: RangeId,
     pub term: Term,
@@ -87,6 +89,30 @@ pub struct Basis {
     pub rests_on: Index,
     /// In a claim, the half votes that the leader lacks of a quorum. In an opinion, the follower's own.
     pub votes: u8,
+}
+
+/// A [`Basis`] in whole words, which take a fifth of the work of six numbers of varying length.
+#[derive(Serialize, Deserialize)]
+struct Words(
+    #[serde(with = "codec::fixed")] u64,
+    #[serde(with = "codec::fixed")] Term,
+    #[serde(with = "codec::fixed")] Index,
+    #[serde(with = "codec::fixed")] Index,
+    u8,
+);
+
+impl From<Basis> for Words {
+    #[inline]
+    fn from(Basis { range, term, version, index, rests_on, votes }: Basis) -> Self {
+        Self(u64::from(range.0) << 32 | u64::from(version), term, index, rests_on, votes)
+    }
+}
+
+impl From<Words> for Basis {
+    #[inline]
+    fn from(Words(both, term, index, rests_on, votes): Words) -> Self {
+        Self { range: RangeId((both >> 32) as u32), term, version: both as u32, index, rests_on, votes }
+    }
 }
 
 /// The versions of a reply that a follower vouches for: one, unless its rows are being written. It has none if the
@@ -109,6 +135,7 @@ impl Fingerprint {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Response {
+    #[serde(with = "codec::fixed")]
     pub number: u64,
     pub outcome: Outcome,
 }

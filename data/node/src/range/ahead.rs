@@ -8,7 +8,7 @@ use std::hash::BuildHasher;
 use std::sync::Arc;
 
 use countersign_raft::{Index, Position, Term};
-use countersign_types::command::{Command, Effect, Reply};
+use countersign_types::command::{Command, Effect, Op, Reply};
 use countersign_types::disk::{DiskError, Rows, Space, Visit};
 use countersign_types::dispute::DisputeStep;
 use countersign_types::sessions::{self, Sessions, Ticket};
@@ -42,12 +42,15 @@ pub enum Outcome {
 struct Place {
     hash: u64,
     index: Index,
-    effect: usize,
+    effect: u32,
+    /// No earlier write to the row was among them when this one came.
+    is_first: bool,
 }
 
 impl Place {
     fn is_of(&self, hash: u64, space: Space, key: &[u8], effects: &[Effect]) -> bool {
-        self.hash == hash && effects[self.effect].space == space && effects[self.effect].key == key
+        let effect = || &effects[self.effect as usize];
+        self.hash == hash && effect().space == space && effect().key == key
     }
 }
 
@@ -85,7 +88,7 @@ impl Ahead {
     }
 
     fn effect(&self, place: &Place) -> &Effect {
-        &effects_at(&self.outcomes, self.through.index, place.index)[place.effect]
+        &effects_at(&self.outcomes, self.through.index, place.index)[place.effect as usize]
     }
 
     fn find(&self, space: Space, key: &[u8]) -> Option<&Place> {
@@ -148,11 +151,12 @@ impl Ahead {
         self.outcomes.push_back((term, outcome));
         let Self { outcomes, newest, hasher, .. } = self;
         for (effect, Effect { space, key, .. }) in effects_at(outcomes, index, index).iter().enumerate() {
-            let place = Place { hash: hasher.hash_one(key), index, effect };
+            let place = Place { hash: hasher.hash_one(key), index, effect: effect as u32, is_first: true };
             let is_same = |older: &Place| {
                 older.is_of(place.hash, *space, key, effects_at(outcomes, index, older.index))
             };
-            newest.entry(place.hash, is_same, |place| place.hash).insert(place);
+            let entry = newest.entry(place.hash, is_same, |place| place.hash);
+            entry.and_modify(|older| *older = Place { is_first: false, ..place }).or_insert(place);
         }
     }
 
@@ -227,6 +231,13 @@ impl Ahead {
         let (mut through, mut changes) = (self.through.index - self.outcomes.len() as Index, Vec::new());
         let last = self.purges.first().map_or(self.through.index, |(index, _)| index - 1);
         let (keys, mut searched) = (countersign_kv::command_keys(read).max(1), 0);
+        let places = || read.ops().iter().flat_map(Op::keys).filter_map(|key| self.find(Space::Data, key));
+        let is_small = !read.ops().is_empty() && keys * keys <= work_max * SEARCHED_PER_WORK;
+        if is_small && places().all(|place| place.is_first && place.index <= last) {
+            changes.extend(places().map(|place| (place.index, self.effect(place).clone())));
+            changes.sort_by_key(|(index, _)| *index);
+            return (changes, last);
+        }
         while through < last {
             let effects = effects_at(&self.outcomes, self.through.index, through + 1);
             searched += 1 + keys * effects.len();

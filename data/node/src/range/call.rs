@@ -77,9 +77,10 @@ impl Call {
 }
 
 /// Refuses a reply for which the router has set too little aside, so that its window is a true bound.
+#[inline]
 pub fn needs_room(reply: &Reply, room: u32) -> Option<Outcome> {
     let bytes = u32::try_from(kv::reply_bytes(reply)).unwrap_or(u32::MAX);
-    (bytes > room).then_some(Outcome::NeedsRoom(bytes))
+    if bytes > room { Some(Outcome::NeedsRoom(bytes)) } else { None }
 }
 
 /// The most work that a command makes the loop do. A read that turns out to be large goes to the background.

@@ -12,7 +12,7 @@ use countersign_types::command::{Command, Effect, Op, Reply};
 use countersign_types::disk::{DiskError, Queue, Rows, Space, Store, Visit};
 use countersign_types::order::half_votes;
 use countersign_types::seal::{Key, Tag};
-use countersign_types::wire::client::{Basis, Fingerprint, Outcome, Wanted};
+use countersign_types::wire::client::{Basis, Fingerprint, Opinion, Outcome, Wanted};
 use countersign_types::wire::replica::LongRead;
 use countersign_types::{Bytes, Hash, Span, snapshot};
 
@@ -25,7 +25,6 @@ use crate::work::background::Task;
 use crate::work::budget::{Blocked, Class, Metered, bytes_work};
 
 /// A request for a claim or an opinion.
-#[derive(Clone, Copy)]
 pub struct Read<'a> {
     pub command: &'a Command,
     pub wanted: Wanted,
@@ -36,7 +35,7 @@ pub struct Read<'a> {
     pub is_fetched: bool,
 }
 
-pub type SlowRead = Box<dyn FnOnce(Read, &mut dyn Rows) -> Result<Outcome, DiskError> + Send>;
+pub type SlowRead = Box<dyn FnOnce(&Read, &mut dyn Rows) -> Result<Outcome, DiskError> + Send>;
 
 pub enum Query {
     Done(Outcome),
@@ -44,21 +43,27 @@ pub enum Query {
     Cold,
     /// It must be evaluated in the background, against the store as it is now.
     Slow(Queue, SlowRead),
+    /// The copy is in no position to answer it.
+    Unfit,
 }
 
 impl Read<'_> {
-    #[inline]
-    fn testify(self, reply: Reply, basis: Basis) -> Outcome {
+    #[inline(always)]
+    fn testify(&self, reply: Reply, basis: Basis) -> Outcome {
         match self.wanted {
             // The leader will refuse such a reply too, and the router will ask both again.
-            Wanted::Opinion => needs_room(&reply, self.reply_room.max(ALWAYS_HASHED_BYTES))
-                .unwrap_or_else(|| Outcome::Opinion([(self.key.fingerprint(&reply), basis)].into())),
-            _ => needs_room(&reply, self.reply_room).unwrap_or(Outcome::Claim(reply, basis)),
+            Wanted::Opinion => {
+                needs_room(&reply, self.reply_room.max(ALWAYS_HASHED_BYTES)).unwrap_or_else(|| {
+                    Outcome::Opinion(Opinion::from_buf([(self.key.fingerprint(&reply), basis)]))
+                })
+            }
+            _ => needs_room(&reply, self.reply_room).unwrap_or_else(|| Outcome::Claim(reply, basis)),
         }
     }
 }
 
 /// A leader's or a follower's, for a reply as of `index`.
+#[inline(always)]
 pub fn basis(copy: &State, index: Index) -> Basis {
     let (shape, me) = (copy.latest(), copy.raft.me().node);
     let own = if shape.has_voter(me) { half_votes(shape.joint, me) } else { 0 };
@@ -67,9 +72,10 @@ pub fn basis(copy: &State, index: Index) -> Basis {
 }
 
 /// Evaluates a read against what is applied, with `changes` laid over that.
+#[inline(always)]
 pub fn query(
     copy: &State,
-    read: Read,
+    read: &Read,
     changes: &[(Index, Effect)],
     basis: Basis,
     store: &mut dyn Store,
@@ -77,14 +83,16 @@ pub fn query(
 ) -> Result<Query, DiskError> {
     let (bounds, tombstones_max) = (&copy.shape().span, env.options.piece_bytes / ITEM_OVERHEAD_BYTES);
     let mut rows = Metered::new(store, env.budgets.step_work(Class::Light), read.is_fetched);
-    let reply = kv::read(read.command, bounds, tombstones_max, &mut Changed(changes, &mut rows));
+    let rows_as_of: &mut dyn Rows =
+        if changes.is_empty() { &mut rows } else { &mut Changed(changes, &mut rows) };
+    let reply = kv::read(read.command, bounds, tombstones_max, rows_as_of);
     env.budgets.charge(Class::Light, rows.work);
     Ok(match rows.blocked {
         None => Query::Done(read.testify(reply?, basis)),
         Some(Blocked::Cold) if matches!(read.command, Command::One(Op::Get { .. })) => Query::Cold,
         Some(_) => {
             let (bounds, changes) = (bounds.clone(), changes.to_vec());
-            let slow = move |read: Read, rows: &mut dyn Rows| {
+            let slow = move |read: &Read, rows: &mut dyn Rows| {
                 let reply = kv::read(read.command, &bounds, tombstones_max, &mut Changed(&changes, rows))?;
                 Ok(read.testify(reply, basis))
             };
@@ -93,12 +101,24 @@ pub fn query(
     })
 }
 
-/// A follower's versions of the reply. The newest is always among them, and older ones as far as they are quick.
-pub fn opinion(copy: &State, read: Read, store: &mut dyn Store, env: &Env) -> Result<Query, DiskError> {
-    let mut basis = basis(copy, copy.ahead.through.index);
-    if !copy.ahead.touches(read.command) {
-        return query(copy, read, &[], basis, store, env);
+/// A follower's reply, as of the last entry that it has evaluated.
+#[inline(always)]
+pub fn opinion(copy: &State, read: &Read, store: &mut dyn Store, env: &Env) -> Result<Query, DiskError> {
+    let basis = basis(copy, copy.ahead.through.index);
+    match copy.ahead.touches(read.command) {
+        true => versions(copy, read, basis, store, env),
+        false => query(copy, read, &[], basis, store, env),
     }
+}
+
+/// The newest is always among them, and older ones as far as they are quick.
+fn versions(
+    copy: &State,
+    read: &Read,
+    mut basis: Basis,
+    store: &mut dyn Store,
+    env: &Env,
+) -> Result<Query, DiskError> {
     let (work_max, began) = (env.budgets.step_work(Class::Light), env.budgets.total());
     let (changes, through) = copy.ahead.changes(read.command, work_max, &env.budgets);
     let stops = copy.ahead.stops().chain([copy.applied()]);

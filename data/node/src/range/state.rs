@@ -8,7 +8,7 @@ use countersign_chain::VerifiedStep;
 use countersign_kv as kv;
 use countersign_raft::{Data, Environment, Index, Raft};
 use countersign_rules::step::{self, Stage};
-use countersign_types::command::{Effect, Reply};
+use countersign_types::command::{Effect, Reply, Route};
 use countersign_types::disk::{DiskError, Space, Store};
 use countersign_types::dispute::DisputeStep;
 use countersign_types::order::{Order, Seat, Shape};
@@ -104,6 +104,11 @@ impl State {
     /// Whether the copy claims its span of the store.
     pub fn owns_keys(&self) -> bool {
         self.raft.data() != Data::Absent
+    }
+
+    #[inline]
+    pub fn holds(&self, route: Route<'_>) -> bool {
+        self.owns_keys() && route.lies_in(&self.shape().span)
     }
 
     pub fn is_checked(&self) -> bool {

@@ -247,17 +247,18 @@ impl Replica {
     }
 
     /// Gives a claim or an opinion, if the copy is in a position to. Nothing that it does needs settling.
+    #[inline(always)]
     pub fn read(
         &mut self,
-        read: Read,
+        read: &Read,
         store: &mut dyn Store,
         env: &Env,
         out: &mut Actions,
-    ) -> Result<Option<Query>, DiskError> {
+    ) -> Result<Query, DiskError> {
         let copy = &self.state;
         env.local.requests.update(|count| count + 1);
         match (read.wanted, &mut self.leader) {
-            _ if !read.command.is_comparable() => Ok(None),
+            _ if !read.command.is_comparable() => Ok(Query::Unfit),
             (Wanted::Claim, Some(leader)) => leader.claim(copy, read, store, env, out),
             // Only an entry of the leader's term shows that this copy's log so far is the leader's.
             (Wanted::Opinion, None)
@@ -266,9 +267,9 @@ impl Replica {
                     && !countersign_kv::restore::refuses(&copy.summary.closed, read.command) =>
             {
                 self.consents.note_request(env);
-                query::opinion(copy, read, store, env).map(Some)
+                query::opinion(copy, read, store, env)
             }
-            _ => Ok(None),
+            _ => Ok(Query::Unfit),
         }
     }
 

@@ -113,17 +113,19 @@ impl Leader {
             || self.pace.as_ref().is_some_and(|pace| pace.holds_writes(copy, env))
     }
 
-    /// `None` if the read must wait or be refused, which is for [`Self::serve`] to say.
+    /// Whether a read that it is unfit for must wait or be refused is for [`Self::serve`] to say.
+    #[inline(always)]
     pub fn claim(
         &mut self,
         copy: &State,
-        read: Read,
+        read: &Read,
         store: &mut dyn Store,
         env: &Env,
         out: &mut Actions,
-    ) -> Result<Option<Query>, DiskError> {
-        if Self::pauses_reads(copy) || self.refusal(copy, read.command).is_some() {
-            return Ok(None);
+    ) -> Result<Query, DiskError> {
+        let may_refuse = self.disputes.is_any(copy) || !copy.summary.closed.is_empty();
+        if Self::pauses_reads(copy) || (may_refuse && self.refusal(copy, read.command).is_some()) {
+            return Ok(Query::Unfit);
         }
         let (basis, before) =
             (query::basis(copy, self.writes.changed_at(copy, read.command)), env.budgets.total());
@@ -133,10 +135,9 @@ impl Leader {
                 if matches!(query, Query::Slow(..)) { env.budgets.step_work(Class::Light) } else { 0 };
             self.count(read.command, (env.budgets.total() - before).max(least as u64), false, env, out);
         }
-        Ok(Some(query))
+        Ok(query)
     }
 
-    #[inline]
     fn refusal(&self, copy: &State, command: &Command) -> Option<Outcome> {
         let is_closed = || kv::restore::refuses(&copy.summary.closed, command);
         self.disputes.refusal(copy, command).or_else(|| is_closed().then_some(Outcome::Restoring))
