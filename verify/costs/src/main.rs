@@ -27,6 +27,9 @@ fn measured(cluster: &mut Cluster, pipelines: &[Pipeline]) {
 fn main() {
     let Args { workload, ranges, commands, depth } = Args::parse();
     let (mut cluster, mut traffic) = (Cluster::new(ranges), Traffic::new(depth));
+    if let Workload::Listings = workload {
+        cluster.serve(&Traffic::records());
+    }
     cluster.serve(&traffic.pipelines(workload, commands / 4));
     let (bytes, logged) = (cluster.message_bytes(), cluster.reads_through_log());
     measured(&mut cluster, &traffic.pipelines(workload, commands));

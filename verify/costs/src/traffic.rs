@@ -7,6 +7,7 @@ use rand_distr::Zipf;
 use rand_xoshiro::Xoshiro256PlusPlus;
 
 const ACCOUNTS: u64 = 30_000;
+const LISTED_ACCOUNTS: u64 = 2_000;
 /// Has no factor in common with the number of accounts, so multiplying by it scatters the hot ones.
 const SCATTER: u64 = 7_919;
 const VALUE: [u8; 256] = [b'v'; 256];
@@ -15,6 +16,10 @@ const VALUE: [u8; 256] = [b'v'; 256];
 pub enum Workload {
     /// `GET` of 256 bytes, from any account
     Reads,
+    /// `MGET` of an account's balance and its 256 bytes
+    Pairs,
+    /// `RANGE` of an account's last ten records
+    Listings,
     /// `SET` of 256 bytes, to any account
     Writes,
     /// `ONCE ... ADJUST` with a record, to any account
@@ -71,6 +76,16 @@ impl Traffic {
         (0..ACCOUNTS).step_by(100).map(hundred).collect()
     }
 
+    /// Gives each account that is listed twelve records.
+    pub fn records() -> Vec<Pipeline> {
+        let twelve = |rank: u64| {
+            let (mut pipeline, account) = (Pipeline::default(), rank * SCATTER % ACCOUNTS);
+            (10..22).for_each(|at| pipeline.push(&[b"SET", &key(account, &format!(":record:{at}")), &VALUE]));
+            pipeline
+        };
+        (0..LISTED_ACCOUNTS).map(twelve).collect()
+    }
+
     pub fn pipelines(&mut self, workload: Workload, commands: usize) -> Vec<Pipeline> {
         let mut pipelines: Vec<_> = (0..commands / self.depth).map(|_| Pipeline::default()).collect();
         for pipeline in &mut pipelines {
@@ -83,6 +98,8 @@ impl Traffic {
         let zipf = Zipf::new(ACCOUNTS as f64, 0.99).expect("both are positive");
         let (rank, percent) = match workload {
             Workload::Reads => (self.random.random_range(..ACCOUNTS), 0),
+            Workload::Pairs => (self.random.random_range(..ACCOUNTS), 70),
+            Workload::Listings => (self.random.random_range(..LISTED_ACCOUNTS), 100),
             Workload::Writes => (self.random.random_range(..ACCOUNTS), 80),
             Workload::Postings => (self.random.random_range(..ACCOUNTS), 99),
             Workload::Mixed => (self.random.sample(zipf) as u64, self.random.random_range(0..100)),
@@ -94,6 +111,10 @@ impl Traffic {
             70..80 => to.push(&[b"MGET", &balance, &profile]),
             80..90 => to.push(&[b"SET", &profile, &VALUE]),
             90..95 => to.push(&[b"SET", &profile, &VALUE, b"IFEQ", &VALUE, b"GET"]),
+            100 => {
+                let [start, end] = [":record:", ":record;"].map(|field| key(rank * SCATTER % ACCOUNTS, field));
+                to.push(&[b"RANGE", &start, &end, b"LIMIT", b"10", b"REV"])
+            }
             _ => {
                 let id = format!("{:032x}", self.random.random::<u128>()).into_bytes();
                 to.push(&[
