@@ -20,7 +20,7 @@ use crate::traffic::{self, Pipeline, Traffic};
 
 /// Turns are as far apart as on a busy machine.
 const TURNS_PER_MS: u64 = 4;
-const START_MS: u64 = 4_000;
+const REST_MS: u64 = 4_000;
 /// The longest that the thread waits for the store's threads, when there is nothing else to do.
 const IDLE_WAIT: std::time::Duration = std::time::Duration::from_micros(200);
 
@@ -157,12 +157,18 @@ impl Cluster {
             began_ms: now.unix_ms,
             _folders: folders,
         };
-        (0..START_MS * TURNS_PER_MS).for_each(|_| cluster.turn());
+        cluster.rest();
         let mut login = Pipeline::default();
         login.push(&[b"AUTH", b"secret"]);
         cluster.serve(&[login]);
         cluster.serve(&Traffic::preload());
+        cluster.rest();
         cluster
+    }
+
+    /// Long enough for elections, and for followers to hear what is committed.
+    pub fn rest(&mut self) {
+        (0..REST_MS * TURNS_PER_MS).for_each(|_| self.turn());
     }
 
     /// All that the processes have sent each other.

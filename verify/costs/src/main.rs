@@ -29,6 +29,7 @@ fn main() {
     let (mut cluster, mut traffic) = (Cluster::new(ranges), Traffic::new(depth));
     if let Workload::Listings = workload {
         cluster.serve(&Traffic::records());
+        cluster.rest();
     }
     cluster.serve(&traffic.pipelines(workload, commands / 4));
     let (bytes, logged) = (cluster.message_bytes(), cluster.reads_through_log());
