@@ -8,7 +8,7 @@ use std::hash::Hasher;
 
 use serde::{Deserialize, Serialize};
 use siphasher::sip::SipHasher24;
-use siphasher::sip128::{self, Hasher128};
+use siphasher::sip128::SipHasher13;
 use smallvec::SmallVec;
 
 use crate::command::{Command, Op, Reply, Value};
@@ -18,6 +18,8 @@ use crate::{Charter, Identity, ProcessId, PublicKey, codec};
 
 /// Beyond this size it is quicker to hash the bytes with BLAKE3 first.
 const SHORT_BYTES: usize = 1024;
+/// The same for a fingerprint, whose hash is quicker.
+const SHORT_REPLY_BYTES: usize = 12 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tag(#[serde(with = "codec::raw")] pub [u8; 8]);
@@ -51,7 +53,7 @@ enum Purpose {
     Value,
     Reply,
     LongSet,
-    LongValue,
+    LongReply,
     Sealed,
     LongSealed,
 }
@@ -109,13 +111,17 @@ impl Subject {
 }
 
 #[derive(Clone, Copy, Default)]
-pub struct Key([u8; 16]);
+pub struct Key {
+    for_tags: [u8; 16],
+    for_opinions: [u8; 16],
+}
 
 impl Key {
     /// The same at both ends.
     pub fn between(identity: &Identity, peer: &PublicKey) -> Self {
         let shared = identity.key.agree(&identity.cluster, peer);
-        Self(std::array::from_fn(|at| shared.0[at]))
+        let half = |from: usize| std::array::from_fn(|at| shared.0[from + at]);
+        Self { for_tags: half(0), for_opinions: half(16) }
     }
 
     pub fn tag(&self, subject: &Subject) -> Tag {
@@ -133,7 +139,7 @@ impl Key {
             Sealable::Short(bytes) => (Purpose::Sealed, *bytes),
             Sealable::Long(hash) => (Purpose::LongSealed, &hash.as_bytes()[..]),
         };
-        let mut hasher = SipHasher24::new_with_key(&self.0);
+        let mut hasher = SipHasher24::new_with_key(&self.for_tags);
         hasher.write_u64((purpose as u64).to_le());
         hasher.write(bytes);
         Tag(hasher.finish().to_le_bytes())
@@ -147,23 +153,25 @@ impl Key {
     }
 
     fn mac(&self, bytes: &[u8]) -> Tag {
-        Tag(SipHasher24::new_with_key(&self.0).hash(bytes).to_le_bytes())
+        Tag(SipHasher24::new_with_key(&self.for_tags).hash(bytes).to_le_bytes())
     }
 
-    /// For an opinion. Without the key, a leader cannot look for another reply that has the same fingerprint.
+    /// For an opinion. Without the key, a leader cannot look for another reply that has the same fingerprint. Unlike
+    /// a tag, a fingerprint is shown to no one else, so SipHash's shorter form is ample.
     pub fn fingerprint(&self, reply: &Reply) -> Fingerprint {
-        let mut hasher = sip128::SipHasher24::new_with_key(&self.0);
-        match reply {
-            Reply::One(Value::Bytes(value)) if value.len() <= SHORT_BYTES => {
-                hasher.write_u64((Purpose::Value as u64).to_le());
-                hasher.write(value);
+        let hash = |bytes: &[u8]| SipHasher13::new_with_key(&self.for_opinions).hash(bytes).as_u128();
+        // Each kind of input has its own constant, so that equal bytes of two kinds differ.
+        let of = |purpose: Purpose, bytes: &[u8]| match bytes.len() <= SHORT_REPLY_BYTES {
+            true => hash(bytes) ^ purpose as u128,
+            false => {
+                hash(blake3::hash(bytes).as_bytes()) ^ purpose as u128 ^ (Purpose::LongReply as u128) << 8
             }
-            Reply::One(Value::Bytes(value)) => {
-                hasher.write(&Subject::of(Purpose::LongValue, blake3::hash(value).as_bytes()).0)
-            }
-            _ => shortened(Purpose::Reply, reply, |bytes| hasher.write(bytes)),
-        }
-        Fingerprint(hasher.finish128().as_bytes())
+        };
+        let hash = match reply {
+            Reply::One(Value::Bytes(value)) => of(Purpose::Value, value),
+            _ => codec::with_encoding(reply, |bytes| of(Purpose::Reply, bytes)),
+        };
+        Fingerprint(hash.to_le_bytes())
     }
 }
 
@@ -226,6 +234,15 @@ mod tests {
         let parts = "x".repeat(SHORT_BYTES);
         let hash = blake3::hash(&codec::encode(&(Purpose::Reply, &parts)));
         assert_eq!(Subject::of(Purpose::Reply, &parts).0[1..], hash.as_bytes()[..]);
+    }
+
+    #[test]
+    fn a_fingerprint_fits_one_reply_and_one_key() {
+        let (long, nil) = (vec![0; 2 * SHORT_REPLY_BYTES], Reply::One(Value::Nil));
+        let values = [vec![], vec![0], codec::encode(&nil), blake3::hash(&long).as_bytes().into(), long];
+        let replies = values.map(|value| Reply::One(Value::Bytes(value.into())));
+        let both = |reply| [key(1, 2, 0), key(1, 3, 0)].map(|key| key.fingerprint(reply).0);
+        assert_eq!(replies.iter().chain([&nil]).flat_map(both).collect::<BTreeSet<_>>().len(), 12);
     }
 
     #[test]

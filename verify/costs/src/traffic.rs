@@ -112,7 +112,8 @@ impl Traffic {
             80..90 => to.push(&[b"SET", &profile, &VALUE]),
             90..95 => to.push(&[b"SET", &profile, &VALUE, b"IFEQ", &VALUE, b"GET"]),
             100 => {
-                let [start, end] = [":record:", ":record;"].map(|field| key(rank * SCATTER % ACCOUNTS, field));
+                let [start, end] =
+                    [":record:", ":record;"].map(|field| key(rank * SCATTER % ACCOUNTS, field));
                 to.push(&[b"RANGE", &start, &end, b"LIMIT", b"10", b"REV"])
             }
             _ => {
