@@ -27,6 +27,18 @@ impl From<postcard::Error> for DecodeError {
     }
 }
 
+#[cfg(debug_assertions)]
+thread_local! {
+    /// This thread's passes over values, for the tests of cost.
+    pub static ENCODES: std::cell::Cell<u64> = const { std::cell::Cell::new(0) };
+}
+
+#[inline(always)]
+fn count_encode() {
+    #[cfg(debug_assertions)]
+    ENCODES.set(ENCODES.get() + 1);
+}
+
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
     let mut bytes = Vec::new();
     encode_into(value, &mut bytes);
@@ -36,6 +48,7 @@ pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
 /// Appends the encoding of `value` to `bytes`.
 #[inline]
 pub fn encode_into<T: Serialize + ?Sized>(value: &T, bytes: &mut impl Append) {
+    count_encode();
     postcard::serialize_with_flavor(value, Appender(bytes)).expect("our types have known lengths");
 }
 
@@ -196,6 +209,7 @@ pub mod fixed {
 
 /// The length of the encoding of `value`.
 pub fn size<T: Serialize + ?Sized>(value: &T) -> usize {
+    count_encode();
     postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default())
         .expect("our types have known lengths")
 }
