@@ -110,7 +110,8 @@ and is not kept up to date. [The manual](../README.md#documentation) describes t
 |---|---|---|
 | [The baseline](baseline.md) | The cluster before any work on its speed | |
 | [Speed](speed.md) | Where the time went, and the designs that lost | **In part.** The router now asks a follower about each read, where the leader used to |
-| [Gathering](gathering.md) | Writes to a link stay a round trip apart | **In part.** The gap is [bounded by the links in use](separate-cores.md#two-smaller-causes) |
+| [Gathering](gathering.md) | A busy loop's turns, and the log's syncs, start a gap apart | Writes to a link no longer stay a round trip apart |
+| [Links, the codec and the log's file](links-and-the-log.md) | Slices on request, one decoder, and zeros in step with the log | |
 | [Fewer partners](fewer-partners.md) | No cells: they raise the peak, but not the rate within 10 ms | |
 | [Following the load](following-the-load.md) | Leaders compare their nodes' work, and hand over or split | |
 | [The cost of an operation](the-cost-of-an-operation.md) | Sorted arrays, inline keys, and why the node is not three times as fast | |

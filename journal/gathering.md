@@ -33,3 +33,17 @@ At that rate the limit is no longer packets. Each router's thread was 99% busy, 
 at about 80%. With many ranges, notices of commits also leave in a burst each second.
 
 Tried later: [fewer partners](fewer-partners.md) and [leaders that follow the load](following-the-load.md).
+
+## One rule
+
+By 0.3.0 there were four mechanisms: the gap on each link, a router's held flush, the fixed pause between turns, and the gateway's rounds. They had twelve constants and a probe of the round trip.
+Now a loop starts its turns a gap apart, and the gap is a moving average of 64 µs for each socket that a turn read beyond three, up to 1 ms. The log spaces its syncs by the same rule, with turns as its sources.
+
+Sockets that send at a rate λ bring λT reads in a gap T. So a gap sustains itself only above about 16,000 reads a second, and a lone client, whose request involves three sockets at most, cannot cause one.
+Below that rate a turn finds many sockets ready only when the loop has been kept waiting for a core, which is when gathering pays. With 449 links the gap stops at its bound.
+
+| Also considered | Why not |
+|---|---|
+| Rest for as long as the last turn worked | It needs no counts, but it holds a router to half a core for clients that wait for each reply, whose system calls no gap can save |
+| A gap for each link in use, as before | A lone client of a large cluster uses every link, and would wait |
+| Keep the gap on each link as well | It saved a third of the packets and a fifth of the latency on 36 machines, as above. **That has not been measured again,** and is the first thing to try if separate machines run short of packets |

@@ -23,7 +23,7 @@ pub enum LinkError {
     #[error("its key is not the one in the charter")]
     WrongKey,
     #[error(
-        "it speaks protocol {0} and this program speaks {new}, with no version in common; upgrade one release at a time",
+        "it speaks protocol {0} and this program speaks {new}, with no version in common; follow the changelog's steps for an upgrade",
         new = Protocol::NEWEST
     )]
     Version(Protocol),
