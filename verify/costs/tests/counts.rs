@@ -36,7 +36,7 @@ fn a_read_and_a_write_are_encoded_few_times() {
         ENCODES.get()
     });
     println!("encodes: {read:.2} for a read, {write:.2} for a write");
-    assert!(read < 99.0 && write < 99.0);
+    assert!(read < 7.0 && write < 40.0);
 }
 
 /// All that a run gives to `memcpy` and its like, the store's threads included.
@@ -57,12 +57,12 @@ fn copied_bytes(workload: &str, commands: usize) -> f64 {
 }
 
 #[test]
-#[ignore = "needs Valgrind and --release; .ci/costs runs it"]
+#[ignore = "needs Valgrind and an optimised build; .ci/costs runs it"]
 fn a_read_and_a_write_copy_little() {
     let start = copied_bytes("reads", 64);
     // A run first warms up with a quarter as many again.
     let [read, write] =
         ["reads", "writes"].map(|it| (copied_bytes(it, 4 * COMMANDS) - start) / (5 * COMMANDS) as f64);
     println!("bytes copied: {read:.0} for a read, {write:.0} for a write");
-    assert!(read < 99_000.0 && write < 99_000.0);
+    assert!(read < 17_000.0 && write < 28_000.0);
 }
