@@ -1,43 +1,58 @@
 //! The patterns of `SCAN ... MATCH` and `CONFIG GET`: `*`, `?`, `[a-z]`, `[^a]`, and `\` to quote.
 
-/// Matching a key can cost its length times the number of tokens, on the thread that serves every client.
-pub(crate) const MAX_TOKENS: usize = 128;
+/// Each token that takes a byte has one bit in the matcher's state.
+pub(crate) const MAX_TOKENS: usize = u128::BITS as usize;
 
-#[derive(Debug)]
-enum Token {
-    Star,
-    /// One byte, of those whose entry is true.
-    Class(Box<[bool; 256]>),
-}
-
+/// It follows all the ways of matching at once, so a key costs the same few steps a byte whatever the pattern is.
 #[derive(Debug)]
 pub(crate) struct Glob {
     /// The literal bytes before the first wildcard.
     prefix: Vec<u8>,
-    tokens: Vec<Token>,
+    /// For each byte, the tokens that take it. Stars do not count as tokens here.
+    takers: Box<[u128; 256]>,
+    /// The bit of the last token, or 0.
+    last: u128,
+    /// Whether a star comes before the first token, and which tokens have one after them.
+    begins_with_star: bool,
+    starred: u128,
 }
 
 impl Glob {
     /// Fails if more than [`MAX_TOKENS`] follow the literal prefix.
     pub(crate) fn new(mut pattern: &[u8]) -> Option<Self> {
-        let mut glob = Self { prefix: Vec::new(), tokens: Vec::new() };
+        let takers = Box::new([0; 256]);
+        let mut glob = Self { prefix: Vec::new(), takers, last: 0, begins_with_star: false, starred: 0 };
+        let mut tokens = 0;
         while let Some(&byte) = pattern.split_off_first() {
-            match byte {
-                b'*' => glob.tokens.push(Token::Star),
-                b'?' => glob.tokens.push(Token::Class(Box::new([true; 256]))),
-                b'[' => glob.tokens.push(read_class(&mut pattern)),
-                b'\\' => glob.push_literal(pattern.split_off_first().copied().unwrap_or(byte)),
-                _ => glob.push_literal(byte),
+            let literal =
+                if byte == b'\\' { pattern.split_off_first().copied().unwrap_or(byte) } else { byte };
+            if tokens == 0 && !b"*?[".contains(&byte) {
+                glob.prefix.push(literal);
+                continue;
             }
-            if glob.tokens.len() > MAX_TOKENS {
-                return None;
-            }
+            tokens = Some(tokens + 1).filter(|&tokens| tokens <= MAX_TOKENS)?;
+            let accepts = match byte {
+                b'*' => {
+                    glob.begins_with_star |= glob.last == 0;
+                    glob.starred |= glob.last;
+                    continue;
+                }
+                b'?' => [true; 256],
+                b'[' => read_class(&mut pattern),
+                _ => std::array::from_fn(|other| other == usize::from(literal)),
+            };
+            glob.last = (glob.last << 1).max(1);
+            glob.takers
+                .iter_mut()
+                .zip(accepts)
+                .filter(|it| it.1)
+                .for_each(|(takers, _)| *takers |= glob.last);
         }
         Some(glob)
     }
 
     pub(crate) fn bytes(&self) -> usize {
-        self.prefix.len() + self.tokens.len() * size_of::<[bool; 256]>()
+        self.prefix.len() + size_of_val(&*self.takers)
     }
 
     /// What every match begins with.
@@ -45,43 +60,24 @@ impl Glob {
         &self.prefix
     }
 
-    /// On a mismatch only the latest star takes another byte. Earlier stars never need to, so there is no
-    /// exponential case.
     pub(crate) fn matches(&self, text: &[u8]) -> bool {
-        let Some(mut text) = text.strip_prefix(&self.prefix[..]) else { return false };
-        let mut tokens = &self.tokens[..];
-        let mut after_star = None;
-        loop {
-            match (tokens, text) {
-                ([], []) | ([Token::Star], _) => return true,
-                ([Token::Star, rest @ ..], _) => (tokens, after_star) = (rest, Some((rest, text))),
-                ([Token::Class(accepts), rest @ ..], [byte, unread @ ..]) if accepts[usize::from(*byte)] => {
-                    (tokens, text) = (rest, unread);
-                }
-                _ => match after_star {
-                    Some((rest, [_, unread @ ..])) => {
-                        (tokens, text, after_star) = (rest, unread, Some((rest, unread)));
-                    }
-                    _ => return false,
-                },
-            }
+        let Some(text) = text.strip_prefix(&self.prefix[..]) else { return false };
+        // A bit is set if the text so far matches the pattern up to that token, with any star after it.
+        let (mut reached, mut is_at_start) = (0, true);
+        for &byte in text {
+            reached = (reached << 1 | u128::from(is_at_start)) & self.takers[usize::from(byte)]
+                | reached & self.starred;
+            is_at_start &= self.begins_with_star;
         }
-    }
-
-    fn push_literal(&mut self, byte: u8) {
-        if self.tokens.is_empty() {
-            self.prefix.push(byte);
-        } else {
-            self.tokens.push(Token::Class(Box::new(std::array::from_fn(|other| other == usize::from(byte)))));
-        }
+        if self.last == 0 { is_at_start } else { reached & self.last != 0 }
     }
 }
 
 /// Reads what follows `[`. As in Valkey, a class that is never closed runs to the end of the pattern.
-fn read_class(pattern: &mut &[u8]) -> Token {
+fn read_class(pattern: &mut &[u8]) -> [bool; 256] {
     let negated = pattern.first() == Some(&b'^');
     *pattern = &pattern[usize::from(negated)..];
-    let mut accepts = Box::new([negated; 256]);
+    let mut accepts = [negated; 256];
     loop {
         let (low, high, rest) = match *pattern {
             [] | [b']', ..] => break,
@@ -93,7 +89,7 @@ fn read_class(pattern: &mut &[u8]) -> Token {
         *pattern = rest;
     }
     pattern.split_off_first();
-    Token::Class(accepts)
+    accepts
 }
 
 #[cfg(test)]
@@ -118,6 +114,26 @@ mod tests {
             assert_eq!(glob.prefix(), prefix.as_bytes());
             assert!(glob.matches(matching.as_bytes()), "{pattern} misses {matching}");
             assert!(!glob.matches(other.as_bytes()), "{pattern} matches {other}");
+        }
+    }
+
+    /// Tries every length for each star.
+    fn matches_slowly(pattern: &[u8], text: &[u8]) -> bool {
+        match pattern {
+            [] => text.is_empty(),
+            [b'*', rest @ ..] => (0..=text.len()).any(|taken| matches_slowly(rest, &text[taken..])),
+            [own, rest @ ..] => {
+                text.first().is_some_and(|byte| [*byte, b'?'].contains(own))
+                    && matches_slowly(rest, &text[1..])
+            }
+        }
+    }
+
+    proptest::proptest! {
+        #[test]
+        fn it_agrees_with_a_search(pattern in "[ab*?]{0,5}", text in "[ab]{0,5}") {
+            let (pattern, text) = (pattern.as_bytes(), text.as_bytes());
+            assert_eq!(Glob::new(pattern).unwrap().matches(text), matches_slowly(pattern, text));
         }
     }
 

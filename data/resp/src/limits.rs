@@ -53,10 +53,12 @@ pub(crate) const MAX_BATCH_BYTES: usize = 1 << 20;
 
 /// How far back in a batch a `GET` or `SET` looks for the last operation on its key.
 pub(crate) const FOLDED_WITHIN_OPS: usize = 16;
+/// An `MGET` of more keys copies its small values at once, since each may keep a node's whole message alive.
+pub(crate) const LENT_KEYS: usize = 8;
 /// How many parts of one `MGET`, `EXISTS` or `DEL` exist at a time.
 pub(crate) const MAX_PARTS: usize = 1024;
 
-/// Each watched key is compared with all the others.
+/// A node looks at each watched key when `EXEC` comes.
 pub(crate) const MAX_WATCHED_KEYS: usize = 1024;
 
 /// `COUNT` is only a hint, and one `SCAN` looks at no more keys than this.

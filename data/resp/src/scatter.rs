@@ -12,7 +12,7 @@ use countersign_types::{Bytes, Failure};
 
 use crate::frame::Frame;
 use crate::job::Step;
-use crate::limits::{MAX_BATCH_COMMANDS, MAX_PARTS};
+use crate::limits::{LARGE_REPLY_BYTES, LENT_KEYS, MAX_BATCH_COMMANDS};
 
 #[derive(Debug)]
 pub(crate) struct Scatter {
@@ -86,7 +86,8 @@ impl Scatter {
             }
             (Outcome::Values { values, missing, bytes }, result) => {
                 let Reply::One(value) = result? else { return Err(Failure::Unknown) };
-                *bytes += value_bytes(&value);
+                let value_bytes = value_bytes(&value);
+                *bytes += value_bytes;
                 if *bytes > MAX_REPLY_BYTES {
                     return Ok(Step::Done(Fault::ReplyTooLarge.into()));
                 }
@@ -97,7 +98,7 @@ impl Scatter {
                     Value::List(run) => places.iter_mut().zip(run).for_each(|(place, it)| *place = it.into()),
                     one => places[0] = one.into(),
                 }
-                if self.sent > MAX_PARTS {
+                if self.sent > LENT_KEYS && value_bytes < LARGE_REPLY_BYTES {
                     places.iter_mut().for_each(Frame::keep);
                 }
             }

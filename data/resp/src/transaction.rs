@@ -4,6 +4,8 @@
 //! sends marks and commands as one [`Command::Atomic`]. So any leader can judge it, and a client that vanishes
 //! leaves nothing behind.
 
+use std::collections::BTreeMap;
+
 use countersign_kv::{MAX_COMMAND_BYTES, check_key_count, item_bytes, op_bytes};
 use countersign_types::Bytes;
 use countersign_types::command::{Command, Mark, Op};
@@ -26,7 +28,7 @@ struct Queue {
 #[derive(Debug, Default)]
 pub(crate) struct Transaction {
     /// A key has no mark until its `WATCH` succeeds.
-    watches: Vec<(Bytes, Option<Mark>)>,
+    watches: BTreeMap<Bytes, Option<Mark>>,
     watch_refused: bool,
     queue: Option<Queue>,
     bytes: usize,
@@ -60,7 +62,7 @@ impl Transaction {
     }
 
     pub(crate) fn mark(&mut self, mark: Mark) {
-        self.watches.iter_mut().for_each(|(_, own)| _ = own.get_or_insert(mark));
+        self.watches.values_mut().for_each(|own| _ = own.get_or_insert(mark));
     }
 
     pub(crate) fn begin(&mut self) {
@@ -75,7 +77,7 @@ impl Transaction {
     /// Forgets the queue, but leaves the watches to guard the client's next try.
     pub(crate) fn discard_queue(&mut self) {
         self.queue = None;
-        self.bytes = self.watches.iter().map(|(key, _)| item_bytes(key)).sum();
+        self.bytes = self.watches.keys().map(|key| item_bytes(key)).sum();
     }
 
     pub(crate) fn queue_op(&mut self, op: Op) -> Result<Frame, Frame> {
@@ -120,14 +122,14 @@ impl Transaction {
 
     fn add_watch(&mut self, key: Bytes) -> Result<(), Frame> {
         check_same_group(self.first_key().unwrap_or(&key), &key)?;
-        if self.watches.iter().any(|(watched, _)| *watched == key) {
+        if self.watches.contains_key(&key) {
             return Ok(());
         }
         if self.watches.len() == MAX_WATCHED_KEYS {
             return Err(Frame::error("ERR", format_args!("at most {MAX_WATCHED_KEYS} keys can be watched")));
         }
         self.reserve(item_bytes(&key))?;
-        self.watches.push((key, None));
+        self.watches.insert(key, None);
         Ok(())
     }
 
@@ -139,7 +141,7 @@ impl Transaction {
     }
 
     fn first_key(&self) -> Option<&[u8]> {
-        let watched = self.watches.first().map(|(key, _)| &key[..]);
+        let watched = self.watches.keys().next().map(|key| &key[..]);
         watched.or_else(|| self.queue.as_ref()?.ops.first().map(Op::key))
     }
 

@@ -141,11 +141,11 @@ impl Session {
     }
 
     fn refuse_unread(&mut self, service: &mut Service, command: Option<CommandId>, arrived_ms: Millis) {
-        let (frame, protocol, bytes) = (Frame::Overloaded(1), self.login.protocol, OVERLOADED.len());
+        let (mut frame, protocol, bytes) = (Frame::Overloaded(1), self.login.protocol, OVERLOADED.len());
         service.refused += 1;
         service.counts.record(command, &frame, 0);
         match self.started.back_mut() {
-            None => return self.output.push(&frame, protocol, &mut service.spare_buffers),
+            None => return self.output.push(&mut frame, protocol, &mut service.spare_buffers),
             Some(Started { job: Job::Done(Frame::Overloaded(count)), bytes: run_bytes, .. }) => {
                 *count += 1;
                 *run_bytes += bytes;

@@ -292,7 +292,9 @@ impl Session {
     /// any, is unfinished, and none is waiting unless one has started.
     fn advance(&mut self, service: &mut Service) {
         loop {
-            while let Some(done @ Started { job: Job::Done(frame), .. }) = self.started.front() {
+            while let Some(done) = self.started.front_mut()
+                && let Job::Done(frame) = &mut done.job
+            {
                 service.counts.record(done.command, frame, service.now_ms.saturating_sub(done.arrived_ms));
                 self.output.push(frame, done.protocol, &mut service.spare_buffers);
                 self.pending_bytes -= done.bytes;

@@ -79,9 +79,7 @@ fn transactions_join_a_batch_unless_they_watch() {
 
 #[test]
 fn small_requests_count_for_the_memory_that_they_take() {
-    for request in
-        ["COMMAND".into(), format!("SCAN 0 MATCH {}", "?".repeat(128)), format!("DEL{}", " a b".repeat(50))]
-    {
+    for request in ["COMMAND".into(), ["SCAN 0 MATCH ?"; 4].join(";"), format!("DEL{}", " a b".repeat(50))] {
         let mut world = World::new();
         world.send(&format!("GET stuck; {request}"));
         assert!(world.session.buffered_bytes() > 15_000, "{request}");
