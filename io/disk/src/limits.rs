@@ -34,8 +34,8 @@ pub const FREE_MAX_BYTES: u64 = 512 << 20;
 /// tables' top-level indexes, for reading and writing tables, and for what the allocator holds on to.
 pub const CHECKPOINT_SHARE: usize = 3;
 pub const BUFFER_SHARE: usize = 4;
-pub const ROW_CACHE_SHARE: usize = 13;
-pub const BLOCK_CACHE_SHARE: usize = 4;
+pub const ROW_CACHE_SHARE: usize = 9;
+pub const BLOCK_CACHE_SHARE: usize = 8;
 pub const SHARES: usize = 32;
 /// Threads' heaps take about this much whatever the setting, so it comes off first, up to a quarter.
 pub const FIXED_BYTES: usize = 32 << 20;

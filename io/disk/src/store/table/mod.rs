@@ -39,8 +39,8 @@ pub use released::ReleasedFacts;
 
 /// Small blocks are the quickest to read, and large ones have the smallest index.
 const BLOCK_BYTES: RangeInclusive<u64> = 4 << 10..=32 << 10;
-/// The cache is an eighth of the store's memory.
-const COMPRESSED_FROM_CACHES: u64 = 8;
+/// The cache is a quarter of the store's memory.
+const COMPRESSED_FROM_CACHES: u64 = 4;
 /// About what an index takes for each block.
 const INDEX_BYTES_PER_BLOCK: u64 = 16;
 /// A row's lengths, and its share of the index and the filter.
@@ -161,7 +161,7 @@ impl Tables {
                 open_tables(getrlimit(Resource::Nofile).current),
             )),
             // The two fill in turn, as tables are rewritten.
-            released: Arc::new(released::Caches::new(cache_bytes / 2)),
+            released: Arc::new(released::Caches::new(cache_bytes / 4)),
             fills_cache: true,
             may_wait: true,
             minds_warmth: true,
