@@ -33,7 +33,11 @@ pub fn around<'a>(
 
 /// [`Merged`] as a source of its own.
 pub fn merged<'a>(oldest_first: impl IntoIterator<Item = Source<'a>>, reverse: bool) -> Source<'a> {
-    or_failed(Merged::new(oldest_first, reverse))
+    or_failed(Merged::new(oldest_first, reverse).map(|mut merged| {
+        // A short span has no row in most sources.
+        merged.sources.retain(|(_, head)| head.is_some());
+        merged
+    }))
 }
 
 pub fn or_failed<'a>(source: io::Result<impl Iterator<Item = io::Result<Entry>> + 'a>) -> Source<'a> {

@@ -5,11 +5,9 @@
 //! row     bytes shared with the key before, other key bytes, value bytes + 1 or 0 (varints)  key  value
 //! ```
 
-use std::cmp::Ordering;
 use std::io;
 
 use byteview::ByteView;
-use smallvec::SmallVec;
 
 use crate::folder::damaged;
 
@@ -87,7 +85,7 @@ pub fn push_row(contents: &mut Vec<u8>, shared: usize, key: &[u8], value: Option
 /// Steps through the rows of one block.
 pub struct Cursor {
     contents: ByteView,
-    pub key: SmallVec<[u8; 64]>,
+    key: Vec<u8>,
     value_at: Option<usize>,
     next_at: usize,
 }
@@ -95,10 +93,11 @@ pub struct Cursor {
 impl Cursor {
     /// It begins before the first row.
     pub fn new(contents: ByteView) -> Self {
-        Self { contents, key: SmallVec::new(), value_at: None, next_at: 0 }
+        Self { contents, key: Vec::with_capacity(128), value_at: None, next_at: 0 }
     }
 
     /// Returns whether there was another row.
+    #[inline]
     pub fn advance(&mut self) -> io::Result<bool> {
         let rest = &self.contents[self.next_at..];
         if rest.is_empty() {
@@ -117,15 +116,18 @@ impl Cursor {
         Ok(true)
     }
 
-    /// Returns whether the block has the key, and then stands on its row.
-    pub fn find(&mut self, key: &[u8]) -> io::Result<bool> {
+    /// Goes on to the first row from `key` on, and returns whether there was one.
+    pub fn seek(&mut self, key: &[u8]) -> io::Result<bool> {
         while self.advance()? {
-            match self.key[..].cmp(key) {
-                Ordering::Less => {}
-                order => return Ok(order.is_eq()),
+            if *self.key >= *key {
+                return Ok(true);
             }
         }
         Ok(false)
+    }
+
+    pub fn key(&self) -> &[u8] {
+        &self.key
     }
 
     /// `None` is a tombstone.

@@ -1,4 +1,4 @@
-//! Reads a table. Indexes and filters are cached here, and blocks of rows only by the kernel.
+//! Reads a table. Indexes and filters are cached here, and a few blocks of rows for short listings.
 
 use std::fs::File;
 use std::io::{self, ErrorKind};
@@ -24,11 +24,14 @@ use crate::limits::*;
 /// An item's place in the cache, and its allocations' headers.
 const CACHED_OVERHEAD_BYTES: usize = 256;
 const CACHED_TYPICAL_BYTES: usize = 4 << 10;
+/// Blocks of rows have this part of the cache to themselves, so that they push out no index.
+const ROWS_PART: usize = 8;
 
 #[derive(Clone)]
 enum Cached {
     Index(Arc<Index<u32>>),
-    Filter(ByteView),
+    /// A filter, or rows.
+    Plain(ByteView),
 }
 
 #[derive(Clone)]
@@ -38,27 +41,34 @@ impl quick_cache::Weighter<(u64, u32), Cached> for Weigher {
     fn weight(&self, _: &(u64, u32), cached: &Cached) -> u64 {
         let bytes = match cached {
             Cached::Index(index) => index.memory_bytes(),
-            Cached::Filter(filter) => filter.len(),
+            Cached::Plain(contents) => contents.len(),
         };
         (bytes + CACHED_OVERHEAD_BYTES) as u64
     }
 }
 
+/// By table and offset.
+type Blocks = Cache<(u64, u32), Cached, Weigher, foldhash::fast::RandomState>;
+
 pub struct Caches {
     /// The cache would take a lock for each of its shards to tell.
     bytes: u64,
-    /// By table and offset.
-    blocks: Cache<(u64, u32), Cached, Weigher, foldhash::fast::RandomState>,
+    blocks: Blocks,
+    rows: Blocks,
     files: Cache<u64, Arc<File>, quick_cache::UnitWeighter, foldhash::fast::RandomState>,
     pub warmth: Warmth,
 }
 
 impl Caches {
     pub fn new(bytes: usize, open_files: usize) -> Self {
-        let items = bytes.div_ceil(CACHED_TYPICAL_BYTES);
+        let blocks = |bytes: usize| {
+            let items = bytes.div_ceil(CACHED_TYPICAL_BYTES);
+            Cache::with(items, bytes as u64, Weigher, Default::default(), Default::default())
+        };
         Self {
-            bytes: bytes as u64,
-            blocks: Cache::with(items, bytes as u64, Weigher, Default::default(), Default::default()),
+            bytes: (bytes - bytes / ROWS_PART) as u64,
+            blocks: blocks(bytes - bytes / ROWS_PART),
+            rows: blocks(bytes / ROWS_PART),
             files: Cache::with(
                 OPEN_TABLES_MIN,
                 open_files as u64,
@@ -154,11 +164,11 @@ impl<'a> Reading<'a> {
     }
 
     fn filter_of(self, section: Section) -> io::Result<ByteView> {
-        if let Some(Cached::Filter(filter)) = self.tables.caches.blocks.get(&(self.id, section.filter_at)) {
+        if let Some(Cached::Plain(filter)) = self.tables.caches.blocks.get(&(self.id, section.filter_at)) {
             return Ok(filter);
         }
         let filter = self.block(section.filter_at..section.filter_end)?;
-        self.keep(section.filter_at, Cached::Filter(filter.clone()));
+        self.keep(section.filter_at, Cached::Plain(filter.clone()));
         Ok(filter)
     }
 
@@ -187,7 +197,7 @@ impl<'a> Reading<'a> {
             return Ok(None);
         }
         let mut cursor = Cursor::new(self.block(self.locate_in(section, key)?)?);
-        Ok(cursor.find(key)?.then(|| cursor.value()))
+        Ok((cursor.seek(key)? && cursor.key() == key).then(|| cursor.value()))
     }
 
     /// The span must not be empty.
@@ -258,11 +268,12 @@ fn rows_of<'a>(mut next_block: impl FnMut() -> io::Result<Option<Vec<Entry>>> + 
 }
 
 fn decode(contents: ByteView, span: &Span) -> io::Result<Vec<Entry>> {
-    let (mut cursor, mut rows) = (Cursor::new(contents), Vec::with_capacity(16));
-    while cursor.advance()? && span.ends_after(&cursor.key) {
-        if !rows.is_empty() || *cursor.key >= *span.start {
-            rows.push(Entry { key: Bytes::copy_from_slice(&cursor.key), value: cursor.value() });
-        }
+    let (mut cursor, mut rows) = (Cursor::new(contents), Vec::new());
+    let mut has_row = cursor.seek(&span.start)?;
+    while has_row && span.ends_after(cursor.key()) {
+        rows.reserve(if rows.is_empty() { 16 } else { 0 });
+        rows.push(Entry { key: Bytes::copy_from_slice(cursor.key()), value: cursor.value() });
+        has_row = cursor.advance()?;
     }
     Ok(rows)
 }
@@ -281,12 +292,31 @@ struct Scan<'a> {
 }
 
 impl Scan<'_> {
-    fn next_block(&mut self) -> io::Result<Option<Vec<Entry>>> {
+    fn next_contents(&mut self) -> io::Result<Option<ByteView>> {
+        let Reading { tables, id } = self.reading;
+        let mut is_alone = false;
         if self.unread.is_empty() && (self.edges.len() > 1 || self.begin_section()?) {
+            let offset = self.edges[self.edges.len() - 1].min(self.edges[self.edges.len() - 2]);
+            if let Some(Cached::Plain(contents)) =
+                tables.fills_cache.then(|| tables.caches.rows.get(&(id, offset))).flatten()
+            {
+                self.edges.pop();
+                return Ok(Some(contents));
+            }
             self.read_ahead()?;
+            is_alone = self.unread.len() == 1;
         }
         let Some((offset, block)) = self.unread.pop() else { return Ok(None) };
-        let (contents, _) = unseal(&block, 0, Address { table: self.reading.id, offset })?;
+        let (contents, _) = unseal(&block, 0, Address { table: id, offset })?;
+        // One of several would keep the others alive, and belongs to a long listing.
+        if is_alone && tables.fills_cache {
+            tables.caches.rows.insert((id, offset), Cached::Plain(contents.clone()));
+        }
+        Ok(Some(contents))
+    }
+
+    fn next_block(&mut self) -> io::Result<Option<Vec<Entry>>> {
+        let Some(contents) = self.next_contents()? else { return Ok(None) };
         let mut rows = decode(contents, &self.span)?;
         if self.reverse {
             rows.reverse();
