@@ -1,7 +1,7 @@
 # An even hour, and memory within its setting
 
 **Problem.** An hour of mixed load on three aged nodes kept p99 within 10 ms in 5 minutes of 60, and the nodes could serve only 13,600 operations a second. Under
-flat-out loading one reached 1,829 MiB of 1,440. We knew the cause of neither. [Storage](../docs/storage.md#an-hour-on-three-aged-nodes) has the method and today's figures.
+flat-out loading one reached 1,829 MiB of 1,440. We knew the cause of neither. [The last section](#an-hour-on-three-aged-nodes) has the method and 0.3.0's figures.
 
 ## Cold reads
 
@@ -58,3 +58,27 @@ We did not try the idle scheduling class: an unprivileged thread cannot leave it
 
 The store remembered where a listing had met only tombstones, so the first listing paid for the rest: 2.7 s. Now the merging thread makes that first crossing, and cuts the stretch out of the manifest as
 `DELRANGE` would. That frees its tables without rewriting them, and outlasts a restart. A listing that comes the moment that a flat-out purge ends still overtakes it.
+
+## An hour on three aged nodes
+
+Each node had a machine, `--memory 1440MiB`, and about 1 GB left for the page cache. A fourth machine ran the rest. The nodes held 105 million keys
+(30 GB, and 13 on disk), which had been overwritten flat out for 150 s. These ran together, 3,333 operations a second for each node:
+
+```sh
+load="countersign bench --dir bed --compressible --one-by-one --pipeline 64 --duration 3600s --interval 60s --start-at UNIX --json"
+$load --keys 105000000 --loaded --distribution uniform --rate 8000 --connections 128
+$load --workload appends --rate 1000 --connections 16
+$load --workload postings --keys 10000000 --distribution uniform --rate 1000 --connections 16
+```
+
+| One run each, with the store of `149c8e9` | Target | Separate machines | One 8-core machine, 14 GB and 672 MiB a node, 25 minutes |
+|---|---|---|---|
+| Minutes with p99 within 10 ms | All | **Missed:** 0 of 60. The best had 10.8 ms, the median 17 and the worst 102 | **Missed:** 14 of 25. The best had 3.8 and the worst 15 |
+| The same for a bare request over two round trips | | 24 of 60 | |
+| p99 of reads and writes over the run, ms | | 39, 42 | 9.6, 10.7 |
+| Errors and wrong answers | 0 | 0 in 36 million | 0 in 15 million |
+| Peak memory, MiB | The setting | 1,068, 1,068, 1,027 | 672, **704**, 673, before nodes gave memory back early |
+| p99 of writes just afterwards, ms, by thousands a second in all | | 27 at 3; 25 at 5; 20 at 7; 17 at 15; 16 at 20; 23 at 30; 36 at 40 | 7.9 at 7; 15 at 13; 17 at 16; 49 at 20; 75 at 30 |
+
+**The tail follows the network and the CPU time that the hosts withhold**, [not the store's work](#what-is-left-of-the-tail). On separate machines no rate reliably kept within 10 ms:
+1,000 a second in all had 9.7. They served all of 13,333 a second for each node. On one machine the nodes held 2,333 a second each within 10 ms, and 3,333 in every minute when its host left it its cores.

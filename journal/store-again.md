@@ -46,7 +46,7 @@ So it meets the targets, except for memory, which smaller shares would mend. Our
 ## The choice
 
 Ours stays, but it has not cleared the whole bar. It wins by a fifth on the one steady machine, and meets the targets for reads, writes and space.
-Whole nodes then missed those for [the hour](../docs/storage.md#an-hour-on-three-aged-nodes) and for
+Whole nodes then missed those for [the hour](even-store.md#an-hour-on-three-aged-nodes) and for
 [copying](../docs/performance.md#copying-large-ranges), which were not run with RocksDB. It is a sound second, and these also weighed:
 
 - Both of its crates run `bindgen`, so a build needs libclang and a C++ compiler, and takes minutes longer.
