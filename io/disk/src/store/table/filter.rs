@@ -1,8 +1,9 @@
-//! A Bloom filter in which all of a key's bits lie in one cache line. About one absent key in 100 passes.
+//! A Bloom filter in which all of a key's bits lie in one cache line. About one absent key in 300 passes.
 
 use xxhash_rust::xxh3::xxh3_64;
 
-pub const BITS_PER_KEY: usize = 10;
+/// A lookup asks the filters of some ten runs, and each that passes in error costs a read. A filter of any length can be read.
+pub const BITS_PER_KEY: usize = 14;
 const LINE_BYTES: usize = 64;
 const BITS_SET: usize = 6;
 
@@ -39,5 +40,5 @@ fn every_key_passes_and_few_others_do() {
     let (held, others) = hashes.split_at(2000);
     let filter = build(held);
     assert!(held.iter().all(|&hash| may_hold(&filter, hash)));
-    assert!(others.iter().filter(|&&hash| may_hold(&filter, hash)).count() < others.len() / 60);
+    assert!(others.iter().filter(|&&hash| may_hold(&filter, hash)).count() < others.len() / 200);
 }
