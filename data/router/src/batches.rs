@@ -14,7 +14,7 @@ use crate::Router;
 use crate::leaders::Candidates;
 use crate::limits::{OPINION_BATCH_BYTES, RESEND};
 use crate::queue::Size;
-use crate::table::Stage;
+use crate::table::{Pending, Stage};
 
 /// The requests for opinions that will go to one node at the end of this turn.
 pub struct Opinions {
@@ -23,6 +23,11 @@ pub struct Opinions {
 }
 
 impl Opinions {
+    fn new(node: ProcessId, consulted: &mut Vec<ProcessId>) -> Self {
+        consulted.push(node);
+        Self { requests: Packed::reused(), count: 0 }
+    }
+
     /// Takes the encoding of the request for the `claim`.
     fn add(&mut self, claim: &[u8]) {
         self.requests.push(&Wanted::Opinion);
@@ -36,6 +41,23 @@ impl Opinions {
 }
 
 impl Router {
+    /// Asks for one more opinion of a read. If the turn's batch is full, that opinion is late like a lost one.
+    pub(crate) fn ask_follower(&mut self, number: u64, node: ProcessId) {
+        let Some(Pending { range, room, command, .. }) = self.table.get(number) else { return };
+        let opinions =
+            self.links[node].opinions.get_or_insert_with(|| Opinions::new(node, &mut self.consulted));
+        let request = Request {
+            wanted: Wanted::Claim,
+            number,
+            range: *range,
+            reply_room: room.bytes() as u32,
+            command,
+        };
+        if !opinions.is_full() {
+            codec::with_encoding(&request, |claim| opinions.add(claim));
+        }
+    }
+
     pub(crate) fn send_opinions(&mut self, floor: u64, out: &mut Outbox) {
         let (head, session) = (self.chain.head(), self.session);
         for node in self.consulted.drain(..) {
@@ -98,10 +120,7 @@ impl Router {
                 requests.push(&Request { wanted, number, range, reply_room, command });
                 for &second in seconds.iter().filter(|&&second| pending.tally.ask(second)) {
                     let batch = &mut self.links[second].opinions;
-                    let opinions = batch.get_or_insert_with(|| {
-                        self.consulted.push(second);
-                        Opinions { requests: Packed::reused(), count: 0 }
-                    });
+                    let opinions = batch.get_or_insert_with(|| Opinions::new(second, &mut self.consulted));
                     opinions.add(&requests.bytes()[start..]);
                     if let Some(Opinions { requests, .. }) = batch.take_if(|it| it.is_full()) {
                         out.send(second, ClientMessage::Requests { head, session, floor, requests });

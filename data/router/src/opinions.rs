@@ -1,7 +1,8 @@
 //! Settles a read when its leader's claim and its followers' opinions agree.
 //!
-//! The router never judges between copies. If they differ, it asks both again. If that fails too, or one is late, it
-//! has the leader take the read through the range's log, where all copies answer at one entry and the one at fault is found.
+//! The router never judges between copies. If a follower spoke too soon, it asks that one again, and if they differ,
+//! both. If that keeps failing, or one is late, it has the leader take the read through the range's log. There all
+//! copies answer at one entry, and the one at fault is found.
 
 use countersign_kv::reply_bytes;
 use countersign_types::command::Reply;
@@ -33,6 +34,12 @@ impl Router {
             }
             Count::Open => {}
             Count::Failed => {
+                // A busy leader answers long after its follower, and would do so again.
+                if let early @ [_, ..] = &pending.tally.take_early()[..] {
+                    self.counters.reads_asked_again += 1 + pending.sharers.len() as u64;
+                    self.claimed.push_back((now.steady_ms, number));
+                    return early.iter().for_each(|&node| self.ask_follower(number, node));
+                }
                 if let Some(node) = pending.tally.unfit() {
                     self.leaders.pass_over_second(
                         pending.range,

@@ -16,6 +16,8 @@ pub struct Tally {
     asked: SmallVec<[(ProcessId, Option<Opinion>); 1]>,
     /// How many times the copies have all spoken without agreeing.
     misses: u8,
+    /// Those who spoke too soon for the claim have been asked again.
+    has_waited: bool,
 }
 
 pub enum Count {
@@ -64,13 +66,23 @@ impl Tally {
         self.others().filter(|(_, said)| said.is_none()).map(|(node, _)| node)
     }
 
-    /// One who has answered, but was in no position to judge the claim. Any follower may lag for a moment, so that
-    /// counts only if the read has missed before.
+    /// Forgets the opinions that were given before their copies had the claim's entry, once, and returns whose they were.
+    pub fn take_early(&mut self) -> SmallVec<[ProcessId; 2]> {
+        let Some((_, _, claim)) = self.claim.as_ref().filter(|_| !self.has_waited) else {
+            return SmallVec::new();
+        };
+        let is_early = |opinion: &mut Opinion| {
+            !opinion.is_empty()
+                && opinion.iter().all(|(_, it)| is_in_step(it, claim) && it.index < claim.index)
+        };
+        self.has_waited = true;
+        self.asked.iter_mut().filter_map(|(node, said)| said.take_if(is_early).map(|_| *node)).collect()
+    }
+
+    /// One who has answered, but was in no position to judge the claim.
     pub fn unfit(&self) -> Option<ProcessId> {
         let (_, _, claim) = self.claim.as_ref()?;
-        let is_fit = |(_, basis): &(_, Basis)| {
-            is_in_step(basis, claim) && (self.misses == 0 || basis.index >= claim.index)
-        };
+        let is_fit = |(_, basis): &(_, Basis)| is_in_step(basis, claim) && basis.index >= claim.index;
         self.others().find(|(_, said)| said.is_some_and(|it| !it.iter().any(is_fit))).map(|(node, _)| node)
     }
 

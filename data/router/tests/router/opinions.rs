@@ -72,7 +72,6 @@ fn any_other_opinion_has_the_copies_asked_again_and_at_last_through_the_log() {
     for other in [
         Some(("7", BASIS)),
         Some(("100", Basis { term: 5, ..BASIS })),
-        Some(("100", Basis { index: 69, ..BASIS })),
         Some(("100", Basis { index: 71, rests_on: 71, ..BASIS })),
         Some(("100", Basis { version: 3, ..BASIS })),
         Some(("100", Basis { range: RangeId(1), ..BASIS })),
@@ -92,6 +91,26 @@ fn any_other_opinion_has_the_copies_asked_again_and_at_last_through_the_log() {
             (rig.router.counters().reads_asked_again, rig.router.counters().reads_through_log),
             (3, 1)
         );
+    }
+}
+
+#[test]
+fn a_follower_that_spoke_too_soon_is_asked_again_by_itself_and_only_once() {
+    let early = Some(("100", Basis { index: 69, ..BASIS }));
+    for is_lagging in [false, true] {
+        let mut rig = Rig::new();
+        let (number, second) = read(&mut rig);
+        opine(&mut rig, second, number, early);
+        claim(&mut rig, number, BASIS);
+        assert!(rig.sent().is_empty() && rig.results().is_empty());
+        assert_eq!(std::mem::take(&mut rig.consulted), [(second, number)]);
+        if is_lagging {
+            opine(&mut rig, second, number, early);
+            assert_eq!((rig.results(), asked(&mut rig)), (vec![], (number, rig.voters("a")[2])));
+        } else {
+            opine(&mut rig, second, number, Some(("100", BASIS)));
+            assert_eq!(rig.results(), [(0, Ok(reply("100")))]);
+        }
     }
 }
 

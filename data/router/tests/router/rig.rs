@@ -66,6 +66,8 @@ pub struct Rig {
     pub keys: Vec<Key>,
     /// The requests that have been sent, by number.
     asked: HashMap<u64, (Ticket, Command)>,
+    /// The opinions that have been given, each of which may be asked for once more.
+    opined: Vec<(ProcessId, u64)>,
     batches: Vec<Batch>,
     out: Outbox,
     next_tag: u64,
@@ -107,6 +109,7 @@ impl Rig {
             silent,
             pings,
             consulted,
+            opined: Vec::new(),
             hints,
             complaints,
             report,
@@ -176,6 +179,8 @@ impl Rig {
     }
 
     pub fn respond_bare(&mut self, from: ProcessId, responses: Vec<Response>) {
+        let opinions = responses.iter().filter(|it| matches!(it.outcome, Outcome::Opinion(_)));
+        self.opined.extend(opinions.map(|it| (from, it.number)));
         let head = self.router.chain().head();
         self.deliver(from, ClientMessage::Responses { head, responses: responses.into() });
     }
@@ -288,6 +293,12 @@ impl Rig {
         }
         // So whatever a test shows of the batches, such as that none is sent, holds for these requests too.
         for (to, number, command) in asked {
+            let opined = self.opined.iter().position(|it| *it == (to, number));
+            if let Some(at) = opined.filter(|_| !claims.contains_key(&number)) {
+                self.opined.remove(at);
+                assert_eq!(command, self.asked[&number].1);
+                continue;
+            }
             let (leader, claimed) =
                 claims.remove(&number).expect("one opinion is asked for, beside its claim");
             assert!(leader != to && claimed == command && !command.writes());
