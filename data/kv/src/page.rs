@@ -2,9 +2,11 @@
 
 use countersign_types::command::Reply;
 use countersign_types::disk::{DiskError, Rows, Space};
-use countersign_types::{Bytes, Span, keys};
+use countersign_types::{Bytes, Span, codec, keys};
 
 use crate::limits::{MAX_REPLY_BYTES, item_bytes};
+
+const USUAL_PAIRS: usize = 128;
 
 /// Reads the part of `span` that lies within a range's `bounds`. Without `values`, each value is left empty.
 ///
@@ -23,12 +25,15 @@ pub fn page(
 ) -> Result<Reply, DiskError> {
     let here = span.intersection(bounds);
     // The pairs are gathered end to end, which costs a few allocations in place of two for each.
-    let (mut packed, mut lengths) = (Vec::new(), Vec::new());
+    let mut lengths = Vec::with_capacity(USUAL_PAIRS.min(limit as usize));
     let mut read_bytes = 0;
     let (mut full, mut tombstones) = (false, 0);
     // The group that the page must finish, and then the edge of what it has read.
     let (mut last_group, mut cut) = (None::<Vec<u8>>, None);
-    if !here.is_empty() {
+    let packed = codec::with_buffer(|packed| {
+        if here.is_empty() {
+            return Ok(Bytes::new());
+        }
         rows.scan(Space::Data, &here, reverse, &mut |key, value| {
             let group = if values { keys::group(key) } else { key };
             if let Some(last) = last_group.as_deref().filter(|last| *last != group) {
@@ -49,9 +54,10 @@ pub fn page(
             lengths.push((key.len(), value.len()));
             full = lengths.len() >= limit as usize || read_bytes > MAX_REPLY_BYTES;
             !full
-        })?;
-    }
-    let (packed, mut at) = (Bytes::from(packed), 0);
+        })
+        .map(|()| Bytes::copy_from_slice(packed))
+    })?;
+    let mut at = 0;
     let mut next = |length| {
         at += length;
         packed.slice(at - length..at)
