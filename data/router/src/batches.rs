@@ -118,6 +118,7 @@ impl Router {
                 }
                 let (start, wanted, command) = (requests.bytes().len(), pending.wanted, &pending.command);
                 requests.push(&Request { wanted, number, range, reply_room, command });
+                pending.tally.forget_silent();
                 for &second in seconds.iter().filter(|&&second| pending.tally.ask(second)) {
                     let batch = &mut self.links[second].opinions;
                     let opinions = batch.get_or_insert_with(|| Opinions::new(second, &mut self.consulted));

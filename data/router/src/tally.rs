@@ -37,6 +37,12 @@ impl Tally {
         self.asked.iter().any(|(asked, said)| *asked == node && said.is_none())
     }
 
+    /// For a new attempt, which must not wait for those whom only an earlier one asked.
+    #[inline]
+    pub fn forget_silent(&mut self) {
+        self.asked.retain(|(_, said)| said.is_some());
+    }
+
     /// Forgets what was said, and returns how many times it has now done so.
     pub fn start_over(&mut self) -> u8 {
         *self = Self { misses: self.misses.saturating_add(1), ..Self::default() };

@@ -154,6 +154,22 @@ fn a_silent_follower_delays_one_read_and_is_passed_over_until_it_is_heard() {
 }
 
 #[test]
+fn a_read_that_is_sent_again_waits_for_no_follower_of_its_first_attempt() {
+    let mut rig = Rig::new();
+    let (number, second) = read(&mut rig);
+    let [first, _, third] = rig.voters("a");
+    rig.disconnect(second);
+    rig.respond(first, number, Outcome::NotLeader(Some(third)));
+    assert_eq!(
+        (rig.only_request(), std::mem::take(&mut rig.consulted)),
+        ((third, number), vec![(first, number)])
+    );
+    opine(&mut rig, first, number, Some(("100", BASIS)));
+    rig.respond(third, number, Outcome::Claim(reply("100"), Basis { term: 5, ..BASIS }));
+    assert_eq!(rig.only_request(), (third, number));
+}
+
+#[test]
 fn a_follower_that_abstains_is_passed_over_for_a_while() {
     let mut rig = Rig::new();
     let (number, second) = read(&mut rig);
