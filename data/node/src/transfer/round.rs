@@ -137,8 +137,13 @@ impl Round {
         agreement::choose(Asker { has_data: copy.is_whole(), may_have_lost_entries }, &self.words(copy, env))
     }
 
+    /// The asker's own manifest, in a check.
+    pub fn own(&self, copy: &State) -> Option<Manifest> {
+        if let Offer::Manifest(own) = self.offer_of(copy.raft.me()) { Some(own) } else { None }
+    }
+
     pub fn is_sound(&self, copy: &State, env: &Env) -> Option<bool> {
-        let Offer::Manifest(own) = self.offer_of(copy.raft.me()) else { return None };
+        let own = self.own(copy)?;
         let voters = voters(copy, env).into_iter().map(|seat| self.offer_of(seat));
         agreement::is_sound(own, &self.words(copy, env), voters)
     }
@@ -146,7 +151,7 @@ impl Round {
     /// Whether this is a check in which every voter that can give a manifest has given the copy's own.
     pub fn is_unopposed(&self, copy: &State, env: &Env) -> bool {
         let (asker, words) = (Asker { has_data: true, may_have_lost_entries: false }, self.words(copy, env));
-        self.is_check && !agreement::differ(&words) && agreement::choose(asker, &words).is_some()
+        self.own(copy).is_some() && !agreement::differ(&words) && agreement::choose(asker, &words).is_some()
     }
 
     pub fn holders(&self, hash: Hash) -> impl Iterator<Item = Seat> {

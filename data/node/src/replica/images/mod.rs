@@ -266,6 +266,8 @@ impl Images {
     /// Acts on the offers so far.
     fn decide(&mut self, copy: &mut State, turn: &mut Turn) {
         let (env, Stage::Asking(round)) = (turn.env, &mut self.stage) else { return };
+        // Only its own manifest shows that it has applied the index, and it would skip the entries before that.
+        let at = round.own(copy).map_or(0, |own| own.at);
         let is_sound = round.is_sound(copy, env);
         let manifest = if round.is_check { None } else { round.choose(copy, env) };
         if is_sound.is_none() && manifest.is_none() && round.goes_on(copy, env) {
@@ -278,7 +280,6 @@ impl Images {
             turn.out.send(leader, Body::Image(ImageNote::Differ));
         }
         if let Some(is_sound) = is_sound {
-            let at = round.hold.at.unwrap_or(0);
             self.failures = 0;
             self.enter(Stage::Idle, turn);
             return if is_sound {
@@ -288,7 +289,7 @@ impl Images {
             };
         }
         // That does not make the copy checked, but it ends an accusation, which would hold up the range's repair.
-        if let Some(at) = round.hold.at.filter(|_| round.is_unopposed(copy, env)) {
+        if round.is_unopposed(copy, env) {
             copy.consistent_at = copy.consistent_at.max(at);
         }
         let Some(manifest) = manifest else { return self.fail(copy, turn) };
