@@ -97,14 +97,19 @@ impl Shape {
     }
 
     /// The [`half_votes`] that make a quorum.
+    #[inline]
     pub fn quorum(&self) -> usize {
         2 * ((self.voters.len() - usize::from(self.joint.is_some())) / 2 + 1)
     }
 
     /// Whether the voters for which `counts` holds can elect, commit or confirm a read.
+    #[inline]
     pub fn is_quorum(&self, counts: impl Fn(ProcessId) -> bool) -> bool {
-        let counted = self.voters.iter().filter(|seat| counts(seat.node));
-        counted.map(|seat| half_votes(self.joint, seat.node)).sum::<usize>() >= self.quorum()
+        let mut lacking = self.quorum();
+        self.voters.iter().filter(|seat| counts(seat.node)).any(|seat| {
+            lacking = lacking.saturating_sub(half_votes(self.joint, seat.node));
+            lacking == 0
+        })
     }
 
     /// The voters in the order in which they should lead, which spreads leadership with no coordination.

@@ -118,7 +118,13 @@ impl Floors {
 }
 
 /// What it takes to remember a reply, in bytes.
+#[inline]
 pub fn cost(reply: &Reply) -> usize {
+    // It is asked four times about every write, and the commonest reply is encoded in two bytes.
+    if matches!(reply, Reply::One(Value::Ok)) { 2 + REPLY_OVERHEAD_BYTES } else { measure(reply) }
+}
+
+fn measure(reply: &Reply) -> usize {
     let count = |value: &Value| match value {
         Value::List(items) => items.len(),
         Value::Balances(balances) => balances.len().max(1),
@@ -281,7 +287,9 @@ impl Sessions {
         if session.replies.capacity() > 8 * session.replies.len() + 32 {
             session.replies.shrink_to(2 * session.replies.len());
         }
-        self.pages.retain(|page| page.session != session.id || page.numbers.1 >= session.floor);
+        if !self.pages.is_empty() {
+            self.pages.retain(|page| page.session != session.id || page.numbers.1 >= session.floor);
+        }
         if self.is_overfull() {
             self.tidy();
         }

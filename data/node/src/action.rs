@@ -3,6 +3,7 @@
 use countersign_chain::Denial;
 use countersign_raft::Index;
 use countersign_types::acts::Act;
+use countersign_types::command::Effect;
 use countersign_types::disk::DiskError;
 use countersign_types::dispute::GivenUp;
 use countersign_types::order::Seat;
@@ -13,6 +14,7 @@ use countersign_types::wire::image::Piece;
 use countersign_types::wire::replica::Body;
 use countersign_types::{Peer, ProcessId, Span};
 
+use crate::limits::*;
 use crate::range::decoded::Decoded;
 use crate::work::scheduler::{Duties, Duty};
 
@@ -48,6 +50,25 @@ pub enum Action {
     Halt(DiskError),
 }
 
+/// Emptied lists of effects. The entry that is applied leaves its list to the next that is worked out.
+#[derive(Default)]
+pub struct SpareLists(Vec<Vec<Effect>>);
+
+impl SpareLists {
+    #[inline]
+    pub fn take(&mut self) -> Vec<Effect> {
+        self.0.pop().unwrap_or_default()
+    }
+
+    #[inline]
+    pub fn give(&mut self, mut list: Vec<Effect>) {
+        if (1..=SPARE_LIST_EFFECTS).contains(&list.capacity()) && self.0.len() < SPARE_LISTS {
+            list.clear();
+            self.0.push(list);
+        }
+    }
+}
+
 /// The results of one call of a copy.
 #[derive(Default)]
 pub struct Actions {
@@ -68,6 +89,7 @@ pub struct Actions {
     /// Room to encode an entry in, which holds nothing between uses.
     pub scratch: Vec<u8>,
     pub decoded: Decoded,
+    pub spare: SpareLists,
     /// What a note has cost beyond what its kind and size showed.
     pub work: usize,
 }

@@ -58,6 +58,9 @@ pub const PREFETCHED_ITEMS: usize = 32;
 pub const PREFETCHED_KEYS: usize = 2 * PREFETCHED_ITEMS;
 /// The entries of one message that stay decoded until they are worked out. Any more are decoded again.
 pub const DECODED_ENTRIES: usize = 1024;
+/// A node keeps this many lists of effects to use again, if they are as short as a usual write makes.
+pub const SPARE_LISTS: usize = 2048;
+pub const SPARE_LIST_EFFECTS: usize = 4;
 /// A read of a few dozen keys at most waits with the single lookups.
 pub const SHORT_COMMAND_BYTES: usize = 2 << 10;
 /// A follower gives its opinion of a reply of this size, however little room the router has for it.

@@ -154,7 +154,7 @@ impl Server {
                 }
                 let wanted = passed_over.map_or(Wanted::Agreed, Wanted::AgreedWithout);
                 let mut call = Call::new(from, ticket, reply_room, wanted, command, &executor.env.budgets);
-                let (tags, bytes) = (write.tags[..].into(), write.bytes[..].into());
+                let (tags, bytes) = (write.tags[..].into(), writes.share(write.bytes));
                 (call.sealed, call.former) =
                     (Some(SealedWrite { charter: write.charter, tags, bytes }), former);
                 self.submit(executor, range, call);
@@ -212,7 +212,7 @@ impl Server {
         if self.has_room(executor, call.class) {
             self.dispatch(executor, hint, call);
         } else if self.reserve(executor, &call, None) {
-            self.backlog(call.class).calls.push_back((hint, call));
+            self.backlog(call.class).calls.push_back((hint, call.kept()));
         }
     }
 
@@ -262,7 +262,7 @@ impl Server {
     fn postpone(&mut self, executor: &mut Executor, range: RangeId, mut call: Call) {
         let was_heavy = std::mem::replace(&mut call.class, Class::Heavy) == Class::Heavy;
         if self.reserve(executor, &call, None) {
-            self.heavy.calls.insert(if was_heavy { 0 } else { self.heavy.calls.len() }, (range, call));
+            self.heavy.calls.insert(if was_heavy { 0 } else { self.heavy.calls.len() }, (range, call.kept()));
         }
     }
 
@@ -273,7 +273,7 @@ impl Server {
         let pages = copy.summary.sessions.pages.iter().filter(|page| page.may_hold(call.ticket));
         let (bounds, pages): (_, Vec<_>) = (copy.shape().span.clone(), pages.cloned().collect());
         if self.reserve(executor, &call, Some(queue)) {
-            let rows_max = executor.env.budgets.step_rows();
+            let (rows_max, call) = (executor.env.budgets.step_rows(), call.kept());
             executor.spawn(Task::new(queue, move |rows| {
                 pages.iter().try_for_each(|page| page.read(rows).map(drop))?;
                 evaluate::rehearse(&call.command, &bounds, rows)?;

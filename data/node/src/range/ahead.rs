@@ -126,6 +126,7 @@ impl Ahead {
     }
 
     /// Adds the outcome of the next entry, which is of `term`.
+    #[inline]
     pub fn push(&mut self, term: Term, outcome: Outcome) {
         let index = self.through.index + 1;
         self.through = Position { term, index };
@@ -161,6 +162,7 @@ impl Ahead {
     }
 
     /// Takes the oldest outcome, which the caller must apply.
+    #[inline]
     pub fn pop(&mut self) -> Option<(Position, Outcome)> {
         let (term, outcome) = self.outcomes.pop_front()?;
         let index = self.through.index - self.outcomes.len() as Index;

@@ -58,6 +58,12 @@ impl Call {
         }
     }
 
+    /// For a call that must wait, so that it does not keep the message that it came in.
+    pub fn kept(mut self) -> Self {
+        self.sealed.iter_mut().for_each(|write| write.bytes = write.bytes.kept());
+        self
+    }
+
     /// About the memory that it takes while it waits.
     pub fn weight(&self) -> usize {
         size_of::<Self>()

@@ -140,7 +140,7 @@ impl Checker {
                     }
                     let listed = self.listed.take().filter(|_| purge::piece_of(&work.job).is_some());
                     let piece = listed.as_ref().and_then(|listed| listed.piece(copy.range()));
-                    let mut effects = Vec::new();
+                    let mut effects = out.spare.take();
                     let work_out = |newest: &mut Newest| {
                         work_out(&copy.summary, work, (bounds, piece), newest, &mut effects, &mut deleted)
                     };

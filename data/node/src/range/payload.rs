@@ -147,12 +147,18 @@ pub fn named_keys(command: &Command) -> Option<impl Iterator<Item = &Bytes>> {
 pub fn claim(command: Option<&Command>, reply: Option<&Reply>, effects: &[Effect]) -> Claim {
     let (mut hash, mut bytes, mut unchanged) =
         (codec::with_encoding(&reply, xxh3_64), reply.map_or(0, kv::reply_bytes), 0);
+    // A plain `SET` has the effect that its sealed bytes spell out.
+    let is_set = matches!(command, Some(Command::One(Op::Set { .. })));
     for Effect { space, key, value } in effects {
-        let value = value.as_deref().inspect(|value| bytes += value.len()).map_or(0, xxh3_64);
-        hash = xxh3_64_with_seed(key, hash.rotate_left(8) ^ value ^ *space as u64);
+        bytes += value.as_ref().map_or(0, Bytes::len);
+        if !is_set {
+            hash = xxh3_64_with_seed(
+                key,
+                hash.rotate_left(8) ^ value.as_deref().map_or(0, xxh3_64) ^ *space as u64,
+            );
+        }
     }
-    let is_searched = |it: &&Command| !matches!(it, Command::One(Op::Set { .. })) && effects.len() <= 64;
-    if let Some(keys) = command.filter(is_searched).and_then(named_keys) {
+    if let Some(keys) = command.filter(|_| !is_set && effects.len() <= 64).and_then(named_keys) {
         for (bit, key) in (0..u64::BITS).zip(keys) {
             unchanged |=
                 u64::from(!effects.iter().any(|it| it.space == Space::Data && it.key == *key)) << bit;

@@ -240,7 +240,13 @@ impl State {
     }
 
     /// Applies committed entries through `stop`, until the turn has no more room or one concerns other jobs.
-    pub fn apply(&mut self, stop: Index, store: &mut dyn Store, env: &Env) -> Option<Applied> {
+    pub fn apply(
+        &mut self,
+        stop: Index,
+        store: &mut dyn Store,
+        env: &Env,
+        out: &mut Actions,
+    ) -> Option<Applied> {
         while self.has_unapplied()
             && self.applied() < stop
             && (env.budgets.allows(Class::Apply) || env.local.is_replaying)
@@ -270,6 +276,7 @@ impl State {
                     }
                     self.has_deleted |=
                         effects.iter().any(|it| it.space == Space::Data && it.value.is_none());
+                    out.spare.give(effects);
                     summary.clock_ms = summary.clock_ms.max(clock_ms);
                     if let Some(Err(error)) = client.map(|client| remember(client, summary, store)) {
                         return Some(Applied::Failed(error));

@@ -162,7 +162,7 @@ impl Writes {
         // A heavy write cannot be divided, so it takes what it needs and its turn has room for no other.
         let work_max =
             if call.class == Class::Light { env.budgets.step_work(Class::Light) } else { usize::MAX };
-        let (clock, bounds, mut effects) = (self.clock(env), &copy.latest().span, Vec::new());
+        let (clock, bounds, mut effects) = (self.clock(env), &copy.latest().span, out.spare.take());
         let limits = (call.class, work_max, call.is_fetched);
         let reply = match evaluate::on_newest(&copy.ahead, store, limits, env, |newest| {
             evaluate::command(&call.command, (bounds, &copy.summary.closed), clock, newest, &mut effects)

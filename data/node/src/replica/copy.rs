@@ -279,7 +279,7 @@ impl Replica {
             return out.push(Action::Respond(call.from, call.ticket.number, Outcome::Overloaded));
         }
         self.waiting_bytes += call.weight();
-        self.waiting.push(call);
+        self.waiting.push(call.kept());
     }
 
     fn release_waiting(&mut self, turn: &mut Turn) {
@@ -813,7 +813,7 @@ impl Replica {
                 return self.state.raft.discard_data(turn.env, &mut turn.out.raft);
             }
             let stop = self.images.source.next_stop();
-            match self.state.apply(stop, turn.store, turn.env) {
+            match self.state.apply(stop, turn.store, turn.env, turn.out) {
                 Some(Applied::Step(child)) => self.follow_step(child, turn),
                 Some(Applied::Inspect(inspection)) => self.scrubbing().hash(&inspection, turn),
                 Some(Applied::Failed(error)) => return turn.out.push(Action::Halt(error)),
