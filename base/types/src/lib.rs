@@ -21,6 +21,7 @@ pub mod ids;
 pub mod keys;
 pub mod machine;
 pub mod order;
+pub mod prefetch;
 pub mod rate;
 pub mod report;
 pub mod restore;

@@ -10,9 +10,9 @@ use std::collections::{BTreeMap, VecDeque};
 
 use serde::{Deserialize, Serialize};
 
-use crate::codec;
 use crate::command::{Reply, Value};
 use crate::disk::{DiskError, Rows, Space};
+use crate::{codec, prefetch};
 
 /// Far more than the routers of one cluster, so that only those of the past are dropped.
 const MAX_SESSIONS: usize = 256;
@@ -23,7 +23,7 @@ const REPLY_OVERHEAD_BYTES: usize = 64;
 const VALUE_OVERHEAD_BYTES: usize = 32;
 /// Copies differ in a few sessions at most, and each one that is named costs a search.
 const MAX_FORGOTTEN: usize = 2 * MAX_SESSIONS;
-const TOUCHED_SESSIONS: usize = 4;
+const PREFETCHED_SESSIONS: usize = 4;
 /// Sets pages apart from the other series of [`Space::Kept`].
 pub const PAGE_SERIES: u8 = 0xfe;
 
@@ -231,11 +231,11 @@ impl Sessions {
         (reply_bytes > 0 && self.may_overflow(reply_bytes)) || (writes.len() > room && new() > room)
     }
 
-    /// Loads what the next few writes will need into the processor's cache.
-    pub fn touch(&self) {
-        for session in self.sessions.iter().take(TOUCHED_SESSIONS) {
-            std::hint::black_box(session.replies.front().map(|(number, _)| *number));
-        }
+    /// Asks for what the next write will need: first the list of sessions, and then, `is_deep`, their replies.
+    #[inline]
+    pub fn prefetch(&self, is_deep: bool) {
+        let sessions = self.sessions.iter().take(PREFETCHED_SESSIONS);
+        sessions.for_each(|it| if is_deep { prefetch::ends(&it.replies) } else { prefetch::value(it) });
     }
 
     /// The floors that lie above all that it remembers.

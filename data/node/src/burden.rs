@@ -4,7 +4,6 @@ use std::collections::VecDeque;
 
 use countersign_kv as kv;
 use countersign_raft::{Index, Log};
-use countersign_types::ProcessId;
 use countersign_types::charter::RulesVersion;
 use countersign_types::command::Effect;
 use countersign_types::disk::Space;
@@ -12,6 +11,7 @@ use countersign_types::dispute::DisputeStep;
 use countersign_types::keys::MAX_VALUE_BYTES;
 use countersign_types::wire::MAX_ENTRY_MEMORY_BYTES;
 use countersign_types::wire::replica::{Action, Job};
+use countersign_types::{ProcessId, prefetch};
 
 use crate::limits::*;
 use crate::memory::{self, Room};
@@ -45,6 +45,11 @@ pub struct Hoard {
 }
 
 impl Hoard {
+    #[inline]
+    pub fn prefetch(&self) {
+        prefetch::ends(&self.runs);
+    }
+
     pub fn taken(&self) -> (ProcessId, usize) {
         self.runs.front().map_or_else(Default::default, |(leader, ..)| (*leader, self.weight))
     }

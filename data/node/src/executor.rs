@@ -10,8 +10,9 @@ use countersign_types::order::{Seat, Shape};
 use countersign_types::report::Kind;
 use countersign_types::wire::health::NodeStats;
 use countersign_types::wire::replica::{Body, Matched, Note, Summary, Usual};
-use countersign_types::{ProcessId, RangeId, codec};
+use countersign_types::{ProcessId, RangeId, codec, prefetch};
 use serde::Serialize;
+use smallvec::SmallVec;
 
 use crate::action::{Action, Actions};
 use crate::env::Env;
@@ -293,7 +294,20 @@ impl Executor {
     pub fn trim_logs(&mut self) {
         const MOST_HELD_BACK: usize = 16;
         let (budget, mut held_back) = (self.env.options.log_bytes, 0);
-        while self.env.local.memory.log > budget && held_back < MOST_HELD_BACK {
+        for visited in 0.. {
+            if self.env.local.memory.log <= budget || held_back >= MOST_HELD_BACK {
+                break;
+            }
+            if visited % PREFETCHED_ITEMS == 0 {
+                let next = self
+                    .retained
+                    .iter()
+                    .take(PREFETCHED_ITEMS)
+                    .filter_map(|&(range, _)| self.replicas.get(range));
+                let next: SmallVec<[_; PREFETCHED_ITEMS]> = next.collect();
+                next.iter().for_each(|replica| prefetch::value(*replica));
+                next.iter().for_each(|replica| replica.state.raft.log().prefetch_oldest());
+            }
             let Some(&(range, joined_at)) = self.retained.front() else { break };
             let index = self.replicas.get(range).map_or(0, Replica::older_entries).min(joined_at);
             let is_overfull = self.env.local.memory.log > PINNED_LOG_FACTOR * budget;

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::ops::Bound;
 
 use countersign_types::command::Route;
-use countersign_types::{Bytes, RangeId, Span};
+use countersign_types::{Bytes, RangeId, Span, prefetch};
 use smallvec::SmallVec;
 
 use crate::limits::*;
@@ -41,8 +41,13 @@ impl Replicas {
     pub fn prefetch(&self, ranges: impl Iterator<Item = (RangeId, bool)>) {
         let found = ranges.filter_map(|(range, writes)| Some((self.get(range)?, writes)));
         let replicas: SmallVec<[_; PREFETCHED_ITEMS]> = found.collect();
-        replicas.iter().for_each(|(replica, _)| replica.touch());
-        replicas.iter().filter(|(_, writes)| *writes).for_each(|(replica, _)| replica.touch_for_writing());
+        let written = || replicas.iter().filter(|(_, writes)| *writes).map(|(replica, _)| *replica);
+        replicas
+            .iter()
+            .for_each(|&(replica, writes)| if writes { prefetch::value(replica) } else { replica.touch() });
+        written().for_each(|replica| replica.prefetch(0));
+        written().for_each(|replica| replica.prefetch(1));
+        written().for_each(|replica| replica.prefetch(2));
     }
 
     pub fn all(&self) -> impl Iterator<Item = &Replica> {

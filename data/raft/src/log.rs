@@ -7,11 +7,10 @@
 use std::borrow::Cow;
 use std::collections::VecDeque;
 use std::hash::{Hash, Hasher};
-use std::hint::black_box;
 
-use countersign_types::codec;
 use countersign_types::wire::raft::{Entry, Index, Position, Slice, Term, entries_in};
 use countersign_types::wire::write::InPlace;
+use countersign_types::{codec, prefetch};
 
 use crate::limits::{BUNDLE_BYTES, BUNDLE_OVERHEAD_BYTES};
 
@@ -80,9 +79,15 @@ impl Log {
         self.weight
     }
 
-    /// Loads the end of the log into the processor's cache.
-    pub fn touch(&self) {
-        black_box(self.bundles.back().and_then(|bundle| bundle.bytes.first().copied()));
+    #[inline]
+    pub(crate) fn prefetch(&self) {
+        self.bundles.back().into_iter().for_each(prefetch::value);
+    }
+
+    /// Asks for what a [trim](Self::trim) begins with.
+    #[inline]
+    pub fn prefetch_oldest(&self) {
+        self.bundles.front().into_iter().for_each(prefetch::value);
     }
 
     pub fn last(&self) -> Position {

@@ -2,7 +2,7 @@
 
 use countersign_types::order::{Seat, Shape};
 use countersign_types::wire::raft::{Entry, Index, Position, RaftMessage, Slice, SliceView, Term};
-use countersign_types::{Millis, ProcessId};
+use countersign_types::{Millis, ProcessId, prefetch};
 
 use crate::election::{self, Ballot};
 use crate::environment::{Environment, NextTick, Output, Outputs};
@@ -122,6 +122,13 @@ impl<C: Change> Raft<C> {
     #[cfg(feature = "alterations")]
     pub fn entry_mut(&mut self, index: Index) -> Option<&mut [u8]> {
         self.state.log.encoded_mut(index)
+    }
+
+    /// Asks for the memory outside itself that an append or an acknowledgment needs.
+    #[inline]
+    pub fn prefetch(&self) {
+        self.state.log.prefetch();
+        self.leader().into_iter().for_each(prefetch::value);
     }
 
     pub fn commit(&self) -> Position {

@@ -13,7 +13,7 @@ use countersign_types::disk::{DiskError, Rows, Space, Visit};
 use countersign_types::dispute::DisputeStep;
 use countersign_types::sessions::{self, Sessions, Ticket};
 use countersign_types::wire::replica::{Inspection, LongRead, Written};
-use countersign_types::{Bytes, Span};
+use countersign_types::{Bytes, Span, prefetch};
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
 use smallvec::SmallVec;
@@ -22,6 +22,7 @@ use crate::work::budget::{Budgets, Class};
 
 /// Going through this many unapplied keys costs about as much as one lookup.
 const OVERLAY_PER_LISTED_KEY: usize = 16;
+const PREFETCHED_EFFECTS: usize = 4;
 const SEARCHED_PER_WORK: usize = 64;
 /// A follower is seldom more of its leader's messages ahead of what it has applied.
 const STOPS: usize = 6;
@@ -85,6 +86,30 @@ pub struct Ahead {
 impl Ahead {
     pub fn after(applied: Position) -> Self {
         Self { through: applied, ..Self::default() }
+    }
+
+    /// Asks for the outcome that is applied next: at `depth` 0 its place, then its effects, and then its values.
+    #[inline]
+    pub fn prefetch(&self, depth: usize) {
+        match depth {
+            0 => {
+                prefetch::ends(&self.outcomes);
+                // A small table is loaded by any search of it.
+                std::hint::black_box(self.newest.find(0, |_| false));
+                self.newest.iter().take(1).for_each(prefetch::value);
+            }
+            _ if let Some((_, Outcome::Write(Written { effects, .. }))) = self.outcomes.front() => {
+                match depth {
+                    1 => prefetch::value(&effects[..]),
+                    _ => effects
+                        .iter()
+                        .take(PREFETCHED_EFFECTS)
+                        .flat_map(|it| it.value.as_deref())
+                        .for_each(prefetch::value),
+                }
+            }
+            _ => {}
+        }
     }
 
     fn effect(&self, place: &Place) -> &Effect {
@@ -167,6 +192,8 @@ impl Ahead {
         let (term, outcome) = self.outcomes.pop_front()?;
         let index = self.through.index - self.outcomes.len() as Index;
         if self.outcomes.is_empty() {
+            // The queue starts from its first place again, which is likelier to be cached.
+            self.outcomes.clear();
             self.sessions.clear();
         }
         if let Outcome::Write(written) = &outcome {

@@ -8,7 +8,7 @@ use countersign_types::order::Seat;
 use countersign_types::seal::Receipts;
 use countersign_types::wire::client::Outcome;
 use countersign_types::wire::replica::Matched;
-use countersign_types::{Millis, Peer, ProcessId};
+use countersign_types::{Millis, Peer, ProcessId, prefetch};
 use smallvec::SmallVec;
 
 use super::call::Call;
@@ -108,6 +108,11 @@ impl Answers {
         oldest.is_some_and(|held| env.now() - held.since >= env.peers.patience(SILENT_AFTER_MS))
     }
 
+    #[inline]
+    pub fn prefetch(&self) {
+        prefetch::ends(&self.held);
+    }
+
     pub fn is_empty(&self) -> bool {
         self.held.is_empty()
     }
@@ -172,6 +177,10 @@ impl Answers {
     fn take(&mut self, at: usize) -> Held {
         let held = if at == 0 { self.held.pop_front() } else { self.held.remove(at) }.expect("it is held");
         self.bytes -= held.bytes;
+        if self.held.is_empty() {
+            // The queue starts from its first place again, which is likelier to be cached.
+            self.held.clear();
+        }
         held
     }
 

@@ -2,14 +2,12 @@
 
 use countersign_kv as kv;
 use countersign_types::command::{Command, Reply};
-use countersign_types::seal::Key;
 use countersign_types::sessions::Ticket;
 use countersign_types::wire::client::{Outcome, Wanted};
 use countersign_types::wire::write::SealedWrite;
 use countersign_types::{Peer, ProcessId};
 
 use super::purge::Listed;
-use super::query::Read;
 use crate::work::budget::{Budgets, Class, LOOKUP_WORK, WRITE_WORK, bytes_work};
 
 pub struct Call {
@@ -74,11 +72,6 @@ impl Call {
     /// The follower whose agreement its router does not want.
     pub fn passed_over(&self) -> Option<ProcessId> {
         if let Wanted::AgreedWithout(node) = self.wanted { Some(node) } else { None }
-    }
-
-    pub fn as_read<'a>(&'a self, key: &'a Key) -> Read<'a> {
-        let &Self { ref command, wanted, reply_room, is_fetched, .. } = self;
-        Read { command, wanted, reply_room, key, is_fetched }
     }
 }
 

@@ -16,7 +16,7 @@ use countersign_types::wire::client::{Basis, Fingerprint, Opinion, Outcome, Want
 use countersign_types::wire::replica::LongRead;
 use countersign_types::{Bytes, Hash, Span, snapshot};
 
-use super::call::needs_room;
+use super::call::{Call, needs_room};
 use super::check;
 use super::state::State;
 use crate::env::Env;
@@ -33,6 +33,13 @@ pub struct Read<'a> {
     pub key: &'a Key,
     /// A background task has read its rows.
     pub is_fetched: bool,
+}
+
+impl Call {
+    pub fn as_read<'a>(&'a self, key: &'a Key) -> Read<'a> {
+        let &Self { ref command, wanted, reply_room, is_fetched, .. } = self;
+        Read { command, wanted, reply_room, key, is_fetched }
+    }
 }
 
 pub type SlowRead = Box<dyn FnOnce(&Read, &mut dyn Rows) -> Result<Outcome, DiskError> + Send>;

@@ -9,7 +9,7 @@ use countersign_types::sessions::Recall;
 use countersign_types::wire::client::{Fingerprint, Outcome};
 use countersign_types::wire::replica::{Action, Job, Run, Written};
 use countersign_types::wire::write::{Decision, Logged, SealedWrite};
-use countersign_types::{Bytes, Millis, Span};
+use countersign_types::{Bytes, Millis, Span, prefetch};
 
 use super::ahead;
 use super::answers::Answers;
@@ -65,6 +65,12 @@ impl Writes {
             written_at: vec![opening; KEY_GROUPS],
             awaited: None,
         }
+    }
+
+    #[inline]
+    pub fn prefetch(&self) {
+        self.answers.prefetch();
+        prefetch::value(&self.written_at[..KEY_GROUPS]);
     }
 
     /// A merge has set the range's clock back.

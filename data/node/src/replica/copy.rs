@@ -10,7 +10,7 @@ use countersign_types::order::{Seat, Shape, Statement, Step};
 use countersign_types::wire::client::{Outcome, Wanted};
 use countersign_types::wire::image::{ImageNote, Piece};
 use countersign_types::wire::replica::{Body, Matched, Usual, UsualRaft};
-use countersign_types::{Millis, ProcessId, Version};
+use countersign_types::{Millis, ProcessId, Version, prefetch};
 
 use super::images::Images;
 use super::leader::Leader;
@@ -44,6 +44,7 @@ use crate::trust::clock::ClockBound;
 use crate::work::budget::{Class, bytes_work};
 use crate::work::scheduler::{Duties, Duty};
 
+/// The larger jobs that no write needs are boxed, so that the others share fewer cache lines.
 pub struct Replica {
     pub state: State,
     pub books: Books,
@@ -53,13 +54,13 @@ pub struct Replica {
     waiting_bytes: usize,
     pub checker: Checker,
     consents: Consents,
-    removal: Removal,
-    candidate: Candidate,
+    removal: Box<Removal>,
+    candidate: Box<Candidate>,
     poster: Poster,
     images: Images,
     tail: Tail,
     hoard: Hoard,
-    digests: Digests,
+    digests: Box<Digests>,
     pub clock: ClockBound,
 }
 
@@ -101,13 +102,13 @@ impl Replica {
             waiting_bytes: 0,
             checker: Checker::default(),
             consents: Consents::default(),
-            removal: Removal::default(),
-            candidate: Candidate::default(),
+            removal: Box::default(),
+            candidate: Box::default(),
             poster: Poster::default(),
             images: Images::default(),
             tail: Tail::default(),
             hoard: Hoard::default(),
-            digests: Digests::default(),
+            digests: Box::default(),
             clock: ClockBound::default(),
         }
     }
@@ -205,7 +206,7 @@ impl Replica {
         index <= applied || index > self.state.raft.log().last().index
     }
 
-    /// Loads what a request or a note is about to need into the processor's cache.
+    /// Loads what a read is about to need into the processor's cache.
     pub fn touch(&self) {
         let span = &self.state.shape().span;
         black_box((span.start.first().copied(), span.end.as_ref().and_then(|end| end.first().copied())));
@@ -213,11 +214,19 @@ impl Replica {
         black_box(self.leader.as_ref().map(|leader| (leader.term, leader.splits.requests)));
     }
 
-    /// The same, for what a write needs besides.
-    pub fn touch_for_writing(&self) {
-        self.state.raft.log().touch();
-        self.state.summary.sessions.touch();
-        black_box(self.state.raft.needs_flush());
+    /// Asks for what a write needs outside the copy itself. Each `depth` reads what the one before it has asked for.
+    #[inline]
+    pub fn prefetch(&self, depth: usize) {
+        let (copy, leader) = (&self.state, self.leader.as_deref());
+        copy.ahead.prefetch(depth);
+        if depth == 0 {
+            copy.raft.prefetch();
+            copy.summary.sessions.prefetch(false);
+            leader.map_or_else(|| self.hoard.prefetch(), prefetch::value);
+        } else if depth == 1 {
+            copy.summary.sessions.prefetch(true);
+            leader.into_iter().for_each(|leader| leader.writes.prefetch());
+        }
     }
 }
 

@@ -42,18 +42,19 @@ pub enum Served {
     Write(Attempt),
 }
 
+/// The jobs that no write needs are boxed, so that the others share a few cache lines.
 pub struct Leader {
     pub term: Term,
     absorbed_at: Index,
     pub writes: Writes,
     pub splits: Splits,
-    pub driver: Driver,
-    pub comparisons: Comparisons,
+    pub driver: Box<Driver>,
+    pub comparisons: Box<Comparisons>,
     pub results: Results,
     pub disputes: Disputes,
-    pub expiry: Expiry,
+    pub expiry: Box<Expiry>,
     opener: Opener,
-    pub sweeper: Sweeper,
+    pub sweeper: Box<Sweeper>,
     pub leadership: Leadership,
     pub pace: Option<Pace>,
 }
@@ -69,13 +70,13 @@ impl Leader {
             absorbed_at: 0,
             writes: Writes::new(copy, turn.env),
             splits: Splits::default(),
-            driver: Driver::default(),
-            comparisons: Comparisons::default(),
+            driver: Box::default(),
+            comparisons: Box::default(),
             results: Results::default(),
             disputes: Disputes::default(),
-            expiry: Expiry::default(),
+            expiry: Box::default(),
             opener: Opener::default(),
-            sweeper: Sweeper::default(),
+            sweeper: Box::default(),
             leadership: Leadership::new(turn.env.now()),
             pace: None,
         }
@@ -88,7 +89,7 @@ impl Leader {
     /// What its jobs know is of another span, and by another clock.
     pub fn follow_merge(&mut self, copy: &State, env: &Env) {
         (self.absorbed_at, self.splits, self.expiry, self.sweeper) =
-            (copy.applied(), Splits::default(), Expiry::default(), Sweeper::default());
+            (copy.applied(), Splits::default(), Box::default(), Box::default());
         self.writes.follow_clock(copy, env);
     }
 
