@@ -115,6 +115,7 @@ and is not kept up to date. [The manual](../README.md#documentation) describes t
 | [Fewer partners](fewer-partners.md) | No cells: they raise the peak, but not the rate within 10 ms | |
 | [Following the load](following-the-load.md) | Leaders compare their nodes' work, and hand over or split | |
 | [The cost of an operation](the-cost-of-an-operation.md) | Sorted arrays, inline keys, and why the node is not three times as fast | |
+| [The path of a write](the-path-of-a-write.md) | The sealed bytes as the entry, one acknowledgment, and prefetching | **Not met:** the nodes take about twice their budget |
 | [Separate cores](separate-cores.md) | A busy loop claims a core | |
 | [Stalls](stalls.md) | Huge pages, elections after splits, and the row cache | |
 | [Scale](scale.md) | What broke with hundreds of nodes | |

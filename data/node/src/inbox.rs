@@ -80,7 +80,7 @@ fn deliver_usual(executor: &mut Executor, node: ProcessId, note: &Note<Usual>) -
     let (Executor { env, replicas, services, .. }, sender) = (&mut *executor, Seat { node, copy: note.from });
     let is_usual = replicas.state(note.range).is_some_and(|copy| {
         copy.raft.me().copy == note.to
-            && copy.raft.members().includes(sender)
+            && is_member(copy, sender)
             && node != env.me
             && services.outgoing.has_room_for(node, TURN_BYTES)
             && is_admitted(env, copy, node)
@@ -89,6 +89,10 @@ fn deliver_usual(executor: &mut Executor, node: ProcessId, note: &Note<Usual>) -
         && executor
             .call(note.range, |replica, turn| replica.handle_usual((sender, note.term), &note.body, turn))
             .is_some()
+}
+
+fn is_member(copy: &State, sender: Seat) -> bool {
+    copy.raft.members().includes(sender)
 }
 
 /// A node that was shut out is heard again only once the range's voters have recorded that.
@@ -123,7 +127,7 @@ fn handle_note(executor: &mut Executor, node: ProcessId, height: Height, note: N
     let is_status = matches!(note.body, Body::Raft(RaftMessage::Status { .. }));
     let is_open =
         is_status || matches!(note.body, Body::Raft(RaftMessage::AskStatus { .. } | RaftMessage::Resign));
-    if is_open || copy.raft.members().includes(sender) || env.map_seats(range, sender) {
+    if is_open || is_member(copy, sender) || env.map_seats(range, sender) {
         executor.deliver(sender, note);
         if is_status && executor.replicas.get(range).is_some_and(Replica::is_dismissed) {
             placement::retire(executor, range);
