@@ -34,12 +34,12 @@ pub(crate) fn lend<R>(lender: &mut Option<ByteView>, decode: impl FnOnce() -> R)
 }
 
 /// `part` as a slice of the buffer that is lending, if it lies there.
-#[inline]
-pub(crate) fn borrow(part: &[u8]) -> Option<ByteView> {
+pub(crate) fn borrow_or_copy(part: &[u8]) -> ByteView {
     LENDER.with_borrow(|lender| {
-        let lender = lender.as_ref()?;
-        let start = lender.element_offset(part.first()?)?;
-        Some(lender.slice(start..start + part.len()))
+        match lender.as_ref().and_then(|lender| Some((lender, lender.element_offset(part.first()?)?))) {
+            Some((lender, start)) => lender.slice(start..start + part.len()),
+            None => ByteView::new(part),
+        }
     })
 }
 
@@ -241,9 +241,14 @@ impl Serialize for Bytes {
 impl<'de> Deserialize<'de> for Bytes {
     #[inline]
     fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
-        serde_bytes::deserialize(from).map(|bytes: Cow<'de, [u8]>| {
-            let lent = (bytes.len() > INLINE_BYTES).then(|| borrow(&bytes)).flatten();
-            lent.map_or_else(|| Self::copy_from_slice(&bytes), Self::from)
+        if from.is_human_readable() {
+            return serde_bytes::deserialize(from).map(|bytes: Cow<'de, [u8]>| Self::copy_from_slice(&bytes));
+        }
+        let bytes = <&[u8]>::deserialize(from)?;
+        Ok(if bytes.len() > INLINE_BYTES {
+            borrow_or_copy(bytes).into()
+        } else {
+            Self::copy_from_slice(bytes)
         })
     }
 }

@@ -103,11 +103,12 @@ impl<A: Append> postcard::ser_flavors::Flavor for Appender<'_, A> {
         Ok(())
     }
 
-    /// Most numbers take one byte, which is not worth a call to copy.
+    /// Most numbers take a byte or two, which are not worth a call to copy.
     #[inline]
     fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
         match *bytes {
             [byte] => self.0.push(byte),
+            [low, high] => self.0.extend(&[low, high]),
             _ => self.0.extend(bytes),
         }
         Ok(())

@@ -159,8 +159,7 @@ impl<T> Serialize for Packed<T> {
 impl<'de, T> Deserialize<'de> for Packed<T> {
     #[inline]
     fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
-        let view = |part| bytes::borrow(part).unwrap_or_else(|| ByteView::new(part));
-        <&[u8]>::deserialize(from).map(|part| Self(Held::Received(view(part)), PhantomData))
+        <&[u8]>::deserialize(from).map(|part| Self(Held::Received(bytes::borrow_or_copy(part)), PhantomData))
     }
 }
 
