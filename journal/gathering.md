@@ -47,3 +47,14 @@ Below that rate a turn finds many sockets ready only when the loop has been kept
 | Rest for as long as the last turn worked | It needs no counts, but it holds a router to half a core for clients that wait for each reply, whose system calls no gap can save |
 | A gap for each link in use, as before | A lone client of a large cluster uses every link, and would wait |
 | Keep the gap on each link as well | It saved a third of the packets and a fifth of the latency on 36 machines, as above. **That has not been measured again,** and is the first thing to try if separate machines run short of packets |
+
+Three nodes and a router on six cores of a quiet machine, at `965208f` with only the constants changed. Three runs of 5 s in turns, with requests sent one by one.
+
+| | No gathering | **The rule** (kept) | Twice the gap, from two sockets |
+|---|---|---|---|
+| Realistic at 150,000 a second: writes' p99, ms | 17.0, 21.4, 34.6 | 10.8, 14.1, 12.5 | 10.6, 11.5, 17.0 |
+| Its CPU for an operation, user and kernel, µs | 18.9 + 18.3 | 18.9 + 14.9 | 18.4 + 15.0 |
+| Payments at 50,000 a second: writes' p99, ms | 7.6, 10.4, 80 | 10.6, 9.3, 27.5 | 7.6, 38, 43 |
+
+The gain is smaller than hoped, since at that rate each connection sends barely one request in a gap, and its read and its write remain. Payments gained nothing, because pooled clients did not yet count as sources.
+The gap between syncs was not timed alone, and nothing was timed with thirty nodes.

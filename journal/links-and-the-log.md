@@ -37,12 +37,18 @@ Serde cannot pass a buffer from a decoder to a value, so the buffer that lends i
 | One decoder that meters, in place of postcard's under a meter | 27,597 | 92,622 | 48,901 |
 | And long numbers in one step, tags and fingerprints whole | 26,498 | 91,600 | 48,269 |
 
+Later, on a shorter path, taking strings without a `Cow` and writing two-byte numbers without a call took a read from 13,623 to 13,536, and a write from 57,744 to 57,255.
+
 The guess was that the meter's layers were the cost, and it was wrong: they had mostly been inlined away. The cost was in numbers and in moves. A request's number takes eight bytes as a varint, and the first
 version of the new decoder spent 20 instructions on each. It now takes up to eight bytes in one step. Encoding is still postcard's, so new fields that are always large are written as eight plain bytes.
 Serde passes an array one byte at a time, and postcard passes a float as its eight bytes, so tags and fingerprints go as floats and keep their encoding.
 
 The search for messages that swell found one on the way: a digest's list of rows peaked at 66 MiB under a limit of 24, because a list doubles its room. The first reservation is now chosen so that
 doubling ends at the list's length, and a list that claims more than is left is refused before it doubles.
+
+**Still above its budget.** Serde's code takes about 2,500 instructions of a read and 8,000 of a write, at 5 and 35 encodes. What is left is the number of passes, values that move
+through each `Result`, and postcard's varints, each of which is built on the stack and then copied. An encoder of our own might save 2% of a write for a hundred lines.
+Valgrind also counts one instruction for each byte of a copy of over 2 KiB, so copies of whole batches look dearer than they are.
 
 ## Syncs
 

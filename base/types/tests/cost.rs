@@ -7,7 +7,7 @@ use std::hint::black_box;
 
 use countersign_types::codec::{self, DecodeError};
 use countersign_types::wire::client::{Request, Response};
-use countersign_types::wire::policy::{Channel, MessageKind};
+use countersign_types::wire::policy::{Breach, Channel, MessageKind};
 use countersign_types::wire::replica::{Action, Note};
 use countersign_types::wire::{MAX_MESSAGE_BYTES, Message, Packed, Protocol};
 use countersign_types::{Bytes, Role};
@@ -93,12 +93,13 @@ fn no_message_swells_beyond_the_limit_of_its_kind() {
             ROLES.iter().flat_map(|&from| ROLES.map(|to| Channel { from, to, protocol: Protocol::NEWEST }));
         let admitted =
             channels.filter_map(|channel| channel.admit(kind as u8, bytes.len()).ok()).next().unwrap();
-        let peak = peak_bytes(|| drop(black_box(admitted.decode(&bytes))));
-        println!("{kind:?}: {} KiB", peak >> 10);
+        let mut refusal = None;
+        let peak = peak_bytes(|| refusal = black_box(admitted.decode(&bytes)).err());
+        println!("{kind:?}: {} KiB, {refusal:?}", peak >> 10);
         // A list that grows may have twice the room that it uses, and is copied meanwhile.
         let allowed = (kind.max_bytes() + 3 * kind.max_memory_bytes()) as u64;
         assert!(peak <= allowed, "a {kind:?} takes {peak} bytes: {:?}", bomb.0);
-        swelling_kinds += usize::from(peak > 2 * bytes.len() as u64);
+        swelling_kinds += usize::from(refusal == Some(Breach::Undecodable(kind, DecodeError::Swollen)));
     }
     assert!(swelling_kinds >= 5, "the search no longer finds the lists that are known to swell");
 }
