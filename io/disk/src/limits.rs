@@ -57,9 +57,8 @@ pub const HURRY_EVERY: Duration = Duration::from_secs(1);
 pub const ERASED_WAITS: Duration = Duration::from_secs(10);
 /// The disk's room for old values is looked at again after so many notes.
 pub const NOTES_PER_LOOK: u64 = 64;
-/// A checkpoint that meets a cold row has this many threads fetch this many rows each.
-pub const FETCHING_THREADS: usize = 8;
-pub const FETCHED_ROWS: usize = 64;
+/// A checkpoint reads this many old values at once. Each may be a MiB.
+pub const SETTLED_TOGETHER: usize = 16;
 /// For each run that a space has beyond these, merging must take one more step between two checkpoints. So writers
 /// slow down to the pace that merging can keep, on any disk, and never wait for a long merge to end.
 pub const RUNS_UNPACED: usize = 24;

@@ -3,15 +3,13 @@
 //! What lies beneath a buffer never changes. So [`keep_old`](countersign_types::disk::Store::keep_old) need only
 //! note which row it means. The value is looked up when someone reads it, or else at the checkpoint, in key order.
 
-use std::hash::{BuildHasher, RandomState};
-use std::{io, thread};
+use std::{io, iter};
 
 use byteview::ByteView;
+use countersign_types::Span;
 use countersign_types::disk::{Pressure, Space, Usage, old_value};
 use countersign_types::keys::MAX_VALUE_BYTES;
-use countersign_types::{Bytes, Span};
 use smallvec::SmallVec;
-use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 use super::erased::Erased;
 use super::key::Key;
@@ -114,46 +112,6 @@ pub fn pressure(notes: u64, Usage { stored_bytes, free_bytes, .. }: Usage) -> Pr
     }
 }
 
-/// Some of the keys of [`Space::Past`] that are known to have a value or a note. Most writes are to rows that have
-/// been written lately, and so end here.
-pub struct Recent {
-    /// Hashes, each in the one place that it may have. Empty until it is needed.
-    hashes: Vec<u128>,
-    places: usize,
-    seed: u64,
-}
-
-impl Recent {
-    pub fn new(bytes: usize) -> Self {
-        Self {
-            hashes: Vec::new(),
-            places: 1 + bytes / size_of::<u128>(),
-            seed: RandomState::new().hash_one(0),
-        }
-    }
-
-    fn place(&self, key: &[u8]) -> (usize, u128) {
-        let hash = xxh3_128_with_seed(key, self.seed);
-        (((u128::from(hash as u64) * self.places as u128) >> 64) as usize, hash)
-    }
-
-    /// Returns whether the key is new to it.
-    pub fn add(&mut self, key: &[u8]) -> bool {
-        self.hashes.resize(self.places, 0);
-        let (at, hash) = self.place(key);
-        std::mem::replace(&mut self.hashes[at], hash) != hash
-    }
-
-    pub fn forget(&mut self, key: &[u8]) {
-        let (at, _) = self.place(key);
-        self.hashes.get_mut(at).into_iter().for_each(|hash| *hash = 0);
-    }
-
-    pub fn forget_all(&mut self) {
-        self.hashes = Vec::new();
-    }
-}
-
 /// The old values that a checkpoint of a buffer adds to `version`.
 pub fn settle<'a>(
     (deferred, erased): (&'a Deferred, &Erased),
@@ -162,39 +120,25 @@ pub fn settle<'a>(
 ) -> Source<'a> {
     let all = Span::default();
     around(&all, erased.within(Space::Past, &all), false, move |span| {
-        let (unwaiting, mut fetched_rows) = (tables.unwaiting(), 0_usize);
-        let waiting = move |key: Key<'_>| version.get(tables, key.space, key.bytes);
-        Box::new(deferred.notes_in(&span, false, true).expect("it may wait").filter_map(move |note| {
-            fetched_rows = fetched_rows.saturating_sub(1);
-            let mut value =
-                unless_earlier(&note, &|key: Key<'_>| version.get(&unwaiting, key.space, key.bytes));
-            if value.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock) {
-                if fetched_rows == 0 {
-                    fetched_rows = fetch(deferred, note.key(), &waiting);
-                }
-                value = unless_earlier(&note, &waiting);
-            }
-            Some(value.transpose()?.map(|value| Entry { value: Some(value), ..note }))
-        }))
+        let mut notes = deferred.notes_in(&span, false, true).expect("it may wait");
+        let next_few = move || {
+            let waiting = tables.ignoring_warmth();
+            let read = |note: &Entry, tables| {
+                unless_earlier(note, &|key: Key<'_>| version.get(tables, key.space, key.bytes))
+            };
+            // Each try that fails has started the disk, which so has many reads at once.
+            let unwaiting = waiting.unwaiting();
+            let tried: Vec<_> =
+                notes.by_ref().take(SETTLED_TOGETHER).map(|note| (read(&note, &unwaiting), note)).collect();
+            let is_last = tried.is_empty();
+            let settled = tried.into_iter().filter_map(|(value, note)| {
+                let value = value.or_else(|_| read(&note, &waiting)).transpose()?;
+                Some(value.map(|value| Entry { value: Some(value), ..note }))
+            });
+            (!is_last).then(|| settled.collect::<Vec<_>>())
+        };
+        Box::new(iter::from_fn(next_few).flatten())
     })
-}
-
-/// Brings the rows from `first` on into the caches, so that the disk has several reads at once. Returns how many.
-fn fetch(deferred: &Deferred, first: &[u8], beneath: &(impl Beneath + Sync)) -> usize {
-    let from = Span { start: Bytes::copy_from_slice(first), end: None };
-    let notes: Vec<_> = deferred
-        .notes_in(&from, false, true)
-        .expect("it may wait")
-        .take(FETCHING_THREADS * FETCHED_ROWS)
-        .collect();
-    thread::scope(|scope| {
-        for part in notes.chunks(FETCHED_ROWS) {
-            // The caller makes every read again, and meets any error itself.
-            let read = move || part.iter().for_each(|note| _ = unless_earlier(note, beneath));
-            thread::Builder::new().spawn_scoped(scope, read).ok();
-        }
-    });
-    notes.len()
 }
 
 #[cfg(test)]

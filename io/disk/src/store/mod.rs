@@ -58,7 +58,6 @@ use crate::worker::{Stop, Worker, lock};
 use crate::{Options, Wake};
 use buffer::Buffer;
 use cache::RowCache;
-use deferred::Recent;
 use key::{KEY_MAX_BYTES, Key};
 use layers::Layers;
 use manifest::Manifest;
@@ -88,7 +87,6 @@ pub struct DirStore {
     frees_space: bool,
     deletes: u64,
     cache: RowCache,
-    kept: Recent,
     /// The old values that the buffer owes, and how those stand to the disk's room.
     owed: (u64, Pressure),
     share_bytes: usize,
@@ -152,7 +150,6 @@ impl DirStore {
             deletes: 0,
             cache: RowCache::new(ROW_CACHE_SHARE * share_bytes),
             owed: (0, Pressure::Low),
-            kept: Recent::new(share_bytes / 8),
             share_bytes,
             checkpoints: 0,
             last_checkpoint: None,
@@ -359,9 +356,6 @@ impl Store for DirStore {
             return;
         }
         self.frees_space |= value.is_none() && space != Space::Meta;
-        if space == Space::Past && value.is_none() {
-            self.kept.forget(key);
-        }
         self.deletes += u64::from(value.is_none() && space == Space::Data);
         if self.buffer.rows.push(Key::new(space, key), value, self.buffer.erased.now()) {
             self.file_puts();
@@ -369,7 +363,7 @@ impl Store for DirStore {
     }
 
     fn keep_old(&mut self, space: Space, key: &[u8], under: &[u8]) {
-        if !self.fits(key) || !self.fits(under) || !self.kept.add(under) {
+        if !self.fits(key) || !self.fits(under) {
             return;
         }
         self.file_puts();
@@ -411,9 +405,6 @@ impl Store for DirStore {
         }
         self.file_puts();
         self.frees_space = true;
-        if space == Space::Past {
-            self.kept.forget_all();
-        }
         self.buffer.erase(space, span);
         self.cache.erase(space, span);
     }
