@@ -39,6 +39,7 @@ and is not kept up to date. [The manual](../README.md#documentation) describes t
 | [The state store](state-store.md) | Our own tree over a library's tables | **In part.** The tables are now our own too |
 | [Choosing the store again](store-again.md) | Our own tree stays, after a fair comparison with RocksDB and Fjall | |
 | [An even store](even-store.md) | Cold rows come from threads, memory goes back early, and deleted stretches are cut out | |
+| [The store's share of a turn](a-lighter-store.md) | A buffer that is sorted only for a scan, and cold lookups in batches | **Not met:** a read's budget, and the rate of cold data |
 | [Cold reads](cold-reads.md) | Memory that was not counted, and reads from the disk | **In part.** [Short turns](short-turns.md) replaced its way of leaving the loop |
 | [Memory for the node](memory-for-the-node.md) | One derived account, room as a part of what is free, and replies that are paged locally | |
 | [Erasing a retired node](erasing-a-retired-node.md) | It deletes its folders once the approvers refuse its key after a drain | |
