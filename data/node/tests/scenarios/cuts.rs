@@ -107,6 +107,16 @@ fn a_range_that_was_written_before_a_late_resume_does_not_open_the_snapshot() {
 }
 
 #[test]
+fn nor_does_it_if_the_hold_comes_again_after_the_write() {
+    let mut cluster = cluster_with("a");
+    let resumes = hold(&mut cluster);
+    cluster.set("a", "after");
+    hold(&mut cluster);
+    ask(&mut cluster, &resumes);
+    assert_eq!(get_then(&mut cluster, "a"), GONE);
+}
+
+#[test]
 fn a_follower_does_not_open_the_snapshot_over_a_write_of_a_leader_that_never_held() {
     let mut cluster = cluster_with("a");
     let [leader, followers @ ..] = cluster.voters();
