@@ -176,7 +176,10 @@ impl Images {
         self.source.expire(env);
         let progress = self.catch_up.as_mut().map(|catch_up| catch_up.tick(copy, env));
         self.follow_catch_up(copy, progress, turn);
-        let is_due_a_check = copy.is_doubted() && copy.raft.is_ready() && self.catch_up.is_none();
+        // Manifests leave out the rows in dispute, so they can make no copy checked until those are settled.
+        let is_of_use = copy.is_accused() || copy.summary.disputes.is_empty();
+        let is_due_a_check =
+            copy.is_doubted() && is_of_use && copy.raft.is_ready() && self.catch_up.is_none();
         match &mut self.stage {
             Stage::Idle if is_due_a_check => self.want(copy, true, turn),
             Stage::Idle => {}
@@ -282,7 +285,9 @@ impl Images {
         if let Some(is_sound) = is_sound {
             self.failures = 0;
             self.enter(Stage::Idle, turn);
-            return if is_sound {
+            return if is_sound && !copy.summary.disputes.is_empty() {
+                copy.consistent_at = copy.consistent_at.max(at)
+            } else if is_sound {
                 copy.note_sound(at, turn.out)
             } else {
                 copy.raft.discard_data(env, &mut turn.out.raft)
@@ -395,8 +400,9 @@ fn begin(copy: &mut State, summary: Summary, receiver: &mut Receiver, Turn { env
     }
     let own = summary.disputes.iter().filter(|it| copy.owns_keys() && it.since.index <= copy.applied());
     receiver.spared = own.map(|dispute| dispute.row.clone()).collect();
+    // Without a version of a disputed row, it could side with a copy that has lost the row.
+    let is_checked = receiver.manifest.is_checked && receiver.spared.len() == summary.disputes.len();
     copy.raft.begin_image(summary.applied, summary.shape.clone(), *env, &mut out.raft);
     (copy.consistent_at, copy.summary) = (summary.applied.index, summary);
-    (copy.unchecked_through, copy.accused_at) =
-        (if receiver.manifest.is_checked { 0 } else { Index::MAX }, 0);
+    (copy.unchecked_through, copy.accused_at) = (if is_checked { 0 } else { Index::MAX }, 0);
 }
