@@ -2,11 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use countersign_chain::{ChainClient, Denial, Excuse, Handled};
+use countersign_chain::{ChainClient, Claim, Denial, Excuse, Handled};
 use countersign_rules::{Entry, Map};
 use countersign_types::beacon::Share;
 use countersign_types::block::QUORUM;
-use countersign_types::report::Kind;
+use countersign_types::report::{Kind, Report};
 use countersign_types::wire::control::ControlMessage;
 use countersign_types::{Millis, Now, Outbox, ProcessId, Role};
 
@@ -45,7 +45,9 @@ impl Draw {
             // Around an amendment, the two may differ on the sender's key.
             let is_certain = map.draw_due() == Some(round)
                 && map.charter().member(from).is_some_and(|member| member.former_keys.is_empty());
-            let false_share = || Denial::of(Kind::Malformed, from, "sent a false share of a draw");
+            let report = Report::observed(Kind::Malformed, from, None, "sent a false share of a draw".into());
+            // Its first new key may be in a block that is not here yet.
+            let false_share = || Denial::unless(Claim::Charter(map.charter().number + 1), report);
             return Err(if is_certain { false_share() } else { Excuse::CannotJudge.into() });
         }
         self.shares.insert(from, (round, share));
