@@ -189,7 +189,7 @@ impl World<'_> {
                 let skipped_ms = self.random.random_range(0..=left_ms.min(6 * 3_600_000));
                 self.note("fault: hours pass", format_args!("{skipped_ms} ms"));
                 self.processes.iter_mut().for_each(|process| process.skipped_ms += skipped_ms);
-                self.harm.deaths_possible = true;
+                self.harm.expect_deaths(self.harm.storm_ends);
             }
             Trouble::Forgetting => self.make_forget()?,
             Trouble::NetworkHeals => {
