@@ -52,6 +52,12 @@ pub(crate) fn delay_ms<C: Change>(state: &State<C>, env: &dyn Environment) -> Mi
     ahead.filter(|&node| env.hears(node)).count() as Millis * env.timeout(Timer::Stagger)
 }
 
+/// Whether a rival, whose log ends at `last`, has the better claim: by its log, and then by the order of succession.
+pub(crate) fn yields_to<C: Change>(state: &State<C>, rival: ProcessId, last: Position) -> bool {
+    let mut ahead = state.members.latest().succession().take_while(|&node| node != state.me.node);
+    last > state.log.last() || ahead.any(|node| node == rival)
+}
+
 /// Whether a candidate's log, which ends at `last`, is good enough for this copy's vote.
 pub(crate) fn is_up_to_date<C: Change>(state: &State<C>, last: Position) -> bool {
     // A learner is asked only if it has been promoted and does not know it. It cannot stand, so holding its log

@@ -481,6 +481,12 @@ impl<C: Change> Raft<C> {
         } else if let Some(leader) = self.following(env) {
             out.push(Output::Suspect(leader.node));
         } else {
+            // Were both to go on from requests that have crossed, each would vote for itself.
+            if matches!(self.role, Role::Candidate(Ballot { pre_vote: true, .. }))
+                && election::yields_to(&self.state, from.node, last)
+            {
+                self.role = Role::Follower { leader: None };
+            }
             self.campaign_at = self.campaign_at.max(Some(env.deadline(Timer::Stagger)));
             // It carries the candidate's term, so that it answers this round and no later one.
             out.push(Output::Send {
