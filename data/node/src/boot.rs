@@ -151,7 +151,8 @@ impl Node {
         // This must be the first record, since any record hides the gap from the next start.
         node.age.begin_test(&mut services.wal);
         let progress = env.starts.begin(env.random(), last, end);
-        services.wal.append(&Record::Starts(env.starts.saved.clone()));
+        let logged_at = services.wal.append(&Record::Starts(env.starts.saved.clone()));
+        env.starts.hold_until(logged_at);
         services.wal.page =
             page.map(|mut page| page.write(progress).map(|()| (page, progress))).transpose()?;
         if is_damaged {

@@ -67,6 +67,11 @@ impl Starts {
         Progress { start: id, follows: is_whole.then_some(last), synced: end }
     }
 
+    /// A witness that recorded an id which the disk then lost would vouch for none of the disk's earlier starts.
+    pub fn hold_until(&mut self, logged_at: Lsn) {
+        self.held.0 = logged_at;
+    }
+
     /// The disk is old, so nothing on it proves anything.
     pub fn disown(&mut self) {
         self.saved.register = Register::default();

@@ -289,3 +289,21 @@ fn two_approvers_are_never_enough_to_go_on_without_a_voter() {
         cluster.write("a");
     }
 }
+
+#[test]
+fn a_start_that_loses_its_power_before_its_first_sync_leaves_the_proof_whole() {
+    let mut cluster = Cluster::new(3, 1);
+    let [_, node, down] = cluster.voters();
+    cluster.write("a");
+    cluster.crash(down);
+    cluster.run(2_000);
+    cluster.lose_power(node);
+    cluster.slow_logs.insert(node);
+    cluster.start(node);
+    cluster.run(200);
+    cluster.lose_power(node);
+    cluster.slow_logs.clear();
+    cluster.start(node);
+    cluster.run(2_000);
+    assert!(is_ready(&cluster, node));
+}
