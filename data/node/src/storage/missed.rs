@@ -30,6 +30,9 @@ struct Stretch {
     /// At the last review, the node's missed entries were far more than all its rows.
     #[serde(skip)]
     outweighs_rows: bool,
+    /// The last index and the bytes of its older rows, which go together once every voter holds them.
+    #[serde(skip)]
+    older: (Index, u64),
 }
 
 /// A row is a [`Slice`], under the index of its last entry.
@@ -46,7 +49,23 @@ impl Stretch {
         if std::mem::take(&mut self.bytes) > 0 {
             store.delete_span(Space::Kept, &rows_after(range, 0));
         }
-        self.is_given_up = true;
+        (self.is_given_up, self.older) = (true, (0, 0));
+    }
+
+    /// Deletes rows that every voter holds. Otherwise one that trails by a little for long would reach the limit.
+    fn drop_through(&mut self, range: RangeId, held: Index, store: &mut dyn Store, env: &Env) {
+        let (through, bytes) = if held >= self.through { (self.through, self.bytes) } else { self.older };
+        if held < through {
+            return;
+        }
+        if bytes > 0 {
+            env.budgets.charge(Class::Upkeep, WRITE_WORK);
+            let end = Some(key(range, through.saturating_add(1)));
+            store.delete_span(Space::Kept, &Span { end, ..rows_after(range, 0) });
+        }
+        self.bytes -= bytes;
+        self.older = (self.through, self.bytes);
+        self.is_given_up &= held < self.through;
     }
 }
 
@@ -68,6 +87,7 @@ impl MissedLogs {
             return false;
         }
         let stretch = self.0.entry(range).or_default();
+        stretch.drop_through(range, held, store, env);
         if let Some(pin) = pin.filter(|_| stretch.is_given_up) {
             *stretch = Stretch { through: pin, ..Stretch::default() };
         }

@@ -191,3 +191,16 @@ fn a_copy_that_recovered_from_one_voter_turns_to_the_other_when_that_one_is_lost
     cluster.heal();
     cluster.run_until("it had its data", |cluster| cluster.copy(behind, FIRST).unwrap().ready);
 }
+
+#[test]
+fn entries_that_the_voter_has_taken_no_longer_count_against_the_bound() {
+    let mut cluster = Cluster::storing_missed(3, 1, 60 * VALUE_BYTES as u64);
+    let [_, _, away] = cluster.voters();
+    for prefix in ["a", "b", "c"] {
+        cluster.crash(away);
+        fill(&mut cluster, prefix);
+        assert!(!bring_back(&mut cluster, away).1);
+        cluster.deliver_all();
+        cluster.write("k");
+    }
+}
