@@ -1,6 +1,7 @@
 //! A copy that the map no longer lists asks the range whether that is true.
 //!
-//! It is deleted only when the receipt is in the log and a majority of the range's voters say so too.
+//! It is deleted only when the receipt is in the log and a majority of the range's voters say so too. A copy that
+//! has no entry, and whose node has a newer seat, need not wait for that: the range may need the new copy to reach a majority.
 
 use countersign_raft::{Environment, RaftMessage, Status};
 use countersign_types::order::{Seat, Voters};
@@ -22,6 +23,7 @@ struct Question {
     version: Version,
     voters: Voters,
     confirmed: Voters,
+    is_in_the_way: bool,
     ask_at: Millis,
 }
 
@@ -36,7 +38,10 @@ impl Removal {
                 self.0 = None;
             } else if self.0.as_ref().is_none_or(|question| question.version != version) {
                 let (nonce, confirmed) = (env.random(), Voters::new());
-                self.0 = Some(Box::new(Question { nonce, version, voters, confirmed, ask_at: 0 }));
+                let is_in_the_way =
+                    copy.raft.log().last().index == 0 && voters.iter().any(|seat| seat.node == env.me);
+                self.0 =
+                    Some(Box::new(Question { nonce, version, voters, confirmed, is_in_the_way, ask_at: 0 }));
             }
         }
         self.0.is_some()
@@ -69,6 +74,6 @@ impl Removal {
     }
 
     pub fn is_confirmed(&self) -> bool {
-        self.0.as_ref().is_some_and(|question| question.confirmed.len() > question.voters.len() / 2)
+        self.0.as_ref().is_some_and(|it| it.is_in_the_way || it.confirmed.len() > it.voters.len() / 2)
     }
 }

@@ -6,7 +6,7 @@ use countersign_types::dispute::{Inquiry, Settlement};
 use countersign_types::report::Kind;
 use countersign_types::sessions::Ticket;
 use countersign_types::wire::replica::{Body, Note, ReplicaMessage};
-use countersign_types::{Bytes, Message, ProcessId, Span};
+use countersign_types::{Bytes, Message, ProcessId, Role, Span};
 
 use crate::cluster::{Cluster, DEAD_AFTER_MS, FIRST, Sent, bytes, found};
 
@@ -239,4 +239,44 @@ fn a_copy_that_gets_no_piece_for_thirty_seconds_says_so() {
     assert!(!cluster.reported.contains(&Kind::RepairHeld));
     cluster.run(3_000);
     assert!(cluster.reported.contains(&Kind::RepairHeld));
+}
+
+#[test]
+fn an_emptied_disk_passes_a_deposed_leader_whose_log_is_long_but_not_the_committed_one() {
+    let mut cluster = Cluster::new(3, 1);
+    let [deposed, _, emptied] = cluster.voters();
+    cluster.write("a");
+    cluster.lose(move |sent| sent.touches(deposed) && matches!(sent.message, Message::Replica(_)));
+    (0..40).for_each(|key| cluster.submit(1, Op::Set { key: bytes(&key.to_string()), value: bytes("") }));
+    cluster.run(40);
+    cluster.crash(cluster.with_role(Role::Router)[1]);
+    cluster.lose(move |sent| sent.touches(deposed));
+    cluster.outrun_the_logs("bulk");
+    let last = |node| cluster.copy(node, FIRST).unwrap().last;
+    assert!(last(deposed).index > last(emptied).index && last(deposed).term < last(emptied).term);
+
+    cluster.crash(emptied);
+    cluster.disk(emptied).wipe();
+    cluster.start(emptied);
+    cluster.heal();
+    cluster.settle();
+    cluster.assert_holds("a");
+}
+
+#[test]
+fn an_emptied_disk_takes_its_nodes_latest_seat_beside_another_emptied_disk() {
+    let mut cluster = Cluster::new(4, 1);
+    let ([_, other, returned], spare) = (cluster.voters(), cluster.spare());
+    cluster.write("a");
+    for node in [returned, spare] {
+        cluster.move_off(node);
+        cluster.settle();
+    }
+    for node in [other, returned] {
+        cluster.crash(node);
+        cluster.disk(node).wipe();
+        cluster.start(node);
+    }
+    cluster.settle();
+    cluster.assert_holds("a");
 }

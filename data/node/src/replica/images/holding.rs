@@ -30,6 +30,10 @@ impl Images {
         copy.raft.learn_commit(hold.committed, turn.env, &mut turn.out.raft);
         let is_stuck =
             self.need.as_ref().is_some_and(|need| need.has_asked && need.commit == copy.raft.commit().index);
+        // Its log may be long enough, and yet hold a deposed leader's entries in place of those that were committed.
+        let commit = copy.raft.commit().index;
+        let is_out_of_reach =
+            |at| at > copy.raft.log().last().index || (commit < at && at <= hold.committed.index);
         let offer = match (self.source.offer(asker, hold.nonce), copy.raft.data()) {
             (offer @ (Offer::Hashing | Offer::Manifest(_)), _) => offer,
             _ if matches!(self.stage, Stage::Pulling(..)) => Offer::Refused,
@@ -38,7 +42,7 @@ impl Images {
             (_, Data::Absent) if is_stuck => Offer::NoData,
             (_, Data::Absent) => Offer::Refused,
             _ if hold.at.is_none() => Offer::Waiting,
-            _ if is_stuck && hold.at > Some(copy.raft.log().last().index) => Offer::Behind,
+            _ if is_stuck && hold.at.is_some_and(is_out_of_reach) => Offer::Behind,
             (offer, _) => offer,
         };
         Self::offer(copy, (asker, hold.nonce), offer, turn);
