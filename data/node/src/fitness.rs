@@ -16,6 +16,8 @@ use crate::replica::copy::Replica;
 pub struct Survey {
     /// What each range that this node led had committed.
     commits: HashMap<RangeId, Index, foldhash::fast::FixedState>,
+    /// The same for each copy here that had yet to apply some of that.
+    backlogs: HashMap<RangeId, Index, foldhash::fast::FixedState>,
 }
 
 impl Survey {
@@ -31,6 +33,12 @@ impl Survey {
         if !replica.state.shape().has_voter(env.me) {
             return;
         }
+        // A copy acknowledges entries before it works them out, but can answer for no later one until it has.
+        let applied = replica.state.applied();
+        if applied < raft.commit().index {
+            self.backlogs.insert(range, raft.commit().index);
+        }
+        let is_slow = last.backlogs.get(&range).is_some_and(|&index| applied < index);
         if raft.serves() {
             self.commits.insert(range, raft.commit().index);
             let keeps_up = |node| match last.commits.get(&range) {
@@ -38,10 +46,12 @@ impl Survey {
                 None => raft.follower_keeps_up(node),
             };
             let voters = replica.state.latest().voters.iter().map(|seat| seat.node);
-            voters.filter(|&node| node != env.me && !keeps_up(node)).for_each(list_behind);
+            voters
+                .filter(|&node| if node == env.me { is_slow } else { !keeps_up(node) })
+                .for_each(list_behind);
         } else if raft.is_ready() {
             // Without a leader, no one knows what the copies lack.
-            if replica.is_pulling() || raft.following(env).is_none() {
+            if is_slow || replica.is_pulling() || raft.following(env).is_none() {
                 list_behind(env.me);
             }
         } else if stats.unready.len() < MAX_COPIES_LISTED {

@@ -116,9 +116,14 @@ impl Driver {
 
     /// The learner's image has come further. Each such step earns it time, up to what twice the range could take.
     pub fn credit(&mut self, copy: &State, seat: Seat, env: &Env) {
-        let most_ms = 2 * copy.estimated_bytes().min(u64::MAX / 2) / SLOWEST_BYTES_PER_MS;
+        // The charter's rate is shared by the images that a node takes at once, and halved on a busy one.
+        let share_per_s = env.limits().repair_bytes_per_s / (2 * CONCURRENT_IMAGES as u64);
+        let step_bytes = env.options.piece_bytes as u64;
+        let step_ms = (step_bytes.max(WALK_BYTES as u64) / SLOWEST_BYTES_PER_MS)
+            .max(step_bytes * 1000 / share_per_s.max(1));
+        let most_ms = copy.estimated_bytes().div_ceil(step_bytes).saturating_mul(2 * step_ms);
         if let Some(work) = self.learner_work(copy, seat).filter(|work| work.credit_ms < most_ms) {
-            work.credit_ms += env.options.piece_bytes.max(WALK_BYTES) as u64 / SLOWEST_BYTES_PER_MS;
+            work.credit_ms += step_ms;
         }
     }
 

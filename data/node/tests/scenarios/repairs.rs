@@ -4,13 +4,15 @@ use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
+use countersign_types::command::Write;
 use countersign_types::order::Step;
 use countersign_types::report::Kind;
 use countersign_types::wire::chain::ChainMessage;
+use countersign_types::wire::health::HealthMessage;
 use countersign_types::wire::replica::{Body, ReplicaMessage};
 use countersign_types::{Message, ProcessId};
 
-use crate::cluster::{Cluster, FIRST, Sent};
+use crate::cluster::{Cluster, FIRST, Sent, bytes};
 
 fn asks_to_begin(sent: &Sent) -> bool {
     let Message::Replica(ReplicaMessage::Notes { notes, .. }) = &sent.message else { return false };
@@ -61,4 +63,42 @@ fn a_node_that_returns_during_its_repair_raises_no_doubt_about_the_approvers() {
     assert_eq!((cluster.map().order(FIRST), cluster.map().moves_done()), (None, 0));
     let alarms = [Kind::DeathDisputed, Kind::RepairHeld, Kind::LateStatement];
     assert!(alarms.iter().all(|kind| !cluster.reported.contains(kind)), "{:?}", cluster.reported);
+}
+
+#[test]
+fn a_learner_that_keeps_to_a_low_rate_of_repair_is_not_given_up() {
+    let mut cluster = Cluster::new(4, 1);
+    let (lost, spare) = (cluster.voters()[2], cluster.spare());
+    cluster.amend(|charter| charter.limits.repair_bytes_per_s = 50_000);
+    (0..16).for_each(|key| cluster.set(&key.to_string(), &"x".repeat(100_000)));
+    cluster.crash(lost);
+    cluster.run(60_000);
+    assert!(cluster.voters().contains(&spare) && !cluster.reported.contains(&Kind::LearnerStalled));
+    assert_eq!(cluster.map().version(FIRST), Some(3), "it took more than one move");
+}
+
+#[test]
+fn a_follower_that_holds_every_entry_but_cannot_work_them_out_says_that_it_is_behind() {
+    let mut cluster = Cluster::new(3, 1);
+    let (slow, behind) = (cluster.voters()[2], Rc::new(RefCell::new(Vec::new())));
+    let seen = behind.clone();
+    cluster.lose(move |sent| {
+        if let Message::Health(HealthMessage::Heartbeat(beat)) = &sent.message
+            && sent.from.id == slow
+        {
+            seen.replace(beat.stats.behind.clone());
+        }
+        false
+    });
+    cluster.run(1_000);
+    cluster.disk(slow).set_cold(true);
+    cluster.slow_reads.insert(slow);
+    cluster.submit(0, Write::Adjust { key: bytes("n"), delta: 1, floor: None, records: Vec::new() }.into());
+    cluster.await_result(0).unwrap();
+    cluster.write("a");
+    cluster.run(1_200);
+    assert_eq!(*behind.borrow(), [(FIRST, slow)]);
+    cluster.slow_reads.clear();
+    cluster.run(1_200);
+    assert_eq!(*behind.borrow(), []);
 }
