@@ -26,13 +26,13 @@ leader with a queue answers long after its follower, each time. So a follower th
 
 | Load | Asked again | Logged |
 |---|---|---|
-| One key: 100,000 reads and 20,000 writes a second, one by one; both asked again | 0.9% | 0 |
+| One key: 100,000 reads and 20,000 writes a second, one by one; both asked again | 0.8% | 0 |
 | `payments` at 40,000 a second; both asked again | 0.7% | 0 |
 | `realistic`, 4,096 in flight; both, or the follower alone | 1.3 to 1.7% | 0 |
 | `realistic`, 16,384 in flight; both asked again, two runs | 21% | 0.5 and 0.7% |
 | The same; the follower alone, two runs | 21 and 24% | 0.2 and 0.3% |
 
-Asking the follower alone also halved the leaders' extra attempts, from 16% of commands to 8%. The second trip is common only when requests queue for
+Asking the follower alone also halved the leaders' extra attempts, from 20% of commands to 10%. The second trip is common only when requests queue for
 tens of milliseconds or more. A window at the leader would have to span that queue, so it was not built. I also guessed that quiet keys were missing because a range
 dates its keys in only 16 groups until it is busy. Refining those sooner changed nothing (24% against 21%), and was dropped.
 
@@ -68,9 +68,9 @@ A quick read builds no call, turn or action. It runs the same functions as one t
 
 | Change | Gain, in instructions |
 |---|---|
-| The loop, whole words on the wire, and finding a key's only write by index, together | A read behind a bulk load: 30,200 to 19,300, with about 1,500 from other changes |
+| The loop, whole words on the wire, and finding a key's only write by index, together | A read behind a bulk load: 30,200 to 19,300, beside changes to the router |
 | Of that, the index | 8,400 |
-| SipHash-1-3 | 1,110 for a `GET`, and 1,450 for an `MGET` |
+| SipHash-1-3 | 1,110 for a `GET` |
 | A kept buffer for pages | About 11,000 for a listing of ten rows, by its profile |
 
 My first version searched all unapplied effects for each contended read, and made reads dearer than before. The harness showed it by accident: it counted
@@ -86,6 +86,6 @@ before followers had heard that the loading was committed, so every read was con
 | Prefetching the copies | 450 | |
 | Checking span, role and term, dating the key, metering and counting load | 2,100 | One small record for each range |
 
-With 1,200 ranges and a 512 KiB cache, a read misses about 32 lines of its two copies' state. They are prefetched for 32 reads at once. A small
+With 1,200 ranges and a 512 KiB cache, a read misses about 32 lines of its two copies' state. Only 18 were being prefetched, so most of the rest were added, which was not timed. A small
 record would need about four, but it would be a second copy of the term and the membership, on which safety rests. It was not tried, and is the next thing to try.
 An `MGET` of two keys takes 11,100 at the nodes. A listing of ten rows took 115,000 in all, most of it in the store's scan, before the store cached those blocks.
