@@ -70,6 +70,11 @@ impl Writes {
     #[inline]
     pub fn prefetch(&self) {
         self.answers.prefetch();
+        self.prefetch_groups();
+    }
+
+    #[inline]
+    pub fn prefetch_groups(&self) {
         prefetch::value(&self.written_at[..KEY_GROUPS]);
     }
 

@@ -207,11 +207,28 @@ impl Replica {
     }
 
     /// Loads what a read is about to need into the processor's cache.
+    #[inline]
     pub fn touch(&self) {
-        let span = &self.state.shape().span;
+        let (copy, span) = (&self.state, &self.state.shape().span);
         black_box((span.start.first().copied(), span.end.as_ref().and_then(|end| end.first().copied())));
-        black_box((self.state.serves(), self.state.latest().voters.len(), self.state.ahead.through));
-        black_box(self.leader.as_ref().map(|leader| (leader.term, leader.splits.requests)));
+        black_box((
+            copy.serves(),
+            copy.latest().voters.last().copied(),
+            copy.ahead.through,
+            self.books.queued,
+        ));
+        black_box((copy.summary.closed.len(), copy.summary.disputes.len(), copy.latest().is_sealed));
+        match &self.leader {
+            Some(leader) => {
+                _ = black_box((
+                    leader.splits.requests,
+                    leader.leadership.heat.heavy_until,
+                    leader.disputes.is_any(copy),
+                ))
+            }
+            None => _ = black_box(self.consents.busy_until),
+        }
+        self.leader.iter().for_each(|leader| leader.writes.prefetch_groups());
     }
 
     /// Asks for what a write needs outside the copy itself. Each `depth` reads what the one before it has asked for.
