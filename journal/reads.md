@@ -52,7 +52,7 @@ Nanoseconds for one hash, the best of 40, on a busy AMD EPYC. Where two sessions
 I expected carry-less multiplication to win, and it lost. Polymur is the quickest, but its bound lets a lying leader through once in 2^50 tries
 on a value of 1 KiB, and nothing limits the tries. SipHash-1-3 gives 128 bits, and no one but the router ever sees its output. It has a key of its own.
 
-Both designs were built, and the batch's is in the history as "Try one fingerprint for a batch of opinions".
+Both designs were built, and the batch's is commit `c8b2e91`.
 
 | Instructions for a command | `reads` | `mixed` |
 |---|---|---|
@@ -60,7 +60,7 @@ Both designs were built, and the batch's is in the history as "Try one fingerpri
 | One for each message, and single ones after a mismatch | 13,238 | 29,926 |
 
 The hash's cost is in the bytes, which a batch does not save. It gained 3% on pure reads and nothing on mixed traffic. Against that, one cold or
-lost claim holds up every read of its batch, and on many nodes a batch has one or two reads. It was removed.
+lost claim holds up every read of its batch, and on many nodes a batch has one or two reads. It was not kept.
 
 ## The node's loop
 
