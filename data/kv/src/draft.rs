@@ -1,10 +1,12 @@
 //! A command's writes while it runs.
 
-use std::collections::BTreeMap;
+use std::hash::BuildHasher;
 
 use countersign_types::Bytes;
 use countersign_types::command::Effect;
 use countersign_types::disk::{DiskError, Space};
+use foldhash::fast::RandomState;
+use hashbrown::HashTable;
 
 use crate::Source;
 
@@ -19,7 +21,7 @@ pub(crate) struct Draft<'a> {
     source: &'a mut dyn Source,
     writes: &'a mut Vec<Effect>,
     /// Where each key is among those, once they are many.
-    places: Option<BTreeMap<(Space, Bytes), usize>>,
+    places: Option<(HashTable<usize>, RandomState)>,
 }
 
 impl<'a> Draft<'a> {
@@ -30,9 +32,10 @@ impl<'a> Draft<'a> {
 
     #[inline]
     fn place(&self, space: Space, key: &[u8]) -> Option<usize> {
+        let is_it = |write: &Effect| write.space == space && write.key == key;
         match &self.places {
-            Some(places) => places.get(&(space, key.into())).copied(),
-            None => self.writes.iter().position(|write| write.space == space && write.key == key),
+            Some((places, seed)) => places.find(seed.hash_one(key), |&at| is_it(&self.writes[at])).copied(),
+            None => self.writes.iter().position(is_it),
         }
     }
 
@@ -51,9 +54,11 @@ impl<'a> Draft<'a> {
         }
         self.writes.push(Effect { space, key, value });
         if self.writes.len() > FEW_WRITES {
-            let places = self.places.get_or_insert_default();
-            let new = self.writes.iter().enumerate().skip(places.len());
-            places.extend(new.map(|(at, write)| ((write.space, write.key.clone()), at)));
+            let (places, seed) = self.places.get_or_insert_default();
+            let hash = |at: &usize| seed.hash_one(&self.writes[*at].key[..]);
+            for at in places.len()..self.writes.len() {
+                places.insert_unique(hash(&at), at, hash);
+            }
         }
     }
 
