@@ -91,8 +91,7 @@ pub(crate) fn balances(reply: Reply) -> Result<Vec<i64>, Error> {
 
 pub(crate) fn bytes(reply: Reply) -> Result<Option<Bytes>, Error> {
     match value(reply)? {
-        // The caller may hold it for long, and it may be a slice of a node's whole message.
-        Value::Bytes(bytes) => Ok(Some(bytes.kept())),
+        Value::Bytes(bytes) => Ok(Some(bytes)),
         Value::Nil => Ok(None),
         _ => Err(Error::Unintelligible),
     }

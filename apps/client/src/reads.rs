@@ -101,7 +101,7 @@ impl<'a> Snapshot<'a> {
     pub fn get_many(&self, keys: impl IntoIterator<Item: AsRef<[u8]>>) -> Call<Vec<Option<Bytes>>> {
         let keys = keys.into_iter().map(own).collect();
         self.call(Command::One(Op::GetMany { keys }), |reply| match call::value(reply)? {
-            Value::List(values) => Ok(values.into_iter().map(|value| Some(value?.kept())).collect()),
+            Value::List(values) => Ok(values),
             _ => Err(Error::Unintelligible),
         })
     }

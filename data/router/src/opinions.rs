@@ -64,6 +64,7 @@ impl Router {
             if pending.stage == Stage::Sent(leader)
                 && now.steady_ms < pending.sent_ms + self.links[leader].timeout_ms(OPINION_MS)
             {
+                pending.tally.keep_claim();
                 self.claimed.push_back((now.steady_ms, number));
                 continue;
             }

@@ -13,7 +13,7 @@ use countersign_types::wire::client::{ClientMessage, Outcome, Response, Wanted};
 use countersign_types::wire::health::HealthMessage;
 use countersign_types::wire::routers::Serving;
 use countersign_types::{
-    Charter, Failure, Hash, LinkEvent, Machine, Message, Millis, Now, Outbox, Peer, ProcessId, Role,
+    Charter, Failure, Hash, LinkEvent, Machine, Message, Millis, Now, Outbox, Peer, ProcessId, Role, codec,
 };
 
 use crate::cuts::CutMail;
@@ -155,7 +155,8 @@ impl Router {
         }
     }
 
-    /// The next result and its tag.
+    /// The next result and its tag. The values in a [`Reply::One`] or [`Reply::Each`] may be slices of a node's
+    /// message, so whoever holds one for long should [copy it](Reply::keep).
     #[inline]
     pub fn poll_done(&mut self) -> Option<(u64, Result<Reply, Failure>)> {
         self.done.pop_front()
@@ -337,7 +338,12 @@ impl Machine for Router {
                 self.chain.note_head(now, from, head, out);
                 self.links.hear(from.id);
                 self.links[from.id].asked_ms = None;
-                for response in responses.iter() {
+                for (mut response, encoding) in responses.lent::<Response>() {
+                    if let Outcome::Done(reply, _) | Outcome::Claim(reply, _) = &response.outcome
+                        && !matches!(reply, Reply::One(_) | Reply::Each(_))
+                    {
+                        response = codec::decode(encoding).expect("it has just been decoded");
+                    }
                     self.handle_response(now, from.id, response);
                 }
             }

@@ -59,6 +59,11 @@ impl Tally {
         }
     }
 
+    /// A claim that waits must not keep its whole message alive, which a liar could pad.
+    pub fn keep_claim(&mut self) {
+        self.claim.iter_mut().for_each(|(_, reply, _)| reply.keep());
+    }
+
     pub fn claimed(&self) -> Option<&Reply> {
         self.claim.as_ref().map(|(_, reply, _)| reply)
     }

@@ -111,13 +111,12 @@ impl<T> Packed<T> {
         codec::take_each(self.bytes(), MAX_BATCH_MEMORY_BYTES, usize::MAX).take(MAX_PACKED_ITEMS)
     }
 
-    /// The same for items that are each work to do, and that may each take this much memory. Their long strings and
-    /// packed lists are slices of the message, and keep all of it alive.
+    /// The same, but their long strings and packed lists are slices of the message, and keep all of it alive.
     #[inline]
-    pub fn lent<'a, V: Deserialize<'a>>(&'a self, item_bytes: usize) -> impl Iterator<Item = (V, &'a [u8])> {
+    pub fn lent<'a, V: Deserialize<'a>>(&'a self) -> impl Iterator<Item = (V, &'a [u8])> {
         let mut lender = if let Held::Received(view) = &self.0 { Some(view.clone()) } else { None };
-        let mut items = codec::take_each(self.bytes(), MAX_BATCH_MEMORY_BYTES, item_bytes);
-        std::iter::from_fn(move || bytes::lend(&mut lender, || items.next())).take(MAX_BATCH_ITEMS)
+        let mut items = self.views();
+        std::iter::from_fn(move || bytes::lend(&mut lender, || items.next()))
     }
 }
 
@@ -126,7 +125,7 @@ impl<T: DeserializeOwned> Packed<T> {
         self.views().map(|(item, _)| item)
     }
 
-    /// As [`Packed::lent`], for items that may be kept: they have copies of their strings.
+    /// The same for items that are each work to do, and that may each take this much memory.
     #[inline]
     pub fn batch(&self, item_bytes: usize) -> impl Iterator<Item = T> {
         codec::take_each(self.bytes(), MAX_BATCH_MEMORY_BYTES, item_bytes)
@@ -199,7 +198,7 @@ mod tests {
         let is_shared = |value: &[u8]| frame.element_offset(&value[0]).is_some();
         let packed: Packed<Bytes> = frame.lending(codec::decode).unwrap();
         assert!(is_shared(packed.bytes()));
-        let (lent, _) = packed.lent::<Bytes>(0).next().unwrap();
+        let (lent, _) = packed.lent::<Bytes>().next().unwrap();
         assert!(is_shared(&lent) && !is_shared(&lent.kept()));
         assert_eq!(packed.batch(0).filter(|copy| *copy == lent && !is_shared(copy)).count(), 1);
     }
