@@ -68,7 +68,14 @@ impl Routes {
     /// The position of the range that begins at `key`, or else the position at which one would go.
     pub fn search(&self, ranges: &[Range], key: &[u8]) -> Result<usize, usize> {
         let sought = Route::new(key, RangeId(0));
-        let first = self.0.partition_point(|route| route.is_below(sought));
+        // Three probes at a time wait for memory together, where those of a binary search would wait in turn.
+        let (mut first, mut length) = (0, self.0.len());
+        while length > 3 {
+            let quarter = length / 4;
+            first += quarter * (1..4).filter(|probe| self.0[first + probe * quarter].is_below(sought)).count();
+            length -= 3 * quarter;
+        }
+        first += self.0[first..first + length].iter().filter(|route| route.is_below(sought)).count();
         if self.0.get(first).is_none_or(|route| route.prefix() != sought.prefix()) {
             return Err(first);
         }
