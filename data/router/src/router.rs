@@ -9,6 +9,7 @@ use countersign_types::command::{Command, Reply};
 use countersign_types::disk::{DiskError, Files};
 use countersign_types::rate::Bucket;
 use countersign_types::seal::Keys;
+use countersign_types::wire::Packed;
 use countersign_types::wire::client::{ClientMessage, Outcome, Response, Wanted};
 use countersign_types::wire::health::HealthMessage;
 use countersign_types::wire::routers::Serving;
@@ -27,6 +28,8 @@ use crate::queue::Size;
 use crate::search::Searches;
 use crate::sharing::LatestReads;
 use crate::table::{Pending, Stage, Table};
+
+const PREFETCHED_REQUESTS: usize = 16;
 
 /// Totals since the router opened.
 #[derive(Clone, Debug, Default)]
@@ -60,6 +63,8 @@ pub struct Router {
     pub(crate) keys: Keys,
     /// Those of the write that is being sealed.
     pub(crate) tags: Vec<u8>,
+    /// The responses whose requests are being fetched.
+    fetched: Vec<Response>,
     pub(crate) floor: Floor,
     pub(crate) searches: Searches,
     pub(crate) latest_reads: LatestReads,
@@ -108,6 +113,7 @@ impl Router {
             leaders: Leaders::default(),
             keys: Keys::default(),
             tags: Vec::new(),
+            fetched: Vec::new(),
             floor: Floor::default(),
             searches: Searches::default(),
             latest_reads: LatestReads::default(),
@@ -291,6 +297,28 @@ impl Router {
             .extend(pending.sharers.iter().chain([&pending.tag]).map(|&tag| (tag, Err(failure.clone()))));
     }
 
+    /// Their requests have mostly left the processor's caches, so several are fetched together.
+    fn handle_responses(&mut self, now: Now, from: ProcessId, responses: &Packed<Response>) {
+        let (mut responses, mut fetched) = (responses.lent::<Response>(), std::mem::take(&mut self.fetched));
+        loop {
+            for (mut response, encoding) in responses.by_ref().take(PREFETCHED_REQUESTS) {
+                self.table.prefetch(response.number);
+                // Other replies may be held for long, so they get copies of their strings.
+                if let Outcome::Done(reply, _) | Outcome::Claim(reply, _) = &response.outcome
+                    && !matches!(reply, Reply::One(_) | Reply::Each(_))
+                {
+                    response = codec::decode(encoding).expect("it has just been decoded");
+                }
+                fetched.push(response);
+            }
+            let is_last = fetched.len() < PREFETCHED_REQUESTS;
+            fetched.drain(..).for_each(|response| self.handle_response(now, from, response));
+            if is_last {
+                return self.fetched = fetched;
+            }
+        }
+    }
+
     fn handle_response(&mut self, now: Now, from: ProcessId, Response { number, outcome }: Response) {
         let Some(pending) = self.table.get_mut(number) else { return };
         let awaited = pending.stage == Stage::Sent(from);
@@ -338,14 +366,7 @@ impl Machine for Router {
                 self.chain.note_head(now, from, head, out);
                 self.links.hear(from.id);
                 self.links[from.id].asked_ms = None;
-                for (mut response, encoding) in responses.lent::<Response>() {
-                    if let Outcome::Done(reply, _) | Outcome::Claim(reply, _) = &response.outcome
-                        && !matches!(reply, Reply::One(_) | Reply::Each(_))
-                    {
-                        response = codec::decode(encoding).expect("it has just been decoded");
-                    }
-                    self.handle_response(now, from.id, response);
-                }
+                self.handle_responses(now, from.id, &responses);
             }
             Message::Health(HealthMessage::Pong { head, healthy, isolation, .. })
                 if self.is_node(from.id) =>

@@ -10,8 +10,7 @@ use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 use countersign_kv::command_bytes;
 use countersign_types::command::Command;
 use countersign_types::wire::client::Wanted;
-use countersign_types::{Millis, ProcessId, RangeId};
-use slab::Slab;
+use countersign_types::{Millis, ProcessId, RangeId, prefetch};
 
 use crate::limits::{HEAVY_WRITE_BYTES, REQUEST_OVERHEAD_BYTES, STRAGGLE_MS};
 use crate::queue::Size;
@@ -160,7 +159,9 @@ impl Pending {
 }
 
 pub struct Table {
-    requests: Slab<Pending>,
+    /// Unlike a `Slab`, this gives a place's address without reading it, which a prefetch needs.
+    requests: Vec<Option<Pending>>,
+    free: Vec<u32>,
     /// The number of the ring's first slot.
     base: u64,
     ring: VecDeque<Option<u32>>,
@@ -174,8 +175,8 @@ pub struct Table {
 
 impl Table {
     pub fn starting_at(base: u64) -> Self {
-        let (requests, ring, stragglers, timers) = Default::default();
-        Self { requests, base, ring, stragglers, timers, bytes: 0, count: 0 }
+        let (requests, free, ring, stragglers, timers) = Default::default();
+        Self { requests, free, base, ring, stragglers, timers, bytes: 0, count: 0 }
     }
 
     pub fn bytes(&self) -> usize {
@@ -199,9 +200,13 @@ impl Table {
         }
         self.bytes += pending.bytes;
         self.count += 1 + pending.sharers.len();
-        let place = self.requests.vacant_entry();
-        self.ring.push_back(Some(place.key() as u32));
-        place.insert(pending).straggles = false;
+        let place = self.free.pop().unwrap_or_else(|| {
+            self.requests.push(None);
+            self.requests.len() as u32 - 1
+        });
+        self.ring.push_back(Some(place));
+        self.requests[place as usize].insert(pending).straggles = false;
+        self.free.last().inspect(|&&next| prefetch::value(&self.requests[next as usize]));
     }
 
     pub fn next_number(&self) -> u64 {
@@ -226,12 +231,17 @@ impl Table {
     }
 
     pub fn get(&self, number: u64) -> Option<&Pending> {
-        self.place(number).map(|place| &self.requests[place])
+        self.requests[self.place(number)?].as_ref()
     }
 
     #[inline]
     pub fn get_mut(&mut self, number: u64) -> Option<&mut Pending> {
-        self.place(number).map(|place| &mut self.requests[place])
+        self.place(number).and_then(|place| self.requests[place].as_mut())
+    }
+
+    #[inline]
+    pub fn prefetch(&self, number: u64) {
+        self.place(number).inspect(|&place| prefetch::value(&self.requests[place]));
     }
 
     pub fn is_parked(&self, number: u64) -> bool {
@@ -244,7 +254,8 @@ impl Table {
             Some(slot) => self.ring.get_mut(usize::try_from(slot).ok()?)?.take(),
             None => self.stragglers.remove(&number),
         }?;
-        let pending = self.requests.remove(place as usize);
+        self.free.push(place);
+        let pending = self.requests[place as usize].take()?;
         self.bytes -= pending.bytes;
         self.count -= 1 + pending.sharers.len();
         Some(pending)
@@ -274,13 +285,13 @@ impl Table {
 
     /// Raises the floor, and gives timers to requests that linger.
     pub fn advance(&mut self, now_ms: Millis) {
-        while let Some(slot) = self.ring.front()
-            && slot.is_none_or(|place| self.requests[place as usize].submitted_ms + STRAGGLE_MS <= now_ms)
+        while !self.ring.is_empty()
+            && self.get(self.base).is_none_or(|first| first.submitted_ms + STRAGGLE_MS <= now_ms)
         {
             self.shift();
         }
-        if self.requests.is_empty() && self.requests.capacity() > KEPT_REQUESTS {
-            self.requests = Slab::new();
+        if self.count == 0 && self.requests.len() > KEPT_REQUESTS {
+            (self.requests, self.free) = Default::default();
         }
     }
 
@@ -298,15 +309,14 @@ impl Table {
     /// The requests that are at `node` in any stage, oldest first. Reads the whole table.
     pub fn at(&self, node: ProcessId) -> Vec<u64> {
         let stages = [Stage::Queued(node), Stage::Sent(node), Stage::Resting(node)];
-        let ring = (self.base..).zip(&self.ring).filter_map(|(number, slot)| Some((number, (*slot)?)));
-        let all = self.stragglers.iter().map(|(&number, &place)| (number, place)).chain(ring);
-        let is_there = |&(_, place): &(u64, u32)| stages.contains(&self.requests[place as usize].stage);
-        all.filter(is_there).map(|(number, _)| number).collect()
+        let all = self.stragglers.keys().copied().chain(self.base..self.next_number());
+        all.filter(|&number| self.get(number).is_some_and(|it| stages.contains(&it.stage))).collect()
     }
 
     fn shift(&mut self) {
-        if let Some(Some(place)) = self.ring.pop_front() {
-            let pending = &mut self.requests[place as usize];
+        if let Some(Some(place)) = self.ring.pop_front()
+            && let Some(pending) = &mut self.requests[place as usize]
+        {
             pending.straggles = true;
             self.timers.push(Reverse((pending.due_ms, self.base)));
             self.stragglers.insert(self.base, place);
