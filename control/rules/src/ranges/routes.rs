@@ -72,7 +72,8 @@ impl Routes {
         let (mut first, mut length) = (0, self.0.len());
         while length > 3 {
             let quarter = length / 4;
-            first += quarter * (1..4).filter(|probe| self.0[first + probe * quarter].is_below(sought)).count();
+            first +=
+                quarter * (1..4).filter(|probe| self.0[first + probe * quarter].is_below(sought)).count();
             length -= 3 * quarter;
         }
         first += self.0[first..first + length].iter().filter(|route| route.is_below(sought)).count();
