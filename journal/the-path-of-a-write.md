@@ -30,6 +30,9 @@ Every copy already evaluated every entry, so the leader's effects served only to
 The price is that `kv::MEANING` can no longer rise alone: a stored entry has no effects to fall back on, so the old meaning must stay in the program.
 Entries of earlier formats are read into the same `Work`, and keep their own seals.
 
+**We took the new entry for smaller, and for a plain `SET` it was 13 bytes larger,** since the old one had never held that value twice. A test that bounds what a
+returning node takes in found it, at 2.09 times the keys and values against a bound of 2. A `SET` now logs zeros for its hash and for the life of ids.
+
 ### Trimming
 
 Each bundle had a place in one queue, so each write cost a cold visit to its range later. Now a range is in the queue once, and gives up half its log at a

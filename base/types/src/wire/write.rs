@@ -114,7 +114,6 @@ pub enum Decision {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Claim {
     /// Of the reply and the effects. It shows faults and not lies, since a receipt names the follower's own reply.
-    #[serde(with = "codec::fixed")]
     pub hash: u64,
     /// A bit for each of the first keys that the command may write, which is set if it has left that key alone.
     pub unchanged: u64,

@@ -2,7 +2,7 @@
 
 use countersign_kv::{self as kv, Clock};
 use countersign_types::codec::{self, DecodeError};
-use countersign_types::command::{Command, Effect, Op, Reply};
+use countersign_types::command::{Command, Effect, Op, Reply, Value};
 use countersign_types::disk::Space;
 use countersign_types::seal::Seal;
 use countersign_types::sessions::Ticket;
@@ -145,24 +145,23 @@ pub fn named_keys(command: &Command) -> Option<impl Iterator<Item = &Bytes>> {
 
 /// Entries store this, so it must never change.
 pub fn claim(command: Option<&Command>, reply: Option<&Reply>, effects: &[Effect]) -> Claim {
-    let (mut hash, mut bytes, mut unchanged) =
-        (codec::with_encoding(&reply, xxh3_64), reply.map_or(0, kv::reply_bytes), 0);
-    // A plain `SET` has the effect that its sealed bytes spell out.
-    let is_set = matches!(command, Some(Command::One(Op::Set { .. })));
+    let values = effects.iter().map(|it| it.value.as_ref().map_or(0, Bytes::len));
+    let bytes = reply.map_or(0, kv::reply_bytes) + values.sum::<usize>();
+    let mut claim = Claim { hash: 0, unchanged: 0, rows: effects.len() as u32, bytes: bytes as u32 };
+    // A plain `SET` has the effect that its sealed bytes spell out, and a zero takes one byte.
+    if matches!((command, reply), (Some(Command::One(Op::Set { .. })), Some(Reply::One(Value::Ok)))) {
+        return claim;
+    }
+    claim.hash = codec::with_encoding(&reply, xxh3_64);
     for Effect { space, key, value } in effects {
-        bytes += value.as_ref().map_or(0, Bytes::len);
-        if !is_set {
-            hash = xxh3_64_with_seed(
-                key,
-                hash.rotate_left(8) ^ value.as_deref().map_or(0, xxh3_64) ^ *space as u64,
-            );
-        }
+        let seed = claim.hash.rotate_left(8) ^ value.as_deref().map_or(0, xxh3_64) ^ *space as u64;
+        claim.hash = xxh3_64_with_seed(key, seed);
     }
-    if let Some(keys) = command.filter(|_| !is_set && effects.len() <= 64).and_then(named_keys) {
+    if let Some(keys) = command.filter(|_| effects.len() <= 64).and_then(named_keys) {
         for (bit, key) in (0..u64::BITS).zip(keys) {
-            unchanged |=
-                u64::from(!effects.iter().any(|it| it.space == Space::Data && it.key == *key)) << bit;
+            let is_changed = effects.iter().any(|it| it.space == Space::Data && it.key == *key);
+            claim.unchanged |= u64::from(!is_changed) << bit;
         }
     }
-    Claim { hash, unchanged, rows: effects.len() as u32, bytes: bytes as u32 }
+    claim
 }

@@ -243,6 +243,8 @@ impl Writes {
         out: &mut Actions,
     ) {
         let (Clock { now_ms: clock_ms, once_ms }, rows) = (self.clock(env), effects.len());
+        // A plain `SET` has no id, and a zero takes one byte.
+        let once_ms = if matches!(call.command, Command::One(Op::Set { .. })) { 0 } else { once_ms };
         let claim = payload::claim(Some(&call.command), Some(&reply), &effects);
         let SealedWrite { charter, tags, bytes } = call.sealed.as_ref().expect("it came as a write");
         let write = SealedWrite { charter: *charter, tags, bytes };
