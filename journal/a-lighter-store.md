@@ -9,14 +9,15 @@ for each byte. The machine was saturated throughout, so nothing here was timed u
 
 | Instructions, all copies | Before | After | Budget |
 |---|---|---|---|
-| `SET` | 7,900 | 3,100 | 4,000 |
+| `SET` | 7,900 | 2,700 | 4,000 |
 | Posting | 31,600 | 13,000 | |
 | Listing of ten rows | 102,000 | 56,000 | |
-| Cached read | 720 | **1,130** | 600 |
+| Cached read | 720 | **750** | 600 |
 
 Of the gain for a `SET`, 900 are the node's, which no longer prefetches keys that it only writes. **The read is above its budget.** It is hashed and probed twice,
 for the prefetch and for the lookup, and its value is handed out with a reference count. The node's loop of reads evaluates through the same code as every
-command, and has no use for a borrowed value. We did not find why the count rose, in builds with thin LTO and much else changed.
+command, and has no use for a borrowed value. The count had risen to 1,130, until the lookup was inlined by force and rows were prefetched with the processor's own instruction, not by loading them.
+The posting and the listing were counted before that.
 
 ## The buffer
 

@@ -6,13 +6,13 @@
 
 use std::cell::Cell;
 
-use countersign_types::Span;
 use countersign_types::disk::Space;
+use countersign_types::{Span, prefetch};
 use hashbrown::HashTable;
 
 use super::erased::{Erased, Stamp};
 use super::key::Key;
-use super::row::{ROW_LINES, Row, touch};
+use super::row::Row;
 
 /// A table that doubles holds up the event loop, so there are many, and each is small.
 const SHARDS: usize = 64;
@@ -132,16 +132,17 @@ impl RowCache {
     pub fn prefetch(&self, hashes: impl Iterator<Item = u64>) {
         let mut hashes = hashes.peekable();
         while hashes.peek().is_some() {
-            let (mut some, mut rows) = ([0; PREFETCHED_ROWS], [&[][..]; PREFETCHED_ROWS]);
+            let mut some = [0; PREFETCHED_ROWS];
             let count = some.iter_mut().zip(&mut hashes).map(|(to, hash)| *to = hash).count();
-            for (row, (shard, tag)) in rows.iter_mut().zip(some[..count].iter().copied().map(locate)) {
-                *row = self.shards[shard].find(tag).map_or(&[], |slot| slot.row.bytes());
-            }
-            rows[..count].iter().for_each(|row| touch(row, ROW_LINES));
+            let slots = some[..count]
+                .iter()
+                .map(|hash| locate(*hash))
+                .filter_map(|(shard, tag)| self.shards[shard].find(tag));
+            slots.for_each(|slot| prefetch::value(slot.row.bytes()));
         }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn get(&self, key: Key<'_>) -> Option<&Row> {
         let (shard, tag) = locate(key.hash);
         let Slot { uses, stamp, row, .. } = self.shards[shard].find(tag)?;

@@ -3,7 +3,6 @@
 //! A put is one copy and one slot. It allocates nothing, frees nothing and [sorts](super::order) nothing. A clone
 //! copies the open chunk and shares the rest. It is only read, and does not see later puts.
 
-use std::hint::black_box;
 use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
@@ -12,13 +11,12 @@ use std::{io, iter};
 use byteview::ByteView;
 use countersign_types::disk::Space;
 use countersign_types::keys::successor;
-use countersign_types::{Bytes, Span};
+use countersign_types::{Bytes, Span, prefetch};
 use smallvec::SmallVec;
 
 use super::erased::Stamp;
 use super::key::Key;
 use super::order::Order;
-use super::row::{ROW_LINES, touch};
 use super::table::Entry;
 
 /// A chunk ends with the row that takes it to this length, which mostly leaves it within 16 KiB.
@@ -32,7 +30,8 @@ const OVERHEAD_BYTES: usize = 80;
 const HAS_VALUE: u64 = 1 << 32;
 const TAG_SHIFT: u32 = 33;
 const LEAST_SLOTS: usize = 16;
-const MOST_TOUCHED: usize = 16;
+const MOST_PREFETCHED: usize = 16;
+const USUAL_ROW_BYTES: usize = 320;
 
 /// Where a row begins, as if all chunks were of one length, plus one.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -146,9 +145,7 @@ impl Log {
             self.slots = larger;
         }
         let slots = &*self.slots;
-        black_box(
-            self.unfiled.iter().fold(0, |all, (hash, _)| all | slots[home(slots, *hash)].load(Relaxed)),
-        );
+        self.unfiled.iter().for_each(|(hash, _)| prefetch::value(&slots[home(slots, *hash)]));
         for (hash, offset) in self.unfiled.drain(..) {
             let (row, (slot, held)) = (Logged::at(&self.open, offset), find(slots, hash));
             let has_value = if row.space == Space::Data && row.value.is_some() { HAS_VALUE } else { 0 };
@@ -193,8 +190,7 @@ impl Log {
     pub fn rows(&self, chunks: Range<usize>) -> impl Iterator<Item = (Place, Logged<'_>)> {
         chunks.flat_map(|number| {
             let (chunk, mut offset) = (self.chunk(number), 0);
-            // Each row says where the next begins, so the processor could not otherwise wait for several at once.
-            touch(&chunk[..chunk.len().min(CHUNK_BYTES)], usize::MAX);
+            prefetch::value(chunk);
             iter::from_fn(move || {
                 let (place, row) = (offset < chunk.len())
                     .then(|| (Place::new(number, offset), Logged::at(chunk, offset)))?;
@@ -242,10 +238,10 @@ impl Log {
         let (mut places, mut count) = (self.order.scan(self, what, may_wait)?, 0);
         // Rows lie all over memory, so a long scan has the processor wait for several at once.
         let next_few = move || {
-            count = MOST_TOUCHED.min(2 * count + 1);
-            let few: SmallVec<[_; MOST_TOUCHED]> = places.by_ref().take(count).collect();
-            let rows: SmallVec<[_; MOST_TOUCHED]> = few.iter().map(|&place| self.row(place)).collect();
-            rows.iter().for_each(|row| touch(row.value.unwrap_or_default(), ROW_LINES));
+            count = MOST_PREFETCHED.min(2 * count + 1);
+            let few: SmallVec<[_; MOST_PREFETCHED]> = places.by_ref().take(count).collect();
+            let rows = few.iter().map(|place| place.split()).map(|(chunk, at)| &self.chunk(chunk)[at..]);
+            rows.for_each(|row| prefetch::value(&row[..row.len().min(USUAL_ROW_BYTES)]));
             (!few.is_empty()).then_some(few)
         };
         Ok(iter::from_fn(next_few).flatten())

@@ -229,7 +229,7 @@ impl DirStore {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn cached(&self, key: Key<'_>) -> Option<Option<Bytes>> {
         match RowCache::takes(key.space).then(|| self.cache.get(key)).flatten() {
             Some(row) => Some(row.value(key)),

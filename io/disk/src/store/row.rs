@@ -1,7 +1,5 @@
 //! A key and its value, as the cache holds them.
 
-use std::hint::black_box;
-
 use byteview::ByteView;
 use countersign_types::Bytes;
 use countersign_types::disk::Space;
@@ -10,16 +8,6 @@ use smallvec::SmallVec;
 use super::key::Key;
 
 const KEY_AT: usize = 4;
-const CACHE_LINE_BYTES: usize = 64;
-/// The processor sees the rest of a row coming by itself, once it has loaded this many lines of memory.
-pub const ROW_LINES: usize = 6;
-
-/// Loads the first bytes into the processor's cache.
-#[inline]
-pub fn touch(bytes: &[u8], lines: usize) {
-    let lines = bytes.as_chunks::<CACHE_LINE_BYTES>().0.iter().take(lines);
-    black_box(lines.fold(bytes.last().copied().unwrap_or(0), |all, line| all | line[0]));
-}
 
 /// One allocation: the key's length (2 bytes), the space (1), whether there is a value (1), the key and the value. It
 /// is a copy, because a caller's bytes may be part of a much larger message that they would keep alive.
@@ -72,7 +60,7 @@ impl Row {
     }
 
     /// It must [be for](Self::is_for) this key.
-    #[inline]
+    #[inline(always)]
     pub fn value(&self, key: Key<'_>) -> Option<Bytes> {
         (self.0[3] != 0).then(|| Bytes::part_of(&self.0, KEY_AT + key.bytes.len()..self.0.len()))
     }
