@@ -45,6 +45,11 @@ The stall of kin beside a voter that is behind every log came only after we adde
 | An emptied disk skipped a split, and its child waited for ever beside a voter that was behind | Only a sound copy's skip counts against the leader |
 | A leader was blamed for the time that an image had brought | The follower's bound follows that time |
 | The rows that a settlement turned down were kept in one turn | A turn's worth at a time. We first blamed the check, and rewrote it to no effect |
+| **A snapshot held a write from after its moment,** since a repeated hold marked the copy as unchanged | Only a hold that begins marks it. A scenario fails without that |
+| **A check ended at an index that its copy had not applied,** and the copy skipped the writes between | It waits for that index. Only the simulator tests this |
+| A copy that lacked a version of a disputed row called itself checked | It stays unchecked |
+
+The last three, with one more case of the first, cut the seeds in which a copy differed or was doubted without cause from 46 in 60,000 to 2 in 38,000. We did not run them apart.
 
 The outage mode no longer draws nodes that keep no missed entries. With those, 8 of 1,120 seeds missed the 2 s, and without them 4 of 1,920, on a later commit.
 A profile of the simulator is flat, with no function above 4%, so a seed still costs about a second.
