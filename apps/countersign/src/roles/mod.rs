@@ -2,6 +2,7 @@
 //! to stop.
 
 mod access;
+mod cores;
 mod log;
 mod memory;
 pub mod node;

@@ -44,6 +44,7 @@ pub fn parse_memory(text: &str) -> Result<usize> {
 pub fn run(args: &Args) -> Result<()> {
     let mut stop = args.listener.process.watch_for_stop()?;
     memory::tune_allocator(args.memory)?;
+    super::cores::watch()?;
     let mut salvages = 0;
     loop {
         let started = Instant::now();

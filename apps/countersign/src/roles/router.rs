@@ -64,6 +64,7 @@ pub fn run(args: &Args, log: Arc<Log>) -> Result<()> {
     let mut gateway =
         Gateway::bind(config, network, Router::open(start, args.process.files(&stop)?, now())?)?;
     tracing::info!(address = %gateway.address(), "serving clients");
+    super::cores::watch()?;
     while stop.requested().is_none() {
         gateway.turn()?;
         if reload_wanted.take() {
