@@ -63,8 +63,9 @@ and is not kept up to date. [The manual](../README.md#documentation) describes t
 | [Overload](router-overload.md) | Input waits in its socket | |
 | [Room for replies](room-for-replies.md) | A window of its own for large values | |
 | [Full routers](full-routers.md) | Descriptors that clients cannot take | |
-| [A router's threads](router-threads.md) | Workers for sockets, and one thread for the cluster | |
-| [What a request costs its router](router-path.md) | Workers read in rounds; no shards, and no `io_uring` | |
+| [A router's threads](router-threads.md) | Workers for sockets, and one thread for the cluster | **Yes.** [Identical threads](identical-threads.md) |
+| [What a request costs its router](router-path.md) | Workers read in rounds; no shards, and no `io_uring` | **In part.** Shards, [after all](identical-threads.md) |
+| [A router of identical threads](identical-threads.md) | No request changes threads, and a lane keeps reads out of its writes | |
 | [Large requests](large-requests.md) | Two large values in flight, and rests between slow writes | |
 
 ## The rules and the command log

@@ -39,7 +39,16 @@ each item, and four send 0.95. The default stays at four threads or fewer.
 A range remembers 256 sessions, and each thread is one. So 64 routers of four threads fill it, where 256 did before. Beyond that, ranges forget live sessions: new writes are
 renumbered, and a retry may end as `UNKNOWN`. The bound is part of the replicated state, so raising it needs a new version of the rules.
 
-Pinning was deleted by itself in `a2d06c0`, and the threads came in `5744c2a`.
+On a quiet machine, with three nodes on six cores, three runs of 5 s gave these realistic peaks, in thousands a second:
+
+| Build | Peak |
+|---|---|
+| `b4f6c53`, before | 268, 261, 280 |
+| `a2d06c0`, with pinning deleted | 243, 247, 230 |
+| `5744c2a`, with identical threads too | 221, 271, 241 |
+
+So the threads alone gained nothing there, while nodes were the limit. And we had guessed wrongly that pinning no longer paid. It came back on a thread of its own, which leaves an
+operator's mask alone, and no longer puts a log's thread on its loop's core. That version was not timed when this was written.
 
 ## The session
 
@@ -49,7 +58,7 @@ Pinning was deleted by itself in `a2d06c0`, and the threads came in `5744c2a`.
 | Lanes as lists in one slab, and a short way for `GET` and `SET` (`08f5eff`) | 1,966 | 2,181 | 7,181 |
 | Reply buffers shared by a thread's connections | 1,973 | 2,183 | 7,215 |
 
-The second change shows no gain in this count, which has one connection. With 2,000, each lost its buffers at every sweep, and allocating them again was 4% of the router's samples.
+The second change shows no gain in this count, which has one connection. With 2,000, each lost its buffers at every sweep, and allocation as a whole was 4% of the router's samples.
 
 **The budget is missed.** Of a `GET`'s rest, 550 are parsing and starting it, 600 keeping its lane, and 600 taking its reply and writing it out. No line stands out. A `SET` still
 allocates once for a value over 46 bytes. That is 30 instructions, and slicing it from a copy of the socket's bytes would copy more and keep more alive.

@@ -22,7 +22,7 @@ from .testbed import PATIENCE_S, Testbed
 KEYS = [f"k{number:04}" for number in range(9000)]
 """Each starts a range. Two racks of five share about 2,700, which is past the bound on other listings."""
 CONNECTIONS = 24
-"""A router's first thread serves four, so these reach all its threads."""
+"""More than a router has threads, so these reach them all."""
 PIPELINE = 200
 
 
