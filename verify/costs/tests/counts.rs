@@ -21,7 +21,7 @@ fn for_each_command(count: impl Fn(&mut dyn FnMut()) -> u64) -> [f64; 2] {
 fn a_read_and_a_write_allocate_little() {
     let [read, write] = for_each_command(|serve| allocation_counter::measure(serve).count_total);
     println!("allocations: {read:.2} for a read, {write:.2} for a write");
-    assert!(read < 3.0 && write < 30.0);
+    assert!(read < 1.5 && write < 9.0);
 }
 
 /// A pass that only measures a size counts too.
@@ -36,7 +36,7 @@ fn a_read_and_a_write_are_encoded_few_times() {
         ENCODES.get()
     });
     println!("encodes: {read:.2} for a read, {write:.2} for a write");
-    assert!(read < 7.0 && write < 40.0);
+    assert!(read < 6.0 && write < 26.0);
 }
 
 /// All that a run gives to `memcpy` and its like, the store's threads included.
@@ -64,5 +64,5 @@ fn a_read_and_a_write_copy_little() {
     let [read, write] =
         ["reads", "writes"].map(|it| (copied_bytes(it, 4 * COMMANDS) - start) / (5 * COMMANDS) as f64);
     println!("bytes copied: {read:.0} for a read, {write:.0} for a write");
-    assert!(read < 17_000.0 && write < 28_000.0);
+    assert!(read < 6_000.0 && write < 24_000.0);
 }
