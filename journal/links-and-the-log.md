@@ -46,7 +46,7 @@ Serde passes an array one byte at a time, and postcard passes a float as its eig
 The search for messages that swell found one on the way: a digest's list of rows peaked at 66 MiB under a limit of 24, because a list doubles its room. The first reservation is now chosen so that
 doubling ends at the list's length, and a list that claims more than is left is refused before it doubles.
 
-**Still above its budget.** Serde's code takes about 2,500 instructions of a read and 8,000 of a write, at 5 and 35 encodes. What is left is the number of passes, values that move
+**Still above its budget.** At `32d088e`, with 5 encodes for a read and 35 for a write, serde took about 2,500 instructions of a read and 8,000 of a write. What is left is the number of passes, values that move
 through each `Result`, and postcard's varints, each of which is built on the stack and then copied. An encoder of our own might save 2% of a write for a hundred lines.
 Valgrind also counts one instruction for each byte of a copy of over 2 KiB, so copies of whole batches look dearer than they are.
 
