@@ -27,6 +27,7 @@ leader with a queue answers long after its follower, each time. So a follower th
 | Load | Asked again | Logged |
 |---|---|---|
 | One key: 100,000 reads and 20,000 writes a second, one by one; both asked again | 0.8% | 0 |
+| The same, the follower alone, with a p99 of 73 ms from other work on the machine | 1.0% | 6 of 500,000 |
 | `payments` at 40,000 a second; both asked again | 0.7% | 0 |
 | `realistic`, 4,096 in flight; both, or the follower alone | 1.3 to 1.7% | 0 |
 | `realistic`, 16,384 in flight; both asked again, two runs | 21% | 0.5 and 0.7% |
