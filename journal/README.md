@@ -65,6 +65,7 @@ and is not kept up to date. [The manual](../README.md#documentation) describes t
 | [Full routers](full-routers.md) | Descriptors that clients cannot take | |
 | [A router's threads](router-threads.md) | Workers for sockets, and one thread for the cluster | **Yes.** [Identical threads](identical-threads.md) |
 | [What a request costs its router](router-path.md) | Workers read in rounds; no shards, and no `io_uring` | **In part.** Shards, [after all](identical-threads.md) |
+| [A request's path and its seal](request-table.md) | SipHash stays, a request is encoded once, and why instructions misled | **Not met:** the budgets for a read and a `SET` |
 | [A router of identical threads](identical-threads.md) | No request changes threads, and a lane keeps reads out of its writes | |
 | [Large requests](large-requests.md) | Two large values in flight, and rests between slow writes | |
 
