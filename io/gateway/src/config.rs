@@ -21,10 +21,10 @@ pub struct Config {
 }
 
 impl Config {
-    /// The `routers` of one machine share half its cores, since nodes or clients often run there too. Each thread has
+    /// The `routers` of one machine share a third of its cores, since nodes or clients often run there too. Each thread has
     /// its own links, so more than four would send nodes ever smaller batches.
     pub fn default_threads(routers: usize) -> usize {
-        std::thread::available_parallelism().map_or(1, |cores| (cores.get() / 2 / routers.max(1)).clamp(1, 4))
+        std::thread::available_parallelism().map_or(1, |cores| (cores.get() / 3 / routers.max(1)).clamp(1, 4))
     }
 }
 

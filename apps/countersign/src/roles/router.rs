@@ -26,7 +26,7 @@ pub struct Args {
     /// The users who may log in. SIGHUP reads it again
     #[arg(long, value_name = "FILE")]
     pub users: PathBuf,
-    /// Threads that serve clients [default: half the cores, and at most 4]
+    /// Threads that serve clients [default: a third of the cores, and at most 4]
     #[arg(long, value_parser = clap::value_parser!(u8).range(1..=MAX_THREADS as i64))]
     pub threads: Option<u8>,
     /// Log each key that is written or deleted, with its user, and refuse writes that cannot be logged. Logins and refusals are always logged
