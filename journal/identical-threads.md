@@ -36,6 +36,10 @@ So the old fear was right for a middling cluster whose router one thread could s
 shrinks there, since batches are nearly gone already. At 100,000 requests a second and turns of 1 ms, 180 items fall on 450 links: one thread sends 0.82 packets for
 each item, and four send 0.95. The default stays at four threads or fewer.
 
+It is a third of the cores. On six quiet ones, two threads tied with three at peak, and at 200,000 a second writes' p99 was 16, 23 and 20 ms against 24, 49 and 31.
+
+Each thread also has its own window to each node, so four put four times as much in flight under overload. That is not yet divided among them.
+
 A range remembers 256 sessions, and each thread is one. So 64 routers of four threads fill it, where 256 did before. Beyond that, ranges forget live sessions: new writes are
 renumbered, and a retry may end as `UNKNOWN`. The bound is part of the replicated state, so raising it needs a new version of the rules.
 
@@ -69,7 +73,8 @@ A lane used to send all that had queued as one logged batch, so one `SET` had ev
 `SET` of its key is answered from that `SET`, and a replaced `SET` is dropped, so any such pipeline on one key is its first read and its last write.
 
 The price is that reads of other keys divide a tag's writes into runs, and each run waits for its own sync. At peak on the realistic workload, four runs gave 60, 83, 79 and 61 thousand a
-second. Letting reads ride behind a write gave 115, 101, 74 and 85.
+second. Letting reads ride behind a write gave 115, 101, 74 and 85, so we expected a loss. But on a quiet machine, three runs of 4 s gave 314, 276 and 278, against 353, 265 and 279
+when reads between two writes rode with them (`8be39a0`). Writes' p99 was 33, 37 and 39 ms against 24, 33 and 31. The rates are level, so reads stay out.
 
 **Several commands in flight for one tag** were not built. Two requests may take effect in either order, and a pipeline's order holds for the whole tag. If one client sends `SET x` and `GET y`
 and another `SET y` and `GET x`, moving the reads ahead lets both miss the other's write. Even two reads can go back in time, if the first is retried. It needs the node to know which
