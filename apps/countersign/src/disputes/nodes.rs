@@ -41,35 +41,38 @@ impl Nodes {
     ) -> BTreeMap<ProcessId, Result<Disclosure, String>> {
         self.observer.forget_earlier();
         self.last_id += 1;
-        let mut awaited: Vec<_> = inquiries.keys().copied().collect();
-        for (node, inquiry) in inquiries {
-            self.observer.send(node, ClientMessage::Inquiry { id: self.last_id, inquiry: Box::new(inquiry) });
-        }
+        let id = self.last_id;
+        let message = |node| ClientMessage::Inquiry { id, inquiry: Box::new(inquiries[&node].clone()) };
+        inquiries.keys().for_each(|&node| self.observer.send(node, message(node)));
+        let mut awaited: BTreeMap<_, _> =
+            inquiries.keys().map(|&node| (node, "it did not answer in time".to_owned())).collect();
         let (mut answers, deadline) = (BTreeMap::new(), Instant::now() + ANSWER_WITHIN);
         while !awaited.is_empty()
             && let Some(heard) = self.observer.hear(deadline)
         {
             let (node, answer) = match heard {
-                Heard::Message(node, Message::Client(ClientMessage::Disclosure { id, disclosure }))
-                    if id == self.last_id =>
+                Heard::Message(node, Message::Client(ClientMessage::Disclosure { id: of, disclosure }))
+                    if of == id =>
                 {
-                    (
-                        node,
-                        if let Disclosure::Refused(why) = *disclosure {
-                            Err(plain(&why))
-                        } else {
-                            Ok(*disclosure)
-                        },
-                    )
+                    match *disclosure {
+                        Disclosure::Refused(why) => (node, Err(plain(&why))),
+                        disclosure => (node, Ok(disclosure)),
+                    }
+                }
+                // Until some node has answered there is nothing to show, and this one may be starting.
+                Heard::LinkDown(node, error) if answers.is_empty() && awaited.contains_key(&node) => {
+                    awaited.insert(node, error.to_string());
+                    self.observer.send(node, message(node));
+                    continue;
                 }
                 Heard::LinkDown(node, error) => (node, Err(error.to_string())),
                 Heard::Message(..) => continue,
             };
-            if let Some(at) = awaited.iter().position(|it| *it == node) {
-                answers.insert(awaited.swap_remove(at), answer);
+            if awaited.remove(&node).is_some() {
+                answers.insert(node, answer);
             }
         }
-        answers.extend(awaited.into_iter().map(|node| (node, Err("it did not answer in time".into()))));
+        answers.extend(awaited.into_iter().map(|(node, why)| (node, Err(why))));
         answers
     }
 }
