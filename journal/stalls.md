@@ -31,6 +31,19 @@ for entries had been sent. That took seconds, and most of the groups that it gav
 We first took the slow repairs for the cost of pulling one piece at a time, and planned to ask ahead. The trace showed 1,000 pieces in 25 s, and then a new start.
 For the unproved restart we suspected the shutting out of the lost node. The witnesses' answers showed the real cause, as a `since` that jumped from 1 to 3.
 
+## Results
+
+A seed replays only until a change alters its events. So we put three changes that act only at the stall onto `edf2c84` (the learner's time, the laggard's word and the
+empty seat), and ran a sample of its failed seeds again.
+
+| Sample | Pass | The rest |
+|---|---|---|
+| Every fifth repair that did not end, in `outages` | 19 of 24 | Two are unproved restarts, whose change was not among the three. Three were still copying when time ran out |
+| Every second range that did not settle, in `disks` | 19 of 32 | Twelve end with just two holders and no quorum, as in the second row below. In one an alteration had reached every copy |
+
+With all the changes, 1 of 600 new seeds failed in `disks` (171, two holders again), 1 of 900 in `outages` (1195), and none of 400 in `promises` or 250 in `liar`.
+At the old rates about eleven of those would have failed. That is far too few seeds to show that 100,000 pass.
+
 ## What is open
 
 | Failure | Seeds at `edf2c84` | What we know |
@@ -38,3 +51,4 @@ For the unproved restart we suspected the shutting out of the lost node. The wit
 | A node is lost before a new cluster's copies have met | 31, such as 1007416 | A copy that has never recovered on its disk looks like one on an emptied disk. A witness with no record of the node looks like one that has lost its records. Telling those apart needs a new proof, and a model of it. The range needs a rebuild |
 | The only two holders differ, and the range cannot commit | `disks` 1008353 and 1012912, 1043405 | One is altered, and the other voters are empty or behind all kept entries. A dispute needs an entry, and an entry needs one of those voters. Taking either image could serve the altered rows, so the range waits. The holders would have to agree on the differing rows outside the log |
 | A learner that was blamed is skipped even if no other node can take the copy | `outages` 1005877 | That costs ten times the charter's time for a death. It is a rule of the log, so changing it needs a new version of the rules |
+| A repair is given up, and the next try comes too late | `outages` 1195 at `7d10e52` | The range had 4 KiB as its size and split again and again. We have not traced why its learner was dropped |
