@@ -51,4 +51,4 @@ At the old rates about eleven of those would have failed. That is far too few se
 | A node is lost before a new cluster's copies have met | 31, such as 1007416 | A copy that has never recovered on its disk looks like one on an emptied disk. A witness with no record of the node looks like one that has lost its records. Telling those apart needs a new proof, and a model of it. The range needs a rebuild |
 | The only two holders differ, and the range cannot commit | `disks` 1008353 and 1012912, 1043405 | One is altered, and the other voters are empty or behind all kept entries. A dispute needs an entry, and an entry needs one of those voters. Taking either image could serve the altered rows, so the range waits. The holders would have to agree on the differing rows outside the log |
 | A learner that was blamed is skipped even if no other node can take the copy | `outages` 1005877 | That costs ten times the charter's time for a death. It is a rule of the log, so changing it needs a new version of the rules |
-| A repair is given up, and the next try comes too late | `outages` 1195 at `7d10e52` | The range had 4 KiB as its size and split again and again. We have not traced why its learner was dropped |
+| A repair is given up, and the next try comes too late | `outages` 1195 at `7d10e52` | The learner became ready four times in 21 s, and was then dropped. Missed entries are kept only for voters once it has replayed its image, so a 1 KiB log probably outran it each time. Counting a learner that has caught up in `held_by_all` may end that. We have not tried it |
