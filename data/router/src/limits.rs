@@ -102,6 +102,19 @@ pub const OUTAGE_FORGOTTEN_MS: Millis = 15_000;
 /// router's clock, which allows for any wrong date, but not so far that they overflow.
 pub const NUMBER_LEAD_US: u64 = 100 * 365 * 86_400 * 1_000_000;
 
+/// One thread's part of the bounds on a process's requests.
+#[derive(Clone, Copy, Default)]
+pub struct Share {
+    pub other_threads: usize,
+}
+
+impl Share {
+    /// With less than an eighth of [`HELD_BYTES`], the largest command might find no room.
+    pub fn of(self, bytes: usize) -> usize {
+        bytes / (1 + self.other_threads).min(8)
+    }
+}
+
 const fn ticks(duration: Millis) -> u32 {
     (duration / TICK_MS) as u32
 }

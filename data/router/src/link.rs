@@ -29,6 +29,7 @@ pub struct Link {
     /// When it was first sent a request since it last responded to any.
     pub asked_ms: Option<Millis>,
     queues: [Queue; 2],
+    pub share: Share,
     /// A moving average over small requests.
     usual_reply_bytes: usize,
     /// Counts down from the last answer to a small command on keys. Backups and restores have none of those.
@@ -59,7 +60,9 @@ impl Link {
 
     /// Large replies do not count: to stop reading clients' input for them would hold up everyone's.
     pub fn is_saturated(&self) -> bool {
-        self[Size::Small].is_saturated(2 * self.usual_reply_bytes) || self[Size::Large].is_saturated(0)
+        let window_bytes = self.share.of(WINDOW_BYTES);
+        self[Size::Small].is_saturated(2 * self.usual_reply_bytes, window_bytes)
+            || self[Size::Large].is_saturated(0, window_bytes)
     }
 
     /// Whether a request has waited long enough in a crowd. A write in doubt never has, since only
@@ -82,9 +85,9 @@ impl Link {
     pub fn has_room(&self, pending: &Pending, now_ms: Millis) -> bool {
         let (size, queue) = (pending.size, &self[pending.size]);
         if size == Size::Small || self.shared_ticks == 0 || queue.has_stood(YIELD_MS, now_ms) {
-            return queue.window_bytes < WINDOW_BYTES;
+            return queue.window_bytes < self.share.of(WINDOW_BYTES);
         }
-        queue.window_bytes < SHARED_WINDOW_BYTES
+        queue.window_bytes < self.share.of(SHARED_WINDOW_BYTES)
             && (now_ms >= self.rests_until_ms || !pending.is_heavy_write())
     }
 
@@ -180,8 +183,8 @@ pub struct Links {
 
 impl Links {
     /// Makes room for every member of a charter, and so for every node that its map can name.
-    pub fn cover(&mut self, members: usize) {
-        self.all.resize_with(members.max(self.all.len()), Link::default);
+    pub fn cover(&mut self, members: usize, share: Share) {
+        self.all.resize_with(members.max(self.all.len()), || Link { share, ..Link::default() });
     }
 
     pub fn nodes(&self) -> impl Iterator<Item = ProcessId> + use<> {

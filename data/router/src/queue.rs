@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 
 use countersign_types::Millis;
 
-use crate::limits::{CROWD_REQUESTS, LARGE_BYTES, STANDING_QUEUE_MS, WINDOW_BYTES};
+use crate::limits::{CROWD_REQUESTS, LARGE_BYTES, STANDING_QUEUE_MS};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Size {
@@ -51,8 +51,8 @@ impl Queue {
     }
 
     /// Whether a crowd fills the window, or will at the next flush, if each is charged `reply_bytes` more.
-    pub fn is_saturated(&self, reply_bytes: usize) -> bool {
-        self.is_crowded() && self.held_bytes + self.requests() * reply_bytes > WINDOW_BYTES
+    pub fn is_saturated(&self, reply_bytes: usize, window_bytes: usize) -> bool {
+        self.is_crowded() && self.held_bytes + self.requests() * reply_bytes > window_bytes
     }
 
     /// A queue that soon drains absorbs a burst. One that stands only adds delay.

@@ -20,7 +20,7 @@ use countersign_types::{
 use crate::cuts::CutMail;
 use crate::floor::Floor;
 use crate::leaders::Leaders;
-use crate::limits::{BOTTLENECK_SHARE, DEADLINE_MS, HELD_BYTES, HINT_TICKS, OVERLOAD_WAIT_MS};
+use crate::limits::{BOTTLENECK_SHARE, DEADLINE_MS, HELD_BYTES, HINT_TICKS, OVERLOAD_WAIT_MS, Share};
 use crate::link::{Check, Links};
 use crate::log::Log;
 use crate::outages::Outages;
@@ -56,6 +56,7 @@ pub struct Counters {
 pub struct Router {
     pub(crate) chain: Log,
     pub(crate) session: u64,
+    share: Share,
     pub(crate) patience_ms: Millis,
     pub(crate) table: Table,
     pub(crate) links: Links,
@@ -93,19 +94,20 @@ impl Router {
     /// `start.seed` must differ from one start to the next, since it names the session.
     pub fn open(start: Start, files: Box<dyn Files + Send>, now: Now) -> Result<Self, OpenError> {
         let seed = start.seed;
-        Ok(Self::new(Log::follow(ChainClient::open(start, files)?), seed, now))
+        Ok(Self::new(Log::follow(ChainClient::open(start, files)?), Share::default(), seed, now))
     }
 
-    /// Another router for the same process, with its own session, that [mirrors](Log) this one's log.
-    pub fn sibling(&mut self, seed: u64, now: Now) -> Self {
-        Self::new(self.chain.mirror(), seed, now)
+    /// One of `threads` routers for the same process, with its own session, that [mirrors](Log) this one's log.
+    pub fn sibling(&mut self, threads: usize, seed: u64, now: Now) -> Self {
+        Self::new(self.chain.mirror(), Share { other_threads: threads - 1 }, seed, now)
     }
 
-    fn new(chain: Log, seed: u64, now: Now) -> Self {
+    fn new(chain: Log, share: Share, seed: u64, now: Now) -> Self {
         // Every entry names its session, and 56 bits take two bytes fewer there than 64.
         let Hash([a, b, c, d, e, f, g, ..]) = Hash::of("session", &(seed, chain.identity().id, now.unix_ms));
         let mut router = Self {
             chain,
+            share,
             session: u64::from_le_bytes([a, b, c, d, e, f, g, 0]),
             patience_ms: DEADLINE_MS,
             table: Table::starting_at(now.unix_ms * 1_000),
@@ -222,12 +224,13 @@ impl Router {
     /// No node may hold more than is still free, and leaderless ranges take only from the first half. So
     /// however many are stuck, there is room left for the healthy.
     fn admits(&self, now: Now, node: Option<ProcessId>, pending: &Pending) -> bool {
-        let free = HELD_BYTES.saturating_sub(self.table.bytes());
+        let most = self.share.of(HELD_BYTES);
+        let free = most.saturating_sub(self.table.bytes());
         match node.map(|node| &self.links[node]) {
             Some(link) => {
                 link.held_bytes() + pending.bytes <= free && !link[pending.size].is_backed_up(now.steady_ms)
             }
-            None => HELD_BYTES / 2 + pending.bytes <= free,
+            None => most / 2 + pending.bytes <= free,
         }
     }
 
@@ -345,7 +348,7 @@ impl Router {
 
     /// Catches up with whatever the chain client has applied.
     fn follow_map(&mut self) {
-        self.links.cover(self.chain.charter().members.len());
+        self.links.cover(self.chain.charter().members.len(), self.share);
         let touched = self.chain.take_touched();
         let map = self.chain.map();
         match touched {

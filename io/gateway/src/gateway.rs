@@ -73,7 +73,7 @@ impl Gateway {
         let (mut service, gauges) = (Service::new(users, seed), Arc::new(Gauges::new(threads)));
         service.access = access;
         let spawn = |number| {
-            let sibling = router.sibling(u64::from_le_bytes(random()), countersign_net::now());
+            let sibling = router.sibling(threads, u64::from_le_bytes(random()), countersign_net::now());
             Thread::spawn(number, sibling, service.clone(), gauges.clone())
         };
         Ok(Self {
