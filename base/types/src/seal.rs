@@ -156,6 +156,12 @@ impl Key {
         Tag(SipHasher24::new_with_key(&self.for_tags).hash(bytes).to_le_bytes())
     }
 
+    /// For the encodings of many replies, end to end.
+    pub fn fingerprint_all(&self, replies: &[u8]) -> Fingerprint {
+        let hash = SipHasher13::new_with_key(&self.for_opinions).hash(replies).as_u128();
+        Fingerprint((hash ^ Purpose::Receipt as u128).to_le_bytes())
+    }
+
     /// For an opinion. Without the key, a leader cannot look for another reply that has the same fingerprint. Unlike
     /// a tag, a fingerprint is shown to no one else, so SipHash's shorter form is ample.
     pub fn fingerprint(&self, reply: &Reply) -> Fingerprint {

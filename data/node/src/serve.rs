@@ -11,7 +11,7 @@ use countersign_types::acts::{Act, ActKind};
 use countersign_types::command::{Command, Op};
 use countersign_types::disk::Queue;
 use countersign_types::sessions::Ticket;
-use countersign_types::wire::client::{Outcome, Request, Response, Wanted};
+use countersign_types::wire::client::{ClientMessage, Outcome, Request, Response, Vouched, Wanted};
 use countersign_types::wire::write::{InPlace, Sealed, SealedWrite, WriteRequest};
 use countersign_types::wire::{MAX_BATCH_ITEMS, MAX_BATCH_MEMORY_BYTES, MAX_REQUEST_MEMORY_BYTES, Packed};
 use countersign_types::{Bytes, Peer, RangeId, Role, codec};
@@ -45,6 +45,7 @@ pub struct Server {
     answering: BTreeSet<(Peer, u64, bool)>,
     /// Room for the reads that are prefetched together.
     chunk: Vec<Request>,
+    replies: Vec<u8>,
 }
 
 fn respond(executor: &mut Executor, call: &Call, outcome: Outcome) {
@@ -85,6 +86,7 @@ impl Server {
         let key = &executor.env.key_with(from.id).unwrap_or_default();
         let (mut requests, mut chunk) =
             (requests.batch(MAX_REQUEST_MEMORY_BYTES), std::mem::take(&mut self.chunk));
+        let (mut replies, mut reads) = (std::mem::take(&mut self.replies), Packed::reused());
         loop {
             chunk.extend(requests.by_ref().take(PREFETCHED_ITEMS));
             if self.light.calls.is_empty() {
@@ -104,8 +106,14 @@ impl Server {
                 if self.has_room(executor, Class::Light) {
                     let read = Read { command, wanted, reply_room, key, is_fetched: false };
                     let Some(query) = answer(executor, range, (from, number), &read) else { continue };
+                    if let Query::Done(Outcome::Claim(reply, basis)) = query {
+                        codec::encode_into(&reply, &mut replies);
+                        reads.push(&Vouched { number, basis });
+                        continue;
+                    }
                     left = query;
                 }
+                let wanted = if wanted == Wanted::Batched { Wanted::Opinion } else { wanted };
                 // Any command will do in its place, since the chunk is about to be cleared.
                 let command = std::mem::replace(command, Command::Import { items: Vec::new() });
                 let ticket = Ticket { session, number, floor };
@@ -117,6 +125,12 @@ impl Server {
             let is_last = chunk.len() < PREFETCHED_ITEMS;
             chunk.clear();
             if is_last {
+                if !reads.is_empty() {
+                    let fingerprint = key.fingerprint_all(&replies);
+                    executor.services.outgoing.out.send(from, ClientMessage::Opinions { fingerprint, reads });
+                }
+                replies.clear();
+                self.replies = replies;
                 return self.chunk = chunk;
             }
         }
@@ -324,6 +338,7 @@ fn answer(executor: &mut Executor, range: RangeId, (to, number): (Peer, u64), re
     let duties = std::mem::take(&mut actions.duties);
     services.scheduler.request(range, duties, &mut replica.books.queued, env.now());
     match query {
+        Ok(left @ Query::Done(Outcome::Claim(..))) if read.wanted == Wanted::Batched => return Some(left),
         Ok(Query::Done(outcome)) => {
             actions.stats.reads += u64::from(read.wanted == Wanted::Claim);
             services.outgoing.respond(to, number, outcome)

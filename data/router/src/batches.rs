@@ -16,6 +16,9 @@ use crate::limits::{OPINION_BATCH_BYTES, RESEND};
 use crate::queue::Size;
 use crate::table::{Pending, Stage};
 
+/// Has a follower give one fingerprint for a whole batch, so that it can be counted against single ones.
+const BATCHES_OPINIONS: bool = true;
+
 /// The requests for opinions that will go to one node at the end of this turn.
 pub struct Opinions {
     requests: Packed<Request>,
@@ -29,8 +32,8 @@ impl Opinions {
     }
 
     /// Takes the encoding of the request for the `claim`.
-    fn add(&mut self, claim: &[u8]) {
-        self.requests.push(&Wanted::Opinion);
+    fn add(&mut self, wanted: Wanted, claim: &[u8]) {
+        self.requests.push(&wanted);
         self.requests.extend_encoded(&claim[codec::size(&Wanted::Claim)..]);
         self.count += 1;
     }
@@ -54,7 +57,7 @@ impl Router {
             command,
         };
         if !opinions.is_full() {
-            codec::with_encoding(&request, |claim| opinions.add(claim));
+            codec::with_encoding(&request, |claim| opinions.add(Wanted::Opinion, claim));
         }
     }
 
@@ -122,7 +125,10 @@ impl Router {
                 for &second in seconds.iter().filter(|&&second| pending.tally.ask(second)) {
                     let batch = &mut self.links[second].opinions;
                     let opinions = batch.get_or_insert_with(|| Opinions::new(second, &mut self.consulted));
-                    opinions.add(&requests.bytes()[start..]);
+                    opinions.add(
+                        if BATCHES_OPINIONS { Wanted::Batched } else { Wanted::Opinion },
+                        &requests.bytes()[start..],
+                    );
                     if let Some(Opinions { requests, .. }) = batch.take_if(|it| it.is_full()) {
                         out.send(second, ClientMessage::Requests { head, session, floor, requests });
                     }

@@ -6,15 +6,43 @@
 
 use countersign_kv::reply_bytes;
 use countersign_types::command::Reply;
-use countersign_types::wire::client::Wanted;
-use countersign_types::{Millis, Now};
+use countersign_types::wire::client::{Fingerprint, Vouched, Wanted};
+use countersign_types::{Millis, Now, ProcessId, codec};
 
 use crate::Router;
 use crate::limits::{LARGE_BYTES, OPINION_MS, PASS_OVER_TICKS, READ_TRIES};
 use crate::table::Stage;
-use crate::tally::{Count, Tally};
+use crate::tally::{COMPARED, Count, Tally};
+
+/// A follower's fingerprint for many reads, which waits for their claims.
+pub type Batch = (ProcessId, Fingerprint, Vec<Vouched>);
 
 impl Router {
+    /// Compares each batch whose claims have all come. If it differs, its reads are asked about one by one.
+    pub(crate) fn compare_batches(&mut self, now: Now) {
+        for (from, fingerprint, reads) in std::mem::take(&mut self.batches) {
+            let tally = |it: &Vouched| self.table.get(it.number).map(|pending| &pending.tally);
+            if reads.iter().any(|it| tally(it).is_some_and(|tally| tally.claimed().is_none())) {
+                self.batches.push((from, fingerprint, reads));
+                continue;
+            }
+            let key = self.keys.with(from, self.chain.identity(), self.chain.charter());
+            let is_equal = codec::with_buffer(|replies| {
+                reads
+                    .iter()
+                    .filter_map(|it| tally(it)?.claimed())
+                    .for_each(|it| codec::encode_into(it, replies));
+                key.is_some_and(|key| key.fingerprint_all(replies) == fingerprint)
+            });
+            for Vouched { number, basis } in reads {
+                match is_equal {
+                    true => self.count(now, number, |it| it.note_opinion(from, [(COMPARED, basis)].into())),
+                    false => self.ask_follower(number, from),
+                }
+            }
+        }
+    }
+
     /// Adds something that a copy has said to a read's tally, and acts on the count.
     pub(crate) fn count(&mut self, now: Now, number: u64, note: impl FnOnce(&mut Tally)) {
         let Some(pending) = self.table.get_mut(number).filter(|pending| pending.wanted == Wanted::Claim)

@@ -82,6 +82,7 @@ pub struct Router {
     done: VecDeque<(u64, Result<Reply, Failure>)>,
     pub(crate) cut_mail: CutMail,
     pub(crate) counters: Counters,
+    pub(crate) batches: Vec<crate::opinions::Batch>,
 }
 
 impl Router {
@@ -124,6 +125,7 @@ impl Router {
             done: VecDeque::new(),
             cut_mail: CutMail::default(),
             counters: Counters::default(),
+            batches: Vec::new(),
         };
         router.follow_map();
         router
@@ -341,6 +343,10 @@ impl Machine for Router {
                     self.handle_response(now, from.id, response);
                 }
             }
+            Message::Client(ClientMessage::Opinions { fingerprint, reads }) if self.is_node(from.id) => {
+                self.links.hear(from.id);
+                self.batches.push((from.id, fingerprint, reads.iter().collect()));
+            }
             Message::Health(HealthMessage::Pong { head, healthy, isolation, .. })
                 if self.is_node(from.id) =>
             {
@@ -392,6 +398,7 @@ impl Machine for Router {
     }
 
     fn flush(&mut self, now: Now, out: &mut Outbox) -> Result<(), DiskError> {
+        self.compare_batches(now);
         self.table.advance(now.steady_ms);
         let floor = self.write_floor();
         self.lift_fences(now, floor);

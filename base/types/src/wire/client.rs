@@ -32,6 +32,11 @@ pub enum ClientMessage {
         head: Head,
         responses: Packed<Response>,
     },
+    /// One fingerprint for the replies to all these reads, in this order.
+    Opinions {
+        fingerprint: Fingerprint,
+        reads: Packed<Vouched>,
+    },
     /// The router gets no answer from this node. The receiver probes it, and holds elections if it agrees.
     Unreachable(ProcessId),
     CutRequest(SnapshotId, CutRequest),
@@ -73,6 +78,15 @@ pub enum Wanted {
     Opinion,
     /// As `Agreed`, but this follower's receipt is of no use to the router.
     AgreedWithout(ProcessId),
+    /// As `Opinion`, but it may be one of [`ClientMessage::Opinions`].
+    Batched,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Vouched {
+    #[serde(with = "codec::fixed")]
+    pub number: u64,
+    pub basis: Basis,
 }
 
 /// What a copy's reply to a read rests on.

@@ -91,6 +91,7 @@ kinds! {
     Client::Requests:     CLIENTS     => NODE,        BATCH;
     Client::Writes:       CLIENTS     => NODE,        BATCH;
     Client::Responses:    NODE        => CLIENTS,     BATCH;
+    Client::Opinions:     NODE        => CLIENTS,     BATCH;
     Client::Unreachable:  CLIENTS     => NODE,        SMALL;
     Client::CutRequest:   CLIENTS     => NODE,        SMALL;
     Client::CutReply:     NODE        => CLIENTS,     SMALL;

@@ -106,7 +106,7 @@ pub fn query(
 pub fn opinion(copy: &State, read: &Read, store: &mut dyn Store, env: &Env) -> Result<Query, DiskError> {
     let basis = basis(copy, copy.ahead.through.index);
     match copy.ahead.touches(read.command) {
-        true => versions(copy, read, basis, store, env),
+        true => versions(copy, &Read { wanted: Wanted::Opinion, ..*read }, basis, store, env),
         false => query(copy, read, &[], basis, store, env),
     }
 }

@@ -261,7 +261,7 @@ impl Replica {
             _ if !read.command.is_comparable() => Ok(Query::Unfit),
             (Wanted::Claim, Some(leader)) => leader.claim(copy, read, store, env, out),
             // Only an entry of the leader's term shows that this copy's log so far is the leader's.
-            (Wanted::Opinion, None)
+            (Wanted::Opinion | Wanted::Batched, None)
                 if copy.raft.witnessed_term() == Some(copy.ahead.through.term)
                     && !copy.latest().is_sealed
                     && !countersign_kv::restore::refuses(&copy.summary.closed, read.command) =>
