@@ -35,12 +35,13 @@ impl Batch {
         reply_bytes: usize,
     ) -> Option<(Self, Command)> {
         let (mut ops, mut sources) = (Vec::<&Op>::new(), Vec::new());
-        let (mut bytes, mut keys, mut is_logged) = (0, 0, None);
+        let (mut bytes, mut keys, mut is_logged, mut riding) = (0, 0, None, None);
         for command in commands {
             let writes = command.writes();
             bytes += command_bytes(command) + if writes { 0 } else { reply_bytes };
             keys += command_keys(command);
             let is_alike = *is_logged.get_or_insert(writes) == writes;
+            let before = (sources.len(), ops.len());
             sources.push(match command {
                 _ if bytes > MAX_BATCH_BYTES || keys > MAX_COMMAND_KEYS => break,
                 Command::One(op) if let Some(source) = fold(&mut ops, op, is_logged == Some(true)) => {
@@ -49,7 +50,7 @@ impl Batch {
                     }
                     source
                 }
-                _ if !is_alike => break,
+                _ if !is_alike && writes => break,
                 Command::One(op) => {
                     ops.push(op);
                     Source::One
@@ -61,6 +62,12 @@ impl Batch {
                 }
                 _ => break,
             });
+            // Reads ride only as far as a later write, which would otherwise wait for a sync of its own.
+            riding = if is_alike { None } else { riding.or((ops.len() > before.1).then_some(before)) };
+        }
+        if let Some((kept_sources, kept_ops)) = riding {
+            sources.truncate(kept_sources);
+            ops.truncate(kept_ops);
         }
         let command = match ops[..] {
             _ if sources.len() < 2 => return None,
