@@ -23,7 +23,7 @@ use countersign_coordinator::Coordinator;
 use countersign_credentials::Credentials;
 use countersign_disk::DirFiles;
 use countersign_net::{Network, now};
-use countersign_types::disk::Files;
+use countersign_types::disk::{DiskError, Files};
 use countersign_types::rate::Backoff;
 use countersign_types::{Machine, Member, Role};
 use tracing::level_filters::LevelFilter;
@@ -95,7 +95,8 @@ impl ProcessArgs {
 
     fn files(&self, stop: &StopWatcher) -> Result<Box<dyn Files + Send>> {
         let stop = stop.clone();
-        Ok(Box::new(DirFiles::open(&self.data_dir)?.give_up_when(move || stop.clone().requested().is_some())))
+        let files = DirFiles::open(&self.data_dir)?.on_failure(exit_for);
+        Ok(Box::new(files.give_up_when(move || stop.clone().requested().is_some())))
     }
 
     fn watch_for_stop(&self) -> Result<StopWatcher> {
@@ -121,6 +122,13 @@ impl ListenerArgs {
         }
         outcome
     }
+}
+
+/// Ends the process from any thread. Every role is safe against a crash, so nothing needs to be put away first.
+fn exit_for(error: DiskError) {
+    tracing::error!(%error, "stopped by an error");
+    crate::output::note(error);
+    std::process::exit(1);
 }
 
 /// After a power cut, name servers may come up later than this process.

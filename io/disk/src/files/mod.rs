@@ -4,15 +4,16 @@ mod list;
 
 use std::collections::BTreeMap;
 use std::path::Path;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::{fs, io, thread};
 
 use countersign_types::Bytes;
 use countersign_types::disk::{DiskError, Files};
+use rustix::io::Errno;
 
 use crate::folder::{Folder, if_found};
 use crate::limits::*;
-use crate::reserve::Reserve;
+use crate::reserve::{Reserve, is_full};
 use crate::worker::{Stop, Worker, lock};
 use list::List;
 
@@ -40,6 +41,12 @@ struct Shared {
     folder: Folder,
     /// The newest contents given to `replace_later`, until they are in place.
     later: Mutex<BTreeMap<String, Bytes>>,
+    on_failure: OnceLock<fn(DiskError)>,
+}
+
+/// Space and descriptors may be there at the next attempt, and the lack of them says nothing about the disk.
+fn is_shortage(error: &io::Error) -> bool {
+    is_full(error) || matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE | Errno::NOMEM))
 }
 
 impl Shared {
@@ -48,8 +55,10 @@ impl Shared {
             let stopping = stop.is_raised();
             let pending = lock(&self.later).clone();
             for (name, contents) in pending {
-                if let Err(error) = self.write_later(&name, &contents) {
-                    tracing::warn!(name, error = %self.folder.error(&error), "could not save a file");
+                let Err(error) = self.write_later(&name, &contents) else { continue };
+                tracing::warn!(name, error = %self.folder.error(&error), "could not save a file");
+                if let Some(on_failure) = self.on_failure.get().filter(|_| !is_shortage(&error)) {
+                    on_failure(self.folder.error(&error));
                 }
             }
             if stopping {
@@ -88,7 +97,7 @@ pub struct DirFiles {
 impl DirFiles {
     pub fn open(dir: &Path) -> Result<Self, DiskError> {
         let folder = Folder::open(dir, FOLDER, |_| Ok(()))?;
-        let shared = Arc::new(Shared { folder, later: Mutex::default() });
+        let shared = Arc::new(Shared { folder, later: Mutex::default(), on_failure: OnceLock::new() });
         let background = shared.clone();
         let writer = Worker::spawn("files", move |stop| background.write_in_background(stop))
             .map_err(|error| shared.folder.error(&error))?;
@@ -105,6 +114,13 @@ impl DirFiles {
     /// wait, and could not otherwise learn that it is to end.
     pub fn give_up_when(self, is_stopping: impl Fn() -> bool + Send + 'static) -> Self {
         Self { is_stopping: Box::new(is_stopping), ..self }
+    }
+
+    /// Has the background thread call this when the disk fails it. No caller waits for those writes, so the owner
+    /// would otherwise learn of it only from a later call that waits, and may never make one.
+    pub fn on_failure(self, on_failure: fn(DiskError)) -> Self {
+        self.shared.on_failure.get_or_init(|| on_failure);
+        self
     }
 
     fn with_file<T>(&self, name: &str, act: impl Fn(&Folder, &str) -> io::Result<T>) -> Result<T, DiskError> {

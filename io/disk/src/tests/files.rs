@@ -90,6 +90,20 @@ fn after_a_failed_sync_no_write_succeeds() {
 }
 
 #[test]
+fn a_failed_sync_in_the_background_is_told_to_the_owner_but_a_full_disk_is_not() {
+    static FAILURES: std::sync::Mutex<Vec<DiskError>> = std::sync::Mutex::new(Vec::new());
+    for (fault, count) in [(NO_SPACE, 0), (FAIL_SYNC, 1)] {
+        let dir = with_three_records();
+        let mut files =
+            DirFiles::open(dir.path()).unwrap().on_failure(|error| FAILURES.lock().unwrap().push(error));
+        File::create(dir.path().join(fault)).unwrap();
+        files.replace_later("vote", b"new".into());
+        drop(files);
+        assert_eq!(FAILURES.lock().unwrap().len().min(1), count, "{fault}");
+    }
+}
+
+#[test]
 fn a_name_cannot_leave_the_folder() {
     let dir = tempfile::tempdir().unwrap();
     let mut files = DirFiles::open(dir.path()).unwrap();
