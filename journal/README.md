@@ -144,3 +144,4 @@ and is not kept up to date. [The manual](../README.md#documentation) describes t
 | [Simulated outages and new keys](simulated-outages.md) | Timed probes the moment that a range is called whole, and one definition of that | **Not met:** 358 of 100,000 seeds fail |
 | [Stalls](stalls.md) | Eight causes of ranges that stopped or repairs that never ended, and those that remain | |
 | [The time of CI](ci-time.md) | Steps side by side | **In part.** Test programs now [run side by side](steady-tests.md#the-time) too |
+| [Past runs](past-runs.md) | The manual keeps each method, and the figures of earlier builds are here | |
