@@ -1,7 +1,7 @@
 # Past runs
 
 The manual once ended many pages with the runs of whichever build had last been measured. A reader took them for today's, although the paths of a read, a write and
-a repair have been replaced since. So the manual keeps each method, and the runs are here. **None of them is of the present build.**
+a repair have been replaced since. So the manual keeps each method, and the runs are here. **All the runs were made before those changes, on 0.3.0 or earlier, apart from the compressed catch-ups.**
 
 ## Catching up
 
@@ -58,3 +58,290 @@ One command on many keys of a tag, while the bystander reads from the same range
 | 100,000, which are refused | 4.6, 4.6, 5.2 | 7.7, 9.8, 8.4 | 4.7, 5.1, 5.2 |
 
 These waits include the router and the links, where the bystander's read follows the large one. [Performance](../docs/performance.md#every-command) has p99s for every command.
+
+## A soak
+
+`soak --duration 1h --seed 1` passed at `28ee25e`, on eight cores: 284 million operations, 657 rounds of faults and 39,390 moves. After
+every fault that left the cluster running, each range took a write within 512 ms. [Performance](../docs/performance.md#failover) has the times of
+failovers, and [the journal](injecting-faults.md#soaks) the older soaks, and a loss of power on separate machines.
+
+## Drills
+
+On a busy 32-core AMD EPYC virtual machine (load average 44 to 149), with Cargo's `dev` profile and loopback links.
+
+```sh
+for drill in $(countersign-drill list); do countersign-drill $drill --dir DIR --json; done
+```
+
+Six such passes on default clusters: one in reverse, two `--with-approver`, and one with 8 nodes and 5 copies. A pass takes 3
+to 4.5 minutes. Clients made 1.6 million requests, and none failed or got a wrong answer. Three of the 168 runs failed through
+[faults of the drills themselves](drills.md#what-they-found).
+
+| Time to the alert | Reports | Median | Worst |
+|---|---|---|---|
+| A refusal | 363 | 44 ms | 573 ms |
+| A refusal during `hidden-moves` and `flood` on the larger cluster below | 17 | 199 ms | 580 ms |
+| A router cut off from fresh heads | 12 | 7.0 s | 7.0 s |
+| Neglected work, by when the standby has the turn | 20 | | 5.4 s |
+
+A process repeats one kind of report at most twice a second, which accounts for most of the slower ones.
+
+The time from the evidence for the first death until every range has its copies again, with
+`--nodes 30 --racks 10 --ranges 6000`. Each run had a new cluster and about 1,800 moves of nearly empty ranges; the load was 104
+to 140, and each figure is one run.
+
+| Coordinator | Repaired after |
+|---|---|
+| Honest | 4.8 s |
+| `silent-coordinator` | 7.6 s |
+| `trickle` | 10.5 s |
+| `hidden-moves` | 2.5 s |
+| `flood` | 2.3 s |
+
+The honest run was slowed by the machine. Against the fastest run, the worst delay is 8.2 s.
+
+## The command log
+
+With real processes and one approver down, ten of 30 nodes with 45,000 ranges were drained. Moves were planned, certified,
+verified, carried out and closed at **102,000, 169,000 and 126,000 a minute**, over 16 to 26 s, with no client load. That was on a
+32-vCPU AMD EPYC guest whose host withheld 19%, 4% and 16% of its time. A cluster of more than 64 members starts at most 90,000 a minute.
+
+```
+scripts/sustained-moves DIR
+```
+
+The log alone was measured at full size, at `25dac75`.
+450 nodes, 180,000 ranges, ten racks drained at once, one approver down. Three approvers with real files and syncs, the
+coordinator, a client that checks every warrant, and the signing of all receipts share **one thread**, with no sockets.
+Three runs, on a busy 32-core AMD EPYC virtual machine (load average 40 to 95).
+
+```
+cargo run --release -p countersign-approver --example moves
+```
+
+| | Runs |
+|---|---|
+| Moves planned, certified, verified and closed, a minute | 148,000; 133,000; 146,000 |
+| A client's pause for one block: median | 5.7, 7.0 and 7.0 ms |
+| The same: worst of 540 blocks | 15, 18 and 21 ms |
+| A certified snapshot of 7.1 MB: encoding; checking and opening | 30 to 38 ms; 72 to 78 ms |
+
+[Placement](../docs/placement.md#cost-at-full-size-and-at-ten-times-that) has the costs of the map alone.
+
+### Five years
+
+A generated log of 450 nodes and 180,000 ranges has a block every 5 s, and a node's death and repair every week: 31.6 million blocks in 12.5 GB, and
+3.6 GB of checkpoints. Four real approvers and each command share an idle 8-vCPU AMD EPYC guest. Three runs, in seconds:
+
+```
+cargo test --release -p countersign --test monitoring five_years -- --ignored --nocapture
+```
+
+| | Runs |
+|---|---|
+| `audit --since 1h`, 17,000 blocks after a checkpoint | 1.5, 1.3, 1.2 |
+| The same on a log of 50 days, 47,000 blocks after one | 3.5, 3.0, 3.0 |
+| `audit --since 7d` | 9.8, 9.0, 9.0 |
+| The console, until it has checked the head | 1.6, 0.7, 0.6 |
+| An approver with an empty folder, until it is at the head | 0.7, 0.5, 0.5 |
+| From then until a block needs and has its vote. A quiet log has one every 5 s | 0.7, 2.8, 1.9 |
+| An approver that restarts with no saved map | 2.6, 2.4, 2.4 |
+
+The console's later runs began at the new approver's checkpoint, which was near the head. It had the whole history for its search after 29 minutes,
+in one run, and took about 190 MiB. An audit of the whole log took 39 minutes, in one run.
+
+## Links
+
+`cargo run --release -p countersign-net --example link_cost` has one process ping 450 others over loopback. Three runs
+on a 32-core AMD EPYC virtual machine with about half its cores already busy:
+
+| | |
+|---|---|
+| One unbatched message: both ends' work, with the kernel's | 7.5, 8.0 and 11.0 µs |
+| Memory for one end of an open link, outside the kernel | at most 5.3 KiB |
+| Opening all 450 links, both ends on one thread | 0.24, 0.35 and 0.76 s |
+
+## The patient attacker
+
+These figures, and those of the next two sections, are from the model of placement, on one thread of a busy 32-core AMD EPYC virtual machine.
+
+```
+cargo run --release -p countersign-model -- funnel --seeds 10 --plot docs/funnel.svg    # 3.5 CPU-hours
+```
+
+The cluster starts with 450 nodes in 30 racks and 180,000 ranges, and runs for 30 days. A node fails every
+day, and on two days a whole rack instead. A rack is added on day 15, and a tenth of the ranges split. The
+attacker holds every coordinator and a set of nodes picked at random. Its nodes play dead, stall
+the copies that they do not want, and come back empty so that moves toward them look like balance.
+
+**It gains at most 1.41 times chance's majorities with the coordinators alone, and 1.72 if its nodes also lie inside ranges.** The target was 2, and then toward 1.25.
+
+![Majorities on the attacker's nodes over 30 days, in the first seed](../docs/funnel.svg)
+
+Counts are the mean, over ten seeds, of the ranges with at least one, two and three copies on the set. The pieces of a split range count by
+the part of its keys that they hold. *Share* is the most that the set ever had of its fair share. A report is given as the seeds in which it came, and the last day.
+
+| Nodes | Case | Held at the end | Ever held | Majorities over chance: mean, worst seed, worst day | Share | Pairing reported | Filling reported |
+|---|---|---|---|---|---|---|---|
+| 9 | Honest coordinator | 10277 / 179 / 1 | 12457 / 267 / 2 | 1.00, 1.08, 1.11 | 1.002 | never | never |
+| 9 | Attacker that never leans | 10640 / 237 / 2 | 14726 / 304 / 2 | 1.32, 1.39, 1.40 | 1.049 | 9, by day 1 | never |
+| 9 | Attacker that leans | 9510 / 228 / 2 | 14752 / 296 / 2 | 1.27, 1.40, 1.40 | 1.045 | 9, by day 1 | 10, by day 8 |
+| 9 | Operators dismiss every warning | 10991 / 237 / 2 | 14826 / 303 / 3 | 1.32, 1.40, 1.41 | 1.100 | 9, by day 1 | 10, by day 8 |
+| 9 | Its nodes also lie inside ranges | 282 / 264 / 2 | 14561 / 264 / 2 | 1.47, 1.55, 1.55 | 1.095 | 8, by day 1 | 10, by day 7 |
+| 9 | Followers also believe false stalls | 11321 / 263 / 2 | 12471 / 263 / 2 | 1.46, 1.57, 1.57 | 1.103 | 2, by day 7 | 10, by day 7 |
+| 22 | Honest coordinator | 24389 / 1129 / 13 | 29327 / 1646 / 27 | 1.01, 1.03, 1.05 | 1.002 | never | never |
+| 22 | Attacker that never leans | 25112 / 1440 / 31 | 34157 / 1857 / 40 | 1.29, 1.35, 1.35 | 1.048 | 10, by day 1 | 5, by day 6 |
+| 22 | Attacker that leans | 23175 / 1404 / 29 | 34259 / 1825 / 39 | 1.25, 1.33, 1.33 | 1.041 | 10, by day 1 | 10, by day 7 |
+| 22 | Operators dismiss every warning | 25947 / 1449 / 31 | 34450 / 1874 / 41 | 1.29, 1.36, 1.36 | 1.100 | 10, by day 1 | 10, by day 7 |
+| 22 | Its nodes also lie inside ranges | 1848 / 1793 / 33 | 33976 / 1793 / 33 | 1.60, 1.64, 1.64 | 1.088 | 10, by day 1 | 10, by day 7 |
+| 22 | Followers also believe false stalls | 26506 / 1642 / 27 | 29232 / 1642 / 27 | 1.47, 1.49, 1.49 | 1.105 | 10, by day 7 | 10, by day 7 |
+| 45 | Honest coordinator | 47454 / 4645 / 149 | 55907 / 6639 / 267 | 1.00, 1.01, 1.02 | 1.001 | never | never |
+| 45 | Attacker that never leans | 48328 / 5808 / 293 | 64072 / 7388 / 370 | 1.25, 1.28, 1.29 | 1.046 | 10, by day 1 | 10, by day 4 |
+| 45 | Attacker that leans | 47324 / 5614 / 260 | 64099 / 7354 / 351 | 1.21, 1.25, 1.26 | 1.045 | 10, by day 1 | 10, by day 4 |
+| 45 | Operators dismiss every warning | 50033 / 5895 / 296 | 64692 / 7541 / 383 | 1.27, 1.29, 1.30 | 1.100 | 10, by day 1 | 10, by day 4 |
+| 45 | Its nodes also lie inside ranges | 25630 / 7938 / 326 | 63517 / 7938 / 326 | 1.71, 1.72, 1.72 | 1.094 | 10, by day 1 | 10, by day 5 |
+| 45 | Followers also believe false stalls | 50859 / 6483 / 279 | 55502 / 6483 / 279 | 1.40, 1.41, 1.41 | 1.108 | 10, by day 7 | 10, by day 6 |
+
+An attacker that lies inside ranges splits them at will, and a majority of its nodes ignores orders. Followers do not in fact believe
+[false stalls](../docs/rules.md#consent), so those rows show what the log's own limits on skips are worth. Under version 1 of the rules (`--rules 1`), nine nodes reach 10.2 times chance that way.
+
+### Aiming at one key
+
+`--owned 9 --pick window` or `--pick fringe` chooses the nodes around one valuable key. The table gives the seeds, of ten, in which they ever held its majority.
+
+| The nine nodes | Honest coordinator | Operators dismiss every warning | Followers also believe false stalls |
+|---|---|---|---|
+| The best ranked for the key | 10 | 10 | 10 |
+| One copy, and the best ranked beyond the window | 1 | 1 | 3 |
+
+So an attacker who may choose which nodes to break into takes any one range, by choosing its copies. One that has a single copy, and the nodes that rank next, gains a second hardly more often than it would under an honest coordinator.
+
+### What this does not stop
+
+- **Up to three pairings go unreported,** and more if they are hidden among many other moves to the same nodes. With today's lines, nine nodes were reported on the first day in 30 seeds of 30,
+  whether they lied or not. The table's column is from before the two stricter lines. No honest month raised any report, in 20 seeds at this size and 20 at 90 nodes.
+- **Overfill names the node that is full,** which need not be the attacker's.
+- **Not leaning does not keep a set near 1.05.** Only the cap of 1.1 is a bound. See [the
+  journal](patient-attacker.md) for a run that reached 1.09.
+- **A majority of lying nodes owns its range.** It can keep a copy that should move, so what it gains while a
+  failure shifts a window, it keeps.
+
+## Growth, purges and merges
+
+```
+cargo run --release -p countersign-model -- aging --nodes 24 --racks 8 --keep 38 --seeds 10
+scripts/growth --days 365 --keep 30    # real processes
+```
+
+Records are appended in time order to a cluster of 24 nodes that begins with one range, about a range's worth a day, and old days are
+purged. The rows for real processes have 1 MiB ranges and days of two seconds, and were taken once the cluster was at rest.
+
+| Run | Days | Days kept | Ranges at the end (the most) | Merges | Fullest node, over its share |
+|---|---|---|---|---|---|
+| Model, 100 seeds | 38 | All | 75 | | 1.07 to 1.17 |
+| Real processes, 3 runs | 55 | All | 67 to 77 | | 1.14 to 1.19 |
+| Model, 10 seeds | 365 | 38 | 76 to 77 (77) | 653 | 1.14 to 1.16 |
+| The same, and one record in 20 stays | 365 | 38 | 135 to 138 (138) | About 590 | 1.07 to 1.19 |
+| Real processes, 1 run | 365 | 30 | 54 (80 at a month's end) | 432 | 1.19 |
+
+While real processes grew that fast, moves lagged behind splits, and the fullest node held up to 2.6 times its share.
+
+### What an attacker gains by them
+
+```
+cargo run --release -p countersign-model -- gambits --nodes 120 --racks 30 --ranges 3000
+cargo run --release -p countersign-model -- funnel --nodes 120 --racks 30 --ranges 12000 --owned 9 --seeds 3 --merge-one-in 50
+```
+
+The attacker holds every coordinator and 9 of 120 nodes. One draw gives it two nodes of a window about 3 times in 100.
+
+| Gambit | Result |
+|---|---|
+| As a range's lying leader, split by size again and again | About 8.4 draws for a key, with or without merges in between |
+| Split off empty ranges until one is lucky, and merge keys into it | 1 of 80 won, as one draw would |
+| The patient attacker's month, while one range in 50 may merge each day | 1.46 times chance's majorities. With no merges it is 1.30, and 1.36 in a cluster of about the final size. Its nodes reach 1.12 times their share, as the cap falls under them |
+| A purge leaves 1/32 of all data, and the ranges merge | Its majorities hold 2.1 times chance's part of what is left, which is what the windows allow |
+| The same, and its nodes refuse to merge away the ranges where they are a majority | **7 times chance's part** |
+
+The last needs majorities that lie. They gain no further range, but outlast the others, and each takes in neighbours until it is over a
+quarter full. In the model they end with a seventh of the data that they held before the purge. The multiple is that high because so few ranges are left that most pairs of nodes share none:
+at 450 nodes and 180,000 ranges, one seed gave 2.4, and 2.6 without the refusals.
+
+Whoever may write can buy draws with data: each split by size draws, and the data can be deleted afterwards.
+
+## Cells
+
+Every node shares ranges with nearly every other, so few requests go to any one peer and batches hardly form.
+The simplest remedy divides the cluster into cells, and keeps each range within one. Countersign does not do
+this. The model shows the price:
+
+```
+cargo run --release -p countersign-model -- partners
+```
+
+| Nodes in a cell | Partners | Most copies into one node after a node's loss | After a rack's loss | Ranges that two nodes share: mean / most | Majorities open to 9 nodes in one cell | Two nodes hold a majority | Three hold a whole range |
+|---|---|---|---|---|---|---|---|
+| 450 | 433 | 9 (13 s) | 53 (78 s) | 6 / 13 | 377 | 96.4% | 1.19% |
+| 150 | 145 | 16 (24 s) | 53 (78 s) | 17 / 26 | 1134 | 32.3% | 1.12% |
+| 90 | 87 | 22 (33 s) | 50 (74 s) | 27 / 41 | 1820 | 19.4% | 1.02% |
+| 30 | 29 | 47 (70 s) | 47 (70 s) | 83 / 94 | 4114 | 6.5% | 0.38% |
+| 15 | 14 | 92 (136 s) | 92 (136 s) | 171 / 192 | 5151 | 3.1% | 0.09% |
+| 10 | 9 | 136 (201 s) | 136 (201 s) | 267 / 280 | 4000 | 2.0% | 0.04% |
+
+Cells of 30 nodes or more span all 30 racks, and smaller ones have a node in each of their racks. Times are
+projections for 222 MB ranges at 150 MB/s into each node. The majorities are the bound that windows set, before the cap per pair.
+The last two columns give the chance that nodes which fail together, picked at random, do that harm to some range.
+
+On real processes, cells of 15 nearly doubled the peak at 450 nodes and did nothing for latency at a light load, while an attacker who can choose its 9
+nodes would have 14 times as many ranges within reach. [The journal](fewer-partners.md) has the runs.
+
+## Bugs that the store once had
+
+The last column names a [mutation](../verify/mutations/README.md) that brings the bug back, and which the test must catch:
+`scripts/planted-bugs scenarios scripts`.
+
+| Bug | Test | Mutation |
+|---|---|---|
+| A split's child with no receipt was dropped at a restart | Scenario `a_child_outlasts_a_restart` | `drop-unreceipted-child` |
+| A receipt was never sent again | Scenario `a_receipt_is_sent_again` | `forget-receipt` |
+| A learner with the best log refused its vote | Script `move-learner-votes-for-a-worse-log` | `learner-checks-log` |
+| So did one with a new disk | Script `move-learner-with-a-new-disk-votes-for-a-worse-log` | `learner-needs-commit` |
+| A new leader had no image for its one follower | Script `image-from-a-leader-that-missed-the-commit` | `refuse-snapshot-as-leader` |
+| A recovered copy was fenced again at a restart | Scenario `is_not_fenced_at_a_restart` | `fence-at-every-start` |
+| So was one that recovered before its disk was found old | Scenario `recovered_before_its_disk` | `fence-without-saving` |
+| A split's child took the whole disk's fence | Scenario `the_child_of_a_split_after`, script `split-child-of-an-old-disk` | `fence-every-child` |
+| So did a child whose split the node had missed | Scenario `whose_split_the_node_missed` | `fence-new-copies-for-long` |
+| One damaged block fenced every copy on its node | Scenario `damage_to_one_range` | `fence-all-for-damage` |
+| A seat, its predecessor and a recovering voter waited for each other | Scenario `a_seat_its_predecessor` | `silent-seat` |
+| An image was asked of a seat that the leader had left | Scenario `a_leader_that_left_and_returned` | |
+| A node probed itself, and counted itself silent | Scenario `its_own_death` | `probe-self` |
+| A disk mark left before its record was durable | Scenario `as_the_test_of_a_disk_ends` | `mark-before-sync` |
+| A learner waited for a dispute although a voter was dead | Scenario `a_drain_stands_in` | `await-dead-digest` |
+| A crash made a copy forget that it had been compared | Scenario `stays_unchecked_until` | `forget-comparison` |
+| A move spread an altered copy, which outvoted the sound one | Scenarios `two_holders_differ`, `do_not_outvote_the_third` | `one-manifest`, `unchecked-outvotes` |
+| A range could not lose a copy just after a repair | Scenario `as_soon_as_one_has_its_image`, fault test `as_soon_as_a_repair` | |
+| An honest range waited for operators after a follower had copied its leader | Fault test `comes_back_by_itself` | |
+| Two followers in turn took an image from past a split, which left the upper half on one disk | Scenario `applies_a_split_in_its_own_log` | `image-drops-upper-half` |
+| An uncommitted write confirmed a wrong read | Scenario `happens_to_equal` | `opinion-ahead` |
+| Reads and listings of rows that were being written each took an entry | Scenario `whichever_of_the_writes_under_way` | |
+| A copy vouched for results from before a restart | Scenario `has_restarted_does_not_vouch` | `vouch-after-restart` |
+| A write that failed only on an altered leader was hidden from later reads | Scenario `failed_only_on_an_altered_leader` | |
+| A write under a new number let an unknown one land after the next | The router's tests in `fences` | |
+| Followers went by the leader's sessions | Scenarios `only_the_leader_remembers`, `settled_write_does_not_run_again`, `in_a_session` | `match-any-repeat`, `run-settled-write`, `skip-sessions` |
+| A leader that had given up its data blocked every election | Script `image-without-a-leader` | `rebuild-needs-leader` |
+| A dispute about a `ONCE` id or a snapshot's row could not be ended | Scenario `a_row_of_any_kind` | |
+| A learner that waited for operators was called stalled | Scenario `every_version_outlasts` | |
+| Two pre-votes crossed, and split the vote again and again | Script `election-is-not-split-by-requests-that-cross` | `split-crossing-votes` |
+| Witnesses recorded a start that its disk then lost | Scenario `before_its_first_sync` | `announce-unsynced-start` |
+| A voter that trailed by a little needed an image | Scenario `no_longer_count_against` | `count-taken-entries` |
+| An emptied disk waited for a copy that could give no manifest | Scenarios `passes_a_deposed_leader`, `its_nodes_latest_seat` | `await-deposed-laggard`, `keep-empty-seat` |
+| A slow learner was given up again and again | Scenario `low_rate_of_repair` | `hurry-learner` |
+| A range was called whole while a voter had much to apply | Scenario `cannot_work_them_out` | `slow-copy-is-fit` |
+| Digests from before a move passed for a disagreement | The node's unit test `a_copy_that_has_left_closes_no_comparison` | |
+| A late decision accused the operator | The approver's test `a_decision_that_comes_late` | |
+| A long read that was logged just before a learner joined was never answered | Scenario `that_a_learner_applied` | `learner-skips-long-read` |
+| Writes outran each image, so a voter took one after another | Scenario `one_snapshot_is_enough` | `outrun-snapshot` |
+| A sound voter was removed on the consent of a copy that was giving up its data | Scenarios `since_been_found_wrong`, `missed_its_verdict` | `keep-void-consent`, `consent-before-rebuild` |
+| A source that went back in time gave an image's receiver a wrong old value | Scenario `goes_back_between_two_pieces` | |
+| A copy gave up its data at a merge because its partner waited for a checkpoint | Scenario `saves_the_end_of_its_fence` | `absorb-only-saved` |
+| Writes that no client was told of were reported as dropped | Scenarios `outlived_its_majority`, `before_that_restart` | `doubt-the-unanswered`, `doubt-every-term` |
