@@ -71,6 +71,7 @@ function alert(index) {
     evidence,
     ...seen,
     recent: index < 4,
+    ended: false,
     accusation: index === 0,
     count: 12,
     range: 7,
