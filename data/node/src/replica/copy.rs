@@ -8,7 +8,7 @@ use countersign_types::disk::{DiskError, Lsn, Store};
 use countersign_types::dispute::Settlement;
 use countersign_types::order::{Seat, Shape, Statement, Step};
 use countersign_types::wire::client::{Outcome, Wanted};
-use countersign_types::wire::image::{ImageNote, Piece};
+use countersign_types::wire::image::{ImageNote, Offer, Piece};
 use countersign_types::wire::replica::{Body, Matched, Usual, UsualRaft};
 use countersign_types::{Millis, ProcessId, Version, prefetch};
 
@@ -375,7 +375,7 @@ impl Replica {
             Body::Matched(matched) => return self.handle_matched((from, term), &matched, turn),
             Body::Image(note) => return self.handle_image(from, note, turn),
             Body::AskMissed { nonce, commit, last } => {
-                return Images::give_missed(&self.state, from, nonce, (commit, last), turn);
+                return self.images.give_missed(&self.state, from, nonce, (commit, last), turn);
             }
             Body::Missed { nonce, slice } if self.images.expects_missed(from, nonce) => {
                 return slice.expand().into_iter().for_each(|it| self.take_missed((from, term), &it, turn));
@@ -416,7 +416,11 @@ impl Replica {
         let (Self { state: copy, images, leader, .. }, env) = (self, turn.env);
         match note {
             ImageNote::Hold(hold) => {
-                leader.iter_mut().for_each(|it| it.driver.note_pulled(copy, from, hold.pulled_bytes, env));
+                if let Some(leader) = leader {
+                    leader.driver.note_pulled(copy, from, hold.pulled_bytes, env);
+                    let is_hashing = images.source.offer(from, hold.nonce) == Offer::Hashing;
+                    Pace::note_image(&mut leader.pace, copy, (from.node, hold), is_hashing, env);
+                }
                 images.handle_hold(copy, from, hold, turn)
             }
             ImageNote::HoldFor(asker, hold) if copy.raft.known_leader() == Some(from) => {
@@ -684,7 +688,7 @@ impl Replica {
                 turn.out.push(Action::SendPiece(to.node, piece));
             }
             (Finished::Missed { to, nonce, asked, stored }, _) => {
-                Images::send_missed(copy, to, nonce, asked, stored, turn)
+                self.images.send_missed(copy, to, nonce, asked, stored, turn)
             }
             (Finished::Compared(compared), _) => self.images.install(copy, compared, turn),
             (Finished::Hashed(hashed), _) => self.scrubbing().handle_hashed(hashed, turn),

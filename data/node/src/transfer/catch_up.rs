@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 use countersign_raft::{Entry, Environment, Index, Slice};
 use countersign_types::Millis;
 use countersign_types::order::Seat;
+use countersign_types::wire::MAX_BATCH_ITEMS;
 use countersign_types::wire::replica::Body;
 
 use crate::action::Actions;
@@ -90,19 +91,22 @@ impl CatchUp {
 }
 
 /// A slice must hold many entries, or writers would outrun the round trips. It is compressed on the event loop, so it is
-/// no larger on a node with much memory.
-pub fn slice_bytes(env: &Env) -> usize {
-    (16 * env.options.piece_bytes).min(WALK_BYTES)
+/// larger only for a copy that replays after an image, since writers may be waiting for that one.
+pub fn slice_bytes(follows_image: bool, env: &Env) -> usize {
+    (16 * env.options.piece_bytes).min(if follows_image { PIECE_BYTES } else { WALK_BYTES })
 }
 
 /// What to send a copy that has committed through `commit` and holds entries through `last`. `stored` is what the
 /// store has after `commit`. The slice is empty if nothing here can join that copy's log.
-pub fn answer(copy: &State, (commit, last): (Index, Index), stored: Option<Slice>, env: &Env) -> Slice {
+pub fn answer(copy: &State, (commit, last): (Index, Index), stored: Option<Slice>, max_bytes: usize) -> Slice {
     let (log, own_commit) = (copy.raft.log(), copy.raft.commit().index);
     let mut slice = stored.unwrap_or_else(|| {
-        let max_bytes = if log.base().index <= last { slice_bytes(env) } else { 0 };
+        let max_bytes = if log.base().index <= last { max_bytes } else { 0 };
         log.slice(commit, own_commit, max_bytes, own_commit).0
     });
+    // The asker would refuse a message with more.
+    let fitting = slice.entries.views::<Entry<&[u8]>>().take(MAX_BATCH_ITEMS).map(|(_, it)| it.len()).sum();
+    slice.entries.bytes_mut().truncate(fitting);
     let is_intact = |(index, (entry, _)): (Index, (Entry<&[u8]>, _))| entry.is_intact(index);
     if slice.after.index > last || !(slice.after.index + 1..).zip(slice.entries.views()).all(is_intact) {
         slice.entries = Default::default();

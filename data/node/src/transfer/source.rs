@@ -104,6 +104,10 @@ impl Source {
         self.0.iter().map(|held| held.index).min()
     }
 
+    pub fn holds_for(&self, asker: Seat) -> bool {
+        self.0.iter().any(|held| held.asker == asker)
+    }
+
     /// The next index at which the copy must stop applying, for [`Self::freeze`].
     pub fn next_stop(&self) -> Index {
         let waiting = self.0.iter().filter(|held| matches!(held.stage, Stage::Waiting { .. }));

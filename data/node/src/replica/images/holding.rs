@@ -104,16 +104,18 @@ impl Images {
         }
     }
 
-    pub fn give_missed(copy: &State, to: Seat, nonce: u64, asked: (Index, Index), turn: &mut Turn) {
+    pub fn give_missed(&self, copy: &State, to: Seat, nonce: u64, asked: (Index, Index), turn: &mut Turn) {
         if asked.0 >= copy.raft.log().base().index {
-            Self::send_missed(copy, to, nonce, asked, None, turn);
+            self.send_missed(copy, to, nonce, asked, None, turn);
         } else if turn.env.has_room_to_read(Queue::Walk) {
-            let task = MissedLogs::read(copy.range(), asked.0, catch_up::slice_bytes(turn.env));
+            let max_bytes = catch_up::slice_bytes(self.source.holds_for(to), turn.env);
+            let task = MissedLogs::read(copy.range(), asked.0, max_bytes);
             turn.spawn(Some(task), move |stored| Finished::Missed { to, nonce, asked, stored });
         }
     }
 
     pub fn send_missed(
+        &self,
         copy: &State,
         to: Seat,
         nonce: u64,
@@ -121,7 +123,8 @@ impl Images {
         stored: Option<Slice>,
         turn: &mut Turn,
     ) {
-        let slice = catch_up::answer(copy, asked, stored, turn.env);
+        let max_bytes = catch_up::slice_bytes(self.source.holds_for(to), turn.env);
+        let slice = catch_up::answer(copy, asked, stored, max_bytes);
         turn.env.budgets.charge(Class::Upkeep, COMPRESSION_COST * bytes_work(slice.entries.bytes().len()));
         turn.out.send(to, Body::Missed { nonce, slice: slice.into() });
     }
