@@ -5,7 +5,7 @@ use countersign_types::Role;
 use countersign_types::disk::Space;
 use countersign_types::dispute::{Disclosure, GivenUp, Inquiry, Kept, Series};
 use countersign_types::wire::raft::Position;
-use countersign_types::wire::replica::Cursor;
+use countersign_types::wire::replica::{Cursor, Written};
 use serde_json::json;
 
 use super::nodes::Nodes;
@@ -55,12 +55,24 @@ pub fn run(Args { node: name, rows, json, access }: Args) -> Result<()> {
         }
     }
     // A copy finds the writes that it must drop from the last one back, and operators apply them again in order.
-    writes.sort_by_key(|&(place, _)| place);
+    writes.sort_by_key(|(place, kept)| (*place, matches!(kept.what, GivenUp::Command(..))));
+    writes.dedup_by(|(place, kept), (first_place, first)| place == first_place && repeats(&kept.what, &first.what));
     writes.into_iter().for_each(|(_, kept)| show(kept, json));
     if count == 0 && !json {
         note(format_args!("{name} keeps no {}", if rows { "replaced rows" } else { "dropped writes" }));
     }
     Ok(())
+}
+
+/// A node that restarts before the entries have left its log keeps them again, perhaps without their results. Listing
+/// both would have operators apply a write twice.
+fn repeats(later: &GivenUp, first: &GivenUp) -> bool {
+    let ticket = |written: &Written| written.client.as_ref().map(|(ticket, _)| *ticket);
+    match (later, first) {
+        (GivenUp::Write(_, later), GivenUp::Write(_, first)) => ticket(later) == ticket(first),
+        (GivenUp::Command(..), GivenUp::Write(..)) => true,
+        _ => later == first,
+    }
 }
 
 fn show(Kept { range, unix_ms, what }: Kept, json: bool) {
