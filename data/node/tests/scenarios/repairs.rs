@@ -4,11 +4,12 @@ use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
-use countersign_types::command::Write;
+use countersign_types::command::{Op, Write};
 use countersign_types::order::Step;
 use countersign_types::report::Kind;
 use countersign_types::wire::chain::ChainMessage;
 use countersign_types::wire::health::HealthMessage;
+use countersign_types::wire::image::ImageNote;
 use countersign_types::wire::replica::{Body, ReplicaMessage};
 use countersign_types::{Message, ProcessId};
 
@@ -75,6 +76,44 @@ fn a_learner_that_keeps_to_a_low_rate_of_repair_is_not_given_up() {
     cluster.run(60_000);
     assert!(cluster.voters().contains(&spare) && !cluster.reported.contains(&Kind::LearnerStalled));
     assert_eq!(cluster.map().version(FIRST), Some(3), "it took more than one move");
+}
+
+#[test]
+fn writers_are_slowed_once_they_have_left_a_learner_much_to_replay_and_one_image_is_enough() {
+    let mut cluster = Cluster::new(4, 1);
+    let (lost, spare) = (cluster.voters()[2], cluster.spare());
+    cluster.amend(|charter| (charter.limits.repair_bytes_per_s, charter.limits.range_bytes) = (200_000, 16 << 20));
+    (0..48).for_each(|key| cluster.set(&key.to_string(), &"x".repeat(100_000)));
+    let rounds = Rc::new(RefCell::new(BTreeSet::new()));
+    let seen = rounds.clone();
+    cluster.lose(move |sent| {
+        if let Message::Replica(ReplicaMessage::Notes { notes, .. }) = &sent.message {
+            for note in notes.iter() {
+                if let Body::Image(ImageNote::Pull { nonce, .. }) = note.body {
+                    seen.borrow_mut().insert(nonce);
+                }
+            }
+        }
+        false
+    });
+    cluster.crash(lost);
+    cluster.run_until("the transfer began", |_| !rounds.borrow().is_empty());
+
+    // These fill a slice with more entries than one message may have.
+    for _ in 0..20 {
+        (0..1000).for_each(|_| cluster.submit(0, Op::Set { key: bytes("small"), value: bytes("v") }));
+        (0..1000).for_each(|_| drop(cluster.await_result(0).unwrap()));
+    }
+    let mut overwrite = |count: usize| {
+        let began = cluster.now_ms();
+        (0..count).for_each(|_| cluster.set("large", &"x".repeat(500_000)));
+        cluster.now_ms() - began
+    };
+    let [early_ms, _, late_ms] = [20, 120, 20].map(&mut overwrite);
+    assert!(late_ms >= 1_000 && late_ms >= 3 * early_ms, "{early_ms} ms, and then {late_ms} ms");
+    cluster.run(60_000);
+    assert!(cluster.voters().contains(&spare));
+    assert_eq!(rounds.borrow().len(), 1);
 }
 
 #[test]
