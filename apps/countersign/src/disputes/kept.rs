@@ -56,7 +56,9 @@ pub fn run(Args { node: name, rows, json, access }: Args) -> Result<()> {
     }
     // A copy finds the writes that it must drop from the last one back, and operators apply them again in order.
     writes.sort_by_key(|(place, kept)| (*place, matches!(kept.what, GivenUp::Command(..))));
-    writes.dedup_by(|(place, kept), (first_place, first)| place == first_place && repeats(&kept.what, &first.what));
+    writes.dedup_by(|(place, kept), (first_place, first)| {
+        place == first_place && repeats(&kept.what, &first.what)
+    });
     writes.into_iter().for_each(|(_, kept)| show(kept, json));
     if count == 0 && !json {
         note(format_args!("{name} keeps no {}", if rows { "replaced rows" } else { "dropped writes" }));

@@ -98,7 +98,12 @@ pub fn slice_bytes(follows_image: bool, env: &Env) -> usize {
 
 /// What to send a copy that has committed through `commit` and holds entries through `last`. `stored` is what the
 /// store has after `commit`. The slice is empty if nothing here can join that copy's log.
-pub fn answer(copy: &State, (commit, last): (Index, Index), stored: Option<Slice>, max_bytes: usize) -> Slice {
+pub fn answer(
+    copy: &State,
+    (commit, last): (Index, Index),
+    stored: Option<Slice>,
+    max_bytes: usize,
+) -> Slice {
     let (log, own_commit) = (copy.raft.log(), copy.raft.commit().index);
     let mut slice = stored.unwrap_or_else(|| {
         let max_bytes = if log.base().index <= last { max_bytes } else { 0 };

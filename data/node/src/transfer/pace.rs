@@ -59,7 +59,8 @@ impl Pace {
         pace.take_if(|it| if it.node == node { replayed.is_none() } else { now - it.moved_at >= PACE_MS });
         let Some(replayed) = replayed else { return false };
         pace.take_if(|it| it.pulled_bytes.is_some());
-        let new = Self { node, began_at: now, pulled_bytes: None, replayed, moved_at: now, allowed_through: last };
+        let new =
+            Self { node, began_at: now, pulled_bytes: None, replayed, moved_at: now, allowed_through: last };
         let pace = pace.get_or_insert(new);
         if now - pace.began_at < PACE_AFTER_MS {
             pace.allowed_through = last;

@@ -82,7 +82,9 @@ fn a_learner_that_keeps_to_a_low_rate_of_repair_is_not_given_up() {
 fn writers_are_slowed_once_they_have_left_a_learner_much_to_replay_and_one_image_is_enough() {
     let mut cluster = Cluster::new(4, 1);
     let (lost, spare) = (cluster.voters()[2], cluster.spare());
-    cluster.amend(|charter| (charter.limits.repair_bytes_per_s, charter.limits.range_bytes) = (200_000, 16 << 20));
+    cluster.amend(|charter| {
+        (charter.limits.repair_bytes_per_s, charter.limits.range_bytes) = (200_000, 16 << 20)
+    });
     (0..48).for_each(|key| cluster.set(&key.to_string(), &"x".repeat(100_000)));
     let rounds = Rc::new(RefCell::new(BTreeSet::new()));
     let seen = rounds.clone();
