@@ -154,7 +154,11 @@ impl Rig {
             self.cluster.resume(victims);
             self.load.wait_for_writes(WRITES_SINCE_BACKUP);
         }
-        self.cluster.kill(victims);
+        // A page that outlived the process would give another disk away before any peer had to.
+        match fault.flipped_part() {
+            Some(_) => self.cluster.kill(victims),
+            None => self.cluster.lose_power(victims),
+        }
         match fault.flipped_part() {
             Some(part) => {
                 let flipped = damage::flip_bits(&data.join(part), &mut self.random);

@@ -270,6 +270,7 @@ impl<'a> World<'a> {
             if self.mode == Mode::Fuzz {
                 self.garble(from, to.id, &message)?;
             }
+            self.note_arrival(from.id, to.id);
             return self.feed(to.id, Input::Message(from, message));
         } else if receiver.refuses {
             self.schedule_within(self.scenario.latency, from.id, Work::LinkDown(to));

@@ -171,7 +171,11 @@ fn a_rolling_restart_and_maintenance_fail_no_request() {
     let impatient = "set +e; countersign() { command countersign \"${@/2m/1s}\"; }";
     reader.is_refused(&format!("{impatient}\n{upgrade}"), "not safe to stop");
     assert_eq!(pids(&reader), running);
-    reader.follow("End the maintenance");
+    // An operator may end the hold before the nodes have been heard, so the guide's wait comes last here.
+    let (ending, wait) = (guide::commands_of("End the maintenance"), "countersign wait --within 2m");
+    assert!(ending.contains(wait));
+    reader.run(&ending.replace(wait, "true"));
+    reader.run(wait);
     assert_no_request_failed(load.finish());
     reader.assert_clean();
 }

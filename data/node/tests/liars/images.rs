@@ -89,6 +89,18 @@ fn a_piece_that_does_not_fit_the_agreed_manifest_changes_nothing() {
 }
 
 #[test]
+fn an_image_with_forged_members_is_refused_although_the_copy_asked_for_it_and_its_holders_agree() {
+    let mut rig = Rig::with_data();
+    let nonce = rig.leave_behind();
+    let (mut piece, before) = (rig.empty_image(nonce), rig.shape.clone());
+    let shape = &mut piece.summary.as_mut().unwrap().shape;
+    shape.voters.truncate(2);
+    shape.version += 1;
+    assert!(!rig.takes([manifest(&piece, true); 2], piece));
+    assert_eq!(*rig.copy().shape, before);
+}
+
+#[test]
 fn an_image_that_only_one_checked_copy_holds_leaves_its_taker_unchecked() {
     for is_checked in [false, true] {
         let mut rig = Rig::with_data();

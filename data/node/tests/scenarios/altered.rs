@@ -142,6 +142,40 @@ fn a_late_verdict_does_not_make_a_rebuilt_copy_give_up_its_data_again() {
 }
 
 #[test]
+fn a_move_leaves_sound_copies_although_those_that_stay_take_images_beside_an_altered_leader() {
+    let is_removal = |sent: &Sent| {
+        bodies(sent).iter().any(|body| matches!(body, Body::AskConsent { step: Step::Remove { .. }, .. }))
+    };
+    let mut cluster = Cluster::new(4, 1);
+    let ([leader, drained, third], spare) = (cluster.voters(), cluster.spare());
+    cluster.set("n", "1");
+    cluster.lose(is_removal);
+    cluster.drain(drained);
+    cluster.run_until("the new copy votes", |it| it.copy(leader, FIRST).unwrap().shape.joint.is_some());
+
+    // Each of the two that are to stay falls behind in turn, and needs an image.
+    alter(&cluster, leader);
+    for node in [third, spare] {
+        let before = cluster.copy(node, FIRST).unwrap().imaged_at;
+        cluster.lose(move |sent| is_removal(sent) || has_digest(sent) || sent.touches(node));
+        cluster.outrun_the_logs("bulk");
+        cluster.lose(move |sent| is_removal(sent) || has_digest(sent));
+        cluster.run_until("it had its image", |it| {
+            it.copy(node, FIRST).is_some_and(|copy| copy.ready && copy.imaged_at > before)
+        });
+        // Its source keeps entries for a while, which would spare the next one an image.
+        cluster.run(10_000);
+    }
+    cluster.lose(has_digest);
+    cluster.run(1_000);
+    cluster.heal();
+    cluster.run_until("the move ended", |cluster| !cluster.voters().contains(&drained));
+    for node in [third, spare] {
+        assert_eq!(cluster.disk(node).contents(Space::Data)[&b"n"[..]], "1");
+    }
+}
+
+#[test]
 fn no_voter_is_removed_on_the_consent_of_a_copy_that_has_since_been_found_wrong() {
     let mut cluster = Cluster::new(4, 1);
     let [leader, drained, altered] = cluster.voters();

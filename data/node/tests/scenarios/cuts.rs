@@ -163,8 +163,14 @@ fn a_copy_gets_the_right_old_value_from_a_source_that_goes_back_between_two_piec
     cluster.run_until("it had its image", |it| {
         it.copy(behind, FIRST).is_some_and(|it| it.ready && it.imaged_at > 0)
     });
-    cluster.run(3_000);
+    // The image is of an entry before the write, and no second one may mend it.
+    let imaged_at = cluster.copy(behind, FIRST).unwrap().imaged_at;
+    cluster.run_until("both had applied the write", |it| {
+        [behind, third].iter().all(|&node| it.disk(node).contents(Space::Data)[&b"k"[..]] == "after")
+    });
+    assert!(cluster.copy(behind, FIRST).is_some_and(|it| it.checked && it.imaged_at == imaged_at));
     assert_eq!(cluster.disk(behind).contents(Space::Past), cluster.disk(third).contents(Space::Past));
+    cluster.run(3_000);
     assert!(!cluster.reported.contains(&Kind::CopyDiverged));
 }
 

@@ -61,6 +61,8 @@ fn operators_end_a_dispute_about_a_row_of_any_kind() {
         settle(&mut cluster, settlement);
         assert_eq!(held(&cluster, cluster.voters(), space, key), [None, None, None]);
         cluster.write("k2");
+        let copies = cluster.voters().map(|node| cluster.copy(node, FIRST).unwrap());
+        assert!(copies.iter().all(|copy| copy.checked && copy.disputes.is_empty()));
         cluster.run(1_000);
     }
     assert!(!cluster.reported.contains(&Kind::CopyDiverged));

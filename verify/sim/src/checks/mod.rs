@@ -49,7 +49,7 @@ impl World<'_> {
                     if let Body::Image(ImageNote::Offer { offer: Offer::Behind | Offer::NoData, .. }) =
                         note.body
                     {
-                        self.note_no_image(from, note.range);
+                        self.note_no_image(from, to, note.range);
                     }
                     self.check_note(from, &note)?;
                 }

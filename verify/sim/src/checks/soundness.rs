@@ -99,6 +99,9 @@ pub struct Soundness {
     episodes: Vec<Episode>,
     /// Each copy's node's life, its id and its applied index, when it was last looked at and had all its data.
     seen: BTreeMap<(ProcessId, RangeId), (u32, CopyId, Index)>,
+    /// When a message last went from one process to another, and when one last ended a long silence.
+    heard_at: BTreeMap<(ProcessId, ProcessId), Micros>,
+    unheard_at: BTreeMap<(ProcessId, ProcessId), Micros>,
     /// The ranges that have been reported as disputed.
     disputed: BTreeSet<RangeId>,
     /// Those that have had an unchecked copy while another voter could give no image.
@@ -255,17 +258,49 @@ impl World<'_> {
         for copy in
             self.process(node).node().filter(|_| self.soundness.is_open()).into_iter().flat_map(Node::copies)
         {
-            unchecked.extend((!copy.checked).then(|| copy.shape.span.clone()));
-            missed.extend(self.may_miss_a_voter(copy.shape).then(|| copy.shape.span.clone()));
+            // A learner breaks no tie however good its data is, so an unchecked one excuses nothing.
+            let votes = self.ranges.newest(copy.shape.range).unwrap_or(copy.shape).has_voter(node);
+            unchecked.extend((!copy.checked).then(|| (copy.shape.span.clone(), votes)));
+            missed.extend(self.has_lost_a_voter(copy.shape).then(|| copy.shape.span.clone()));
         }
         let Some(episode) = self.soundness.open_mut() else { return };
-        for span in unchecked {
+        for (span, votes) in unchecked {
             if episode.suspects.has(episode.origin, |suspected| suspected.overlaps(&span)) {
                 [&mut episode.suspects, &mut episode.tainted].into_iter().for_each(|it| it.add(node, &span));
             }
-            episode.mute.add(node, &span);
+            if votes {
+                episode.mute.add(node, &span);
+            }
         }
         missed.iter().for_each(|span| episode.mute.add(MISSING, span));
+    }
+
+    pub fn note_arrival(&mut self, from: ProcessId, to: ProcessId) {
+        if self.is_unheard(from, to) {
+            self.soundness.unheard_at.insert((from, to), self.time);
+        }
+        self.soundness.heard_at.insert((from, to), self.time);
+    }
+
+    /// Whether nothing has arrived for the time of a death, by a clock that runs fast.
+    fn is_unheard(&self, from: ProcessId, to: ProcessId) -> bool {
+        let heard_at = self.soundness.heard_at.get(&(from, to)).copied().unwrap_or(0);
+        self.time - heard_at >= self.scenario.dead_after() * 9 / 10
+    }
+
+    /// A long storm is no excuse by itself. One of this range's voters must have been gone.
+    fn has_lost_a_voter(&self, shape: &Shape) -> bool {
+        let voters = || shape.voters.iter().map(|seat| seat.node);
+        let was_unheard = |from, to| {
+            let is_recent = |&at: &Micros| self.time < at + SECOND;
+            self.is_unheard(from, to) || self.soundness.unheard_at.get(&(from, to)).is_some_and(is_recent)
+        };
+        let is_gone = |node| {
+            self.harm.lost.contains(&node)
+                || self.log.map.is_dead(node)
+                || voters().any(|other| other != node && was_unheard(node, other))
+        };
+        self.may_miss_a_voter(shape) && voters().any(is_gone)
     }
 
     /// The node's copy has been offered images that differ. If it is a voter that needs one, it has no digest to give.
@@ -287,11 +322,16 @@ impl World<'_> {
             .for_each(|(episode, span)| episode.mute.add(node, &span));
     }
 
-    /// The node says that it cannot offer an image. If it does lack data, another copy may have only one source.
-    pub fn note_no_image(&mut self, node: ProcessId, range: RangeId) {
+    /// The node says that it cannot offer an image. If that is true, the asker may have only one source, but only if
+    /// it has lost something itself. A learner must wait for a voter that is merely behind.
+    pub fn note_no_image(&mut self, node: ProcessId, asker: ProcessId, range: RangeId) {
+        let copy_at = |node| self.process(node).node().and_then(|it| it.copy(range));
+        let is_in_need = copy_at(asker).is_none_or(|it| !it.consistent || !it.ready);
+        let votes = self.ranges.newest(range).is_some_and(|it| it.has_voter(asker));
         let copies = || self.processes.iter().filter_map(|process| process.node()?.copy(range));
-        let is_behind = |own: CopyView<'_>| !own.consistent || copies().any(|other| other.last > own.last);
-        if self.process(node).node().and_then(|it| it.copy(range)).is_some_and(is_behind) {
+        let is_behind =
+            |own: CopyView<'_>| !own.consistent || (votes && copies().any(|other| other.last > own.last));
+        if is_in_need && copy_at(node).is_some_and(is_behind) {
             self.soundness.single_sources.insert(range);
         }
     }
