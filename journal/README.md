@@ -122,6 +122,7 @@ and is not kept up to date. [The manual](../README.md#documentation) describes t
 | [The path of a write](the-path-of-a-write.md) | The sealed bytes as the entry, one acknowledgment, and prefetching | **Not met:** the nodes take about twice their budget |
 | [Separate cores](separate-cores.md) | A busy loop claims a core | |
 | [Stalls](stalls.md) | Huge pages, elections after splits, and the row cache | |
+| [Tests that changed with the code](changed-tests.md) | Which changes to fault tests were looser, and what became of each | |
 | [Scale](scale.md) | What broke with hundreds of nodes | |
 | [Congestion](congestion.md) | Retries that do not feed on themselves | |
 | [A flood of repairs](repair-flood.md) | Spreading the starts of moves | **In part.** Nodes that share a machine no longer take turns |
@@ -143,5 +144,6 @@ and is not kept up to date. [The manual](../README.md#documentation) describes t
 | [Tests that failed only sometimes](steady-tests.md) | The cause of each, and checkpoints that are paced by merging | |
 | [Simulated outages and new keys](simulated-outages.md) | Timed probes the moment that a range is called whole, and one definition of that | **Not met:** 358 of 100,000 seeds fail |
 | [Stalls](stalls.md) | Eight causes of ranges that stopped or repairs that never ended, and those that remain | |
+| [Tests that changed with the code](changed-tests.md) | Which changes to fault tests were looser, and what became of each | |
 | [The time of CI](ci-time.md) | Steps side by side | **In part.** Test programs now [run side by side](steady-tests.md#the-time) too |
 | [Past runs](past-runs.md) | The manual keeps each method, and the figures of earlier builds are here | |

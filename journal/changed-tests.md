@@ -1,0 +1,50 @@
+# Tests that changed with the code
+
+Deleting kin and the timer for restarts changed many fault tests. Someone who wrote none of those changes read every one since `4db98ad`, and asked whether a fault that the old test caught would still be caught.
+
+## Looser, and strict again
+
+| Change | Why it was looser | Now |
+|---|---|---|
+| The simulator excused a dispute during any long storm, and for any unchecked copy | Neither says anything about the range's own voters. The second took in the excuse that `e525095` had added for a rebuilt disk | The copy must be a voter. An absent voter must be dead, lost, or unheard by another voter for `dead_after`, by the simulator's own record of arrivals |
+| It excused `single-source` once any copy had said that it was one entry behind | That held for the rest of the run, whoever had asked | The asker must itself lack data or be recovering, and a learner gets no excuse from a voter that is only behind |
+| Old and empty disks on real processes came after a kill | The test had not changed, but the new page in `/run` outlived the kill and gave the disk away | They come with a reboot |
+| The guide waits for its nodes before it ends a hold, and its test did too | That is good advice, but the test no longer met the false death that the product now prevents | The test leaves out the wait until the hold has ended |
+| `cuts.rs` ran 3 s before it compared old values | A second image could have mended them meanwhile | It compares once both copies have applied the write, and allows no second image. Comparing sooner fails rightly, since an image is of an earlier entry |
+| `disputes.rs` no longer looked at the copies after a settlement | | Every copy must be checked and free of disputes at once |
+| `forged-snapshot` sends its forgery unasked | No test had a copy that was ready to take forged members | A test of liars has both holders agree on them. The drill stays as it is |
+| The test of a move beside an altered leader went with kin | Moves and images remain | It is back, and both copies that stay must hold the sound value |
+
+With these checks 400 seeds of `promises`, 60 of `liar` and 80 of `outages` pass, and 149 of 150 of `disks`. Seed 23 of `disks` stalls for a reason that no check here touches.
+Our first try excused only a dead or lost voter, and failed seed 7, in which a voter had been cut off for 5 s and no death had been logged.
+
+## Looser, because the product promises less
+
+| Change | What is lost |
+|---|---|
+| The liar's clock jumps ten minutes, and not four days | With four days, 17 of the first 40 seeds of `liar` fail, most with a payment that applies twice. Followers only report a jump now, because refusing one kept ranges down after outages. The threat model says so |
+| An absent voter excuses a dispute at all | 0.3.0 waited for the third voter's digest. Now two that differ call operators once it is absent, even if it is back a moment later, as in seed 7 |
+| The tests and the model's guards that had kin answer nothing are gone | An unchecked copy and its source may answer together until the third voter has been compared. The model has no unchecked copies, so only scenarios and the simulator cover them |
+
+## Narrower, and left
+
+- `forced-merge` has operators order its merge, since a cap on pairs could put off a voluntary one. The attempts to steer are the same, but no drill now steers a voluntary merge under version 3 of the rules.
+- The model of starts is of a new protocol. It lets only the last two messages each way come late, where the old one let all.
+- No planted bug replaces `remove-last-witness`, although a follower still refuses to shrink a range while it is unchecked.
+- The mode `outages` always keeps missed entries (`952fae5`), as every real node does, and counts voters as missed after hours (`4c7f4bb`). The mode is new.
+
+## As strict, or stricter
+
+| Change | Verdict |
+|---|---|
+| The waits of `3acf2c1`, `8b8cb8d` and `4db98ad` in the catch-up test | Gone. The set-up is as it was before them |
+| A settlement is known by its entry (`952fae5`), and a stall is named (`8dafbc1`) | As strict. The named stall still fails its seed |
+| A lying node no longer excuses giving up a sound copy, nor a single source `leader-doubted` | Stricter |
+| `0606685` keeps nodes down, and `56f644c` counts refusals | The first mends a new test. The second keeps its bound on memory, and changes only how it knows that its search works |
+| `moves.rs` holds its move by losing consents | As strict. A learner no longer waits for digests, and the assertions are the same |
+| The heir in `comparing.rs` and the payment in `answers.rs` | Stricter: the altered row must not be copied, and the payment has one allowed outcome in place of two |
+| 128 MiB in place of 64, and 140,000 keys in `reading.rs` | Less is refused now. Logs keep the same 8 MiB, the bound on resident memory is unchanged, and `reading.rs` passes only if the damage is read |
+| `stops.rs`, `disks.rs`, `dropped.rs` and disputes lose power and vouch | As strict or stricter. Losing power is the harder case, a wait must now outlast three deaths, and the timer is gone |
+| Two router tests expect three retries before the log | As strict. No wrong opinion answers a read |
+| 27 planted bugs lost their names | Four were renamed. The others went with kin, results taken on trust, the questions between followers, the guard on clocks and pieces from a moving source. Each that was aimed anew still breaks the guard that it names. We read them, and did not run them |
+| The store's test of remembered tombstones | Gone with its code |
