@@ -142,7 +142,7 @@ and is not kept up to date. [The manual](../README.md#documentation) describes t
 | [The faults of 0.2.0](faults-of-0.2.0.md) | Each fault's test, run against the release that had it | |
 | [Assumptions](assumptions.md) | What the code assumes of its libraries | |
 | [Tests that failed only sometimes](steady-tests.md) | The cause of each, and checkpoints that are paced by merging | |
-| [Simulated outages and new keys](simulated-outages.md) | Timed probes the moment that a range is called whole, and one definition of that | **Not met:** 358 of 100,000 seeds fail |
+| [Simulated outages and new keys](simulated-outages.md) | Timed probes the moment that a range is called whole, and one definition of that | **Not met:** 121 of 100,000 seeds fail |
 | [Stalls](stalls.md) | Eight causes of ranges that stopped or repairs that never ended, and those that remain | |
 | [Tests that changed with the code](changed-tests.md) | Which changes to fault tests were looser, and what became of each | |
 | [The time of CI](ci-time.md) | Steps side by side | **In part.** Test programs now [run side by side](steady-tests.md#the-time) too |

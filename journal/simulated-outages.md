@@ -56,15 +56,18 @@ A profile of the simulator is flat, with no function above 4%, so a seed still c
 
 ## What is open
 
-These seeds replay at `edf2c84`. Those of 0.3.0's long run no longer replay, but failures like them still come.
+Of 100,000 seeds, 358 failed at `edf2c84`, and 121 of another 100,000 at `2198086`. [The stalls](stalls.md) have an entry of their own.
+These seeds replay at `2198086`, unless another commit is named. Those of 0.3.0's long run no longer replay, but failures like them still come.
 
 | Failure | Seeds | What we know |
 |---|---|---|
-| **A page lists an altered row** | `disks` 1006156 | After power losses, both other voters took the altered copy's image as a single source, though no disk had failed. In 1014167 an alteration reached every copy too |
-| **A snapshot shows an effect without its cause** | 1044048 | A session was altered, and another node restarted cleanly. Not traced |
-| A copy differs, is doubted, or gives up its data without a known cause | 47, such as 1040777 and 1004517 | The first has a new key and an empty disk, and no alteration. Not traced |
-| A node is lost before a new cluster's copies have met | 31, such as 1004405 | A copy that has never recovered looks like an empty disk, so neither a proof nor operators' word covers it |
-| Other stalls | 85, most in `disks` | In an earlier run, the two holders of a range with five copies differed, and too few others could commit the dispute |
-| A repair takes over 120 s under load | 122, such as `outages` 1011608 | In earlier ones, with pieces of 128 bytes, the transfer began again after 40 s on another node |
-| A range serves late | 53, such as `outages` 1000131 | In three a restarted copy still lacked its proof after 10 s. The rest are not traced |
-| False reports, late changes of leader, failed requests and a cold read | 18 | Not traced |
+| **A page lists an altered row** | `disks` 3012878 | A link had been broken for about the charter's time for a death. As it healed, a laggard still counted the sound voter as absent, and took the altered leader's image as a single source. It reported that |
+| **The same** | `disks` 1006156 at `edf2c84` | One disk was damaged, and the third voter was behind all kept entries, so the altered copy was the only source |
+| Copies that count as sound differ | 6, such as 3010997 | None is traced, but at least three follow an altered session. In 2017074 at `4c7f4bb`, a newer reply with the same number hid an altered one, so the check cleared the copy too early |
+| A node is lost before a new cluster's copies have met | 44, such as 3038490 | A copy that has never recovered looks like an empty disk, so neither a proof nor operators' word covers it |
+| Other stalls | 33, and `disks` 23, which the tests run | In that one, the only two holders differ, and the range cannot commit the dispute |
+| A repair under load takes over 120 s | 10, such as `outages` 3012811 | Not traced |
+| A range serves late | 12, such as `outages` 3021169 | Not traced |
+| An honest leader's clock is doubted | 5, such as `outages` 3014758 | In an earlier one, the first entry that a restarted follower saw was hours old |
+| Other false reports | 3027049, 3035056, 3022563, 3035558 | Not traced |
+| Failed requests, cold reads, a long turn and a needless election | 6 | Not traced |
