@@ -66,6 +66,17 @@ many clients. Credits are simple and prove the end: one entry for every two that
 so writers also run freely for 30 ms in every 250. That floor is the limit of the promise. A copy that replays more slowly than about an eighth of the writers' full rate,
 or than one batch from each client in every period, is still outrun. The simulator showed that with slices of 128 bytes, so a slice is now sixteen pieces, up to 256 KiB.
 
+That was not enough on a machine with a load average of 130 to 240. There a range of 157 MB took 21 s to hash and 27 s to send, and had not been replayed a minute later. Its
+leader's store had grown to 1.1 GB and the learner's to only 0.5 GB, so the replay made about 5 MB/s. The floor alone gives four clients with 256 KiB in flight 4 MB/s. Two things changed:
+
+- **Writers are slowed during the image too,** once they have written what a range keeps for an absent voter. Credits only close the gap, and nothing had bounded how wide it began.
+  The price is that a heavily written range with a slow transfer has writes wait up to 220 ms, where they used to wait only during the replay. A transfer that stands still slows no one.
+- **A copy that replays after an image gets slices of 1 MiB.** It has one in flight, so its rate was a quarter of those writers' whenever round trips were the limit. Such a slice can have
+  more entries than a message may, which made the copy take a second image, so it is cut at that number.
+
+With both, the fault test's repair took 70 s in one run on two cores that it shared with twelve busy loops. We have no run of the code just before, nor of either change alone.
+The floor is still the limit of the promise.
+
 ## The clock
 
 Followers used to refuse a leader's clock unless the other follower vouched for it. That was the last question between followers, and it stopped honest ranges after

@@ -64,5 +64,9 @@ The cost is the two trips to the device, and not the system calls, so `fdatasync
 
 A record is still copied into the turn's buffer and then into sectors, and once between if a sync is running. Building sectors on the loop would save a copy, and would move their checksums to the thread that is short of time.
 
+The fault test `failed_sync` once found a node running after its failed sync. We suspected the new gathering, and were wrong. The node's log showed that the one failure had
+fallen to the thread that saves small files in the background, which only logged it. The folder then refused every later sync, but the node made no call that waits, so it
+never learnt of it. The log's syncs usually come first, and fewer of them probably made the other case likelier. That thread now ends the process, unless it only lacked space or descriptors.
+
 A flush waits for everything that the disk has been given, so 32 MiB of zeros for a spare held up the syncs that followed. They now go 128 KiB at a time, in step with the log.
 Naming the next segment ahead of time would also take a rename and a sync of the folder off the path, once for each 32 MiB. It was not done, because replay takes a later segment as proof that the one before was full.
