@@ -122,7 +122,6 @@ and is not kept up to date. [The manual](../README.md#documentation) describes t
 | [The path of a write](the-path-of-a-write.md) | The sealed bytes as the entry, one acknowledgment, and prefetching | **Not met:** the nodes take about twice their budget |
 | [Separate cores](separate-cores.md) | A busy loop claims a core | |
 | [Stalls](stalls.md) | Huge pages, elections after splits, and the row cache | |
-| [Tests that changed with the code](changed-tests.md) | Which changes to fault tests were looser, and what became of each | |
 | [Scale](scale.md) | What broke with hundreds of nodes | |
 | [Congestion](congestion.md) | Retries that do not feed on themselves | |
 | [A flood of repairs](repair-flood.md) | Spreading the starts of moves | **In part.** Nodes that share a machine no longer take turns |
