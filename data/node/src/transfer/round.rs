@@ -120,7 +120,10 @@ impl Round {
             let offer = self.offer_of(*seat);
             // A move's destination may be a voter without this copy's knowing, so it gets some time too.
             let is_coming = matches!(offer, Offer::Waiting | Offer::Hashing) && !self.is_late(env);
-            Word { offer, is_awaited: (voters.contains(seat) || is_coming) && !env.is_absent(seat.node) }
+            // One that is back from a long absence may answer this round before it answers a ping.
+            let has_answered = self.answers.iter().any(|(other, answer)| other == seat && answer.is_some());
+            let is_here = !env.is_absent(seat.node) || (has_answered && is_coming);
+            Word { offer, is_awaited: (voters.contains(seat) || is_coming) && is_here }
         };
         self.answers.iter().map(|(seat, _)| seat).chain(unasked).map(word).collect()
     }
