@@ -12,7 +12,7 @@ use countersign_chain::{
 use countersign_types::block::Succession;
 use countersign_types::report::{Alert, Evidence, Kind};
 use countersign_types::wire::control::{Answer, Question};
-use countersign_types::{Millis, ProcessId, RangeId, codec};
+use countersign_types::{Millis, ProcessId, RangeId, Role, codec};
 use serde::Serialize;
 
 use super::advice::{Advice, Safety};
@@ -90,6 +90,10 @@ impl Checked {
             Some(_) => Advice::for_alert(shown.kind, shown.culprit.as_deref()),
             None => Advice::for_false_evidence(),
         };
+        let role = report.culprit.and_then(|id| lineage.newest().role(id));
+        if shown.kind == Kind::KeyShared && matches!(role, Some(Role::Coordinator | Role::Observer)) {
+            (advice.safety, advice.data) = (Safety::Safe, "This key can neither read nor harm data.".into());
+        }
         let ended =
             shown.evidence.is_some_and(|finding| has_ended(lineage, changes, alert, finding, advice.safety));
         if ended {
