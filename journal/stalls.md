@@ -52,3 +52,17 @@ At the old rates about eleven of those would have failed. That is far too few se
 | The only two holders differ, and the range cannot commit | `disks` 1008353 and 1012912, 1043405 | One is altered, and the other voters are empty or behind all kept entries. A dispute needs an entry, and an entry needs one of those voters. Taking either image could serve the altered rows, so the range waits. The holders would have to agree on the differing rows outside the log |
 | A learner that was blamed is skipped even if no other node can take the copy | `outages` 1005877 | That costs ten times the charter's time for a death. It is a rule of the log, so changing it needs a new version of the rules |
 | A repair is given up, and the next try comes too late | `outages` 1195 at `7d10e52` | The learner became ready four times in 21 s, and was then dropped. Missed entries are kept only for voters once it has replayed its image, so a 1 KiB log probably outran it each time. Counting a learner that has caught up in `held_by_all` may end that. We have not tried it |
+
+## A learner that differs
+
+In `disks` 23 the second of the two holders was an altered learner. A copy whose disk had been emptied would have taken the one voter's image if no move
+had been open, so the learner's word only turned a range that goes on from a single source into one that stops for good. The copy now leaves that word out once it has had to
+choose the index itself. That seed passes, and so do `disks` 0 to 299.
+
+The price is that of any single source. If the voter is the altered one, its rows are served until the learner's difference has become a dispute. A copy that committed entries but
+confirmed no answer until then would avoid that. It needs another stored bit, and was not built. Two voters that differ still wait.
+
+## A voter that is back
+
+`disks` 3012878 served an altered row. A sound voter had been silent for the charter's time, returned, and answered the round. It counted as absent until it had also answered a ping, so the
+asker took the altered leader's image alone. A voter that has answered the round is now awaited, and the seed passes. One whose first answer comes after the other's manifest is still given up.
