@@ -9,14 +9,11 @@ from pathlib import Path
 from tests.launcher import PROGRAMS
 
 from .doctor import the_judge_catches_doctored_records
-from .judge import PROMISES, summary
+from .judge import PROMISES, holds, summary
 from .record import Record
 from .run import QUICK_DRILLS, Plan, list_drills, make_record
 from .strain import STRAINS, make_strained_record
 from .strain_judge import STRAIN_PROMISES
-
-SHOWN_BREACHES = 5
-SHOWN_CHARACTERS = 700
 
 
 def _options() -> argparse.Namespace:
@@ -41,11 +38,7 @@ def _all_held(record: Record) -> bool:
     for promise in promises:
         if promise is promises[-1] and not held:
             break  # A lie proves nothing in a record that fails without it.
-        breaches = list(promise(record))
-        print(f"{f'BROKEN {len(breaches)} times' if breaches else 'held'}: {promise.__name__}", flush=True)
-        for breach in breaches[:SHOWN_BREACHES]:
-            print("    " + breach[:SHOWN_CHARACTERS])
-        held &= not breaches
+        held &= holds(promise, record)
     return held
 
 

@@ -3,13 +3,12 @@
 import itertools
 from collections.abc import Callable, Iterator
 from dataclasses import replace
-from typing import Any, TypeAlias
+from typing import Any
 
 from . import judge, moments
 from .clients import GROUPS
+from .judge import Promise
 from .record import READER, Command, Exchange, Record, Reply
-
-Promise: TypeAlias = Callable[[Record], Iterator[str]]
 
 TAG = GROUPS[0] + "-doctored}"
 KEY, OTHER = TAG + "a", TAG + "b"

@@ -5,7 +5,7 @@ import itertools
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 from concurrent.futures import ProcessPoolExecutor
-from typing import Any
+from typing import Any, TypeAlias
 
 from . import moments
 from .clients import GROUPS, PAGE_KEYS
@@ -16,6 +16,10 @@ ANSWER_WITHIN_S = 4.0
 REPORT_WITHIN_MS = 10_000
 FEWEST_VOTERS = 3
 SIGNERS_NEEDED = 3
+SHOWN_BREACHES = 5
+SHOWN_CHARACTERS = 700
+
+Promise: TypeAlias = Callable[[Record], Iterator[str]]
 
 
 def _group_of(exchange: Exchange) -> str | None:
@@ -222,7 +226,7 @@ def the_run_tested_something(record: Record) -> Iterator[str]:
     return (f"no {name} in the record" for name, count in counts.items() if not count)
 
 
-PROMISES: list[Callable[[Record], Iterator[str]]] = [
+PROMISES: list[Promise] = [
     each_tag_is_linearizable,
     tryagain_was_not_written,
     listings_hold_every_acknowledged_write,
@@ -237,6 +241,15 @@ PROMISES: list[Callable[[Record], Iterator[str]]] = [
     the_cluster_heals_and_nothing_crashes,
     the_run_tested_something,
 ]
+
+
+def holds(promise: Promise, record: Record) -> bool:
+    """Also prints the verdict."""
+    breaches = list(promise(record))
+    print(f"{f'BROKEN {len(breaches)} times' if breaches else 'held'}: {promise.__name__}", flush=True)
+    for breach in breaches[:SHOWN_BREACHES]:
+        print("    " + breach[:SHOWN_CHARACTERS])
+    return not breaches
 
 
 def summary(record: Record) -> str:

@@ -10,6 +10,7 @@ import threading
 import time
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
+from datetime import datetime
 from multiprocessing.synchronize import Event
 from pathlib import Path
 from random import Random
@@ -191,3 +192,7 @@ def copy_from_logs(bed: Testbed, plan: Plan) -> None:
                 entry = json.loads(line)
                 fields = {field: entry[field] for field in ("range", "version", "voters")}
                 bed.events.add("membership", node=log.stem, **fields)
+            elif '"image begun"' in line:
+                entry = json.loads(line)
+                begun_ms = datetime.fromisoformat(entry["timestamp"]).timestamp() * 1000
+                bed.events.add("image", node=log.stem, range=entry["range"], begun_ms=begun_ms)

@@ -86,7 +86,7 @@ def archivist(session: Session) -> Iterator[float]:
         yield TICK_S - time.monotonic() % TICK_S
 
 
-def _ask_until_answered(session: Session, tags: list[str], command: Callable[[str], Command]) -> None:
+def ask_until_answered(session: Session, tags: list[str], command: Callable[[str], Command]) -> None:
     """A retry is made afresh, so that a refused value is never sent again."""
     for start in range(0, len(tags), BATCH_TAGS):
         batch, deadline = tags[start : start + BATCH_TAGS], time.monotonic() + READ_BACK_PATIENCE_S
@@ -100,7 +100,7 @@ def _ask_until_answered(session: Session, tags: list[str], command: Callable[[st
 
 
 @contextlib.contextmanager
-def _repeating(step: Callable[[], None]) -> Iterator[None]:
+def repeating(step: Callable[[], None]) -> Iterator[None]:
     stop = threading.Event()
 
     def repeat() -> None:
@@ -137,7 +137,7 @@ def _cold(bed: Testbed, plan: run.Plan) -> Callable[[], None]:
     def fill(tag: str) -> Command:
         return ["MSET", *(word for key in "abc" for word in (tag + key, _archive_value(session)))]
 
-    _ask_until_answered(session, list(map(_archive_tag, range(ARCHIVE_TAGS))), fill)
+    ask_until_answered(session, list(map(_archive_tag, range(ARCHIVE_TAGS))), fill)
 
     def evict() -> None:
         bed.evict_tables()
@@ -231,7 +231,7 @@ def _strike(bed: Testbed, strain: Strain, step: Callable[[], None], random: Rand
     def amid_a_surge(fault: faults.Fault) -> faults.Fault:
         @functools.wraps(fault)
         def strained(bed: Testbed, victims: faults.Victims) -> None:
-            with _repeating(step):
+            with repeating(step):
                 time.sleep(BUILD_UP_S)
                 fault(bed, victims)
 
@@ -240,7 +240,7 @@ def _strike(bed: Testbed, strain: Strain, step: Callable[[], None], random: Rand
     if strain.relents:
         run.strike(bed, list(map(amid_a_surge, strain.faults)), random)
     else:
-        with _repeating(step):
+        with repeating(step):
             run.strike(bed, strain.faults, random)
 
 
@@ -248,4 +248,4 @@ def _read_back(bed: Testbed, plan: run.Plan) -> None:
     """Every tag that a command named, even if all were refused."""
     words = (word for each in Record.load(plan.folder).exchanges for word in each.command)
     tags = {word.partition("}")[0] + "}" for word in words if word.startswith("{")}
-    _ask_until_answered(run.connector(bed, plan)(READER), sorted(tags), lambda tag: ["RANGE", tag, tag + "~"])
+    ask_until_answered(run.connector(bed, plan)(READER), sorted(tags), lambda tag: ["RANGE", tag, tag + "~"])

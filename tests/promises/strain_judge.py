@@ -6,7 +6,8 @@ from collections.abc import Iterator
 from dataclasses import replace
 
 from . import judge
-from .doctor import TRYAGAIN, Promise
+from .doctor import TRYAGAIN
+from .judge import Promise
 from .record import READER, Exchange, Record, error_of
 
 REFUSABLE = ("SET", "MSET", "DECRBY", "ONCE", "RANGE", "WATCH", "EXEC")

@@ -94,6 +94,29 @@ class Testbed:
         output = subprocess.run(argv, capture_output=True, timeout=PATIENCE_S).stdout
         return json.loads(output) if output else None
 
+    def run(self, *command: str) -> str:
+        """A command that must succeed."""
+        argv = [str(self.programs / "countersign"), *command]
+        environment = {**os.environ, "COUNTERSIGN_DIR": str(self.folder)}
+        ended = subprocess.run(argv, capture_output=True, text=True, timeout=PATIENCE_S, env=environment)
+        if ended.returncode:
+            raise ClusterError(f"{command} failed: {ended.stderr}")
+        return ended.stdout.strip()
+
+    def enact(self, *change: str) -> None:
+        """Drafts a change, has two operators sign it, and submits it."""
+        proposal = self.folder / "proposal"
+        self.run("draft", *change, f"--out={proposal}")
+        for key in sorted(self.folder.glob("keys/op*.key"))[:2]:
+            self.run("sign", str(proposal), f"--charter={self.folder / 'charter'}", f"--key={key}")
+        self.run("submit", str(proposal))
+        proposal.unlink()
+
+    def rotate_key(self, name: str) -> None:
+        key = self.folder / "next-key"
+        self.enact("rotate", name, f"--to={self.run('key', 'new', str(key))}")
+        key.replace(self.folder / f"keys/{name}.key")
+
     def wait_until_healthy(self) -> None:
         """Until no copy is in doubt, so that the next fault takes at most one copy of a range."""
         deadline = time.monotonic() + PATIENCE_S
@@ -156,9 +179,9 @@ class Testbed:
             self.send_signal(list(names), signal.SIGCONT)
 
     @contextlib.contextmanager
-    def killed(self, *names: str) -> Iterator[None]:
+    def killed(self, *names: str, by: signal.Signals = signal.SIGKILL) -> Iterator[None]:
         with self.outage(list(names)):
-            self.send_signal(list(names), signal.SIGKILL)
+            self.send_signal(list(names), by)
             for name in names:
                 self._has_ended(name, within_s=PATIENCE_S)
             yield
@@ -188,13 +211,15 @@ class Testbed:
         counts = Path(f"/proc/{self.processes[name]['pid']}/io").read_text().split()
         return int(counts[counts.index("read_bytes:") + 1])
 
-    def back_up(self) -> None:
+    def back_up(self) -> str:
+        """Returns the digest."""
         shutil.rmtree(self.backup, ignore_errors=True)
         since = time.monotonic()
         made = self.ask("backup", "create", f"--to={self.backup}", "--parallel=1")
         if not made:
             raise ClusterError("the backup failed")
         self.events.add("backup", since=since, digest=made["digest"])
+        return str(made["digest"])
 
     def copy_disk(self, name: str) -> None:
         shutil.rmtree(self._stash / name, ignore_errors=True)
@@ -204,6 +229,10 @@ class Testbed:
 
     def wipe_disk(self, name: str) -> None:
         shutil.rmtree(self.processes[name]["data_dir"])
+
+    def lose_page(self, name: str) -> None:
+        """Empties a stopped node's `--run-dir`, as a reboot does."""
+        shutil.rmtree(self.folder / "run" / name)
 
     def restore_disk(self, name: str) -> None:
         self.wipe_disk(name)
