@@ -103,6 +103,22 @@ def restart_beside_a_dead_node(bed: Testbed, random: Random) -> None:
                     time.sleep(WATCH_S)
 
 
+def crash_more_beside_a_dead_node(bed: Testbed, random: Random) -> None:
+    for lose in (bed.killed, bed.paused):
+        _announce(bed, f"a node and an approver are {lose.__name__}")
+        dead, *others = random.sample(bed.names("node"), 3)
+        with lose(dead, random.choice(bed.names("approver"))):
+            for name, crashed in [
+                ("one other crashes", others[:1]),
+                ("both others crash", others),
+                ("the coordinators crash too", [*others, *bed.names("coordinator")]),
+            ]:
+                with bed.killed(*crashed):
+                    pass
+                with expecting(bed, "resumed", f"{name} ({lose.__name__})"):
+                    time.sleep(WATCH_S)
+
+
 def restart_without_a_proof(bed: Testbed, random: Random) -> None:
     _announce(bed, "a power cut")
     dark, *others = random.sample(bed.names("node"), 3)
@@ -150,8 +166,7 @@ def come_back_unaided(bed: Testbed, random: Random) -> None:
 
 
 def rotate_a_key_and_lose_a_disk(bed: Testbed, random: Random) -> None:
-    """In the second and third, the only node that holds the latest writes is down."""
-    emptied, lagging, holder = random.sample(bed.names("node"), 3)
+    emptied = random.choice(bed.names("node"))
     _announce(bed, "a new key and an empty disk")
     with expecting(bed, "unbroken", "a new key and an empty disk, beside two sound copies"):
         with bed.killed(emptied):
@@ -159,18 +174,26 @@ def rotate_a_key_and_lose_a_disk(bed: Testbed, random: Random) -> None:
             bed.wipe_disk(emptied)
             bed.lose_page(emptied)
         bed.wait_until_healthy()
-    for disk, spoil in [("an empty", bed.wipe_disk), ("an old", bed.restore_disk)]:
-        name = f"a new key and {disk} disk, beside a lagging copy"
-        _announce(bed, name)
-        bed.copy_disk(emptied)
+    return_with_a_bad_disk(bed, random, rotates=True)
+
+
+def return_with_a_bad_disk(bed: Testbed, random: Random, rotates: bool = False) -> None:
+    """The only node that holds the latest writes is down."""
+    for disk in ("an empty disk", "an old disk", "an old disk that was stopped cleanly"):
+        _announce(bed, name := f"{'a new key and ' * rotates}{disk}, beside a lagging copy")
+        spoiled, lagging, holder = random.sample(bed.names("node"), 3)
+        with bed.killed(spoiled, by=signal.SIGTERM) if "cleanly" in disk else contextlib.nullcontext():
+            bed.copy_disk(spoiled)
+        bed.wait_until_healthy()
         with contextlib.ExitStack() as down:
             with bed.killed(lagging):
                 time.sleep(3)
                 down.enter_context(bed.killed(holder))
-                with bed.killed(emptied):
-                    bed.rotate_key(emptied)
-                    spoil(emptied)
-                    bed.lose_page(emptied)
+                with bed.killed(spoiled):
+                    if rotates:
+                        bed.rotate_key(spoiled)
+                    (bed.wipe_disk if "empty" in disk else bed.restore_disk)(spoiled)
+                    bed.lose_page(spoiled)
             with expecting(bed, "refused", name):
                 time.sleep(4 * DEAD_AFTER_S)
 
@@ -202,9 +225,18 @@ TRIALS = {
         split_keys=rising.SPANS[4::4],
         data=("--keys=200000", "--value-bytes=4000"),
     ),
+    "busy-repair": Trial(
+        lose_a_second_node,
+        FIVE,
+        REPAIRED,
+        split_keys=GROUPS[:1],
+        data=("--keys=40000", "--value-bytes=4000", "--reads=0", "--distribution=uniform"),
+    ),
     "restarts": Trial(restart_beside_a_dead_node, THREE, SERVED),
+    "crashes": Trial(crash_more_beside_a_dead_node, THREE, SERVED),
     "outages": Trial(come_back_unaided, THREE, SERVED),
     "no-proof": Trial(restart_without_a_proof, THREE, GUARDED),
+    "bad-disk": Trial(return_with_a_bad_disk, THREE, GUARDED),
     "new-key": Trial(rotate_a_key_and_lose_a_disk, THREE, GUARDED),
     "restores": Trial(
         restores.purge_and_restore,
