@@ -16,6 +16,8 @@ and is not kept up to date. [The manual](../README.md#documentation) describes t
 | [Missed entries](missed-entries.md) | Every copy stores what a voter lacks, and the voter pulls it | |
 | [Altered copies](altered-copies.md) | A copy remembers its ancestors until it has been compared | **Yes,** by [the agreed image](agreed-image.md). A [settlement](settling-disputes.md) ends a tie |
 | [Two copies](two-copies.md) | The router asks both at once, and what that costs | |
+| [The hot path, rebuilt once](the-hot-path.md) | The budget, what each step gained, and what is left | |
+| [Checking time without service](checking-service.md) | Trials of second losses, restarts and restores, judged from clients' records | |
 | [The read's path](reads.md) | A follower vouches for each version that its leader may have applied, with one hash for each read | |
 | [The floor and the claim](floor-and-claim.md) | Writes wait behind an unknown one, and a read is dated by the keys that writes name | |
 | [Lying nodes](lying-nodes.md) | Seals, receipts and followers that ask each other, and why no second is fixed | **In part.** Followers [no longer ask each other](agreed-image.md) |
