@@ -28,9 +28,9 @@ pub enum Lie {
     None,
     /// Every node says that this one leads.
     Redirect(ProcessId),
-    /// Whichever node leads gives [`FALSE_REPLY`], with the receipts for the true one or with none.
+    /// Whichever node leads gives [`FALSE_REPLY`], with the confirmations for the true one or with none.
     Answer {
-        keeps_receipts: bool,
+        keeps_confirmations: bool,
     },
     /// No block gets through, and no report reaches an approver. This approver says that there is nothing
     /// new, and the others' old answers are played again.
@@ -98,10 +98,15 @@ impl Victim {
                 let redirect = |response| Response { outcome: Outcome::NotLeader(Some(to)), ..response };
                 *responses = responses.iter().map(redirect).collect();
             }
-            (Lie::Answer { keeps_receipts }, Message::Client(ClientMessage::Responses { responses, .. })) => {
+            (
+                Lie::Answer { keeps_confirmations },
+                Message::Client(ClientMessage::Responses { responses, .. }),
+            ) => {
                 let falsify = |Response { number, outcome }| {
                     let outcome = match outcome {
-                        Outcome::Done(_, receipts) if keeps_receipts => Outcome::Done(FALSE_REPLY, receipts),
+                        Outcome::Done(_, confirmations) if keeps_confirmations => {
+                            Outcome::Done(FALSE_REPLY, confirmations)
+                        }
                         Outcome::Done(..) => Outcome::Done(FALSE_REPLY, Default::default()),
                         Outcome::Claim(_, basis) => Outcome::Claim(FALSE_REPLY, basis),
                         other => return Response { number, outcome: other },

@@ -1,7 +1,7 @@
 //! How a router and a follower vouch for things to each other through a leader that may lie.
 //!
 //! Each pair of a router and a node has a [`Key`] that no one else can work out. A router *seals* a write with a tag
-//! for every copy, and a follower gives a *receipt* for the reply that it has worked out. The leader can pass both
+//! for every copy, and a follower gives a *confirmation* for the reply that it has worked out. The leader can pass both
 //! on, and can make neither. A tag has 64 bits, since each guess takes a message and a wrong one is reported.
 
 use std::hash::Hasher;
@@ -25,7 +25,7 @@ const SHORT_REPLY_BYTES: usize = 12 << 10;
 pub struct Tag(#[serde(with = "codec::raw")] pub [u8; 8]);
 
 /// Followers' tags for one reply.
-pub type Receipts = SmallVec<[(ProcessId, Tag); 2]>;
+pub type Confirmations = SmallVec<[(ProcessId, Tag); 2]>;
 
 /// Who sent a command, and for a write the proof of that.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -49,7 +49,7 @@ enum Purpose {
     Set,
     Write,
     Transaction,
-    Receipt,
+    Confirmation,
     Value,
     Reply,
     LongSet,
@@ -145,11 +145,13 @@ impl Key {
         Tag(hasher.finish().to_le_bytes())
     }
 
-    /// A write's number names its command. A `read` has no seal, so its receipt must.
-    pub fn receipt(&self, session: u64, number: u64, read: Option<&Command>, reply: &Reply) -> Tag {
+    /// A write's number names its command. A `read` has no seal, so its confirmation must.
+    pub fn confirmation(&self, session: u64, number: u64, read: Option<&Command>, reply: &Reply) -> Tag {
         #[derive(Serialize)]
         struct Fixed(#[serde(with = "codec::fixed")] u64);
-        shortened(Purpose::Receipt, &(Fixed(session), Fixed(number), read, reply), |bytes| self.mac(bytes))
+        shortened(Purpose::Confirmation, &(Fixed(session), Fixed(number), read, reply), |bytes| {
+            self.mac(bytes)
+        })
     }
 
     fn mac(&self, bytes: &[u8]) -> Tag {
@@ -259,17 +261,17 @@ mod tests {
             Subject::set(TICKET, None, b"k", &long),
             Subject::set(TICKET, None, b"l", &long),
         ];
-        let receipts = [
-            key.receipt(1, 5, None, &Reply::Aborted),
-            key.receipt(2, 5, None, &Reply::Aborted),
-            key.receipt(1, 6, None, &Reply::Aborted),
-            key.receipt(1, 5, Some(&get), &Reply::Aborted),
-            key.receipt(1, 5, None, &Reply::One(Value::Ok)),
+        let confirmations = [
+            key.confirmation(1, 5, None, &Reply::Aborted),
+            key.confirmation(2, 5, None, &Reply::Aborted),
+            key.confirmation(1, 6, None, &Reply::Aborted),
+            key.confirmation(1, 5, Some(&get), &Reply::Aborted),
+            key.confirmation(1, 5, None, &Reply::One(Value::Ok)),
         ];
         let (hash, longer) = (blake3::hash(&long), [&long[..], &[0]].concat());
         let encodings = [&b""[..], b"\0", &subjects[0].0, &long, &longer, hash.as_bytes()];
         let tags = subjects.iter().map(|it| key.tag(it).0).chain(encodings.map(|it| key.seal(it).0));
-        let tags: Vec<_> = tags.chain(receipts.map(|it| it.0)).collect();
+        let tags: Vec<_> = tags.chain(confirmations.map(|it| it.0)).collect();
         assert_eq!(BTreeSet::from_iter(&tags).len(), tags.len());
     }
 }

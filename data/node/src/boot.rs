@@ -191,7 +191,7 @@ impl Node {
             }
             Record::UnsealedLog(LogRecord { range, copy, term, commit, first, entries }) => {
                 let after = first.saturating_sub(1);
-                (range, copy, Some(((term, commit, after), record::seal(after, entries))))
+                (range, copy, Some(((term, commit, after), record::upgrade(after, entries))))
             }
         };
         let is_its = |it: &&mut Replica| it.state.raft.me().copy == copy && !broken.contains(&range);
@@ -216,8 +216,8 @@ fn restore(executor: &mut Executor, saved: SavedCopy<'_>) -> Result<Option<Range
         }
         SavedCopy::Live(live, sources, pages) => (live, sources, pages),
         SavedCopy::Format3(live, sources) => (live.upgraded(|_, entries| entries), sources, Vec::new()),
-        SavedCopy::Unsealed(live) => (live.upgraded(record::seal), Vec::new(), Vec::new()),
-        SavedCopy::UnsealedUnchecked(live, sources) => (live.upgraded(record::seal), sources, Vec::new()),
+        SavedCopy::Unsealed(live) => (live.upgraded(record::upgrade), Vec::new(), Vec::new()),
+        SavedCopy::UnsealedUnchecked(live, sources) => (live.upgraded(record::upgrade), sources, Vec::new()),
     };
     let (mut replica, is_intact) = saved::restore(live, sources.is_empty(), &executor.env)?;
     let range = replica.state.range();

@@ -367,14 +367,15 @@ impl Executor {
         if has_more {
             carry_out_actions(replica, env, services, actions, &mut self.own_notes, &mut self.fault);
         }
-        if let Some((leader, Matched { after, through, unchecked_through, appended, ref receipts })) = matched
+        if let Some((leader, Matched { after, through, unchecked_through, appended, ref confirmations })) =
+            matched
         {
             let matched = Matched {
                 after,
                 through,
                 unchecked_through,
                 appended,
-                receipts: receipts.as_flattened().into(),
+                confirmations: confirmations.as_flattened().into(),
             };
             let note = Note { range, from: me.copy, to: leader.copy, term, body: Usual::Matched(matched) };
             services.send(leader.node, &note, !is_synced);

@@ -189,7 +189,7 @@ impl Log {
         let head = (term, InPlace::from(payload));
         let bytes = codec::size(&head) + seal.len();
         if !(self.open && self.bundles.back().is_some_and(has_room)) {
-            self.seal();
+            self.close();
             let bytes = Vec::with_capacity(bytes + following_bytes.min(BUNDLE_BYTES));
             self.bundles.push_back(Bundle { after, last: self.last, bytes });
             (self.open, self.weight) = (true, self.weight + BUNDLE_OVERHEAD_BYTES);
@@ -203,7 +203,7 @@ impl Log {
 
     /// Ends the last bundle, and gives back the room that it had to grow in.
     #[inline]
-    pub(crate) fn seal(&mut self) {
+    pub(crate) fn close(&mut self) {
         if std::mem::take(&mut self.open)
             && let Some(bundle) = self.bundles.back_mut()
             && bundle.bytes.len() < bundle.bytes.capacity()
@@ -264,7 +264,7 @@ mod tests {
                 let Entry { term, payload, seal } = entry(index);
                 log.push(Entry { term, payload: &payload, seal }, 9);
                 if index % bundle_entries == 0 {
-                    log.seal();
+                    log.close();
                 }
             }
             log.truncate(last);

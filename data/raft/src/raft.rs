@@ -73,7 +73,7 @@ impl<C: Change> Raft<C> {
                 let change = change(state.members.latest(), entry.payload);
                 state.append(entry, change, 0);
             }
-            state.log.seal();
+            state.log.close();
         }
         state.commit_through(commit);
         (state.written, state.must_write) = (state.log.last().index, false);
@@ -356,7 +356,7 @@ impl<C: Change> Raft<C> {
     #[inline]
     pub fn take_unwritten(&mut self) -> Option<Unwritten> {
         if !self.leads() {
-            self.state.log.seal();
+            self.state.log.close();
         }
         self.state.take_unwritten(self.flushed())
     }
@@ -537,7 +537,7 @@ impl<C: Change> Raft<C> {
     /// Releases the entries that have been proposed, so that a turn's entries share a message and a record.
     pub fn flush(&mut self, env: &dyn Environment, out: &mut impl Outputs) {
         if let Role::Leader(leader) = &mut self.role {
-            self.state.log.seal();
+            self.state.log.close();
             leader.flush(&self.state, env, out);
         }
     }

@@ -222,7 +222,7 @@ impl<C: Change> State<C> {
             }
             index += 1;
         }
-        self.log.seal();
+        self.log.close();
         self.commit_through(slice.commit.min(index));
         self.held.raise(slice.held.min(index));
         Fit::Through(index)

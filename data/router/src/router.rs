@@ -44,7 +44,7 @@ pub struct Counters {
     pub reads_asked_again: u64,
     /// Reads that took an entry in the log, since no two copies agreed on them in time.
     pub reads_through_log: u64,
-    /// Replies that came without enough receipts.
+    /// Replies that came without enough confirmations.
     pub answers_refused: u64,
     pub timeouts: u64,
     pub nodes_lost: u64,
@@ -328,9 +328,9 @@ impl Router {
         // A late reply to an earlier attempt is as good as any. A late refusal says nothing.
         let was_asked = awaited || pending.trouble().unanswered.contains(&from);
         match outcome {
-            Outcome::Done(reply, receipts) if was_asked => {
+            Outcome::Done(reply, confirmations) if was_asked => {
                 self.links[from].note_reply(pending, reply_bytes(&reply), now.steady_ms);
-                self.handle_done(now, from, number, reply, &receipts);
+                self.handle_done(now, from, number, reply, &confirmations);
             }
             Outcome::Claim(reply, basis) if was_asked && pending.wanted == Wanted::Claim => {
                 self.links[from].note_reply(pending, reply_bytes(&reply), now.steady_ms);

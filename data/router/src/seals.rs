@@ -1,11 +1,11 @@
-//! Believes a leader's reply only with its followers' receipts.
+//! Believes a leader's reply only with its followers' confirmations.
 //!
-//! A receipt that does not fit was spoiled by the follower or by the leader, and the router cannot tell which. So it
+//! A confirmation that does not fit was spoiled by the follower or by the leader, and the router cannot tell which. So it
 //! asks again without that follower. If another's does not fit either, it is the leader that lies.
 
 use countersign_types::command::{Command, Reply};
 use countersign_types::report::{Evidence, Kind, Report};
-use countersign_types::seal::Receipts;
+use countersign_types::seal::Confirmations;
 use countersign_types::wire::client::{Outcome, Wanted};
 use countersign_types::{Now, ProcessId};
 
@@ -31,7 +31,7 @@ impl Router {
         leader: ProcessId,
         number: u64,
         reply: Reply,
-        receipts: &Receipts,
+        confirmations: &Confirmations,
     ) {
         let Some(pending) = self.table.get_mut(number) else { return };
         let (identity, charter, command) = (self.chain.identity(), self.chain.charter(), &pending.command);
@@ -39,9 +39,9 @@ impl Router {
         let read = (!pending.writes).then_some(command);
         let (mut lacking, mut spoiled) = (least_followers(voters), None);
         for &node in members.iter().filter(|&&node| node != leader) {
-            let Some((_, tag)) = receipts.iter().find(|(from, _)| *from == node) else { continue };
+            let Some((_, tag)) = confirmations.iter().find(|(from, _)| *from == node) else { continue };
             let Some(key) = self.keys.with(node, identity, charter) else { continue };
-            if key.receipt(self.session, number, read, &reply) == *tag {
+            if key.confirmation(self.session, number, read, &reply) == *tag {
                 lacking -= 1
             } else {
                 spoiled = Some(node)
@@ -57,10 +57,10 @@ impl Router {
         }
         self.counters.answers_refused += 1;
         let earlier = std::mem::replace(&mut pending.trouble_mut().spoiled, spoiled.map(|it| (leader, it)));
-        // A follower that lags behind a change of keys can spoil the receipt for a read, but takes no such write.
+        // A follower that lags behind a change of keys can spoil the confirmation for a read, but takes no such write.
         let is_second = pending.writes
             && spoiled.zip(earlier).is_some_and(|(one, (by, other))| by == leader && one != other);
-        if receipts.is_empty() || is_second {
+        if confirmations.is_empty() || is_second {
             let detail = "it gave a reply that the range's other copies do not vouch for".into();
             let (kind, range, evidence) = (Kind::FalseAnswer, Some(pending.range), Evidence::Observed);
             let report = Report { kind, culprit: Some(leader), range, detail, evidence };
@@ -68,7 +68,7 @@ impl Router {
         }
         // One that the map does not show is no use either, unless the range itself has been merged away.
         let is_unknown = |node: &ProcessId| voters > 0 && !members.contains(node);
-        let unknown = receipts.iter().map(|(node, _)| *node).find(is_unknown);
+        let unknown = confirmations.iter().map(|(node, _)| *node).find(is_unknown);
         pending.wanted = spoiled.or(unknown).map_or(Wanted::Agreed, Wanted::AgreedWithout);
         let (hops, is_awaited) = (pending.hops, pending.stage == Stage::Sent(leader));
         pending.doubt(leader);

@@ -83,7 +83,7 @@ pub struct Trouble {
     pub expected_reply_bytes: usize,
     /// Copies that this router's map does not show.
     pub unmapped: Vec<ProcessId>,
-    /// The leader that last passed on a receipt that did not fit, and whose that was.
+    /// The leader that last passed on a confirmation that did not fit, and whose that was.
     pub spoiled: Option<(ProcessId, ProcessId)>,
     /// The first and the last of the numbers that it has had before.
     pub former: Option<(u64, u64)>,

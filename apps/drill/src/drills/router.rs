@@ -54,17 +54,17 @@ pub fn redirect(rig: &mut Rig) -> Result<()> {
 pub fn false_answer(rig: &mut Rig) -> Result<()> {
     for (what, writes) in [
         (
-            "as a range's leader, give a false reply to a write, with its followers' receipts for the true one",
+            "as a range's leader, give a false reply to a write, with its followers' confirmations for the true one",
             true,
         ),
-        ("give a false value for a read, and then the same through the log with no receipt", false),
+        ("give a false value for a read, and then the same through the log with no confirmation", false),
     ] {
         let (mut decoy, _, key) = warm_up(rig)?;
         // No key holds this, so nothing is deleted.
         let write = Write::DeleteIfEqual { key: key.clone(), value: Bytes::from(random::<16>().to_vec()) };
         let command = Command::One(if writes { write.into() } else { Op::Get { key } });
         let (before, since, mut is_believed) = (rig.alerts()?, Instant::now(), false);
-        decoy.victim.lie = Lie::Answer { keeps_receipts: writes };
+        decoy.victim.lie = Lie::Answer { keeps_confirmations: writes };
         let reported = rig.within(WAIT_FOR_ALERT, |rig| {
             // Looking for the alert takes as long as several of the router's round trips.
             let began = Instant::now();

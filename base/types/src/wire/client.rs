@@ -10,7 +10,7 @@ use super::write::WriteRequest;
 use crate::block::Head;
 use crate::command::{Command, Effect, Reply, Value};
 use crate::dispute::{Disclosure, Inquiry};
-use crate::seal::Receipts;
+use crate::seal::Confirmations;
 use crate::snapshot::{CutReply, CutRequest, SnapshotId};
 use crate::{ProcessId, RangeId, Version, codec};
 
@@ -62,7 +62,7 @@ pub struct Request<C = Command> {
 }
 
 /// No answer rests on one copy's word. For a read, the router asks the leader and enough other voters at once,
-/// and compares what they say. For a write, and for a read on which that fails, the leader collects their receipts.
+/// and compares what they say. For a write, and for a read on which that fails, the leader collects their confirmations.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Wanted {
     /// [`Outcome::Done`], through the range's log.
@@ -71,7 +71,7 @@ pub enum Wanted {
     Claim,
     /// A follower's fingerprint of its own reply.
     Opinion,
-    /// As `Agreed`, but this follower's receipt is of no use to the router.
+    /// As `Agreed`, but this follower's confirmation is of no use to the router.
     AgreedWithout(ProcessId),
 }
 
@@ -144,7 +144,7 @@ pub struct Response {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Outcome {
     /// A quorum of the voters has each worked this out.
-    Done(Reply, Receipts),
+    Done(Reply, Confirmations),
     Claim(Reply, Basis),
     Opinion(Opinion),
     NotLeader(Option<ProcessId>),

@@ -273,18 +273,18 @@ pub struct Matched<B = Bytes> {
     /// With a commit index and whether the sender is ready, this is also a [`RaftMessage::Appended`] for `through`.
     pub appended: Option<(Index, bool)>,
     /// For the clients' entries among those, unless it has sent them before. Each is an index and a tag, of eight bytes each.
-    pub receipts: B,
+    pub confirmations: B,
 }
 
 #[inline]
-pub fn spell_receipt(index: Index, tag: Tag) -> [u8; 16] {
+pub fn spell_confirmation(index: Index, tag: Tag) -> [u8; 16] {
     (u128::from(index) | u128::from(u64::from_le_bytes(tag.0)) << 64).to_le_bytes()
 }
 
 impl<B: AsRef<[u8]>> Matched<B> {
     #[inline]
-    pub fn receipts(&self) -> impl Iterator<Item = (Index, Tag)> {
-        let pairs = self.receipts.as_ref().as_chunks().0.as_chunks().0.iter();
+    pub fn confirmations(&self) -> impl Iterator<Item = (Index, Tag)> {
+        let pairs = self.confirmations.as_ref().as_chunks().0.as_chunks().0.iter();
         pairs.map(|&[index, tag]| (Index::from_le_bytes(index), Tag(tag)))
     }
 }
@@ -357,7 +357,7 @@ pub struct Digest {
     pub is_checked: bool,
     pub rows: Option<Box<Listing>>,
     /// For a logged read.
-    pub receipt: Option<Tag>,
+    pub confirmation: Option<Tag>,
 }
 
 /// What a piece holds, to show where copies differ.

@@ -82,7 +82,7 @@ pub struct WriteRequest<B = Bytes> {
     pub range: RangeId,
     /// The largest reply that the router has room for.
     pub reply_room: u32,
-    /// A follower whose receipt is of no use to the router.
+    /// A follower whose confirmation is of no use to the router.
     pub passed_over: Option<ProcessId>,
     pub write: SealedWrite<B>,
 }
@@ -110,10 +110,10 @@ pub enum Decision {
     Piece(Box<Span>),
 }
 
-/// Stands for a copy's result. The leader's is in the entry, and a follower gives a receipt only if its own is equal.
+/// Stands for a copy's result. The leader's is in the entry, and a follower gives a confirmation only if its own is equal.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Claim {
-    /// Of the reply and the effects. It shows faults and not lies, since a receipt names the follower's own reply.
+    /// Of the reply and the effects. It shows faults and not lies, since a confirmation names the follower's own reply.
     pub hash: u64,
     /// A bit for each of the first keys that the command may write, which is set if it has left that key alone.
     pub unchanged: u64,

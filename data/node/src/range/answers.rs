@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use countersign_raft::{Environment, Index};
 use countersign_types::command::Reply;
 use countersign_types::order::Seat;
-use countersign_types::seal::Receipts;
+use countersign_types::seal::Confirmations;
 use countersign_types::wire::client::Outcome;
 use countersign_types::wire::replica::Matched;
 use countersign_types::{Millis, Peer, ProcessId, prefetch};
@@ -27,14 +27,14 @@ struct Held {
     reply: Reply,
     since: Millis,
     bytes: usize,
-    receipts: Receipts,
+    confirmations: Confirmations,
     passed_over: Option<ProcessId>,
 }
 
 impl Held {
-    /// Only a receipt shows its router that a follower agrees.
+    /// Only a confirmation shows its router that a follower agrees.
     fn is_backed_by(&self, node: ProcessId) -> bool {
-        self.receipts.iter().any(|(from, _)| *from == node)
+        self.confirmations.iter().any(|(from, _)| *from == node)
     }
 }
 
@@ -83,7 +83,7 @@ impl Answers {
             reply,
             since: env.now(),
             bytes,
-            receipts: Receipts::new(),
+            confirmations: Confirmations::new(),
             passed_over: call.passed_over(),
         });
         self.bytes += bytes;
@@ -126,11 +126,11 @@ impl Answers {
     pub fn note(&mut self, seat: Seat, matched: &Matched<impl AsRef<[u8]>>) {
         let (Matched { after, through, unchecked_through, .. }, node) = (matched, seat.node);
         let mut at = None;
-        for (index, tag) in matched.receipts() {
+        for (index, tag) in matched.confirmations() {
             let at = at.get_or_insert_with(|| self.held.partition_point(|held| held.index < index));
             while let Some(held) = self.held.get_mut(*at).filter(|held| held.index <= index) {
                 if held.index == index && held.passed_over != Some(node) && !held.is_backed_by(node) {
-                    held.receipts.push((node, tag));
+                    held.confirmations.push((node, tag));
                 }
                 *at += 1;
             }
@@ -160,7 +160,7 @@ impl Answers {
                 let held = self.take(at);
                 out.stats.commit_ms += env.now() - held.since;
                 self.answered_through = self.answered_through.max(held.index);
-                outgoing.respond(held.to, held.number, Outcome::Done(held.reply, held.receipts));
+                outgoing.respond(held.to, held.number, Outcome::Done(held.reply, held.confirmations));
                 continue;
             }
             out.need(Duty::TickLater);

@@ -11,7 +11,7 @@ use countersign_types::order::{Seat, Step};
 use countersign_types::report::{Kind, Report};
 use countersign_types::sessions::Recall;
 use countersign_types::wire::replica::{
-    Action as Entered, Body, Digest, Job, Matched, Summary, Written, spell_receipt,
+    Action as Entered, Body, Digest, Job, Matched, Summary, Written, spell_confirmation,
 };
 use countersign_types::wire::write::Claim;
 use countersign_types::{Hash, Span};
@@ -32,7 +32,7 @@ use crate::work::background::Task;
 use crate::work::budget::{Class, WRITE_WORK, bytes_work};
 use crate::work::scheduler::Duty;
 
-type Receipts = SmallVec<[[u8; 16]; 2]>;
+type Confirmations = SmallVec<[[u8; 16]; 2]>;
 
 #[derive(Default)]
 pub struct Checker {
@@ -48,7 +48,7 @@ pub struct Checker {
     /// It has got the leader's result for every entry since this one, and has told the leader of `told`.
     matched_after: Index,
     told: Index,
-    receipts: Receipts,
+    confirmations: Confirmations,
 }
 
 /// The last entry whose rows are in the caches, and its keys if it is a purge that needs them.
@@ -65,7 +65,7 @@ impl Checker {
     ) -> Result<Option<Task<Fetched>>, DiskError> {
         if !copy.is_whole() || !copy.raft.log().holds(copy.ahead.through) {
             copy.ahead = Ahead::after(copy.summary.applied);
-            (self.waits_for, self.listed, self.receipts) = (0, None, SmallVec::new());
+            (self.waits_for, self.listed, self.confirmations) = (0, None, SmallVec::new());
             (self.matched_after, self.told, self.fetched_through) = (copy.applied(), copy.applied(), 0);
         }
         // Before a restart it may have dissented.
@@ -152,7 +152,7 @@ impl Checker {
                     if own != work.claim {
                         if let Some((
                             leader,
-                            Matched { after, through, unchecked_through, appended, receipts },
+                            Matched { after, through, unchecked_through, appended, confirmations },
                         )) = self.news(copy, index - 1)
                         {
                             let matched = Matched {
@@ -160,7 +160,7 @@ impl Checker {
                                 through,
                                 unchecked_through,
                                 appended,
-                                receipts: receipts.as_flattened().into(),
+                                confirmations: confirmations.as_flattened().into(),
                             };
                             out.push(Action::Promise(leader, Body::Matched(matched)));
                         }
@@ -173,8 +173,9 @@ impl Checker {
                     } else if let Some(reply) =
                         reply.as_ref().filter(|_| is_awaited && entry.term == copy.raft.term())
                     {
-                        self.receipts
-                            .extend(seals::receipt(work, reply, env).map(|tag| spell_receipt(index, tag)));
+                        self.confirmations.extend(
+                            seals::confirmation(work, reply, env).map(|tag| spell_confirmation(index, tag)),
+                        );
                     }
                     // Later entries are judged by the keys that it closes or opens.
                     if reply.as_ref().and_then(kv::restore::changed_by).is_some() {
@@ -219,16 +220,16 @@ impl Checker {
 
     /// What it has yet to tell its leader of the entries through this one. That must wait until they are on disk.
     #[inline]
-    pub fn news(&mut self, copy: &State, through: Index) -> Option<(Seat, Matched<Receipts>)> {
+    pub fn news(&mut self, copy: &State, through: Index) -> Option<(Seat, Matched<Confirmations>)> {
         // Only an entry of the present term shows that the log so far is this leader's.
         let is_news = !copy.raft.leads()
             && through > self.told.max(self.matched_after)
             && copy.raft.log().term_at(through) == Some(copy.raft.term());
         let leader = copy.raft.known_leader().filter(|_| is_news)?;
         let (after, unchecked_through) = (self.matched_after, copy.unchecked_through);
-        let receipts = std::mem::take(&mut self.receipts);
+        let confirmations = std::mem::take(&mut self.confirmations);
         self.told = through;
-        Some((leader, Matched { after, through, unchecked_through, appended: None, receipts }))
+        Some((leader, Matched { after, through, unchecked_through, appended: None, confirmations }))
     }
 }
 
@@ -341,7 +342,7 @@ fn dissent(copy: &State, (index, work): (Index, &Work), own: Claim, env: &Env, o
                 hash: hash(own),
                 is_checked: index > copy.unchecked_through,
                 rows: None,
-                receipt: None,
+                confirmation: None,
             })),
         );
     }

@@ -204,7 +204,7 @@ fn queue(command: &Command) -> Queue {
     }
 }
 
-/// A logged read's index, and its reply with that reply's hash and receipt.
+/// A logged read's index, and its reply with that reply's hash and confirmation.
 pub type Queried = (Index, Reply, Hash, Option<Tag>);
 
 /// Starts on the read that the entry just applied holds, if there is room. Copies differ in their tombstones, so
@@ -218,10 +218,10 @@ pub fn query_logged(copy: &State, logged: Arc<LongRead>, env: &Env) -> Option<Ta
     let read = move |rows: &mut dyn Rows| {
         let reply = kv::read(&logged.command, &bounds, usize::MAX, rows)?;
         let hash = check::hash(Fingerprint::of(Some(&reply), &[]));
-        let receipt = key.map(|key| {
-            key.receipt(logged.ticket.session, logged.ticket.number, Some(&logged.command), &reply)
+        let confirmation = key.map(|key| {
+            key.confirmation(logged.ticket.session, logged.ticket.number, Some(&logged.command), &reply)
         });
-        Ok((index, reply, hash, receipt))
+        Ok((index, reply, hash, confirmation))
     };
     env.has_room_to_read(queue).then(|| Task::new(queue, read))
 }

@@ -259,7 +259,7 @@ impl Writes {
         env.budgets.charge(call.class, rows * WRITE_WORK + bytes_work(bytes));
     }
 
-    /// Appends a read or a repeat, so that the followers give their receipts for the reply.
+    /// Appends a read or a repeat, so that the followers give their confirmations for the reply.
     fn log_reply(
         &mut self,
         copy: &mut State,

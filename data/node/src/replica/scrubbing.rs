@@ -99,12 +99,12 @@ impl Scrubbing<'_> {
         turn.spawn(task, Finished::Queried);
     }
 
-    pub fn handle_read(mut self, (index, reply, hash, receipt): Queried, turn: &mut Turn) {
+    pub fn handle_read(mut self, (index, reply, hash, confirmation): Queried, turn: &mut Turn) {
         if let Some(leader) = &mut self.leader {
             leader.results.handle_reply(index, Some((reply, hash)), turn.env, turn.out);
         }
         self.tell_leader(
-            Digest { index, hash, is_checked: index > self.copy.unchecked_through, rows: None, receipt },
+            Digest { index, hash, is_checked: index > self.copy.unchecked_through, rows: None, confirmation },
             turn,
         );
     }

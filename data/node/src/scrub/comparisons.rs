@@ -189,7 +189,7 @@ mod tests {
         comparisons.open(1, Cursor::START, is_listing);
         let rows =
             Some(Listing { rows: vec![(Cursor::START, Hash::default()); theirs], ceilings: None }.into());
-        let digest = Digest { index: 1, hash: Hash::default(), is_checked: true, rows, receipt: None };
+        let digest = Digest { index: 1, hash: Hash::default(), is_checked: true, rows, confirmation: None };
         comparisons.open[0].add(Seat { node: ProcessId(1), copy: CopyId(1) }, digest);
         comparisons.open[0].poll.digests[0].1.rows.as_ref().map(|listing| listing.rows.len())
     }

@@ -73,7 +73,7 @@ impl Digests {
                 .map(|rows| Listing { rows, ceilings: sessions.as_ref().map(Sessions::ceilings) }.into());
             Ok(Hashed {
                 from,
-                digest: Digest { index, hash, is_checked, rows, receipt: None },
+                digest: Digest { index, hash, is_checked, rows, confirmation: None },
                 next: walked.next,
             })
         }))

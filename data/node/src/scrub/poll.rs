@@ -3,7 +3,7 @@
 use countersign_raft::Index;
 use countersign_types::order::Seat;
 use countersign_types::report::Kind;
-use countersign_types::seal::Receipts;
+use countersign_types::seal::Confirmations;
 use countersign_types::wire::replica::{Body, Digest};
 use countersign_types::{Hash, ProcessId};
 
@@ -36,9 +36,9 @@ impl Poll {
     }
 
     /// Those that came with this hash, from the nodes that count.
-    pub fn receipts(&self, hash: Hash, counts: impl Fn(ProcessId) -> bool) -> Receipts {
+    pub fn confirmations(&self, hash: Hash, counts: impl Fn(ProcessId) -> bool) -> Confirmations {
         let backers = self.digests.iter().filter(|(seat, digest)| digest.hash == hash && counts(seat.node));
-        backers.filter_map(|(seat, digest)| Some((seat.node, digest.receipt?))).collect()
+        backers.filter_map(|(seat, digest)| Some((seat.node, digest.confirmation?))).collect()
     }
 
     /// Tells the copies that are wrong. It says only once that there is a dispute. `subject` ends the report on a copy

@@ -124,7 +124,13 @@ impl Results {
             let (hash, mut poll) = (check::hash(work.claim), Poll::new(index));
             poll.add(
                 copy.raft.me(),
-                Digest { index, hash, is_checked: index > copy.unchecked_through, rows: None, receipt: None },
+                Digest {
+                    index,
+                    hash,
+                    is_checked: index > copy.unchecked_through,
+                    rows: None,
+                    confirmation: None,
+                },
             );
             (Case { poll, subject: check::subject(&work), until: env.now() + AGREEMENT_MS }, hash)
         });
@@ -149,7 +155,7 @@ impl Results {
                     hash: *hash,
                     is_checked: index > it.unchecked_through,
                     rows: None,
-                    receipt: None,
+                    confirmation: None,
                 },
             );
         }
@@ -180,13 +186,14 @@ fn conclude(case: &mut Case, asked: &mut Option<Asked>, copy: &State, env: &Env,
     match case.poll.judge(copy, &case.subject, |_| false, env, out) {
         Verdict::Agreed(hash) | Verdict::Unopposed(hash) => {
             let passed_over = asked.as_ref().and_then(|asked| asked.passed_over);
-            let receipts = case.poll.receipts(hash, |node| node != env.me && Some(node) != passed_over);
-            let agrees = |node| node == env.me || receipts.iter().any(|(from, _)| *from == node);
+            let confirmations =
+                case.poll.confirmations(hash, |node| node != env.me && Some(node) != passed_over);
+            let agrees = |node| node == env.me || confirmations.iter().any(|(from, _)| *from == node);
             let is_own = |asked: &mut Asked| {
                 asked.reply.as_ref().is_some_and(|(_, own)| *own == hash) && copy.latest().is_quorum(agrees)
             };
             if let Some(Asked { to, number, reply: Some((reply, _)), .. }) = asked.take_if(is_own) {
-                out.push(Action::Respond(to, number, Outcome::Done(reply, receipts)));
+                out.push(Action::Respond(to, number, Outcome::Done(reply, confirmations)));
             }
         }
         // Comparing the copies will name the rows.

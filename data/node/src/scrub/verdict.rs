@@ -62,7 +62,7 @@ mod tests {
     fn verdict(first: usize, absent: usize, reports: &[(Hash, bool)]) -> Verdict {
         let (voters, learner) = ((first..first + 3).map(seat).collect(), Some(seat(first + 3)));
         let digest =
-            |&(hash, is_checked): &_| Digest { index: 1, hash, is_checked, rows: None, receipt: None };
+            |&(hash, is_checked): &_| Digest { index: 1, hash, is_checked, rows: None, confirmation: None };
         let digests: Vec<_> = reports.iter().map(digest).collect();
         let shape = Shape { voters, learner, ..Shape::default() };
         judge(&shape, (0..).map(seat).zip(&digests), |node| node == seat(absent).node)

@@ -35,12 +35,12 @@ pub struct UnsealedEntry {
     pub action: Action,
 }
 
-/// Seals the entries that follow the index `after`.
-pub fn seal(after: Index, entries: Vec<UnsealedEntry>) -> Vec<Entry> {
-    let seal = |(index, UnsealedEntry { term, action })| {
+/// Gives the entries that follow the index `after` their present form.
+pub fn upgrade(after: Index, entries: Vec<UnsealedEntry>) -> Vec<Entry> {
+    let upgrade = |(index, UnsealedEntry { term, action })| {
         Entry::new(Position { term, index }, action.to_payload().into())
     };
-    (after + 1..).zip(entries).map(seal).collect()
+    (after + 1..).zip(entries).map(upgrade).collect()
 }
 
 /// A copy's term and commit index. Any `entries` replace its log from `first` on. No vote is kept,

@@ -1,4 +1,4 @@
-//! A copy logs only the writes that a router has sealed for it, and gives receipts for its own results.
+//! A copy logs only the writes that a router has sealed for it, and gives confirmations for its own results.
 
 use std::cmp::Ordering;
 
@@ -161,10 +161,10 @@ fn check_tag(work: &Work, changes_data: bool, is_its: impl Fn(&Key) -> bool, env
 }
 
 /// For a client's entry on which this copy has got the leader's result.
-pub fn receipt(work: &Work, reply: &Reply, env: &Env) -> Option<Tag> {
+pub fn confirmation(work: &Work, reply: &Reply, env: &Env) -> Option<Tag> {
     let (ticket, read) = match &work.job {
         Job::Read(read, _, ticket) => (*ticket, Some(read)),
         _ => (work.ticket?, None),
     };
-    Some(env.key_with(work.sender)?.receipt(ticket.session, ticket.number, read, reply))
+    Some(env.key_with(work.sender)?.confirmation(ticket.session, ticket.number, read, reply))
 }

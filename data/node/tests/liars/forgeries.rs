@@ -27,19 +27,20 @@ fn counted(rig: &Rig, ticket: Ticket, former: Option<(u64, u64)>, sum: i64) -> A
 }
 
 impl Rig {
-    /// Has it log and commit the action as its leader's next entry. Returns whether it gives a receipt.
+    /// Has it log and commit the action as its leader's next entry. Returns whether it gives a confirmation.
     pub fn log(&mut self, action: &Action<Written>) -> bool {
-        self.receipt_for(action).is_some()
+        self.confirmation_for(action).is_some()
     }
 
-    pub fn receipt_for(&mut self, action: &Action<Written>) -> Option<Tag> {
+    pub fn confirmation_for(&mut self, action: &Action<Written>) -> Option<Tag> {
         let after = self.copy().last;
         let entry = Entry::new(Position { index: after.index + 1, ..after }, action.to_payload().into());
         let slice =
             Slice { after, entries: vec![entry].into(), commit: after.index + 1, held: 0, oldest: true };
         let mut sent = self.tell(self.shape.voters[1], after.term, [Body::Raft(RaftMessage::Append(slice))]);
         sent.extend(self.turn(|_, _, _| {}));
-        let last = |body| if let Body::Matched(matched) = body { matched.receipts().last() } else { None };
+        let last =
+            |body| if let Body::Matched(matched) = body { matched.confirmations().last() } else { None };
         bodies(sent).into_iter().filter_map(last).find(|(index, _)| *index > after.index).map(|(_, tag)| tag)
     }
 }
@@ -114,7 +115,7 @@ fn an_entry_whose_bytes_are_not_those_that_were_sealed_is_not_logged() {
 }
 
 #[test]
-fn a_copy_stores_its_own_result_and_gives_a_receipt_only_for_a_true_claim() {
+fn a_copy_stores_its_own_result_and_gives_a_confirmation_only_for_a_true_claim() {
     let mut rig = Rig::with_data();
     assert!(rig.log(&Action::Sealed(logged(&rig, TICKET, 1).into())));
     assert!(!rig.log(&Action::Sealed(logged(&rig, Ticket { number: 101, ..TICKET }, 7).into())));
@@ -166,7 +167,7 @@ fn a_write_does_not_run_again_under_a_new_number() {
 
 /// It would find the key absent.
 #[test]
-fn a_copy_gives_no_receipt_for_another_ranges_key() {
+fn a_copy_gives_no_confirmation_for_another_ranges_key() {
     let mut rig = Rig::following(Rig::among(4, 2));
     let get = Command::One(Op::Get { key: rig.shape.span.end.clone().unwrap() });
     let job = Job::Read(get, Fingerprint::of(Some(&Reply::One(Value::Nil)), &[]), TICKET);

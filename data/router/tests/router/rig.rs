@@ -8,7 +8,7 @@ use countersign_memory::MemoryDisk;
 use countersign_router::Router;
 use countersign_types::command::{Command, Op, Reply, Route, Value};
 use countersign_types::machine::TICK_MS;
-use countersign_types::seal::{Key, Receipts, Tag};
+use countersign_types::seal::{Confirmations, Key, Tag};
 use countersign_types::sessions::Ticket;
 use countersign_types::wire::client::{ClientMessage, Outcome, Request, Response, Wanted};
 use countersign_types::wire::health::HealthMessage;
@@ -30,9 +30,9 @@ pub fn get(key: &str) -> Command {
     Command::One(Op::Get { key: Bytes::copy_from_slice(key.as_bytes()) })
 }
 
-/// The rig adds the receipts of all the range's other voters.
+/// The rig adds the confirmations of all the range's other voters.
 pub fn done(reply: Reply) -> Outcome {
-    Outcome::Done(reply, Receipts::new())
+    Outcome::Done(reply, Confirmations::new())
 }
 
 fn secret(index: usize) -> SecretKey {
@@ -159,20 +159,21 @@ impl Rig {
         self.respond_all(from, vec![Response { number, outcome }]);
     }
 
-    pub fn receipt(&self, node: ProcessId, number: u64, reply: &Reply) -> (ProcessId, Tag) {
+    pub fn confirmation(&self, node: ProcessId, number: u64, reply: &Reply) -> (ProcessId, Tag) {
         let (ticket, command) = &self.asked[&number];
         let read = (!command.writes()).then_some(command);
-        (node, self.keys[usize::from(node.0)].receipt(ticket.session, ticket.number, read, reply))
+        (node, self.keys[usize::from(node.0)].confirmation(ticket.session, ticket.number, read, reply))
     }
 
     pub fn respond_all(&mut self, from: ProcessId, mut responses: Vec<Response>) {
         for Response { number, outcome } in &mut responses {
-            if let (Outcome::Done(reply, receipts), Some((_, command))) = (outcome, self.asked.get(number))
-                && receipts.is_empty()
+            if let (Outcome::Done(reply, confirmations), Some((_, command))) =
+                (outcome, self.asked.get(number))
+                && confirmations.is_empty()
             {
                 let map = self.router.chain().map();
                 let others = map.voters(map.route(command.route())).into_iter().filter(|it| it.node != from);
-                receipts.extend(others.map(|it| self.receipt(it.node, *number, reply)));
+                confirmations.extend(others.map(|it| self.confirmation(it.node, *number, reply)));
             }
         }
         self.respond_bare(from, responses);

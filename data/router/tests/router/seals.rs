@@ -19,19 +19,20 @@ fn stranger(rig: &Rig) -> ProcessId {
     (0..NODES).map(ProcessId).find(|node| !rig.voters("a").contains(node)).unwrap()
 }
 
-/// Whether the router takes `ONE` for the reply to a delete, given these followers' receipts for these replies.
-fn believes(receipts: impl Fn(&Rig) -> Vec<(ProcessId, Reply)>) -> bool {
+/// Whether the router takes `ONE` for the reply to a delete, given these followers' confirmations for these replies.
+fn believes(confirmations: impl Fn(&Rig) -> Vec<(ProcessId, Reply)>) -> bool {
     let mut rig = Rig::new();
     rig.submit(delete());
     let (leader, number) = rig.only_request();
-    let receipts = receipts(&rig).into_iter().map(|(node, reply)| rig.receipt(node, number, &reply));
-    let outcome = Outcome::Done(ONE, receipts.collect());
+    let confirmations =
+        confirmations(&rig).into_iter().map(|(node, reply)| rig.confirmation(node, number, &reply));
+    let outcome = Outcome::Done(ONE, confirmations.collect());
     rig.respond_bare(leader, vec![Response { number, outcome }]);
     rig.results() == [(0, Ok(ONE))]
 }
 
 #[test]
-fn a_reply_counts_only_with_another_voters_receipt_for_it() {
+fn a_reply_counts_only_with_another_voters_confirmation_for_it() {
     let voter = |rig: &Rig, at: usize| rig.voters("a")[at];
     assert!(believes(|rig| vec![(voter(rig, 2), ONE)]));
     assert!(believes(|rig| vec![(voter(rig, 1), OK), (voter(rig, 2), ONE)]));
@@ -42,11 +43,11 @@ fn a_reply_counts_only_with_another_voters_receipt_for_it() {
 }
 
 #[test]
-fn a_follower_whose_receipt_does_not_fit_is_left_out_of_the_next_attempt() {
+fn a_follower_whose_confirmation_does_not_fit_is_left_out_of_the_next_attempt() {
     let mut rig = Rig::new();
     rig.submit(delete());
     let ([leader, second, _], (_, number)) = (rig.voters("a"), rig.only_request());
-    let spoiled = rig.receipt(second, number, &OK);
+    let spoiled = rig.confirmation(second, number, &OK);
     rig.respond(leader, number, Outcome::Done(ONE, [spoiled][..].into()));
     let [batch] = &rig.sent()[..] else { panic!("it asks again") };
     assert_eq!((batch.to, batch.requests[0].wanted), (leader, Wanted::AgreedWithout(second)));

@@ -74,9 +74,9 @@ impl<'a> Logged<'a> {
 
 #[derive(Clone)]
 pub struct Log {
-    /// The first `sealed` are this clone's.
+    /// The first `closed` are this clone's.
     chunks: Arc<[OnceLock<ByteView>]>,
-    sealed: usize,
+    closed: usize,
     open: Vec<u8>,
     /// The hashes and offsets of the open chunk's rows that have no slot yet.
     unfiled: Vec<(u64, usize)>,
@@ -98,8 +98,8 @@ impl Default for Log {
 
 impl Log {
     fn for_keys(count: usize) -> Self {
-        let (chunks, sealed, open, unfiled, used_slots, order, bytes, keys) = Default::default();
-        Self { slots: empty_slots(2 * count), chunks, sealed, open, unfiled, used_slots, order, bytes, keys }
+        let (chunks, closed, open, unfiled, used_slots, order, bytes, keys) = Default::default();
+        Self { slots: empty_slots(2 * count), chunks, closed, open, unfiled, used_slots, order, bytes, keys }
     }
 
     /// An empty log, whose table need not grow until it has more keys than this one.
@@ -150,7 +150,7 @@ impl Log {
             let (row, (slot, held)) = (Logged::at(&self.open, offset), find(slots, hash));
             let has_value = if row.space == Space::Data && row.value.is_some() { HAS_VALUE } else { 0 };
             slot.store(
-                hash >> TAG_SHIFT << TAG_SHIFT | has_value | u64::from(Place::new(self.sealed, offset).0),
+                hash >> TAG_SHIFT << TAG_SHIFT | has_value | u64::from(Place::new(self.closed, offset).0),
                 Relaxed,
             );
             self.keys = self.keys + has_value / HAS_VALUE - (held & HAS_VALUE) / HAS_VALUE;
@@ -158,28 +158,28 @@ impl Log {
             self.open[offset..][..4].copy_from_slice(&(held as u32).to_le_bytes());
         }
         if self.open.len() >= CHUNK_BYTES {
-            if self.sealed == self.chunks.len() {
-                let more = iter::repeat_n(OnceLock::new(), self.sealed + 1);
+            if self.closed == self.chunks.len() {
+                let more = iter::repeat_n(OnceLock::new(), self.closed + 1);
                 self.chunks = self.chunks.iter().cloned().chain(more).collect();
             }
-            self.chunks[self.sealed].get_or_init(|| ByteView::new(&self.open));
-            self.sealed += 1;
+            self.chunks[self.closed].get_or_init(|| ByteView::new(&self.open));
+            self.closed += 1;
             self.open.clear();
             self.open.shrink_to(2 * CHUNK_BYTES);
         }
     }
 
-    /// The number of those that are sealed. The open one comes next.
+    /// The number of those that are closed. The open one comes next.
     pub fn chunks(&self) -> usize {
-        self.sealed
+        self.closed
     }
 
-    fn sealed_chunk(&self, number: usize) -> Option<&ByteView> {
-        self.chunks[..self.sealed].get(number)?.get()
+    fn closed_chunk(&self, number: usize) -> Option<&ByteView> {
+        self.chunks[..self.closed].get(number)?.get()
     }
 
     fn chunk(&self, number: usize) -> &[u8] {
-        self.sealed_chunk(number).map_or(&self.open, |chunk| chunk)
+        self.closed_chunk(number).map_or(&self.open, |chunk| chunk)
     }
 
     pub fn row(&self, place: Place) -> Logged<'_> {
@@ -204,7 +204,7 @@ impl Log {
     pub fn entry(&self, place: Place) -> (Entry, Stamp) {
         let ((chunk, offset), row) = (place.split(), self.row(place));
         let end = offset + row.length();
-        let value = row.value.map(|value| match self.sealed_chunk(chunk) {
+        let value = row.value.map(|value| match self.closed_chunk(chunk) {
             Some(chunk) => chunk.slice(end - value.len()..end),
             None => ByteView::new(value),
         });
@@ -215,7 +215,7 @@ impl Log {
     pub fn get(&self, key: Key<'_>) -> Option<Place> {
         let mut at = find(&self.slots, key.hash).1 as u32;
         // Only a clone finds a row that is later than its own.
-        if at >= Place::new(self.sealed, self.open.len()).0 {
+        if at >= Place::new(self.closed, self.open.len()).0 {
             let span = Span { start: Bytes::copy_from_slice(key.bytes), end: Some(successor(key.bytes)) };
             return self.scan((key.space, &span, false), true).expect("it may wait").next();
         }

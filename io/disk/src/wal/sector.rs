@@ -34,7 +34,7 @@ pub enum Contents<'a> {
     Damaged,
 }
 
-/// Adds to a sector that holds `used` bytes, and seals it.
+/// Adds to a sector that holds `used` bytes, and sets its checksum.
 pub fn extend(sector: &mut Sector, place: Place, synced: usize, used: usize, bytes: &[u8]) {
     let end = HEADER_BYTES + used + bytes.len();
     sector[HEADER_BYTES + used..end].copy_from_slice(bytes);

@@ -10,7 +10,7 @@ use countersign_types::sessions::Sessions;
 use countersign_types::wire::client::{ClientMessage, Outcome, Response};
 use countersign_types::wire::image::{ImageNote, Manifest, Offer};
 use countersign_types::wire::raft::{Position, RaftMessage, Slice};
-use countersign_types::wire::replica::{Body, Matched, Note, ReplicaMessage, spell_receipt};
+use countersign_types::wire::replica::{Body, Matched, Note, ReplicaMessage, spell_confirmation};
 use countersign_types::wire::write::{Sealed, push_tag};
 use countersign_types::{Bytes, Hash, Message, Peer, ProcessId, RangeId, Role, Span, codec};
 use rand::RngExt;
@@ -35,7 +35,7 @@ enum Lie {
     /// It says that it has forgotten a write that it has run.
     Renumbering,
     FalseAnswer,
-    /// It spoils its receipts, opinions and digests.
+    /// It spoils its confirmations, opinions and digests.
     FalseWitness,
     FalseData,
     /// Followers are told that they need an image or have diverged, and are given false offers and pieces.
@@ -216,9 +216,9 @@ impl World<'_> {
                 self.change_sessions(liar, |sessions| sessions.forget(&sessions.ceilings()));
                 Outcome::Forgotten(number)
             }
-            Outcome::Done(reply, mut receipts) if self.tells(Lie::FalseAnswer, "lie: false answer") => {
-                receipts.retain(|_| self.random.random());
-                Outcome::Done(falsified(reply), receipts)
+            Outcome::Done(reply, mut confirmations) if self.tells(Lie::FalseAnswer, "lie: false answer") => {
+                confirmations.retain(|_| self.random.random());
+                Outcome::Done(falsified(reply), confirmations)
             }
             Outcome::Claim(reply, basis) if self.tells(Lie::FalseAnswer, "lie: false answer") => {
                 let reply = falsified(reply);
@@ -273,12 +273,16 @@ impl World<'_> {
                 vec![Body::Image(ImageNote::Offer { nonce, commit, offer })]
             }
             Body::Matched(matched) if self.tells(Lie::FalseWitness, "lie: false witness") => {
-                let mut receipts = Vec::new();
-                for (index, mut tag) in matched.receipts() {
+                let mut confirmations = Vec::new();
+                for (index, mut tag) in matched.confirmations() {
                     tag.0[0] ^= 1;
-                    receipts.extend(spell_receipt(index, tag));
+                    confirmations.extend(spell_confirmation(index, tag));
                 }
-                vec![Body::Matched(Matched { unchecked_through: 0, receipts: receipts.into(), ..matched })]
+                vec![Body::Matched(Matched {
+                    unchecked_through: 0,
+                    confirmations: confirmations.into(),
+                    ..matched
+                })]
             }
             Body::Digest(mut digest) if self.tells(Lie::FalseWitness, "lie: false witness") => {
                 (digest.hash, digest.is_checked) = (Hash(self.random.random()), true);

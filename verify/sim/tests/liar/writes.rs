@@ -13,7 +13,7 @@ const FORGED: usize = 2;
 enum Guard {
     WritesAreSealed,
     TheSealCoversTheFloor,
-    AnswersNeedReceipts,
+    AnswersNeedConfirmations,
     FollowersRunNothingForgotten,
     TheFormerNumberIsForgotten,
     TheFloorWaitsForBothNumbers,
@@ -52,7 +52,7 @@ struct State {
     floor: u8,
     forgot_below: u8,
     replies: BTreeMap<u8, u8>,
-    receipts: BTreeSet<(u8, u8)>,
+    confirmations: BTreeSet<(u8, u8)>,
 }
 
 impl State {
@@ -103,7 +103,7 @@ impl Writes {
             state.first_replies[write].get_or_insert(sum);
             state.replies.insert(number, sum);
         }
-        state.receipts.insert((number, state.replies[&number]));
+        state.confirmations.insert((number, state.replies[&number]));
         state.raise_floor(floor);
     }
 }
@@ -124,7 +124,9 @@ impl Protocol for Writes {
             steps.add("it sends one again", |state| self.send(state, write));
             steps.add("it gives one up", |state| state.is_settled[write] = true);
             for reply in 1..=2 {
-                if state.receipts.contains(&(number, reply)) || !self.has(Guard::AnswersNeedReceipts) {
+                if state.confirmations.contains(&(number, reply))
+                    || !self.has(Guard::AnswersNeedConfirmations)
+                {
                     steps.add("it answers", |it| {
                         (it.is_settled[write], it.answers[write]) = (true, Some(reply))
                     });
@@ -188,7 +190,7 @@ fn each_guard_of_writes_is_needed() {
     for (guard, property) in [
         (WritesAreSealed, NONE_FORGED),
         (TheSealCoversTheFloor, NONE_TWICE),
-        (AnswersNeedReceipts, TRUE_ANSWERS),
+        (AnswersNeedConfirmations, TRUE_ANSWERS),
         (FollowersRunNothingForgotten, NONE_TWICE),
         (TheFormerNumberIsForgotten, NONE_TWICE),
         (TheFloorWaitsForBothNumbers, NONE_TWICE),

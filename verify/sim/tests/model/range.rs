@@ -292,7 +292,7 @@ impl<const N: usize> State<N> {
                             hash: hash(finding),
                             is_checked: true,
                             rows: None,
-                            receipt: None,
+                            confirmation: None,
                         },
                     )
                 };

@@ -32,7 +32,7 @@ impl Address {
 }
 
 /// Appends a block to `out`, and returns whether it was compressed.
-pub fn seal(contents: &[u8], address: Address, may_compress: bool, out: &mut Vec<u8>) -> bool {
+pub fn pack(contents: &[u8], address: Address, may_compress: bool, out: &mut Vec<u8>) -> bool {
     let packed = may_compress.then(|| lz4_flex::block::compress(contents));
     let packed = packed.filter(|packed| packed.len() < contents.len() - contents.len() / SAVED_PART_MIN);
     let (stored, unpacked_bytes) = packed.as_ref().map_or((contents, 0), |packed| (packed, contents.len()));
@@ -47,7 +47,7 @@ pub fn seal(contents: &[u8], address: Address, may_compress: bool, out: &mut Vec
 }
 
 /// Verifies the block at `start` of `bytes`. Returns its contents, and the bytes that it took.
-pub fn unseal(bytes: &ByteView, start: usize, address: Address) -> io::Result<(ByteView, usize)> {
+pub fn unpack(bytes: &ByteView, start: usize, address: Address) -> io::Result<(ByteView, usize)> {
     let broken = || damaged(format!("the block at {} fails its checksum", address.offset));
     let header = bytes.get(start..start + HEADER_BYTES).ok_or_else(broken)?;
     let [_, length, unpacked_bytes] =

@@ -31,7 +31,7 @@ impl Output {
     /// Returns whether it was compressed.
     pub fn add(&mut self, contents: &[u8], may_compress: bool) -> bool {
         let address = Address { table: self.table, offset: self.end() };
-        block::seal(contents, address, may_compress, &mut self.unwritten)
+        block::pack(contents, address, may_compress, &mut self.unwritten)
     }
 
     /// Whole, aligned pieces let the kernel use large pages, which saves a third of its time.

@@ -14,7 +14,7 @@ use quick_cache::sync::Cache;
 use serde::de::DeserializeOwned;
 
 use super::super::merge::Source;
-use super::block::{Address, Cursor, unseal};
+use super::block::{Address, Cursor, unpack};
 use super::index::{Index, Section};
 use super::warmth::{Warmth, read_once};
 use super::{Entry, Facts, Tables, file_name, filter};
@@ -142,7 +142,7 @@ impl<'a> Reading<'a> {
 
     fn block(self, range: Range<u32>) -> io::Result<ByteView> {
         let address = Address { table: self.id, offset: range.start };
-        Ok(unseal(&self.read(range)?, 0, address)?.0)
+        Ok(unpack(&self.read(range)?, 0, address)?.0)
     }
 
     pub fn index<Place: DeserializeOwned>(self, range: Range<u32>) -> io::Result<Index<Place>> {
@@ -227,7 +227,7 @@ impl<'a> Reading<'a> {
                 Some(file) => file,
                 None => file.insert(self.whole_file()?),
             };
-            let (contents, bytes) = unseal(file, at, Address { table: self.id, offset: at as u32 })?;
+            let (contents, bytes) = unpack(file, at, Address { table: self.id, offset: at as u32 })?;
             let rows = decode(contents, &Span::default())?;
             (at, rows_left) = (at + bytes, rows_left.saturating_sub(rows.len() as u64));
             Ok(Some(rows))
@@ -242,7 +242,7 @@ impl<'a> Reading<'a> {
     pub fn verify(self) -> io::Result<()> {
         let (file, mut at) = (self.whole_file()?, 0);
         while at < file.len() {
-            at += unseal(&file, at, Address { table: self.id, offset: at as u32 })?.1;
+            at += unpack(&file, at, Address { table: self.id, offset: at as u32 })?.1;
         }
         Ok(())
     }
@@ -307,7 +307,7 @@ impl Scan<'_> {
             is_alone = self.unread.len() == 1;
         }
         let Some((offset, block)) = self.unread.pop() else { return Ok(None) };
-        let (contents, _) = unseal(&block, 0, Address { table: id, offset })?;
+        let (contents, _) = unpack(&block, 0, Address { table: id, offset })?;
         // One of several would keep the others alive, and belongs to a long listing.
         if is_alone && tables.fills_cache {
             tables.caches.rows.insert((id, offset), Cached::Plain(contents.clone()));
