@@ -41,7 +41,7 @@ pub const MAP_WITHIN: Duration = Duration::from_secs(120);
 /// For other approvers to confirm what one has shown, or for that one to prove it.
 pub const CONFIRM_WITHIN: Duration = Duration::from_secs(1);
 /// An approver serves one snapshot for ten seconds, in which even a flood of moves makes fewer blocks than this.
-pub const MAX_SNAPSHOT_LAG: Height = 4_096;
+pub const MAX_CHECKPOINT_LAG: Height = 4_096;
 /// The milliseconds for which one approver may keep a command waiting once the others have finished.
 pub const STRAGGLING_MS: Rate = Rate { per_s: 200, burst: 1_500 };
 /// Each approver has a question or two open at a time, so only a flood sends more than this meanwhile.

@@ -7,7 +7,9 @@ use std::time::Duration;
 use anyhow::Result;
 use countersign_chain::Ledger;
 use countersign_rules::{Entry, Testimony};
-use countersign_types::block::{Block, Certificate, Head, Header, Phase, Seal, SealedBlock, Vote, Warrant};
+use countersign_types::block::{
+    Block, Certificate, CertifiedBlock, CertifiedHeader, Head, Header, Phase, Vote, Warrant,
+};
 use countersign_types::order::{Cause, Order, Shape, Task};
 use countersign_types::wire::chain::ChainMessage;
 use countersign_types::{Hash, Height, Millis, ProcessId, Signed, codec};
@@ -35,12 +37,12 @@ pub fn log_time(ledger: &Ledger) -> Millis {
 }
 
 /// The message that offers a block as its sender's newest.
-pub fn offer(block: &Arc<SealedBlock>) -> ChainMessage {
+pub fn offer(block: &Arc<CertifiedBlock>) -> ChainMessage {
     ChainMessage::Blocks { blocks: vec![block.clone()], head: head_of(block) }
 }
 
-pub fn head_of(block: &SealedBlock) -> Head {
-    block.seal.header.head()
+pub fn head_of(block: &CertifiedBlock) -> Head {
+    block.certified.header.head()
 }
 
 impl Rig<'_> {
@@ -57,11 +59,15 @@ impl Rig<'_> {
     }
 
     /// The certificate is valid only if the signers are three approvers or more.
-    pub fn seal(&self, Block { header, entries }: Block, signers: &[ProcessId]) -> Result<Arc<SealedBlock>> {
+    pub fn certify(
+        &self,
+        Block { header, entries }: Block,
+        signers: &[ProcessId],
+    ) -> Result<Arc<CertifiedBlock>> {
         let votes = self.votes(&header, Phase::Precommit, signers)?;
         let signatures = votes.into_iter().map(|vote| (vote.signer, vote.signature)).collect();
-        let seal = Seal { header, certificate: Certificate { round: 0, signatures } };
-        Ok(Arc::new(SealedBlock { seal, entries }))
+        let certified = CertifiedHeader { header, certificate: Certificate { round: 0, signatures } };
+        Ok(Arc::new(CertifiedBlock { certified, entries }))
     }
 
     /// An approver's word that these nodes are silent, and that the coordinator is idle if `idle`.
@@ -124,7 +130,7 @@ impl Rig<'_> {
 
     pub fn warrant(&mut self, order: Order, signers: &[ProcessId]) -> Result<Warrant> {
         let block = self.block_ordering(&order)?;
-        let Seal { header, certificate } = self.seal(block, signers)?.seal.clone();
+        let CertifiedHeader { header, certificate } = self.certify(block, signers)?.certified.clone();
         Ok(Warrant { order, header, certificate, position: 0, path: Vec::new() })
     }
 }

@@ -125,7 +125,7 @@ impl<'a> Rig<'a> {
     /// Whether the head belongs to the log that the drill follows. `None` if that is not known yet.
     pub fn is_on_chain(&self, head: Head) -> Option<bool> {
         let Some(index) = (head.height as usize).checked_sub(1) else { return Some(true) };
-        Some(self.view.history.get(index)?.block.seal.header.head() == head)
+        Some(self.view.history.get(index)?.block.certified.header.head() == head)
     }
 
     pub fn dead_after(&self) -> Duration {

@@ -10,7 +10,7 @@ use anyhow::{Context, Result};
 use countersign_chain::{Ledger, Replayed};
 use countersign_coordinator::Planner;
 use countersign_credentials::CharterFile;
-use countersign_types::block::{Head, SealedBlock};
+use countersign_types::block::{CertifiedBlock, Head};
 use countersign_types::wire::control::{Answer, ControlMessage, Question};
 use countersign_types::wire::health::HealthMessage;
 use countersign_types::{Charter, ClusterId, Identity, Message, ProcessId, Role};
@@ -130,9 +130,9 @@ impl View {
     }
 
     /// Blocks that are old, or from the other branch of a fork, are passed over.
-    fn extend(&mut self, from: ProcessId, blocks: Vec<Arc<SealedBlock>>, head: Head) {
+    fn extend(&mut self, from: ProcessId, blocks: Vec<Arc<CertifiedBlock>>, head: Head) {
         let before = self.ledger.head().height;
-        for block in blocks.into_iter().filter(|block| block.seal.header.height > before) {
+        for block in blocks.into_iter().filter(|block| block.certified.header.height > before) {
             let Ok(replayed) = self.ledger.extend(block) else { break };
             self.planner.backlog.note(&replayed.applied.touched);
             self.history.push(replayed);

@@ -94,22 +94,22 @@ pub struct Certificate {
 
 /// A header with its certificate. It proves nothing until the certificate has been checked.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Seal {
+pub struct CertifiedHeader {
     pub header: Header,
     pub certificate: Certificate,
 }
 
 /// A block as the log stores and serves it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct SealedBlock {
-    pub seal: Seal,
+pub struct CertifiedBlock {
+    pub certified: CertifiedHeader,
     pub entries: Vec<Bytes>,
 }
 
-/// Two seals that cannot belong to one chain: they differ at one height, or the second is one higher and
+/// Two certified headers that cannot belong to one chain: they differ at one height, or the second is one higher and
 /// names another parent.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Fork(pub Seal, pub Seal);
+pub struct Fork(pub CertifiedHeader, pub CertifiedHeader);
 
 /// The operators' way out of a fork or a lost quorum: the log goes on from `parent`, under the approvers of
 /// `charter`. Whatever earlier approvers certified beyond `parent` is void.

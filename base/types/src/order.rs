@@ -32,7 +32,7 @@ pub struct Shape {
     /// Never beside a learner.
     pub joint: Option<Joint>,
     /// It answers nothing, since the range below may have taken over its keys.
-    pub is_sealed: bool,
+    pub is_frozen: bool,
 }
 
 /// Raft's joint consensus, while both ends of a move are voters. A quorum is a majority of the voters before the
@@ -55,12 +55,12 @@ enum Midway {
     No,
     Learner(Seat),
     Joint(Joint),
-    Sealed,
+    Frozen,
 }
 
 impl From<Shape> for StoredShape {
-    fn from(Shape { range, version, span, voters, learner, joint, is_sealed }: Shape) -> Self {
-        let otherwise = if is_sealed { Midway::Sealed } else { Midway::No };
+    fn from(Shape { range, version, span, voters, learner, joint, is_frozen }: Shape) -> Self {
+        let otherwise = if is_frozen { Midway::Frozen } else { Midway::No };
         let midway = learner.map(Midway::Learner).or(joint.map(Midway::Joint)).unwrap_or(otherwise);
         Self(range, version, span, voters, midway)
     }
@@ -69,11 +69,11 @@ impl From<Shape> for StoredShape {
 impl From<StoredShape> for Shape {
     fn from(StoredShape(range, version, span, voters, midway): StoredShape) -> Self {
         let (learner, joint) = match midway {
-            Midway::No | Midway::Sealed => (None, None),
+            Midway::No | Midway::Frozen => (None, None),
             Midway::Learner(seat) => (Some(seat), None),
             Midway::Joint(joint) => (None, Some(joint)),
         };
-        Self { range, version, span, voters, learner, joint, is_sealed: matches!(midway, Midway::Sealed) }
+        Self { range, version, span, voters, learner, joint, is_frozen: matches!(midway, Midway::Frozen) }
     }
 }
 
@@ -150,7 +150,7 @@ pub enum Task {
     /// The keys from `at` up become the range `child`, with the same seats.
     Split { at: Bytes, child: RangeId },
     /// The upper range's part in a merge: to stand still until the `lower` one has decided.
-    Seal { lower: Partner },
+    Freeze { lower: Partner },
     /// The lower range's part: to take over the keys of the `upper` one, which reach to `end`.
     Absorb { upper: Partner, end: Option<Bytes> },
 }
@@ -165,7 +165,7 @@ pub struct Partner {
 impl Order {
     pub fn partner(&self) -> Option<Partner> {
         match self.task {
-            Task::Seal { lower: partner } | Task::Absorb { upper: partner, .. } => Some(partner),
+            Task::Freeze { lower: partner } | Task::Absorb { upper: partner, .. } => Some(partner),
             Task::Move { .. } | Task::Split { .. } => None,
         }
     }
@@ -199,7 +199,7 @@ pub enum Step {
     Join {
         leaving: Seat,
     },
-    Seal,
+    Freeze,
     Absorb,
 }
 

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::block::{Fork, Seal, Vote};
+use crate::block::{CertifiedHeader, Fork, Vote};
 use crate::order::{Change, Shape};
 use crate::{Bytes, Millis, ProcessId, RangeId, Signable, Signed};
 
@@ -42,7 +42,7 @@ pub enum Kind {
     FalseDeath,
     /// The coordinator left due work undone, and lost its turn.
     CoordinatorIdle,
-    /// A block or snapshot without a valid certificate.
+    /// A block or checkpoint without a valid certificate.
     UncertifiedChain,
     /// Two certified blocks conflict.
     Fork,
@@ -157,8 +157,8 @@ pub enum Evidence {
     },
     /// The culprit's signed batch, encoded.
     Batch(Bytes),
-    /// A seal that is not valid, or a valid one on a block that is not.
-    Seal(Box<Seal>),
+    /// A certified header that is not valid, or a valid one on a block that is not.
+    Header(Box<CertifiedHeader>),
     Fork(Box<Fork>),
     Votes(Box<[Signed<Vote>; 2]>),
 }

@@ -60,7 +60,7 @@ fn main() {
     time_replay(&mut cluster);
 }
 
-/// Prints what the same log, and the snapshot at its end, cost a chain client.
+/// Prints what the same log, and the checkpoint at its end, cost a chain client.
 fn time_replay(cluster: &mut Cluster) {
     let mut ledger =
         timed("the map at genesis", || Ledger::genesis(&cluster.genesis).expect("a valid genesis"));
@@ -86,9 +86,10 @@ fn time_replay(cluster: &mut Cluster) {
     let [median, p90, worst] = [50, 90, 100].map(|percent| pauses[(pauses.len() - 1) * percent / 100]);
     println!("replaying a block: median {median:.1?}, p90 {p90:.1?}, worst {worst:.1?}");
 
-    let snapshot = timed("encoding a snapshot", || ledger.snapshot().expect("a log beyond the genesis"));
-    let what = format!("checking and opening its {} bytes", snapshot.len());
-    timed(&what, || Ledger::from_snapshot(ledger.lineage(), &snapshot).expect("a valid snapshot"));
+    let checkpoint =
+        timed("encoding a checkpoint", || ledger.checkpoint().expect("a log beyond the genesis"));
+    let what = format!("checking and opening its {} bytes", checkpoint.len());
+    timed(&what, || Ledger::from_checkpoint(ledger.lineage(), &checkpoint).expect("a valid checkpoint"));
 }
 
 fn timed<T>(what: &str, work: impl FnOnce() -> T) -> T {

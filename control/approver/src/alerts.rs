@@ -68,7 +68,9 @@ pub struct Alerts {
 /// The block that the notice calls illegal.
 fn impugned(notice: &Signed<Notice>) -> Option<Head> {
     match &notice.value.report {
-        Report { kind: Kind::InvalidBlock, evidence: Evidence::Seal(seal), .. } => Some(seal.header.head()),
+        Report { kind: Kind::InvalidBlock, evidence: Evidence::Header(certified), .. } => {
+            Some(certified.header.head())
+        }
         _ => None,
     }
 }
@@ -272,7 +274,7 @@ impl Alerts {
     ) {
         // A notice can call a block illegal before this approver has had the chance to replay it.
         let is_refuted =
-            |group: &Group| impugned(&group.shown).is_some_and(|head| head == block.seal.header.head());
+            |group: &Group| impugned(&group.shown).is_some_and(|head| head == block.certified.header.head());
         if self.groups.values().any(is_refuted) {
             self.groups.change().retain(|_, group| !is_refuted(group));
         }
@@ -280,7 +282,7 @@ impl Alerts {
             if let Entry::Amendment(Endorsed { value: charter, .. })
             | Entry::Epoch(Endorsed { value: Epoch { charter, .. }, .. }) = entry
             {
-                self.note_charter(block.seal.header.time_ms, charter, chain.ledger().lineage());
+                self.note_charter(block.certified.header.time_ms, charter, chain.ledger().lineage());
             }
             if let Entry::Report(encoded) = entry
                 && let Ok(notice) = codec::decode(encoded)

@@ -28,7 +28,7 @@ use crate::routers::RouterReports;
 use crate::starts::Starts;
 use crate::statements::Senders;
 use crate::status::{Progress, View};
-use crate::testimony::Witness;
+use crate::testimony::Testifier;
 use crate::voting::{Context, Voting};
 use crate::watch::Watch;
 use crate::{destinations, intake, outcomes};
@@ -45,7 +45,7 @@ pub struct Approver {
     decisions: Decisions,
     watch: Watch,
     starts: Starts,
-    witness: Witness,
+    testifier: Testifier,
     neglect: Neglect,
     draw: Draw,
     overfill: Overfill,
@@ -73,7 +73,7 @@ impl Approver {
             senders: Senders::default(),
             decisions: Decisions::default(),
             watch: Watch::open(chain.identity().id, chain.files()),
-            witness: Witness::default(),
+            testifier: Testifier::default(),
             neglect: Neglect::default(),
             draw: Draw::default(),
             overfill: Overfill::default(),
@@ -289,7 +289,7 @@ impl Approver {
             let has_turned = events.iter().any(|event| matches!(event, Event::Turned { .. }));
             for guilty in self.batches.note_block(now, replayed, chain) {
                 if !has_turned && chain.is_fresh(now) {
-                    self.witness.convict(guilty, chain.map());
+                    self.testifier.convict(guilty, chain.map());
                 }
             }
             if let Some(report) =
@@ -298,7 +298,7 @@ impl Approver {
                 chain.report(now, report);
             }
             for event in events {
-                let has_convicted = |coordinator| self.witness.has_convicted(coordinator, chain.map());
+                let has_convicted = |coordinator| self.testifier.has_convicted(coordinator, chain.map());
                 if let Some(report) = outcomes::of_event(event, chain.charter(), has_convicted) {
                     chain.report(now, report);
                 }
@@ -312,14 +312,14 @@ impl Approver {
         self.progress.sample(now, chain.map(), &self.watch);
         self.pool.expire(now.steady_ms);
         for guilty in self.batches.review(now, chain) {
-            self.witness.convict(guilty, chain.map());
+            self.testifier.convict(guilty, chain.map());
         }
         if let Some(report) = self.clock.report_if_ahead(now, me) {
             chain.report(now, report);
         }
         if self.voting.is_seated() && !chain.forked() {
             let (time_ms, is_idle) = (self.clock.estimate(now), self.neglect.is_overdue(chain.map()));
-            let testimony = self.witness.testify(now, time_ms, is_idle, &self.watch, chain, out);
+            let testimony = self.testifier.testify(now, time_ms, is_idle, &self.watch, chain, out);
             for entry in testimony.into_iter().chain(self.draw.share_if_due(now, chain, out)) {
                 self.pool.add(now.steady_ms, me, entry);
             }

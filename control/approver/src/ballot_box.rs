@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use countersign_rules::bounds::APPROVERS;
-use countersign_types::block::{Block, Certificate, Phase, QUORUM, Seal, SealedBlock, Vote};
+use countersign_types::block::{Block, Certificate, CertifiedBlock, CertifiedHeader, Phase, QUORUM, Vote};
 use countersign_types::report::Kind;
 use countersign_types::{Charter, Hash, Height, Identity, ProcessId, PublicKey, Role, Signed};
 use serde::{Deserialize, Serialize};
@@ -199,7 +199,7 @@ impl BallotBox {
     }
 
     /// The decided block, if it is held, and the votes that certify it.
-    pub fn decided(&self) -> Option<(SealedBlock, Vec<Signed<Vote>>)> {
+    pub fn decided(&self) -> Option<(CertifiedBlock, Vec<Signed<Vote>>)> {
         let (round, hash) = self.consensus.decision()?;
         let Block { header, entries } = Block::clone(self.blocks.get(&hash)?);
         let certifies = |ballot: &Ballot<Hash>| {
@@ -209,7 +209,10 @@ impl BallotBox {
         let votes: Vec<_> = votes.take(QUORUM).collect();
         let signatures = votes.iter().map(|vote| (vote.signer, vote.signature)).collect();
         Some((
-            SealedBlock { seal: Seal { header, certificate: Certificate { round, signatures } }, entries },
+            CertifiedBlock {
+                certified: CertifiedHeader { header, certificate: Certificate { round, signatures } },
+                entries,
+            },
             votes,
         ))
     }

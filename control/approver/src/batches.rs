@@ -109,7 +109,7 @@ impl Batches {
         Self { opened_at, ..Self::default() }
     }
 
-    /// A snapshot has skipped the blocks up to this one.
+    /// A checkpoint has skipped the blocks up to this one.
     pub fn note_skipped(&mut self, height: Height) {
         self.opened_at = self.opened_at.max(height);
     }
@@ -218,7 +218,7 @@ impl Batches {
         let mut guilty = Vec::new();
         for (batch, verdict) in batches.zip(&replayed.applied.verdicts) {
             let (number, signature, height) =
-                (batch.value.number, batch.signature, replayed.block.seal.header.height);
+                (batch.value.number, batch.signature, replayed.block.certified.header.height);
             let waiting = self.waiting.entry(batch.signer).or_default();
             let has_come = waiting.extract_if(.., |waiting| waiting.signature == signature).count() > 0;
             let latest = self.logged.entry(batch.signer).or_default();

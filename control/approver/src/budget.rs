@@ -179,7 +179,7 @@ impl Budget {
     /// Charges for the blocks that have led to this map.
     pub fn charge(&mut self, blocks: &[Replayed], map: &Map) {
         for Replayed { block, entries, applied } in blocks {
-            let (time_ms, mut verdicts) = (block.seal.header.time_ms, applied.verdicts.iter());
+            let (time_ms, mut verdicts) = (block.certified.header.time_ms, applied.verdicts.iter());
             // A liar's own turns are not held to this account, and must not run up a debt in it.
             if entries.is_empty() && self.allows_empty_block(time_ms) {
                 self.debit(time_ms, Account::EmptyBlocks, 0);

@@ -42,7 +42,7 @@ impl Decisions {
     pub fn note_block(&mut self, Replayed { block, .. }: &Replayed) {
         for encoded in block.entries.iter().filter(|encoded| is_decision(encoded)) {
             self.0.truncate(REMEMBERED_DECISIONS - 1);
-            let Header { height, time_ms, .. } = block.seal.header;
+            let Header { height, time_ms, .. } = block.certified.header;
             self.0.push_front((Hash::of("decision", &encoded[..]), height, time_ms));
         }
     }

@@ -84,7 +84,7 @@ fn work_us(message: &Message, map: &Map) -> Option<u64> {
         Message::Chain(message) => match message {
             ChainMessage::Poll { .. } | ChainMessage::Fresh { .. } => return None,
             ChainMessage::Notices(notices) => signatures(4 * notices.len()) + reading(codec::size(notices)),
-            ChainMessage::FetchSnapshot { .. } | ChainMessage::FetchCheckpoint { .. } => 2_000,
+            ChainMessage::FetchMap { .. } | ChainMessage::FetchCheckpoint { .. } => 2_000,
             _ => signatures(6),
         },
         _ => return None,

@@ -329,7 +329,7 @@ impl View<'_> {
         let name = |node| map.charter().name(node).to_owned();
         let moving_to = map.order(shape.range).and_then(|order| match order.task {
             Task::Move { add, .. } => add.map(|seat| name(seat.node)),
-            Task::Split { .. } | Task::Seal { .. } | Task::Absorb { .. } => None,
+            Task::Split { .. } | Task::Freeze { .. } | Task::Absorb { .. } => None,
         });
         let leader = shape.succession().find(|&node| copies.is_ready(node, shape.range)).map(name);
         let voters = shape.voters.iter().map(|seat| name(seat.node)).collect();

@@ -9,14 +9,14 @@ use crate::limits::RESEND_MS;
 use crate::watch::Watch;
 
 #[derive(Default)]
-pub struct Witness {
+pub struct Testifier {
     /// The last testimony signed, and when.
     last: Option<(Testimony, Millis)>,
     /// A coordinator whose guilt no verdict in the log shows, and the term that it then had.
     convicted: Option<(ProcessId, u32)>,
 }
 
-impl Witness {
+impl Testifier {
     /// The log ends a term by itself only for guilt that it can see. For the rest, it takes this testimony.
     pub fn convict(&mut self, coordinator: ProcessId, map: &Map) {
         if coordinator == map.coordinator() {

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use countersign_rules::{CharterError, Entry};
-use countersign_types::block::{Certificate, QUORUM, Seal, SealedBlock};
+use countersign_types::block::{Certificate, CertifiedBlock, CertifiedHeader, QUORUM};
 use countersign_types::{Genesis, Height, ProcessId};
 
 use crate::{Ledger, Rejection, Replayed};
@@ -29,14 +29,14 @@ pub struct Auditor {
 
 /// A block on its way into an [`Auditor`].
 pub struct Prepared {
-    block: Arc<SealedBlock>,
+    block: Arc<CertifiedBlock>,
     is_authentic: bool,
     /// Other approvers' certificates for it, unchecked.
     others: Vec<Certificate>,
 }
 
-impl From<Arc<SealedBlock>> for Prepared {
-    fn from(block: Arc<SealedBlock>) -> Self {
+impl From<Arc<CertifiedBlock>> for Prepared {
+    fn from(block: Arc<CertifiedBlock>) -> Self {
         Self { block, is_authentic: false, others: Vec::new() }
     }
 }
@@ -44,8 +44,9 @@ impl From<Arc<SealedBlock>> for Prepared {
 impl Prepared {
     /// Any three signatures certify a block, and each approver keeps the first three that it had. So only all their
     /// copies together give one answer to who signed.
-    pub fn add_copy(&mut self, copy: &Seal) {
-        if copy.header == self.block.seal.header && copy.certificate != self.block.seal.certificate {
+    pub fn add_copy(&mut self, copy: &CertifiedHeader) {
+        if copy.header == self.block.certified.header && copy.certificate != self.block.certified.certificate
+        {
             self.others.push(copy.certificate.clone());
         }
     }
@@ -69,7 +70,7 @@ impl Auditor {
 
     /// Checks a later block's certificate, which is nearly all the work on a quiet log, and needs no order. One
     /// that fails, perhaps for a charter that is yet to come, is checked again in its turn.
-    pub fn prepare(&self, block: Arc<SealedBlock>) -> Prepared {
+    pub fn prepare(&self, block: Arc<CertifiedBlock>) -> Prepared {
         Prepared { is_authentic: self.ledger.authenticate(&block).is_ok(), ..block.into() }
     }
 
@@ -79,7 +80,7 @@ impl Auditor {
         let Prepared { block, is_authentic, others } = block.into();
         let extend = if is_authentic { Ledger::extend_certified } else { Ledger::extend };
         let mut replayed = extend(&mut self.ledger, block.clone()).map_err(|rejection| Violation {
-            height: block.seal.header.height,
+            height: block.certified.header.height,
             signers: self.signers(&block),
             rejection,
         })?;
@@ -89,16 +90,16 @@ impl Auditor {
     }
 
     /// Signatures of the block's own round join its certificate, so that an export holds them too.
-    fn add_signers(&mut self, block: &mut Arc<SealedBlock>, others: &[Certificate]) {
-        self.cosigners = block.seal.certificate.signatures.iter().map(|&(id, _)| id).collect();
+    fn add_signers(&mut self, block: &mut Arc<CertifiedBlock>, others: &[Certificate]) {
+        self.cosigners = block.certified.certificate.signatures.iter().map(|&(id, _)| id).collect();
         for Certificate { round, signatures } in others {
             for signed in signatures.iter().take(QUORUM + 1) {
                 if !self.cosigners.contains(&signed.0)
-                    && self.ledger.lineage().is_precommit(&block.seal.header, *round, signed)
+                    && self.ledger.lineage().is_precommit(&block.certified.header, *round, signed)
                 {
                     self.cosigners.insert(signed.0);
-                    if *round == block.seal.certificate.round {
-                        Arc::make_mut(block).seal.certificate.signatures.push(*signed);
+                    if *round == block.certified.certificate.round {
+                        Arc::make_mut(block).certified.certificate.signatures.push(*signed);
                     }
                 }
             }
@@ -106,9 +107,10 @@ impl Auditor {
     }
 
     /// Who signed a block, in the charter's order. For the last one that is everyone whom any copy proves.
-    pub fn signers(&self, block: &SealedBlock) -> Vec<String> {
-        let mut signers: BTreeSet<_> = block.seal.certificate.signatures.iter().map(|&(id, _)| id).collect();
-        if block.seal.header.height == self.ledger.head().height {
+    pub fn signers(&self, block: &CertifiedBlock) -> Vec<String> {
+        let mut signers: BTreeSet<_> =
+            block.certified.certificate.signatures.iter().map(|&(id, _)| id).collect();
+        if block.certified.header.height == self.ledger.head().height {
             signers.extend(&self.cosigners);
         }
         signers.into_iter().map(|id| self.ledger.lineage().newest().name(id).to_owned()).collect()

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use countersign_types::block::{QUORUM, Seal};
+use countersign_types::block::{CertifiedHeader, QUORUM};
 use countersign_types::wire::chain::Assertion;
 use countersign_types::{Charter, ProcessId, Role};
 
@@ -15,7 +15,10 @@ use crate::lineage::precommit;
 use crate::{Ledger, Lineage};
 
 /// Whether a quorum signed with the keys that this charter gives its approvers, whichever charter the header names.
-pub fn is_signed_by_approvers_of(charter: &Charter, Seal { header, certificate }: &Seal) -> bool {
+pub fn is_signed_by_approvers_of(
+    charter: &Charter,
+    CertifiedHeader { header, certificate }: &CertifiedHeader,
+) -> bool {
     let vote = precommit(header, certificate.round);
     let approvers = charter.serving().filter(|(_, member)| member.role == Role::Approver);
     let signers = approvers.filter(|(id, member)| {
@@ -38,10 +41,10 @@ impl Confirmation {
         Self { assertion, needed, confirmers: BTreeSet::new(), deniers: BTreeSet::new() }
     }
 
-    /// For seals that follow each other, unless today's keys have signed one of them.
-    pub fn for_blocks(today: &Charter, known: &Lineage, seals: &[&Seal]) -> Option<Self> {
-        let last = &seals.last()?.header;
-        let mut by_charter = seals.chunk_by(|a, b| a.header.charter == b.header.charter).rev();
+    /// For certified headers that follow each other, unless today's keys have signed one of them.
+    pub fn for_blocks(today: &Charter, known: &Lineage, headers: &[&CertifiedHeader]) -> Option<Self> {
+        let last = &headers.last()?.header;
+        let mut by_charter = headers.chunk_by(|a, b| a.header.charter == b.header.charter).rev();
         if by_charter.any(|run| is_signed_by_approvers_of(today, run[run.len() - 1])) {
             return None;
         }
@@ -52,17 +55,17 @@ impl Confirmation {
         Some(Self::of(assertion, if is_before_epoch { 1 } else { ENOUGH_APPROVERS }))
     }
 
-    /// For a snapshot's ledger, unless signatures settle it. The map names only the charter in force, so whoever
+    /// For a checkpoint's ledger, unless signatures settle it. The map names only the charter in force, so whoever
     /// relies on the earlier ones too asks for `all_charters`.
-    pub fn for_snapshot(today: &Charter, ledger: &Ledger, all_charters: bool) -> Option<Self> {
-        let (lineage, seal) = (ledger.lineage(), ledger.seal.as_ref()?);
-        let is_current = (seal.header.charter >= today.number && lineage.holds(today))
+    pub fn for_checkpoint(today: &Charter, ledger: &Ledger, all_charters: bool) -> Option<Self> {
+        let (lineage, certified) = (ledger.lineage(), ledger.certified.as_ref()?);
+        let is_current = (certified.header.charter >= today.number && lineage.holds(today))
             || ledger.due_epoch().is_some_and(|epoch| epoch.value.charter.number >= today.number)
-            || is_signed_by_approvers_of(today, seal);
+            || is_signed_by_approvers_of(today, certified);
         let newest = lineage.newest().number;
         let last_epoch = lineage.epochs_after(0).next_back().map_or(0, |epoch| epoch.value.charter.number);
         let assertion = Assertion {
-            block: (!is_current).then(|| (seal.header.charter, seal.header.head())),
+            block: (!is_current).then(|| (certified.header.charter, certified.header.head())),
             charters: lineage
                 .digest(newest)
                 .filter(|_| all_charters && newest > last_epoch + 1)

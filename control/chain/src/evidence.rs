@@ -34,8 +34,8 @@ pub enum FalseEvidence {
     Unknown,
     #[error("it is too large")]
     TooLarge,
-    #[error("its role cannot witness that")]
-    NotWitness,
+    #[error("its role cannot observe that")]
+    NotObservable,
     #[error("its evidence does not show what it says")]
     Unsupported,
     /// Only a process that has replayed the block can find this.
@@ -54,7 +54,7 @@ pub fn check_notice(lineage: &Lineage, notice: &Signed<Notice>) -> Result<Findin
     require(lineage.was_signed(notice), FalseEvidence::Unsigned)?;
     require(report.culprit.is_none_or(|id| charter.member(id).is_some()), FalseEvidence::Unknown)?;
     let accused = report.culprit.and_then(|id| charter.member(id)).map(|member| member.role);
-    require(could_witness(reporter.role, report, accused), FalseEvidence::NotWitness)?;
+    require(could_observe(reporter.role, report, accused), FalseEvidence::NotObservable)?;
 
     let blames = |signer: ProcessId| report.culprit == Some(signer);
     let (holds, finding) = match (report.kind, &report.evidence) {
@@ -73,16 +73,18 @@ pub fn check_notice(lineage: &Lineage, notice: &Signed<Notice>) -> Result<Findin
                 Finding::Proven,
             )
         }
-        (InvalidBlock, Evidence::Seal(seal)) => match lineage.verify(&seal.header, &seal.certificate) {
-            Err(CertificateError::UnknownCharter(_)) => return Err(FalseEvidence::Unknown),
-            verdict => (
-                verdict.is_ok() && seal.certificate.signatures.iter().any(|&(id, _)| blames(id)),
-                Finding::Signed,
-            ),
-        },
+        (InvalidBlock, Evidence::Header(certified)) => {
+            match lineage.verify(&certified.header, &certified.certificate) {
+                Err(CertificateError::UnknownCharter(_)) => return Err(FalseEvidence::Unknown),
+                verdict => (
+                    verdict.is_ok() && certified.certificate.signatures.iter().any(|&(id, _)| blames(id)),
+                    Finding::Signed,
+                ),
+            }
+        }
         (Fork | DoubleVote | InvalidBlock, _) => (false, Finding::Attested),
-        (UncertifiedChain, Evidence::Seal(seal)) => {
-            (lineage.verify(&seal.header, &seal.certificate).is_err(), Finding::Attested)
+        (UncertifiedChain, Evidence::Header(certified)) => {
+            (lineage.verify(&certified.header, &certified.certificate).is_err(), Finding::Attested)
         }
         (_, Evidence::Batch(bytes)) => {
             let batch = codec::decode_within::<Signed<Batch>>(bytes, MAX_ENTRY_MEMORY);
@@ -91,7 +93,7 @@ pub fn check_notice(lineage: &Lineage, notice: &Signed<Notice>) -> Result<Findin
         (ForgedMembership | ForgedSnapshot | Trespass, Evidence::Change { .. }) | (_, Evidence::Observed) => {
             (true, Finding::Attested)
         }
-        (_, Evidence::Change { .. } | Evidence::Seal(_) | Evidence::Fork(_) | Evidence::Votes(_)) => {
+        (_, Evidence::Change { .. } | Evidence::Header(_) | Evidence::Fork(_) | Evidence::Votes(_)) => {
             (false, Finding::Attested)
         }
     };
@@ -102,20 +104,20 @@ pub fn check_notice(lineage: &Lineage, notice: &Signed<Notice>) -> Result<Findin
 /// any time, so it shows nothing against the members who have replaced them.
 pub fn rests_on_replaced_keys(lineage: &Lineage, report: &Report) -> bool {
     let (cluster, today) = (lineage.cluster(), lineage.newest());
-    let is_replaced = |seal| !is_signed_by_approvers_of(today, seal);
+    let is_replaced = |certified| !is_signed_by_approvers_of(today, certified);
     match (report.kind, &report.evidence) {
         (_, Evidence::Fork(fork)) => is_replaced(&fork.0) || is_replaced(&fork.1),
-        (Kind::InvalidBlock, Evidence::Seal(seal)) => is_replaced(seal),
+        (Kind::InvalidBlock, Evidence::Header(certified)) => is_replaced(certified),
         (_, Evidence::Votes(votes)) => !votes.iter().all(|vote| vote.is_authentic(&cluster, today)),
         (_, Evidence::Batch(bytes)) => codec::decode_within::<Signed<Batch>>(bytes, MAX_ENTRY_MEMORY)
             .is_ok_and(|batch| !batch.is_authentic(&cluster, today)),
-        (_, Evidence::Observed | Evidence::Change { .. } | Evidence::Seal(_)) => false,
+        (_, Evidence::Observed | Evidence::Change { .. } | Evidence::Header(_)) => false,
     }
 }
 
 /// Whether a process of this role is ever placed to see such a thing. Most reports rest on the reporter's
 /// word, so this is what keeps a stolen coordinator or router key from accusing whomever it likes.
-fn could_witness(reporter: Role, report: &Report, accused: Option<Role>) -> bool {
+fn could_observe(reporter: Role, report: &Report, accused: Option<Role>) -> bool {
     use Kind::*;
     match report.kind {
         _ if matches!(report.evidence, Evidence::Batch(_)) => reporter == Role::Approver,
@@ -156,7 +158,9 @@ fn could_witness(reporter: Role, report: &Report, accused: Option<Role>) -> bool
 pub fn proven_at(report: &Report) -> Option<(u32, Height)> {
     match (report.kind, &report.evidence) {
         (Kind::Fork, Evidence::Fork(fork)) => Some((fork.0.header.charter, fork.0.header.height)),
-        (Kind::InvalidBlock, Evidence::Seal(seal)) => Some((seal.header.charter, seal.header.height)),
+        (Kind::InvalidBlock, Evidence::Header(certified)) => {
+            Some((certified.header.charter, certified.header.height))
+        }
         (Kind::DoubleVote, Evidence::Votes(votes)) => Some((votes[0].value.charter, votes[0].value.height)),
         _ => None,
     }

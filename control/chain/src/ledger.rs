@@ -7,7 +7,9 @@ use countersign_rules::{
     Applied, Batch, BlockContext, CharterError, DryRun, Entry, Map, PendingBlock, Refusal, UndoLog, Verdict,
     reconsider, verdict_at_head,
 };
-use countersign_types::block::{Block, Epoch, Head, Header, Seal, SealedBlock, Succession, Warrant};
+use countersign_types::block::{
+    Block, CertifiedBlock, CertifiedHeader, Epoch, Head, Header, Succession, Warrant,
+};
 use countersign_types::charter::Endorsed;
 use countersign_types::revision::Revision;
 use countersign_types::{Bytes, Charter, Genesis, Hash, Millis, RangeId, Signed, codec};
@@ -52,7 +54,7 @@ impl Rejection {
 /// A block that has joined the chain, and what came of it.
 #[derive(Clone, Debug)]
 pub struct Replayed {
-    pub block: Arc<SealedBlock>,
+    pub block: Arc<CertifiedBlock>,
     pub entries: Vec<Entry>,
     pub applied: Applied,
 }
@@ -63,7 +65,7 @@ pub struct Ledger {
     pub(crate) map: Map,
     pub(crate) head: Head,
     /// `None` at the genesis.
-    pub(crate) seal: Option<Seal>,
+    pub(crate) certified: Option<CertifiedHeader>,
     pub(crate) warrants: Warrants,
     /// `None` unless it was told to [remember](Self::remember).
     pub(crate) past: Option<UndoLog>,
@@ -87,7 +89,7 @@ impl Ledger {
             lineage,
             map: Map::genesis(genesis)?,
             head,
-            seal: None,
+            certified: None,
             warrants: Warrants::default(),
             past: None,
         })
@@ -143,7 +145,7 @@ impl Ledger {
 
     /// Whether an epoch has cut this ledger's head off from the log.
     pub fn is_void(&self) -> bool {
-        self.seal.as_ref().is_some_and(|seal| self.lineage.is_void(&seal.header))
+        self.certified.as_ref().is_some_and(|certified| self.lineage.is_void(&certified.header))
     }
 
     /// Takes note of an epoch, with the amendments that lead up to it. Returns whether it was new.
@@ -195,10 +197,15 @@ impl Ledger {
     }
 
     /// Checks that a block is certified and whole, which takes no replay.
-    pub(crate) fn authenticate(&self, SealedBlock { seal, entries }: &SealedBlock) -> Result<(), Rejection> {
+    pub(crate) fn authenticate(
+        &self,
+        CertifiedBlock { certified, entries }: &CertifiedBlock,
+    ) -> Result<(), Rejection> {
         check_size(entries)?;
-        self.lineage.verify(&seal.header, &seal.certificate)?;
-        (Tree::of(entries).root() == seal.header.entries_root).then_some(()).ok_or(Rejection::OtherEntries)
+        self.lineage.verify(&certified.header, &certified.certificate)?;
+        (Tree::of(entries).root() == certified.header.entries_root)
+            .then_some(())
+            .ok_or(Rejection::OtherEntries)
     }
 
     /// Does nothing unless the head is remembered.
@@ -210,8 +217,8 @@ impl Ledger {
     }
 
     /// Adds the next block. After an error the map and the head are unchanged.
-    pub fn extend(&mut self, block: Arc<SealedBlock>) -> Result<Replayed, Rejection> {
-        let Seal { header, certificate } = &block.seal;
+    pub fn extend(&mut self, block: Arc<CertifiedBlock>) -> Result<Replayed, Rejection> {
+        let CertifiedHeader { header, certificate } = &block.certified;
         check_size(&block.entries)?;
         // An epoch brings the keys that certify its own block, so it alone is decoded before the certificate is
         // checked. It is read as an epoch whatever its tag says: other entries can grow far more when decoded.
@@ -228,8 +235,8 @@ impl Ledger {
     }
 
     /// The same, for a block whose size and certificate have been checked.
-    pub(crate) fn extend_certified(&mut self, block: Arc<SealedBlock>) -> Result<Replayed, Rejection> {
-        let header = &block.seal.header;
+    pub(crate) fn extend_certified(&mut self, block: Arc<CertifiedBlock>) -> Result<Replayed, Rejection> {
+        let header = &block.certified.header;
         let mut past = self.past.take();
         let outcome = self
             .replay(header, &block.entries)
@@ -244,14 +251,16 @@ impl Ledger {
             }
         }
         self.warrants.prune(&applied.touched, &self.map);
-        self.warrants
-            .add(Issue { seal: block.seal.clone(), orders: applied.orders.clone(), tree }, &self.map);
-        (self.head, self.seal) = (header.head(), Some(block.seal.clone()));
+        self.warrants.add(
+            Issue { certified: block.certified.clone(), orders: applied.orders.clone(), tree },
+            &self.map,
+        );
+        (self.head, self.certified) = (header.head(), Some(block.certified.clone()));
         Ok(Replayed { block, entries, applied })
     }
 
     /// A certified block that this program is too old to replay still tells it the charter, on which it stops.
-    fn note_unknown_rules(&mut self, rejection: &Rejection, block: &SealedBlock) {
+    fn note_unknown_rules(&mut self, rejection: &Rejection, block: &CertifiedBlock) {
         if !rejection.is_unknown_rules() {
             return;
         }

@@ -12,6 +12,7 @@
 //! [`Auditor`] and [`check_notice`] do the same checks offline.
 
 mod audit;
+mod checkpoint;
 mod client;
 mod confirmation;
 mod denial;
@@ -23,12 +24,12 @@ mod merkle;
 pub mod ownership;
 mod pace;
 mod saved;
-mod snapshot;
 mod steps;
 pub mod volumes;
 mod warrants;
 
 pub use audit::{Auditor, Prepared, Violation};
+pub use checkpoint::CheckpointError;
 pub use client::{ChainClient, OpenError, Start, Touched};
 pub use confirmation::Confirmation;
 pub use denial::{Claim, Denial, Excuse, Handled};
@@ -37,6 +38,5 @@ pub use ledger::{Draft, Ledger, Rejection, Replayed, check_size};
 pub use limits::{INCIDENT_MS, MAX_BLOCK_BYTES, MAX_BLOCK_ENTRIES, MAX_CULPRITS_PER_KIND};
 pub use lineage::{CertificateError, Lineage, SuccessionError};
 pub use saved::{Saved, read_saved};
-pub use snapshot::SnapshotError;
 pub use steps::{PendingStep, StepError, VerifiedStep};
 pub use warrants::{Certified, WarrantError};

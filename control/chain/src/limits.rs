@@ -17,7 +17,7 @@ pub const MAX_SIGNED_BATCH_BYTES: usize = MAX_BATCH_BYTES + 128;
 /// What one entry may take once decoded: several times the largest charter, batch or list of statements.
 pub const MAX_ENTRY_MEMORY: usize = 8 << 20;
 /// What a block is taken to weigh beyond its entries, in memory and in a reply.
-pub const SEAL_BYTES: usize = 1 << 10;
+pub const HEADER_BYTES: usize = 1 << 10;
 /// The latest blocks are kept in memory: ten seconds of the heaviest flood of moves.
 pub const RECENT_BYTES: usize = 4 << 20;
 /// Past this many changed ranges, "all of them" is cheaper to pass on.
@@ -41,9 +41,9 @@ pub const PUSH_GRACE_MS: Millis = 250;
 pub const APPROVER_GRACE_MS: Millis = 20;
 pub const BLOCKS_TIMEOUT_MS: Millis = 500;
 pub const PART_TIMEOUT_MS: Millis = 3_000;
-/// A second source is asked as well if the first has not given its blocks, or its whole snapshot, by then.
+/// A second source is asked as well if the first has not given its blocks, or its whole checkpoint, by then.
 pub const BLOCKS_HEDGE_MS: Millis = 100;
-pub const SNAPSHOT_HEDGE_MS: Millis = 1_000;
+pub const CHECKPOINT_HEDGE_MS: Millis = 1_000;
 /// A source that is always slow then takes a ninth of the time at most.
 pub const SOURCE_REST_FACTOR: u64 = 8;
 pub const MAX_SOURCE_REST_MS: Millis = 10_000;
@@ -51,17 +51,17 @@ pub const MAX_SOURCE_REST_MS: Millis = 10_000;
 pub const CONFIRM_WITHIN_MS: Millis = 2_000;
 /// Peers other than approvers that wait to be fetched from.
 pub const MAX_LEADS: usize = 4;
-/// A newcomer replays this many blocks rather than take a snapshot.
+/// A newcomer replays this many blocks rather than take a checkpoint.
 pub const SKIP_BLOCKS: Height = 16;
 /// An approver may send twice the map of 1.8 million ranges, and anyone else five times that of 180,000.
-pub const MAX_SNAPSHOT_BYTES: u64 = 128 << 20;
-pub const MAX_PEER_SNAPSHOT_BYTES: u64 = 32 << 20;
+pub const MAX_CHECKPOINT_BYTES: u64 = 128 << 20;
+pub const MAX_PEER_CHECKPOINT_BYTES: u64 = 32 << 20;
 /// A map must be decoded before its digest can be checked. It may then take this many times its size.
-pub const SNAPSHOT_SWELL: usize = 16;
+pub const CHECKPOINT_SWELL: usize = 16;
 /// Messages with certificates to check, from one process other than an approver. Checking a forgery costs far
 /// more than sending it, and this many take about a tenth of the time.
 pub const PROOFS: Rate = Rate { per_s: 800, burst: 32 };
-/// One process is sent a seal, a fork or an epoch this often.
+/// One process is sent a certified header, a fork or an epoch this often.
 pub const CORRECTIONS: Rate = Rate { per_s: 1, burst: 1 };
 /// The branches of a fork that are compared. Stolen keys can certify any number.
 pub const MAX_BRANCHES: usize = 16;
@@ -75,17 +75,17 @@ pub const MAX_SUBSCRIBERS: usize = 8_192;
 /// A reply of several blocks weighs no more, which bounds the receiver's pause as well as the message.
 pub const REPLY_BYTES: usize = 64 << 10;
 pub const PART_BYTES: usize = 4 << 20;
-/// An encoded snapshot is shared by all who ask within this time of the last request...
-pub const SNAPSHOT_IDLE_MS: Millis = 2_000;
+/// An encoded checkpoint is shared by all who ask within this time of the last request...
+pub const CHECKPOINT_IDLE_MS: Millis = 2_000;
 /// ...but newcomers are not given one that is older than this.
-pub const SNAPSHOT_AGE_MS: Millis = 10_000;
+pub const CHECKPOINT_AGE_MS: Millis = 10_000;
 
 // Saving and scrubbing.
 
-/// A snapshot's cost grows with the ranges, and so does the wait between two: 3 to 6 minutes at 180,000.
+/// A checkpoint's cost grows with the ranges, and so does the wait between two: 3 to 6 minutes at 180,000.
 pub const SAVE_MS_PER_RANGE: Millis = 1;
 pub const MIN_SAVE_MS: Millis = 500;
-/// Empty blocks are cheap to replay, so only this many are worth a snapshot.
+/// Empty blocks are cheap to replay, so only this many are worth a checkpoint.
 pub const EMPTY_BLOCKS_PER_SAVE: u64 = 1_024;
 /// Reports, alerts and disk marks are written at most this often.
 pub const SAVE_MS: Millis = 1_000;
@@ -109,8 +109,8 @@ pub const VOLUMES_WHILE_YOUNG: u64 = 8;
 /// A large map's volumes are longer, which keeps checkpoints to a third of the blocks' size.
 pub const RANGES_PER_VOLUME_BLOCK: u64 = 3;
 pub const CHECKPOINT_PART_BYTES: usize = 1 << 20;
-pub const MAX_CHECKPOINT_PARTS: u64 = MAX_SNAPSHOT_BYTES / CHECKPOINT_PART_BYTES as u64;
-/// An approver with an empty log replays this many blocks rather than take a snapshot.
+pub const MAX_CHECKPOINT_PARTS: u64 = MAX_CHECKPOINT_BYTES / CHECKPOINT_PART_BYTES as u64;
+/// An approver with an empty log replays this many blocks rather than take a checkpoint.
 pub const APPROVER_SKIP_BLOCKS: Height = 64;
 /// The weight of the earlier blocks that it then checks: a year's in an hour, on a third of a core.
 pub const BACKFILL_BYTES: Rate = Rate { per_s: 2 << 20, burst: 64 << 10 };

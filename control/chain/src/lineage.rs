@@ -4,7 +4,9 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use countersign_types::block::{Certificate, Epoch, Fork, Header, Phase, QUORUM, Seal, Succession, Vote};
+use countersign_types::block::{
+    Certificate, CertifiedHeader, Epoch, Fork, Header, Phase, QUORUM, Succession, Vote,
+};
 use countersign_types::charter::Endorsed;
 use countersign_types::revision::Revision;
 use countersign_types::{
@@ -339,7 +341,9 @@ impl Lineage {
         let one_epoch = !self
             .epochs_after(low.header.charter.min(high.header.charter))
             .any(|epoch| epoch.value.charter.number <= charter);
-        let holds = |seal: &Seal| self.verify_under(charter, &seal.header, &seal.certificate).is_ok();
+        let holds = |certified: &CertifiedHeader| {
+            self.verify_under(charter, &certified.header, &certified.certificate).is_ok()
+        };
         let signed_high = |signer: &ProcessId| high.certificate.signatures.iter().any(|(id, _)| id == signer);
         let signers = low.certificate.signatures.iter().map(|(signer, _)| *signer);
         (conflict && one_epoch && holds(low) && holds(high)).then(|| signers.filter(signed_high).collect())

@@ -1,12 +1,12 @@
 //! An approver's log on disk, cut into volumes that each begin at a checkpoint.
 //!
-//! A checkpoint is a [snapshot](crate::Ledger::snapshot) of the ledger. The certified header of its block names the
+//! A [checkpoint](crate::Ledger::checkpoint) is a saved ledger. The certified header of its block names the
 //! map's digest, so it needs no signatures of its own, and whoever holds it cannot alter it. Each approver chooses
 //! its checkpoints for itself.
 
 use std::sync::Arc;
 
-use countersign_types::block::{Checkpoint, SealedBlock};
+use countersign_types::block::{CertifiedBlock, Checkpoint};
 use countersign_types::disk::{DiskError, Files};
 use countersign_types::{Height, codec};
 use serde::{Deserialize, Serialize};
@@ -29,8 +29,8 @@ fn checkpoint_list(height: Height) -> String {
 }
 
 /// What a block is taken to cost in memory, in a reply and in a replay.
-pub fn weight(block: &SealedBlock) -> usize {
-    SEAL_BYTES + block.entries.iter().map(|entry| entry.len()).sum::<usize>()
+pub fn weight(block: &CertifiedBlock) -> usize {
+    HEADER_BYTES + block.entries.iter().map(|entry| entry.len()).sum::<usize>()
 }
 
 #[derive(Serialize, Deserialize)]
@@ -92,14 +92,14 @@ impl Volumes {
     }
 
     /// Adds the blocks that follow the last. A crash may leave any of several unreadable.
-    pub fn push(&mut self, files: &mut dyn Files, blocks: &[Arc<SealedBlock>]) -> Result<(), DiskError> {
-        self.entry_bytes += blocks.iter().map(|block| weight(block) - SEAL_BYTES).sum::<usize>();
+    pub fn push(&mut self, files: &mut dyn Files, blocks: &[Arc<CertifiedBlock>]) -> Result<(), DiskError> {
+        self.entry_bytes += blocks.iter().map(|block| weight(block) - HEADER_BYTES).sum::<usize>();
         files.push_all(&blocks_list(self.last_start()), &blocks.iter().map(codec::encode).collect::<Vec<_>>())
     }
 
     /// Puts a block in the place of a damaged one, or of the first that a volume has lost.
-    pub(crate) fn rewrite(&self, files: &mut dyn Files, block: &SealedBlock) -> Result<(), DiskError> {
-        let height = block.seal.header.height;
+    pub(crate) fn rewrite(&self, files: &mut dyn Files, block: &CertifiedBlock) -> Result<(), DiskError> {
+        let height = block.certified.header.height;
         let Some(after) = self.below(height).map(|it| it.head.height) else { return Ok(()) };
         let (list, index, record) = (blocks_list(after), height - after - 1, codec::encode(block));
         if files.count(&list)? == index {
@@ -114,7 +114,7 @@ impl Volumes {
         let height = ledger.head().height;
         let least = (height / VOLUMES_WHILE_YOUNG).clamp(*VOLUME_BLOCKS.start(), *VOLUME_BLOCKS.end());
         let wanted = least.max(ledger.map().range_count() as u64 / RANGES_PER_VOLUME_BLOCK);
-        let is_due = height - self.last_start() + (self.entry_bytes / SEAL_BYTES) as u64 >= wanted;
+        let is_due = height - self.last_start() + (self.entry_bytes / HEADER_BYTES) as u64 >= wanted;
         if is_due {
             self.checkpoints.push(write_checkpoint(files, ledger)?);
             self.entry_bytes = 0;
@@ -200,14 +200,14 @@ impl Volumes {
 }
 
 fn write_checkpoint(files: &mut dyn Files, ledger: &Ledger) -> Result<Checkpoint, DiskError> {
-    let checkpoint = Checkpoint { head: ledger.head(), time_ms: ledger.map().time_ms() };
+    let start = Checkpoint { head: ledger.head(), time_ms: ledger.map().time_ms() };
     // An earlier attempt may have left either list.
-    remove(files, &[checkpoint])?;
-    if let Some(snapshot) = ledger.snapshot() {
-        let parts: Vec<_> = snapshot.chunks(CHECKPOINT_PART_BYTES).map(<[u8]>::to_vec).collect();
-        files.push_all(&checkpoint_list(checkpoint.head.height), &parts)?;
+    remove(files, &[start])?;
+    if let Some(checkpoint) = ledger.checkpoint() {
+        let parts: Vec<_> = checkpoint.chunks(CHECKPOINT_PART_BYTES).map(<[u8]>::to_vec).collect();
+        files.push_all(&checkpoint_list(start.head.height), &parts)?;
     }
-    Ok(checkpoint)
+    Ok(start)
 }
 
 fn remove(files: &mut dyn Files, volumes: &[Checkpoint]) -> Result<(), DiskError> {

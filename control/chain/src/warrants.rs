@@ -6,15 +6,15 @@ use std::ops::Deref;
 use std::sync::Arc;
 
 use countersign_rules::Map;
-use countersign_types::block::{Seal, Warrant};
+use countersign_types::block::{CertifiedHeader, Warrant};
 use countersign_types::order::Order;
 use countersign_types::{Hash, RangeId};
 
 use crate::lineage::{CertificateError, Lineage};
 use crate::merkle::{self, Tree};
 
-/// How many checked seals are remembered. The orders of a rack's repair lie in a few dozen blocks.
-const REMEMBERED_SEALS: usize = 128;
+/// How many checked certificates are remembered. The orders of a rack's repair lie in a few dozen blocks.
+const REMEMBERED_HEADERS: usize = 128;
 
 /// A value that approvers have certified. Only the check of a warrant makes one.
 #[derive(Clone, Copy, Debug)]
@@ -37,10 +37,10 @@ pub enum WarrantError {
     Forged(String),
 }
 
-/// Checks warrants, and spares the signature checks of a seal that it has seen.
+/// Checks warrants, and spares the signature checks of a certified header that it has seen.
 #[derive(Default)]
 pub(crate) struct Verifier {
-    seals: RefCell<VecDeque<Hash>>,
+    headers: RefCell<VecDeque<Hash>>,
 }
 
 impl Verifier {
@@ -52,15 +52,15 @@ impl Verifier {
     ) -> Result<Certified<'a, Order>, WarrantError> {
         let Warrant { order, header, certificate, position, path } = warrant;
         // The certificate is part of the key, so that every copy reaches the same answer whatever it has seen.
-        let seal = Hash::of("seal", &(header, certificate));
-        let mut seals = self.seals.borrow_mut();
-        if !seals.contains(&seal) {
+        let certified = Hash::of("certified header", &(header, certificate));
+        let mut headers = self.headers.borrow_mut();
+        if !headers.contains(&certified) {
             lineage.verify(header, certificate).map_err(|error| match error {
                 CertificateError::UnknownCharter(_) => WarrantError::Unknown,
                 error => WarrantError::Forged(error.to_string()),
             })?;
-            seals.truncate(REMEMBERED_SEALS - 1);
-            seals.push_front(seal);
+            headers.truncate(REMEMBERED_HEADERS - 1);
+            headers.push_front(certified);
         }
         if !merkle::includes(header.orders_root, order, *position, path) {
             return Err(WarrantError::Forged("the order is not in the block".into()));
@@ -71,7 +71,7 @@ impl Verifier {
 
 /// One block's orders.
 pub(crate) struct Issue {
-    pub seal: Seal,
+    pub certified: CertifiedHeader,
     pub orders: Vec<Order>,
     pub tree: Tree,
 }
@@ -107,8 +107,8 @@ impl Warrants {
         let (issue, position) = self.open.get(&range)?;
         Some(Warrant {
             order: issue.orders[*position as usize].clone(),
-            header: issue.seal.header.clone(),
-            certificate: issue.seal.certificate.clone(),
+            header: issue.certified.header.clone(),
+            certificate: issue.certified.certificate.clone(),
             position: *position,
             path: issue.tree.path(*position),
         })
@@ -116,7 +116,7 @@ impl Warrants {
 
     /// The blocks with open orders, by height.
     pub fn issues(&self) -> impl Iterator<Item = &Issue> {
-        let by_height = self.open.values().map(|(issue, _)| (issue.seal.header.height, &**issue));
+        let by_height = self.open.values().map(|(issue, _)| (issue.certified.header.height, &**issue));
         by_height.collect::<BTreeMap<_, _>>().into_values()
     }
 }

@@ -29,7 +29,7 @@ use crate::shares::Shares;
 /// Everything that the command log has decided up to one block.
 ///
 /// Only the charter, the state and the ranges are stored and sent. The rest is computed from them when a map
-/// is decoded, its digest included, so a snapshot is genuine exactly when its digest is the certified one.
+/// is decoded, its digest included, so a checkpoint is genuine exactly when its digest is the certified one.
 #[derive(Clone, Debug)]
 pub struct Map {
     pub(crate) charter: Arc<Charter>,
@@ -446,7 +446,7 @@ impl Serialize for Map {
     }
 }
 
-/// A snapshot is decoded before its digest can be checked, so it may be any lie.
+/// A checkpoint is decoded before its digest can be checked, so it may be any lie.
 impl<'de> Deserialize<'de> for Map {
     fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
         from.deserialize_tuple(2, Parts)

@@ -5,7 +5,7 @@
 //!
 //! ```text
 //! a move:             Waiting --AddLearner--> Learning --Join--> Joint --Remove--> ended
-//! a merge, above:     Waiting --Seal--> Sealed, for good unless the range below abandons its part
+//! a merge, above:     Waiting --Freeze--> Frozen, for good unless the range below abandons its part
 //! a merge, below:     Waiting --Absorb--> ended
 //! ```
 //!
@@ -44,7 +44,7 @@ pub enum Stage {
     Learning,
     Joint,
     Promoted,
-    Sealed,
+    Frozen,
 }
 
 /// The result of a step.
@@ -59,12 +59,12 @@ pub struct Advance {
 pub fn stage(shape: &Shape, order: &Order) -> Option<Stage> {
     let added = match order.task {
         Task::Move { add, .. } => add,
-        Task::Split { .. } | Task::Seal { .. } | Task::Absorb { .. } => None,
+        Task::Split { .. } | Task::Freeze { .. } | Task::Absorb { .. } => None,
     };
     let removes = matches!(order.task, Task::Move { remove: Some(_), .. });
     match shape.version.checked_sub(order.version).filter(|_| shape.range == order.range)? {
-        1 if shape.is_sealed && matches!(order.task, Task::Seal { .. }) => Some(Stage::Sealed),
-        _ if shape.is_sealed => None,
+        1 if shape.is_frozen && matches!(order.task, Task::Freeze { .. }) => Some(Stage::Frozen),
+        _ if shape.is_frozen => None,
         0 if shape.learner.is_none() && shape.joint.is_none() => Some(Stage::Waiting),
         1 if added.is_some() && shape.learner == added => Some(Stage::Learning),
         2..MAX_STEPS if shape.joint.is_some_and(|joint| Some(joint.joining) == added) => Some(Stage::Joint),
@@ -80,8 +80,8 @@ pub fn advance(shape: &Shape, order: &Order, step: Step) -> Result<Advance, Step
     let mut next = Advance { shape: Shape { version, ..shape.clone() }, child: None, ending: None };
 
     match (&order.task, stage, step) {
-        (_, Stage::Waiting | Stage::Learning | Stage::Sealed, Step::Abandon { stalled }) => {
-            (next.shape.learner, next.shape.is_sealed) = (None, false);
+        (_, Stage::Waiting | Stage::Learning | Stage::Frozen, Step::Abandon { stalled }) => {
+            (next.shape.learner, next.shape.is_frozen) = (None, false);
             next.ending = Some(Ending::Abandoned { stalled });
         }
         (Task::Split { at, child }, Stage::Waiting, Step::Split) => {
@@ -94,7 +94,7 @@ pub fn advance(shape: &Shape, order: &Order, step: Step) -> Result<Advance, Step
             next.child = Some(upper);
             next.ending = Some(Ending::Split { at: at.clone(), child: *child });
         }
-        (Task::Seal { .. }, Stage::Waiting, Step::Seal) => next.shape.is_sealed = true,
+        (Task::Freeze { .. }, Stage::Waiting, Step::Freeze) => next.shape.is_frozen = true,
         (Task::Absorb { upper, end }, Stage::Waiting, Step::Absorb) => {
             next.shape.span.end.clone_from(end);
             if !shape.span.end.as_ref().is_some_and(|boundary| next.shape.span.ends_after(boundary)) {
@@ -173,7 +173,7 @@ pub fn check_consents(
             shape.is_quorum(&consented) && shape.learner.is_none_or(|seat| consented(seat.node))
         }
         // Each voter's copy of the merged range is made from its own two, so all must have them.
-        Step::Seal | Step::Absorb => shape.voters.iter().all(|seat| consented(seat.node)),
+        Step::Freeze | Step::Absorb => shape.voters.iter().all(|seat| consented(seat.node)),
         Step::AddLearner | Step::Split | Step::Abandon { .. } => shape.is_quorum(consented),
     };
     is_enough.then_some(()).ok_or(StepRefusal::TooFewConsents)

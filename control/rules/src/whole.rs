@@ -56,7 +56,7 @@ impl<'a> Copies<'a> {
         // The map has the upper half of a split only after the nodes do.
         let child = self.map.order(range).and_then(|order| match order.task {
             Task::Split { child, .. } => Some(child),
-            Task::Move { .. } | Task::Seal { .. } | Task::Absorb { .. } => None,
+            Task::Move { .. } | Task::Freeze { .. } | Task::Absorb { .. } => None,
         });
         let keeps_up = |range| self.is_ready(node, range) && !self.behind.contains(&(range, node));
         let is_fellow = |other: &ProcessId| self.map.voters(range).iter().any(|seat| seat.node == *other);

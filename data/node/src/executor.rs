@@ -206,7 +206,7 @@ impl Executor {
     /// Drops a copy whose keys another range has taken. Until the map shows that, a late message could bring it back.
     pub fn bury(&mut self, range: RangeId) {
         if let Some(state) = self.remove(range).map(|replica| replica.state) {
-            let shape = Shape { is_sealed: true, ..state.shape().clone() };
+            let shape = Shape { is_frozen: true, ..state.shape().clone() };
             let tombstone = Tombstone { copy: state.raft.me().copy, shape };
             self.replicas.gone.extend((!self.env.chain.map().is_merged(range)).then_some((range, tombstone)));
         }

@@ -155,7 +155,7 @@ fn answer_for_the_gone(Executor { env, replicas, services, .. }: &mut Executor, 
     let range = note.range;
     let (copy, shape) = match (replicas.gone.get(&range), replicas.state(range)) {
         // An answer would let a copy that has forgotten the merge take itself for recovered.
-        (Some(tombstone), _) if tombstone.shape.is_sealed => return,
+        (Some(tombstone), _) if tombstone.shape.is_frozen => return,
         (Some(tombstone), _) => (tombstone.copy, &tombstone.shape),
         (_, Some(successor)) => (successor.raft.me().copy, successor.shape()),
         _ => return,

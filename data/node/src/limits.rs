@@ -403,9 +403,9 @@ pub const SMALL_ONE_IN: u64 = 4;
 /// A range that was busy must be calm for this many times the charter's `dead_after`, so that it does not split and
 /// merge by turns.
 pub const CALM_FACTOR: Millis = 10;
-/// The lower range gives up once the upper has been sealed for this long. Requests wait meanwhile, and must still be
+/// The lower range gives up once the upper has been frozen for this long. Requests wait meanwhile, and must still be
 /// answered in time.
-pub const SEALED_MS: Millis = 1000;
+pub const FROZEN_MS: Millis = 1000;
 /// Pieces read to see whether ranges are small: 4 MB a second.
 pub const GAUGES: Rate = Rate { per_s: 16, burst: 4 };
 

@@ -12,7 +12,7 @@ use crate::range::state::State;
 
 /// Whether the lower range's copy here could still absorb this one, which would spare it an image.
 pub fn is_awaited(executor: &Executor, range: RangeId) -> bool {
-    let lower = executor.env.local.partners.seal_of(range).and_then(|order| order.partner());
+    let lower = executor.env.local.partners.freeze_of(range).and_then(|order| order.partner());
     let is_behind = |copy: &State, version| copy.is_whole() && copy.shape().version <= version;
     lower.is_some_and(|lower| {
         executor.replicas.state(lower.range).is_some_and(|copy| is_behind(copy, lower.version))

@@ -17,10 +17,10 @@ pub enum Stand {
     Ready,
     /// The lower range has committed that it will not.
     GaveUp,
-    /// The upper range may be sealed, but its copy here cannot be absorbed yet.
-    Sealing,
+    /// The upper range may be frozen, but its copy here cannot be absorbed yet.
+    Freezing,
     /// The upper copy holds its range's final state, and this is what the store lacks of it.
-    Sealed(Arc<Summary>),
+    Frozen(Arc<Summary>),
 }
 
 #[derive(Default)]
@@ -45,12 +45,12 @@ impl Partners {
         other.is_paired_with(order).then(|| stand.clone())
     }
 
-    /// The order under which this range's copy is sealed.
-    pub fn seal_of(&self, range: RangeId) -> Option<Order> {
+    /// The order under which this range's copy is frozen.
+    pub fn freeze_of(&self, range: RangeId) -> Option<Order> {
         let stands = self.stands.borrow();
         stands
             .get(&range)
-            .filter(|(_, stand)| matches!(stand, Stand::Sealed(_)))
+            .filter(|(_, stand)| matches!(stand, Stand::Frozen(_)))
             .map(|(order, _)| order.clone())
     }
 }

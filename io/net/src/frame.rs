@@ -290,7 +290,7 @@ mod tests {
     }
 
     fn snapshot(bytes: usize, fill: u8) -> Message {
-        ChainMessage::Snapshot { height: 0, total_bytes: 0, offset: 0, part: vec![fill; bytes].into() }.into()
+        ChainMessage::MapPart { height: 0, total_bytes: 0, offset: 0, part: vec![fill; bytes].into() }.into()
     }
 
     proptest! {
@@ -349,9 +349,9 @@ mod tests {
         let query = ControlMessage::Query { id: 0, question: Question::Submit(vec![0; 1 << 20].into()) };
         let (refusal, held) = verdict(MessageKind::Query as u8, query);
         assert!(matches!(refusal, Err(Breach::WrongRole { .. })) && held < 2 * MAX_PAYLOAD_BYTES);
-        let (refusal, held) = verdict(MessageKind::Snapshot as u8, snapshot(8 << 20, 0));
+        let (refusal, held) = verdict(MessageKind::MapPart as u8, snapshot(8 << 20, 0));
         assert!(matches!(refusal, Err(Breach::TooLarge { .. })) && held < 2 * MAX_PAYLOAD_BYTES);
-        assert_eq!(verdict(MessageKind::Snapshot as u8, snapshot(4 << 20, 0)).0, Ok(()));
+        assert_eq!(verdict(MessageKind::MapPart as u8, snapshot(4 << 20, 0)).0, Ok(()));
     }
 
     #[test]

@@ -9,7 +9,7 @@ use countersign_credentials::Credentials;
 use countersign_memory::MemoryFiles;
 use countersign_net::{Network, now};
 use countersign_rules::{Batch, Command, Entry, Map, Move};
-use countersign_types::block::{Head, SealedBlock};
+use countersign_types::block::{CertifiedBlock, Head};
 use countersign_types::order::Cause;
 use countersign_types::wire::control::ControlMessage;
 use countersign_types::{
@@ -22,7 +22,7 @@ pub struct Client {
     network: Network,
     log: Log,
     /// Every block since it started.
-    pub blocks: Vec<Arc<SealedBlock>>,
+    pub blocks: Vec<Arc<CertifiedBlock>>,
     /// The batches in those blocks.
     pub batches: Vec<Signed<Batch>>,
     pub approvers: Vec<ProcessId>,

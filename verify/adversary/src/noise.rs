@@ -50,7 +50,7 @@ fn fetch(_: &Client) -> Message {
 }
 
 fn fetch_snapshot(_: &Client) -> Message {
-    ChainMessage::FetchSnapshot { height: 0, offset: 0 }.into()
+    ChainMessage::FetchMap { height: 0, offset: 0 }.into()
 }
 
 /// Its head is out of reach, so that there is no map to find it guilty on.

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use countersign_rules::{Batch, Command};
-use countersign_types::block::{Fork, Head, SealedBlock};
+use countersign_types::block::{CertifiedBlock, Fork, Head};
 use countersign_types::wire::chain::ChainMessage;
 use countersign_types::wire::control::ControlMessage;
 use countersign_types::{Message, RangeId, Role, codec};
@@ -119,10 +119,10 @@ impl Scene<'_> {
     }
 
     /// The latest genuine block, moved `ahead` heights on and given another date.
-    fn forge(&mut self, ahead: u64) -> Result<Arc<SealedBlock>> {
+    fn forge(&mut self, ahead: u64) -> Result<Arc<CertifiedBlock>> {
         self.make_blocks(millis(300))?;
-        let mut block = SealedBlock::clone(self.client.blocks.last().context("no block has come")?);
-        let header = &mut block.seal.header;
+        let mut block = CertifiedBlock::clone(self.client.blocks.last().context("no block has come")?);
+        let header = &mut block.certified.header;
         if ahead > 0 {
             header.parent = header.head().hash;
         }
@@ -131,9 +131,9 @@ impl Scene<'_> {
     }
 
     /// Sends a forged block after whatever `before` sends, or puts ahead of it in its message.
-    fn send_forged(&mut self, ahead: u64, before: fn(&mut Client) -> Vec<Arc<SealedBlock>>) -> Result<()> {
+    fn send_forged(&mut self, ahead: u64, before: fn(&mut Client) -> Vec<Arc<CertifiedBlock>>) -> Result<()> {
         let forged = self.forge(ahead)?;
-        let (head, mut blocks) = (forged.seal.header.head(), before(&mut self.client));
+        let (head, mut blocks) = (forged.certified.header.head(), before(&mut self.client));
         blocks.push(forged);
         self.client.send(ChainMessage::Blocks { blocks, head });
         Ok(())
@@ -401,19 +401,19 @@ const FORKS: &[Row] = &[
             Vec::new()
         })
     }),
-    ("fork-seal", "Offers a rival seal for comparison", |scene| {
-        let seal = Box::new(scene.forge(0)?.seal.clone());
-        scene.client.send(ChainMessage::Compare(seal));
+    ("fork-seal", "Offers a rival certified header for comparison", |scene| {
+        let certified = Box::new(scene.forge(0)?.certified.clone());
+        scene.client.send(ChainMessage::Compare(certified));
         Ok(())
     }),
-    ("fork-far-seal", "Offers an uncertified seal far ahead for comparison", |scene| {
-        let seal = Box::new(scene.forge(100)?.seal.clone());
-        scene.client.send(ChainMessage::Compare(seal));
+    ("fork-far-seal", "Offers an uncertified header far ahead for comparison", |scene| {
+        let certified = Box::new(scene.forge(100)?.certified.clone());
+        scene.client.send(ChainMessage::Compare(certified));
         Ok(())
     }),
     ("fork-proof", "Offers a proof of a fork, one side of which is forged", |scene| {
-        let forged = scene.forge(0)?.seal.clone();
-        let genuine = scene.client.blocks.last().context("no block has come")?.seal.clone();
+        let forged = scene.forge(0)?.certified.clone();
+        let genuine = scene.client.blocks.last().context("no block has come")?.certified.clone();
         scene.client.send(ChainMessage::Fork(Box::new(Fork(genuine, forged))));
         Ok(())
     }),
@@ -428,22 +428,27 @@ const FORKS: &[Row] = &[
             Ok(())
         },
     ),
-    ("fork-head", "Polls for 10 s with the head of a rival block, and never shows its seal", |scene| {
-        let (head, charter) = (scene.forge(0)?.seal.header.head(), scene.client.map().charter().number);
-        scene.offend();
-        let start = scene.trial.credentials.start();
-        let mut link = countersign_net::Observer::new(start.identity, start.charter)?;
-        for nonce in 0..20 {
-            let poll = ChainMessage::Poll { nonce, head, charter, subscribe: false };
-            scene.client.approvers.iter().for_each(|&approver| link.send(approver, poll.clone()));
-            let next = Instant::now() + millis(500);
-            while link.hear(next).is_some() {}
-        }
-        Ok(())
-    }),
+    (
+        "fork-head",
+        "Polls for 10 s with the head of a rival block, and never shows its certified header",
+        |scene| {
+            let (head, charter) =
+                (scene.forge(0)?.certified.header.head(), scene.client.map().charter().number);
+            scene.offend();
+            let start = scene.trial.credentials.start();
+            let mut link = countersign_net::Observer::new(start.identity, start.charter)?;
+            for nonce in 0..20 {
+                let poll = ChainMessage::Poll { nonce, head, charter, subscribe: false };
+                scene.client.approvers.iter().for_each(|&approver| link.send(approver, poll.clone()));
+                let next = Instant::now() + millis(500);
+                while link.hear(next).is_some() {}
+            }
+            Ok(())
+        },
+    ),
     ("fork-snapshot", "Offers a false snapshot that no one asked for", |scene| {
         let (height, part) = (scene.client.head().height + 100, vec![7; 1_000].into());
-        scene.client.send(ChainMessage::Snapshot { height, total_bytes: 1_000, offset: 0, part });
+        scene.client.send(ChainMessage::MapPart { height, total_bytes: 1_000, offset: 0, part });
         Ok(())
     }),
 ];

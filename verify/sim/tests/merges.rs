@@ -20,10 +20,10 @@ const NO_DEAD_END: &str = "in the end both nodes serve the key";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Guard {
-    SealedCopiesAnswerNothing,
-    SealedRangesTakeNoWrite,
-    AbsorbingNeedsASealedPartner,
-    UnsealingNeedsAnAbandonment,
+    FrozenCopiesAnswerNothing,
+    FrozenRangesTakeNoWrite,
+    AbsorbingNeedsAFrozenPartner,
+    ThawingNeedsAnAbandonment,
     OneReceiptClosesBothOrders,
     PartnersAreOfThisAttempt,
     ApplyingNeedsThePartner,
@@ -34,7 +34,7 @@ enum Guard {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
 enum Entry {
     Write(u8),
-    Seal(u8),
+    Freeze(u8),
     Absorb(u8),
     Abandon(u8),
 }
@@ -72,8 +72,8 @@ fn last_step(entries: &[Entry]) -> Option<Entry> {
     entries.iter().copied().rfind(|entry| !matches!(entry, Entry::Write(_)))
 }
 
-fn is_sealed(entries: &[Entry]) -> bool {
-    matches!(last_step(entries), Some(Entry::Seal(_)))
+fn is_frozen(entries: &[Entry]) -> bool {
+    matches!(last_step(entries), Some(Entry::Freeze(_)))
 }
 
 fn has_absorbed(entries: &[Entry]) -> bool {
@@ -83,7 +83,7 @@ fn has_absorbed(entries: &[Entry]) -> bool {
 fn is_enough(entry: Entry, consents: impl Fn(usize) -> bool) -> bool {
     let voters = (0..3).map(|node| Seat { node: ProcessId(node), copy: CopyId(node.into()) }).collect();
     let step = match entry {
-        Entry::Seal(_) => Step::Seal,
+        Entry::Freeze(_) => Step::Freeze,
         Entry::Absorb(_) => Step::Absorb,
         _ => Step::Abandon { stalled: false },
     };
@@ -106,9 +106,9 @@ impl State {
 
     /// The steps that the range may take next in this attempt.
     fn steps(&self, range: usize, attempt: u8) -> Vec<Entry> {
-        let first = if range == UPPER { Entry::Seal(attempt) } else { Entry::Absorb(attempt) };
+        let first = if range == UPPER { Entry::Freeze(attempt) } else { Entry::Absorb(attempt) };
         match last_step(&self.logs[range]) {
-            Some(Entry::Seal(sealed)) if sealed == attempt => vec![Entry::Abandon(attempt)],
+            Some(Entry::Freeze(frozen)) if frozen == attempt => vec![Entry::Abandon(attempt)],
             None => vec![first, Entry::Abandon(attempt)],
             Some(Entry::Abandon(ended)) if ended < attempt => vec![first, Entry::Abandon(attempt)],
             Some(_) => Vec::new(),
@@ -136,15 +136,15 @@ impl Model {
 
     fn agrees(&self, state: &State, node: usize, range: usize, step: Entry) -> bool {
         match step {
-            Entry::Seal(_) => state.nodes[node].applied[LOWER].is_some(),
+            Entry::Freeze(_) => state.nodes[node].applied[LOWER].is_some(),
             Entry::Absorb(attempt) => {
-                self.sees(state, node, UPPER, Entry::Seal(attempt))
-                    || !self.has(Guard::AbsorbingNeedsASealedPartner)
+                self.sees(state, node, UPPER, Entry::Freeze(attempt))
+                    || !self.has(Guard::AbsorbingNeedsAFrozenPartner)
             }
-            _ if range == UPPER && is_sealed(&state.logs[UPPER]) => {
+            _ if range == UPPER && is_frozen(&state.logs[UPPER]) => {
                 !state.nodes[node].map.is_open[LOWER]
                     || self.sees(state, node, LOWER, step)
-                    || !self.has(Guard::UnsealingNeedsAnAbandonment)
+                    || !self.has(Guard::ThawingNeedsAnAbandonment)
             }
             _ => true,
         }
@@ -152,14 +152,14 @@ impl Model {
 
     fn answers(&self, state: &State, node: usize, range: usize) -> bool {
         let is_owner = match range {
-            UPPER => !is_sealed(&state.logs[UPPER]) || !self.has(Guard::SealedCopiesAnswerNothing),
+            UPPER => !is_frozen(&state.logs[UPPER]) || !self.has(Guard::FrozenCopiesAnswerNothing),
             _ => has_absorbed(&state.logs[LOWER]),
         };
         is_owner && state.is_current(node, range)
     }
 
     fn check(&self, state: &State) -> Result<(), &'static str> {
-        if has_absorbed(&state.logs[LOWER]) && !is_sealed(&state.logs[UPPER]) {
+        if has_absorbed(&state.logs[LOWER]) && !is_frozen(&state.logs[UPPER]) {
             return Err(ONE_OWNER);
         }
         let is_stale = |node: usize| {
@@ -171,7 +171,7 @@ impl Model {
 
     fn lead(&self, state: &State, range: usize, next: &mut Vec<State>) {
         let takes_writes = match range {
-            UPPER => !is_sealed(&state.logs[UPPER]) || !self.has(Guard::SealedRangesTakeNoWrite),
+            UPPER => !is_frozen(&state.logs[UPPER]) || !self.has(Guard::FrozenRangesTakeNoWrite),
             _ => has_absorbed(&state.logs[LOWER]),
         };
         // Nothing is committed unless an honest copy holds it.
@@ -213,12 +213,12 @@ impl Model {
             match entry {
                 Entry::Write(value) => own.value = value,
                 Entry::Absorb(attempt) => {
-                    let has_partner = self.sees(state, node, UPPER, Entry::Seal(attempt));
+                    let has_partner = self.sees(state, node, UPPER, Entry::Freeze(attempt));
                     let lost =
                         if has_partner || !self.has(Guard::ApplyingNeedsThePartner) { UPPER } else { LOWER };
                     own.applied[lost] = None;
                 }
-                Entry::Seal(_) | Entry::Abandon(_) => {}
+                Entry::Freeze(_) | Entry::Abandon(_) => {}
             }
         }));
     }
@@ -301,10 +301,10 @@ fn a_merge_loses_no_write_and_serves_no_old_one() {
 fn each_guard_is_needed() {
     use Guard::*;
     let cases = [
-        (SealedCopiesAnswerNothing, RIGHT_READS),
-        (SealedRangesTakeNoWrite, RIGHT_READS),
-        (AbsorbingNeedsASealedPartner, ONE_OWNER),
-        (UnsealingNeedsAnAbandonment, ONE_OWNER),
+        (FrozenCopiesAnswerNothing, RIGHT_READS),
+        (FrozenRangesTakeNoWrite, RIGHT_READS),
+        (AbsorbingNeedsAFrozenPartner, ONE_OWNER),
+        (ThawingNeedsAnAbandonment, ONE_OWNER),
         (OneReceiptClosesBothOrders, ONE_OWNER),
         (PartnersAreOfThisAttempt, ONE_OWNER),
         (ApplyingNeedsThePartner, RIGHT_READS),

@@ -224,7 +224,7 @@ impl Testbed {
             Task::Split { at, child } => (1, Ending::Split { at, child }),
             Task::Absorb { upper, .. } => (1, Ending::Merged { upper: upper.range }),
             // It gives no receipt of its own, and the log passes this one over.
-            Task::Seal { .. } => (1, Ending::Moved),
+            Task::Freeze { .. } => (1, Ending::Moved),
             Task::Move { add, remove, .. } => {
                 voters.retain(|seat| Some(*seat) != remove);
                 voters.extend(add);

@@ -189,7 +189,7 @@ impl Job {
         let progress = Progress::new("backing up", own.len() as u64);
         let unread = RefCell::new(BTreeSet::from_iter(own.iter().copied()));
         let copy = async |number: usize| {
-            plan.add_receipt(vault, number, self.copy(number, &progress).await?, cluster).await?;
+            plan.add_completion(vault, number, self.copy(number, &progress).await?, cluster).await?;
             unread.borrow_mut().remove(&number);
             cluster.tend(plan.terms.snapshot, Phase::Release, plan.spans[number].clone()).await;
             progress.add_range();
@@ -199,7 +199,7 @@ impl Job {
         future::select(pin!(copying), pin!(self.keep_lease(&unread))).await.factor_first().0?;
 
         let outcome = self.finish().await;
-        // Another machine may have finished just now, and deleted the receipts.
+        // Another machine may have finished just now, and deleted the completions.
         match Loaded::read(vault).await? {
             Some(finished) => {
                 origin::check_signature(vault, &finished, cluster.key.public()).await?;
@@ -225,7 +225,7 @@ impl Job {
         }
     }
 
-    /// Writes the manifest if every span has its receipt, or else returns how many have none.
+    /// Writes the manifest if every span has its completion, or else returns how many have none.
     async fn finish(&self) -> Result<usize> {
         let Self { plan, vault, cluster, .. } = self;
         let left = plan.unfinished(vault).await?.len();

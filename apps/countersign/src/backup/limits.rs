@@ -19,8 +19,8 @@ pub const FINGERPRINTS_PER_FRAME: usize = 1 << 16;
 pub const CHUNK_BYTES: usize = 8 << 20;
 /// One chunk travels while the next is filled.
 pub const CHUNKS_IN_FLIGHT: usize = 2;
-/// Receipts are small, so reading them is all waiting.
-pub const RECEIPTS_AT_ONCE: usize = 64;
+/// Completions are small, so reading them is all waiting.
+pub const COMPLETIONS_AT_ONCE: usize = 64;
 /// A connection that takes longer is tried afresh.
 pub const CONNECT_WITHIN: Duration = Duration::from_secs(5);
 /// A part is read in one request, as slowly as the cluster takes it in. So only silence times out.

@@ -1,6 +1,6 @@
 //! What a backup that is under way keeps beside its parts, so that it can be shared and resumed.
 //!
-//! The plan fixes the snapshot and the spans. A receipt says that one span's part is stored. Both are signed, since
+//! The plan fixes the snapshot and the spans. A completion says that one span's part is stored. Both are signed, since
 //! the manifest is made from them, and both are deleted once it is.
 
 use std::collections::BTreeSet;
@@ -18,7 +18,7 @@ use super::manifest::{Manifest, Part, Terms};
 use super::vault::Vault;
 
 const PLAN: &str = "plan";
-const RECEIPTS: &str = "receipts";
+const COMPLETIONS: &str = "receipts";
 const HEADING: &[u8] = b"countersign backup in progress 1\n";
 
 #[derive(Serialize, Deserialize)]
@@ -30,7 +30,7 @@ pub struct Plan {
 }
 
 #[derive(Serialize, Deserialize)]
-struct Receipt {
+struct Completion {
     snapshot: SnapshotId,
     finished_ms: Millis,
     part: Part,
@@ -40,12 +40,12 @@ impl Signable for Plan {
     const PURPOSE: &'static str = "backup-plan";
 }
 
-impl Signable for Receipt {
+impl Signable for Completion {
     const PURPOSE: &'static str = "backup-receipt";
 }
 
-fn receipt_name(number: usize) -> String {
-    format!("{RECEIPTS}/{number:08}")
+fn completion_name(number: usize) -> String {
+    format!("{COMPLETIONS}/{number:08}")
 }
 
 impl Plan {
@@ -57,52 +57,52 @@ impl Plan {
         load(vault, PLAN, cluster).await
     }
 
-    /// The numbers of the spans that have no receipt.
+    /// The numbers of the spans that have no completion.
     pub async fn unfinished(&self, vault: &Vault) -> Result<Vec<usize>> {
-        let names = vault.store.list(Some(&RECEIPTS.into())).map_ok(|object| object.location.to_string());
+        let names = vault.store.list(Some(&COMPLETIONS.into())).map_ok(|object| object.location.to_string());
         let names: BTreeSet<_> = names.try_collect().await.with_context(|| format!("cannot list {vault}"))?;
-        Ok((0..self.spans.len()).filter(|&number| !names.contains(&receipt_name(number))).collect())
+        Ok((0..self.spans.len()).filter(|&number| !names.contains(&completion_name(number))).collect())
     }
 
     /// The part's objects must be durable. A crash before this leaves them unused, and the span is read again.
-    pub async fn add_receipt(
+    pub async fn add_completion(
         &self,
         vault: &Vault,
         number: usize,
         part: Part,
         cluster: &Cluster,
     ) -> Result<()> {
-        let receipt =
-            Receipt { snapshot: self.terms.snapshot, finished_ms: countersign_net::now().unix_ms, part };
-        save(vault, &receipt_name(number), &receipt, cluster).await
+        let completion =
+            Completion { snapshot: self.terms.snapshot, finished_ms: countersign_net::now().unix_ms, part };
+        save(vault, &completion_name(number), &completion, cluster).await
     }
 
-    /// Every machine that finds all the receipts makes the same manifest.
+    /// Every machine that finds all the completions makes the same manifest.
     pub async fn manifest(&self, vault: &Vault, cluster: &Cluster) -> Result<Manifest> {
         let read = async |number: usize| {
-            let receipt = load::<Receipt>(vault, &receipt_name(number), cluster).await?;
-            let is_own = |receipt: &Receipt| receipt.snapshot == self.terms.snapshot;
-            receipt
+            let completion = load::<Completion>(vault, &completion_name(number), cluster).await?;
+            let is_own = |completion: &Completion| completion.snapshot == self.terms.snapshot;
+            completion
                 .filter(is_own)
-                .with_context(|| format!("{} of {vault} is not this backup's", receipt_name(number)))
+                .with_context(|| format!("{} of {vault} is not this backup's", completion_name(number)))
         };
-        let receipts = stream::iter(0..self.spans.len()).map(read).buffered(RECEIPTS_AT_ONCE);
-        let receipts: Vec<_> = receipts.try_collect().await?;
+        let completions = stream::iter(0..self.spans.len()).map(read).buffered(COMPLETIONS_AT_ONCE);
+        let completions: Vec<_> = completions.try_collect().await?;
         Ok(Manifest {
             cluster: self.cluster,
             started_ms: self.started_ms,
-            finished_ms: receipts
+            finished_ms: completions
                 .iter()
-                .map(|receipt| receipt.finished_ms)
+                .map(|completion| completion.finished_ms)
                 .fold(self.started_ms, Millis::max),
             terms: Some(self.terms.clone()),
-            parts: receipts.into_iter().map(|receipt| receipt.part).collect(),
+            parts: completions.into_iter().map(|completion| completion.part).collect(),
         })
     }
 
     /// Nothing reads them once there is a manifest, so a store that refuses to delete does no harm.
     pub async fn remove(&self, vault: &Vault) {
-        let names = (0..self.spans.len()).map(receipt_name).chain([PLAN.to_owned()]);
+        let names = (0..self.spans.len()).map(completion_name).chain([PLAN.to_owned()]);
         let names: Vec<_> = names.map(|name| Ok(name.into())).collect();
         vault.store.delete_stream(stream::iter(names).boxed()).count().await;
     }

@@ -45,7 +45,7 @@ impl Proposal {
     pub fn new(base: &Ledger, decisions: Vec<Entry>) -> Self {
         Self {
             cluster: base.map().cluster(),
-            snapshot: base.snapshot().map(Bytes::from),
+            snapshot: base.checkpoint().map(Bytes::from),
             decisions,
             settlement: None,
         }

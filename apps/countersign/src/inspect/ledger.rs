@@ -1,4 +1,4 @@
-//! The certified map, for commands that must reason about it. No approver is trusted: the snapshot and every
+//! The certified map, for commands that must reason about it. No approver is trusted: the checkpoint and every
 //! block are checked against the charter file, so the worst that one can do is to hold blocks back.
 
 use std::cmp::Reverse;
@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use countersign_chain::{Ledger, Replayed};
-use countersign_types::block::{Checkpoint, SealedBlock};
+use countersign_types::block::{CertifiedBlock, Checkpoint};
 use countersign_types::wire::control::{Answer, Question};
 use countersign_types::{Height, ProcessId};
 
@@ -21,7 +21,7 @@ impl Panel {
         heights.sort_by_key(|&(_, height)| Reverse(height));
         // The highest claim may be a lie, but an honest approver has reached the second.
         let least =
-            heights.get(WITNESSES - 1).map_or(0, |(_, height)| height.saturating_sub(MAX_SNAPSHOT_LAG));
+            heights.get(WITNESSES - 1).map_or(0, |(_, height)| height.saturating_sub(MAX_CHECKPOINT_LAG));
         let offers = heights.into_iter().filter(|&(_, height)| height >= least);
         let offers = offers.map(|(approver, height)| (approver, self.map_at(height, Wanted::Newest(least))));
         let mut ledger = self.first_map(offers.collect())?;
@@ -67,7 +67,7 @@ impl Panel {
         Ok(answers.iter().filter_map(|(&id, answer)| Some((id, height_in(answer)?))).collect())
     }
 
-    /// There is no snapshot before the first block.
+    /// There is no checkpoint before the first block.
     fn map_at(&self, height: Height, wanted: Wanted) -> Wanted {
         if height == 0 {
             Wanted::Checkpoint(Checkpoint::genesis(self.charters().lineage.cluster()))
@@ -81,12 +81,12 @@ fn height_in(answer: &Answer) -> Option<Height> {
     if let Answer::Blocks { head, .. } = answer { Some(head.height) } else { None }
 }
 
-fn new_blocks(ledger: &Ledger, answer: Answer) -> Vec<Arc<SealedBlock>> {
+fn new_blocks(ledger: &Ledger, answer: Answer) -> Vec<Arc<CertifiedBlock>> {
     let Answer::Blocks { mut blocks, .. } = answer else { return Vec::new() };
-    blocks.retain(|block| block.seal.header.height > ledger.head().height);
+    blocks.retain(|block| block.certified.header.height > ledger.head().height);
     blocks
 }
 
-fn extend(ledger: &mut Ledger, blocks: Vec<Arc<SealedBlock>>) -> Vec<Replayed> {
+fn extend(ledger: &mut Ledger, blocks: Vec<Arc<CertifiedBlock>>) -> Vec<Replayed> {
     blocks.into_iter().map_while(|block| ledger.extend(block).ok()).collect()
 }

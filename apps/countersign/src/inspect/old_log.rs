@@ -9,7 +9,7 @@ use std::thread;
 use anyhow::Result;
 use countersign_chain::volumes::weight;
 use countersign_chain::{Auditor, Confirmation, Ledger, Prepared};
-use countersign_types::block::{Checkpoint, Head, SealedBlock};
+use countersign_types::block::{CertifiedBlock, Checkpoint, Head};
 use countersign_types::report::Kind;
 use countersign_types::wire::control::{Answer, Question};
 use countersign_types::{Height, Millis, ProcessId};
@@ -33,7 +33,7 @@ impl Holding {
 /// One approver's copy of some blocks, which are yet to be checked.
 pub struct Run {
     pub approver: ProcessId,
-    pub blocks: Vec<Arc<SealedBlock>>,
+    pub blocks: Vec<Arc<CertifiedBlock>>,
     /// Whether today's approvers stand behind the blocks, if that can be told.
     pub is_confirmed: Option<bool>,
     /// Why it ends before it should.
@@ -117,14 +117,19 @@ impl Panel {
 
     /// Whether today's approvers stand behind those of an approver's blocks that a replay could reach. A replay
     /// checks a block under today's charter by itself.
-    pub(super) fn confirm_blocks(&mut self, source: ProcessId, blocks: &[Arc<SealedBlock>]) -> Option<bool> {
+    pub(super) fn confirm_blocks(
+        &mut self,
+        source: ProcessId,
+        blocks: &[Arc<CertifiedBlock>],
+    ) -> Option<bool> {
         let today = self.charter().clone();
-        if blocks.iter().all(|block| block.seal.header.charter >= today.number) {
+        if blocks.iter().all(|block| block.certified.header.charter >= today.number) {
             return Some(true);
         }
-        let mut linked = blocks.chunk_by(|a, b| b.seal.header.parent_head() == a.seal.header.head());
-        let seals: Vec<_> = linked.next()?.iter().map(|block| &block.seal).collect();
-        let confirmation = Confirmation::for_blocks(&today, &self.charters().lineage, &seals);
+        let mut linked =
+            blocks.chunk_by(|a, b| b.certified.header.parent_head() == a.certified.header.head());
+        let headers: Vec<_> = linked.next()?.iter().map(|block| &block.certified).collect();
+        let confirmation = Confirmation::for_blocks(&today, &self.charters().lineage, &headers);
         confirmation.map_or(Some(true), |mut confirmation| self.confirm(source, &mut confirmation))
     }
 }
@@ -132,21 +137,21 @@ impl Panel {
 /// Prepares the blocks of one of the runs that the auditor has yet to reach, each with the other runs' signatures.
 pub fn prepare_run(auditor: &Auditor, run: &Run, all: &[Run]) -> Vec<Prepared> {
     let reached = auditor.ledger().head().height;
-    let old = run.blocks.iter().take_while(|block| block.seal.header.height <= reached).count();
+    let old = run.blocks.iter().take_while(|block| block.certified.header.height <= reached).count();
     let mut prepared = prepare(auditor, &run.blocks[old..]);
     for other in all {
         prepared
             .iter_mut()
             .zip(other.blocks.iter().skip(old))
-            .for_each(|(block, copy)| block.add_copy(&copy.seal));
+            .for_each(|(block, copy)| block.add_copy(&copy.certified));
     }
     prepared
 }
 
 /// Checks the blocks' certificates on every core.
-pub fn prepare(auditor: &Auditor, blocks: &[Arc<SealedBlock>]) -> Vec<Prepared> {
+pub fn prepare(auditor: &Auditor, blocks: &[Arc<CertifiedBlock>]) -> Vec<Prepared> {
     let cores = thread::available_parallelism().map_or(1, NonZero::get);
-    let prepare_all = |blocks: &[Arc<SealedBlock>]| -> Vec<_> {
+    let prepare_all = |blocks: &[Arc<CertifiedBlock>]| -> Vec<_> {
         blocks.iter().map(|it| auditor.prepare(it.clone())).collect()
     };
     let mut shares = blocks.chunks(blocks.len().div_ceil(cores).max(BLOCKS_PER_THREAD));

@@ -5,8 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, bail, ensure};
-use countersign_chain::limits::{CHECKPOINT_PART_BYTES, MAX_SNAPSHOT_BYTES, PART_BYTES, SNAPSHOT_HEDGE_MS};
-use countersign_chain::{Confirmation, Ledger, SnapshotError};
+use countersign_chain::limits::{
+    CHECKPOINT_HEDGE_MS, CHECKPOINT_PART_BYTES, MAX_CHECKPOINT_BYTES, PART_BYTES,
+};
+use countersign_chain::{CheckpointError, Confirmation, Ledger};
 use countersign_net::Heard;
 use countersign_types::block::Checkpoint;
 use countersign_types::charter::UnknownRules;
@@ -17,7 +19,7 @@ use countersign_types::{Height, Message, ProcessId};
 use super::Panel;
 use crate::limits::*;
 
-const HEDGE: Duration = Duration::from_millis(SNAPSHOT_HEDGE_MS);
+const HEDGE: Duration = Duration::from_millis(CHECKPOINT_HEDGE_MS);
 
 /// Which map to ask an approver for.
 #[derive(Clone, Copy)]
@@ -44,7 +46,7 @@ impl Transfer {
                 below: it.head.height.saturating_add(1),
                 part: (self.bytes.len() / CHECKPOINT_PART_BYTES) as u64,
             },
-            _ => ChainMessage::FetchSnapshot { height: self.height, offset: self.bytes.len() as u64 },
+            _ => ChainMessage::FetchMap { height: self.height, offset: self.bytes.len() as u64 },
         }
     }
 
@@ -59,9 +61,9 @@ impl Transfer {
             }
             (
                 Wanted::Newest(_) | Wanted::Branch,
-                ChainMessage::Snapshot { height, total_bytes, offset, part },
+                ChainMessage::MapPart { height, total_bytes, offset, part },
             ) if offset == if height == self.height { held as u64 } else { 0 } => {
-                // A newer snapshot starts again from its first byte.
+                // A newer checkpoint starts again from its first byte.
                 self.height = height;
                 self.bytes.truncate(offset as usize);
                 let is_last = offset + part.len() as u64 >= total_bytes;
@@ -71,7 +73,8 @@ impl Transfer {
         };
         self.bytes.extend_from_slice(&part);
         self.until = Instant::now() + ANSWER_WITHIN;
-        let is_bounded = self.bytes.len() as u64 <= MAX_SNAPSHOT_BYTES && self.started.elapsed() < MAP_WITHIN;
+        let is_bounded =
+            self.bytes.len() as u64 <= MAX_CHECKPOINT_BYTES && self.started.elapsed() < MAP_WITHIN;
         Some(if is_last || (part.len() == full_bytes && is_bounded) {
             Ok(is_last)
         } else {
@@ -155,9 +158,9 @@ impl Panel {
     }
 
     fn open(&mut self, source: ProcessId, Transfer { wanted, bytes, .. }: &Transfer) -> Result<Ledger> {
-        let mut ledger = match Ledger::from_snapshot(&self.charters().lineage, bytes) {
+        let mut ledger = match Ledger::from_checkpoint(&self.charters().lineage, bytes) {
             Ok(ledger) => ledger,
-            Err(SnapshotError::UnknownRules(lineage)) => {
+            Err(CheckpointError::UnknownRules(lineage)) => {
                 let is_true = self.confirm(source, &mut Confirmation::for_charters(&lineage)) == Some(true);
                 ensure!(is_true, "no other approver confirms its charter {}", lineage.newest().number);
                 return Err(UnknownRules(lineage.newest().rules).into());
@@ -166,7 +169,7 @@ impl Panel {
                 self.report(
                     Kind::UncertifiedChain,
                     source,
-                    format!("sent a snapshot of the map, but {error}"),
+                    format!("sent a checkpoint of the map, but {error}"),
                 );
                 return Err(error.into());
             }
@@ -186,7 +189,7 @@ impl Panel {
         }
         let (own, newest) = (ledger.lineage(), ledger.lineage().newest().number);
         let all_charters = self.charters().lineage.digest(newest) != own.digest(newest);
-        if let Some(mut confirmation) = Confirmation::for_snapshot(self.charter(), &ledger, all_charters) {
+        if let Some(mut confirmation) = Confirmation::for_checkpoint(self.charter(), &ledger, all_charters) {
             // With the others down, a certificate by today's keys is all that there can be.
             let may_stand_alone = matches!(wanted, Wanted::Branch) || confirmation.assertion.block.is_none();
             let verdict = self.confirm(source, &mut confirmation);

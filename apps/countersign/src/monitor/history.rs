@@ -113,7 +113,7 @@ impl History {
 
     /// A full disk ends the history, but must not end the checking of the log or the alarms.
     pub fn add(&mut self, auditor: &Auditor, replayed: &Replayed) -> Block {
-        let (header, records) = (&replayed.block.seal.header, records::of(auditor, replayed));
+        let (header, records) = (&replayed.block.certified.header, records::of(auditor, replayed));
         let mut tally = BTreeMap::new();
         records.iter().for_each(|record| *tally.entry(record.headline()).or_default() += 1);
         let first = self.lines.len() as Position;

@@ -240,7 +240,7 @@ pub fn place(map: &Map, range: RangeId) -> Option<Place> {
     let (shape, name) = (map.shape(range)?, |node| map.charter().name(node).to_owned());
     let moving_to = map.order(range).and_then(|order| match order.task {
         Task::Move { add, .. } => add.map(|seat| name(seat.node)),
-        Task::Split { .. } | Task::Seal { .. } | Task::Absorb { .. } => None,
+        Task::Split { .. } | Task::Freeze { .. } | Task::Absorb { .. } => None,
     });
     let voters = shape.voters.iter().map(|seat| name(seat.node)).collect();
     Some(Place { span: (&shape.span).into(), voters, moving_to })

@@ -12,7 +12,9 @@ use countersign_chain::limits::PART_BYTES;
 use countersign_credentials::{CharterFile, Credentials, generate_key, load_key, save_key};
 use countersign_net::Network;
 use countersign_testkit::{Cluster, Spec, eventually};
-use countersign_types::block::{Certificate, Checkpoint, Head, Phase, Seal, SealedBlock, Succession, Vote};
+use countersign_types::block::{
+    Certificate, CertifiedBlock, CertifiedHeader, Checkpoint, Head, Phase, Succession, Vote,
+};
 use countersign_types::charter::Endorsed;
 use countersign_types::revision::Revision;
 use countersign_types::wire::chain::{ChainMessage, CheckpointPart};
@@ -26,10 +28,10 @@ struct Story {
     charters: Vec<Arc<Revision>>,
     head: Head,
     checkpoints: Vec<Checkpoint>,
-    blocks: Vec<Arc<SealedBlock>>,
+    blocks: Vec<Arc<CertifiedBlock>>,
     /// With none, it sends an endless one.
-    snapshot: Option<Bytes>,
-    /// Before each block, and each part of a snapshot.
+    checkpoint: Option<Bytes>,
+    /// Before each block, and each part of a checkpoint.
     delay: Duration,
 }
 
@@ -41,7 +43,7 @@ struct Teller {
 
 impl Machine for Teller {
     fn handle_message(&mut self, _: Now, from: Peer, message: Message, out: &mut Outbox) {
-        let Story { charters, head, checkpoints, blocks, snapshot, delay } = self.story.clone();
+        let Story { charters, head, checkpoints, blocks, checkpoint, delay } = self.story.clone();
         let answer = |id, answer| Message::from(ControlMessage::Answer { id, answer: Box::new(answer) });
         let slow = match message {
             Message::Control(ControlMessage::Query { id, question }) => match question {
@@ -59,13 +61,13 @@ impl Machine for Teller {
                 }
                 _ => return,
             },
-            Message::Chain(ChainMessage::FetchSnapshot { offset, .. }) => {
-                let total_bytes = snapshot.as_ref().map_or(128 << 20, |it| it.len() as u64);
-                let part = snapshot.unwrap_or_else(|| vec![0; PART_BYTES].into());
-                ChainMessage::Snapshot { height: head.height, total_bytes, offset, part }.into()
+            Message::Chain(ChainMessage::FetchMap { offset, .. }) => {
+                let total_bytes = checkpoint.as_ref().map_or(128 << 20, |it| it.len() as u64);
+                let part = checkpoint.unwrap_or_else(|| vec![0; PART_BYTES].into());
+                ChainMessage::MapPart { height: head.height, total_bytes, offset, part }.into()
             }
             Message::Chain(ChainMessage::FetchCheckpoint { part, .. }) => {
-                let bytes = snapshot.unwrap_or_default();
+                let bytes = checkpoint.unwrap_or_default();
                 ChainMessage::Checkpoint(CheckpointPart { height: head.height, part, parts: 1, bytes }).into()
             }
             _ => return,
@@ -147,9 +149,9 @@ fn no_command_takes_a_charter_that_only_one_approver_shows() {
         let keys = [1, 2].map(|n| load_key(&cluster.dir().join(format!("keys/operator{n}.key"))).unwrap());
         let signatures = keys.map(|key| (key.public(), key.sign(&ledger.map().cluster(), &value))).into();
         let charters = ledger.lineage().revisions_to([Succession::Amendment(Endorsed { value, signatures })]);
-        let snapshot = ledger.snapshot().map(Bytes::from);
+        let checkpoint = ledger.checkpoint().map(Bytes::from);
         let _liar =
-            Liar::start(&cluster, Story { charters, snapshot, head: ledger.head(), ..Story::default() });
+            Liar::start(&cluster, Story { charters, checkpoint, head: ledger.head(), ..Story::default() });
         for _ in 0..10 {
             assert_eq!(cluster.ask::<Value>(&["charter", "--fetch"]).unwrap()["charter"]["number"], 0);
         }
@@ -181,13 +183,14 @@ fn false_past(charters: &CharterFile, keys: &[Identity]) -> Story {
         let (height, block) = (header.height, Some(header.hash()));
         let vote = Vote { charter: 0, height, round: 0, phase: Phase::Precommit, block };
         let signatures = keys.iter().map(|key| (key.id, key.sign(vote).signature)).collect();
-        let seal = Seal { header, certificate: Certificate { round: 0, signatures } };
-        blocks.push(ledger.extend(Arc::new(SealedBlock { seal, entries: Vec::new() })).unwrap().block);
+        let certified = CertifiedHeader { header, certificate: Certificate { round: 0, signatures } };
+        blocks
+            .push(ledger.extend(Arc::new(CertifiedBlock { certified, entries: Vec::new() })).unwrap().block);
     }
-    let (head, snapshot) = (ledger.head(), ledger.snapshot().map(Bytes::from));
+    let (head, checkpoint) = (ledger.head(), ledger.checkpoint().map(Bytes::from));
     let checkpoints =
         vec![Checkpoint::genesis(charters.lineage.cluster()), Checkpoint { head, time_ms: 500 }];
-    Story { head, checkpoints, blocks, snapshot, ..Story::default() }
+    Story { head, checkpoints, blocks, checkpoint, ..Story::default() }
 }
 
 #[test]
@@ -218,7 +221,7 @@ fn a_slow_approver_holds_up_no_command_and_is_named() {
     let Some(Answer::Blocks { blocks, head }) = answers.next() else { panic!("no blocks came") };
     cluster.kill(&["a1"]);
     let (head, delay) = (Head { height: 1_000_000, ..head }, Duration::from_secs(3));
-    let checkpoints = vec![Checkpoint::genesis(blocks[0].seal.header.cluster)];
+    let checkpoints = vec![Checkpoint::genesis(blocks[0].certified.header.cluster)];
     let _liar = Liar::start(&cluster, Story { head, checkpoints, blocks, delay, ..Story::default() });
 
     // At the liar's pace the map would take 32 of its answers, and the audit 8.

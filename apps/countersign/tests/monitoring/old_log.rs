@@ -15,7 +15,9 @@ use countersign_disk::DirFiles;
 use countersign_rules::{Batch, BlockContext, Entry, Testimony};
 use countersign_testbed::{self as testbed, Testbed};
 use countersign_testkit::{Group, Reservation, eventually, program};
-use countersign_types::block::{Block, Certificate, Header, Phase, QUORUM, Seal, SealedBlock, Vote};
+use countersign_types::block::{
+    Block, Certificate, CertifiedBlock, CertifiedHeader, Header, Phase, QUORUM, Vote,
+};
 use countersign_types::{Genesis, Height, Identity, Millis, ProcessId, RangeId, Role, codec};
 use serde_json::Value;
 use tempfile::TempDir;
@@ -46,12 +48,12 @@ struct Writer {
 }
 
 impl Writer {
-    fn seal(signers: &[Identity], Block { header, entries }: Block) -> Arc<SealedBlock> {
+    fn certify(signers: &[Identity], Block { header, entries }: Block) -> Arc<CertifiedBlock> {
         let (charter, height, block) = (header.charter, header.height, Some(header.hash()));
         let vote = Vote { charter, height, round: 0, phase: Phase::Precommit, block };
         let signatures = signers.iter().map(|signer| (signer.id, signer.sign(vote).signature)).collect();
-        Arc::new(SealedBlock {
-            seal: Seal { header, certificate: Certificate { round: 0, signatures } },
+        Arc::new(CertifiedBlock {
+            certified: CertifiedHeader { header, certificate: Certificate { round: 0, signatures } },
             entries,
         })
     }
@@ -60,7 +62,7 @@ impl Writer {
         let share = blocks.len().div_ceil(std::thread::available_parallelism().unwrap().get());
         let signers = &self.signers;
         let seal_all =
-            |blocks: &[Block]| Vec::from_iter(blocks.iter().map(|it| Self::seal(signers, it.clone())));
+            |blocks: &[Block]| Vec::from_iter(blocks.iter().map(|it| Self::certify(signers, it.clone())));
         let blocks: Vec<_> = std::thread::scope(|scope| {
             let threads: Vec<_> = blocks.chunks(share).map(|it| scope.spawn(move || seal_all(it))).collect();
             threads.into_iter().flat_map(|thread| thread.join().unwrap()).collect()

@@ -32,7 +32,7 @@ fn all_signers(cluster: &Cluster, height: u64) -> Value {
     let mut signers = BTreeSet::new();
     for answer in panel.ask_all(Question::Blocks { after: height - 1 }).unwrap().into_values() {
         let Answer::Blocks { blocks, .. } = answer else { panic!("{answer:?}") };
-        signers.extend(blocks[0].seal.certificate.signatures.iter().map(|&(signer, _)| signer));
+        signers.extend(blocks[0].certified.certificate.signatures.iter().map(|&(signer, _)| signer));
     }
     signers.into_iter().map(|signer| panel.charter().name(signer)).collect()
 }

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use countersign_rules::{Batch, Command, Entry};
-use countersign_types::block::{Block, Header, SealedBlock};
+use countersign_types::block::{Block, CertifiedBlock, Header};
 use countersign_types::report::Kind;
 use countersign_types::wire::policy::MessageKind;
 use countersign_types::{Bytes, Charter, Identity, ProcessId, RangeId, Role, codec};
@@ -49,7 +49,7 @@ pub fn costly_messages(rig: &mut Rig) -> Result<()> {
 }
 
 /// A far-future block under a charter that does not exist. Its one entry takes thirty times its size once decoded.
-fn swelling_block(rig: &mut Rig, signer: ProcessId, bytes: usize) -> Result<Arc<SealedBlock>> {
+fn swelling_block(rig: &mut Rig, signer: ProcessId, bytes: usize) -> Result<Arc<CertifiedBlock>> {
     let empty = rig.sign_batch(signer, rig.head(), Vec::new())?;
     let (command, signature) =
         (codec::encode(&Command::DeleteRange(RangeId(0))), codec::encode(&empty.signature));
@@ -61,13 +61,13 @@ fn swelling_block(rig: &mut Rig, signer: ProcessId, bytes: usize) -> Result<Arc<
 
     let next = forge::draft(&mut rig.view.ledger, &[], 0)?.header;
     let header = Header { height: next.height + 1_000_000, charter: u32::MAX, ..next };
-    rig.seal(Block { header, entries: vec![Bytes::from(entry)] }, &[signer])
+    rig.certify(Block { header, entries: vec![Bytes::from(entry)] }, &[signer])
 }
 
 fn send_volleys(
     identity: &Identity,
     charter: &Arc<Charter>,
-    blocks: &[Arc<SealedBlock>],
+    blocks: &[Arc<CertifiedBlock>],
     is_over: &AtomicBool,
 ) -> Result<()> {
     let mut voices = (0..LINKS).map(|_| Voice::new(identity.clone(), charter)).collect::<Result<Vec<_>>>()?;

@@ -77,7 +77,7 @@ fn probe(rig: &mut Rig, number: usize, node: ProcessId) -> Result<()> {
         "show a node an uncertified block during the flood",
         from,
         node,
-        &rig.seal(next, &[from])?,
+        &rig.certify(next, &[from])?,
     )
 }
 
@@ -110,7 +110,7 @@ fn volley(identity: &Identity) -> Vec<Message> {
         ControlMessage::WantHints.into(),
         ChainMessage::Poll { nonce: 0, head, charter: 0, subscribe: true }.into(),
         ChainMessage::Fetch { after: 0 }.into(),
-        ChainMessage::FetchSnapshot { height: 0, offset: 0 }.into(),
+        ChainMessage::FetchMap { height: 0, offset: 0 }.into(),
         ChainMessage::Notices(vec![identity.sign(baseless)]).into(),
     ]
 }
@@ -139,9 +139,10 @@ pub fn false_reports(rig: &mut Rig) -> Result<()> {
     )?;
     slander(rig, "as a router, accuse the coordinator", router, word(Kind::IllegalCommand, coordinator))?;
 
-    let seal = rig.view.history[0].block.seal.clone();
-    let signer = seal.certificate.signatures.first().map_or(approver, |&(signer, _)| signer);
-    let framed = Report { evidence: Evidence::Seal(Box::new(seal)), ..word(Kind::InvalidBlock, signer) };
+    let certified = rig.view.history[0].block.certified.clone();
+    let signer = certified.certificate.signatures.first().map_or(approver, |&(signer, _)| signer);
+    let framed =
+        Report { evidence: Evidence::Header(Box::new(certified)), ..word(Kind::InvalidBlock, signer) };
     slander(rig, "as a node, call a sound block illegal and show who signed it", node, framed)
 }
 

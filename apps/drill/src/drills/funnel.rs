@@ -149,7 +149,7 @@ fn ask_for_split(rig: &mut Rig, range: RangeId) -> Result<Option<bool>> {
     let is_wished = |order: &Order| matches!(&order.task, Task::Split { at: key, .. } if *key == at);
     let ordered = rig.within(ORDERED_WITHIN, |rig| {
         let block = rig.blocks_since(height).iter().find(|block| block.applied.orders.iter().any(is_wished));
-        Ok(block.map(|block| block.block.seal.header.height))
+        Ok(block.map(|block| block.block.certified.header.height))
     })?;
     let Some(ordered) = ordered else { return Ok(None) };
     let ending = rig.until("the range has answered the order", |rig| Ok(rig.ending_since(ordered, range)))?;

@@ -12,7 +12,7 @@ use countersign_coordinator::{Outlook, Planner};
 
 use countersign_rules::{Batch, Command, Entry};
 use countersign_types::ProcessId;
-use countersign_types::block::{Block, QUORUM, SealedBlock};
+use countersign_types::block::{Block, CertifiedBlock, QUORUM};
 use countersign_types::order::Ending;
 use countersign_types::report::Kind;
 use countersign_types::wire::chain::ChainMessage;
@@ -47,7 +47,7 @@ pub fn split_view(rig: &mut Rig) -> Result<()> {
     rig.dial(&approvers[..1], &nodes)?;
     fork(rig, "show half the nodes one certified log, and the rest another", |rig, rivals| {
         for (half, block) in nodes.chunks(nodes.len().div_ceil(2)).zip(rivals) {
-            rig.send(approvers[0], half, forge::offer(&rig.seal(block, &approvers)?))?;
+            rig.send(approvers[0], half, forge::offer(&rig.certify(block, &approvers)?))?;
         }
         Ok(approvers.clone())
     })
@@ -106,7 +106,7 @@ pub fn illegal_block(rig: &mut Rig) -> Result<()> {
         idle_ranges(rig.map()).next().and_then(|range| rig.map().shape(range)).context("no range is idle")?;
     let block = rig.block_ordering(&forge::removal(&shape))?;
     let (block, watch) =
-        (rig.seal(block, &approvers)?, rig.watch_after(&earlier, Kind::InvalidBlock, Some(approvers[0])));
+        (rig.certify(block, &approvers)?, rig.watch_after(&earlier, Kind::InvalidBlock, Some(approvers[0])));
     rig.send(approvers[0], &victims, forge::offer(&block))?;
     rig.judge("certify a block that orders a copy removed", &watch, |rig| {
         rig.linger()?;
@@ -160,12 +160,12 @@ fn certify(
     ledger: &mut Ledger,
     mut entries: Vec<Entry>,
     commands: Vec<Command>,
-) -> Result<Arc<SealedBlock>> {
+) -> Result<Arc<CertifiedBlock>> {
     let (map, head) = (ledger.map(), ledger.head());
     let batch =
         Batch { cluster: map.cluster(), number: map.last_batch(map.coordinator()) + 1, head, commands };
     entries.push(Entry::Batch(rig.identity(map.coordinator())?.sign(batch)));
-    let block = rig.seal(forge::draft(ledger, &entries, 0)?, &rig.view.approvers())?;
+    let block = rig.certify(forge::draft(ledger, &entries, 0)?, &rig.view.approvers())?;
     ledger.extend(block.clone())?;
     Ok(block)
 }

@@ -77,7 +77,7 @@ fn lapse(rig: &mut Rig, what: &str, kind: Kind, deletes: bool) -> Result<()> {
         Ok(rig
             .blocks_since(head.height)
             .first()
-            .map(|next| next.block.seal.header.time_ms + HEAD_LIFETIME_MS))
+            .map(|next| next.block.certified.header.time_ms + HEAD_LIFETIME_MS))
     })?;
     let earlier = rig.alerts()?;
     rig.until("the head is about to lapse", |_| {

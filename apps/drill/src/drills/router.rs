@@ -43,7 +43,7 @@ pub fn redirect(rig: &mut Rig) -> Result<()> {
     let liar = rig.view.approvers()[0];
     let watch = rig.watch(Kind::UncertifiedChain, Some(liar))?;
     let next = forge::draft(&mut rig.view.ledger, &[], 0)?;
-    let block = rig.seal(next, &[liar, rig.map().coordinator()])?;
+    let block = rig.certify(next, &[liar, rig.map().coordinator()])?;
     decoy.tell(liar, forge::offer(&block));
     let is_adopted = decoy.victim.router.chain().head() == forge::head_of(&block);
     let reported = rig.within(WAIT_FOR_ALERT, |rig| decoy.read(&key).and_then(|_| rig.reported(&watch)))?;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::Lane;
-use crate::block::{Fork, Head, Seal, SealedBlock};
+use crate::block::{CertifiedBlock, CertifiedHeader, Fork, Head};
 use crate::report::{Kind, Notice};
 use crate::revision::Revision;
 use crate::{Bytes, Hash, Height, ProcessId, Signed};
@@ -30,22 +30,22 @@ pub enum ChainMessage {
     },
     /// Consecutive blocks, and the sender's head.
     Blocks {
-        blocks: Vec<Arc<SealedBlock>>,
+        blocks: Vec<Arc<CertifiedBlock>>,
         head: Head,
     },
-    /// Asks for the snapshot at `height` from `offset` on, or for the start of the newest if that is gone.
-    FetchSnapshot {
+    /// Asks for the checkpoint at `height` from `offset` on, or for the start of the newest if that is gone.
+    FetchMap {
         height: Height,
         offset: u64,
     },
-    Snapshot {
+    MapPart {
         height: Height,
         total_bytes: u64,
         offset: u64,
         part: Bytes,
     },
-    /// The sender's seal at a height where it believes that the receiver's chain differs.
-    Compare(Box<Seal>),
+    /// The sender's certified header at a height where it believes that the receiver's chain differs.
+    Compare(Box<CertifiedHeader>),
     Fork(Box<Fork>),
     /// Announces an epoch: every charter after the first, in order.
     Charters(Vec<Arc<Revision>>),
@@ -74,7 +74,7 @@ pub struct Assertion {
     pub charters: Option<(u32, Hash)>,
 }
 
-/// The parts make up a snapshot. The genesis has none.
+/// The parts make up a checkpoint. The genesis has none.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CheckpointPart {
     pub height: Height,
@@ -87,7 +87,7 @@ impl ChainMessage {
     pub fn lane(&self) -> Lane {
         match self {
             Self::Poll { .. } | Self::Fresh { .. } => Lane::Liveness,
-            Self::Snapshot { .. } | Self::Checkpoint(_) => Lane::Bulk,
+            Self::MapPart { .. } | Self::Checkpoint(_) => Lane::Bulk,
             _ => Lane::Normal,
         }
     }

@@ -70,7 +70,7 @@ mod tests {
     }
 
     #[test]
-    fn no_altered_entry_is_sealed_anew() {
+    fn no_altered_entry_is_frozen_anew() {
         let compressed = CompressedSlice::from(slice());
         for at in (0..compressed.entries.len()).step_by(7) {
             let mut altered = compressed.clone();

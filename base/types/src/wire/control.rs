@@ -6,7 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::beacon::Share;
-use crate::block::{Block, Checkpoint, Head, SealedBlock, Vote};
+use crate::block::{Block, CertifiedBlock, Checkpoint, Head, Vote};
 use crate::order::{DatedStatements, Statements};
 use crate::report::Alert;
 use crate::revision::Revision;
@@ -93,7 +93,7 @@ pub enum Answer {
     Alerts(Vec<Alert>),
     Location(Location),
     Blocks {
-        blocks: Vec<Arc<SealedBlock>>,
+        blocks: Vec<Arc<CertifiedBlock>>,
         head: Head,
     },
     Charters(Vec<Arc<Revision>>),

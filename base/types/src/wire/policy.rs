@@ -112,8 +112,8 @@ kinds! {
     Chain::Fresh:         APPROVER    => FOLLOWERS,   SMALL;
     Chain::Fetch:         ANYONE      => ANYONE,      SMALL;
     Chain::Blocks:        FOLLOWERS   => ANYONE,      BLOCK;
-    Chain::FetchSnapshot: ANYONE      => ANYONE,      SMALL;
-    Chain::Snapshot:      FOLLOWERS   => ANYONE,      LONG;
+    Chain::FetchMap: ANYONE      => ANYONE,      SMALL;
+    Chain::MapPart:      FOLLOWERS   => ANYONE,      LONG;
     Chain::Compare:       FOLLOWERS   => ANYONE,      SMALL;
     Chain::Fork:          FOLLOWERS   => ANYONE,      SMALL;
     Chain::Charters:      FOLLOWERS   => ANYONE,      LONG;

@@ -38,12 +38,12 @@ fn assert_whole(cluster: &mut Cluster, approver: ProcessId) {
 }
 
 #[test]
-fn a_new_approver_takes_a_snapshot_and_gets_the_whole_log_whenever_it_crashes() {
+fn a_new_approver_takes_a_checkpoint_and_gets_the_whole_log_whenever_it_crashes() {
     let mut cluster = aged();
     let new = cluster.approvers[3];
     for crash_after_ms in (30..400).step_by(37) {
         start_empty(&mut cluster, new);
-        cluster.within(100, "snapshot", |cluster| cluster.chain(new).skipped_to() > 0);
+        cluster.within(100, "checkpoint", |cluster| cluster.chain(new).skipped_to() > 0);
         cluster.run(crash_after_ms);
         cluster.crash(new);
         cluster.start(new);
@@ -64,7 +64,7 @@ fn one_approver_can_neither_forge_a_checkpoint_nor_hold_a_newcomer_back_with_an_
     cluster.crash(liar);
     start_empty(&mut cluster, new);
 
-    // The newcomer hears only the liar until it has taken its old snapshot.
+    // The newcomer hears only the liar until it has taken its old checkpoint.
     cluster.separate(&[new], &cluster.approvers.clone()[1..3]);
     let (head, part) = (cluster.chain(cluster.approvers[1]).head(), Bytes::from(old));
     cluster.send(liar, new, ChainMessage::Blocks { blocks: Vec::new(), head });
@@ -73,12 +73,12 @@ fn one_approver_can_neither_forge_a_checkpoint_nor_hold_a_newcomer_back_with_an_
     cluster.send(
         liar,
         new,
-        ChainMessage::Snapshot { height, total_bytes: part.len() as u64, offset: 0, part },
+        ChainMessage::MapPart { height, total_bytes: part.len() as u64, offset: 0, part },
     );
     cluster.run(5);
     assert_eq!(cluster.height(new), height);
     cluster.cut.clear();
-    cluster.within(5_000, "newer snapshot", |cluster| cluster.chain(new).skipped_to() >= head.height);
+    cluster.within(5_000, "newer checkpoint", |cluster| cluster.chain(new).skipped_to() >= head.height);
 
     for _ in 0..1_000 {
         let part = CheckpointPart { height, part: 0, parts: 1, bytes: forged.clone().into() };

@@ -30,7 +30,7 @@ fn show_head(cluster: &mut Cluster, from: ProcessId, to: ProcessId) {
 }
 
 #[test]
-fn a_newcomer_gets_the_map_and_its_warrants_from_a_snapshot() {
+fn a_newcomer_gets_the_map_and_its_warrants_from_a_checkpoint() {
     let (mut cluster, range) = with_open_orders();
     let x1 = cluster.routers[1];
     cluster.start(x1);
@@ -131,7 +131,8 @@ fn a_report_waits_on_disk_until_an_approver_can_be_reached() {
 #[test]
 fn a_flood_of_forgeries_is_not_checked_in_full() {
     let mut cluster = Cluster::running(1);
-    let mut forged = cluster.seal(next_block(&mut cluster.ledger(), 1, &[]), &cluster.approvers).seal.clone();
+    let mut forged =
+        cluster.certify(next_block(&mut cluster.ledger(), 1, &[]), &cluster.approvers).certified.clone();
     forged.certificate.round += 1;
     (0..1_000)
         .for_each(|_| cluster.send(N0, cluster.routers[0], ChainMessage::Compare(Box::new(forged.clone()))));
@@ -141,7 +142,7 @@ fn a_flood_of_forgeries_is_not_checked_in_full() {
 }
 
 #[test]
-fn a_node_cannot_feed_a_newcomer_a_huge_snapshot() {
+fn a_node_cannot_feed_a_newcomer_a_huge_checkpoint() {
     for (total_bytes, goes_on) in [(8 << 20, true), (100 << 20, false)] {
         let mut cluster = Cluster::running(1);
         let (x1, mut out) = (cluster.routers[1], Outbox::default());
@@ -150,10 +151,10 @@ fn a_node_cannot_feed_a_newcomer_a_huge_snapshot() {
         let Some(Process::ChainClient(newcomer)) = cluster.processes.get_mut(&x1) else { unreachable!() };
         newcomer.note_head(now, N0.into(), Head { height: 100, ..Head::default() }, &mut out);
         let part =
-            ChainMessage::Snapshot { height: 100, total_bytes, offset: 0, part: vec![0; 4 << 20].into() };
+            ChainMessage::MapPart { height: 100, total_bytes, offset: 0, part: vec![0; 4 << 20].into() };
         newcomer.handle_message(now, N0.into(), part, &mut out);
         let asks_on =
-            |(_, sent): &_| matches!(sent, Message::Chain(ChainMessage::FetchSnapshot { offset: 1.., .. }));
+            |(_, sent): &_| matches!(sent, Message::Chain(ChainMessage::FetchMap { offset: 1.., .. }));
         assert_eq!(out.messages.iter().any(asks_on), goes_on);
     }
 }

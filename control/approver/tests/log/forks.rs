@@ -5,7 +5,7 @@ use std::sync::Arc;
 use countersign_chain::{Auditor, Finding, Rejection};
 use countersign_rules::Entry;
 use countersign_testbed::member;
-use countersign_types::block::{Epoch, Head, SealedBlock};
+use countersign_types::block::{CertifiedBlock, Epoch, Head};
 use countersign_types::report::Kind;
 use countersign_types::wire::chain::ChainMessage;
 use countersign_types::{Bytes, Charter, Hash, ProcessId, Role, Standing};
@@ -13,17 +13,17 @@ use countersign_types::{Bytes, Charter, Hash, ProcessId, Role, Standing};
 use crate::harness::Cluster;
 use crate::script::{N0, next_block};
 
-fn show(cluster: &mut Cluster, from: ProcessId, to: ProcessId, block: Arc<SealedBlock>) {
-    let head = block.seal.header.head();
+fn show(cluster: &mut Cluster, from: ProcessId, to: ProcessId, block: Arc<CertifiedBlock>) {
+    let head = block.certified.header.head();
     cluster.send(from, to, ChainMessage::Blocks { blocks: vec![block], head });
 }
 
 /// Shows `victims` a certified block of their own, and waits for the true log to pass it.
 fn fork(cluster: &mut Cluster, victims: &[ProcessId]) {
-    let block = cluster.seal(next_block(&mut cluster.ledger(), 1, &[]), &cluster.approvers);
+    let block = cluster.certify(next_block(&mut cluster.ledger(), 1, &[]), &cluster.approvers);
     cluster.separate(victims, &cluster.processes.keys().copied().collect::<Vec<_>>());
     victims.iter().for_each(|&victim| show(cluster, cluster.observer, victim, block.clone()));
-    cluster.within(8_000, "true block", |cluster| cluster.map().height() >= block.seal.header.height);
+    cluster.within(8_000, "true block", |cluster| cluster.map().height() >= block.certified.header.height);
     cluster.cut.clear();
     cluster.within(2_000, "halt", |cluster| cluster.processes.keys().all(|&id| cluster.chain(id).forked()));
 }
@@ -38,7 +38,7 @@ fn a_chain_without_a_quorum_of_signatures_is_refused_and_reported() {
     let (x0, before) = (cluster.routers[0], cluster.ledger().head());
     let (a0, a1, c0) = (cluster.approvers[0], cluster.approvers[1], cluster.coordinators[0]);
     for signers in [&[c0][..], &[a0, a1], &[a0, a1, c0], &[a0, a1, a0]] {
-        let block = cluster.seal(next_block(&mut cluster.ledger(), 1, &[]), signers);
+        let block = cluster.certify(next_block(&mut cluster.ledger(), 1, &[]), signers);
         show(&mut cluster, c0, x0, block);
     }
     cluster.expect_alert(Kind::UncertifiedChain, "c0");
@@ -51,7 +51,7 @@ fn whoever_swaps_the_entries_of_a_block_is_blamed_and_not_its_signers() {
     let mut cluster = Cluster::running(1);
     let mut block = next_block(&mut cluster.ledger(), 1, &[]);
     block.entries.push("rubbish".into());
-    let (block, x0) = (cluster.seal(block, &cluster.approvers), cluster.routers[0]);
+    let (block, x0) = (cluster.certify(block, &cluster.approvers), cluster.routers[0]);
     show(&mut cluster, N0, x0, block);
     cluster.expect_alert(Kind::UncertifiedChain, "n0");
     assert_eq!((cluster.alerts().len(), cluster.chain(x0).forked()), (1, false));
@@ -63,7 +63,7 @@ fn a_certified_block_that_breaks_the_rules_is_refused_by_followers_and_auditors(
     let (x0, before) = (cluster.routers[0], cluster.map().digest());
     let mut block = next_block(&mut cluster.ledger(), 1, &[]);
     block.header.map_digest = Hash::default();
-    let block = cluster.seal(block, &cluster.approvers[1..]);
+    let block = cluster.certify(block, &cluster.approvers[1..]);
     show(&mut cluster, N0, x0, block.clone());
     assert_eq!(cluster.expect_alert(Kind::InvalidBlock, "a3"), Finding::Signed);
     assert_eq!((cluster.map().digest(), cluster.chain(x0).forked()), (before, true));
@@ -83,9 +83,10 @@ fn a_third_branch_names_the_signer_whom_the_first_proof_left_out() {
     let (x0, x1) = (cluster.routers[0], cluster.routers[1]);
     cluster.start(x1);
     cluster.run(100);
-    let rivals = [1, 2]
-        .map(|later_ms| cluster.seal(next_block(&mut cluster.ledger(), later_ms, &[]), &cluster.approvers));
-    let height = rivals[0].seal.header.height;
+    let rivals = [1, 2].map(|later_ms| {
+        cluster.certify(next_block(&mut cluster.ledger(), later_ms, &[]), &cluster.approvers)
+    });
+    let height = rivals[0].certified.header.height;
     cluster.within(8_000, "true block", |cluster| cluster.height(x0).min(cluster.height(x1)) >= height);
 
     // The true block has three signatures, so only the two rivals together convict the fourth approver.
@@ -141,7 +142,7 @@ fn an_epoch_brings_both_branches_back_to_one_log() {
         cluster.lose_node(N0);
         cluster.within(8_000, "repair", |cluster| cluster.is_repaired(N0));
         cluster.run(1_000);
-        assert_eq!(cluster.log_of(a3)[parent.height as usize].seal.header.parent, parent.hash);
+        assert_eq!(cluster.log_of(a3)[parent.height as usize].certified.header.parent, parent.hash);
         assert_eq!(cluster.audit(a3).ledger().head(), cluster.chain(n1).head());
         assert!(cluster.alerts().iter().all(|alert| !alert.accusation || alert.kind == Kind::Fork));
     }
@@ -170,19 +171,19 @@ fn an_epoch_replaces_a_lost_quorum() {
 }
 
 #[test]
-fn a_false_snapshot_far_ahead_of_the_true_log_is_never_fresh() {
+fn a_false_checkpoint_far_ahead_of_the_true_log_is_never_fresh() {
     let mut cluster = Cluster::running(1);
     let (x1, mut forged) = (cluster.routers[1], cluster.ledger());
     for _ in 0..100 {
-        let block = cluster.seal(next_block(&mut forged, 1, &[]), &cluster.approvers);
+        let block = cluster.certify(next_block(&mut forged, 1, &[]), &cluster.approvers);
         forged.extend(block).unwrap();
     }
-    let (head, part) = (forged.head(), Bytes::from(forged.snapshot().unwrap()));
+    let (head, part) = (forged.head(), Bytes::from(forged.checkpoint().unwrap()));
     cluster.start(x1);
     cluster.send(N0, x1, ChainMessage::Poll { nonce: 0, head, charter: 0, subscribe: false });
     cluster.run(2);
     let total_bytes = part.len() as u64;
-    cluster.send(N0, x1, ChainMessage::Snapshot { height: head.height, total_bytes, offset: 0, part });
+    cluster.send(N0, x1, ChainMessage::MapPart { height: head.height, total_bytes, offset: 0, part });
     cluster.within(10_000, "alert", |cluster| cluster.alert(Kind::StaleHead, None).is_some());
     assert_eq!(cluster.chain(x1).head(), head);
     assert_eq!(cluster.alert(Kind::StaleHead, None).unwrap().reporters, ["x1"]);

@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use countersign_chain::{Ledger, Lineage};
 use countersign_rules::Entry;
-use countersign_types::block::{Block, Certificate, Fork, Head, Phase, Seal, SealedBlock, Succession, Vote};
+use countersign_types::block::{
+    Block, Certificate, CertifiedBlock, CertifiedHeader, Fork, Head, Phase, Succession, Vote,
+};
 use countersign_types::charter::Endorsed;
 use countersign_types::report::{Evidence, Kind, Notice, Report};
 use countersign_types::revision::Revision;
@@ -37,12 +39,12 @@ fn rotated() -> (Cluster, Vec<Identity>) {
     (cluster, old)
 }
 
-fn certify(Block { header, entries }: Block, keys: &[Identity]) -> Arc<SealedBlock> {
+fn certify(Block { header, entries }: Block, keys: &[Identity]) -> Arc<CertifiedBlock> {
     let (charter, height, block) = (header.charter, header.height, Some(header.hash()));
     let vote = Vote { charter, height, round: 0, phase: Phase::Precommit, block };
     let signatures = keys.iter().map(|key| (key.id, key.sign(vote).signature)).collect();
-    Arc::new(SealedBlock {
-        seal: Seal { header, certificate: Certificate { round: 0, signatures } },
+    Arc::new(CertifiedBlock {
+        certified: CertifiedHeader { header, certificate: Certificate { round: 0, signatures } },
         entries,
     })
 }
@@ -53,7 +55,7 @@ fn false_past(
     keys: &[Identity],
     length: usize,
     gap_ms: u64,
-) -> (Ledger, Vec<Arc<SealedBlock>>) {
+) -> (Ledger, Vec<Arc<CertifiedBlock>>) {
     let mut ledger = Ledger::genesis(&cluster.genesis).unwrap();
     let extend = |_| {
         let block = certify(next_block(&mut ledger, gap_ms, &[]), keys);
@@ -76,20 +78,20 @@ fn start_misled(cluster: &mut Cluster, liar: ProcessId, victim: ProcessId, head:
     cluster.cut.clear();
 }
 
-fn offer(cluster: &mut Cluster, liar: ProcessId, victim: ProcessId, snapshot: Vec<u8>) {
-    let (head, part) = (Head { height: 1_000, ..Head::default() }, Bytes::from(snapshot));
+fn offer(cluster: &mut Cluster, liar: ProcessId, victim: ProcessId, checkpoint: Vec<u8>) {
+    let (head, part) = (Head { height: 1_000, ..Head::default() }, Bytes::from(checkpoint));
     let answer =
-        ChainMessage::Snapshot { height: head.height, total_bytes: part.len() as u64, offset: 0, part };
+        ChainMessage::MapPart { height: head.height, total_bytes: part.len() as u64, offset: 0, part };
     start_misled(cluster, liar, victim, head, answer);
 }
 
-/// The true snapshot with other charters in front of it.
+/// The true checkpoint with other charters in front of it.
 fn with_charters(ledger: &Ledger, charters: impl IntoIterator<Item = Succession>) -> Vec<u8> {
-    let (snapshot, lineage) = (ledger.snapshot().unwrap(), ledger.lineage());
-    let heading = snapshot.iter().position(|&byte| byte == b'\n').unwrap() + 1;
-    let rest = &snapshot[heading + codec::size(&lineage.revisions())..];
+    let (checkpoint, lineage) = (ledger.checkpoint().unwrap(), ledger.lineage());
+    let heading = checkpoint.iter().position(|&byte| byte == b'\n').unwrap() + 1;
+    let rest = &checkpoint[heading + codec::size(&lineage.revisions())..];
     let revisions: Vec<Arc<Revision>> = lineage.revisions_to(charters);
-    [&snapshot[..heading], &codec::encode(&revisions), rest].concat()
+    [&checkpoint[..heading], &codec::encode(&revisions), rest].concat()
 }
 
 #[track_caller]
@@ -106,16 +108,16 @@ fn assert_follows_the_true_log(cluster: &mut Cluster, victim: ProcessId, liar: &
 }
 
 #[test]
-fn an_amendment_that_the_log_does_not_hold_is_not_taken_from_a_snapshot() {
+fn an_amendment_that_the_log_does_not_hold_is_not_taken_from_a_checkpoint() {
     for (rules, is_garbled) in
         [(RulesVersion::NEWEST, false), (RulesVersion(99), false), (RulesVersion(99), true)]
     {
         let mut cluster = Cluster::running(1);
         let (liar, x1, ledger) = (cluster.approvers[0], cluster.routers[1], cluster.ledger());
         let refused = cluster.keys.amendment(|charter| charter.rules = rules);
-        let mut snapshot = with_charters(&ledger, [Succession::Amendment(refused)]);
-        snapshot.truncate(snapshot.len() - 10 * usize::from(is_garbled));
-        offer(&mut cluster, liar, x1, snapshot);
+        let mut checkpoint = with_charters(&ledger, [Succession::Amendment(refused)]);
+        checkpoint.truncate(checkpoint.len() - 10 * usize::from(is_garbled));
+        offer(&mut cluster, liar, x1, checkpoint);
         assert_eq!(cluster.chain(x1).charter().number, 0);
         assert_follows_the_true_log(&mut cluster, x1, "a0");
     }
@@ -140,7 +142,7 @@ fn a_map_that_replaced_keys_certified_is_refused_and_reported() {
     let (mut cluster, old) = rotated();
     let (liar, x1) = (cluster.approvers[3], cluster.routers[1]);
     let (forged, _) = false_past(&cluster, &old, 200, 1);
-    offer(&mut cluster, liar, x1, forged.snapshot().unwrap());
+    offer(&mut cluster, liar, x1, forged.checkpoint().unwrap());
     assert_eq!(cluster.height(x1), 0);
     assert_follows_the_true_log(&mut cluster, x1, "a3");
 }
@@ -160,12 +162,12 @@ fn blocks_that_replaced_keys_certified_are_refused_and_the_true_ones_still_repla
 fn replaced_keys_prove_no_fork_and_get_no_approver_blamed() {
     let (mut cluster, old) = rotated();
     let c0 = cluster.coordinators[0];
-    let [one, other] = [1, 2].map(|gap_ms| false_past(&cluster, &old, 1, gap_ms).1[0].seal.clone());
+    let [one, other] = [1, 2].map(|gap_ms| false_past(&cluster, &old, 1, gap_ms).1[0].certified.clone());
     let fork = Box::new(Fork(one.clone(), other));
     cluster.tell_approvers(c0, ChainMessage::Fork(fork.clone()));
     cluster.tell_approvers(c0, ChainMessage::Compare(Box::new(one.clone())));
     for (kind, evidence) in
-        [(Kind::Fork, Evidence::Fork(fork)), (Kind::InvalidBlock, Evidence::Seal(Box::new(one)))]
+        [(Kind::Fork, Evidence::Fork(fork)), (Kind::InvalidBlock, Evidence::Header(Box::new(one)))]
     {
         let report = Report { evidence, ..Report::observed(kind, old[0].id, None, String::new()) };
         let notice =

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use countersign_chain::{Claim, Denial, Finding};
 use countersign_rules::{Batch, Command};
-use countersign_types::block::{Block, Fork, Head, SealedBlock, Succession};
+use countersign_types::block::{Block, CertifiedBlock, Fork, Head, Succession};
 use countersign_types::charter::Endorsed;
 use countersign_types::report::{Kind, Report};
 use countersign_types::wire::chain::ChainMessage;
@@ -137,11 +137,11 @@ fn a_proposal_on_an_unknown_parent_is_noticed() {
 fn a_block_under_an_invented_charter_and_a_false_proof_of_a_fork_are_reported() {
     let mut cluster = Cluster::without_coordinators(1);
     let Block { mut header, entries } = next_block(&mut cluster.ledger(), 1, &[]);
-    let rival = cluster.seal(Block { header: header.clone(), entries: Vec::new() }, &cluster.coordinators);
+    let rival = cluster.certify(Block { header: header.clone(), entries: Vec::new() }, &cluster.coordinators);
     (header.height, header.charter) = (1_000_000, 99);
     let head = header.head();
-    let block = cluster.seal(Block { header, entries }, &[cluster.coordinators[0]; 3]);
-    let fork = ChainMessage::Fork(Box::new(Fork(rival.seal.clone(), rival.seal.clone())));
+    let block = cluster.certify(Block { header, entries }, &[cluster.coordinators[0]; 3]);
+    let fork = ChainMessage::Fork(Box::new(Fork(rival.certified.clone(), rival.certified.clone())));
     cluster.tell_approvers(cluster.coordinators[0], ChainMessage::Blocks { blocks: vec![block], head });
     cluster.tell_approvers(cluster.coordinators[1], fork);
     ["c0", "c1"].into_iter().for_each(|name| expect_in_time(&mut cluster, Kind::UncertifiedChain, name));
@@ -154,9 +154,9 @@ fn a_map_a_charter_and_an_old_block_of_a_coordinators_own_making_are_reported() 
         let (ledger, first) = (cluster.ledger(), cluster.log_of(cluster.approvers[0]).remove(0));
         let value = Charter { number: 1, ..Charter::clone(ledger.map().charter()) };
         let amendment = Succession::Amendment(Endorsed { value, signatures: Vec::new() });
-        let swapped = SealedBlock { seal: first.seal.clone(), entries: vec!["other".into()] };
+        let swapped = CertifiedBlock { certified: first.certified.clone(), entries: vec!["other".into()] };
         let message = match forgery {
-            0 => ChainMessage::Snapshot { height: 9, total_bytes: 1, offset: 0, part: "?".into() },
+            0 => ChainMessage::MapPart { height: 9, total_bytes: 1, offset: 0, part: "?".into() },
             1 => ChainMessage::Charters(ledger.lineage().revisions_to([amendment])),
             _ => ChainMessage::Blocks { blocks: vec![Arc::new(swapped)], head: ledger.head() },
         };
@@ -165,9 +165,9 @@ fn a_map_a_charter_and_an_old_block_of_a_coordinators_own_making_are_reported() 
     }
 }
 
-/// What a node does with a snapshot whose steps begin beyond its map's version of the range.
+/// What a node does with a checkpoint whose steps begin beyond its map's version of the range.
 #[test]
-fn a_snapshot_that_poses_as_ahead_of_the_log_is_reported_and_one_that_is_ahead_is_not() {
+fn a_checkpoint_that_poses_as_ahead_of_the_log_is_reported_and_one_that_is_ahead_is_not() {
     let mut cluster = Cluster::running(1);
     let (honest, forger, victim) = (ProcessId(2), ProcessId(3), ProcessId(4));
     let range =
@@ -209,7 +209,7 @@ fn an_approvers_map_that_comes_too_late_is_passed_over() {
     cluster.send(
         sender,
         receiver,
-        ChainMessage::Snapshot { height: 9, total_bytes: 1, offset: 0, part: "?".into() },
+        ChainMessage::MapPart { height: 9, total_bytes: 1, offset: 0, part: "?".into() },
     );
     cluster.run(10_000);
     cluster.assert_no_accusation();

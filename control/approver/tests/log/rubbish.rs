@@ -4,7 +4,7 @@ use std::sync::{Arc, LazyLock};
 
 use countersign_chain::Ledger;
 use countersign_rules::Command;
-use countersign_types::block::{Fork, Phase, SealedBlock, Vote};
+use countersign_types::block::{CertifiedBlock, Fork, Phase, Vote};
 use countersign_types::wire::chain::ChainMessage;
 use countersign_types::wire::control::{ControlMessage, Question};
 use countersign_types::wire::health::HealthMessage;
@@ -18,7 +18,7 @@ use crate::script::{N0, next_block};
 /// A ledger with open orders, its next block, and one well-formed message of most kinds.
 struct Samples {
     ledger: Ledger,
-    block: Arc<SealedBlock>,
+    block: Arc<CertifiedBlock>,
     messages: Vec<Vec<u8>>,
 }
 
@@ -39,12 +39,12 @@ static SAMPLES: LazyLock<Samples> = LazyLock::new(|| {
     (cluster.keys.map, cluster.keys.head) = (ledger.map().clone(), ledger.head());
     let receipts = cluster.keys.receipts(ledger.map().orders().take(2).map(|order| cluster.keys.done(order)));
     let next = next_block(&mut ledger, 1, &receipts);
-    let block = cluster.seal(next.clone(), &cluster.approvers[1..]);
+    let block = cluster.certify(next.clone(), &cluster.approvers[1..]);
 
     // No message holds `block`. It has a quorum's signatures, so it would be a true fork and rightly stop repair.
     let (logged, forged) =
-        (cluster.log_of(cluster.approvers[1]), cluster.seal(next.clone(), &cluster.approvers[..1]));
-    let (seal, part) = (logged[logged.len() - 1].seal.clone(), ledger.snapshot().unwrap().into());
+        (cluster.log_of(cluster.approvers[1]), cluster.certify(next.clone(), &cluster.approvers[..1]));
+    let (certified, part) = (logged[logged.len() - 1].certified.clone(), ledger.checkpoint().unwrap().into());
     let proposal = Arc::new(next);
     let vote = Vote { charter: 0, height: 2, round: u32::MAX, phase: Phase::Prevote, block: None };
     let messages: [Message; _] = [
@@ -53,10 +53,10 @@ static SAMPLES: LazyLock<Samples> = LazyLock::new(|| {
         ChainMessage::Fetch { after: u64::MAX }.into(),
         ChainMessage::Blocks { blocks: logged, head }.into(),
         ChainMessage::Blocks { blocks: vec![forged.clone()], head }.into(),
-        ChainMessage::FetchSnapshot { height: 1, offset: u64::MAX }.into(),
-        ChainMessage::Snapshot { height: 9, total_bytes: u64::MAX, offset: 0, part }.into(),
-        ChainMessage::Compare(Box::new(seal.clone())).into(),
-        ChainMessage::Fork(Box::new(Fork(seal, forged.seal.clone()))).into(),
+        ChainMessage::FetchMap { height: 1, offset: u64::MAX }.into(),
+        ChainMessage::MapPart { height: 9, total_bytes: u64::MAX, offset: 0, part }.into(),
+        ChainMessage::Compare(Box::new(certified.clone())).into(),
+        ChainMessage::Fork(Box::new(Fork(certified, forged.certified.clone()))).into(),
         ChainMessage::Notices(cluster.alerts().into_iter().map(|alert| alert.evidence).collect()).into(),
         ControlMessage::Batch { batch: cluster.batch(vec![Command::DeleteRange(RangeId(2))]), head }.into(),
         ControlMessage::Proposal { round: 0, block: proposal }.into(),
@@ -91,10 +91,10 @@ proptest! {
     }
 
     #[test]
-    fn a_snapshot_opens_only_as_the_certified_map(flips in flips()) {
-        let (known, bytes) = (&SAMPLES.ledger, SAMPLES.ledger.snapshot().unwrap());
-        match Ledger::from_snapshot(known.lineage(), &damaged(&bytes, &flips)) {
-            Ok(opened) => prop_assert_eq!(opened.snapshot(), Some(bytes)),
+    fn a_checkpoint_opens_only_as_the_certified_map(flips in flips()) {
+        let (known, bytes) = (&SAMPLES.ledger, SAMPLES.ledger.checkpoint().unwrap());
+        match Ledger::from_checkpoint(known.lineage(), &damaged(&bytes, &flips)) {
+            Ok(opened) => prop_assert_eq!(opened.checkpoint(), Some(bytes)),
             Err(_) => prop_assert!(!flips.is_empty()),
         }
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use countersign_approver::Approver;
 use countersign_chain::{Auditor, Finding, Ledger, check_notice, merge_alerts};
 use countersign_rules::{Batch, Command, Entry};
-use countersign_types::block::{Block, Certificate, Phase, Seal, SealedBlock, Vote};
+use countersign_types::block::{Block, Certificate, CertifiedBlock, CertifiedHeader, Phase, Vote};
 use countersign_types::report::{Alert, Kind};
 use countersign_types::wire::control::{Answer, ControlMessage, Question};
 use countersign_types::{Bytes, Height, Message, Millis, ProcessId, codec};
@@ -115,7 +115,7 @@ impl Cluster {
         }
     }
 
-    pub fn log_of(&mut self, approver: ProcessId) -> Vec<Arc<SealedBlock>> {
+    pub fn log_of(&mut self, approver: ProcessId) -> Vec<Arc<CertifiedBlock>> {
         let mut log = Vec::new();
         loop {
             match self.ask(approver, Question::Blocks { after: log.len() as Height }) {
@@ -149,13 +149,13 @@ impl Cluster {
     }
 
     /// Signs a block with stolen keys.
-    pub fn seal(&self, Block { header, entries }: Block, signers: &[ProcessId]) -> Arc<SealedBlock> {
+    pub fn certify(&self, Block { header, entries }: Block, signers: &[ProcessId]) -> Arc<CertifiedBlock> {
         let (charter, height, block) = (header.charter, header.height, Some(header.hash()));
         let vote = Vote { charter, height, round: 0, phase: Phase::Precommit, block };
         let signatures =
             signers.iter().map(|&id| (id, self.keys.identity(id).sign(vote).signature)).collect();
-        Arc::new(SealedBlock {
-            seal: Seal { header, certificate: Certificate { round: 0, signatures } },
+        Arc::new(CertifiedBlock {
+            certified: CertifiedHeader { header, certificate: Certificate { round: 0, signatures } },
             entries,
         })
     }

@@ -24,7 +24,7 @@ fn restart_behind(cluster: &mut Cluster, liar: ProcessId, victim: ProcessId) {
 }
 
 #[test]
-fn a_standby_that_has_just_restarted_repairs_although_one_approver_trickles_a_snapshot() {
+fn a_standby_that_has_just_restarted_repairs_although_one_approver_trickles_a_checkpoint() {
     let mut cluster = Cluster::running(1);
     cluster.run(100_000);
     let (liar, [active, standby]) = (cluster.approvers[0], [0, 1].map(|seat| cluster.coordinators[seat]));
@@ -39,7 +39,7 @@ fn a_standby_that_has_just_restarted_repairs_although_one_approver_trickles_a_sn
         cluster.send(
             liar,
             standby,
-            ChainMessage::Snapshot { height: FAR.height, total_bytes: 128 << 20, offset, part },
+            ChainMessage::MapPart { height: FAR.height, total_bytes: 128 << 20, offset, part },
         );
         cluster.run(2_000);
         assert!(cluster.chain(standby).is_fresh(cluster.now(standby)));
@@ -51,19 +51,15 @@ fn a_standby_that_has_just_restarted_repairs_although_one_approver_trickles_a_sn
 }
 
 #[test]
-fn an_old_snapshot_does_not_make_an_empty_node_replay_the_log() {
+fn an_old_checkpoint_does_not_make_an_empty_node_replay_the_log() {
     let mut cluster = Cluster::running(1);
     let (liar, old) = (cluster.approvers[0], cluster.ledger());
     cluster.run(100_000);
     cluster.crash(liar);
     cluster.start(N0);
     restart_behind(&mut cluster, liar, N0);
-    let (height, part) = (old.head().height, Bytes::from(old.snapshot().unwrap()));
-    cluster.send(
-        liar,
-        N0,
-        ChainMessage::Snapshot { height, total_bytes: part.len() as u64, offset: 0, part },
-    );
+    let (height, part) = (old.head().height, Bytes::from(old.checkpoint().unwrap()));
+    cluster.send(liar, N0, ChainMessage::MapPart { height, total_bytes: part.len() as u64, offset: 0, part });
     cluster.within(2_000, "fresh head", |cluster| cluster.chain(N0).is_fresh(cluster.now(N0)));
     assert!(cluster.chain(N0).skipped_to() > height);
 }

@@ -1,7 +1,7 @@
 //! Damage to an approver's old blocks, and dates that were wrong.
 
 use countersign_rules::Entry;
-use countersign_types::block::SealedBlock;
+use countersign_types::block::CertifiedBlock;
 use countersign_types::disk::Files;
 use countersign_types::report::Kind;
 use countersign_types::wire::control::{Answer, Question};
@@ -16,8 +16,8 @@ const HOUR_MS: Millis = 3_600_000;
 fn a_damaged_old_block_is_reported_and_fetched_again() {
     let unreadable = |record: &mut Vec<u8>| record.truncate(9);
     let altered = |record: &mut Vec<u8>| {
-        let mut block: SealedBlock = codec::decode(record).unwrap();
-        block.seal.header.time_ms ^= 1;
+        let mut block: CertifiedBlock = codec::decode(record).unwrap();
+        block.certified.header.time_ms ^= 1;
         *record = codec::encode(&block);
     };
     for (damage, restarts) in [(unreadable as fn(&mut Vec<u8>), false), (altered, false), (unreadable, true)]

@@ -1,4 +1,4 @@
-//! Fetches the blocks from before the snapshot at which an approver began, while it already votes.
+//! Fetches the blocks from before the checkpoint at which an approver began, while it already votes.
 //!
 //! It goes back a checkpoint at a time: it takes another approver's, replays the blocks after it under the rules,
 //! and keeps them if they lead to the very block at which its own log begins. So by the genesis it has checked all
@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use countersign_types::block::SealedBlock;
+use countersign_types::block::CertifiedBlock;
 use countersign_types::rate::Bucket;
 use countersign_types::report::Kind;
 use countersign_types::wire::chain::{ChainMessage, CheckpointPart};
@@ -112,7 +112,7 @@ impl Backfill {
         if is_last {
             let opened = match std::mem::take(held) {
                 _ if height == 0 => Ok(store.genesis_ledger()),
-                held => Ledger::from_snapshot(store.lineage(), &held),
+                held => Ledger::from_checkpoint(store.lineage(), &held),
             };
             let mut ledger = opened.map_err(|error| forged(&error))?;
             let is_current = ledger.learn_epoch(&store.lineage().revisions()).is_ok() && !ledger.is_void();
@@ -129,19 +129,19 @@ impl Backfill {
     }
 
     /// Whether these are the blocks that it has asked for.
-    pub fn awaits(&self, from: ProcessId, blocks: &[Arc<SealedBlock>]) -> bool {
+    pub fn awaits(&self, from: ProcessId, blocks: &[Arc<CertifiedBlock>]) -> bool {
         let Stage::Blocks(ledger, _) = &self.stage else { return false };
         self.asked == Some(from)
-            && blocks.first().is_some_and(|it| it.seal.header.height == ledger.head().height + 1)
+            && blocks.first().is_some_and(|it| it.certified.header.height == ledger.head().height + 1)
     }
 
     /// Returns a block that cannot be added, and why.
     pub fn receive_blocks<'a>(
         &mut self,
         now_ms: Millis,
-        blocks: &'a [Arc<SealedBlock>],
+        blocks: &'a [Arc<CertifiedBlock>],
         store: &mut Store,
-    ) -> Result<(), (&'a SealedBlock, Rejection)> {
+    ) -> Result<(), (&'a CertifiedBlock, Rejection)> {
         let (Stage::Blocks(ledger, older), Some(oldest)) = (&mut self.stage, store.history.missing_through())
         else {
             return Ok(());

@@ -1,9 +1,9 @@
-//! Asking for blocks, or a snapshot, from whoever is ahead.
+//! Asking for blocks, or a checkpoint, from whoever is ahead.
 //!
 //! A claim to be ahead is only a lead. One source is asked at first, and another as well whenever the last has taken
 //! too long, so a slow one costs that wait and no more. The first answer that holds is taken.
 //!
-//! A snapshot skips the rules and rests on approvers' signatures alone. So a process takes one only while it
+//! A checkpoint skips the rules and rests on approvers' signatures alone. So a process takes one only while it
 //! starts, a node only if it has neither a chain nor data, and otherwise only when operators have voided its
 //! chain. An approver takes one only if it started with no log, and then checks what it skipped in `backfill`.
 
@@ -25,13 +25,13 @@ pub(super) struct Lead {
     pub due_ms: Millis,
 }
 
-/// A snapshot's height and length.
-type SnapshotId = (Height, u64);
+/// A checkpoint's height and length.
+type OfferId = (Height, u64);
 
 enum Stage {
     Blocks,
     /// With its parts so far.
-    Snapshot(SnapshotId, Vec<u8>),
+    Checkpoint(OfferId, Vec<u8>),
     /// The answer has come, and is being checked.
     Answered,
 }
@@ -41,7 +41,7 @@ struct Request {
     started_ms: Millis,
     until_ms: Millis,
     stage: Stage,
-    /// Whether a snapshot that was asked for well after this one has come first.
+    /// Whether a checkpoint that was asked for well after this one has come first.
     is_overtaken: bool,
 }
 
@@ -109,7 +109,7 @@ impl CatchUp {
     pub fn fetch_if_behind(&mut self, now_ms: Millis, store: &Store, out: &mut Outbox) {
         let (own_height, may_skip) = (store.head().height, self.may_skip(store));
         let is_over = |request: &Request| {
-            now_ms >= request.until_ms || (matches!(request.stage, Stage::Snapshot(..)) && !may_skip)
+            now_ms >= request.until_ms || (matches!(request.stage, Stage::Checkpoint(..)) && !may_skip)
         };
         let over: Vec<_> = self.requests.values().filter(|it| is_over(it)).map(|it| it.lead).collect();
         over.into_iter().for_each(|lead| self.give_up(now_ms, lead));
@@ -120,7 +120,7 @@ impl CatchUp {
         let Some(lead) = self.leads.iter().copied().filter(is_due).min_by_key(rank) else { return };
         let far = if store.role == Role::Approver { APPROVER_SKIP_BLOCKS } else { SKIP_BLOCKS };
         let skips = self.may_skip_to(lead, store) && (store.stranded || lead.height - own_height > far);
-        let hedge_ms = if skips { SNAPSHOT_HEDGE_MS } else { BLOCKS_HEDGE_MS };
+        let hedge_ms = if skips { CHECKPOINT_HEDGE_MS } else { BLOCKS_HEDGE_MS };
         // A source that has been slower lately is not waited for at all.
         let is_awaited = |it: &Request| now_ms < it.started_ms + hedge_ms && rank(&it.lead) <= rank(&lead);
         if self.requests.values().any(is_awaited) {
@@ -128,16 +128,16 @@ impl CatchUp {
         }
         self.leads.retain(|other| other.peer != lead.peer);
         if skips {
-            self.request_snapshot(now_ms, lead, out);
+            self.request_checkpoint(now_ms, lead, out);
         } else {
             out.send(lead.peer, ChainMessage::Fetch { after: own_height });
             self.start(now_ms, lead, BLOCKS_TIMEOUT_MS, Stage::Blocks);
         }
     }
 
-    pub fn request_snapshot(&mut self, now_ms: Millis, lead: Lead, out: &mut Outbox) {
-        out.send(lead.peer, ChainMessage::FetchSnapshot { height: 0, offset: 0 });
-        self.start(now_ms, lead, PART_TIMEOUT_MS, Stage::Snapshot((0, 0), Vec::new()));
+    pub fn request_checkpoint(&mut self, now_ms: Millis, lead: Lead, out: &mut Outbox) {
+        out.send(lead.peer, ChainMessage::FetchMap { height: 0, offset: 0 });
+        self.start(now_ms, lead, PART_TIMEOUT_MS, Stage::Checkpoint((0, 0), Vec::new()));
     }
 
     fn start(&mut self, now_ms: Millis, lead: Lead, timeout_ms: Millis, stage: Stage) {
@@ -156,7 +156,7 @@ impl CatchUp {
     /// Ends a request that brought nothing. Its source is named if it was overtaken, or the log is not as long as it said.
     pub fn give_up(&mut self, now_ms: Millis, Lead { peer, height, .. }: Lead) {
         if let Some(slow) = self.requests.get(&peer.id).filter(|it| it.is_overtaken) {
-            let detail = format!("had not given its snapshot after {} ms", now_ms - slow.started_ms);
+            let detail = format!("had not given its checkpoint after {} ms", now_ms - slow.started_ms);
             self.denials.push((peer.id, Denial::of(Kind::SlowSource, peer.id, detail)));
         }
         self.finish(now_ms, peer.id);
@@ -172,44 +172,44 @@ impl CatchUp {
         asked.map(Request::answered).is_some()
     }
 
-    /// Returns the snapshot once it is whole. Call [`Self::finish`] once that is dealt with.
+    /// Returns the checkpoint once it is whole. Call [`Self::finish`] once that is dealt with.
     pub fn receive_part(
         &mut self,
         now_ms: Millis,
         from: Peer,
-        (id, offset, part): (SnapshotId, u64, &[u8]),
+        (id, offset, part): (OfferId, u64, &[u8]),
         store: &Store,
         out: &mut Outbox,
     ) -> Handled<Option<(Lead, Vec<u8>)>> {
         let request =
             self.requests.get_mut(&from.id).filter(|it| it.lead.peer == from).ok_or(Excuse::Late)?;
-        let Stage::Snapshot(wanted, held) = &mut request.stage else { return Err(Excuse::Late.into()) };
+        let Stage::Checkpoint(wanted, held) = &mut request.stage else { return Err(Excuse::Late.into()) };
         if offset != if *wanted == id { held.len() as u64 } else { 0 } {
             return Err(Excuse::Late.into());
         }
-        // A sender may start over with a newer snapshot, but its time runs on.
+        // A sender may start over with a newer checkpoint, but its time runs on.
         *wanted = id;
         held.truncate(offset as usize);
         held.extend_from_slice(part);
         let is_approver = store.approvers.contains(&from.id);
-        let denial = if id.1 > if is_approver { MAX_SNAPSHOT_BYTES } else { MAX_PEER_SNAPSHOT_BYTES } {
-            Denial::of(Kind::Flood, from.id, format!("offered a snapshot of {} bytes", id.1))
+        let denial = if id.1 > if is_approver { MAX_CHECKPOINT_BYTES } else { MAX_PEER_CHECKPOINT_BYTES } {
+            Denial::of(Kind::Flood, from.id, format!("offered a checkpoint of {} bytes", id.1))
         } else if held.len() as u64 >= id.1 {
             let whole = std::mem::take(held);
             request.answered();
             return Ok(Some((request.lead, whole)));
         } else if part.len() >= PART_BYTES {
-            out.send(from, ChainMessage::FetchSnapshot { height: id.0, offset: held.len() as u64 });
+            out.send(from, ChainMessage::FetchMap { height: id.0, offset: held.len() as u64 });
             request.until_ms = now_ms + PART_TIMEOUT_MS;
             return Ok(None);
         } else {
-            Denial::of(Kind::UncertifiedChain, from.id, "sent a snapshot of the map that ends early")
+            Denial::of(Kind::UncertifiedChain, from.id, "sent a checkpoint of the map that ends early")
         };
         self.finish(now_ms, from.id);
         Err(denial)
     }
 
-    /// Takes a snapshot's ledger, which today's approvers stand behind, unless it has been overtaken.
+    /// Takes a checkpoint's ledger, which today's approvers stand behind, unless it has been overtaken.
     pub fn install(&mut self, lead: Lead, ledger: Ledger, store: &mut Store) -> Handled {
         let charter = ledger.map().charter().number;
         let is_newer = if store.stranded {
@@ -217,16 +217,17 @@ impl CatchUp {
         } else {
             ledger.head().height > store.head().height && charter >= store.ledger.map().charter().number
         };
-        let is_void = ledger.seal.as_ref().is_none_or(|seal| store.lineage().is_void(&seal.header));
+        let is_void =
+            ledger.certified.as_ref().is_none_or(|certified| store.lineage().is_void(&certified.header));
         if is_void || !is_newer || !self.may_skip(store) {
             return Err(Excuse::Late.into());
         }
         store.install(ledger);
-        // The other transfers go on until the head is fresh, since a liar can be quick with an old snapshot.
+        // The other transfers go on until the head is fresh, since a liar can be quick with an old checkpoint.
         let winner_ms = self.requests.get(&lead.peer.id).map_or(0, |it| it.started_ms);
         self.requests
             .values_mut()
-            .for_each(|it| it.is_overtaken |= it.started_ms + SNAPSHOT_HEDGE_MS <= winner_ms);
+            .for_each(|it| it.is_overtaken |= it.started_ms + CHECKPOINT_HEDGE_MS <= winner_ms);
         self.queue(lead, store);
         Ok(())
     }

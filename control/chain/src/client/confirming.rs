@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use countersign_types::block::SealedBlock;
+use countersign_types::block::CertifiedBlock;
 use countersign_types::wire::chain::{Assertion, ChainMessage};
 use countersign_types::{Charter, Millis, Outbox, ProcessId};
 
@@ -14,7 +14,7 @@ use crate::limits::{BLOCKS_TIMEOUT_MS, CONFIRM_WITHIN_MS};
 use crate::{Confirmation, Ledger};
 
 pub(super) enum Fetched {
-    Blocks(Vec<Arc<SealedBlock>>),
+    Blocks(Vec<Arc<CertifiedBlock>>),
     Map(Box<Ledger>),
     /// One whose rules are newer than this program, so that the map behind it cannot be read.
     Charter(Arc<Charter>),

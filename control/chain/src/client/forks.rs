@@ -1,17 +1,17 @@
 //! Finding forks, and spreading their proof and the epochs that settle them.
 //!
-//! A head is a mere claim, so a mismatch accuses no one. The process that sees it sends its own seal at that
+//! A head is a mere claim, so a mismatch accuses no one. The process that sees it sends its own header at that
 //! height, and the receiver, which then holds two, has either a fork's proof or a forgery.
 //!
 //! The first proof halts a process, but need not name every culprit: it may join blocks of different heights, or
-//! two of three branches. So a halted process still collects the branches' seals, and pairs each new one with
+//! two of three branches. So a halted process still collects the branches' headers, and pairs each new one with
 //! those that it has. An epoch needs no approver's word, so whoever shows a sign of not knowing it is sent it.
 //!
 //! Only today's keys can prove anything. Those that have been replaced could sign a rival to any old block.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use countersign_types::block::{Fork, Head, Seal};
+use countersign_types::block::{CertifiedHeader, Fork, Head};
 use countersign_types::rate::Bucket;
 use countersign_types::report::{Evidence, Kind, Report};
 use countersign_types::wire::chain::ChainMessage;
@@ -29,13 +29,13 @@ const HALT: &str = "halt";
 #[derive(Serialize, Deserialize)]
 enum Halt {
     Fork(Box<Fork>),
-    InvalidBlock(Box<Seal>),
+    InvalidBlock(Box<CertifiedHeader>),
 }
 
 #[derive(Default)]
 pub(super) struct Forks {
     halt: Option<Halt>,
-    branches: Vec<Seal>,
+    branches: Vec<CertifiedHeader>,
     /// `None` stands for a proof that names no one.
     accused: BTreeSet<Option<ProcessId>>,
     /// Reports against approvers, for the client to take.
@@ -57,8 +57,9 @@ impl Exchange<'_> {
     }
 
     /// Refuses a proof against approvers unless their present keys signed all of it.
-    fn check_keys(&self, seals: &[&Seal]) -> Handled {
-        let Some(old) = seals.iter().find(|seal| !is_signed_by_approvers_of(&self.store.charter, seal))
+    fn check_keys(&self, headers: &[&CertifiedHeader]) -> Handled {
+        let Some(old) =
+            headers.iter().find(|certified| !is_signed_by_approvers_of(&self.store.charter, certified))
         else {
             return Ok(());
         };
@@ -71,11 +72,15 @@ impl Exchange<'_> {
     }
 
     /// Checks a certificate that the peer has sent.
-    fn verify(&self, seal: &Seal) -> Handled {
-        let Err(error) = self.store.lineage().verify(&seal.header, &seal.certificate) else { return Ok(()) };
-        let detail =
-            format!("sent a block at height {} without a valid certificate: {error}", seal.header.height);
-        let evidence = Evidence::Seal(Box::new(seal.clone()));
+    fn verify(&self, certified: &CertifiedHeader) -> Handled {
+        let Err(error) = self.store.lineage().verify(&certified.header, &certified.certificate) else {
+            return Ok(());
+        };
+        let detail = format!(
+            "sent a block at height {} without a valid certificate: {error}",
+            certified.header.height
+        );
+        let evidence = Evidence::Header(Box::new(certified.clone()));
         let report =
             Report { evidence, ..Report::observed(Kind::UncertifiedChain, self.peer.id, None, detail) };
         Err(match error {
@@ -96,17 +101,17 @@ impl Forks {
 
     /// Forgets a proof that an epoch has settled, or whose keys the log shows to have been replaced.
     pub fn follow_lineage(&mut self, store: &Store) {
-        let seals = match &self.halt {
+        let headers = match &self.halt {
             Some(Halt::Fork(fork)) => vec![&fork.0, &fork.1],
-            Some(Halt::InvalidBlock(seal)) => vec![&**seal],
+            Some(Halt::InvalidBlock(certified)) => vec![&**certified],
             None => return,
         };
         let lineage = store.lineage();
-        let is_replaced = |seal: &&Seal| {
-            seal.header.charter < lineage.newest().number
-                && !is_signed_by_approvers_of(lineage.newest(), seal)
+        let is_replaced = |certified: &&CertifiedHeader| {
+            certified.header.charter < lineage.newest().number
+                && !is_signed_by_approvers_of(lineage.newest(), certified)
         };
-        if lineage.is_superseded(seals[0].header.charter) || seals.iter().any(is_replaced) {
+        if lineage.is_superseded(headers[0].header.charter) || headers.iter().any(is_replaced) {
             (self.halt, self.branches, self.accused) = Default::default();
         }
     }
@@ -122,11 +127,11 @@ impl Forks {
         }
     }
 
-    /// A peer that really holds another block answers this chain's seal with a fork's proof, or with an epoch.
+    /// A peer that really holds another block answers this chain's header with a fork's proof, or with an epoch.
     pub fn compare_head(&mut self, with: &mut Exchange, head: Head) -> Handled {
         if self.halt.is_none() {
             if with.store.hash_at(head.height).is_some_and(|hash| hash != head.hash)
-                && self.show_seal(with, head.height)
+                && self.show_header(with, head.height)
             {
                 let detail =
                     format!("names another block {} than the log's, and shows no certificate", head.height);
@@ -139,7 +144,7 @@ impl Forks {
             let proof = match halt {
                 Halt::Fork(fork) => ChainMessage::Fork(fork.clone()),
                 // Whoever has the true block of that height can prove a fork with this one.
-                Halt::InvalidBlock(seal) => ChainMessage::Compare(seal.clone()),
+                Halt::InvalidBlock(certified) => ChainMessage::Compare(certified.clone()),
             };
             with.out.send(with.peer, proof);
         }
@@ -147,21 +152,23 @@ impl Forks {
     }
 
     /// Returns whether it was time to.
-    fn show_seal(&mut self, with: &mut Exchange, height: Height) -> bool {
-        let seal =
-            with.store.seal_at(height.min(with.store.head().height)).filter(|_| self.may_correct(with));
-        seal.map(|seal| with.out.send(with.peer, ChainMessage::Compare(Box::new(seal)))).is_some()
+    fn show_header(&mut self, with: &mut Exchange, height: Height) -> bool {
+        let certified =
+            with.store.header_at(height.min(with.store.head().height)).filter(|_| self.may_correct(with));
+        certified
+            .map(|certified| with.out.send(with.peer, ChainMessage::Compare(Box::new(certified))))
+            .is_some()
     }
 
-    /// Looks at a seal that may not belong to this chain.
-    pub fn compare_seal(&mut self, with: &mut Exchange, theirs: &Seal) -> Handled {
+    /// Looks at a header that may not belong to this chain.
+    pub fn compare_header(&mut self, with: &mut Exchange, theirs: &CertifiedHeader) -> Handled {
         let header = &theirs.header;
         if !with.store.lineage().knows(header.charter) {
-            // If an epoch lies between the two chains, the sender will answer this seal with it.
-            self.show_seal(with, header.height);
+            // If an epoch lies between the two chains, the sender will answer this header with it.
+            self.show_header(with, header.height);
         }
         with.verify(theirs)?;
-        let ours = with.store.seal_at(header.height.min(with.store.head().height));
+        let ours = with.store.header_at(header.height.min(with.store.head().height));
         let fork = Fork(ours.ok_or(Excuse::CannotJudge)?, theirs.clone());
         let lineage = with.store.lineage();
         if !lineage.is_superseded(header.charter) {
@@ -180,11 +187,16 @@ impl Forks {
     }
 
     /// Finds who is to blame for a block that could not be added.
-    pub fn examine(&mut self, with: &mut Exchange, seal: &Seal, rejection: &Rejection) -> Handled {
-        let height = seal.header.height;
+    pub fn examine(
+        &mut self,
+        with: &mut Exchange,
+        certified: &CertifiedHeader,
+        rejection: &Rejection,
+    ) -> Handled {
+        let height = certified.header.height;
         match rejection {
             Rejection::Uncertified(_) | Rejection::Detached | Rejection::Void => {
-                self.compare_seal(with, seal)
+                self.compare_header(with, certified)
             }
             Rejection::WrongCharter(_) | Rejection::OtherEntries | Rejection::TooLarge => {
                 let detail = format!("sent a block at height {height}, but {rejection}");
@@ -193,13 +205,13 @@ impl Forks {
             _ if rejection.is_unknown_rules() => Err(Excuse::CannotJudge.into()),
             _ if self.is_halted() => Err(Excuse::Repeated.into()),
             _ => {
-                with.check_keys(&[seal])?;
-                self.accusations.extend(seal.certificate.signatures.iter().map(|&(signer, _)| {
+                with.check_keys(&[certified])?;
+                self.accusations.extend(certified.certificate.signatures.iter().map(|&(signer, _)| {
                     let detail = format!("certified block {height}, but {rejection}");
-                    let evidence = Evidence::Seal(Box::new(seal.clone()));
+                    let evidence = Evidence::Header(Box::new(certified.clone()));
                     Report { evidence, ..Report::observed(Kind::InvalidBlock, signer, None, detail) }
                 }));
-                self.halt(with.store, Halt::InvalidBlock(Box::new(seal.clone())));
+                self.halt(with.store, Halt::InvalidBlock(Box::new(certified.clone())));
                 Ok(())
             }
         }
@@ -210,27 +222,27 @@ impl Forks {
             with.send_epoch();
             return Ok(());
         }
-        let own = with.store.seal_at(fork.0.header.height);
-        let seals: Vec<_> = [&fork.0, &fork.1].into_iter().chain(&own).collect();
-        if !seals.iter().any(|seal| self.is_new_branch(seal)) {
+        let own = with.store.header_at(fork.0.header.height);
+        let headers: Vec<_> = [&fork.0, &fork.1].into_iter().chain(&own).collect();
+        if !headers.iter().any(|certified| self.is_new_branch(certified)) {
             return Err(Excuse::Repeated.into());
         }
         if with.store.lineage().verify_fork(fork).is_none() {
-            // Two genuine seals of one chain prove nothing, and ask for nothing.
+            // Two genuine headers of one chain prove nothing, and ask for nothing.
             with.verify(&fork.0).and(with.verify(&fork.1))?;
             let is_rival = fork.0.header.height == fork.1.header.height && fork.0.header != fork.1.header;
             return if is_rival { with.check_keys(&[&fork.0, &fork.1]) } else { Ok(()) };
         }
         with.check_keys(&[&fork.0, &fork.1])?;
-        for seal in seals {
-            if self.is_new_branch(seal) && is_signed_by_approvers_of(&with.store.charter, seal) {
+        for certified in headers {
+            if self.is_new_branch(certified) && is_signed_by_approvers_of(&with.store.charter, certified) {
                 for known in self.branches.clone() {
-                    let mut pair = [known, seal.clone()];
-                    pair.sort_by_key(|seal| seal.header.height);
+                    let mut pair = [known, certified.clone()];
+                    pair.sort_by_key(|certified| certified.header.height);
                     let [low, high] = pair;
                     self.accuse(Box::new(Fork(low, high)), with.store, with.out);
                 }
-                self.branches.push(seal.clone());
+                self.branches.push(certified.clone());
             }
         }
         if !matches!(self.halt, Some(Halt::Fork(_))) {
@@ -240,11 +252,12 @@ impl Forks {
         Ok(())
     }
 
-    fn is_new_branch(&self, seal: &Seal) -> bool {
-        self.branches.len() < MAX_BRANCHES && self.branches.iter().all(|known| known.header != seal.header)
+    fn is_new_branch(&self, certified: &CertifiedHeader) -> bool {
+        self.branches.len() < MAX_BRANCHES
+            && self.branches.iter().all(|known| known.header != certified.header)
     }
 
-    /// If the two seals conflict, shows them to the approvers, and reports whoever has not been reported yet.
+    /// If the two headers conflict, shows them to the approvers, and reports whoever has not been reported yet.
     fn accuse(&mut self, fork: Box<Fork>, store: &Store, out: &mut Outbox) {
         let Some(signers) = store.lineage().verify_fork(&fork) else { return };
         let names: Vec<_> = signers.iter().map(|&id| store.charter.name(id)).collect();
@@ -252,7 +265,7 @@ impl Forks {
         let detail =
             format!("two certified chains differ at block {height}; {} signed both", names.join(", "));
         // An honest approver may precommit another block in a later round, if liars prevote for it.
-        let round = |seal: &Seal| (seal.header.height, seal.certificate.round);
+        let round = |certified: &CertifiedHeader| (certified.header.height, certified.certificate.round);
         let culprits = if round(&fork.0) == round(&fork.1) {
             signers.into_iter().map(Some).collect()
         } else {

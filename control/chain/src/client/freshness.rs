@@ -16,7 +16,7 @@ use super::store::Store;
 use crate::limits::{EAGER_POLL_MS, FRESH_MS, POLL_MS, SKIP_BLOCKS, STALE_GRACE_MS};
 
 #[derive(Default)]
-struct Witness {
+struct Voucher {
     /// The latest poll that it answered.
     answered_ms: Option<Millis>,
     /// The latest poll whose answer our chain includes.
@@ -29,8 +29,8 @@ struct Witness {
 #[derive(Default)]
 pub(super) struct Freshness {
     polls: VecDeque<(u64, Millis)>,
-    witnesses: BTreeMap<ProcessId, Witness>,
-    /// One fewer than a quorum at an approver, which is its own witness.
+    vouchers: BTreeMap<ProcessId, Voucher>,
+    /// One fewer than a quorum at an approver, which is its own voucher.
     needed: usize,
     /// Picks the source among the approvers.
     source: usize,
@@ -90,49 +90,49 @@ impl Freshness {
     pub fn answered(&mut self, approver: ProcessId, nonce: u64, head: Head) {
         let is_answered = |(sent, _): &&(u64, Millis)| *sent == nonce;
         let Some(&(_, sent_ms)) = self.polls.iter().rfind(is_answered) else { return };
-        let witness = self.witnesses.entry(approver).or_default();
-        witness.answered_ms = witness.answered_ms.max(Some(sent_ms));
-        witness.ahead.retain(|&earlier_ms, _| sent_ms < earlier_ms + FRESH_MS);
-        witness.ahead.insert(sent_ms, head);
+        let voucher = self.vouchers.entry(approver).or_default();
+        voucher.answered_ms = voucher.answered_ms.max(Some(sent_ms));
+        voucher.ahead.retain(|&earlier_ms, _| sent_ms < earlier_ms + FRESH_MS);
+        voucher.ahead.insert(sent_ms, head);
     }
 
     pub fn confirm(&mut self, store: &mut Store) {
         let own = store.head().height;
-        // A head from just before a snapshot cannot be compared. One from long before vouches for nothing: the
-        // snapshot may be a false one, of a height that the true log will not reach for years.
+        // A head from just before a checkpoint cannot be compared. One from long before vouches for nothing: the
+        // checkpoint may be a false one, of a height that the true log will not reach for years.
         let mut is_on_chain = |head: &Head| match store.hash_at(head.height) {
             Some(hash) if head.height > 0 || own == 0 => hash == head.hash,
             _ => own.checked_sub(head.height).is_some_and(|behind| behind <= SKIP_BLOCKS),
         };
-        for witness in self.witnesses.values_mut() {
-            let reached = witness.ahead.iter().rfind(|(_, head)| is_on_chain(head)).map(|(&ms, _)| ms);
-            witness.ahead.retain(|&sent_ms, _| Some(sent_ms) > reached);
-            witness.confirmed_ms = witness.confirmed_ms.max(reached);
+        for voucher in self.vouchers.values_mut() {
+            let reached = voucher.ahead.iter().rfind(|(_, head)| is_on_chain(head)).map(|(&ms, _)| ms);
+            voucher.ahead.retain(|&sent_ms, _| Some(sent_ms) > reached);
+            voucher.confirmed_ms = voucher.confirmed_ms.max(reached);
         }
     }
 
     pub fn keep_only(&mut self, approvers: &[ProcessId]) {
-        self.witnesses.retain(|id, _| approvers.contains(id));
+        self.vouchers.retain(|id, _| approvers.contains(id));
     }
 
-    fn witness_count(&self, now_ms: Millis) -> usize {
-        self.witnesses.values().filter(|w| w.confirmed_ms.is_some_and(|ms| now_ms < ms + FRESH_MS)).count()
+    fn vouching(&self, now_ms: Millis) -> usize {
+        self.vouchers.values().filter(|w| w.confirmed_ms.is_some_and(|ms| now_ms < ms + FRESH_MS)).count()
     }
 
     pub fn is_fresh(&self, now_ms: Millis) -> bool {
-        self.witness_count(now_ms) >= self.needed
+        self.vouching(now_ms) >= self.needed
     }
 
     /// The time of the latest poll that enough approvers have confirmed.
     pub fn confirmed_ms(&self) -> Option<Millis> {
-        let mut times: Vec<_> = self.witnesses.values().filter_map(|witness| witness.confirmed_ms).collect();
+        let mut times: Vec<_> = self.vouchers.values().filter_map(|voucher| voucher.confirmed_ms).collect();
         times.sort_unstable();
         times.into_iter().nth_back(self.needed - 1)
     }
 
     /// Whether the approver answered a poll that was sent at or after `since_ms`.
     pub fn has_answered(&self, approver: ProcessId, since_ms: Millis) -> bool {
-        self.witnesses.get(&approver).is_some_and(|witness| witness.answered_ms >= Some(since_ms))
+        self.vouchers.get(&approver).is_some_and(|voucher| voucher.answered_ms >= Some(since_ms))
     }
 
     /// Call it on every tick. The report is repeated while the spell lasts, so its age tells an operator whether
@@ -147,7 +147,7 @@ impl Freshness {
             "{} is at block {}, which only {} approvers have confirmed lately",
             store.charter.name(store.me),
             store.head().height,
-            self.witness_count(now_ms),
+            self.vouching(now_ms),
         );
         Some(Report {
             kind: Kind::StaleHead,

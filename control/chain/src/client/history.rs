@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use countersign_types::block::{Checkpoint, Head, SealedBlock};
+use countersign_types::block::{CertifiedBlock, Checkpoint, Head};
 use countersign_types::disk::{DiskError, Files};
 use countersign_types::{Hash, Height, codec};
 
@@ -12,7 +12,7 @@ use crate::limits::{MAX_DAMAGED, RECENT_BYTES};
 use crate::volumes::{Volumes, weight};
 
 pub(super) struct History {
-    recent: VecDeque<(Hash, Arc<SealedBlock>)>,
+    recent: VecDeque<(Hash, Arc<CertifiedBlock>)>,
     recent_bytes: usize,
     /// Only an approver has these.
     pub volumes: Option<Volumes>,
@@ -51,18 +51,18 @@ impl History {
     pub fn push(
         &mut self,
         files: &mut dyn Files,
-        block: Arc<SealedBlock>,
+        block: Arc<CertifiedBlock>,
         ledger: &Ledger,
     ) -> Result<(), DiskError> {
         if let Some(volumes) = &mut self.volumes {
             volumes.push(files, std::slice::from_ref(&block))?;
-            self.damaged.remove(&block.seal.header.height);
+            self.damaged.remove(&block.certified.header.height);
             if volumes.cut_if_due(files, ledger)? {
                 volumes.save(files)?;
             }
         }
         self.recent_bytes += weight(&block);
-        self.recent.push_back((block.seal.header.hash(), block));
+        self.recent.push_back((block.certified.header.hash(), block));
         while self.recent_bytes > RECENT_BYTES
             && let Some((_, oldest)) = self.recent.pop_front()
         {
@@ -71,23 +71,23 @@ impl History {
         Ok(())
     }
 
-    fn recent(&self, height: Height) -> Option<&(Hash, Arc<SealedBlock>)> {
-        let oldest = self.recent.front()?.1.seal.header.height;
+    fn recent(&self, height: Height) -> Option<&(Hash, Arc<CertifiedBlock>)> {
+        let oldest = self.recent.front()?.1.certified.header.height;
         self.recent.get(usize::try_from(height.checked_sub(oldest)?).ok()?)
     }
 
-    pub fn block(&mut self, files: &mut dyn Files, height: Height) -> Option<Arc<SealedBlock>> {
+    pub fn block(&mut self, files: &mut dyn Files, height: Height) -> Option<Arc<CertifiedBlock>> {
         self.recent(height).map(|(_, block)| block.clone()).or_else(|| self.read(files, height))
     }
 
     pub fn hash(&mut self, files: &mut dyn Files, height: Height) -> Option<Hash> {
         let recent = self.recent(height).map(|(hash, _)| *hash);
         let oldest = self.checkpoints().first().filter(|it| it.head.height == height).map(|it| it.head.hash);
-        recent.or(oldest).or_else(|| Some(self.read(files, height)?.seal.header.hash()))
+        recent.or(oldest).or_else(|| Some(self.read(files, height)?.certified.header.hash()))
     }
 
     /// The block as the disk has it. `None` also if it is damaged, which is then noted.
-    pub fn read(&mut self, files: &mut dyn Files, height: Height) -> Option<Arc<SealedBlock>> {
+    pub fn read(&mut self, files: &mut dyn Files, height: Height) -> Option<Arc<CertifiedBlock>> {
         let volumes = self.volumes.as_ref().filter(|_| !self.damaged.contains(&height))?;
         let block =
             volumes.record(files, height).transpose()?.ok().and_then(|record| codec::decode(&record).ok());
@@ -104,8 +104,8 @@ impl History {
     }
 
     /// Puts a checked block in the place of its damaged record. After a crash that is damaged still, or sound.
-    pub fn rewrite(&mut self, files: &mut dyn Files, block: &SealedBlock) -> Result<(), DiskError> {
-        self.damaged.remove(&block.seal.header.height);
+    pub fn rewrite(&mut self, files: &mut dyn Files, block: &CertifiedBlock) -> Result<(), DiskError> {
+        self.damaged.remove(&block.certified.header.height);
         self.volumes.as_ref().map_or(Ok(()), |volumes| volumes.rewrite(files, block))
     }
 
@@ -114,7 +114,7 @@ impl History {
         self.recent_bytes = 0;
     }
 
-    /// Forgets every block, since a snapshot has skipped some.
+    /// Forgets every block, since a checkpoint has skipped some.
     pub fn restart_at(&mut self, files: &mut dyn Files, ledger: &Ledger) -> Result<(), DiskError> {
         self.forget_recent();
         self.damaged.clear();

@@ -7,8 +7,8 @@
 //! | `freshness` | Polls of the approvers, which show whether the head is current |
 //! | `catch_up` | Requests to whoever is ahead |
 //! | `receiving`, `confirming` | Their answers, and those of them that wait for today's approvers to confirm them |
-//! | `serve` | Subscribers, and the snapshot on offer |
-//! | `forks` | Seals that differ from this chain's, and the proof that halts it |
+//! | `serve` | Subscribers, and the checkpoint on offer |
+//! | `forks` | Certified headers that differ from this chain's, and the proof that halts it |
 //! | `scrub` | An approver's pass over its old blocks |
 //! | `backfill` | A new approver's replay of the blocks that it skipped |
 //! | `links` | The builds that peers run |
@@ -32,7 +32,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use countersign_rules::{Batch, CharterError, DryRun, Entry, Map, Refusal, Verdict};
-use countersign_types::block::{Block, Checkpoint, Head, SealedBlock, Warrant};
+use countersign_types::block::{Block, CertifiedBlock, Checkpoint, Head, Warrant};
 use countersign_types::charter::RulesVersion;
 use countersign_types::disk::{DiskError, Files};
 use countersign_types::order::Order;
@@ -203,12 +203,12 @@ impl ChainClient {
     }
 
     /// The blocks added since the last call. They are kept only for approvers and coordinators, which must
-    /// take them. Blocks that a snapshot skipped are not among them.
+    /// take them. Blocks that a checkpoint skipped are not among them.
     pub fn take_replayed(&mut self) -> Vec<Replayed> {
         std::mem::take(&mut self.replayed)
     }
 
-    /// The height of the last snapshot that this process has taken since it started, or 0.
+    /// The height of the last checkpoint that this process has taken since it started, or 0.
     pub fn skipped_to(&self) -> Height {
         self.store.skipped_to
     }
@@ -332,7 +332,7 @@ impl ChainClient {
                     .into_iter()
                     .for_each(|(kind, culprit, n)| self.reports.noted(from.id, kind, culprit, n));
             }
-            ChainMessage::Fetch { .. } | ChainMessage::FetchSnapshot { .. } | ChainMessage::Notices(_)
+            ChainMessage::Fetch { .. } | ChainMessage::FetchMap { .. } | ChainMessage::Notices(_)
                 if role != Role::Approver && sender == Some(Role::Coordinator) =>
             {
                 Err(Denial::of(Kind::WrongRole, from.id, "asked a node for what only approvers give it"))?
@@ -341,7 +341,7 @@ impl ChainClient {
                 let (blocks, head) = (with.store.blocks_after(after, REPLY_BYTES), with.store.head());
                 out.send(from, ChainMessage::Blocks { blocks, head });
             }
-            ChainMessage::FetchSnapshot { height, offset } => {
+            ChainMessage::FetchMap { height, offset } => {
                 let part = self.server.part(now_ms, &with.store.ledger, height, offset);
                 out.send(from, part.ok_or(Excuse::CannotJudge)?);
             }
@@ -364,7 +364,7 @@ impl ChainClient {
             }
             ChainMessage::Checkpoint(part) => self.backfill.receive_part(from.id, part, with.store)?,
             // An approver that has a log asks for none, but may get the answer to what it asked before it restarted.
-            ChainMessage::Snapshot { .. }
+            ChainMessage::MapPart { .. }
                 if (role == Role::Approver && !is_from_approver) || sender == Some(Role::Coordinator) =>
             {
                 Err(Denial::of(
@@ -373,15 +373,15 @@ impl ChainClient {
                     "sent a map that no one could have asked it for",
                 ))?
             }
-            ChainMessage::Snapshot { height, total_bytes, offset, part } => {
+            ChainMessage::MapPart { height, total_bytes, offset, part } => {
                 let part = ((height, total_bytes), offset, &part[..]);
                 if let Some((lead, whole)) =
                     self.catch_up.receive_part(now_ms, from, part, with.store, with.out)?
                 {
-                    self.receive_snapshot(now_ms, lead, &whole)?
+                    self.receive_checkpoint(now_ms, lead, &whole)?
                 }
             }
-            ChainMessage::Compare(seal) => self.forks.compare_seal(with, &seal)?,
+            ChainMessage::Compare(certified) => self.forks.compare_header(with, &certified)?,
             ChainMessage::Fork(fork) => self.forks.receive_fork(with, &fork)?,
             ChainMessage::Charters(steps) => match with.store.receive_charters(&steps) {
                 Ok(newest) if newest > with.store.lineage().newest().number => {
@@ -491,7 +491,7 @@ impl ChainClient {
         }
         if changes.charters {
             self.freshness.keep_only(&self.store.approvers);
-            self.server.withdraw_snapshot();
+            self.server.withdraw_checkpoint();
             self.forks.follow_lineage(&self.store);
         }
         self.catch_up.is_halted = self.forks.is_halted();
@@ -534,7 +534,12 @@ impl ChainClient {
     }
 
     /// Adds the next block, and pushes it to subscribers.
-    pub fn extend(&mut self, now: Now, block: Arc<SealedBlock>, out: &mut Outbox) -> Result<(), Rejection> {
+    pub fn extend(
+        &mut self,
+        now: Now,
+        block: Arc<CertifiedBlock>,
+        out: &mut Outbox,
+    ) -> Result<(), Rejection> {
         let added = self.store.add(block);
         self.follow_store(now.steady_ms, out);
         added
@@ -546,7 +551,7 @@ impl ChainClient {
     }
 
     /// Some of the blocks above this height, or none if they are not held.
-    pub fn blocks_for_audit(&mut self, now: Now, from: ProcessId, after: Height) -> Vec<Arc<SealedBlock>> {
+    pub fn blocks_for_audit(&mut self, now: Now, from: ProcessId, after: Height) -> Vec<Arc<CertifiedBlock>> {
         self.server.blocks_for_audit(now.steady_ms, from, after, &mut self.store)
     }
 

@@ -1,8 +1,8 @@
-//! What becomes of the blocks and snapshots that others send.
+//! What becomes of the blocks and checkpoints that others send.
 
 use std::sync::Arc;
 
-use countersign_types::block::SealedBlock;
+use countersign_types::block::CertifiedBlock;
 use countersign_types::report::{Kind, Report};
 use countersign_types::{Millis, Outbox, Role};
 
@@ -12,7 +12,7 @@ use super::confirming::{Fetched, Held};
 use super::forks::Exchange;
 use crate::limits::REPLY_BYTES;
 use crate::volumes::weight;
-use crate::{Claim, Confirmation, Denial, Excuse, Handled, Ledger, Rejection, SnapshotError};
+use crate::{CheckpointError, Claim, Confirmation, Denial, Excuse, Handled, Ledger, Rejection};
 
 impl ChainClient {
     /// `lead` is the sender, and the head that it names.
@@ -20,12 +20,14 @@ impl ChainClient {
         &mut self,
         now_ms: Millis,
         lead: Lead,
-        blocks: Vec<Arc<SealedBlock>>,
+        blocks: Vec<Arc<CertifiedBlock>>,
         out: &mut Outbox,
     ) -> Handled {
         let (from, store) = (lead.peer, &mut self.store);
         let is_reply = blocks.len() < 2 || blocks.iter().map(|b| weight(b)).sum::<usize>() <= REPLY_BYTES;
-        if !is_reply || !blocks.is_sorted_by(|a, b| b.seal.header.parent_head() == a.seal.header.head()) {
+        if !is_reply
+            || !blocks.is_sorted_by(|a, b| b.certified.header.parent_head() == a.certified.header.head())
+        {
             let detail = "sent blocks that do not follow each other, or more than one reply holds";
             return Err(Denial::of(Kind::UncertifiedChain, from.id, detail));
         }
@@ -33,14 +35,20 @@ impl ChainClient {
             let Err((block, why)) = self.backfill.receive_blocks(now_ms, &blocks, store) else {
                 return Ok(());
             };
-            return self.forks.examine(&mut Exchange { now_ms, peer: from, store, out }, &block.seal, &why);
+            return self.forks.examine(
+                &mut Exchange { now_ms, peer: from, store, out },
+                &block.certified,
+                &why,
+            );
         }
         self.scrubber.iter_mut().for_each(|scrubber| scrubber.repair(store, &blocks));
 
         let (was_asked, before) = (self.catch_up.note_blocks(from), store.head().height);
-        if blocks.iter().any(|block| block.seal.header.height == before + 1) && store.is_behind_approvers() {
-            let seals: Vec<_> = blocks.iter().map(|block| &block.seal).collect();
-            match Confirmation::for_blocks(&store.charter, store.lineage(), &seals) {
+        if blocks.iter().any(|block| block.certified.header.height == before + 1)
+            && store.is_behind_approvers()
+        {
+            let headers: Vec<_> = blocks.iter().map(|block| &block.certified).collect();
+            match Confirmation::for_blocks(&store.charter, store.lineage(), &headers) {
                 Some(confirmation) if was_asked => {
                     self.confirming.hold(now_ms, lead, Fetched::Blocks(blocks), confirmation);
                     return Ok(());
@@ -62,7 +70,7 @@ impl ChainClient {
                     self.freshness.change_source();
                 }
             } else if blocks.is_empty() && self.catch_up.may_skip_to(lead, &self.store) {
-                self.catch_up.request_snapshot(now_ms, lead, out);
+                self.catch_up.request_checkpoint(now_ms, lead, out);
             } else if reached == before {
                 self.catch_up.give_up(now_ms, lead);
             }
@@ -74,30 +82,31 @@ impl ChainClient {
         &mut self,
         now_ms: Millis,
         lead: Lead,
-        blocks: &[Arc<SealedBlock>],
+        blocks: &[Arc<CertifiedBlock>],
         out: &mut Outbox,
     ) -> Handled {
         let (before, store) = (self.head().height, &mut self.store);
         // Comparing an old block may mean reading it from disk, and the last of them stands for the rest.
-        let last_old = blocks.iter().rposition(|block| block.seal.header.height <= before).unwrap_or(0);
-        let added =
-            blocks[last_old..].iter().try_for_each(|b| store.add(b.clone()).map_err(|why| (&b.seal, why)));
-        let is_gap = blocks.first().is_some_and(|block| block.seal.header.height > before + 1);
+        let last_old = blocks.iter().rposition(|block| block.certified.header.height <= before).unwrap_or(0);
+        let added = blocks[last_old..]
+            .iter()
+            .try_for_each(|b| store.add(b.clone()).map_err(|why| (&b.certified, why)));
+        let is_gap = blocks.first().is_some_and(|block| block.certified.header.height > before + 1);
         if lead.height > store.head().height && !blocks.is_empty() && (added.is_ok() || is_gap) {
             self.catch_up.queue(lead, store);
         }
         match &added {
             Ok(()) => Ok(()),
             Err((_, Rejection::Detached)) if is_gap => Err(Excuse::CannotJudge.into()),
-            Err((seal, why)) => {
-                self.forks.examine(&mut Exchange { now_ms, peer: lead.peer, store, out }, seal, why)
+            Err((certified, why)) => {
+                self.forks.examine(&mut Exchange { now_ms, peer: lead.peer, store, out }, certified, why)
             }
         }
     }
 
-    pub(super) fn receive_snapshot(&mut self, now_ms: Millis, lead: Lead, snapshot: &[u8]) -> Handled {
+    pub(super) fn receive_checkpoint(&mut self, now_ms: Millis, lead: Lead, checkpoint: &[u8]) -> Handled {
         let (store, source) = (&mut self.store, lead.peer.id);
-        let opened = Ledger::from_snapshot(store.lineage(), snapshot).map(|mut ledger| {
+        let opened = Ledger::from_checkpoint(store.lineage(), checkpoint).map(|mut ledger| {
             // The sender may not know of the latest epoch.
             ledger.learn_epoch(&store.lineage().revisions()).is_ok().then_some(ledger)
         });
@@ -105,7 +114,8 @@ impl ChainClient {
             Ok(Some(ledger)) => {
                 // Only these check old signatures. A router can do without, and so starts while approvers are down.
                 let all_charters = matches!(store.role, Role::Node | Role::Approver);
-                if let Some(confirmation) = Confirmation::for_snapshot(&store.charter, &ledger, all_charters)
+                if let Some(confirmation) =
+                    Confirmation::for_checkpoint(&store.charter, &ledger, all_charters)
                 {
                     self.confirming.hold(now_ms, lead, Fetched::Map(Box::new(ledger)), confirmation);
                     return Ok(());
@@ -113,7 +123,7 @@ impl ChainClient {
                 self.catch_up.install(lead, ledger, store)
             }
             Ok(None) => Err(Excuse::Late.into()),
-            Err(SnapshotError::UnknownRules(lineage)) => {
+            Err(CheckpointError::UnknownRules(lineage)) => {
                 let charter = Fetched::Charter(Arc::new(lineage.newest().clone()));
                 self.confirming.hold(now_ms, lead, charter, Confirmation::for_charters(&lineage));
                 return Ok(());
@@ -121,7 +131,7 @@ impl ChainClient {
             Err(error) => Err(Denial::of(
                 Kind::UncertifiedChain,
                 source,
-                format!("sent a snapshot of the map, but {error}"),
+                format!("sent a checkpoint of the map, but {error}"),
             )),
         };
         self.catch_up.finish(now_ms, source);

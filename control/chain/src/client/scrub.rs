@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use countersign_types::block::{Head, SealedBlock};
+use countersign_types::block::{CertifiedBlock, Head};
 use countersign_types::rate::Bucket;
 use countersign_types::report::{Kind, Report};
 use countersign_types::wire::chain::ChainMessage;
@@ -11,7 +11,7 @@ use countersign_types::{Height, Millis, Outbox};
 use super::store::Store;
 use crate::confirmation::is_signed_by_approvers_of;
 use crate::limits::{
-    MIN_SCRUB_REST_MS, REFETCH_MS, REPAIRS_PER_MESSAGE, SCRUB_BYTES, SCRUB_REST_FACTOR, SEAL_BYTES,
+    HEADER_BYTES, MIN_SCRUB_REST_MS, REFETCH_MS, REPAIRS_PER_MESSAGE, SCRUB_BYTES, SCRUB_REST_FACTOR,
 };
 use crate::volumes::weight;
 
@@ -27,8 +27,8 @@ pub(super) struct Scrubber {
     ask_at_ms: Millis,
 }
 
-fn is_genuine(store: &Store, block: &SealedBlock) -> bool {
-    store.ledger.authenticate(block).is_ok() && !store.lineage().is_void(&block.seal.header)
+fn is_genuine(store: &Store, block: &CertifiedBlock) -> bool {
+    store.ledger.authenticate(block).is_ok() && !store.lineage().is_void(&block.certified.header)
 }
 
 impl Scrubber {
@@ -61,9 +61,9 @@ impl Scrubber {
             }
             self.checked += 1;
             let block = store.history.read(&mut *store.files, self.checked);
-            self.pace.charge(now_ms, SCRUB_BYTES, block.as_deref().map_or(SEAL_BYTES, weight) as u64);
-            let is_sound = |block: Arc<SealedBlock>| {
-                block.seal.header.height == self.checked && is_genuine(store, &block)
+            self.pace.charge(now_ms, SCRUB_BYTES, block.as_deref().map_or(HEADER_BYTES, weight) as u64);
+            let is_sound = |block: Arc<CertifiedBlock>| {
+                block.certified.header.height == self.checked && is_genuine(store, &block)
             };
             if !block.is_some_and(is_sound) {
                 store.history.note_damage(self.checked);
@@ -72,20 +72,20 @@ impl Scrubber {
     }
 
     /// Writes those of the blocks that take a damaged one's place. One above the head is added like any other.
-    pub fn repair(&mut self, store: &mut Store, blocks: &[Arc<SealedBlock>]) {
-        let is_wanted = |block: &&Arc<SealedBlock>| {
-            let height = block.seal.header.height;
+    pub fn repair(&mut self, store: &mut Store, blocks: &[Arc<CertifiedBlock>]) {
+        let is_wanted = |block: &&Arc<CertifiedBlock>| {
+            let height = block.certified.header.height;
             store.history.damaged.contains(&height) && height <= store.head().height
         };
         for block in blocks.iter().filter(is_wanted).take(REPAIRS_PER_MESSAGE).collect::<Vec<_>>() {
-            let parent = block.seal.header.parent_head();
+            let parent = block.certified.header.parent_head();
             // Keys that have been replaced could sign a rival, but not one that leads on to this log's later blocks.
             let mut onward =
-                blocks.iter().map(|it| it.seal.header.head()).filter(|it| it.height > parent.height);
-            let is_current = is_signed_by_approvers_of(&store.charter, &block.seal);
+                blocks.iter().map(|it| it.certified.header.head()).filter(|it| it.height > parent.height);
+            let is_current = is_signed_by_approvers_of(&store.charter, &block.certified);
             let leads_on = |head: Head| {
                 head == store.head()
-                    || store.seal_at(head.height + 1).is_some_and(|it| it.header.parent == head.hash)
+                    || store.header_at(head.height + 1).is_some_and(|it| it.header.parent == head.hash)
             };
             let is_this_logs = is_current || onward.any(leads_on);
             if is_this_logs
@@ -94,7 +94,7 @@ impl Scrubber {
             {
                 let written = store.history.rewrite(&mut *store.files, block);
                 store.note_write(written);
-                tracing::info!(height = block.seal.header.height, "replaced a damaged block");
+                tracing::info!(height = block.certified.header.height, "replaced a damaged block");
                 self.ask_at_ms = 0;
             }
         }

@@ -1,10 +1,10 @@
-//! Giving new blocks and snapshots to others. Nodes serve snapshots as approvers do, so a router can start while
+//! Giving new blocks and checkpoints to others. Nodes serve checkpoints as approvers do, so a router can start while
 //! it reaches no approver.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use countersign_types::block::SealedBlock;
+use countersign_types::block::CertifiedBlock;
 use countersign_types::rate::Bucket;
 use countersign_types::wire::chain::{ChainMessage, CheckpointPart};
 use countersign_types::{Bytes, Height, Millis, Outbox, Peer, ProcessId};
@@ -48,8 +48,8 @@ impl Server {
         }
     }
 
-    pub fn push(&self, block: &Arc<SealedBlock>, out: &mut Outbox) {
-        let head = block.seal.header.head();
+    pub fn push(&self, block: &Arc<CertifiedBlock>, out: &mut Outbox) {
+        let head = block.certified.header.head();
         for &peer in self.subscribers.keys() {
             out.send(peer, ChainMessage::Blocks { blocks: vec![block.clone()], head });
         }
@@ -61,7 +61,7 @@ impl Server {
         from: ProcessId,
         after: Height,
         store: &mut Store,
-    ) -> Vec<Arc<SealedBlock>> {
+    ) -> Vec<Arc<CertifiedBlock>> {
         let bucket = self.audits.entry(from).or_default();
         let blocks =
             store.blocks_after(after, REPLY_BYTES.max(bucket.available(now_ms, AUDIT_BYTES) as usize));
@@ -70,16 +70,16 @@ impl Server {
         blocks
     }
 
-    pub fn withdraw_snapshot(&mut self) {
+    pub fn withdraw_checkpoint(&mut self) {
         self.offer = None;
     }
 
     pub fn expire(&mut self, now_ms: Millis) {
         self.subscribers.retain(|_, until_ms| now_ms < *until_ms);
-        self.offer.take_if(|offer| now_ms >= offer.asked_ms + SNAPSHOT_IDLE_MS);
+        self.offer.take_if(|offer| now_ms >= offer.asked_ms + CHECKPOINT_IDLE_MS);
     }
 
-    /// `None` at the genesis, of which there is no snapshot.
+    /// `None` at the genesis, of which there is no checkpoint.
     pub fn part(
         &mut self,
         now_ms: Millis,
@@ -89,12 +89,12 @@ impl Server {
     ) -> Option<ChainMessage> {
         let own_height = ledger.head().height;
         self.offer.take_if(|offer| {
-            offset == 0 && offer.height != own_height && now_ms >= offer.made_ms + SNAPSHOT_AGE_MS
+            offset == 0 && offer.height != own_height && now_ms >= offer.made_ms + CHECKPOINT_AGE_MS
         });
         let offer = match &mut self.offer {
             Some(offer) => offer,
             none => {
-                let bytes = ledger.snapshot()?.into();
+                let bytes = ledger.checkpoint()?.into();
                 none.insert(Offer { height: own_height, bytes, made_ms: now_ms, asked_ms: now_ms })
             }
         };
@@ -102,7 +102,7 @@ impl Server {
         let total = offer.bytes.len();
         let start = if height == offer.height { offset.min(total as u64) as usize } else { 0 };
         let part = offer.bytes.slice(start..total.min(start + PART_BYTES));
-        Some(ChainMessage::Snapshot {
+        Some(ChainMessage::MapPart {
             height: offer.height,
             total_bytes: total as u64,
             offset: start as u64,

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use countersign_rules::CharterError;
-use countersign_types::block::{Head, Seal, SealedBlock};
+use countersign_types::block::{CertifiedBlock, CertifiedHeader, Head};
 use countersign_types::disk::{DiskError, Files};
 use countersign_types::revision::Revision;
 use countersign_types::{Charter, Genesis, Hash, Height, Millis, ProcessId, RangeId, Role, codec};
@@ -18,7 +18,7 @@ use crate::saved::{read_bytes, read_saved};
 use crate::volumes::{Volumes, weight};
 use crate::{Ledger, Lineage, Rejection, Replayed, SuccessionError};
 
-const SNAPSHOT: &str = "ledger";
+const CHECKPOINT: &str = "ledger";
 /// The charters, which may end in an epoch that no block holds yet.
 const CHARTERS: &str = "charters";
 
@@ -52,7 +52,7 @@ pub(super) struct Store {
     pub approvers: Vec<ProcessId>,
     /// Whether an epoch has made this chain void.
     pub stranded: bool,
-    /// The height of the last snapshot that it took.
+    /// The height of the last checkpoint that it took.
     pub skipped_to: Height,
     pub touched: Touched,
     pub changes: Changes,
@@ -120,14 +120,14 @@ impl Store {
         }
     }
 
-    pub fn seal_at(&mut self, height: Height) -> Option<Seal> {
-        let at_head = self.ledger.seal.clone().filter(|seal| seal.header.height == height);
-        at_head.or_else(|| Some(self.history.block(&mut *self.files, height)?.seal.clone()))
+    pub fn header_at(&mut self, height: Height) -> Option<CertifiedHeader> {
+        let at_head = self.ledger.certified.clone().filter(|certified| certified.header.height == height);
+        at_head.or_else(|| Some(self.history.block(&mut *self.files, height)?.certified.clone()))
     }
 
     /// The blocks above this height, up to a weight, or none if they are not held. An approver reads them
     /// from its disk even if they are in memory, so that whoever asks for a damaged one brings that to light.
-    pub fn blocks_after(&mut self, after: Height, max_bytes: usize) -> Vec<Arc<SealedBlock>> {
+    pub fn blocks_after(&mut self, after: Height, max_bytes: usize) -> Vec<Arc<CertifiedBlock>> {
         let (mut blocks, mut bytes) = (Vec::new(), 0);
         for below in after..self.head().height {
             let read = if self.history.is_on_disk() { History::read } else { History::block };
@@ -142,8 +142,8 @@ impl Store {
     }
 
     /// Adds the next block. An older one is `Detached` if it differs from this chain's.
-    pub fn add(&mut self, block: Arc<SealedBlock>) -> Result<(), Rejection> {
-        let header = &block.seal.header;
+    pub fn add(&mut self, block: Arc<CertifiedBlock>) -> Result<(), Rejection> {
+        let header = &block.certified.header;
         if header.height <= self.head().height {
             return match self.hash_at(header.height) {
                 Some(hash) if hash != header.hash() => Err(Rejection::Detached),
@@ -169,7 +169,7 @@ impl Store {
         outcome
     }
 
-    /// Takes a snapshot's ledger in place of its own.
+    /// Takes a checkpoint's ledger in place of its own.
     pub fn install(&mut self, ledger: Ledger) {
         (self.ledger, self.stranded, self.touched, self.is_unsaved) = (ledger, false, Touched::All, true);
         if self.history.is_on_disk() {
@@ -226,7 +226,7 @@ impl Store {
     }
 
     /// Leaves a void branch. An approver keeps the first `keep` blocks of its log, and replays the last of them. Any
-    /// other process goes on with its map until a snapshot of the new epoch replaces it.
+    /// other process goes on with its map until a checkpoint of the new epoch replaces it.
     pub fn start_over(&mut self, keep: Height) {
         if self.role != Role::Approver {
             self.stranded = true;
@@ -273,7 +273,7 @@ impl Store {
     }
 
     fn note_unsaved(&mut self, replayed: &Replayed) {
-        let height = replayed.block.seal.header.height;
+        let height = replayed.block.certified.header.height;
         self.is_unsaved |= !replayed.entries.is_empty() || height.is_multiple_of(EMPTY_BLOCKS_PER_SAVE);
     }
 
@@ -293,9 +293,9 @@ impl Store {
     pub fn save(&mut self) {
         self.save_at_ms = None;
         if std::mem::take(&mut self.is_unsaved)
-            && let Some(snapshot) = self.ledger.snapshot()
+            && let Some(checkpoint) = self.ledger.checkpoint()
         {
-            self.files.replace_later(SNAPSHOT, snapshot);
+            self.files.replace_later(CHECKPOINT, checkpoint);
         }
     }
 }
@@ -309,7 +309,7 @@ fn open_ledger(
     files: &mut dyn Files,
     history: &mut History,
 ) -> Result<Ledger, CharterError> {
-    let saved = read_bytes(files, SNAPSHOT).and_then(|bytes| {
+    let saved = read_bytes(files, CHECKPOINT).and_then(|bytes| {
         let opened = Ledger::from_saved(&Lineage::new(genesis), &bytes);
         opened.inspect_err(|error| tracing::warn!(%error, "ignoring the saved map")).ok()
     });

@@ -14,7 +14,7 @@ use countersign_types::{Bytes, CopyId, ProcessId, RangeId, Role, Signed, codec};
 use serde::de::DeserializeOwned;
 
 use super::ClaimError;
-use crate::{CertificateError, Ledger, Lineage, SnapshotError, Start};
+use crate::{CertificateError, CheckpointError, Ledger, Lineage, Start};
 
 /// The first fields of a record.
 fn prefix<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
@@ -94,7 +94,7 @@ fn read<T: DeserializeOwned + Default>(folder: &dyn DataFolder, name: &str) -> T
 fn saved_ledger(folder: &dyn DataFolder, start: &Start) -> Result<Option<Ledger>, ClaimError> {
     let Some(bytes) = folder.file("ledger") else { return Ok(None) };
     match Ledger::from_saved(&Lineage::new(&start.genesis), &bytes) {
-        Err(SnapshotError::Uncertified(CertificateError::OtherCluster) | SnapshotError::Charters(_)) => {
+        Err(CheckpointError::Uncertified(CertificateError::OtherCluster) | CheckpointError::Charters(_)) => {
             Err(ClaimError::OtherCluster { found: None, own: start.identity.cluster })
         }
         opened => Ok(opened.ok()),

@@ -1,7 +1,7 @@
 //! Merges: which ranges may, how they come together, and what is left.
 //!
 //! ```text
-//! every voter of both says Small ──> paired ──> upper moves to lower's nodes ──> Seal and Absorb ──> receipt
+//! every voter of both says Small ──> paired ──> upper moves to lower's nodes ──> Freeze and Absorb ──> receipt
 //!                                      └──────────── any trouble: they part, and rest ────────┘
 //! ```
 //!
@@ -183,7 +183,7 @@ pub fn order_if_together(edit: &mut Edit<'_>, id: RangeId) {
     if range.nodes().eq(nodes.iter().copied()) {
         let partner = |range| Partner { range, version: edit.map.version(range).unwrap_or_default() };
         let (lower, upper, end) = (partner(*lower), partner(id), edit.map.span(id).and_then(|span| span.end));
-        edit.order(Order { range: upper.range, version: upper.version, task: Task::Seal { lower } });
+        edit.order(Order { range: upper.range, version: upper.version, task: Task::Freeze { lower } });
         edit.order(Order { range: lower.range, version: lower.version, task: Task::Absorb { upper, end } });
     }
 }

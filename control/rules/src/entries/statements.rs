@@ -137,8 +137,8 @@ fn order_allows(map: &Map, range: &Range, receipt: &Receipt<'_>) -> bool {
         (Task::Absorb { upper, .. }, Ending::Merged { upper: absorbed }) => {
             upper.range == *absorbed && steps == 1 && unchanged && map.partner_of(order).is_some()
         }
-        // Once it has sealed, the upper range must wait until the lower one has given up.
-        (Task::Seal { .. }, Ending::Abandoned { .. }) if steps == 2 => {
+        // Once it has frozen, the upper range must wait until the lower one has given up.
+        (Task::Freeze { .. }, Ending::Abandoned { .. }) if steps == 2 => {
             unchanged && map.partner_of(order).is_none()
         }
         (_, Ending::Abandoned { .. }) => steps == 1 && unchanged,

@@ -1,6 +1,6 @@
 //! A Merkle tree over the ranges, so that a block costs hashing in proportion to what it changed.
 //!
-//! A sum of the ranges' hashes would be cheaper still, but whoever serves a snapshot could then solve for a
+//! A sum of the ranges' hashes would be cheaper still, but whoever serves a checkpoint could then solve for a
 //! false map with the true digest.
 
 use countersign_types::{Hash, RangeId};

@@ -36,7 +36,7 @@ impl Backlog {
         self.unchecked.extend(touched);
     }
 
-    /// Starts again, as is needed when the map was replaced by a snapshot.
+    /// Starts again, as is needed when the map was replaced by a checkpoint.
     pub fn note_all(&mut self) {
         *self = Self::default();
     }

@@ -43,7 +43,7 @@ fn a_statement_that_was_kept_back_counts_neither_after_a_later_one_nor_once_its_
 }
 
 #[test]
-fn a_map_from_a_snapshot_refuses_the_same_replay() {
+fn a_map_from_a_checkpoint_refuses_the_same_replay() {
     let mut log = cluster();
     let said = accusation(&log, 1);
     log.block(std::slice::from_ref(&said)).unwrap();

@@ -97,7 +97,7 @@ fn blocks_come_in_order() {
 }
 
 #[test]
-fn a_snapshot_gives_the_same_map_and_the_same_future() {
+fn a_checkpoint_gives_the_same_map_and_the_same_future() {
     let mut log = busy();
     let mut copy = log.clone();
     copy.map = codec::decode(&codec::encode(&log.map)).unwrap();
@@ -164,7 +164,7 @@ proptest! {
 }
 
 #[test]
-fn an_altered_snapshot_never_panics_and_never_keeps_its_digest() {
+fn an_altered_checkpoint_never_panics_and_never_keeps_its_digest() {
     let map = busy().map;
     let bytes = codec::encode(&map);
     for position in (0..bytes.len()).step_by(3) {

@@ -23,7 +23,7 @@ fn pairs(log: &mut Testbed, lower: RangeId, upper: RangeId) -> bool {
     log.map.joining(upper) == Some(lower)
 }
 
-/// Makes the upper range's moves, and returns the orders to seal and to absorb.
+/// Makes the upper range's moves, and returns the orders to freeze and to absorb.
 fn bring_together(log: &mut Testbed, lower: RangeId, upper: RangeId) -> [Order; 2] {
     assert!(pairs(log, lower, upper));
     while log.map.order(lower).is_none() {
@@ -60,8 +60,8 @@ fn unpin(log: &Testbed, range: RangeId) -> Entry {
 fn the_upper_range_comes_to_the_lower_ones_nodes_and_leaves_it_its_keys() {
     let (mut log, child) = with_child();
     let (before, window) = (voters(&log, RANGE), log.map.window(RANGE));
-    let [seal, absorb] = bring_together(&mut log, RANGE, child);
-    assert!(matches!((&seal.task, &absorb.task), (Task::Seal { .. }, Task::Absorb { .. })));
+    let [freeze, absorb] = bring_together(&mut log, RANGE, child);
+    assert!(matches!((&freeze.task, &absorb.task), (Task::Freeze { .. }, Task::Absorb { .. })));
     assert_eq!((voters(&log, child), log.map.route(Route::At(b"b"))), (before.clone(), child));
 
     log.close([log.done(&absorb)]);
@@ -241,17 +241,17 @@ fn a_death_parts_the_two_and_they_rest() {
 }
 
 #[test]
-fn a_range_that_has_sealed_is_let_go_only_after_the_lower_one_gave_up() {
+fn a_range_that_has_frozen_is_let_go_only_after_the_lower_one_gave_up() {
     let (mut log, child) = with_child();
-    let [seal, absorb] = bring_together(&mut log, RANGE, child);
-    let (ordered, ending) = (seal.version, Ending::Abandoned { stalled: false });
+    let [freeze, absorb] = bring_together(&mut log, RANGE, child);
+    let (ordered, ending) = (freeze.version, Ending::Abandoned { stalled: false });
     let voters = log.map.voters(child);
-    let unsealed = Statement::Finished { range: child, ordered, version: ordered + 2, voters, ending };
-    log.close([unsealed.clone()]);
-    assert_eq!(log.map.order(child), Some(&seal));
+    let thawed = Statement::Finished { range: child, ordered, version: ordered + 2, voters, ending };
+    log.close([thawed.clone()]);
+    assert_eq!(log.map.order(child), Some(&freeze));
 
     log.close([log.abandoned(&absorb, false)]);
-    log.close([unsealed]);
+    log.close([thawed]);
     assert_eq!((log.map.orders().len(), log.map.range_count()), (0, 241));
 }
 

@@ -104,12 +104,12 @@ fn a_split_never_divides_a_tag() {
 }
 
 #[test]
-fn a_sealed_range_takes_no_step_but_to_unseal() {
+fn a_frozen_range_takes_no_step_but_to_thaw() {
     let lower = Partner { range: RangeId(1), version: 0 };
-    let seal = Order { range: RangeId(0), version: 0, task: Task::Seal { lower } };
-    let sealed = after(&seal, &[Step::Seal]).unwrap();
-    assert_eq!(codec::decode(&codec::encode(&sealed)).as_ref(), Ok(&sealed));
-    assert_eq!(stage(&sealed, &Order { version: 1, ..order(Some(seat(9)), Some(seat(0))) }), None);
-    assert_eq!(advance(&sealed, &seal, Step::Absorb), Err(StepRefusal::OutOfTurn));
-    assert!(!after(&seal, &[Step::Seal, Step::Abandon { stalled: false }]).unwrap().is_sealed);
+    let freeze = Order { range: RangeId(0), version: 0, task: Task::Freeze { lower } };
+    let frozen = after(&freeze, &[Step::Freeze]).unwrap();
+    assert_eq!(codec::decode(&codec::encode(&frozen)).as_ref(), Ok(&frozen));
+    assert_eq!(stage(&frozen, &Order { version: 1, ..order(Some(seat(9)), Some(seat(0))) }), None);
+    assert_eq!(advance(&frozen, &freeze, Step::Absorb), Err(StepRefusal::OutOfTurn));
+    assert!(!after(&freeze, &[Step::Freeze, Step::Abandon { stalled: false }]).unwrap().is_frozen);
 }

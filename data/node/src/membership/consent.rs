@@ -66,7 +66,7 @@ impl Consents {
     ) -> bool {
         let (add, remove, relies_on) = match &order.task {
             Task::Move { add, remove, relies_on, .. } => (*add, *remove, &relies_on[..]),
-            Task::Split { .. } | Task::Seal { .. } | Task::Absorb { .. } => (None, None, &[][..]),
+            Task::Split { .. } | Task::Freeze { .. } | Task::Absorb { .. } => (None, None, &[][..]),
         };
         if stage == Stage::Waiting && !matches!(step, Step::Abandon { .. }) {
             let heard = relies_on.iter().filter(|&&node| can_hear_the_dead(copy, node, env, out));
@@ -78,7 +78,7 @@ impl Consents {
             _ if order.partner().is_some() => {
                 merge::steps::agrees((order, stage), step, self.is_fit_to_merge, env)
             }
-            Step::Seal | Step::Absorb => false,
+            Step::Freeze | Step::Absorb => false,
             Step::AddLearner => true,
             Step::Promote | Step::Join { .. } if waits_for_settlement(copy, order, env) => false,
             Step::Join { leaving } if stage == Stage::Learning && Some(leaving) == remove => {

@@ -186,7 +186,7 @@ impl Work {
         let is_refused = stage == Stage::Waiting && env.now() - self.since >= REFUSED_AFTER_MS;
         let (add, remove) = match &order.task {
             &Task::Move { add, remove, .. } => (add, remove),
-            Task::Seal { .. } | Task::Absorb { .. } => {
+            Task::Freeze { .. } | Task::Absorb { .. } => {
                 return self.merge.choose(copy, (order, stage), (is_refused, keeps_snapshots), env);
             }
             // Any one voter can have a split ordered, and each split draws a new window. So the leader goes

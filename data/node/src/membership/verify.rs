@@ -107,7 +107,7 @@ impl EntryCheck<'_> {
             _ if !self.burden.admits(&entry, payload.len()) => Verdict::Refuse,
             _ if payload.is_empty() => Verdict::Accept,
             Payload::Other(other) if matches!(**other, Entry::Change(_)) => self.judge(shape, other),
-            _ if shape.is_sealed => self.refuse_malformed(shape, "an entry for a range that is sealed"),
+            _ if shape.is_frozen => self.refuse_malformed(shape, "an entry for a range that is frozen"),
             _ if entry
                 .stated()
                 .is_some_and(|it| !it.effects.iter().all(|effect| kv::owns(&shape.span, effect))) =>

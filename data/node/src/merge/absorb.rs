@@ -1,4 +1,4 @@
-//! Applying the step that widens a range over its sealed partner.
+//! Applying the step that widens a range over its frozen partner.
 
 use countersign_kv::snapshot::{List, list_key};
 use countersign_kv::{Stored, restore};
@@ -10,12 +10,12 @@ use crate::env::Env;
 use crate::partners::Stand;
 use crate::range::state::State;
 
-/// Whether the next entry to apply absorbs a range of which this node has no sealed copy.
+/// Whether the next entry to apply absorbs a range of which this node has no frozen copy.
 pub fn lacks_partner(copy: &State, env: &Env) -> bool {
     let change = copy.raft.members().change_at(copy.applied() + 1).map(|verified| verified.0.change());
     change.is_some_and(|change| {
         change.step == Step::Absorb
-            && !matches!(env.local.partners.of(&change.warrant.order), Some(Stand::Sealed(_)))
+            && !matches!(env.local.partners.of(&change.warrant.order), Some(Stand::Frozen(_)))
     })
 }
 
@@ -23,7 +23,7 @@ pub fn lacks_partner(copy: &State, env: &Env) -> bool {
 pub fn finish(copy: &mut State, store: &mut dyn Store, env: &Env) -> Result<Option<RangeId>, DiskError> {
     let last = copy.summary.steps.last().filter(|change| change.step == Step::Absorb);
     let Some(change) = last else { return Ok(None) };
-    let Some(Stand::Sealed(upper)) = env.local.partners.of(&change.warrant.order) else {
+    let Some(Stand::Frozen(upper)) = env.local.partners.of(&change.warrant.order) else {
         unreachable!("a copy without its partner does not apply the step")
     };
     // A step that 0.3.0 logged must still give what it gave there.

@@ -35,7 +35,7 @@ impl Poster {
 
     #[cold]
     fn post_stand(&mut self, copy: &State, last: Option<&Arc<Change>>, env: &Env) {
-        // A replay must find it sealed too, so an image counts only once it is saved.
+        // A replay must find it frozen too, so an image counts only once it is saved.
         let is_saved = copy.applied() > copy.consistent_at || !copy.raft.awaits_save();
         let is_sound = copy.is_checked() && copy.is_whole() && is_saved;
         let is_awaited =
@@ -44,10 +44,10 @@ impl Poster {
             (Some((order @ Order { task: Task::Absorb { .. }, .. }, _)), _) => {
                 (is_sound && copy.raft.is_ready()).then(|| (order.clone(), Stand::Ready))
             }
-            (_, Some(change)) if change.step == Step::Seal && is_sound => {
-                Some((change.warrant.order.clone(), Stand::Sealed(Arc::new(copy.summary.clone()))))
+            (_, Some(change)) if change.step == Step::Freeze && is_sound => {
+                Some((change.warrant.order.clone(), Stand::Frozen(Arc::new(copy.summary.clone()))))
             }
-            (Some((order, _)), _) if copy.latest().is_sealed => Some((order.clone(), Stand::Sealing)),
+            (Some((order, _)), _) if copy.latest().is_frozen => Some((order.clone(), Stand::Freezing)),
             (_, Some(change))
                 if matches!(change.step, Step::Abandon { .. }) && is_awaited(&change.warrant.order) =>
             {
@@ -65,8 +65,8 @@ impl Poster {
 pub fn agrees((order, stage): (&Order, Stage), step: Step, is_fit: bool, env: &Env) -> bool {
     let partner = env.local.partners.of(order);
     match step {
-        Step::Seal => is_fit && matches!(partner, Some(Stand::Ready)),
-        Step::Absorb => is_fit && matches!(partner, Some(Stand::Sealed(_))),
+        Step::Freeze => is_fit && matches!(partner, Some(Stand::Ready)),
+        Step::Absorb => is_fit && matches!(partner, Some(Stand::Frozen(_))),
         Step::Abandon { stalled: false } => stage == Stage::Waiting || has_partner_given_up(order, env),
         _ => false,
     }
@@ -80,8 +80,8 @@ fn has_partner_given_up(order: &Order, env: &Env) -> bool {
 /// A leader's work on its range's part.
 #[derive(Default)]
 pub struct Attempt {
-    /// When it first saw the upper range sealed.
-    sealed_since: Option<Millis>,
+    /// When it first saw the upper range frozen.
+    frozen_since: Option<Millis>,
 }
 
 impl Attempt {
@@ -94,20 +94,20 @@ impl Attempt {
         env: &Env,
     ) -> Option<Step> {
         let give_up = Some(Step::Abandon { stalled: false });
-        if stage == Stage::Sealed {
+        if stage == Stage::Frozen {
             return give_up.filter(|_| has_partner_given_up(order, env));
         }
         let partner = env.local.partners.of(order);
         let step = match partner {
-            Some(Stand::Ready) => Some(Step::Seal),
-            Some(Stand::Sealed(_)) => Some(Step::Absorb),
-            Some(Stand::Sealing | Stand::GaveUp) | None => None,
+            Some(Stand::Ready) => Some(Step::Freeze),
+            Some(Stand::Frozen(_)) => Some(Step::Absorb),
+            Some(Stand::Freezing | Stand::GaveUp) | None => None,
         };
-        if matches!(partner, Some(Stand::Sealing | Stand::Sealed(_))) {
-            self.sealed_since.get_or_insert(env.now());
+        if matches!(partner, Some(Stand::Freezing | Stand::Frozen(_))) {
+            self.frozen_since.get_or_insert(env.now());
         }
         let is_over = is_late
-            || self.sealed_since.is_some_and(|since| env.now() - since >= env.peers.patience(SEALED_MS))
+            || self.frozen_since.is_some_and(|since| env.now() - since >= env.peers.patience(FROZEN_MS))
             || copy.shape().voters.iter().any(|seat| env.has_failed(seat.node))
             || has_partner_given_up(order, env);
         if is_over { give_up } else { step.filter(|_| keeps_snapshots) }

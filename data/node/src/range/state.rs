@@ -167,7 +167,7 @@ impl State {
     pub fn may_log_upkeep(&self, env: &Env) -> bool {
         // A settlement changes rows only when it is applied.
         let is_worked_out = !self.has_unchecked() && self.applied() >= self.ahead.dispute_at;
-        self.is_steady() && !self.shape().is_sealed && is_worked_out && self.raft.hears_majority(env)
+        self.is_steady() && !self.shape().is_frozen && is_worked_out && self.raft.hears_majority(env)
     }
 
     /// The copy that leads, which may be this one.

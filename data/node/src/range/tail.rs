@@ -220,7 +220,7 @@ impl Tail {
         if answers.is_empty() || copy.raft.hears_majority(env) {
             return;
         }
-        if copy.raft.serves() && !copy.raft.is_transferring() && !copy.latest().is_sealed {
+        if copy.raft.serves() && !copy.raft.is_transferring() && !copy.latest().is_frozen {
             answers.interrupt_all(out);
             copy.propose(&Action::Unanswered(answers.answered_through()), out);
         }

@@ -217,7 +217,7 @@ impl Replica {
             copy.ahead.through,
             self.books.queued,
         ));
-        black_box((copy.summary.closed.len(), copy.summary.disputes.len(), copy.latest().is_sealed));
+        black_box((copy.summary.closed.len(), copy.summary.disputes.len(), copy.latest().is_frozen));
         match &self.leader {
             Some(leader) => {
                 _ = black_box((
@@ -289,7 +289,7 @@ impl Replica {
             // Only an entry of the leader's term shows that this copy's log so far is the leader's.
             (Wanted::Opinion, None)
                 if copy.raft.witnessed_term() == Some(copy.ahead.through.term)
-                    && !copy.latest().is_sealed
+                    && !copy.latest().is_frozen
                     && !countersign_kv::restore::refuses(&copy.summary.closed, read.command) =>
             {
                 self.consents.note_request(env);
@@ -594,7 +594,7 @@ impl Replica {
         self.consents.is_fit_to_merge =
             copy.is_checked() && self.candidate.is_fit(copy, self.consents.busy_until, env) != Some(false);
         if is_caught_up && let Some(signature) = self.consents.give(copy, step, env, out) {
-            // To absorb is to promise that the other range's copy is sealed for good.
+            // To absorb is to promise that the other range's copy is frozen for good.
             let promise = if step == Step::Absorb { Action::PromiseForNode } else { Action::Promise };
             out.push(promise(
                 leader,

@@ -95,8 +95,8 @@ impl Leader {
 
     /// Requests wait while the leader opens its term or changes the range's keys, some of which may get another leader.
     fn pauses_reads(copy: &State) -> bool {
-        let is_changing = || copy.latest().span != copy.shape().span || copy.latest().is_sealed;
-        !copy.serves() || copy.shape().is_sealed || (!copy.is_settled() && is_changing())
+        let is_changing = || copy.latest().span != copy.shape().span || copy.latest().is_frozen;
+        !copy.serves() || copy.shape().is_frozen || (!copy.is_settled() && is_changing())
     }
 
     /// Those that need an entry also wait while it hands over, begins or ends a dispute, closes or opens keys, or drops a session.

@@ -1,7 +1,7 @@
 //! A follower whose leader lies about a step of an order that the log has really certified.
 
 use countersign_rules::{Command, Entry as LogEntry, Move, Unpin};
-use countersign_types::block::{Block, Phase, Seal, SealedBlock, Vote};
+use countersign_types::block::{Block, CertifiedBlock, CertifiedHeader, Phase, Vote};
 use countersign_types::disk::Files;
 use countersign_types::order::{Cause, Consent, Statement};
 use countersign_types::wire::client::{ClientMessage, Request, Wanted};
@@ -45,8 +45,8 @@ impl Range {
         let approvers = self.keys.with_role(Role::Approver);
         let signatures =
             approvers.iter().map(|&id| (id, self.keys.identity(id).sign(vote).signature)).collect();
-        let block = Arc::new(SealedBlock {
-            seal: Seal { header, certificate: Certificate { round: 0, signatures } },
+        let block = Arc::new(CertifiedBlock {
+            certified: CertifiedHeader { header, certificate: Certificate { round: 0, signatures } },
             entries,
         });
         self.ledger.extend(block.clone()).unwrap();

@@ -198,7 +198,7 @@ impl Rig {
         let approver = self.genesis.charter.with_role(Role::Approver).next().unwrap();
         let claim = ChainMessage::Fresh { nonce: 0, head: Head { height: 1 << 40, ..Head::default() } };
         match self.send(approver, claim)[..] {
-            [Message::Chain(ChainMessage::FetchSnapshot { .. })] => true,
+            [Message::Chain(ChainMessage::FetchMap { .. })] => true,
             [Message::Chain(ChainMessage::Fetch { after: 0 })] => false,
             ref other => panic!("it sent {other:?}"),
         }

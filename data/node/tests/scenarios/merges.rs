@@ -26,8 +26,8 @@ fn is_consent_to_absorb(sent: &Sent) -> bool {
     has_note(sent, |note| matches!(note.body, Body::Consent { step: Step::Absorb, .. }))
 }
 
-fn is_sealed_on(cluster: &Cluster, node: ProcessId) -> bool {
-    cluster.copy(node, UPPER).is_some_and(|copy| copy.shape.is_sealed)
+fn is_frozen_on(cluster: &Cluster, node: ProcessId) -> bool {
+    cluster.copy(node, UPPER).is_some_and(|copy| copy.shape.is_frozen)
 }
 
 fn has_absorbed(cluster: &Cluster, node: ProcessId) -> bool {
@@ -97,7 +97,7 @@ fn copies_that_missed_a_merge_tell_a_router_that_missed_it_nothing_old() {
     cluster.order_merge();
     cluster.run_until("the leader absorbed", |cluster| has_absorbed(cluster, leader));
     cluster.lose(move |sent| is_cut(sent) || (sent.touches(behind) && !sent.touches(router)));
-    assert!(is_sealed_on(&cluster, behind));
+    assert!(is_frozen_on(&cluster, behind));
 
     cluster.set("z", "new");
     let answer = cluster.ask(1, Command::One(Op::Get { key: bytes("z") }));
@@ -107,14 +107,14 @@ fn copies_that_missed_a_merge_tell_a_router_that_missed_it_nothing_old() {
 }
 
 #[test]
-fn a_sealed_range_serves_again_soon_if_a_voter_does_not_consent() {
+fn a_frozen_range_serves_again_soon_if_a_voter_does_not_consent() {
     let mut cluster = two_ranges();
     let [leader, ..] = cluster.voters();
     cluster.lose(is_consent_to_absorb);
     cluster.order_merge();
-    cluster.run_until("the range sealed", |cluster| is_sealed_on(cluster, leader));
+    cluster.run_until("the range frozen", |cluster| is_frozen_on(cluster, leader));
     cluster.run(1_500);
-    assert!(!is_sealed_on(&cluster, leader));
+    assert!(!is_frozen_on(&cluster, leader));
     cluster.settle();
     cluster.assert_holds("z");
     assert_eq!(cluster.map().range_count(), 2);
@@ -178,7 +178,7 @@ fn late_messages_revive_no_range_that_was_merged() {
 }
 
 #[test]
-fn a_sealed_copy_is_absorbed_while_it_saves_the_end_of_its_fence() {
+fn a_frozen_copy_is_absorbed_while_it_saves_the_end_of_its_fence() {
     let mut cluster = two_ranges();
     let [leader, .., restored] = cluster.voters();
     let is_held = move |sent: &Sent| sent.from.id == restored && is_consent_to_absorb(sent);

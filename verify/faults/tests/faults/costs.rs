@@ -7,7 +7,7 @@ use countersign_credentials::Credentials;
 use countersign_faults::Rig;
 use countersign_net::Network;
 use countersign_testkit::Spec;
-use countersign_types::block::{Certificate, Head, Header, Seal, SealedBlock};
+use countersign_types::block::{Certificate, CertifiedBlock, CertifiedHeader, Head, Header};
 use countersign_types::command::{Command, Write};
 use countersign_types::wire::Packed;
 use countersign_types::wire::chain::ChainMessage;
@@ -54,9 +54,9 @@ fn volley(cluster: Hash) -> Vec<Message> {
         orders_root: hash,
         map_digest: hash,
     };
-    let seal = Seal { header, certificate: Certificate { round: 0, signatures: Vec::new() } };
+    let certified = CertifiedHeader { header, certificate: Certificate { round: 0, signatures: Vec::new() } };
     let block = |entries| ChainMessage::Blocks {
-        blocks: vec![Arc::new(SealedBlock { seal: seal.clone(), entries })],
+        blocks: vec![Arc::new(CertifiedBlock { certified: certified.clone(), entries })],
         head,
     };
     let tiny_commands = Bytes::from(
@@ -83,7 +83,7 @@ fn volley(cluster: Hash) -> Vec<Message> {
         unpin,
     ];
     let small: [Message; 4] = [
-        ChainMessage::FetchSnapshot { height: 0, offset: 0 }.into(),
+        ChainMessage::FetchMap { height: 0, offset: 0 }.into(),
         ChainMessage::Fetch { after: 0 }.into(),
         ControlMessage::Query { id: 0, question: Question::Status }.into(),
         HealthMessage::Ping { nonce: 0, head }.into(),

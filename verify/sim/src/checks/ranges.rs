@@ -107,15 +107,15 @@ impl Ranges {
         merges.into_iter().flatten().map(|(_, span)| span)
     }
 
-    /// A range takes another's keys only while that one is sealed, which it then is for good.
+    /// A range takes another's keys only while that one is frozen, which it then is for good.
     fn check_merges(&mut self, log: &Log, shape: &Shape) -> Verdict {
         let order = shape.version.checked_sub(1).and_then(|version| log.orders.get(&(shape.range, version)));
         if let Some(Order { task: Task::Absorb { upper, end }, .. }) = order
             && shape.span.end == *end
         {
             let last = self.newest(upper.range);
-            let is_sealed = last.is_some_and(|last| last.is_sealed && last.version == upper.version + 1);
-            ensure!(is_sealed, "{shape:?} has taken the keys of {last:?}");
+            let is_frozen = last.is_some_and(|last| last.is_frozen && last.version == upper.version + 1);
+            ensure!(is_frozen, "{shape:?} has taken the keys of {last:?}");
             self.absorbed.insert(upper.range, upper.version + 1);
             self.histories.entry(shape.range).or_default().merges.insert(shape.version, shape.span.clone());
         }
@@ -185,7 +185,7 @@ fn check_step(log: &Log, before: &Shape, after: &Shape) -> Verdict {
         Task::Move { add, .. } => {
             before.span == after.span && after.members().filter(is_new).all(|s| Some(s) == *add)
         }
-        Task::Seal { .. } => before.voters == after.voters && before.span == after.span,
+        Task::Freeze { .. } => before.voters == after.voters && before.span == after.span,
         Task::Absorb { end, .. } => {
             before.voters == after.voters && (before.span == after.span || after.span.end == *end)
         }
@@ -220,7 +220,7 @@ impl World<'_> {
             }
             if history.check_shape(&self.log, view.shape)? {
                 news.push((
-                    if view.shape.is_sealed { "ranges sealed" } else { "memberships" },
+                    if view.shape.is_frozen { "ranges frozen" } else { "memberships" },
                     format!("{:?}", view.shape),
                 ));
                 shapes.push(view.shape.clone());

@@ -497,11 +497,11 @@ impl World<'_> {
             return false;
         };
         let is_fit = |copy: CopyView<'_>| {
-            copy.consistent && copy.checked && copy.shape.is_sealed && copy.shape.version == upper.version + 1
+            copy.consistent && copy.checked && copy.shape.is_frozen && copy.shape.version == upper.version + 1
         };
         // A wounded node, which catches up from the log, may be the first to come to the step.
         let is_first = self.harm.wounded() == Some(node.chain().identity().id)
-            && self.ranges.newest(upper.range).is_some_and(|it| it.is_sealed);
+            && self.ranges.newest(upper.range).is_some_and(|it| it.is_frozen);
         (self.ranges.is_absorbed(upper.range) || is_first) && !node.copy(upper.range).is_some_and(is_fit)
     }
 

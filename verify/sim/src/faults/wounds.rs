@@ -59,7 +59,7 @@ impl World<'_> {
             let committed = self.ranges.newest(range).into_iter().flat_map(|shape| shape.members());
             let arriving = map.order(range).and_then(|order| match order.task {
                 Task::Move { add, .. } => add,
-                Task::Split { .. } | Task::Seal { .. } | Task::Absorb { .. } => None,
+                Task::Split { .. } | Task::Freeze { .. } | Task::Absorb { .. } => None,
             });
             map.voters(range).into_iter().chain(committed).chain(arriving).map(|seat| seat.node).collect()
         });

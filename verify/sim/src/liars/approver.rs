@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use countersign_rules::Testimony;
-use countersign_types::block::{Block, Certificate, Head, Phase, Seal, SealedBlock, Vote};
+use countersign_types::block::{Block, Certificate, CertifiedBlock, CertifiedHeader, Head, Phase, Vote};
 use countersign_types::report::Kind;
 use countersign_types::wire::chain::ChainMessage;
 use countersign_types::wire::control::{ControlMessage, Hints};
@@ -133,8 +133,10 @@ impl World<'_> {
         let (charter, height, head) = (header.charter, header.height, header.head());
         let vote = Vote { charter, height, round: 0, phase: Phase::Precommit, block: Some(head.hash) };
         let signatures = vec![(liar, self.scenario.identity(liar).sign(vote).signature); 3];
-        let block =
-            SealedBlock { seal: Seal { header, certificate: Certificate { round: 0, signatures } }, entries };
+        let block = CertifiedBlock {
+            certified: CertifiedHeader { header, certificate: Certificate { round: 0, signatures } },
+            entries,
+        };
         self.tally.add("lie: block", 1);
         self.send(liar.into(), to, ChainMessage::Blocks { blocks: vec![Arc::new(block)], head }.into());
     }

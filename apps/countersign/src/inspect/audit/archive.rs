@@ -9,7 +9,7 @@ use countersign_chain::volumes::{Volumes, weight};
 use countersign_chain::{Auditor, Lineage, Replayed};
 use countersign_credentials::Credentials;
 use countersign_disk::DirFiles;
-use countersign_types::block::{Checkpoint, SealedBlock};
+use countersign_types::block::{CertifiedBlock, Checkpoint};
 use countersign_types::{Height, Millis, Role, codec};
 
 use super::export;
@@ -89,7 +89,7 @@ fn write(
     out: &Path,
     auditor: Auditor,
     last: Checkpoint,
-    read: &mut dyn FnMut(Height) -> Result<Arc<SealedBlock>>,
+    read: &mut dyn FnMut(Height) -> Result<Arc<CertifiedBlock>>,
 ) -> Result<()> {
     const ADVICE: &str =
         "nothing was deleted. Start the approver, which mends its log unaided, and try again later";

@@ -1,4 +1,4 @@
-//! The exported log: a heading, then each sealed block after its length, then a length of zero. Amendments
+//! The exported log: a heading, then each certified block after its length, then a length of zero. Amendments
 //! are in the blocks, so any charter file of the cluster is enough to check it. An archive is the same, but may
 //! begin where an earlier one ends.
 
@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use countersign_chain::volumes::weight;
-use countersign_types::block::SealedBlock;
+use countersign_types::block::CertifiedBlock;
 use countersign_types::wire::MAX_MESSAGE_BYTES;
 use countersign_types::{Height, codec};
 
@@ -28,7 +28,7 @@ impl Writer {
         Ok(Self(file))
     }
 
-    pub fn push(&mut self, block: &SealedBlock) -> Result<()> {
+    pub fn push(&mut self, block: &CertifiedBlock) -> Result<()> {
         self.write(&codec::encode(block))
     }
 
@@ -61,13 +61,13 @@ impl Reader {
     }
 
     /// Some of the blocks that follow this height. Archives of different approvers overlap.
-    pub fn next_run(&mut self, after: Height) -> Result<Option<Vec<Arc<SealedBlock>>>> {
+    pub fn next_run(&mut self, after: Height) -> Result<Option<Vec<Arc<CertifiedBlock>>>> {
         let (mut run, mut bytes) = (Vec::new(), 0);
         while bytes < RUN_BYTES
             && !self.has_ended
             && let Some(block) = self.next_block()?
         {
-            let height = block.seal.header.height;
+            let height = block.certified.header.height;
             ensure!(
                 std::mem::replace(&mut self.has_begun, true) || height <= after + 1,
                 "it begins at block {height}; name the archive of the blocks from {} on before it, with --archive",
@@ -82,7 +82,7 @@ impl Reader {
         Ok((!run.is_empty()).then_some(run))
     }
 
-    fn next_block(&mut self) -> Result<Option<Arc<SealedBlock>>> {
+    fn next_block(&mut self) -> Result<Option<Arc<CertifiedBlock>>> {
         let mut length = [0; 4];
         self.file.read_exact(&mut length).context(CUT_SHORT)?;
         let length = u32::from_le_bytes(length) as usize;

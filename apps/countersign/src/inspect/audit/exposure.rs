@@ -62,7 +62,7 @@ impl Watch {
         for range in changed {
             let destination = map.order(range).and_then(|order| match order.task {
                 Task::Move { add, .. } => add,
-                Task::Split { .. } | Task::Seal { .. } | Task::Absorb { .. } => None,
+                Task::Split { .. } | Task::Freeze { .. } | Task::Absorb { .. } => None,
             });
             let mut seats = map.voters(range).into_iter().chain(destination);
             if seats.any(|seat| self.names.contains(map.charter().name(seat.node))) {

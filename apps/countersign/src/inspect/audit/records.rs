@@ -147,7 +147,7 @@ pub enum Outcome {
 }
 
 pub fn of(auditor: &Auditor, Replayed { block, entries, applied }: &Replayed) -> Vec<Record> {
-    let (header, lineage) = (&block.seal.header, auditor.ledger().lineage());
+    let (header, lineage) = (&block.certified.header, auditor.ledger().lineage());
     let (names, signed_by) = (Names(lineage.newest()), auditor.signers(block));
     let mut records = Vec::new();
     let mut add = |deed, (outcome, reason), proposed_by| {

@@ -144,11 +144,11 @@ impl<'a> Replay<'a> {
             return Ok(false);
         }
         for (height, block) in (after + 1..=self.height()).zip(&run.blocks) {
-            if self.hash_at(height) == Some(block.seal.header.hash()) {
+            if self.hash_at(height) == Some(block.certified.header.hash()) {
                 continue;
             }
             // A fork also shows in its head, unless it is longer than the log.
-            if block.seal.header.height == height && self.auditor.prepare(block.clone()).is_authentic() {
+            if block.certified.header.height == height && self.auditor.prepare(block.clone()).is_authentic() {
                 if head > self.height() {
                     self.violations.push(format!("{name} has another block {height}: a fork"));
                 }

@@ -5,7 +5,7 @@ use std::borrow::Cow;
 use std::sync::Arc;
 
 use countersign_rules::Map;
-use countersign_types::block::{Seal, Succession};
+use countersign_types::block::{CertifiedHeader, Succession};
 use countersign_types::charter::UnknownRules;
 use countersign_types::codec::{self, DecodeError};
 use countersign_types::order::Order;
@@ -15,13 +15,13 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::Ledger;
-use crate::limits::{MAX_ENTRY_MEMORY, SNAPSHOT_SWELL};
+use crate::limits::{CHECKPOINT_SWELL, MAX_ENTRY_MEMORY};
 use crate::lineage::{CertificateError, Lineage, SuccessionError};
 use crate::merkle::Tree;
 use crate::warrants::{Issue, Warrants};
 
 #[derive(Debug, thiserror::Error)]
-pub enum SnapshotError {
+pub enum CheckpointError {
     #[error(transparent)]
     Malformed(#[from] DecodeError),
     #[error(transparent)]
@@ -35,66 +35,66 @@ pub enum SnapshotError {
     #[error("it ends in charter {0}, which its map has not put in force")]
     Unlogged(u32),
     /// Operators have signed a charter whose rules are newer than this program. Whether the log holds it, the
-    /// snapshot cannot show.
+    /// checkpoint cannot show.
     #[error("{}", UnknownRules(.0.newest().rules))]
     UnknownRules(Box<Lineage>),
 }
 
-/// The first format had no heading, and held each charter whole. None of its snapshots can begin like this.
+/// The first format had no heading, and held each charter whole. None of its checkpoints can begin like this.
 const HEADING: &[u8] = b"ledger 2\n";
 
 #[derive(Serialize, Deserialize)]
-struct Snapshot<'a, Step> {
+struct Checkpoint<'a, Step> {
     charters: Vec<Step>,
-    seal: Cow<'a, Seal>,
+    certified: Cow<'a, CertifiedHeader>,
     /// All orders of each block that has an open one.
     issues: Issues<'a>,
     map: Cow<'a, Map>,
 }
 
-type Issues<'a> = Vec<(Cow<'a, Seal>, Cow<'a, [Order]>)>;
+type Issues<'a> = Vec<(Cow<'a, CertifiedHeader>, Cow<'a, [Order]>)>;
 
-/// Decodes the map only once the seal before it has been checked.
+/// Decodes the map only once the certified header before it has been checked.
 fn open<Step: DeserializeOwned>(
     lineage: &Lineage,
     body: &[u8],
     memory_bytes: usize,
-) -> Result<(Seal, Issues<'static>, Map), SnapshotError> {
-    let (_, seal): (Vec<Step>, Seal) = codec::decode_prefix(body, memory_bytes)?;
-    lineage.verify(&seal.header, &seal.certificate)?;
-    let Snapshot::<Step> { issues, map, .. } = codec::decode_within(body, memory_bytes)?;
-    Ok((seal, issues, map.into_owned()))
+) -> Result<(CertifiedHeader, Issues<'static>, Map), CheckpointError> {
+    let (_, certified): (Vec<Step>, CertifiedHeader) = codec::decode_prefix(body, memory_bytes)?;
+    lineage.verify(&certified.header, &certified.certificate)?;
+    let Checkpoint::<Step> { issues, map, .. } = codec::decode_within(body, memory_bytes)?;
+    Ok((certified, issues, map.into_owned()))
 }
 
 impl Ledger {
     /// `None` at the genesis, which everyone has.
-    pub fn snapshot(&self) -> Option<Vec<u8>> {
+    pub fn checkpoint(&self) -> Option<Vec<u8>> {
         let issues =
-            self.warrants.issues().map(|issue| (Cow::Borrowed(&issue.seal), issue.orders[..].into()));
-        let snapshot = Snapshot {
+            self.warrants.issues().map(|issue| (Cow::Borrowed(&issue.certified), issue.orders[..].into()));
+        let checkpoint = Checkpoint {
             charters: self.lineage.revisions(),
-            seal: Cow::Borrowed(self.seal.as_ref()?),
+            certified: Cow::Borrowed(self.certified.as_ref()?),
             issues: issues.collect(),
             map: Cow::Borrowed(&self.map),
         };
         let mut bytes = HEADING.to_vec();
-        codec::encode_into(&snapshot, &mut bytes);
+        codec::encode_into(&checkpoint, &mut bytes);
         Some(bytes)
     }
 
-    /// Checks and opens another process's snapshot of the cluster that `known` belongs to. The keys that certify it
+    /// Checks and opens another process's checkpoint of the cluster that `known` belongs to. The keys that certify it
     /// may have been replaced since: see [`Confirmation`](crate::Confirmation).
-    pub fn from_snapshot(known: &Lineage, bytes: &[u8]) -> Result<Self, SnapshotError> {
+    pub fn from_checkpoint(known: &Lineage, bytes: &[u8]) -> Result<Self, CheckpointError> {
         let ledger = Self::open(known, bytes)?;
         match ledger.lineage.newest().number {
-            newest if newest > ledger.newest_in_force() => Err(SnapshotError::Unlogged(newest)),
+            newest if newest > ledger.newest_in_force() => Err(CheckpointError::Unlogged(newest)),
             _ => Ok(ledger),
         }
     }
 
-    /// The same for a snapshot from a file. It may end in an amendment that its writer was too old to replay, or
+    /// The same for a checkpoint from a file. It may end in an amendment that its writer was too old to replay, or
     /// that 0.3.0 took on an approver's word. That is left out, and comes again with its block if it has one.
-    pub fn from_saved(known: &Lineage, bytes: &[u8]) -> Result<Self, SnapshotError> {
+    pub fn from_saved(known: &Lineage, bytes: &[u8]) -> Result<Self, CheckpointError> {
         let mut ledger = Self::open(known, bytes)?;
         ledger.lineage = ledger.lineage.through(ledger.newest_in_force());
         Ok(ledger)
@@ -106,9 +106,9 @@ impl Ledger {
         self.lineage.epochs_after(logged).next_back().map_or(logged, |epoch| epoch.value.charter.number)
     }
 
-    fn open(known: &Lineage, bytes: &[u8]) -> Result<Self, SnapshotError> {
+    fn open(known: &Lineage, bytes: &[u8]) -> Result<Self, CheckpointError> {
         // The charters come first, whatever later rules make of the rest.
-        let memory_bytes = MAX_ENTRY_MEMORY + SNAPSHOT_SWELL * bytes.len();
+        let memory_bytes = MAX_ENTRY_MEMORY + CHECKPOINT_SWELL * bytes.len();
         let body = bytes.strip_prefix(HEADING);
         let charters: Vec<Arc<Revision>> = match body {
             Some(body) => codec::decode_prefix(body, MessageKind::Charters.max_memory_bytes())?,
@@ -120,32 +120,41 @@ impl Ledger {
             Some(body) => open::<Arc<Revision>>(&lineage, body, memory_bytes),
             None => open::<Succession>(&lineage, bytes, memory_bytes),
         };
-        let (seal, issues, map) = match opened {
+        let (certified, issues, map) = match opened {
             Err(_) if lineage.newest().rules.check_known().is_err() => {
-                return Err(SnapshotError::UnknownRules(Box::new(lineage)));
+                return Err(CheckpointError::UnknownRules(Box::new(lineage)));
             }
             opened => opened?,
         };
 
         // Approvers may vouch for placement, but only operators for a charter.
-        let chartered = lineage.holds(map.charter()) && seal.header.charter <= map.charter().number;
-        let certified = map.digest() == seal.header.map_digest && map.height() == seal.header.height;
-        if !(chartered && certified) {
-            return Err(SnapshotError::OtherMap);
+        let chartered = lineage.holds(map.charter()) && certified.header.charter <= map.charter().number;
+        let is_its_map =
+            map.digest() == certified.header.map_digest && map.height() == certified.header.height;
+        if !(chartered && is_its_map) {
+            return Err(CheckpointError::OtherMap);
         }
         let mut warrants = Warrants::default();
-        for (seal, orders) in issues {
-            lineage.verify(&seal.header, &seal.certificate)?;
+        for (certified, orders) in issues {
+            lineage.verify(&certified.header, &certified.certificate)?;
             let tree = Tree::of(&orders);
-            if tree.root() != seal.header.orders_root {
-                return Err(SnapshotError::OtherOrders);
+            if tree.root() != certified.header.orders_root {
+                return Err(CheckpointError::OtherOrders);
             }
-            warrants.add(Issue { seal: seal.into_owned(), orders: orders.into_owned(), tree }, &map);
+            warrants
+                .add(Issue { certified: certified.into_owned(), orders: orders.into_owned(), tree }, &map);
         }
         if warrants.len() != map.orders().len() {
-            return Err(SnapshotError::OtherOrders);
+            return Err(CheckpointError::OtherOrders);
         }
-        Ok(Self { lineage, map, head: seal.header.head(), seal: Some(seal), warrants, past: None })
+        Ok(Self {
+            lineage,
+            map,
+            head: certified.header.head(),
+            certified: Some(certified),
+            warrants,
+            past: None,
+        })
     }
 }
 
@@ -153,7 +162,7 @@ impl Ledger {
 mod tests {
     use countersign_rules::Entry;
     use countersign_testbed::{self as testbed, Testbed};
-    use countersign_types::block::{Block, Certificate, Epoch, Phase, SealedBlock, Vote};
+    use countersign_types::block::{Block, Certificate, CertifiedBlock, Epoch, Phase, Vote};
     use countersign_types::{Charter, Role, RulesVersion};
 
     use super::*;
@@ -165,13 +174,13 @@ mod tests {
         ledger.extend(block).unwrap();
     }
 
-    fn certify(keys: &Testbed, Block { header, entries }: Block) -> Arc<SealedBlock> {
+    fn certify(keys: &Testbed, Block { header, entries }: Block) -> Arc<CertifiedBlock> {
         let (charter, height, block) = (header.charter, header.height, Some(header.hash()));
         let vote = Vote { charter, height, round: 0, phase: Phase::Precommit, block };
         let sign = |id| (id, keys.identity(id).sign(vote).signature);
         let signatures = keys.with_role(Role::Approver).into_iter().map(sign).collect();
-        let seal = Seal { header, certificate: Certificate { round: 0, signatures } };
-        Arc::new(SealedBlock { seal, entries })
+        let certified = CertifiedHeader { header, certificate: Certificate { round: 0, signatures } };
+        Arc::new(CertifiedBlock { certified, entries })
     }
 
     fn next_charter(ledger: &Ledger, weight: u32) -> Charter {
@@ -198,25 +207,28 @@ mod tests {
     }
 
     #[test]
-    fn an_amendment_adds_to_a_snapshot_only_what_it_changes() {
+    fn an_amendment_adds_to_a_checkpoint_only_what_it_changes() {
         let (ledger, _) = amended(100);
-        let bytes = ledger.snapshot().unwrap();
+        let bytes = ledger.checkpoint().unwrap();
         assert!(bytes.len() < 100 * codec::size(ledger.lineage().newest()) / 10, "{} bytes", bytes.len());
-        let opened = Ledger::from_snapshot(ledger.lineage(), &bytes).unwrap();
+        let opened = Ledger::from_checkpoint(ledger.lineage(), &bytes).unwrap();
         assert!(opened.lineage().successions().eq(ledger.lineage().successions()));
     }
 
     #[test]
-    fn a_snapshot_with_whole_charters_still_opens() {
+    fn a_checkpoint_with_whole_charters_still_opens() {
         let (ledger, _) = amended(3);
         let (charters, issues): (Vec<Succession>, Vec<()>) =
             (ledger.lineage().successions().collect(), vec![]);
-        let bytes = codec::encode(&(charters, ledger.seal.as_ref().unwrap(), issues, ledger.map()));
-        assert_eq!(Ledger::from_snapshot(ledger.lineage(), &bytes).unwrap().snapshot(), ledger.snapshot());
+        let bytes = codec::encode(&(charters, ledger.certified.as_ref().unwrap(), issues, ledger.map()));
+        assert_eq!(
+            Ledger::from_checkpoint(ledger.lineage(), &bytes).unwrap().checkpoint(),
+            ledger.checkpoint()
+        );
     }
 
     #[test]
-    fn a_block_or_snapshot_under_unknown_rules_yields_their_charter_only_if_operators_signed_it() {
+    fn a_block_or_checkpoint_under_unknown_rules_yields_their_charter_only_if_operators_signed_it() {
         let (ledger, keys) = amended(1);
         let later = Charter { rules: RulesVersion(99), ..next_charter(&ledger, 3) };
         for is_signed in [true, false] {
@@ -224,9 +236,12 @@ mod tests {
             amendment.signatures.truncate(if is_signed { 2 } else { 1 });
 
             let steps = ledger.lineage().successions().chain([Succession::Amendment(amendment.clone())]);
-            let snapshot = [HEADING, &codec::encode(&ledger.lineage().revisions_to(steps)), b"?"].concat();
-            let error = Ledger::from_snapshot(ledger.lineage(), &snapshot).err().unwrap();
-            assert_eq!(matches!(error, SnapshotError::UnknownRules(it) if *it.newest() == later), is_signed);
+            let checkpoint = [HEADING, &codec::encode(&ledger.lineage().revisions_to(steps)), b"?"].concat();
+            let error = Ledger::from_checkpoint(ledger.lineage(), &checkpoint).err().unwrap();
+            assert_eq!(
+                matches!(error, CheckpointError::UnknownRules(it) if *it.newest() == later),
+                is_signed
+            );
 
             let mut block = ledger.draft(keys.time_ms).unwrap().finish();
             block.entries = vec![codec::encode(&Entry::Amendment(amendment)).into()];
