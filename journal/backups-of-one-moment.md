@@ -39,7 +39,7 @@ encryption. The price is a key exchange for each piece and recipient.
 
 ## Speed
 
-[The manual](../docs/backup.md#speed) has the figures. A backup is well within two hours for 40 TB. A restore needs 12.3 MB/s for each node, and missed that twice before it was met.
+[The manual](past-runs.md#backups) has the figures. A backup is well within two hours for 40 TB. A restore needs 12.3 MB/s for each node, and missed that twice before it was met.
 
 | Restore of 2.47 GB into six nodes | Seconds in all | Of which writing, to the nearest 2 |
 |---|---|---|

@@ -345,3 +345,87 @@ The last column names a [mutation](../verify/mutations/README.md) that brings th
 | A source that went back in time gave an image's receiver a wrong old value | Scenario `goes_back_between_two_pieces` | |
 | A copy gave up its data at a merge because its partner waited for a checkpoint | Scenario `saves_the_end_of_its_fence` | `absorb-only-saved` |
 | Writes that no client was told of were reported as dropped | Scenarios `outlived_its_majority`, `before_that_restart` | `doubt-the-unanswered`, `doubt-every-term` |
+
+## Backups
+
+Memory grows with `--parallel` and not with the cluster. An incremental backup, and its restore, also hold about 30 bytes for each item
+of a range in progress. One process uses about one core, so a large cluster needs `--share`.
+
+These figures are of version 0.3.0, on four-vCPU separate machines: six nodes with 8 million values of 256 bytes, four shares on two more
+machines, and rclone's S3 server over TLS. All is encrypted. The projection keeps the rate for each node, and is a best case, since these stores fitted in memory.
+
+| | Seconds for 2.4 GB | MB/s for each node | Projected for 40 TB on 450 nodes |
+|---|---|---|---|
+| Full backup | 12 to 21 | 20 to 34 | 45 to 76 minutes |
+| Incremental backup, which stored 5 MB | 7 to 8 | 52 to 62 | 25 to 30 minutes |
+| Restore, with its verifying | 22 to 25 | 16 to 18 | 84 to 92 minutes |
+
+The S3 server limited the full backups, during which clients' p99 was 23 to 61 ms, against 8 to 21 before.
+
+```sh
+countersign bench --dir bed --keys 8000000 --preload --duration 0s
+time countersign backup create --dir bed --to s3://backups/full --encrypt-to KEY --share 1/4      # and 2/4 to 4/4
+time countersign backup create --dir bed --to s3://backups/next --encrypt-to KEY --base s3://backups/full --share 1/4
+time countersign restore --dir new --from s3://backups/next --digest HEX --identity FILE --share 1/4
+```
+
+## Postings and listings
+
+`cargo bench -p countersign-gateway --bench ledger` starts six nodes and one router on one machine, with syncs and encryption
+on, and checks the balances and records afterwards. Three runs on an idle 32-vCPU AMD EPYC guest are shown. The postings are at `2d8e6d6`,
+and the listings from before answers came from two copies.
+
+Bursts of 102,400 postings to one account, each under `ONCE` and with a record. A debit is one `ADJUST`. A hold is an `ATOMIC`
+with a condition and two counters.
+
+| Connections | In flight on each | Debits, thousands a second | p99, ms | Holds, thousands a second | p99, ms |
+|---|---|---|---|---|---|
+| 16 | 1 | 10.7 / 11.3 / 10.9 | 3.3 / 2.1 / 2.2 | 11.3 / 9.6 / 9.3 | 2.0 / 2.5 / 2.8 |
+| 32 | 1 | 18.2 / 20.8 / 18.3 | 2.6 / 2.3 / 2.6 | 18.9 / 15.5 / 13.1 | 2.4 / 3.4 / 5.9 |
+| 64 | 1 | 25.8 / 28.0 / 23.7 | 4.6 / 3.5 / 4.2 | 23.3 / 21.7 / 19.0 | 4.0 / 4.6 / 9.0 |
+| 256 | 1 | 39.7 / 44.7 / 36.0 | 14 / 8.4 / 10 | 37.2 / 34.0 / 20.8 | 10 / 11 / 33 |
+| 1 | 64 | 32.3 / 37.3 / 29.7 | 3.5 / 2.5 / 3.3 | 27.2 / 22.1 / 20.0 | 3.5 / 4.1 / 5.8 |
+| 16 | 16 | 73.9 / 76.5 / 62.9 | 8.7 / 5.1 / 5.9 | 58.2 / 57.2 / 62.8 | 6.8 / 6.7 / 6.1 |
+
+A synced posting takes about 1.5 ms there, so 20,000 a second need 64 or more in flight, whatever the account.
+
+One `RANGE` of an account's 100 records, straight after loading, in two clusters that take turns:
+
+| Accounts listed among 10 million keys | p50 among 10,000 keys, µs | p50 among 10 million | p99 among 10,000, ms | p99 among 10 million |
+|---|---|---|---|---|
+| 100, repeatedly | 578 / 420 / 477 | 822 / 558 / 673 | 4.4 / 3.2 / 4.3 | 7.6 / 7.5 / 8.9 |
+| 5,000, once each | 427 / 428 / 488 | 558 / 556 / 652 | 2.9 / 3.1 / 3.5 | 4.5 / 4.3 / 7.7 |
+
+So a thousand times the keys cost 1.3 to 1.4 times as much at the median.
+
+## Snapshots
+
+These figures are of version 0.3.0. The cluster had 450 nodes and 180,000 ranges on four-vCPU separate machines, under 6,000 writes and 24,000 reads a
+second. Each column is six snapshots in a row, of which one was refused; the limits have since been widened, but not measured on separate machines.
+
+| | On 45 machines | On 30, crowded |
+|---|---|---|
+| From the first hold to the last resume, ms | 38 to 46 | 78 to 237, and 731 in the refused one |
+| Slowest write during the command, ms | 81 to 211 | 375 to 815 |
+| `SNAPSHOT CREATE` took, s | 3.0 to 3.2 | 2.8 to 4.6 |
+
+```sh
+load="countersign bench --dir bed --keys 1800000 --distribution uniform --connections 300 --pipeline 16 --duration 95s --interval 100ms --json"
+$load --reads 0 --rate 3000 > writes.json &          # on each of two routers' machines
+$load --reads 100 --rate 12000 > reads.json &
+scripts/snapshot_pause.py make --dir bed --count 6 > snapshots.jsonl; wait
+scripts/snapshot_pause.py judge snapshots.jsonl writes.json reads.json
+```
+
+While a snapshot is open, the peak rate of three nodes falls by 7 to 18%, as `scripts/snapshot-cost` measures it. With none open, a write does not look for one.
+
+## The console
+
+`cargo test -p countersign --test monitoring` fails, hangs and restarts nodes, coordinators and approvers, and follows the
+health check, the metrics, the webhook and the search. `.ci/console` drives the page in Chromium through a drill, lost racks,
+hung and restarted approvers, TLS and a failing webhook, and has Prometheus fire an example rule. At 390, 1024 and 1280 px it
+checks that no word is cut short, broken or printed over another.
+
+The console has followed a real cluster of 450 nodes and 18,000 ranges on 22 separate machines under load: a rack's repair, a drill, and a second rack with one more node.
+All 439 views, one a second, were current, and the largest was 254 kB. The repair took 33 s, and had a time left from its fourth second, never more than 6 s out.
+The views were recorded there, and five were drawn in Chromium afterwards at each width.
