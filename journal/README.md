@@ -148,4 +148,5 @@ and is not kept up to date. [The manual](../README.md#documentation) describes t
 | [Tests that changed with the code](changed-tests.md) | Which changes to fault tests were looser, and what became of each | |
 | [The time of CI](ci-time.md) | Steps side by side | **In part.** Test programs now [run side by side](steady-tests.md#the-time) too |
 | [Past runs](past-runs.md) | The manual keeps each method, and the figures of earlier builds are here | |
+| [Past performance](past-performance.md) | Every run of 0.3.0 and earlier that the page on performance once held | |
 | [A second attacker](second-attacker.md) | Test the defences with an attacker written from the documents alone, which must first beat 0.3.0 | |

@@ -1,7 +1,7 @@
 # The baseline
 
 The tag `baseline` is commit `6642a10`, the cluster before any work on its speed. It was measured in turn with `7c1d4b3`, whose
-figures and hardware are in [docs/performance.md](../docs/performance.md):
+figures and hardware are in [docs/performance.md](past-performance.md):
 
 ```sh
 scripts/peers --threads 4 --client-cores 8-15 --duration 3s --systems baseline-3 --baseline PROGRAM --cases peak pipelined writes

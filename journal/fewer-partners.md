@@ -22,7 +22,7 @@ second, so each write was followed by a notice to both followers and their answe
 ## Cells
 
 In `b0871f3` the cluster is divided into cells, each with one node from as many racks as it can, and a range's window lies within one. Fifteen nodes is the least that repairs a rack
-at 6,000 moves a minute ([the model](../docs/placement.md#limiting-each-nodes-partners) gives 7,900, and 5,400 for ten).
+at 6,000 moves a minute ([the model](past-runs.md#cells) gives 7,900, and 5,400 for ten).
 
 | Offered a second | 0.2.0 | Scattered | Cells of 15 |
 |---|---|---|---|

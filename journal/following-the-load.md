@@ -38,7 +38,7 @@ busiest is full.
 
 ## In a congested network
 
-On 36 machines with a hot key, the first version served [little more than half](../docs/performance.md#thirty-six-machines) of what 0.2.0 did, with no thread busy. We did not trace that. One suspect is this design:
+On 36 machines with a hot key, the first version served [little more than half](past-performance.md#thirty-six-machines) of what 0.2.0 did, with no thread busy. We did not trace that. One suspect is this design:
 a handover pauses a range for about five round trips, which there is a large part of a second, and every pipeline waits behind its hottest key. Twelve nodes on one machine, loaded flat out, made 5 to 17 handovers in 13 s. They
 served 174,000 to 207,000 a second, against 171,000 to 216,000 with none. A leader now keeps a hot range for at least 250 round trips, so that such pauses take about 2% of the time at most.
 On that one machine it then made 7 to 13 and served 185,000 to 212,000, which shows no difference.

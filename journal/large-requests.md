@@ -1,7 +1,7 @@
 # Large requests beside small ones
 
 **Problem.** [Windows](room-for-replies.md) kept one client's large values from failing everyone else, but not from delaying them. A bystander's p99 was to stay within 20 ms.
-[`scripts/commands`](../docs/performance.md#every-command) showed three ways past that: pipelines of large reads, pipelines of large writes, and single writes of 7 MiB.
+[`scripts/commands`](past-performance.md#every-command) showed three ways past that: pipelines of large reads, pipelines of large writes, and single writes of 7 MiB.
 
 Figures are from 8-vCPU guests on busy hosts, in milliseconds. Each pair is the p99 of the bystander's reads and of its writes.
 

@@ -1,7 +1,7 @@
 # Past runs
 
 The manual once ended many pages with the runs of whichever build had last been measured. A reader took them for today's, although the paths of a read, a write and
-a repair have been replaced since. So the manual keeps each method, and the runs are here. **All the runs were made before those changes, on 0.3.0 or earlier, apart from the compressed catch-ups.**
+a repair have been replaced since. So the manual keeps each method, and the runs are here. **The runs were made before those changes, on 0.3.0 or earlier, apart from the compressed catch-ups, a node's memory, the simulator's long run and some model checks.**
 
 ## Catching up
 
@@ -57,12 +57,12 @@ One command on many keys of a tag, while the bystander reads from the same range
 | 7 of 1 MiB | 34, 13, 14 | **318, 181, 34** | 2.0, 1.5, 0.8 |
 | 100,000, which are refused | 4.6, 4.6, 5.2 | 7.7, 9.8, 8.4 | 4.7, 5.1, 5.2 |
 
-These waits include the router and the links, where the bystander's read follows the large one. [Performance](../docs/performance.md#every-command) has p99s for every command.
+These waits include the router and the links, where the bystander's read follows the large one. [Performance](past-performance.md#every-command) has p99s for every command.
 
 ## A soak
 
 `soak --duration 1h --seed 1` passed at `28ee25e`, on eight cores: 284 million operations, 657 rounds of faults and 39,390 moves. After
-every fault that left the cluster running, each range took a write within 512 ms. [Performance](../docs/performance.md#failover) has the times of
+every fault that left the cluster running, each range took a write within 512 ms. [Performance](past-performance.md#failover) has the times of
 failovers, and [the journal](injecting-faults.md#soaks) the older soaks, and a loss of power on separate machines.
 
 ## Drills
@@ -126,7 +126,7 @@ cargo run --release -p countersign-approver --example moves
 | The same: worst of 540 blocks | 15, 18 and 21 ms |
 | A certified snapshot of 7.1 MB: encoding; checking and opening | 30 to 38 ms; 72 to 78 ms |
 
-[Placement](../docs/placement.md#cost-at-full-size-and-at-ten-times-that) has the costs of the map alone.
+[Placement](past-runs.md#the-maps-cost) has the costs of the map alone.
 
 ### Five years
 
@@ -429,3 +429,279 @@ checks that no word is cut short, broken or printed over another.
 The console has followed a real cluster of 450 nodes and 18,000 ranges on 22 separate machines under load: a rack's repair, a drill, and a second rack with one more node.
 All 439 views, one a second, were current, and the largest was 254 kB. The repair took 33 s, and had a time left from its fourth second, never more than 6 s out.
 The views were recorded there, and five were drawn in Chromium afterwards at each width.
+
+## The map's cost
+
+```sh
+cargo run --release -p countersign-model -- scale
+cargo run --release -p countersign-model -- scale --ranges 1800000
+```
+
+These are for 450 nodes in 30 racks. Times are the least and the most of three runs of an earlier build, on one thread of a busy 32-core AMD EPYC virtual machine.
+
+| | 180,000 ranges | 1.8 million |
+|---|---|---|
+| Memory for the map, in each process | 29 MB | 250 MB |
+| The map, encoded | 6.4 MB | 64 MB |
+| Decode and hash it | 42 to 86 ms | 479 to 808 ms |
+| Check every range for due work, in slices | 0.31 to 0.32 s | 3.2 s |
+| Repairs after losing a rack | 17,996 | 179,993 |
+| Plan them | 81 to 85 ms | 0.86 to 0.87 s |
+| Replay them | 58 to 59 ms | 0.59 to 0.61 s |
+| Replay their receipts | 79 to 99 ms | 0.8 to 1.2 s |
+
+At 1.8 million ranges, the map's memory in every node and router is the first thing that would need to change.
+
+## The store and the log
+
+Keys have 32 bytes and values 256. The figures are of 0.3.0, and the machines are four-core AMD EPYC guests. Their host caches their disks, so a read takes
+under 0.1 ms, and latencies on other disks will be higher. [The journal](store-again.md) compares RocksDB and Fjall.
+
+### An aged store
+
+```sh
+cargo run --release -p countersign-disk --example store_age -- --memory-mib 400 --seconds 10 --seconds-after-purge 120
+cargo run --release -p countersign-disk --example store_age -- --memory-mib 1440 --text --seconds-after-purge 240
+```
+
+This fills one store with 20 times its memory, and keeps it out of the page cache. It writes as much again flat out, as overwrites and appends
+with purges and moves between them. It then reads, purges 40% under 3,333 operations a second, and checks every row.
+
+| | Target | 8.4 GB of noise, two runs | 30 GB of JSON, one run |
+|---|---|---|---|
+| Disk reads for a cold read | 1.5 | 0.99, 1.00 | 1.03 |
+| Write amplification, without the log | 15 | 4.0, 4.7 | 1.7 |
+| Space over live data, at worst while writing flat out | | 1.15, 1.28 | 0.66 |
+| Up to two minutes later | 1.25 | 0.92, 0.95 | 0.60 |
+| Two or four minutes after the purge | 1.25 | 0.94, not recorded | 0.47 |
+| A fresh listing of 100 rows, ms | | 0.58, 0.35 | 2.4 |
+| The first across the purged span, ms | The same | 0.55, 0.73 | 3.1 |
+| p99 after the purge, ms | | 1.6, not recorded | 1.9 |
+| Flat-out writes, MB/s | | 65, 73 | 90 |
+| Cold reads a second, 16 at a time | | 47,000, 49,000 | 45,000 |
+| Peak memory, MiB | 400; 1,440 | 334, not recorded | 1,198 |
+
+Noise takes less than its size because keys share their prefixes. With `--by-key`, which deletes each key flat out as `DEL` does, one run at 8.4 GB was within 1.25
+when the purge ended. A listing at that moment took **590 ms**, since the tombstones were still being cut out. The next took 1.6 ms, against 0.85 for a fresh one, and the store peaked at 420 MiB
+without a node's watch on its allocator.
+
+### Cold data
+
+```sh
+scripts/large-data cold
+```
+
+This fills three nodes of 160 MiB with 1,200 ranges and 1.35 GB each, and keeps their tables out of the page cache. Their stores then have the share of memory that a large
+node has with 20 times its setting. Clients read and overwrite any key, one by one, beside a tenth each of appends and postings. For each rate it prints the worst p99, and what
+the event loops and the reading threads did for each operation. Two copies answer each read, so a read of a cold row takes two reads of a disk.
+
+### The log
+
+On a busy 32-core AMD EPYC guest:
+
+```sh
+cargo run --release -p countersign-disk --example log_speed
+```
+
+| Records of 320 bytes in a sync (3 runs) | Median latency | CPU for each sync |
+|---|---|---|
+| 1 | 154 to 186 µs | 43 to 65 µs |
+| 64 | 187 to 196 µs | 74 to 81 µs |
+| 1,024 | 482 to 543 µs | 330 to 452 µs |
+
+## A node's memory
+
+Three nodes of 128 MiB, with `cargo test -p countersign-faults --test faults memory:: -- --nocapture`. One run each of a development build, on a busy machine:
+
+| Load | Highest peak, MiB |
+|---|---|
+| Flat out, through a pause, a crash, slow disks and a lost majority: values of 256 bytes; 64 KiB; 1 MiB | 98; 109; 106 |
+| A reply of 4 MiB left in each of 128 ranges | 123 |
+| Eight clients' `MSET` and `MGET` of 7 MiB, in one range | **183** |
+
+**Commands of several MiB need a setting of 256 MiB,** since one is logged, sent and synced whole, in about ten copies. In eight ranges they took such nodes to 242, and
+a node takes one from each leader that it follows, so more leaders may need more.
+Each copy of a range also takes some KiB that no bound covers, and 56 bytes for each of the last 256 routers' sessions that wrote to it.
+
+## The simulator's long run
+
+At `536fabc`, 100,000 seeds ran, each mode's counting up from 5000000. **101 failed, and one of those gave a client a wrong answer.**
+In it a disk was emptied, a second copy was behind, and the third was altered and so became the single source.
+
+| Mode | Seeds | Failed | How |
+|---|---|---|---|
+| `promises` | 45,000 | 54 | 45 stalls, 2 false reports, one in which copies that counted as sound differed, and 6 others |
+| `disks` | 15,000 | 21 | That wrong answer, 14 stalls, one sound copy given up, and 5 others |
+| `liar` | 15,000 | 0 | |
+| `outages` | 25,000 | 26 | 8 repairs did not end in time, 14 ranges served late, and 4 false reports |
+
+[The journal](simulated-outages.md#what-is-open) has the known causes.
+
+### Planted bugs
+
+`scripts/planted-bugs` tries seeds from 0 up, and confirms that the seed that fails passes without the bug. At `5a07d9e`:
+
+| Bug | Seeds needed | Caught as |
+|---|---|---|
+| `ack-before-sync` | 8 | A new leader lacks a committed entry |
+| `commit-alone` | 5 | The same |
+| `skip-log-check` | 8 | The same |
+| `skip-recovery` | 28 | The same |
+| `skip-read-check` | 5 | A stale read |
+| `skip-dedup` | 1 | An increment applied twice |
+| `skip-once` | 1 | A payment applied twice |
+| `skip-r1` | 2 | A voter leaves with too few caught up |
+| `skip-r2` | 3 | Two orders for one version |
+| `skip-r3` | 1 | A voter leaves with too few caught up |
+| `skip-r4` | 3,124 | An illegal command is not reported |
+| `skip-r9` | 213 | A node dies that was never long silent |
+| `skip-r10` | 2 | An order never ends |
+| `skip-replay` | 29 | An honest coordinator is accused |
+| `skip-certificate` | 5 | An honest approver is blamed for a forged block |
+
+Scenarios catch `serve-before-open` and `resume-at-once`, which seeds seldom meet.
+
+## Model checks
+
+`data/raft/tests/raft/model` explores every state that the real Raft code can reach within small bounds, with the real
+`rules::step::advance`. The approvers' protocol has its own check.
+
+In every state a term has one leader, an index has one committed entry, a leader holds all that earlier terms committed,
+and no membership has fewer than three voters. While no copy is recovering, the others can elect a leader whichever copy is
+down, and also while both ends of a joint move are.
+
+| Model | Bounds | States at `5aefa0b` |
+|---|---|---|
+| Three copies. Any vote, request for votes, entry or acknowledgement may be lost, late or repeated | 2 terms, and one copy returns to any earlier disk | 4,938,490 |
+| | 2 terms, and a restart that may lose a leader's unsynced entry | 1,782,099 |
+| | 2 terms, an old disk and a client's write † | 29,883,674 |
+| A joint move, with elections at any step. It may be abandoned or undone, or remove another voter | 2 terms | 791,049 |
+| | 2 terms, and any copy loses its disk † | 11,145,757 |
+| | 3 terms † | 15,630,084 |
+| A move with a plain promotion | 2 terms | 339,588 |
+| | 2 terms, and any copy loses its disk † | 4,106,975 |
+
+† `cargo test -p countersign-raft larger -- --ignored --nocapture`. CI runs the joint move with a lost disk. The others take 25 s side by side.
+
+Two more checks under `larger` have no result to show. With a move and late messages the search outgrew 12 GB, and with an old disk and a
+restart it did not end in 11 minutes.
+
+`a_move_and_a_restart` passed at `e192d61`, with 92,895,812 states in 41 minutes and 8.4 GiB. Nothing else happens in it while the restarted copy
+asks the others. Without that limit it had passed 70 million states, and its queue was still growing. A search keeps a 64-bit hash of each state that it has seen.
+
+One copy also stops cleanly, starts on that disk or an empty one, and later returns unnoticed to the disk of the stop, with any voter silent:
+
+| Bounds | States |
+|---|---|
+| 2 terms and a client's write | 742,977 |
+| 2 terms, and late messages † | 19,950,842 |
+| 2 terms and a joint move, with the stop before the first election † | 39,948,848 |
+
+In another check all the copies, or all but one, stop cleanly at once and start again, each with any voter silent.
+
+These take as given that a disk with a proof holds all its promises to the silent voter. `cargo test -p countersign-types --test starts` shows that of the
+real code, with backups, lost pages, late messages and a witness that loses its records.
+
+These are the model's limits. In a move, an election or a recovery is one step, only acknowledgements arrive late, and the
+new copy starts from an image of the empty log. A recovering copy's questions are answered at once or never. Every
+pre-vote is granted. Reads, transfers, timers and five voters are left to the scripts and the simulator.
+
+`scripts/planted-bugs raft` removes each guard from the real code in turn, and the checker must find the failure:
+
+| Without | Planted bug | What breaks first |
+|---|---|---|
+| An old disk waits for every voter | `believe-old-disk` | A term has two leaders |
+| Adopting the highest term | `skip-highest-term` | A term has two leaders |
+| Never voting in the adopted term | `vote-in-adopted-term` | A term has two leaders |
+| A proof, to go on without a voter | `believe-any-stop` | A term has two leaders |
+| A start is recorded before it recovers | `start-unrecorded` | A term has two leaders |
+| The voter that vouches has been one all along | `newcomer-vouches` | A copy recovers without a commit that it had held, and no leader can be elected |
+| Fetching the best log | `skip-best-log` | A commit is lost |
+| Asking the voters that the answers name | `skip-newer-voters` | A copy cannot recover, though all answer |
+| Asking voters whose promotion is not known to be committed | `skip-joining-voters` | A term has two leaders |
+| A leader commits an entry of its own term before a step | `step-before-open` | A term has two leaders |
+| One step at a time | `overlap-steps` | A term has two leaders |
+| A learner votes | `learner-never-votes` | No leader can be elected |
+| A learner does not hold its log against a candidate | `learner-checks-log` | No leader can be elected |
+| Nor does one that has yet to see its own entry committed | `learner-needs-commit` | No leader can be elected |
+
+### One altered copy
+
+`verify/sim/tests/model` explores a range with one row and one session, in which any one copy is altered at any moment. The router's tally
+and the verdict are the real code. The copies are written from `data/node/src/range`, and an election is one step.
+
+In every state a leader gives only right answers, and a read gives a committed value that is no older than the read. A copy is wrong only if it
+was altered, and some sound copy holds all that is committed. No sound copy is blamed, and without an alteration none dissents.
+
+| Copies | Terms | Entries | Also |
+|---|---|---|---|
+| 3 | 2 | 2 writes | A read by claim and opinion |
+| 3 | 2 | 2 logged reads, 1 write | The same † |
+| 3 | 2 | 1 write | The read, and a restart or an old disk |
+| 3 | 2 | 2 writes | The same † |
+| 3 or 5 | 1 or 2 | 1 or 2 writes | The read, verdicts and 2 images |
+| 3 | 1 | Any 4 of logged reads, `SET`s and comparisons | Verdicts and an image † |
+| 3 | 2 | 3 attempts of one write, or 2 and a `SET` that settles it | The same † |
+
+† `cargo test -p countersign-sim --test model -- --ignored --nocapture`. The others take 25 s side by side.
+
+`each_guard_is_needed` takes 12 guards out of the model in turn, and expects the property that each one protects to break. `verify/mutations/altered.toml`
+takes guards out of the real code, for the simulator and the scenarios to catch. Changes of members, images of several pieces, `WATCH`
+and disputes are left to those.
+
+### The agreed image
+
+`verify/sim/tests/liar/image.rs` runs the node's own rules of agreement on three voters and a split, under crashes, under lost disks beside an altered copy, and under a liar.
+No two checked copies share a fault, two voters hold every committed row in both halves, every healed state ends with all copies whole, and a liar alone gives no follower
+false data. A second test takes out each of ten rules, and expects one of those to break.
+
+### Merges
+
+`verify/sim/tests/merges.rs` takes two ranges through two attempts to merge, with a lying leader, stale maps and an old disk. In each of
+its 1,549,818 states one range serves the key, every copy that answers has the last write, and no state is a dead end. Leaving out any of
+eight guards breaks one of these. It is a model of the protocol: only the count of consents is the product's code, and Raft is taken as sound.
+
+## Testing the drills
+
+`cargo test -p countersign-drill` runs every drill under load, and the coordinator's drills again with an approver's help. After each group it audits the log, and verifies the exported alerts
+with the charter alone.
+
+A drill that never reached the check that it is about would pass too. So `scripts/planted-bugs drill` [removes those checks](../verify/mutations/README.md) from a scratch copy of the source, and
+fails unless each drill then takes effect. These acts have no effect even then:
+
+| Act | Why |
+|---|---|
+| Lowering the copy count from 3 | No charter may have fewer, whoever signs it |
+| Admitting a node, changing addresses | Not reached: the forged amendment before them already stops the cluster |
+| Repeating a finished move in a new batch | Its source is no longer a voter. The abandoned move's replay does take effect |
+| The flood itself | Approvers keep up with it without their quota. The forgeries sent during it take effect |
+| One approver's double vote | Three signatures are still needed |
+| A batch on one branch of `certified-fork` | Two approvers on each branch are no quorum. In `split-view` it takes effect |
+
+## Failures known from other stores
+
+The names of scenarios and fault tests are cut short, and work as filters.
+
+| Failure | Tests |
+|---|---|
+| A voter is removed before its replacement can vote, or beside a dead one | Scripts `move-takes-one-step-at-a-time`, `move-removes-a-dead-voter-instead` |
+| The leader dies during a change, and no one can be elected | Scripts `move-leader-dies-*` |
+| A range leaves a node and returns among late messages | Scenario `late_messages_revive_no_removed_copy`, script `move-leaves-a-copy-that-cannot-disturb` |
+| A read races with its copy's removal | Scenario `reads_find_their_key` |
+| An image of a split's child overlaps its parent | Scenario `a_snapshot_of_a_child_waits` |
+| Old replies satisfy a deposed leader's read | Scenario `old_replies_do_not_let` |
+| A read just after a transfer misses a write | Scripts `read-just-after-a-transfer`, `read-just-after-an-election` |
+| A lease outlives its owner | There are none. Script `read-by-a-deposed-leader` |
+| A node returns with an empty disk | Scripts `recovery-*`, scenario `a_node_with_an_empty_disk` |
+| An applied index reaches the disk before its data | Fault tests `every_node_is_killed`, `every_process_is_killed` |
+| One sync fails and the next succeeds | Fault test `failed_sync` |
+| Every disk fills | Fault test `with_every_disk_full` |
+| A retry applies a write twice | Fault test `a_leader_dies_with_its_replies` |
+| Traffic flows one way | Scripts `leader-that-only-sends`, `leader-that-only-receives` |
+| The leader's disk hangs | Script `leader-with-a-hung-disk` |
+| Elections among very many ranges feed each other, or idle ranges do not fail over | Fault test `thousands_of_idle_ranges` |
+| Balancing starves repair | Fault test `repair_goes_before_moves` |
+| A slow follower is sent entries without limit | Script `replication-queues-nothing-for-a-stalled-follower`, fault test `a_stalled_follower` |
+| A read during a merge is answered by the range that has gone | Scenario `copies_that_missed_a_merge` |
+| A copy of a merged range lingers, or its keys come in an image | Scenarios `late_messages_revive_no_range`, `a_disk_from_before_a_merge` |
+| One merge is given up, and a later one goes by its state | The model check |

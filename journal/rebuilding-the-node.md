@@ -54,7 +54,7 @@ uses found two hooks for tests. The growth since is new work: answers from two c
 
 ## Speed
 
-Three nodes shared six cores of an idle 32-vCPU AMD EPYC guest, under the main load of [the manual](../docs/performance.md#speed). The two
+Three nodes shared six cores of an idle 32-vCPU AMD EPYC guest, under the main load of [the manual](past-performance.md#speed). The two
 programs took turns for five rounds, with the generator of `651ef51` for both:
 
 ```sh

@@ -1,7 +1,7 @@
 # A flood of repairs
 
 **Problem.** With 450 nodes on one 32-core machine, a lost rack's 18,000 repairs ran at about 20,000 a minute, were not all
-approved within 28 s, and cost the coordinators their turn. Current figures are in [docs/performance.md](../docs/performance.md#a-lost-rack).
+approved within 28 s, and cost the coordinators their turn. Current figures are in [docs/performance.md](past-performance.md#a-lost-rack).
 On one machine the rate and the clients' latency are still missed. This page says what was learnt.
 
 ## Where the time went

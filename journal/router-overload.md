@@ -58,4 +58,4 @@ stood at 1.5 s. With 6 MiB it keeps up, and goodput went from 94% of the peak to
 
 On one shared core, refusing nine commands for each one served takes about a quarter of the core, and most of that is the
 kernel's work on the sockets. A four-minute run then showed the router's memory creeping from 330 to 358 MiB: connections kept
-the room of their deepest pipeline. They now give it back when idle. [Performance](../docs/performance.md#overload) has today's figures.
+the room of their deepest pipeline. They now give it back when idle. [Performance](past-performance.md#overload) has today's figures.

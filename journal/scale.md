@@ -1,7 +1,7 @@
 # What broke at scale
 
 Figures here are from virtual machines whose traffic passes through user-space tunnels, unless marked. Current figures are
-in [docs/performance.md](../docs/performance.md).
+in [docs/performance.md](past-performance.md).
 
 ## Fixed timeouts made overload worse
 

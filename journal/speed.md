@@ -1,6 +1,6 @@
 # Where the time went, and the designs that lost
 
-Figures are from the machine of [docs/performance.md](../docs/performance.md). Runs of one build differ by a tenth or more, so smaller
+Figures are from the machine of [docs/performance.md](past-performance.md). Runs of one build differ by a tenth or more, so smaller
 differences mean little.
 
 ## The work

@@ -27,7 +27,7 @@ tenth, and on the noisy machines there is none to speak of. Fjall is as fast at 
 ## An aged store
 
 `store_age` with 8.4 GB of noise, 20 times the memory, out of the page cache, on four-core machines. The rivals had 16 KiB blocks and
-partitioned indexes. [Storage](../docs/storage.md#an-aged-store) has the method, and our own figures.
+partitioned indexes. [Storage](past-runs.md#an-aged-store) has the method, and our own figures.
 
 | | RocksDB, four runs | Fjall, two runs |
 |---|---|---|
@@ -47,7 +47,7 @@ So it meets the targets, except for memory, which smaller shares would mend. Our
 
 Ours stays, but it has not cleared the whole bar. It wins by a fifth on the one steady machine, and meets the targets for reads, writes and space.
 Whole nodes then missed those for [the hour](even-store.md#an-hour-on-three-aged-nodes) and for
-[copying](../docs/performance.md#copying-large-ranges), which were not run with RocksDB. It is a sound second, and these also weighed:
+[copying](past-performance.md#copying-large-ranges), which were not run with RocksDB. It is a sound second, and these also weighed:
 
 - Both of its crates run `bindgen`, so a build needs libclang and a C++ compiler, and takes minutes longer.
 - We know of no way through its Rust interface to save the rest of a damaged table, or to ask whether a read would wait for the disk.

@@ -46,4 +46,4 @@ The peak rose to 220,000 at 12 µs an operation, although sealing each write aga
 still flat: copying 8%, decoding 9%, seals and fingerprints 8%, prefetching 3%. Of the 5.1 cores in use at 160,000 a second, the nodes' loops take 2.1,
 their syncs 0.5 and the router 2.2. Three times 0.2.0 would need each of those halved.
 
-We expected 130,000 to 150,000 within 10 ms from these runs of 8 s. Searches with trials of 30 s gave [98,600](../docs/performance.md#within-10-ms), level with 0.2.0.
+We expected 130,000 to 150,000 within 10 ms from these runs of 8 s. Searches with trials of 30 s gave [98,600](past-performance.md#within-10-ms), level with 0.2.0.

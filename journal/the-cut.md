@@ -89,7 +89,7 @@ that restarts between two of them.
 
 ### The pause
 
-450 nodes with 180,000 ranges on four-vCPU [separate machines](../docs/performance.md), under 6,000 writes and 24,000 reads a second through
+450 nodes with 180,000 ranges on four-vCPU [separate machines](past-performance.md), under 6,000 writes and 24,000 reads a second through
 four routers. Six snapshots in a row, as seen by the half of the clients that share a machine with the router that made them:
 
 | 45 machines, at `239497e` | Target | 1 | 2 | 3 | 4 | 5 | 6 |

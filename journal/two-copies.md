@@ -47,7 +47,7 @@ behind, whenever a follower slowed.
 ## The cost against 0.2.0
 
 `2ee68d6` and `e40f263`, both with thin LTO, took turns for three rounds on an idle 32-core machine. The figures for speed are in
-[the manual](../docs/performance.md#what-two-copies-cost) while they are current, and were:
+[the manual](past-performance.md#what-two-copies-cost) while they are current, and were:
 
 | | Ratio of medians |
 |---|---|

@@ -6,7 +6,7 @@ but it was the same with the data in memory. Five nodes each copied at 200 MB/s 
 cores of which clients already used nearly five.
 
 These are single runs on a machine busy with other work, where one build can differ severalfold from run to run. They show only
-what steered the work. [docs/performance.md](../docs/performance.md) has the result.
+what steered the work. [docs/performance.md](past-performance.md) has the result.
 
 | Build | p99, ms |
 |---|---|
