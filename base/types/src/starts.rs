@@ -8,6 +8,9 @@
 //! whole. It has left those to one peer if it had *shut out* that peer, and took nothing from it from then on. To let
 //! the peer back, the start takes a new id and waits until witnesses have recorded that. A disk that has lost the
 //! record of letting it back does not know the new id, and so the witnesses do not vouch for it.
+//!
+//! A disk that was blank at its first start holds all that was promised before that, if the witnesses had no record
+//! of the node. That tells a new node from one whose disk was emptied.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -24,6 +27,9 @@ pub type StartNumber = u32;
 /// A witness that has missed more of a node's starts than this does not vouch for the earlier ones.
 const KNOWN_STARTS: usize = 32;
 
+/// The oldest id on a disk that began blank. It stands for start 0, and no witness ever holds it.
+const BLANK: (StartId, u64) = (StartId::MAX, 0);
+
 /// What a witness holds about one node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Witnessed {
@@ -37,7 +43,7 @@ pub struct Witnessed {
 pub struct NewStart {
     pub id: StartId,
     pub replaces: StartId,
-    /// This start's number, if the disk does not know that id.
+    /// If the disk does not know that id, this start's number. It is 0 if neither side knows of an earlier disk.
     pub since: Option<StartNumber>,
 }
 
@@ -85,6 +91,19 @@ pub struct History {
 }
 
 impl History {
+    pub fn of_blank_disk() -> Self {
+        Self { ids: [BLANK].into(), ..Self::default() }
+    }
+
+    pub fn began_blank(&self) -> bool {
+        self.ids.back() == Some(&BLANK)
+    }
+
+    /// From now on a witness without a record of the node counts as one that has lost it.
+    pub fn forget_blank(&mut self) {
+        self.ids.retain(|&id| id != BLANK);
+    }
+
     /// `is_whole` says that the start before has left all its promises on the disk.
     pub fn begin(&mut self, id: StartId, is_whole: bool) {
         self.number += 1;
@@ -110,10 +129,11 @@ impl History {
         self.ids.front().and_then(|&(first, more)| Some(id.wrapping_sub(first)).filter(|&rank| rank <= more))
     }
 
-    /// What to ask of a witness that holds this id.
-    pub fn request(&self, replaces: StartId) -> NewStart {
+    /// What to ask of a witness that holds this.
+    pub fn request(&self, Witnessed { latest: replaces, since }: Witnessed) -> NewStart {
         let is_known = self.ids.iter().any(|&(first, more)| replaces.wrapping_sub(first) <= more);
-        NewStart { id: self.id(), replaces, since: (!is_known).then_some(self.number) }
+        let since = if since == StartNumber::MAX && self.began_blank() { 0 } else { self.number };
+        NewStart { id: self.id(), replaces, since: (!is_known).then_some(since) }
     }
 
     /// Whether a witness that holds this has seen no start since that one which the disk does not know.

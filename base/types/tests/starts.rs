@@ -12,13 +12,26 @@ const NODE: ProcessId = ProcessId(1);
 const PEER: ProcessId = ProcessId(2);
 const STARTS: StartId = 3;
 
-#[derive(Clone, Default, Hash)]
+#[derive(Clone, Hash)]
 struct Disk {
     history: History,
     has_stopped: bool,
     recovered_in: StartNumber,
     /// How many of its promises to the peer it holds.
     promises: u8,
+}
+
+impl Default for Disk {
+    fn default() -> Self {
+        Self { history: History::of_blank_disk(), has_stopped: true, recovered_in: 0, promises: 0 }
+    }
+}
+
+impl Disk {
+    fn recover(&mut self) {
+        self.recovered_in = self.history.number;
+        self.history.forget_blank();
+    }
 }
 
 #[derive(Clone, Default, Hash)]
@@ -54,7 +67,9 @@ impl State {
 
     fn has_proof(&self) -> bool {
         let Disk { history, recovered_in, .. } = &self.disk;
-        (1..history.number).contains(recovered_in)
+        // The witness that a blank disk relies on is one of the three in four that have kept their records.
+        let first = if history.began_blank() && self.witness_start == 0 { 0 } else { 1 };
+        (first..history.number).contains(recovered_in)
             && history.has_kept_since(*recovered_in, PEER)
             && self.heard.is_some_and(|heard| history.is_vouched_since(*recovered_in, heard))
     }
@@ -69,8 +84,11 @@ impl State {
         let Disk { history, recovered_in, has_stopped, .. } = &self.disk;
         let (runs, is_shut_out) = (!has_stopped, history.is_shut_out(PEER));
         let may_exchange = runs && !is_shut_out && self.recorded >= Some(self.needed);
-        add(may_exchange, &|it| (it.disk.recovered_in, it.disk.promises) = (history.number, it.promises));
-        add(runs && self.has_proof(), &|it| it.disk.recovered_in = history.number);
+        add(may_exchange, &|it| {
+            it.disk.recover();
+            it.disk.promises = it.promises;
+        });
+        add(runs && self.has_proof(), &|it| it.disk.recover());
         add(may_exchange && *recovered_in == history.number && self.promises < 1, &|it| {
             (it.promises, it.disk.promises) = (it.promises + 1, it.disk.promises + 1)
         });
@@ -97,8 +115,8 @@ impl State {
             add(true, &|it| {
                 it.heard = Some(held).filter(|held| history.rank(held.latest).is_some());
                 it.recorded = it.recorded.max(history.rank(held.latest));
-                if held.latest != history.id() && !it.requests.contains(&Some(history.request(held.latest))) {
-                    it.requests = [Some(history.request(held.latest)), it.requests[0]];
+                if held.latest != history.id() && !it.requests.contains(&Some(history.request(held))) {
+                    it.requests = [Some(history.request(held)), it.requests[0]];
                 }
             });
         }
@@ -131,7 +149,10 @@ fn explore(renews: bool) -> Option<BTreeSet<(StartNumber, bool)>> {
 
 #[test]
 fn a_disk_with_a_proof_holds_every_promise_to_the_silent_peer() {
-    assert_eq!(explore(true), Some([(2, false), (2, true), (3, false), (3, true)].into()));
+    assert_eq!(
+        explore(true),
+        Some([(1, false), (1, true), (2, false), (2, true), (3, false), (3, true)].into())
+    );
 }
 
 #[test]

@@ -75,7 +75,7 @@ impl Node {
                 SavedStarts::of_earlier_release(Some((*start, complete, witnessed)))
             }
             (None, _) if !is_new => SavedStarts::of_earlier_release(None),
-            (starts, _) => starts.unwrap_or_default(),
+            (starts, _) => starts.unwrap_or_else(SavedStarts::of_blank_disk),
         };
 
         let (genesis_ranges, seed) = (start.genesis.splits.len() + 1, start.seed);

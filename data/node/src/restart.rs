@@ -29,10 +29,13 @@ pub fn note_recoveries(Executor { env, replicas, .. }: &mut Executor, is_heartbe
         (starts.saved.recovered_in, starts.saved.others_recovered_in, starts.is_changed) =
             (listed, number, true);
     }
-    let SavedStarts { recovered_in, others_recovered_in, .. } = &mut starts.saved;
+    let SavedStarts { history, recovered_in, others_recovered_in, .. } = &mut starts.saved;
     let is_ready = |range| replicas.state(range).is_some_and(|copy| copy.raft.is_ready());
     if *others_recovered_in == number {
         starts.is_changed |= recovered_in.extract_if(.., |&range, _| is_ready(range)).count() > 0;
+        if recovered_in.is_empty() {
+            history.forget_blank();
+        }
     } else if is_heartbeat {
         for range in replicas.ranges().into_iter().filter(|&range| is_ready(range)) {
             starts.is_changed |= recovered_in.insert(range, number) != Some(number);

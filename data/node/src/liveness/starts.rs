@@ -42,6 +42,10 @@ pub struct Starts {
 }
 
 impl SavedStarts {
+    pub fn of_blank_disk() -> Self {
+        Self { history: History::of_blank_disk(), has_stopped: true, ..Self::default() }
+    }
+
     /// Operators can vouch for any copy on such a disk. A clean stop also proves those that it names.
     pub fn of_earlier_release(stop: Option<(StartId, &Vec<RangeId>, &Format3Register)>) -> Self {
         let mut saved = Self { others_recovered_in: 1, ..Self::default() };
@@ -82,6 +86,7 @@ impl Starts {
     pub fn disown_all_but(&mut self, kept: Vec<RangeId>) {
         self.saved.recovered_in = kept.into_iter().map(|range| (range, self.recovered_in(range))).collect();
         (self.saved.others_recovered_in, self.is_changed) = (0, true);
+        self.saved.history.forget_blank();
     }
 
     pub fn has_listed_copies(&self) -> bool {
@@ -125,21 +130,22 @@ impl Starts {
         let (history, since) = (&self.saved.history, self.recovered_in(range));
         let vouches =
             |id| self.heard.get(&id).is_some_and(|&(held, _)| history.is_vouched_since(since, held));
-        let is_proved = silent.iter().all(|seat| history.has_kept_since(since, seat.node))
-            && charter.with_role(Role::Approver).filter(|&id| vouches(id)).count() >= QUORUM
+        let has_kept = silent.iter().all(|seat| history.has_kept_since(since, seat.node));
+        let is_vouched = charter.with_role(Role::Approver).filter(|&id| vouches(id)).count() >= QUORUM
             && witnesses.iter().any(|seat| vouches(seat.node));
         match since {
-            0 => Trust::Never,
-            _ if is_proved || since == history.number => Trust::Proved,
+            0 if !(is_vouched && history.began_blank()) => Trust::Never,
+            _ if (is_vouched && has_kept) || since == history.number => Trust::Proved,
             _ => Trust::Unproved,
         }
     }
 
     /// Asks a witness to record this start's latest id, unless it has.
     pub fn ask(&mut self, witness: ProcessId) {
-        let held = self.heard.get(&witness).map(|(held, _)| held.latest);
-        if held != Some(self.id()) {
-            let request = self.saved.history.request(held.unwrap_or(self.id()));
+        let held = self.heard.get(&witness).map(|&(held, _)| held);
+        if held.is_none_or(|held| held.latest != self.id()) {
+            let request =
+                self.saved.history.request(held.unwrap_or(Witnessed { latest: self.id(), since: 0 }));
             self.queued.insert((witness, true), HealthMessage::NewStart(request));
         }
     }

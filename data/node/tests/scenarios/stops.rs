@@ -307,3 +307,28 @@ fn a_start_that_loses_its_power_before_its_first_sync_leaves_the_proof_whole() {
     cluster.run(2_000);
     assert!(is_ready(&cluster, node));
 }
+
+#[test]
+fn a_new_cluster_serves_without_a_node_that_never_came() {
+    let mut cluster = Cluster::new(3, 1);
+    let [lost, one, other] = cluster.voters();
+    let site = [&[one, other][..], &cluster.with_role(Role::Approver)].concat();
+    for &id in site.iter().chain([&lost]) {
+        cluster.lose_power(id);
+        cluster.disk(id).wipe();
+    }
+    assert_serves_after_start(&mut cluster, &site);
+
+    // Now the node has run, so its empty disk is no longer a new one, although no mark says so.
+    cluster.lose_power(one);
+    cluster.lose_power(other);
+    cluster.disk(one).wipe();
+    cluster.lose(|sent| matches!(&sent.message, Message::Health(HeartbeatAck { your_mark: Some(_), .. })));
+    [one, lost].into_iter().for_each(|id| cluster.start(id));
+    cluster.vouch_for(one);
+    assert_waits(&mut cluster, one);
+    cluster.heal();
+    cluster.start(other);
+    cluster.settle();
+    cluster.assert_holds("b");
+}

@@ -19,20 +19,10 @@ impl World<'_> {
         self.workload.closing = true;
         let deadline = self.time + PATIENCE;
         while let Err(lack) = self.check_settled() {
-            ensure!(self.time < deadline, "no repair{}: {lack}", self.known_cause());
+            ensure!(self.time < deadline, "no repair: {lack}");
             self.run_for(LOOK_EVERY)?;
         }
         Ok(())
-    }
-
-    /// Tells the one failure that is known from any other.
-    fn known_cause(&self) -> &'static str {
-        let mut copies = self.processes.iter().filter_map(|it| it.node()).flat_map(|node| node.copies());
-        let is_stranded = copies.any(|copy| {
-            let lacks_a_voter = copy.shape.voters.iter().any(|seat| self.harm.lost.contains(&seat.node));
-            lacks_a_voter && copy.consistent && !copy.ready && !copy.is_unproved && copy.applied.index == 0
-        });
-        if is_stranded { " after a node was lost before a new cluster's copies had met" } else { "" }
     }
 
     fn check_settled(&self) -> Verdict {
