@@ -88,7 +88,7 @@ that we cut short, and all are open:
 
 | Failure | Seeds | What we know |
 |---|---|---|
-| A range commits nothing, for good | 5, such as 102101533 and 113103258 | One follower is the leader's kin, and the other is behind every log. The [guard against a lying leader](lying-nodes.md) keeps that one from taking a snapshot. On `1231247` only 102101533 still fails. There the leader alone had lost the third voter, so its kin had seen no silence. A time limit would let a liar erase the range by waiting, so the range [waits for operators](../docs/lying-nodes.md#what-operators-see), which the simulator does not play |
+| A range commits nothing, for good | 5, such as 102101533 and 113103258 | One follower is the leader's kin, and the other is behind every log. The [guard against a lying leader](lying-nodes.md) keeps that one from taking a snapshot. On `1231247` only 102101533 still fails. There the leader alone had lost the third voter, so its kin had seen no silence. A time limit would let a liar erase the range by waiting, so the range [waits for operators](../docs/threat-model.md#a-storage-node), which the simulator does not play |
 | `leader-doubted` names an honest leader | 6, such as 102000008 | It is the same guard's report. We did not trace these |
 | A move does not end | 113501845, 113105557 | In the first the learner waits to pull and never does. The second is not traced |
 | Leadership changes in a calm cluster | 4, such as 114100170 | That one was a hand-over to a preferred leader that had lagged on and off |

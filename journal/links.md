@@ -7,7 +7,7 @@ message and of one idle link. That came from arithmetic on the target size, befo
 **Chosen.** A plain `mio` loop rather than tokio: the roles are already state machines that are handed the time, so
 tasks and channels would only carry messages to and from them. rustls's unbuffered interface lets all links share one
 read and one write buffer, and a link keeps only a partial record or what the socket refused. A short read counts as
-having emptied the socket, so a message costs one `write` and one `read`. `docs/links.md` has the measured cost. No
+having emptied the socket, so a message costs one `write` and one `read`. [Past runs](past-runs.md#links) has the measured cost. No
 tokio or buffered version was built, so there is no comparison, only the reasoning.
 
 One trap: rustls keeps offsets into the caller's unread bytes between calls, so encrypting must hand those bytes back

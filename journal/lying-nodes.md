@@ -1,7 +1,7 @@
 # A leader that lies
 
 **Problem.** With [two copies on every answer](two-copies.md), a copy with wrong data is caught. A hostile leader was not: it could log a write that no router
-had sent, give a router any reply to a write, move the range's clock on, and make both followers take its snapshot. [The guards](../docs/lying-nodes.md) close those four.
+had sent, give a router any reply to a write, move the range's clock on, and make both followers take its snapshot. [The guards](../docs/second-opinions.md) close those four.
 
 **Why shared keys.** A signature costs tens of microseconds, and a router's batch is split among ranges, so one signature cannot cover many writes. A tag for each copy costs
 well under one. The price is that a tag convinces only its reader, so the cluster cannot evict a liar on it.
