@@ -149,4 +149,5 @@ and is not kept up to date. [The manual](../README.md#documentation) describes t
 | [The time of CI](ci-time.md) | Steps side by side | **In part.** Test programs now [run side by side](steady-tests.md#the-time) too |
 | [Past runs](past-runs.md) | The manual keeps each method, and the figures of earlier builds are here | |
 | [Past performance](past-performance.md) | Every run of 0.3.0 and earlier that the page on performance once held | |
+| [Cutting the manual](the-manual.md) | A page keeps what a reader acts on or must believe, and the code keeps its own numbers | |
 | [A second attacker](second-attacker.md) | Test the defences with an attacker written from the documents alone, which must first beat 0.3.0 | |
