@@ -1,7 +1,7 @@
 # Cutting the manual
 
-The README and `docs/` had grown to 60,600 words by `wc -w`, and a reader new to the project could not follow them. An earlier pass had rewritten sentences and moved some runs here, but the total stayed where it was,
-because every change still added its facts to a page. This pass removed facts instead, and left about 30,500 words. The aim was 35,000.
+The README and `docs/` had grown to 60,600 words by `wc -w`, and a reader new to the project could not follow them. An earlier pass had rewritten sentences and moved some runs here, but the total stayed where it was.
+This pass removed facts instead, and left about 30,400 words. The aim was 35,000.
 
 The test for each sentence was whether a user acts on it, or an auditor must believe it. A reason or a limit stayed. A number that only tunes a mechanism went.
 

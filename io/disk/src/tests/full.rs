@@ -26,7 +26,7 @@ fn write(wal: &mut DirWal, store: &mut DirStore, first: u64, value: Option<Bytes
 }
 
 #[test]
-#[ignore = "fills the file system at COUNTERSIGN_SMALL_DISK; see docs/storage.md"]
+#[ignore = "fills the file system at COUNTERSIGN_SMALL_DISK; see docs/testing.md"]
 fn a_full_disk_refuses_early_restarts_and_deletes() {
     let Some(small_disk) = std::env::var_os("COUNTERSIGN_SMALL_DISK") else { return };
     let dir = tempfile::tempdir_in(small_disk).unwrap();
