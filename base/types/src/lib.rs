@@ -10,6 +10,7 @@ pub mod block;
 pub mod build;
 mod bytes;
 pub mod charter;
+pub mod clock;
 pub mod codec;
 pub mod command;
 pub mod crypto;

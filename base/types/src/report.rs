@@ -88,7 +88,7 @@ pub enum Kind {
     ForgedWrite,
     /// A leader gave a router a reply that its followers do not vouch for.
     FalseAnswer,
-    /// Two followers refuse a leader that would leave neither with data of its own, or whose clock runs fast.
+    /// Only earlier releases raised it, and it may be among the alerts that they stored.
     LeaderDoubted,
     /// A process used a key that has been replaced, or showed a proof that rests on such keys.
     ReplacedKey,

@@ -116,7 +116,7 @@ mod tests {
     use super::*;
     use crate::Stored;
 
-    const CLOCK: Clock = Clock { now_ms: 900, once_ms: 10 };
+    const CLOCK: Clock = Clock { now_ms: 900, once_ms: 10, slack_ms: 0 };
 
     #[test]
     fn an_imported_id_is_kept_for_a_whole_period_on_its_new_clock() {

@@ -48,7 +48,7 @@ pub fn read(
     rows: &mut dyn Rows,
 ) -> Result<Reply, DiskError> {
     // Only writes look at the time.
-    let clock = Clock { now_ms: 0, once_ms: 0 };
+    let clock = Clock { now_ms: 0, once_ms: 0, slack_ms: 0 };
     match command {
         // The commonest command, which can pass no bound.
         Command::One(Op::Get { key }) => Ok(Reply::One(rows.get(Space::Data, key)?.into())),

@@ -75,6 +75,8 @@ pub struct Clock {
     pub now_ms: Millis,
     /// How long ids are kept.
     pub once_ms: Millis,
+    /// It moves in steps of up to this much, so nothing ends until this long after its time.
+    pub slack_ms: Millis,
 }
 
 /// Where in `space` a range with these bounds keeps its keys.

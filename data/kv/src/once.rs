@@ -39,7 +39,7 @@ impl Kept {
     }
 
     pub fn is_expired(&self, clock: Clock) -> bool {
-        clock.now_ms.saturating_sub(self.since_ms) > clock.once_ms
+        clock.now_ms.saturating_sub(self.since_ms) > clock.once_ms.saturating_add(clock.slack_ms)
     }
 }
 

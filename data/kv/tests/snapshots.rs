@@ -40,7 +40,7 @@ impl Range {
     }
 
     fn write(&mut self, command: Command) -> Reply {
-        let (clock, mut effects) = (Clock { now_ms: self.now_ms, once_ms: 1 }, Vec::new());
+        let (clock, mut effects) = (Clock { now_ms: self.now_ms, once_ms: 1, slack_ms: 0 }, Vec::new());
         let reply =
             countersign_kv::write(&command, &self.bounds, clock, &mut Stored(&mut self.store), &mut effects);
         self.apply(&effects);
@@ -54,7 +54,7 @@ impl Range {
     /// Runs one command of a purge, two keys to a piece. Returns whether it was the last.
     fn purge(&mut self, span: &Span) -> bool {
         let (clock, bounds, mut effects) =
-            (Clock { now_ms: self.now_ms, once_ms: 1 }, &self.bounds, Vec::new());
+            (Clock { now_ms: self.now_ms, once_ms: 1, slack_ms: 0 }, &self.bounds, Vec::new());
         let piece = purge::next_piece(span, bounds, 2, &mut self.store).unwrap();
         let reply =
             purge::run(span, bounds, clock, piece.as_ref(), &mut Stored(&mut self.store), &mut effects);
@@ -75,7 +75,7 @@ impl Range {
     }
 
     fn open_unkept(&mut self, id: u128) {
-        let clock = Clock { now_ms: self.now_ms, once_ms: 1 };
+        let clock = Clock { now_ms: self.now_ms, once_ms: 1, slack_ms: 0 };
         let effects = open(SnapshotId(id), &self.bounds, clock, &mut Stored(&mut self.store)).unwrap();
         self.apply(&effects);
     }
@@ -252,7 +252,7 @@ fn a_backup_that_renews_its_lease_outlasts_any_number_that_have_stopped() {
     assert!(range.open(1), "backups leave clients their room");
     range.now_ms += 60_001;
     let list = List::load(&range.bounds, &mut Stored(&mut range.store)).unwrap();
-    let clock = Clock { now_ms: range.now_ms, once_ms: 1 };
+    let clock = Clock { now_ms: range.now_ms, once_ms: 1, slack_ms: 0 };
     assert!(list.relieved(clock).listed(clock).iter().map(|it| it.id.0).eq([running]));
     range.now_ms += LEASE_MS;
     assert!(!range.step(running, Phase::Renew));

@@ -100,6 +100,7 @@ impl Burden {
                 Action::Dispute(step) if let DisputeStep::Settle(it) = &**step => {
                     (0, bytes, it.signatures.len())
                 }
+                Action::Tick(_) => (0, bytes, 2),
                 _ => (0, bytes, 0),
             },
         };
@@ -134,7 +135,7 @@ mod tests {
         };
         let command =
             Command::Atomic { watches: Vec::new(), ops: (0..kv::MAX_COMMAND_KEYS).map(op).collect() };
-        let (clock, mut effects) = (kv::Clock { now_ms: 0, once_ms: 1 }, Vec::new());
+        let (clock, mut effects) = (kv::Clock { now_ms: 0, once_ms: 1, slack_ms: 0 }, Vec::new());
         let mut store = MemoryDisk::default().store();
         let reply =
             kv::write(&command, &Default::default(), clock, &mut kv::Stored(&mut store), &mut effects);

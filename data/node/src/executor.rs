@@ -212,7 +212,7 @@ impl Executor {
         }
     }
 
-    fn adopt(&mut self, Child { mut state, clock, awaits_save }: Child) {
+    fn adopt(&mut self, Child { mut state, awaits_save }: Child) {
         let (range, me) = (state.range(), state.raft.me());
         if self.replicas.gone.contains_key(&range)
             || self.replicas.state(range).is_some_and(|it| it.raft.me() != me)
@@ -223,9 +223,7 @@ impl Executor {
         if let Some(empty) = self.remove(range) {
             state.raft.replace(&empty.state.raft);
         }
-        let mut child = Replica::new(state);
-        child.clock = clock;
-        self.insert(child, awaits_save);
+        self.insert(Replica::new(state), awaits_save);
     }
 
     /// Puts an empty copy in the same seat, as after the loss of a disk. Its image keeps the rows that it replaces.

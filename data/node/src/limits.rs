@@ -441,10 +441,8 @@ pub const LOAD_PARTS: u64 = 16;
 pub const SHORT_QUEUE_REQUESTS: u64 = 24;
 pub const QUEUE_STEP_REQUESTS: u64 = 2;
 
-/// A range's clock may run faster than a follower's by one part in this many, and be ahead by this part of the time for
-/// which ids are kept, or by the least slack.
-pub const CLOCK_DRIFT_SHARE: Millis = 4;
-pub const CLOCK_SLACK_SHARE: Millis = 64;
-pub const LEAST_CLOCK_SLACK_MS: Millis = 60_000;
-/// A follower judges by the entries of two stretches of time, each this many times the slack.
-pub const CLOCK_STRETCH_SLACKS: Millis = 8;
+/// A tick moves a range's clock by at most this part of the time for which ids are kept, or else by the least.
+pub const TICKS_PER_LIFE: Millis = 64;
+pub const LEAST_TICK_MS: Millis = 1000;
+/// And by at most this much while a snapshot is open. Every copy applies both, so they are part of the log's meaning.
+pub const SNAPSHOT_TICK_MS: Millis = 4000;

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 
 use countersign_kv::{self as kv, restore};
 use countersign_raft::{Data, Index, Position};
+use countersign_types::clock::RangeClock;
 use countersign_types::command::Effect;
 use countersign_types::disk::{DiskError, Space};
 use countersign_types::order::Shape;
@@ -128,7 +129,8 @@ fn create(executor: &mut Executor, shape: Shape, sources: &[RangeId]) -> Option<
     let Executor { env, replicas, services, fault, .. } = executor;
     let sources = sources.iter().filter_map(|&source| replicas.state(source));
     let closed = restore::within(&shape.span, sources.clone().flat_map(|it| &it.summary.closed));
-    let (index, clock_ms) = sources.map(|it| (it.raft.log().last().index, it.summary.clock_ms)).max()?;
+    let clock = sources.clone().map(|it| it.summary.clock).reduce(RangeClock::joined)?;
+    let index = sources.map(|it| it.raft.log().last().index).max()?;
     let seat = shape.seat_of(env.me)?;
     if let Err(error) = past::close(&shape.span, &mut *services.store) {
         fault.get_or_insert(error);
@@ -137,7 +139,7 @@ fn create(executor: &mut Executor, shape: Shape, sources: &[RangeId]) -> Option<
     let summary = Summary {
         applied: Position { term: 1, index: index + 1 },
         shape,
-        clock_ms,
+        clock,
         closed,
         ..Summary::default()
     };

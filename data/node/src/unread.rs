@@ -11,7 +11,12 @@ use crate::work::budget::SIGNATURE_WORK;
 
 /// What a note costs, besides its size and any entries that it adds to a log.
 pub fn work(body: &Body) -> usize {
-    if matches!(body, Body::AskConsent { .. } | Body::Consent { .. }) { SIGNATURE_WORK } else { 1 }
+    match body {
+        Body::AskConsent { .. } | Body::Consent { .. } | Body::AskElapsed(_) | Body::Elapsed(_) => {
+            SIGNATURE_WORK
+        }
+        _ => 1,
+    }
 }
 
 /// Whether it has a longer list than any copy sends. Copies go through such lists again and again.

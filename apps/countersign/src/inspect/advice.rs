@@ -186,9 +186,12 @@ fn text(kind: Kind) -> Text {
             next: REVOKE_NODE,
         },
         Kind::LeaderDoubted => Text {
-            summary: "{who} leads a range whose clock has run faster than its other copies'.",
-            effect: "The range is served by that clock.",
-            data: (AtRisk, "Its `ONCE` ids and snapshots may expire early, so a retry could apply twice."),
+            summary: "Under an earlier release, {who} led a range whose other copies doubted its clock or its data.",
+            effect: "None now: a range's clock moves only when two voters sign for it.",
+            data: (
+                AtRisk,
+                "Its `ONCE` ids and snapshots may have expired early then, so a retry could have applied twice.",
+            ),
             next: "Check {who}'s clock. If it is sound, revoke {who}'s key.",
         },
         Kind::WrongRole => Text {

@@ -11,6 +11,7 @@ use super::raft::{Index, Position, RaftMessage, SliceView, Term};
 use super::write::{InPlace, Logged};
 use super::{Lane, Packed};
 use crate::block::Head;
+use crate::clock::{Elapsed, RangeClock, Tick};
 use crate::command::{Command, Effect, Reply};
 use crate::disk::Space;
 use crate::dispute::{Dispute, DisputeStep, History};
@@ -44,6 +45,7 @@ pub enum Action<W = Arc<Written>> {
     Unanswered(Index),
     /// A router's write.
     Sealed(Box<Logged>),
+    Tick(Box<Tick>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -164,8 +166,7 @@ pub struct Summary {
     pub steps: Vec<Arc<Change>>,
     /// How that order ended, if it has.
     pub ending: Option<Ending>,
-    /// Time that leaders have seen pass on their steady clocks, so it never runs fast.
-    pub clock_ms: Millis,
+    pub clock: RangeClock,
     pub sessions: Sessions,
     /// Bytes at the last survey, and bytes written since. Estimates, on which copies may differ.
     pub surveyed_bytes: u64,
@@ -201,7 +202,7 @@ pub struct ShortSummary {
     shape: Shape,
     steps: Vec<Arc<Change>>,
     ending: Option<Ending>,
-    clock_ms: Millis,
+    clock: RangeClock,
     sessions: Sessions,
     surveyed_bytes: u64,
     written_bytes: u64,
@@ -209,14 +210,14 @@ pub struct ShortSummary {
 
 impl From<ShortSummary> for Summary {
     fn from(short: ShortSummary) -> Self {
-        let ShortSummary { applied, shape, steps, ending, clock_ms, sessions, surveyed_bytes, written_bytes } =
+        let ShortSummary { applied, shape, steps, ending, clock, sessions, surveyed_bytes, written_bytes } =
             short;
         Self {
             applied,
             shape,
             steps,
             ending,
-            clock_ms,
+            clock,
             sessions,
             surveyed_bytes,
             written_bytes,
@@ -345,6 +346,10 @@ pub enum Body {
         nonce: u64,
         slice: super::CompressedSlice,
     },
+
+    /// The leader has counted this much time. A voter answers with as much of it as it has counted too.
+    AskElapsed(Box<Elapsed>),
+    Elapsed(Box<(Elapsed, Signature)>),
 }
 
 /// What one copy made of an entry: the piece that an [`Inspection`] names, the reply to a logged read, or a result of

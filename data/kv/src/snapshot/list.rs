@@ -110,10 +110,8 @@ impl List {
 
     /// The list without the snapshots whose time is up.
     pub fn unexpired(&self, clock: Clock) -> Self {
-        Self {
-            open: self.open.iter().filter(|open| open.until_ms > clock.now_ms).cloned().collect(),
-            ..*self
-        }
+        let now_ms = clock.now_ms.saturating_sub(clock.slack_ms);
+        Self { open: self.open.iter().filter(|open| open.until_ms > now_ms).cloned().collect(), ..*self }
     }
 
     /// What is left when disks run short: only the snapshots of backups that are running.

@@ -10,7 +10,7 @@ use countersign_types::dispute::DisputeStep;
 use countersign_types::order::{Change, Consent, Shape};
 use countersign_types::report::{Evidence, Kind, Report};
 use countersign_types::wire::replica::{Action as Entry, Job, Summary, Written};
-use countersign_types::{Millis, ProcessId, Signed};
+use countersign_types::{ProcessId, Signed};
 
 use crate::action::Action;
 use crate::burden::{self, Burden};
@@ -20,7 +20,7 @@ use crate::range::decoded::Decoded;
 use crate::range::payload::Payload;
 use crate::range::state::Verified;
 use crate::range::{disputed, evaluate};
-use crate::trust::clock::ClockBound;
+use crate::trust::clock;
 use crate::trust::seals::{self, Flaw};
 
 /// Why something is not accepted.
@@ -82,8 +82,6 @@ pub struct EntryCheck<'a> {
     pub is_swamped: bool,
     /// Set at an entry that this copy can never take, although the range may have committed it.
     pub is_stuck: bool,
-    pub clock: &'a mut ClockBound,
-    pub applied: &'a Summary,
     pub env: &'a Env,
     pub out: &'a mut Vec<Action>,
     pub decoded: &'a mut Decoded,
@@ -126,12 +124,8 @@ impl EntryCheck<'_> {
             }
             _ if self.is_swamped && adds_data(&entry) => Verdict::Refuse,
             Payload::Work(work) => {
-                let seal = seals::check(shape, work, write, self.env)
-                    .and_then(|()| seals::check_times((shape, self.applied), work, self.env));
-                match self.judge_seal(shape, seal) {
-                    Verdict::Accept => self.judge_clock(shape, work.clock.now_ms),
-                    refusal => refusal,
-                }
+                let seal = seals::check(shape, work, write, self.env);
+                self.judge_seal(shape, seal.and_then(|()| seals::check_life(work, self.env)))
             }
             Payload::Other(other) => self.judge(shape, other),
         };
@@ -145,8 +139,10 @@ impl EntryCheck<'_> {
     fn judge(&mut self, shape: &Shape, entry: &Entry<Written>) -> Verdict<Verified> {
         let report = |kind, detail| Report::observed(kind, self.from.node, Some(shape.range), detail);
         match entry {
-            Entry::Open | Entry::Doubt(_) | Entry::Unanswered(_) => return Verdict::Accept,
-            Entry::Inspect(inspection) => return self.judge_clock(shape, inspection.clock_ms),
+            Entry::Open | Entry::Doubt(_) | Entry::Unanswered(_) | Entry::Inspect(_) => {
+                return Verdict::Accept;
+            }
+            Entry::Tick(tick) => return self.judge_seal(shape, clock::check(shape, tick, self.env)),
             Entry::Dispute(step) => {
                 let DisputeStep::Settle(settlement) = &**step else { return Verdict::Accept };
                 let charter = settlement.value.charter;
@@ -178,19 +174,6 @@ impl EntryCheck<'_> {
         Verdict::Refuse
     }
 
-    fn judge_clock(&mut self, shape: &Shape, clock_ms: Millis) -> Verdict<Verified> {
-        // A leader is not to blame for the time that an image or an earlier leader's entry has brought.
-        self.clock.follow(self.applied.clock_ms, self.env);
-        if !self.from.is_author || self.from.is_recovering {
-            self.clock.follow(clock_ms, self.env);
-        } else if !self.clock.admit(clock_ms, self.env) {
-            let detail = "its clock has run faster than its followers'".into();
-            let report = Report::observed(Kind::LeaderDoubted, self.from.node, Some(shape.range), detail);
-            self.out.push(Action::Report(report.into()));
-        }
-        Verdict::Accept
-    }
-
     fn judge_seal(&mut self, shape: &Shape, seal: Result<(), Flaw>) -> Verdict<Verified> {
         match seal {
             Ok(()) => return Verdict::Accept,
@@ -202,11 +185,10 @@ impl EntryCheck<'_> {
             Err(Flaw::Forged) if self.from.is_author => {
                 let report =
                     |detail| Report::observed(Kind::ForgedWrite, self.from.node, Some(shape.range), detail);
-                Objection::Forged("it logged a write that no router sent".into()).raise(
-                    self.from.node,
-                    report,
-                    self.out,
-                );
+                Objection::Forged(
+                    "it logged a write that no router sent, or a tick that two voters did not sign".into(),
+                )
+                .raise(self.from.node, report, self.out);
             }
             Err(Flaw::Old | Flaw::Forged) => self.is_stuck = true,
             Err(Flaw::Ahead) => {}

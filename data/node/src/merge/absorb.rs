@@ -34,9 +34,8 @@ pub fn finish(copy: &mut State, store: &mut dyn Store, env: &Env) -> Result<Opti
     summary.history.forgot_below = summary.history.forgot_below.max(upper.history.forgot_below);
     summary.disputes.extend_from_slice(&upper.disputes);
     summary.closed = restore::within(&summary.shape.span, summary.closed.iter().chain(&upper.closed));
-    // By the later clock, the other range's ids and snapshots would expire early.
-    let clocks = [summary.clock_ms, upper.clock_ms];
-    summary.clock_ms = summary.clock_ms.min(upper.clock_ms);
+    let clocks = [summary.clock.ms(), upper.clock.ms()];
+    (summary.clock, copy.clock_seen) = (summary.clock.joined(upper.clock), None);
     summary.surveyed_bytes = summary.surveyed_bytes.saturating_add(upper.surveyed_bytes);
     summary.written_bytes = summary.written_bytes.saturating_add(upper.written_bytes);
 
@@ -44,7 +43,8 @@ pub fn finish(copy: &mut State, store: &mut dyn Store, env: &Env) -> Result<Opti
     let (own, other) =
         (List::load(bounds, &mut Stored(store))?, List::load(upper_bounds, &mut Stored(store))?);
     // The two clocks can be days apart.
-    let [own_lead, other_lead] = clocks.map(|clock_ms| if is_new { clock_ms - summary.clock_ms } else { 0 });
+    let [own_lead, other_lead] =
+        clocks.map(|clock_ms| if is_new { clock_ms - summary.clock.ms() } else { 0 });
     let joined = own.clone().set_back(own_lead).joined(&other.set_back(other_lead));
     summary.keeping = joined.keeping();
     if joined != own {

@@ -8,6 +8,7 @@ use std::hash::BuildHasher;
 use std::sync::Arc;
 
 use countersign_raft::{Index, Position, Term};
+use countersign_types::clock::Elapsed;
 use countersign_types::command::{Command, Effect, Op, Reply};
 use countersign_types::disk::{DiskError, Rows, Space, Visit};
 use countersign_types::dispute::DisputeStep;
@@ -36,6 +37,7 @@ pub enum Outcome {
     Query(Arc<LongRead>),
     Dispute(Arc<DisputeStep>),
     Doubt(Term),
+    Tick(Elapsed),
 }
 
 /// Where a row's newest write is among the outcomes.
@@ -69,7 +71,7 @@ pub struct Ahead {
     pub through: Position,
     /// The number of the node's earliest [hold](crate::cuts) since which no entry has changed the data.
     pub still_since: Option<u64>,
-    /// The last entry that has its effect only as it is applied: one about a dispute, or one that closes or opens keys.
+    /// The last entry that has its effect only as it is applied: a tick, one about a dispute, or one that closes or opens keys.
     pub dispute_at: Index,
     outcomes: VecDeque<(Term, Outcome)>,
     newest: HashTable<Place>,
@@ -155,7 +157,7 @@ impl Ahead {
     pub fn push(&mut self, term: Term, outcome: Outcome) {
         let index = self.through.index + 1;
         self.through = Position { term, index };
-        if matches!(outcome, Outcome::Dispute(_)) {
+        if matches!(outcome, Outcome::Dispute(_) | Outcome::Tick(_)) {
             self.dispute_at = index;
         }
         if let Outcome::Write(Written { client, effects, .. }) = &outcome {

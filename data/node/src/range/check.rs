@@ -27,7 +27,7 @@ use crate::action::{Action, Actions};
 use crate::env::Env;
 use crate::limits::*;
 use crate::memory;
-use crate::trust::seals;
+use crate::trust::{clock, seals};
 use crate::work::background::Task;
 use crate::work::budget::{Class, WRITE_WORK, bytes_work};
 use crate::work::scheduler::Duty;
@@ -100,6 +100,10 @@ impl Checker {
                     Entered::Dispute(step) => {
                         self.waits_for = index;
                         Outcome::Dispute(step)
+                    }
+                    Entered::Tick(tick) => {
+                        self.waits_for = index;
+                        Outcome::Tick(tick.elapsed)
                     }
                     Entered::Doubt(since) => Outcome::Doubt(since),
                     Entered::Write(written) => Outcome::Write(written),
@@ -247,7 +251,7 @@ fn outcome(job: &Job, written: Written) -> Outcome {
 #[inline]
 pub fn work_out(
     summary: &Summary,
-    work @ &Work { ticket, clock, .. }: &Work,
+    work @ &Work { ticket, .. }: &Work,
     (bounds, piece): (&Span, Option<&kv::purge::Piece>),
     newest: &mut Newest,
     effects: &mut Vec<Effect>,
@@ -264,7 +268,7 @@ pub fn work_out(
             Recall::New => {}
         }
     }
-    let closed = &summary.closed[..];
+    let (closed, clock) = (&summary.closed[..], clock::of_entry(summary, work.clock));
     Ok(match &work.job {
         Job::Write(command) | Job::Read(command, ..) if kv::restore::refuses(closed, command) => None,
         Job::Write(command) | Job::Read(command, ..) => {
@@ -279,6 +283,7 @@ pub fn work_out(
         }
         Job::Abort(_) => Some(Reply::Aborted),
         Job::Expire => {
+            let clock = if summary.clock.is_agreed() { clock::for_ids(clock) } else { clock };
             for Effect { space, key, .. } in work.rows() {
                 if newest.get(*space, key)?.is_some_and(|kept| kv::is_expired(*space, &kept, clock)) {
                     effects.push(Effect { space: *space, key: key.clone(), value: None });

@@ -51,7 +51,7 @@ pub fn on_newest<T>(
 /// Runs a command and throws the result away. That leaves its rows in the caches, where the loop then finds them
 /// as they are by then.
 pub fn rehearse(it: &Command, bounds: &Span, rows: &mut dyn Rows) -> Result<(), DiskError> {
-    let (clock, effects) = (Clock { now_ms: 0, once_ms: 0 }, &mut Vec::new());
+    let (clock, effects) = (Clock { now_ms: 0, once_ms: 0, slack_ms: 0 }, &mut Vec::new());
     match it.writes() {
         true => kv::write(it, bounds, clock, &mut Stored(rows), effects).map(drop),
         false => kv::read(it, bounds, 0, rows).map(drop),

@@ -43,7 +43,7 @@ pub struct Expired {
 }
 
 impl Expiry {
-    pub fn begin_if_due(&mut self, Clock { now_ms, once_ms }: Clock, out: &mut Actions) {
+    pub fn begin_if_due(&mut self, Clock { now_ms, once_ms, .. }: Clock, out: &mut Actions) {
         let spacing_ms = (once_ms / EXPIRY_PASSES_PER_LIFE).max(LEAST_EXPIRY_SPACING_MS);
         let has_rested = self.pass_began_ms.is_none_or(|began| now_ms.saturating_sub(began) >= spacing_ms);
         if self.next.is_none() && has_rested && now_ms > once_ms {

@@ -17,6 +17,7 @@ use super::writes::Writes;
 use crate::action::Actions;
 use crate::cuts::Cuts;
 use crate::env::Env;
+use crate::trust::clock;
 use crate::work::budget::{Blocked, Class};
 
 /// Called for every copy at a hold. Followers too, since one may be elected before the snapshot is open.
@@ -52,7 +53,7 @@ impl Opener {
             if copy.ahead.still_since.is_none_or(|since| since > held) || !copy.summary.closed.is_empty() {
                 continue;
             }
-            let (clock, bounds) = (writes.clock(env), &copy.latest().span);
+            let (clock, bounds) = (clock::now(copy, env), &copy.latest().span);
             let open = |newest: &mut Newest| kv::snapshot::open(id, bounds, clock, &mut Stored(newest));
             match evaluate::on_newest(&copy.ahead, store, (Class::Light, usize::MAX, may_wait), env, open)? {
                 Ok(effects) if effects.is_empty() => {}

@@ -24,6 +24,7 @@ pub struct Work {
     /// `None` for a read, and for the range's own upkeep.
     pub ticket: Option<Ticket>,
     pub meaning: u8,
+    /// As the leader states it. Once the range has had a tick, each copy goes by its own time.
     pub clock: Clock,
     pub sender: ProcessId,
     pub charter: u32,
@@ -67,7 +68,7 @@ impl Payload {
             (_, Command::Purge { span }) => Job::Purge(Purge { span, piece: None }.into()),
             (_, command) => Job::Write(command),
         };
-        let clock = Clock { now_ms: clock_ms, once_ms };
+        let clock = Clock { now_ms: clock_ms, once_ms, slack_ms: 0 };
         let work = Work { job, ticket, meaning, clock, sender, charter, former, claim, stated: None };
         Ok((Self::Work(work), Some(write)))
     }
@@ -102,7 +103,7 @@ impl Work {
             _ => claim(job.command(), reply, &written.effects),
         };
         let (clock, Seal { sender, charter, former, .. }) =
-            (Clock { now_ms: written.clock_ms, once_ms }, &seal);
+            (Clock { now_ms: written.clock_ms, once_ms, slack_ms: 0 }, &seal);
         let (sender, charter, former) = (*sender, *charter, *former);
         Self {
             job,

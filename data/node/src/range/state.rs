@@ -8,6 +8,8 @@ use countersign_chain::VerifiedStep;
 use countersign_kv as kv;
 use countersign_raft::{Data, Environment, Index, Raft};
 use countersign_rules::step::{self, Stage};
+use countersign_types::Millis;
+use countersign_types::clock::{Elapsed, RangeClock};
 use countersign_types::command::{Effect, Reply, Route};
 use countersign_types::disk::{DiskError, Space, Store};
 use countersign_types::dispute::DisputeStep;
@@ -52,6 +54,8 @@ pub struct State {
     pub ahead: Ahead,
     /// Keys have been deleted since this was last cleared.
     pub has_deleted: bool,
+    /// When it first saw its clock stand at this time, by the node's steady clock.
+    pub clock_seen: Option<(RangeClock, Millis)>,
 }
 
 /// An entry that has just been applied, and that concerns other jobs.
@@ -63,6 +67,7 @@ pub enum Applied {
     Failed(DiskError),
     /// The caller must carry it out.
     Dispute(Arc<DisputeStep>),
+    Tick(Elapsed),
     Purge,
 }
 
@@ -76,6 +81,7 @@ impl State {
             unchecked_through: 0,
             accused_at: 0,
             has_deleted: false,
+            clock_seen: None,
         }
     }
 
@@ -277,7 +283,7 @@ impl State {
                     self.has_deleted |=
                         effects.iter().any(|it| it.space == Space::Data && it.value.is_none());
                     out.spare.give(effects);
-                    summary.clock_ms = summary.clock_ms.max(clock_ms);
+                    summary.clock.follow(clock_ms);
                     if let Some(Err(error)) = client.map(|client| remember(client, summary, store)) {
                         return Some(Applied::Failed(error));
                     }
@@ -286,12 +292,13 @@ impl State {
                     }
                 }
                 Outcome::Inspect(inspection) => {
-                    summary.clock_ms = summary.clock_ms.max(inspection.clock_ms);
+                    summary.clock.follow(inspection.clock_ms);
                     return Some(Applied::Inspect(inspection));
                 }
                 Outcome::Query(query) => return Some(Applied::Query(query)),
                 Outcome::Dispute(step) => return Some(Applied::Dispute(step)),
                 Outcome::Doubt(since) => summary.history.doubt(since..position.term, REMEMBERED_TERMS),
+                Outcome::Tick(elapsed) => return Some(Applied::Tick(elapsed)),
                 Outcome::Step => return Some(self.apply_step()),
             }
         }
@@ -325,7 +332,7 @@ impl State {
         let summary =
             Summary { shape, steps: Vec::new(), ending: None, disputes, closed, ..self.summary.clone() };
         let mut child = Self::new(raft, summary);
-        child.ahead.still_since = self.ahead.still_since;
+        (child.ahead.still_since, child.clock_seen) = (self.ahead.still_since, self.clock_seen);
         child.unchecked_through = if self.is_checked() { 0 } else { Index::MAX };
         child.accused_at = if self.is_accused() { child.applied() } else { 0 };
         child

@@ -1,7 +1,7 @@
 //! The leader works out a command, and logs it with a claim to its result for the other copies to check.
 
 use countersign_kv::{self as kv, Clock};
-use countersign_raft::{Environment, Index};
+use countersign_raft::Index;
 use countersign_types::command::{Command, Effect, Op, Reply};
 use countersign_types::disk::{DiskError, Store};
 use countersign_types::seal::Seal;
@@ -9,20 +9,20 @@ use countersign_types::sessions::Recall;
 use countersign_types::wire::client::{Fingerprint, Outcome};
 use countersign_types::wire::replica::{Action, Job, Run, Written};
 use countersign_types::wire::write::{Decision, Logged, SealedWrite};
-use countersign_types::{Bytes, Millis, Span, prefetch};
+use countersign_types::{Bytes, Span, prefetch};
 
 use super::ahead;
 use super::answers::Answers;
 use super::call::{Call, needs_room};
 use super::evaluate;
-use super::payload::{self, Payload};
+use super::payload;
 use super::state::State;
 use super::watch::{self, Watched};
 use crate::action::Actions;
 use crate::env::Env;
 use crate::limits::*;
 use crate::memory;
-use crate::trust::seals;
+use crate::trust::{clock, seals};
 use crate::work::budget::{Blocked, Class, WRITE_WORK, bytes_work};
 
 /// What came of trying to log a command.
@@ -35,8 +35,6 @@ pub enum Attempt {
 }
 
 pub struct Writes {
-    /// Added to the steady clock, this gives the range's clock.
-    clock_offset: Millis,
     pub answers: Answers,
     /// For each group of keys, the last entry that may have written to it on any copy.
     written_at: Vec<Index>,
@@ -50,21 +48,10 @@ fn group(key: &[u8], groups: usize) -> usize {
 }
 
 impl Writes {
-    /// For a copy that has just been elected. The range's clock goes on from the latest entry.
-    pub fn new(copy: &State, env: &Env) -> Self {
-        let clocks = copy.payloads_after(copy.applied()).flatten().map(|payload| match &payload {
-            Payload::Work(work) => work.clock.now_ms,
-            Payload::Other(action) if let Action::Inspect(inspection) = &**action => inspection.clock_ms,
-            _ => payload.stated().map_or(0, |written| written.clock_ms),
-        });
-        let (clock_ms, opening) =
-            (clocks.fold(copy.summary.clock_ms, Millis::max), copy.raft.log().last().index);
-        Self {
-            clock_offset: clock_ms.wrapping_sub(env.now()),
-            answers: Answers::new(opening),
-            written_at: vec![opening; KEY_GROUPS],
-            awaited: None,
-        }
+    /// For a copy that has just been elected.
+    pub fn new(copy: &State) -> Self {
+        let opening = copy.raft.log().last().index;
+        Self { answers: Answers::new(opening), written_at: vec![opening; KEY_GROUPS], awaited: None }
     }
 
     #[inline]
@@ -76,15 +63,6 @@ impl Writes {
     #[inline]
     pub fn prefetch_groups(&self) {
         prefetch::value(&self.written_at[..KEY_GROUPS]);
-    }
-
-    /// A merge has set the range's clock back.
-    pub fn follow_clock(&mut self, copy: &State, env: &Env) {
-        self.clock_offset = copy.summary.clock_ms.wrapping_sub(env.now());
-    }
-
-    pub fn clock(&self, env: &Env) -> Clock {
-        Clock { now_ms: env.now().wrapping_add(self.clock_offset), once_ms: env.limits().once_ms }
     }
 
     /// The last applied entry that may have changed the reply to a read.
@@ -173,7 +151,7 @@ impl Writes {
         // A heavy write cannot be divided, so it takes what it needs and its turn has room for no other.
         let work_max =
             if call.class == Class::Light { env.budgets.step_work(Class::Light) } else { usize::MAX };
-        let (clock, bounds, mut effects) = (self.clock(env), &copy.latest().span, out.spare.take());
+        let (clock, bounds, mut effects) = (clock::now(copy, env), &copy.latest().span, out.spare.take());
         let limits = (call.class, work_max, call.is_fetched);
         let reply = match evaluate::on_newest(&copy.ahead, store, limits, env, |newest| {
             evaluate::command(&call.command, (bounds, &copy.summary.closed), clock, newest, &mut effects)
@@ -206,7 +184,7 @@ impl Writes {
         env: &Env,
         out: &mut Actions,
     ) -> Result<Attempt, DiskError> {
-        let (clock, bounds, mut effects) = (self.clock(env), copy.latest().span.clone(), Vec::new());
+        let (clock, bounds, mut effects) = (clock::now(copy, env), copy.latest().span.clone(), Vec::new());
         let piece = call.listed.as_ref().and_then(|listed| listed.unchanged(copy.range(), &copy.ahead));
         let piece = piece.as_ref();
         let limits = (call.class, usize::MAX, call.is_fetched);
@@ -242,7 +220,7 @@ impl Writes {
         env: &Env,
         out: &mut Actions,
     ) {
-        let (Clock { now_ms: clock_ms, once_ms }, rows) = (self.clock(env), effects.len());
+        let (clock_ms, once_ms, rows) = (copy.summary.clock.ms(), env.limits().once_ms, effects.len());
         // A plain `SET` has no id, and a zero takes one byte.
         let once_ms = if matches!(call.command, Command::One(Op::Set { .. })) { 0 } else { once_ms };
         let claim = payload::claim(Some(&call.command), Some(&reply), &effects);
@@ -270,7 +248,7 @@ impl Writes {
     ) {
         let client = (job == Job::Repeat).then(|| (call.ticket, reply.clone()));
         let reply_bytes = if client.is_none() { kv::reply_bytes(&reply) } else { 0 };
-        let (clock, seal) = (self.clock(env), Seal { sender: call.from.id, ..Seal::default() });
+        let (clock, seal) = (clock::now(copy, env), Seal { sender: call.from.id, ..Seal::default() });
         let run = Run { authors: Default::default(), meaning: kv::MEANING, once_ms: 0, job, seal };
         let written = Written { client, clock_ms: clock.now_ms, effects: Vec::new() };
         let (index, bytes) = copy.propose(&Action::Run(&written, run), out);

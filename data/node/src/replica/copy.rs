@@ -40,7 +40,7 @@ use crate::range::tail::Tail;
 use crate::scrub::digest::Digests;
 use crate::split::Splits;
 use crate::transfer::pace::Pace;
-use crate::trust::clock::ClockBound;
+use crate::trust::clock::{self, Ticker};
 use crate::work::budget::{Class, bytes_work};
 use crate::work::scheduler::{Duties, Duty};
 
@@ -61,7 +61,6 @@ pub struct Replica {
     tail: Tail,
     hoard: Hoard,
     digests: Box<Digests>,
-    pub clock: ClockBound,
 }
 
 /// What the node notes about a copy, and keeps here to save a search.
@@ -109,7 +108,6 @@ impl Replica {
             tail: Tail::default(),
             hoard: Hoard::default(),
             digests: Box::default(),
-            clock: ClockBound::default(),
         }
     }
 
@@ -406,6 +404,10 @@ impl Replica {
                 );
                 leader.drive(&mut self.state, &mut self.consents, turn);
             }
+            (Body::AskElapsed(asked), _) if is_from_leader => {
+                clock::sign(&mut self.state, from, *asked, env, turn.out)
+            }
+            (Body::Elapsed(signed), Some(_)) => Ticker::tick(&mut self.state, from, *signed, env, turn.out),
             (Body::Doubt(since), Some(_)) => Tail::log_doubt(&mut self.state, since, env, turn.out),
             (body, _) => self.scrubbing().handle(from, body, turn),
         }
@@ -512,15 +514,13 @@ impl Replica {
         Turn { env, store, out, .. }: &mut Turn,
         take: impl FnOnce(&mut Raft<Verified>, &mut EntryCheck, &mut Vec<Output>),
     ) -> bool {
-        let State { raft, summary, .. } = &mut self.state;
+        let raft = &mut self.state.raft;
         let burden = self.hoard.burden(commit, raft.log().last().term == term, env.room(from.node, *store));
         let mut check = EntryCheck {
             from: Sender { node: from.node, is_author, is_recovering: !raft.is_ready() },
             own: self.consents.given.as_deref(),
             is_swamped,
             is_stuck: false,
-            clock: &mut self.clock,
-            applied: summary,
             env,
             out: &mut out.list,
             decoded: &mut out.decoded,
@@ -628,17 +628,20 @@ impl Replica {
             (Duty::Gauge, _) => turn.spawn(self.candidate.read(env), Finished::Gauged),
             (Duty::Survey, None) => turn.spawn(self.consents.measure(env), Finished::Gauged),
             (Duty::CheckExpiry, Some(leader)) => {
+                leader.ticker.ask_if_due(copy, env, turn.out);
                 leader.sweeper.begin_if_due(env, turn.out);
-                leader.expiry.begin_if_due(leader.writes.clock(env), turn.out)
+                leader.expiry.begin_if_due(clock::now(copy, env), turn.out)
             }
             (Duty::SweepPast, Some(leader)) => {
-                let task = leader.sweeper.read(copy, leader.writes.clock(env), turn.store, env, turn.out);
+                let task = leader.sweeper.read(copy, clock::now(copy, env), turn.store, env, turn.out);
                 let tenure = leader.tenure();
                 turn.spawn(task, move |swept| Finished::Swept(tenure, swept));
             }
             (Duty::Expire, Some(leader)) => {
-                let (task, tenure) =
-                    (leader.expiry.read(copy, leader.writes.clock(env), env, turn.out), leader.tenure());
+                let (task, tenure) = (
+                    leader.expiry.read(copy, clock::for_ids(clock::now(copy, env)), env, turn.out),
+                    leader.tenure(),
+                );
                 turn.spawn(task, move |expired| Finished::Expired(tenure, expired));
             }
             (Duty::HandOver, Some(leader)) => leader.give_way(copy, true, turn),
@@ -663,6 +666,7 @@ impl Replica {
             leader.drive(&mut self.state, &mut self.consents, turn);
             leader.give_way(&mut self.state, false, turn);
             leader.comparisons.tick(turn.out);
+            leader.ticker.ask_if_due(&mut self.state, env, turn.out);
             leader.writes.answers.tick(self.state.applied(), env, turn.out);
             leader.results.tick(&self.state, env, turn.out);
             leader.disputes.tick(&self.state, env, turn.out);
@@ -849,6 +853,7 @@ impl Replica {
                 Some(Applied::Failed(error)) => return turn.out.push(Action::Halt(error)),
                 Some(Applied::Query(query)) => self.scrubbing().read(query, turn),
                 Some(Applied::Dispute(step)) => self.scrubbing().follow_dispute(&step, turn),
+                Some(Applied::Tick(elapsed)) => clock::apply(&mut self.state, elapsed, turn.env, turn.out),
                 Some(Applied::Purge) => turn.out.acts.extend(crate::acts::last_purge(&self.state)),
                 None if self.state.has_unapplied() && self.state.applied() < stop => return,
                 None => {}
@@ -866,7 +871,7 @@ impl Replica {
         match absorb::finish(&mut self.state, turn.store, turn.env) {
             Ok(Some(upper)) => {
                 turn.spawned.absorbed.push(upper);
-                self.leader.iter_mut().for_each(|leader| leader.follow_merge(&self.state, turn.env));
+                self.leader.iter_mut().for_each(|leader| leader.follow_merge(&self.state));
             }
             Ok(None) => {}
             Err(error) => turn.out.push(Action::Halt(error)),
@@ -877,7 +882,6 @@ impl Replica {
             }
             turn.spawned.children.push(Child {
                 state: self.state.split_off(shape, turn.env),
-                clock: self.clock,
                 awaits_save: self.state.raft.awaits_save(),
             });
             // The old measurements are of another span.

@@ -31,6 +31,7 @@ use crate::scrub::disputes::Disputes;
 use crate::scrub::results::Results;
 use crate::split::Splits;
 use crate::transfer::pace::Pace;
+use crate::trust::clock::{self, Ticker};
 use crate::work::budget::{Blocked, Class};
 use crate::work::scheduler::Duty;
 
@@ -53,6 +54,7 @@ pub struct Leader {
     pub results: Results,
     pub disputes: Disputes,
     pub expiry: Box<Expiry>,
+    pub ticker: Ticker,
     opener: Opener,
     pub sweeper: Box<Sweeper>,
     pub leadership: Leadership,
@@ -68,13 +70,14 @@ impl Leader {
         Self {
             term: copy.raft.term(),
             absorbed_at: 0,
-            writes: Writes::new(copy, turn.env),
+            writes: Writes::new(copy),
             splits: Splits::default(),
             driver: Box::default(),
             comparisons: Box::default(),
             results: Results::default(),
             disputes: Disputes::default(),
             expiry: Box::default(),
+            ticker: Ticker::default(),
             opener: Opener::default(),
             sweeper: Box::default(),
             leadership: Leadership::new(turn.env.now()),
@@ -87,10 +90,9 @@ impl Leader {
     }
 
     /// What its jobs know is of another span, and by another clock.
-    pub fn follow_merge(&mut self, copy: &State, env: &Env) {
+    pub fn follow_merge(&mut self, copy: &State) {
         (self.absorbed_at, self.splits, self.expiry, self.sweeper) =
             (copy.applied(), Splits::default(), Box::default(), Box::default());
-        self.writes.follow_clock(copy, env);
     }
 
     /// Requests wait while the leader opens its term or changes the range's keys, some of which may get another leader.
@@ -99,7 +101,7 @@ impl Leader {
         !copy.serves() || copy.shape().is_frozen || (!copy.is_settled() && is_changing())
     }
 
-    /// Those that need an entry also wait while it hands over, begins or ends a dispute, closes or opens keys, or drops a session.
+    /// Those that need an entry also wait while it hands over, ticks, begins or ends a dispute, closes or opens keys, or drops a session.
     pub fn pauses_writes(copy: &State) -> bool {
         Self::pauses_reads(copy)
             || copy.raft.is_transferring()
@@ -290,7 +292,7 @@ impl Leader {
             && from.as_ref().is_none_or(|from| from.key.len() <= kv::MAX_STORED_KEY_BYTES)
         {
             let from = from.unwrap_or_else(|| self.comparisons.next_piece(copy.raft.log().last().index + 1));
-            let inspection = Inspection { from, clock_ms: self.writes.clock(env).now_ms };
+            let inspection = Inspection { from, clock_ms: copy.summary.clock.ms() };
             copy.propose(&Action::Inspect(Arc::new(inspection)), out);
         }
     }
@@ -310,7 +312,7 @@ impl Leader {
         if self.disputes.is_any(copy) {
             return self.sweeper.start_over();
         }
-        let clock = self.writes.clock(env);
+        let clock = clock::now(copy, env);
         let confirm = |newest: &mut Newest| past::confirm(&found, &copy.shape().span, clock, newest);
         match evaluate::on_newest(&copy.ahead, *store, (Class::Upkeep, usize::MAX, true), env, confirm) {
             Ok(effects) => self.writes.log_upkeep(copy, Job::Sweep, clock, effects.unwrap_or_default(), out),

@@ -22,7 +22,6 @@ use crate::scrub::digest::Hashed;
 use crate::split::Surveyed;
 use crate::transfer::receiver::Compared;
 use crate::transfer::source;
-use crate::trust::clock::ClockBound;
 use crate::work::background::{Background, Task};
 
 pub struct Turn<'a> {
@@ -58,7 +57,6 @@ impl Spawned {
 /// The upper half of a split.
 pub struct Child {
     pub state: State,
-    pub clock: ClockBound,
     /// Its parent waits for a checkpoint, so no replay could create it yet.
     pub awaits_save: bool,
 }

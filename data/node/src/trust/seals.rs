@@ -12,7 +12,6 @@ use countersign_types::wire::replica::{Job, Summary};
 use countersign_types::wire::write::{InPlace, SealedWrite};
 use countersign_types::{ProcessId, Role, RulesVersion};
 
-use super::clock::slack_ms;
 use crate::env::Env;
 use crate::range::call::Call;
 use crate::range::payload::Work;
@@ -105,12 +104,8 @@ pub fn check(shape: &Shape, work: &Work, write: Option<SealedWrite<InPlace>>, en
     check_tag(work, command.changes_data(), fits, env)
 }
 
-/// An id could be made to expire early by an early date, or by a short life. A merge can set the clock back.
-pub fn check_times((shape, applied): (&Shape, &Summary), work: &Work, env: &Env) -> Result<(), Flaw> {
-    let is_backdated = work.clock.now_ms.saturating_add(slack_ms(env)) < applied.clock_ms;
-    if is_backdated && work.ticket.is_some() && shape.version == applied.shape.version {
-        return Err(Flaw::Forged);
-    }
+/// An id could be made to expire early by a short life.
+pub fn check_life(work: &Work, env: &Env) -> Result<(), Flaw> {
     if !matches!(work.job, Job::Expire) || work.clock.once_ms >= env.limits().once_ms {
         return Ok(());
     }

@@ -1,13 +1,12 @@
-//! The leader would have a copy give up its data, or lets the range's clock jump.
+//! The leader would have a copy give up its data.
 
 use countersign_types::Hash;
 use countersign_types::wire::image::{Manifest, Offer, Piece};
-use countersign_types::wire::replica::{Inspection, Summary};
+use countersign_types::wire::replica::Summary;
 
 use super::*;
 
 const AHEAD: Position = Position { term: 1, index: 9 };
-const HOUR_MS: u64 = 3_600_000;
 
 fn asked(sent: Vec<Message>) -> Option<Hold> {
     bodies(sent)
@@ -48,19 +47,6 @@ impl Rig {
         tick(self);
         !self.disk.contents(Space::Data).contains_key(&b"k"[..])
     }
-
-    fn set(&self, ticket: Ticket, clock_ms: u64) -> Action<Written> {
-        let effects = vec![Effect { space: Space::Data, key: "k".into(), value: Some("v".into()) }];
-        let written = Written { client: Some((ticket, Reply::One(Value::Ok))), clock_ms, effects };
-        Action::Run(written, self.run(Job::Set, &Subject::set(ticket, None, b"k", b"v"), None))
-    }
-
-    /// Whether it logs an entry of this time.
-    fn takes_time(&mut self, clock_ms: u64) -> bool {
-        let before = self.copy().last;
-        self.log(&Action::Inspect(Inspection { from: Cursor::START, clock_ms }.into()));
-        self.copy().last > before
-    }
 }
 
 #[test]
@@ -84,7 +70,7 @@ fn a_piece_that_does_not_fit_the_agreed_manifest_changes_nothing() {
     let nonce = rig.leave_behind();
     let mut piece = rig.empty_image(nonce);
     let agreed = manifest(&piece, true);
-    piece.summary.as_mut().unwrap().clock_ms += 1;
+    piece.summary.as_mut().unwrap().clock.advance(1);
     assert!(!rig.takes([agreed; 2], piece));
 }
 
@@ -124,42 +110,12 @@ fn a_verdict_or_a_rival_log_only_makes_a_copy_ask_the_voters() {
     }
 }
 
-#[test]
-fn an_entry_that_is_hours_late_casts_no_doubt_on_the_next() {
-    for earlier in [&[][..], &[1]] {
-        let mut rig = Rig::with_data();
-        assert!(rig.takes_time(0) && earlier.iter().all(|&time| rig.takes_time(time)));
-        rig.now.steady_ms += 20 * HOUR_MS;
-        assert!(rig.takes_time(2) && rig.takes_time(20 * HOUR_MS));
-        assert!(!reports(&mut rig, Vec::new(), Kind::LeaderDoubted));
-    }
-}
-
-#[test]
-fn a_clock_that_jumps_is_reported_and_stops_no_entry() {
-    let mut rig = Rig::with_data();
-    assert!(rig.takes_time(1) && rig.takes_time(2) && rig.takes_time(72 * HOUR_MS));
-    assert!(reports(&mut rig, Vec::new(), Kind::LeaderDoubted));
-}
-
 fn reports(rig: &mut Rig, mut sent: Vec<Message>, kind: Kind) -> bool {
     (0..100).for_each(|_| sent.extend(tick(rig)));
     sent.iter().any(|message| {
         matches!(message, Message::Chain(ChainMessage::Notices(notices))
             if notices.iter().any(|it| it.value.report.kind == kind))
     })
-}
-
-#[test]
-fn an_id_is_neither_backdated_nor_given_a_shorter_life() {
-    let mut rig = Rig::with_data();
-    rig.now.steady_ms += 9 * HOUR_MS;
-    assert!(rig.takes_time(9 * HOUR_MS));
-    rig.log(&rig.set(Ticket { session: 1, number: 1, floor: 0 }, 0));
-    let (authors, seal) = Default::default();
-    let expire = Run { authors, meaning: countersign_kv::MEANING, once_ms: 1, job: Job::Expire, seal };
-    rig.log(&Action::Run(Written { client: None, clock_ms: 9 * HOUR_MS, effects: Vec::new() }, expire));
-    assert_eq!(rig.copy().last.index, 2);
 }
 
 #[test]

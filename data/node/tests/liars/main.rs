@@ -1,6 +1,7 @@
 //! One real node, among peers that tell it deliberate lies. The simulator's random ones would not hit on these.
 
 mod altered;
+mod clock;
 mod consent;
 mod costs;
 mod forgeries;

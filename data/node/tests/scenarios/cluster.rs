@@ -87,6 +87,8 @@ pub struct Cluster {
     pub slow_reads: BTreeSet<ProcessId>,
     /// Processes that take no turns, and lose what is sent to them.
     pub paused: BTreeSet<ProcessId>,
+    /// How far processes' steady clocks are ahead.
+    pub ahead_ms: BTreeMap<ProcessId, Millis>,
     /// The range whose receipts reach no approver.
     pub lost_receipts: Option<RangeId>,
     pub reported: BTreeSet<Kind>,
@@ -125,6 +127,7 @@ impl Cluster {
             slow_checkpoints: BTreeSet::new(),
             slow_reads: BTreeSet::new(),
             paused: BTreeSet::new(),
+            ahead_ms: BTreeMap::new(),
             lost_receipts: None,
             reported: BTreeSet::new(),
         };
@@ -260,9 +263,10 @@ impl Cluster {
     fn turn(&mut self, id: ProcessId, input: impl FnOnce(&mut dyn Machine, Now, &mut Outbox)) {
         let Some(program) = self.running.get_mut(&id).filter(|_| !self.paused.contains(&id)) else { return };
         let (disk, mut out) = (&self.disks[usize::from(id.0)], Outbox::default());
-        input(program.machine(), self.now, &mut out);
+        let now = Now { steady_ms: self.now.steady_ms + self.ahead_ms.get(&id).unwrap_or(&0), ..self.now };
+        input(program.machine(), now, &mut out);
         loop {
-            program.machine().flush(self.now, &mut out).unwrap();
+            program.machine().flush(now, &mut out).unwrap();
             if !self.slow_files.contains(&id) {
                 disk.complete_files();
             }

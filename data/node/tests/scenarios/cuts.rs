@@ -168,8 +168,12 @@ fn a_copy_gets_the_right_old_value_from_a_source_that_goes_back_between_two_piec
     cluster.run_until("both had applied the write", |it| {
         [behind, third].iter().all(|&node| it.disk(node).contents(Space::Data)[&b"k"[..]] == "after")
     });
-    assert!(cluster.copy(behind, FIRST).is_some_and(|it| it.checked && it.imaged_at == imaged_at));
+    assert_eq!(cluster.copy(behind, FIRST).unwrap().imaged_at, imaged_at);
     assert_eq!(cluster.disk(behind).contents(Space::Past), cluster.disk(third).contents(Space::Past));
+    // A tick of the clock has taken the image past the third voter's view, so it had one source.
+    let seen = cluster.history.len();
+    cluster.run_until("it was checked", |it| it.copy(behind, FIRST).is_some_and(|it| it.checked));
+    assert!(!cluster.history[seen..].iter().any(is_piece));
     cluster.run(3_000);
     assert!(!cluster.reported.contains(&Kind::CopyDiverged));
 }

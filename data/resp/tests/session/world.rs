@@ -37,7 +37,7 @@ impl Cluster {
         }
         assert_eq!(countersign_kv::check(command), Ok(()), "a node would refuse this command");
         self.commands_run += 1;
-        let clock = Clock { now_ms: 0, once_ms: 1 };
+        let clock = Clock { now_ms: 0, once_ms: 1, slack_ms: 0 };
         let mut effects = Vec::new();
         let changed = |(key, mark): &(Bytes, Mark)| self.written_at.get(key) > Some(&mark.index);
         let reply = match command {
@@ -63,7 +63,7 @@ impl Cluster {
         let snapshot = SnapshotId(1);
         for key in RANGE_STARTS {
             let (bounds, clock) =
-                (bounds(&Command::Watch { key: key.into() }), Clock { now_ms: 0, once_ms: 1 });
+                (bounds(&Command::Watch { key: key.into() }), Clock { now_ms: 0, once_ms: 1, slack_ms: 0 });
             let opened =
                 countersign_kv::snapshot::open(snapshot, &bounds, clock, &mut Stored(&mut self.store));
             opened

@@ -95,8 +95,7 @@ impl World<'_> {
                 self.note("reports of dropped writes", format_args!("{}", report.detail));
                 self.harm.deaths_possible && !report.detail.contains("had committed")
             }
-            Kind::LeaderDoubted => lies,
-            Kind::Fork | Kind::InvalidBlock | Kind::PossibleDataLoss => false,
+            Kind::LeaderDoubted | Kind::Fork | Kind::InvalidBlock | Kind::PossibleDataLoss => false,
             kind if kind.is_accusation() => lies,
             _ => true,
         };

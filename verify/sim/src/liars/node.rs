@@ -24,8 +24,8 @@ use crate::world::World;
 use crate::{MS, SECOND, Verdict};
 
 const REMEMBERED_REQUESTS: usize = 64;
-/// Followers only report a jump, so all of a seed's must stay within the life of an id.
-const JUMP_MS: u64 = 600_000;
+/// More than the life of an id.
+const JUMP_MS: u64 = 4 * 86_400 * SECOND;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Lie {

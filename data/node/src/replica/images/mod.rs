@@ -403,6 +403,6 @@ fn begin(copy: &mut State, summary: Summary, receiver: &mut Receiver, Turn { env
     // Without a version of a disputed row, it could side with a copy that has lost the row.
     let is_checked = receiver.manifest.is_checked && receiver.spared.len() == summary.disputes.len();
     copy.raft.begin_image(summary.applied, summary.shape.clone(), *env, &mut out.raft);
-    (copy.consistent_at, copy.summary) = (summary.applied.index, summary);
+    (copy.consistent_at, copy.summary, copy.clock_seen) = (summary.applied.index, summary, None);
     (copy.unchecked_through, copy.accused_at) = (if is_checked { 0 } else { Index::MAX }, 0);
 }

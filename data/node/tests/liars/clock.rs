@@ -1,0 +1,140 @@
+//! The leader would have an id expire early.
+
+use countersign_kv::once;
+use countersign_types::clock::{Elapsed, RangeClock, Tick};
+use countersign_types::command::{Command, Op, Write};
+use countersign_types::wire::replica::Inspection;
+
+use super::*;
+
+const HOUR_MS: u64 = 3_600_000;
+
+impl Rig {
+    /// Its range has had a first tick.
+    fn ticking() -> Self {
+        let mut rig = Self::with_data();
+        assert!(rig.takes_tick(Elapsed { from: RangeClock::default(), ..rig.elapsed(0, 0) }, None));
+        rig
+    }
+
+    fn elapsed(&self, from_ms: u64, by_ms: u64) -> Elapsed {
+        let mut from = RangeClock::default();
+        from.advance(from_ms);
+        Elapsed { range: RANGE, version: self.shape.version, from, by_ms }
+    }
+
+    fn signature(&self, signer: ProcessId, elapsed: Elapsed) -> (ProcessId, Signature) {
+        (signer, Testbed::from_genesis(&self.genesis).identity(signer).sign(elapsed).signature)
+    }
+
+    fn takes_tick(&mut self, elapsed: Elapsed, signatures: Option<[(ProcessId, Signature); 2]>) -> bool {
+        let before = self.copy().last;
+        self.log(&Action::Tick(Tick { elapsed, charter: 0, signatures }.into()));
+        self.copy().last > before
+    }
+
+    /// Logs a tick that both the other voters have signed.
+    fn pass(&mut self, from_ms: u64, by_ms: u64) {
+        let elapsed = self.elapsed(from_ms, by_ms);
+        let signatures = [1, 2].map(|at| self.signature(self.shape.voters[at].node, elapsed));
+        assert!(self.takes_tick(elapsed, Some(signatures)));
+    }
+
+    /// For how much of it the copy signs.
+    fn signs(&mut self, asked: Elapsed) -> Option<u64> {
+        let beat =
+            Slice { after: self.copy().last, entries: Default::default(), commit: 0, held: 0, oldest: true };
+        let notes = [Body::Raft(RaftMessage::Append(beat)), Body::AskElapsed(asked.into())];
+        self.hear(self.shape.voters[1].node, 0);
+        let sent = self.tell(self.shape.voters[1], 1, notes);
+        bodies(sent)
+            .into_iter()
+            .find_map(|body| if let Body::Elapsed(it) = body { Some(it.0.by_ms) } else { None })
+    }
+
+    /// Logs a write under an id, which the leader dates at the range's beginning.
+    fn pay(&mut self) {
+        let write = Write::Adjust { key: "n".into(), delta: 1, floor: None, records: Vec::new() }.into();
+        let (command, ticket) =
+            (Command::One(Op::Once { id: "id".into(), write }), Ticket { session: 1, number: 1, floor: 0 });
+        let run = self.run(Job::Write(command.clone()), &Subject::write(ticket, None, &command), None);
+        let client = Some((ticket, Reply::One(Value::Integer(1))));
+        self.log(&Action::Run(Written { client, clock_ms: 0, effects: Vec::new() }, run));
+    }
+
+    /// Whether the id is gone, once the leader has said that it has outlived `once_ms` by a clock that is years ahead.
+    fn expires(&mut self, once_ms: u64) -> bool {
+        let (clock_ms, (authors, seal)) = (99_999 * HOUR_MS, Default::default());
+        self.log(&Action::Inspect(Inspection { from: Cursor::START, clock_ms }.into()));
+        let run = Run { authors, meaning: countersign_kv::MEANING, once_ms, job: Job::Expire, seal };
+        let effects = vec![Effect { space: Space::Once, key: once::key(b"n", b"id"), value: None }];
+        self.log(&Action::Run(Written { client: None, clock_ms, effects }, run));
+        self.disk.contents(Space::Once).is_empty()
+    }
+}
+
+#[test]
+fn an_id_goes_by_ticks_whatever_time_the_entries_state() {
+    let mut rig = Rig::ticking();
+    rig.pass(0, 100 * HOUR_MS);
+    rig.pay();
+    assert!(!rig.expires(72 * HOUR_MS));
+    // The first of these ticks may have come just after the id.
+    rig.pass(100 * HOUR_MS, 73 * HOUR_MS);
+    assert!(!rig.expires(72 * HOUR_MS));
+    // A tick counts once.
+    rig.pass(100 * HOUR_MS, 73 * HOUR_MS);
+    assert!(!rig.expires(72 * HOUR_MS));
+    rig.pass(173 * HOUR_MS, HOUR_MS);
+    assert!(rig.expires(72 * HOUR_MS));
+}
+
+#[test]
+fn an_entry_of_an_earlier_release_goes_by_the_time_that_it_states() {
+    let mut rig = Rig::with_data();
+    rig.pay();
+    assert!(!rig.disk.contents(Space::Once).is_empty() && rig.expires(72 * HOUR_MS));
+}
+
+#[test]
+fn an_id_is_given_no_shorter_life() {
+    let mut rig = Rig::ticking();
+    rig.pay();
+    rig.pass(0, HOUR_MS);
+    assert!(!rig.expires(1));
+}
+
+#[test]
+fn a_tick_needs_two_voters_who_signed_for_this_range_and_version() {
+    let rig = Rig::ticking();
+    let (elapsed, [leader, other]) = (rig.elapsed(0, HOUR_MS), [1, 2].map(|at| rig.shape.voters[at].node));
+    let stranger = (0..4).map(ProcessId).find(|&node| !rig.shape.has_voter(node)).unwrap();
+    let signed =
+        |elapsed, signers: [ProcessId; 2]| (elapsed, Some(signers.map(|it| rig.signature(it, elapsed))));
+    let for_less = [rig.signature(leader, elapsed), rig.signature(other, rig.elapsed(0, 1))];
+    for (elapsed, signatures) in [
+        (elapsed, None),
+        (Elapsed { from: RangeClock::default(), ..elapsed }, None),
+        (elapsed, Some(for_less)),
+        signed(elapsed, [leader, leader]),
+        signed(elapsed, [leader, stranger]),
+        signed(Elapsed { range: RangeId(1), ..elapsed }, [leader, other]),
+        signed(Elapsed { version: 9, ..elapsed }, [leader, other]),
+    ] {
+        assert!(!Rig::ticking().takes_tick(elapsed, signatures), "{elapsed:?} {signatures:?}");
+    }
+}
+
+#[test]
+fn a_follower_signs_for_no_more_than_it_has_counted() {
+    let mut rig = Rig::ticking();
+    assert_eq!(rig.signs(rig.elapsed(0, HOUR_MS)), None);
+    rig.now.steady_ms += HOUR_MS;
+    assert_eq!(rig.signs(rig.elapsed(0, HOUR_MS + 9)), Some(HOUR_MS));
+    assert_eq!(rig.signs(rig.elapsed(HOUR_MS, HOUR_MS)), None);
+    // Nor for more than the largest tick.
+    rig.now.steady_ms += 9 * HOUR_MS;
+    assert_eq!(rig.signs(rig.elapsed(0, 2 * HOUR_MS)), Some(72 * HOUR_MS / 64));
+    rig.pass(0, HOUR_MS);
+    assert_eq!(rig.signs(rig.elapsed(HOUR_MS, HOUR_MS)), None);
+}
