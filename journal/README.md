@@ -20,6 +20,7 @@ and is not kept up to date. [The manual](../README.md#documentation) describes t
 | [Checking time without service](checking-service.md) | Trials of second losses, restarts and restores, judged from clients' records | |
 | [The read's path](reads.md) | A follower vouches for each version that its leader may have applied, with one hash for each read | |
 | [The floor and the claim](floor-and-claim.md) | Writes wait behind an unknown one, and a read is dated by the keys that writes name | |
+| [A range's clock](the-ranges-clock.md) | It moves only by ticks that two voters sign, so no one node ends an id early | |
 | [Lying nodes](lying-nodes.md) | Seals, receipts and followers that ask each other, and why no second is fixed | **In part.** Followers [no longer ask each other](agreed-image.md) |
 | [The agreed image](agreed-image.md) | A copy takes only data on which two voters agree | |
 | [Settling disputes](settling-disputes.md) | Operators sign what a disputed row holds, and nodes keep what they give up | |

@@ -22,7 +22,7 @@ Our first try excused only a dead or lost voter, and failed seed 7, in which a v
 
 | Change | What is lost |
 |---|---|
-| The liar's clock jumps ten minutes, and not four days | With four days, 17 of the first 40 seeds of `liar` fail, most with a payment that applies twice. Followers only report a jump now, because refusing one kept ranges down after outages. The threat model says so |
+| The liar's clock jumps ten minutes, and not four days | With four days, 17 of the first 40 seeds of `liar` fail, most with a payment that applies twice. Followers only report a jump now, because refusing one kept ranges down after outages. **Undone:** it is four days again, with [a clock that two voters move](the-ranges-clock.md) |
 | An absent voter excuses a dispute at all | 0.3.0 waited for the third voter's digest. Now two that differ call operators once it is absent, even if it is back a moment later, as in seed 7 |
 | The tests and the model's guards that had kin answer nothing are gone | An unchecked copy and its source may answer together until the third voter has been compared. The model has no unchecked copies, so only scenarios and the simulator cover them |
 

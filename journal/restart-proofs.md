@@ -56,9 +56,8 @@ they refused the next for four times as long. We looked for a guard that refuses
 | Refuse only the expiry of an id that is young by the follower's clock | The entry that made the id may have been delayed too. Raft cannot skip a refused entry, so the range would stop |
 | Refuse, and force an election | It works only if both followers refuse. If one has accepted, the other must ask it or take its word, which is the machinery that we were deleting |
 
-So it only reports, and a hostile leader can end `ONCE` ids early. That is a real loss: in the simulator a jump of four days made a payment apply twice. The threat model says so.
-The way to get the promise back is probably to turn the refusal into a consent. An entry that expires ids would carry a second voter's signed reading of the clock. An honest leader
-would never log one without it, and a follower that withholds it only delays expiry. We did not build that.
+So for a while it only reported, and a hostile leader could end `ONCE` ids early: in the simulator a jump of four days made a payment apply twice.
+We guessed that a second voter's signed reading of the clock would get the promise back. [What did](the-ranges-clock.md) is a little different.
 
 ## Other checks that could not be made
 
