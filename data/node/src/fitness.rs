@@ -14,15 +14,13 @@ use crate::replica::copy::Replica;
 /// One heartbeat's look at all copies.
 #[derive(Default)]
 pub struct Survey {
-    /// What each range that this node led had committed.
+    /// What each copy had committed. One that was not ready, or was pulling, has none.
     commits: HashMap<RangeId, Index, foldhash::fast::FixedState>,
-    /// The same for each copy here that had yet to apply some of that.
-    backlogs: HashMap<RangeId, Index, foldhash::fast::FixedState>,
 }
 
 impl Survey {
     /// A follower is behind if it lacks an entry that was committed by the `last` heartbeat. That is a time, which
-    /// means the same whatever the size and rate of the entries.
+    /// means the same whatever the size and rate of the entries. A copy that is new since then must lack none.
     pub fn add(&mut self, replica: &Replica, last: &Self, env: &Env, stats: &mut NodeStats) {
         let (raft, range) = (&replica.state.raft, replica.state.range());
         let mut list_behind = |node| {
@@ -33,21 +31,16 @@ impl Survey {
         if !replica.state.shape().has_voter(env.me) {
             return;
         }
-        // A copy acknowledges entries before it works them out, but can answer for no later one until it has.
-        let applied = replica.state.applied();
-        if applied < raft.commit().index {
-            self.backlogs.insert(range, raft.commit().index);
-        }
-        let is_slow = last.backlogs.get(&range).is_some_and(|&index| applied < index);
-        if raft.serves() {
+        let due = last.commits.get(&range).copied().unwrap_or(raft.commit().index);
+        if raft.is_ready() && !replica.is_pulling() {
             self.commits.insert(range, raft.commit().index);
-            let keeps_up = |node| match last.commits.get(&range) {
-                Some(&index) => raft.follower_holds(node, index),
-                None => raft.follower_keeps_up(node),
-            };
+        }
+        // A copy acknowledges entries before it works them out, but can answer for no later one until it has.
+        let is_slow = replica.state.applied() < due;
+        if raft.serves() {
             let voters = replica.state.latest().voters.iter().map(|seat| seat.node);
             voters
-                .filter(|&node| if node == env.me { is_slow } else { !keeps_up(node) })
+                .filter(|&node| if node == env.me { is_slow } else { !raft.follower_holds(node, due) })
                 .for_each(list_behind);
         } else if raft.is_ready() {
             // Without a leader, no one knows what the copies lack.
