@@ -161,6 +161,11 @@ impl<C: Change> Raft<C> {
         self.recovery.is_done()
     }
 
+    /// Whether an honest `from` may yet send it entries that were made before its start.
+    pub fn lacks_older_entries(&self, from: Seat) -> bool {
+        self.state.data != Data::Whole || self.recovery.lacks_older_entries(from, self.state.commit.index)
+    }
+
     /// Whether it is at the first step of its recovery.
     pub fn is_asking(&self) -> bool {
         self.recovery.is_asking()
@@ -623,6 +628,9 @@ impl<C: Change> Raft<C> {
             Fit::Through(index) => {
                 self.recovery.check_caught_up(&mut self.state, out);
                 self.acknowledge(from, index, out);
+                if self.state.keeps_only_log {
+                    self.state.request_image(from, out);
+                }
             }
             Fit::Gap(hint) => {
                 self.state.send(from, RaftMessage::Rejected { after: slice.after.index, hint }, out)
@@ -635,7 +643,7 @@ impl<C: Change> Raft<C> {
     }
 
     fn is_busy(&self) -> bool {
-        self.recovery.is_asking() || self.state.awaits_image || self.state.awaits_save
+        self.recovery.is_asking() || self.state.is_stuck() || self.state.awaits_save
     }
 
     fn acknowledge(&self, leader: Seat, index: Index, out: &mut Vec<Output>) {
@@ -664,7 +672,7 @@ impl<C: Change> Raft<C> {
         self.recovery.check_caught_up(&mut self.state, out);
         let leader = self.following(env);
         match self.recovery.next_source(&self.state, leader, env) {
-            Some(source) if self.state.data != Data::Whole => self.state.request_image(source, out),
+            Some(source) if !self.state.has_log() => self.state.request_image(source, out),
             Some(source) if leader.is_none() => {
                 self.state.send(source, RaftMessage::Fetch { after: self.state.commit.index }, out)
             }
@@ -771,6 +779,17 @@ impl<C: Change> Raft<C> {
         self.state.install(at, shape);
     }
 
+    /// Goes on from the image that it has begun, but without its rows. The copy votes and takes entries, and applies
+    /// none. That lets a range whose only holders differ commit their dispute, after which they can agree on an image.
+    pub fn keep_only_log(&mut self, out: &mut Vec<Output>) {
+        self.state.keeps_only_log = true;
+        self.state.request_save(out);
+    }
+
+    pub fn keeps_only_log(&self) -> bool {
+        self.state.keeps_only_log
+    }
+
     pub fn finish_image(&mut self, out: &mut Vec<Output>) {
         (self.state.data, self.state.awaits_image) = (Data::Whole, false);
         self.state.request_save(out);
@@ -794,7 +813,7 @@ impl<C: Change> Raft<C> {
     pub fn handle_saved(&mut self, env: &dyn Environment, out: &mut Vec<Output>) {
         self.state.awaits_save = false;
         self.recovery.check_caught_up(&mut self.state, out);
-        if self.state.data == Data::Whole {
+        if self.state.has_log() {
             self.greet_leader(env, out);
         }
     }

@@ -23,7 +23,7 @@ use countersign_types::wire::raft::{Index, Position, RaftMessage, Status, Term};
 use crate::environment::{Environment, Output, Trust};
 use crate::limits::{MAX_ANSWERS, MAX_STATUS_VOTERS, Timer};
 use crate::members::Change;
-use crate::state::{Data, State};
+use crate::state::State;
 
 /// What is known of a disk that was found old. The owner stores this.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -70,11 +70,13 @@ pub(crate) struct Recovery {
     pub fence: Fence,
     /// While it asks: only operators' word is lacking for it to go on.
     pub is_unproved: bool,
+    /// The voters that it went on without.
+    unheard: Voters,
 }
 
 impl Recovery {
     pub fn new(fence: Fence) -> Self {
-        Self { phase: Phase::default(), fence, is_unproved: false }
+        Self { fence, ..Self::default() }
     }
 
     pub fn is_asking(&self) -> bool {
@@ -83,6 +85,13 @@ impl Recovery {
 
     pub fn is_done(&self) -> bool {
         matches!(self.phase, Phase::Done { .. })
+    }
+
+    /// Whether `from` may hold entries from before this start that the copy has yet to see: it has not recovered, or
+    /// has done so without that voter and has committed nothing new.
+    pub fn lacks_older_entries(&self, from: Seat, commit: Index) -> bool {
+        let Phase::Done { known } = self.phase else { return true };
+        commit <= known && self.unheard.contains(&from)
     }
 
     pub fn restart(&mut self) {
@@ -96,7 +105,7 @@ impl Recovery {
             _ => Phase::default(),
         };
         let fence = Fence { is_up: self.fence.is_up || split <= self.fence.through, through: 0 };
-        Self { phase, fence, is_unproved: false }
+        Self { phase, ..Self::new(fence) }
     }
 
     /// The disk has been found old. A copy that has recovered already stays so.
@@ -171,6 +180,7 @@ impl Recovery {
             answers.retain(|answer| others.contains(&answer.from));
             let answers = std::mem::take(answers);
             out.extend((trust == Trust::Decided).then_some(Output::RecoveredAlone));
+            self.unheard = missing;
             return Some(self.adopt(state, answers, env));
         }
 
@@ -213,7 +223,7 @@ impl Recovery {
         let last = state.log.last();
         if let Phase::CatchingUp { best, .. } = self.phase
             && last >= best
-            && state.data == Data::Whole
+            && state.has_log()
             && !state.awaits_save
         {
             if self.fence.is_up {
@@ -234,14 +244,14 @@ impl Recovery {
         env: &dyn Environment,
     ) -> Option<Seat> {
         let Phase::CatchingUp { sources, fetch_at, give_up_at, .. } = &mut self.phase else { return None };
-        if state.awaits_image || (leader.is_some() && state.data == Data::Whole) {
+        if state.is_stuck() || (leader.is_some() && state.has_log()) {
             *give_up_at = env.deadline(Timer::CatchUp);
         }
         if env.now() >= *give_up_at {
             self.restart();
             return None;
         }
-        if env.now() < *fetch_at || state.awaits_image {
+        if env.now() < *fetch_at || state.is_stuck() {
             return None;
         }
         *fetch_at = env.deadline(Timer::Question);

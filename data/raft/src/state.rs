@@ -69,6 +69,8 @@ pub(crate) struct State<C> {
     pub data: Data,
     /// It has asked for an image, and takes no entries meanwhile.
     pub awaits_image: bool,
+    /// It has no data and takes entries all the same. See [`crate::Raft::keep_only_log`].
+    pub keeps_only_log: bool,
     /// It has asked to be saved. It takes no entries meanwhile, since a replay could not follow them.
     pub awaits_save: bool,
     /// The last index handed to the write-ahead log.
@@ -88,6 +90,7 @@ impl<C: Change> State<C> {
             members: Members::new(shape),
             data,
             awaits_image: false,
+            keeps_only_log: false,
             awaits_save: false,
             written: commit.index,
             must_write: false,
@@ -113,6 +116,15 @@ impl<C: Change> State<C> {
         if !std::mem::replace(&mut self.awaits_image, true) {
             out.push(Output::FetchImage(source));
         }
+    }
+
+    pub fn has_log(&self) -> bool {
+        self.data == Data::Whole || self.keeps_only_log
+    }
+
+    /// Whether its log stands still until an image comes.
+    pub fn is_stuck(&self) -> bool {
+        self.awaits_image && !self.keeps_only_log
     }
 
     pub fn other_voters(&self) -> impl Iterator<Item = Seat> {
@@ -186,7 +198,7 @@ impl<C: Change> State<C> {
         mut check: impl FnMut(&Shape, &[u8]) -> Verdict<C>,
         out: &mut Vec<Output>,
     ) -> Fit {
-        if self.data != Data::Whole {
+        if !self.has_log() {
             return Fit::TooFar;
         }
         // What is committed is the same in every log that can be sent here.
@@ -239,6 +251,7 @@ impl<C: Change> State<C> {
         }
         self.members.install(at.index, shape);
         (self.commit, self.data, self.written) = (at, Data::Partial, self.written.max(at.index));
+        self.keeps_only_log = false;
     }
 
     /// `through` is the last index that may be written yet.

@@ -20,7 +20,7 @@ pub struct Asker {
     pub may_have_lost_entries: bool,
 }
 
-fn manifests(words: &[Word]) -> impl Iterator<Item = Manifest> + Clone {
+pub fn manifests(words: &[Word]) -> impl Iterator<Item = Manifest> + Clone {
     words.iter().filter_map(|word| if let Offer::Manifest(it) = word.offer { Some(it) } else { None })
 }
 

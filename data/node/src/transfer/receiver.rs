@@ -22,23 +22,18 @@ pub struct Receiver {
     /// Disputed rows, of which the copy keeps its own version.
     pub spared: Vec<Cursor>,
     nonce: u64,
-    /// The piece that it is working on, where that begins, and its link.
+    /// The next piece to fetch, where that begins if there is one, and its link.
     number: u32,
-    cursor: Cursor,
+    cursor: Option<Cursor>,
     link: Hash,
-    stage: Stage,
+    asked_at: Option<Millis>,
     /// How long it has asked for that piece in vain.
     waited_ms: Millis,
-}
-
-/// How far that piece has come.
-enum Stage {
-    Wanted,
-    Asked(Millis),
-    /// It waits for room in the store's buffer.
-    Received(Box<Install>),
-    /// The task that this nonce names compares it with the store.
-    Comparing(u64),
+    /// The rows that have come while earlier ones are installed, and where they begin.
+    received: Option<(Cursor, Vec<u8>)>,
+    /// What is left of those earlier ones, unless the task that this nonce names is comparing them with the store.
+    rest: Option<Box<Install>>,
+    comparing: Option<u64>,
 }
 
 /// How a stretch of a piece differs from the store. A malformed piece gives no differences.
@@ -50,73 +45,91 @@ pub struct Compared {
 
 #[derive(PartialEq, Eq)]
 pub enum Installed {
-    /// The result is of an earlier transfer.
-    Nothing,
-    Stretch,
-    Piece,
+    Part,
     Image,
     Malformed,
 }
 
 impl Receiver {
     pub fn new(nonce: u64, manifest: Manifest, sources: Vec<Seat>) -> Self {
-        let (spared, cursor, link, stage) = (Vec::new(), Cursor::START, manifest.hash, Stage::Wanted);
-        Self { manifest, sources, spared, nonce, number: 0, cursor, link, stage, waited_ms: 0 }
+        let (cursor, link) = (Some(Cursor::START), manifest.hash);
+        let (spared, number, asked_at, waited_ms, received, rest, comparing) = Default::default();
+        Self {
+            manifest,
+            sources,
+            spared,
+            nonce,
+            number,
+            cursor,
+            link,
+            asked_at,
+            waited_ms,
+            received,
+            rest,
+            comparing,
+        }
     }
 
-    /// Goes on with the piece that is being installed, or asks for the next unless it is on its way.
-    pub fn pull(&mut self, env: &Env, out: &mut Actions) -> Option<Task<Compared>> {
-        match std::mem::replace(&mut self.stage, Stage::Wanted) {
-            Stage::Wanted => {
-                let pull = ImageNote::Pull { nonce: self.nonce, number: self.number };
-                out.send(*self.sources.last()?, Body::Image(pull));
-                self.stage = Stage::Asked(env.now());
-            }
-            Stage::Received(mut rest) => {
-                let (task, rows_max) = (env.random(), env.budgets.step_rows());
-                self.stage = Stage::Comparing(task);
-                return Some(Task::new(Queue::Walk, move |rows| {
-                    Ok(Compared { task, differences: rest.next(rows, rows_max)?, rest })
-                }));
-            }
-            waiting => self.stage = waiting,
+    /// Asks for the next piece, unless that is on its way or the store is two pieces behind.
+    pub fn ask(&mut self, env: &Env, out: &mut Actions) {
+        let has_room =
+            self.received.as_ref().is_none_or(|(_, items)| items.len() < 2 * env.options.piece_bytes);
+        if let Some(&source) = self.sources.last().filter(|_| has_room && self.cursor.is_some())
+            && self.asked_at.is_none()
+        {
+            out.send(source, Body::Image(ImageNote::Pull { nonce: self.nonce, number: self.number }));
+            self.asked_at = Some(env.now());
         }
-        None
+    }
+
+    /// Begins to compare the next stretch of what has come with the store.
+    pub fn compare(&mut self, copy: &State, env: &Env) -> Option<Task<Compared>> {
+        let mut rest = self.rest.take().or_else(|| {
+            let (from, items) = self.received.take_if(|_| self.comparing.is_none())?;
+            Some(Box::new(Install::new(&copy.shape().span, &from, self.cursor.clone(), items)))
+        })?;
+        let (task, rows_max) = (*self.comparing.insert(env.random()), env.budgets.step_rows());
+        Some(Task::new(Queue::Walk, move |rows| {
+            Ok(Compared { task, differences: rest.next(rows, rows_max)?, rest })
+        }))
     }
 
     /// Turns to another holder if this one is slow or silent. Returns whether the transfer goes on.
     pub fn tick(&mut self, env: &Env) -> bool {
-        let is_silent = self.sources.last().is_some_and(|seat| !env.hears(seat.node));
-        let wait_ms = if is_silent { ASK_HOLD_MS } else { env.peers.patience(PULL_AGAIN_MS) };
-        if matches!(self.stage, Stage::Asked(at) if env.now() - at >= wait_ms) && !self.sources.is_empty() {
-            (self.stage, self.waited_ms) = (Stage::Wanted, self.waited_ms + wait_ms);
+        let Some(source) = self.sources.last() else { return self.cursor.is_none() };
+        let wait_ms = if env.hears(source.node) { env.peers.patience(PULL_AGAIN_MS) } else { ASK_HOLD_MS };
+        if self.asked_at.take_if(|at| env.now() - *at >= wait_ms).is_some() {
+            self.waited_ms += wait_ms;
             self.sources.rotate_left(1);
         }
         self.waited_ms < env.peers.patience(HOLD_MS)
-            && !(self.sources.is_empty() && matches!(self.stage, Stage::Wanted | Stage::Asked(_)))
     }
 
     /// Whether this is the next piece of the agreed image. A holder that sends another is asked no more.
     pub fn admits(&mut self, from: ProcessId, piece: &Piece) -> bool {
         let is_awaited = (piece.nonce, piece.number) == (self.nonce, self.number)
-            && matches!(self.stage, Stage::Wanted | Stage::Asked(_))
+            && (self.asked_at.is_some() || (self.received.is_none() && self.cursor.is_some()))
             && self.sources.iter().any(|seat| seat.node == from);
         let is_right = is_awaited
             && piece.items.len() <= MAX_PIECE_BYTES
             && piece.summary.is_some() == (self.number == 0)
-            && piece.next.as_ref().is_none_or(|next| *next > self.cursor)
+            && (piece.next.is_none() || piece.next > self.cursor)
             && Piece::link(piece.contents_hash(), piece.rest) == self.link;
         if is_awaited && !is_right {
             self.sources.retain(|seat| seat.node != from);
-            self.stage = Stage::Wanted;
+            self.asked_at = None;
         }
         is_right
     }
 
     /// Keeps a piece that it has admitted.
-    pub fn receive(&mut self, copy: &State, Piece { items, next, rest, .. }: Piece) {
-        self.stage = Stage::Received(Box::new(Install::new(&copy.shape().span, &self.cursor, next, items)));
-        (self.link, self.waited_ms) = (rest, 0);
+    pub fn receive(&mut self, Piece { items, next, rest, .. }: Piece) {
+        let from = std::mem::replace(&mut self.cursor, next);
+        match &mut self.received {
+            Some((_, earlier)) => earlier.extend(items),
+            none => *none = from.zip(Some(items)),
+        }
+        (self.number, self.link, self.asked_at, self.waited_ms) = (self.number + 1, rest, None, 0);
     }
 
     pub fn install(
@@ -127,19 +140,16 @@ impl Receiver {
         out: &mut Actions,
     ) -> Installed {
         let Compared { task, differences, rest } = compared;
-        if !matches!(self.stage, Stage::Comparing(nonce) if nonce == task) {
-            return Installed::Nothing;
+        // It may be of an earlier transfer.
+        if self.comparing.take_if(|own| *own == task).is_none() {
+            return Installed::Part;
         }
         let Some(differences) = differences else { return Installed::Malformed };
         differences
             .into_iter()
             .for_each(|difference| difference.write(&self.spared, store, &env.budgets, out));
-        if !rest.is_done() {
-            self.stage = Stage::Received(rest);
-            return Installed::Stretch;
-        }
-        let Some(next) = rest.until else { return Installed::Image };
-        (self.number, self.cursor, self.stage) = (self.number + 1, next, Stage::Wanted);
-        Installed::Piece
+        let is_last = rest.is_done() && rest.until.is_none();
+        self.rest = Some(rest).filter(|rest| !rest.is_done());
+        if is_last { Installed::Image } else { Installed::Part }
     }
 }

@@ -72,6 +72,13 @@ impl Round {
         }
     }
 
+    /// The voters may change while the asker replays the log.
+    pub fn include(&mut self, seat: Seat) {
+        if self.answers.iter().all(|(other, _)| *other != seat) {
+            self.answers.push((seat, None));
+        }
+    }
+
     pub fn tell(&self, note: ImageNote, out: &mut Actions) {
         self.answers.iter().for_each(|(seat, _)| out.send(*seat, Body::Image(note)));
     }
@@ -130,8 +137,8 @@ impl Round {
 
     pub fn choose(&self, copy: &State, env: &Env) -> Option<Manifest> {
         let has_lost = match copy.raft.data() {
-            Data::Whole => !copy.raft.has_recovered(),
-            Data::Partial => true,
+            Data::Partial if !copy.raft.keeps_only_log() => true,
+            Data::Whole | Data::Partial => !copy.raft.has_recovered(),
             // A leader can have a copy skip a split, but the child has then acknowledged nothing.
             Data::Absent => !env.local.skipped.iter().any(|span| span.overlaps(&copy.shape().span)),
         };
@@ -145,6 +152,17 @@ impl Round {
             words.retain(|word| word.is_awaited || !matches!(word.offer, Offer::Manifest(_)));
             agreement::choose(asker, &words).filter(|_| self.is_own_choice)
         })
+    }
+
+    /// One of the manifests that differ in a range that cannot commit, if this voter's log could go on from there.
+    pub fn contested(&self, copy: &State, env: &Env) -> Option<Manifest> {
+        let (words, raft) = (self.words(copy, env), &copy.raft);
+        let has_log = copy.is_whole() || raft.keeps_only_log();
+        let is_needed = self.is_own_choice && !self.is_check && voters(copy, env).contains(&raft.me());
+        let manifest =
+            agreement::manifests(&words).next().filter(|_| is_needed && agreement::differ(&words))?;
+        let is_ahead = manifest.at >= raft.commit().index + u64::from(has_log);
+        is_ahead.then_some(Manifest { is_checked: false, ..manifest })
     }
 
     /// The asker's own manifest, in a check.

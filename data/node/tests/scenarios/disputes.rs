@@ -265,3 +265,31 @@ fn nor_if_the_range_had_gone_on_without_it_before_that_restart() {
     cluster.write("k");
     assert!(!is_reported(cluster, voters));
 }
+
+#[test]
+fn the_only_two_holders_among_five_voters_can_still_dispute_a_row() {
+    for altered in 3..5 {
+        let mut cluster = Cluster::new(5, 1);
+        cluster.amend(|charter| charter.limits.copies = 5);
+        cluster.run_until("it had five voters", |it| it.map().voters(FIRST).len() == 5);
+        cluster.settle();
+        let nodes = cluster.with_role(Role::Node);
+        let (laggards, emptied) = ([nodes[0], nodes[1]], nodes[2]);
+        laggards.into_iter().for_each(|node| cluster.crash(node));
+        cluster.write("k");
+        cluster.outrun_the_logs("bulk");
+        cluster.run(1_500);
+        cluster.crash(emptied);
+        cluster.disk(emptied).wipe();
+        cluster.disk(nodes[altered]).store().put(Space::Data, bytes("k"), Some(bytes("altered")));
+
+        nodes[..3].iter().for_each(|&node| cluster.start(node));
+        cluster.run_until("the row was listed", |cluster| !disputes(cluster, nodes[3]).is_empty());
+        assert_eq!(held(&cluster, [nodes[0], nodes[1], emptied], Space::Data, b"k"), [None, None, None]);
+        let settlement = ruling(&cluster, &disputes(&cluster, nodes[3])[0], Some("k"));
+        settle(&mut cluster, settlement);
+        cluster.settle();
+        cluster.assert_holds("k");
+        assert!(!cluster.reported.contains(&Kind::SingleSource));
+    }
+}

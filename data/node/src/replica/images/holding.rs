@@ -28,6 +28,13 @@ impl Images {
         }
         self.hold(copy, asker, hold, turn);
         copy.raft.learn_commit(hold.committed, turn.env, &mut turn.out.raft);
+        // With no leader, nothing else would tell it that it is behind.
+        if hold.committed.index > copy.raft.log().last().index
+            && copy.raft.is_ready()
+            && copy.leader(turn.env).is_none()
+        {
+            copy.raft.fall_behind(asker, &mut turn.out.raft);
+        }
         let is_stuck =
             self.need.as_ref().is_some_and(|need| need.has_asked && need.commit == copy.raft.commit().index);
         // Its log may be long enough, and yet hold a deposed leader's entries in place of those that were committed.

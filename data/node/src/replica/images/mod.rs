@@ -182,6 +182,7 @@ impl Images {
             copy.is_doubted() && is_of_use && copy.raft.is_ready() && self.catch_up.is_none();
         match &mut self.stage {
             Stage::Idle if is_due_a_check => self.want(copy, true, turn),
+            Stage::Replaying(..) if is_due_a_check && copy.is_accused() => self.want(copy, true, turn),
             Stage::Idle => {}
             Stage::Wanted { .. } => self.queue(copy, turn),
             Stage::Asking(_) => self.decide(copy, turn),
@@ -196,6 +197,7 @@ impl Images {
                 if *told != commit || env.now() - *told_at >= ASK_HOLD_MS =>
             {
                 (*told, *told_at) = (commit, env.now());
+                copy.raft.following(env).into_iter().for_each(|leader| round.include(leader));
                 round.tell(ImageNote::Release { nonce: round.hold.nonce, replayed: Some(commit) }, turn.out);
             }
             Stage::Replaying(..) => {}
@@ -229,8 +231,8 @@ impl Images {
                 turn.out.need(Duty::Tick);
             }
             Stage::Pulling(_, receiver) => {
-                let task = receiver.pull(env, turn.out);
-                turn.spawn(task, Finished::Compared);
+                receiver.ask(env, turn.out);
+                turn.spawn(receiver.compare(copy, env), Finished::Compared);
             }
             _ => {}
         }
@@ -254,7 +256,9 @@ impl Images {
             }
             Stage::Replaying(round, ..) if round.hold.nonce == nonce => {
                 let is_newest = copy.raft.following(turn.env).is_none_or(|leader| leader == from);
+                // Nothing else keeps entries for a learner that falls behind again.
                 if is_newest
+                    && copy.shape().learner != Some(copy.raft.me())
                     && copy.raft.is_ready()
                     && self.catch_up.is_none()
                     && copy.raft.log().last() >= commit
@@ -297,7 +301,9 @@ impl Images {
         if round.is_unopposed(copy, env) {
             copy.consistent_at = copy.consistent_at.max(at);
         }
-        let Some(manifest) = manifest else { return self.fail(copy, turn) };
+        let Some(manifest) = manifest.or_else(|| round.contested(copy, env)) else {
+            return self.fail(copy, turn);
+        };
         // The leader has the most else to do.
         let mut sources = Vec::from_iter(round.holders(manifest.hash));
         sources.sort_by_key(|seat| Some(*seat) != leader);
@@ -328,26 +334,46 @@ impl Images {
         }
         if let Some(summary) = piece.summary.take() {
             // What let it take one source's image may have changed since it chose.
-            let is_still_chosen = round.choose(copy, turn.env).is_some();
-            if !is_genuine || is_blocked || !is_still_chosen || !is_needed(copy, tail, &summary, turn) {
+            let is_chosen = round.choose(copy, turn.env).is_some_and(|it| it.hash == receiver.manifest.hash);
+            // One of two that differ cannot overrule what this copy has committed.
+            let (at, commit) = (summary.applied, copy.raft.commit());
+            let is_contested =
+                round.contested(copy, turn.env).is_some() && (at == commit || at.index > commit.index);
+            if !is_genuine
+                || is_blocked
+                || !(is_chosen || is_contested)
+                || !is_needed(copy, tail, &summary, turn)
+            {
                 self.fail(copy, turn);
                 return false;
             }
             begin(copy, summary, receiver, turn);
+            if !is_chosen {
+                copy.raft.keep_only_log(&mut turn.out.raft);
+                self.fail(copy, turn);
+                return false;
+            }
+            if !receiver.manifest.is_checked {
+                let detail =
+                    "it has taken data from the only copy that is left, and keeps what it had before";
+                turn.out.report(copy.report(Kind::SingleSource, turn.env.me, detail.into()));
+            }
         }
         round.hold.pulled_bytes += piece.items.len() as u64;
-        receiver.receive(copy, piece);
+        receiver.receive(piece);
+        turn.spawn(receiver.compare(copy, turn.env), Finished::Compared);
         let (commit, moved_at) = (copy.raft.commit().index, turn.env.now());
         self.need = Some(Box::new(Need { commit, has_asked: true, moved_at }));
         turn.out.need(Duty::Save);
-        self.pull(copy, turn);
         true
     }
 
     pub fn install(&mut self, copy: &mut State, compared: Compared, turn: &mut Turn) {
         let Stage::Pulling(_, receiver) = &mut self.stage else { return };
         match receiver.install(compared, turn.store, turn.env, turn.out) {
-            Installed::Stretch if turn.store.pressure() == Pressure::Low => self.pull(copy, turn),
+            Installed::Part if turn.store.pressure() == Pressure::Low => {
+                turn.spawn(receiver.compare(copy, turn.env), Finished::Compared)
+            }
             Installed::Image => {
                 if let Stage::Pulling(round, _) = std::mem::take(&mut self.stage) {
                     (self.stage, self.need, self.failures) = (Stage::Replaying(round, 0, 0), None, 0);
@@ -356,7 +382,7 @@ impl Images {
                 copy.raft.finish_image(&mut turn.out.raft);
             }
             Installed::Malformed => self.fail(copy, turn),
-            _ => {}
+            Installed::Part => {}
         }
     }
 }
@@ -393,10 +419,6 @@ fn begin(copy: &mut State, summary: Summary, receiver: &mut Receiver, Turn { env
         if copy.raft.is_ready() {
             out.push(Action::NoteSkipped(copy.shape().span.clone()));
         }
-    }
-    if !receiver.manifest.is_checked {
-        let detail = "it has taken data from the only copy that is left, and keeps what it had before".into();
-        out.report(copy.report(Kind::SingleSource, env.me, detail));
     }
     let own = summary.disputes.iter().filter(|it| copy.owns_keys() && it.since.index <= copy.applied());
     receiver.spared = own.map(|dispute| dispute.row.clone()).collect();

@@ -1,0 +1,97 @@
+//! States from which a range once could not go on, or went on late. The simulator found each.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use countersign_types::Message;
+use countersign_types::command::Write;
+use countersign_types::order::Step;
+use countersign_types::wire::health::HealthMessage;
+use countersign_types::wire::image::ImageNote;
+use countersign_types::wire::replica::{Body, ReplicaMessage};
+
+use crate::cluster::{Cluster, FIRST, Sent, bytes};
+
+fn has_note(sent: &Sent, is_it: impl Fn(&Body) -> bool) -> bool {
+    let Message::Replica(ReplicaMessage::Notes { notes, .. }) = &sent.message else { return false };
+    notes.iter().any(|note| is_it(&note.body))
+}
+
+fn pulls(cluster: &Cluster) -> usize {
+    cluster.history.iter().filter(|it| has_note(it, |it| matches!(it, Body::Image(ImageNote::Pull { .. })))).count()
+}
+
+#[test]
+fn a_learner_that_falls_behind_again_before_it_votes_needs_no_second_image() {
+    let mut cluster = Cluster::storing_missed(4, 1, 1);
+    let (lost, spare) = (cluster.voters()[2], cluster.spare());
+    let is_consent = move |sent: &Sent| sent.from.id == spare && has_note(sent, |it| matches!(it, Body::Consent { .. }));
+    cluster.lose(is_consent);
+    cluster.crash(lost);
+    cluster.outrun_the_logs("a");
+    cluster.run_until("it had its image", |it| it.copy(spare, FIRST).is_some_and(|copy| copy.ready));
+    cluster.run(1_000);
+    cluster.lose(move |sent| is_consent(sent) || (sent.to == spare && matches!(sent.message, Message::Replica(_))));
+    cluster.outrun_the_logs("a");
+    cluster.history.clear();
+    cluster.heal();
+    cluster.run_until("it was a voter", |cluster| cluster.voters().contains(&spare));
+    assert_eq!(pulls(&cluster), 0);
+}
+
+#[test]
+fn a_learner_fetches_two_pieces_while_it_installs_one() {
+    let mut cluster = Cluster::new(4, 1);
+    let (lost, spare) = (cluster.voters()[2], cluster.spare());
+    (0..16).for_each(|key| cluster.set(&key.to_string(), &"x".repeat(100_000)));
+    cluster.slow_reads.insert(spare);
+    cluster.crash(lost);
+    cluster.run_until("the transfer began", |cluster| cluster.history.last().is_some_and(|it| it.to == spare && matches!(it.message, Message::Replica(ReplicaMessage::Piece(_)))));
+    cluster.run(300);
+    assert_eq!(pulls(&cluster), 3);
+    cluster.slow_reads.clear();
+    cluster.run_until("it was a voter", |cluster| cluster.voters().contains(&spare));
+    cluster.settle();
+}
+
+/// The laggard takes the removed copy for a voter, and so waits for its manifest.
+#[test]
+fn a_copy_that_has_missed_its_own_removal_holds_up_no_image() {
+    let mut cluster = Cluster::new(4, 1);
+    let ([leader, laggard, leaving], spare) = (cluster.voters(), cluster.spare());
+    cluster.write("k");
+    cluster.lost_receipts = Some(FIRST);
+    cluster.drain(leaving);
+    cluster.run_until("the removal was logged", |it| {
+        it.history.last().is_some_and(|sent| sent.from.id == laggard && has_note(sent, |it| matches!(it, Body::Consent { step: Step::Remove { .. }, .. })))
+    });
+    cluster.lose(move |sent| sent.from.id == leader && [laggard, leaving].contains(&sent.to) && matches!(sent.message, Message::Replica(_)));
+    cluster.outrun_the_logs("a");
+    [spare, laggard, leader].into_iter().for_each(|node| cluster.crash(node));
+    cluster.heal();
+    [laggard, leader].into_iter().for_each(|node| cluster.start(node));
+    cluster.run_until("the laggard recovered", |it| it.copy(laggard, FIRST).unwrap().ready);
+    cluster.assert_holds("k");
+}
+
+#[test]
+fn a_copy_that_has_just_recovered_says_that_it_is_behind_until_it_has_applied_all() {
+    let mut cluster = Cluster::storing_missed(3, 1, u64::MAX);
+    let (slow, was_fit) = (cluster.voters()[2], Rc::new(RefCell::new(false)));
+    cluster.run(2_000);
+    cluster.crash(slow);
+    cluster.submit(0, Write::Adjust { key: bytes("n"), delta: 1, floor: None, records: Vec::new() }.into());
+    cluster.await_result(0).unwrap();
+    let seen = was_fit.clone();
+    cluster.lose(move |sent| {
+        if let Message::Health(HealthMessage::Heartbeat(beat)) = &sent.message {
+            *seen.borrow_mut() |= sent.from.id == slow && beat.stats.behind.is_empty() && beat.stats.unready.is_empty();
+        }
+        false
+    });
+    cluster.start(slow);
+    cluster.disk(slow).set_cold(true);
+    cluster.slow_reads.insert(slow);
+    cluster.run(1_200);
+    assert!(cluster.copy(slow, FIRST).unwrap().ready && !*was_fit.borrow());
+}
