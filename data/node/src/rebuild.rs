@@ -1,32 +1,20 @@
 //! Makes new ranges out of this node's copies, where operators have named it the survivor.
 //!
-//! The old copies may hold writes that the lost ones had committed. Those go into the store first, as many in each turn
-//! as it has room for, and until then the old copies stay. Each copy records how far it has come, so a restart
-//! runs no write twice.
+//! The old copies may hold writes that the lost ones had committed. So they first apply all of their logs, and until
+//! then they stay.
 
-use std::collections::BTreeMap;
-
-use countersign_kv::{self as kv, restore};
-use countersign_raft::{Data, Index, Position};
+use countersign_kv::restore;
+use countersign_raft::{Data, Position};
+use countersign_types::RangeId;
 use countersign_types::clock::RangeClock;
-use countersign_types::command::Effect;
-use countersign_types::disk::{DiskError, Space};
 use countersign_types::order::Shape;
 use countersign_types::wire::replica::Summary;
-use countersign_types::{Bytes, RangeId};
 
-use crate::action::Action;
 use crate::executor::Executor;
-use crate::range::ahead::{Ahead, Newest};
-use crate::range::payload::Payload;
-use crate::range::purge::{self, Listed};
-use crate::range::state::State;
-use crate::range::{check, past};
+use crate::range::past;
 use crate::replica::copy::Replica;
 use crate::replica::saved;
 use crate::replica::turn::Turn;
-use crate::work::budget::{Class, WRITE_WORK, bytes_work};
-use crate::work::scheduler::Duty;
 
 /// The new copies, and the old ones that they replace.
 #[derive(Default)]
@@ -52,77 +40,24 @@ pub fn advance(executor: &mut Executor, ranges: &[RangeId]) -> Rebuilt {
         ranges.iter().filter(is_due).filter_map(|&range| map.shape(range)).map(with_sources).collect();
     let sources: Vec<_> = due.iter().flat_map(|(_, sources)| sources).copied().collect();
 
-    let earlier = std::mem::take(&mut executor.rebuilding);
-    let mut progress = BTreeMap::new();
-    let mut is_finished = true;
-    for &source in &sources {
-        let done =
-            progress.entry(source).or_insert_with(|| earlier.get(&source).copied().unwrap_or_default());
-        is_finished &= apply_more(executor, source, done);
-    }
-    if !is_finished {
-        progress.extend(due.iter().map(|(shape, _)| (shape.range, Default::default())));
-        executor.rebuilding = progress;
+    executor.rebuilding.clear();
+    if sources.iter().filter(|&&source| executor.call(source, apply_tail) == Some(false)).count() > 0 {
+        let ranges = sources.into_iter().chain(due.iter().map(|(shape, _)| shape.range));
+        executor.rebuilding.extend(ranges.map(|range| (range, Default::default())));
         return Rebuilt::default();
     }
     let copies = due.into_iter().filter_map(|(shape, sources)| create(executor, shape, &sources)).collect();
     Rebuilt { copies, sources }
 }
 
-/// `done` says which of its entries are in the store. Returns whether all of them now are.
-fn apply_more(executor: &mut Executor, source: RangeId, done: &mut (Index, Index)) -> bool {
-    let apply = executor.call(source, |Replica { state, .. }, turn| {
-        // An entry that it has applied since may have overwritten a later one's rows.
-        let (applied, last) = (state.applied(), state.raft.log().last().index);
-        if state.is_whole() && applied < state.raft.commit().index {
-            return false;
-        }
-        let after = if done.0 == applied { done.1.clamp(applied, last) } else { applied };
-        *done = (applied, after);
-        for payload in state.payloads_after(after).take_while(|_| turn.env.budgets.allows(Class::Upkeep)) {
-            done.1 += 1;
-            if let Some(Err(error)) = payload.map(|it| store_effects(state, (done.1, &it), turn)) {
-                turn.out.push(Action::Halt(error));
-            }
-        }
-        if done.1 > after {
-            (state.consistent_at, state.ahead) =
-                (state.consistent_at.max(done.1), Ahead::after(state.summary.applied));
-            turn.out.need(Duty::Save);
-        }
-        done.1 == last
-    });
-    apply.unwrap_or(true)
-}
-
-/// A router's write is worked out against the store, once. It may wait for the disk, but the copy has read the same rows.
-fn store_effects(
-    copy: &State,
-    (index, payload): (Index, &Payload),
-    turn: &mut Turn,
-) -> Result<(), DiskError> {
-    let (bounds, mut effects, mut deleted) = (&copy.shape().span, Vec::new(), None);
-    match (payload, payload.stated()) {
-        (_, Some(stated)) => {
-            effects.clone_from(&stated.effects);
-            if let (Payload::Work(work), Some((_, reply))) = (payload, &stated.client) {
-                deleted = purge::deleted(&work.job, bounds, Some(reply));
-            }
-        }
-        (Payload::Work(work), _) if index > copy.consistent_at => {
-            let listed =
-                purge::piece_of(&work.job).map(|piece| Listed::of((copy.range(), bounds), piece, turn.store));
-            let (listed, newest) = (listed.transpose()?, &mut Newest(&Ahead::default(), turn.store));
-            let piece = listed.as_ref().and_then(|listed| listed.piece(copy.range()));
-            check::work_out(&copy.summary, work, (bounds, piece), newest, &mut effects, &mut deleted)?;
-        }
-        _ => {}
-    }
-    kv::store(&effects, (bounds, &mut None), turn.store);
-    deleted.iter().for_each(|span| turn.store.delete_span(Space::Data, span));
-    let work = |effect: &Effect| WRITE_WORK + bytes_work(effect.value.as_ref().map_or(0, Bytes::len));
-    turn.env.budgets.charge(Class::Upkeep, 1 + effects.iter().map(work).sum::<usize>());
-    Ok(())
+/// Takes some more of the copy's log for committed. Returns whether all of it that can be is applied.
+fn apply_tail(Replica { state, .. }: &mut Replica, Turn { env, out, .. }: &mut Turn) -> bool {
+    let last = state.raft.log().last().index;
+    let index = last.min(state.applied() + env.budgets.step_rows() as u64);
+    let term = state.raft.log().term_at(index).unwrap_or_default();
+    state.raft.resign(*env, &mut out.raft);
+    state.raft.learn_commit(Position { term, index }, *env, &mut out.raft);
+    !state.is_whole() || state.applied() == last
 }
 
 fn create(executor: &mut Executor, shape: Shape, sources: &[RangeId]) -> Option<Replica> {
