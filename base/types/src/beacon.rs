@@ -29,6 +29,10 @@ impl Share {
     pub fn output(&self, cluster: &ClusterId, charter: &Charter, round: u64) -> Option<Hash> {
         output(&charter.member(self.signer)?.key, input(cluster, round), &self.proof)
     }
+
+    pub fn is_by(&self, cluster: &ClusterId, key: &PublicKey, round: u64) -> bool {
+        output(key, input(cluster, round), &self.proof).is_some()
+    }
 }
 
 /// Reveals the key's output for this input, in a form that anyone can check.

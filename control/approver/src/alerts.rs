@@ -8,8 +8,8 @@ use std::cmp::{Ordering, Reverse};
 use std::collections::BTreeMap;
 
 use countersign_chain::{
-    ChainClient, Claim, Denial, FalseEvidence, Finding, Handled, INCIDENT_MS, Lineage, MAX_BLOCK_BYTES,
-    MAX_CULPRITS_PER_KIND, Replayed, Saved, check_notice, proven_at, rests_on_replaced_keys,
+    ChainClient, Claim, Denial, Excuse, FalseEvidence, Finding, Handled, INCIDENT_MS, Lineage,
+    MAX_BLOCK_BYTES, MAX_CULPRITS_PER_KIND, Replayed, Saved, check_notice, proven_at, rests_on_replaced_keys,
 };
 use countersign_rules::Entry;
 use countersign_types::block::{Epoch, Head};
@@ -188,56 +188,55 @@ impl Alerts {
         if chain.charter().role(from.id) != Some(Role::Node) && notices.iter().any(|n| n.signer != from.id) {
             return Err(Denial::of(Kind::FalseReport, from.id, "sent a report in another's name"));
         }
-        let (mut noted, mut handled) = (Vec::new(), Ok(()));
+        let mut noted = Vec::new();
         for notice in notices {
-            let (is_own, (kind, culprit), count) =
-                (notice.signer == from.id, subject(&notice), notice.value.count);
-            // A replaced key still vouches for its notices in the log, but any node can relay a new one.
-            let is_current = || {
-                chain.charter().role(notice.signer).is_some()
-                    && notice.is_authentic(&chain.identity().cluster, chain.charter())
-            };
-            if !is_own && self.is_news(&notice) && !is_current() {
-                continue;
-            }
-            // An honest process repeats an old report to an approver that lacks it, whatever has been replaced since.
-            let may_be_old_news = match proven_at(&notice.value.report) {
-                Some((charter, _)) if kind != Kind::DoubleVote => {
-                    chain.ledger().lineage().is_superseded(charter)
-                }
-                _ => notice.value.last_seen_ms.saturating_add(INCIDENT_MS) < now.unix_ms,
-            };
-            match self.absorb(now, notice, chain) {
-                Err(FalseEvidence::Unknown) => continue,
-                // The log here may have yet to reach the amendment that brought one of its keys.
-                Err(error @ (FalseEvidence::Unsigned | FalseEvidence::Unsupported)) if is_own => {
-                    let detail = format!("sent a {kind:?} report, but {error}");
-                    let report = Report::observed(Kind::FalseReport, from.id, None, detail);
-                    let next = chain.ledger().lineage().newest().number.saturating_add(1);
-                    handled = Err(Denial::Unless(Claim::Charter(next), Box::new(report)));
+            let (signer, (kind, culprit), count) = (notice.signer, subject(&notice), notice.value.count);
+            match chain.screen(from.id, &notice).and_then(|()| self.receive_one(now, notice, chain)) {
+                // It is sent again, for when the log here has caught up.
+                Err(pending @ (Denial::Unless(..) | Denial::Excused(Excuse::CannotJudge))) => {
+                    chain.refuse(now, from.id, pending);
                     continue;
                 }
-                Err(FalseEvidence::ReplacedKey) if may_be_old_news => {}
-                // A node that passes notices on does not check them.
-                Err(error) if is_own => {
-                    handled = Err(Denial::of(
-                        if error == FalseEvidence::ReplacedKey {
-                            Kind::ReplacedKey
-                        } else {
-                            Kind::FalseReport
-                        },
-                        from.id,
-                        format!("sent a {kind:?} report, but {error}"),
-                    ));
-                }
-                Ok(()) | Err(_) => {}
+                Err(denial) => chain.refuse(now, from.id, denial),
+                Ok(()) => {}
             }
-            noted.extend(is_own.then_some((kind, culprit, count)));
+            noted.extend((signer == from.id).then_some((kind, culprit, count)));
         }
         if !noted.is_empty() {
             out.send(from, ChainMessage::Noted(noted));
         }
-        handled
+        Ok(())
+    }
+
+    /// False evidence is blamed on whoever signed the notice, since a node that passes it on does not check that.
+    fn receive_one(&mut self, now: Now, notice: Signed<Notice>, chain: &mut ChainClient) -> Handled {
+        let (signer, kind, lineage) = (notice.signer, notice.value.report.kind, chain.ledger().lineage());
+        let next_charter = Claim::Charter(lineage.newest().number.saturating_add(1));
+        // A key that has just been replaced is not reported, but neither does it raise an alert.
+        if chain.charter().role(signer).is_none() || !notice.is_authentic(&lineage.cluster(), chain.charter())
+        {
+            return Err(Excuse::Late.into());
+        }
+        // An honest process repeats an old report to an approver that lacks it, whatever has been replaced since.
+        let may_be_old_news = match proven_at(&notice.value.report) {
+            Some((charter, _)) if kind != Kind::DoubleVote => lineage.is_superseded(charter),
+            _ => notice.value.last_seen_ms.saturating_add(INCIDENT_MS) < now.unix_ms,
+        };
+        let has_had_epoch = lineage.is_superseded(0);
+        let Err(error) = self.absorb(now, notice, chain) else { return Ok(()) };
+        let report =
+            Report::observed(Kind::FalseReport, signer, None, format!("sent a {kind:?} report, but {error}"));
+        Err(match error {
+            // It may be about a branch that is void.
+            FalseEvidence::Unknown if has_had_epoch => Excuse::CannotJudge.into(),
+            // The log here may have yet to reach the amendment that brought one of its keys or members.
+            FalseEvidence::Unknown | FalseEvidence::Unsigned | FalseEvidence::Unsupported => {
+                Denial::unless(next_charter, report)
+            }
+            FalseEvidence::ReplacedKey if may_be_old_news => Excuse::Late.into(),
+            FalseEvidence::ReplacedKey => Report { kind: Kind::ReplacedKey, ..report }.into(),
+            _ => report.into(),
+        })
     }
 
     fn absorb(

@@ -195,7 +195,7 @@ impl Approver {
             }
             (Role::Approver, Message::Control(Share { round, share })) => {
                 let (me, draw) =
-                    (chain.identity().id, self.draw.receive(chain.map(), from.id, round, share)?);
+                    (chain.identity().id, self.draw.receive(now, chain, from.id, (round, share))?);
                 draw.into_iter().for_each(|entry| self.pool.add(now.steady_ms, me, entry));
             }
             _ => Err(Denial::of(

@@ -85,7 +85,11 @@ impl BallotBox {
     }
 
     pub fn proposer(&self, round: u32) -> ProcessId {
-        self.panel[((self.height + u64::from(round)) % self.panel.len() as u64) as usize].0
+        self.proposer_at(self.height, round)
+    }
+
+    pub fn proposer_at(&self, height: Height, round: u32) -> ProcessId {
+        self.panel[((height + u64::from(round)) % self.panel.len() as u64) as usize].0
     }
 
     pub fn is_empty(&self) -> bool {
@@ -122,11 +126,15 @@ impl BallotBox {
             return Ok(None);
         }
         let ballot = Ballot { round, phase, seat: self.seat(signed.signer).ok_or(Forged)?, value: block };
-        if self.votes.contains_key(&ballot) {
+        if self.votes.get(&ballot) == Some(&signed) {
             return Ok(None);
         }
         if !self.panel[ballot.seat].1.verifies(&self.identity.cluster, &signed.value, &signed.signature) {
             return Err(Forged);
+        }
+        if self.votes.contains_key(&ballot) {
+            // A signer can make many signatures of one vote.
+            return Ok(None);
         }
         let earlier = self.votes.iter().find(|(other, _)| Ballot { value: block, ..**other } == ballot);
         let double = earlier.map(|(_, earlier)| [earlier.clone(), signed.clone()]);

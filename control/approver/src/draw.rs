@@ -2,13 +2,13 @@
 
 use std::collections::BTreeMap;
 
-use countersign_chain::{ChainClient, Claim, Denial, Excuse, Handled};
+use countersign_chain::{ChainClient, Claim, Denial, Handled};
 use countersign_rules::{Entry, Map};
 use countersign_types::beacon::Share;
 use countersign_types::block::QUORUM;
 use countersign_types::report::{Kind, Report};
 use countersign_types::wire::control::ControlMessage;
-use countersign_types::{Millis, Now, Outbox, ProcessId, Role};
+use countersign_types::{Millis, Now, Outbox, ProcessId, PublicKey, Role};
 
 use crate::limits::RESEND_MS;
 
@@ -30,30 +30,43 @@ impl Draw {
         let share = Share::draw(chain.identity(), round);
         self.shared_ms = now.steady_ms;
         chain.tell_approvers(ControlMessage::Share { round, share: share.clone() }, out);
-        self.receive(chain.map(), me, round, share).ok()?
+        self.add(chain.map(), round, share)
     }
 
     /// Returns the draw, once three shares of it are here.
     pub fn receive(
         &mut self,
-        map: &Map,
+        now: Now,
+        chain: &mut ChainClient,
         from: ProcessId,
-        round: u64,
-        share: Share,
+        (round, share): (u64, Share),
     ) -> Handled<Option<Entry>> {
-        if share.signer != from || share.output(&map.cluster(), map.charter(), round).is_none() {
+        let (map, cluster) = (chain.map(), chain.map().cluster());
+        let is_counted = share.signer == from && share.output(&cluster, map.charter(), round).is_some();
+        if !is_counted {
             // Around an amendment, the two may differ on the sender's key.
-            let is_certain = map.draw_due() == Some(round)
-                && map.charter().member(from).is_some_and(|member| member.former_keys.is_empty());
-            let report = Report::observed(Kind::Malformed, from, None, "sent a false share of a draw".into());
-            // Its first new key may be in a block that is not here yet.
-            let false_share = || Denial::unless(Claim::Charter(map.charter().number + 1), report);
-            return Err(if is_certain { false_share() } else { Excuse::CannotJudge.into() });
+            let is_by = |key: &PublicKey| share.signer == from && share.is_by(&cluster, key, round);
+            chain.screen_key(from, from, "share of a draw", is_by)?;
         }
-        self.shares.insert(from, (round, share));
+        let draw = is_counted.then(|| self.add(map, round, share)).flatten();
+        if map.draw_due() != Some(round) {
+            let claim = Claim::Draw { round, since: map.oldest_recent_head() };
+            let report = Report::observed(
+                Kind::LateProposal,
+                from,
+                None,
+                format!("sent its share of {claim}, which is not due"),
+            );
+            chain.refuse(now, from, Denial::unless(claim, report));
+        }
+        Ok(draw)
+    }
+
+    fn add(&mut self, map: &Map, round: u64, share: Share) -> Option<Entry> {
+        self.shares.insert(share.signer, (round, share));
         self.shares.retain(|&id, _| map.charter().role(id) == Some(Role::Approver));
         let shares = self.shares.values().filter(|(drawn, _)| Some(*drawn) == map.draw_due());
         let shares: Vec<_> = shares.map(|(_, share)| share.clone()).take(QUORUM).collect();
-        Ok(map.draw_due().filter(|_| shares.len() == QUORUM).map(|round| Entry::Draw { round, shares }))
+        map.draw_due().filter(|_| shares.len() == QUORUM).map(|round| Entry::Draw { round, shares })
     }
 }

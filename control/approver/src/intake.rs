@@ -66,8 +66,13 @@ pub fn testimony(
         .map_err(|error| Denial::of(Kind::Malformed, from, format!("sent testimony with {error}")))?;
     // Approvers' estimates of the log's time can differ by much, but never lag its last block.
     let is_old = signed.value.time_ms.saturating_add(TESTIMONY_LIFETIME_MS) < chain.map().time_ms();
-    let late = || Denial::of(Kind::LateStatement, from, "its testimony came too late to count");
-    admit(chain, time_ms, from, signed, Entry::Testimony, |_| (is_old && chain.is_fresh(now)).then(late))
+    let is_early = signed.value.time_ms > time_ms.max(now.unix_ms) + TESTIMONY_LIFETIME_MS;
+    let judge = |_: &Refusal| match chain.is_fresh(now) {
+        true if is_old => Some(Denial::of(Kind::LateStatement, from, "its testimony came too late to count")),
+        true if is_early => Some(Denial::of(Kind::ClockSkew, from, "its testimony is dated far ahead")),
+        _ => None,
+    };
+    admit(chain, time_ms, from, signed, Entry::Testimony, judge)
 }
 
 /// `judge` may say what a refusal shows. Otherwise one that can come of bad timing shows nothing.
@@ -84,14 +89,14 @@ pub fn admit<T: Signable + Clone>(
     }
     let entry = entry(signed.clone());
     let Err(refusal) = chain.map().admit(time_ms, &entry) else { return Ok(entry) };
-    let is_signature = matches!(refusal, Refusal::BadSignature | Refusal::WrongSigner);
+    chain.screen(from, &signed)?;
     Err(if let Some(denial) = judge(&refusal) {
         denial
     } else if refusal.is_benign() {
         Excuse::Repeated.into()
     } else if is_behind_charter(chain) {
         Excuse::CannotJudge.into()
-    } else if is_signature && chain.ledger().lineage().was_signed(&signed) {
+    } else if matches!(refusal, Refusal::BadSignature | Refusal::WrongSigner) {
         // An amendment has replaced the key while this was on its way.
         Excuse::Late.into()
     } else {

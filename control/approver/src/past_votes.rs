@@ -23,6 +23,10 @@ impl PastVotes {
         self.0.insert(height, votes);
     }
 
+    pub fn holds(&self, vote: &Signed<Vote>) -> bool {
+        self.0.get(&vote.value.height).is_some_and(|votes| votes.contains(vote))
+    }
+
     /// Keeps an authentic vote for a height shortly before the `open` one. If its signer has also signed
     /// another for the same step, returns the two.
     pub fn add(&mut self, lineage: &Lineage, open: Height, late: Signed<Vote>) -> Option<[Signed<Vote>; 2]> {

@@ -5,11 +5,11 @@
 
 use std::collections::BTreeMap;
 
-use countersign_chain::{ChainClient, Denial, Excuse, Handled};
+use countersign_chain::{ChainClient, Claim, Denial, Excuse, Handled};
 use countersign_rules::{Entry, Refusal};
 use countersign_types::order::DatedStatements;
 use countersign_types::rate::Bucket;
-use countersign_types::report::Kind;
+use countersign_types::report::{Kind, Report};
 use countersign_types::{Height, Millis, Now, ProcessId, Signed};
 
 use crate::intake;
@@ -72,6 +72,14 @@ impl Senders {
             Refusal::RepeatedStatements => Some(late("came again")),
             Refusal::LapsedStatements => Some(late("came too late to count")),
             Refusal::UnknownHead if head.height < chain.head().height => Some(late("are from another log")),
+            Refusal::UnknownHead => {
+                let detail =
+                    format!("its statements name a block {} that the log does not hold", head.height);
+                Some(Denial::unless(
+                    Claim::Block(head),
+                    Report::observed(Kind::LateStatement, from, None, detail),
+                ))
+            }
             _ => None,
         })
     }

@@ -3,6 +3,7 @@
 //! Nothing happens at a height until some approver has work for it. Messages only fill the ballot box; all
 //! signing is done in [`Voting::vote`], once per turn of the event loop.
 
+use std::cmp::Ordering;
 use std::sync::Arc;
 
 use countersign_chain::{ChainClient, Claim, Denial, Excuse, Handled, Rejection, read_saved};
@@ -11,7 +12,7 @@ use countersign_types::block::{Block, Head, Phase, Vote};
 use countersign_types::disk::DiskError;
 use countersign_types::report::{Evidence, Kind, Report};
 use countersign_types::wire::control::ControlMessage;
-use countersign_types::{Height, Millis, Now, Outbox, ProcessId, Signed, codec};
+use countersign_types::{Height, Millis, Now, Outbox, ProcessId, Role, Signed, codec};
 
 use crate::ballot_box::{BallotBox, Objection, Proposal, Saved};
 use crate::budget::Budget;
@@ -140,6 +141,12 @@ impl Voting {
                 ballots.add_proposal(round, Some(Proposal { block, objection }));
                 Ok(())
             }
+            Ok(_)
+                if block.header.charter == ballots.charter
+                    && ballots.proposer_at(head.height, round) != from =>
+            {
+                Err(stray(&"it was another's turn").into())
+            }
             Ok(_) => Err(Excuse::Late.into()),
             Err(rejection) if rejection.is_unknown_rules() => Err(Excuse::CannotJudge.into()),
             // The proposer and this approver may differ in what they know of an epoch.
@@ -159,23 +166,40 @@ impl Voting {
         &mut self,
         now: Now,
         from: ProcessId,
-        mut votes: Vec<Signed<Vote>>,
+        votes: Vec<Signed<Vote>>,
         chain: &mut ChainClient,
         out: &mut Outbox,
     ) -> Handled {
-        votes.truncate(MAX_VOTES_PER_MESSAGE);
         let ballots = &mut self.contest.as_mut().ok_or(Excuse::CannotJudge)?.ballots;
-        let (height, open) = (votes.first().ok_or(Excuse::Repeated)?.value.height, ballots.height);
+        let is_of_one_step = |first: &&Signed<Vote>| {
+            let place = |vote: &Signed<Vote>| (vote.value.charter, vote.value.height);
+            votes.len() <= MAX_VOTES_PER_MESSAGE && votes.iter().all(|vote| place(vote) == place(first))
+        };
+        let malformed = |what| Denial::of(Kind::Malformed, from, format!("sent {what}"));
+        let first = votes
+            .first()
+            .filter(is_of_one_step)
+            .ok_or_else(|| malformed("a list of votes that no approver makes"))?;
+        let (Vote { charter, height, .. }, open) = (first.value, ballots.height);
+        // The ballot box checks the votes that it counts.
+        for vote in votes.iter().filter(|it| !ballots.is_for(&it.value) && !self.past_votes.holds(it)) {
+            chain.screen(from, vote)?;
+            if chain.charter().member(vote.signer).is_none_or(|member| member.role != Role::Approver) {
+                return Err(malformed("the vote of a member that has none"));
+            }
+        }
+        let timing = check_timing(now, from, (charter, height), ballots, chain);
         if height > open {
             self.keep_if_early(from, (height, open), ControlMessage::Votes(votes));
-            return Ok(());
+            return timing;
         }
         for vote in votes {
             let double = match height < open {
                 true => self.past_votes.add(chain.ledger().lineage(), open, vote),
-                false => ballots
-                    .add_vote(vote)
-                    .map_err(|_| Denial::of(Kind::Malformed, from, "sent a forged vote"))?,
+                false => ballots.add_vote(vote.clone()).map_err(|_| match chain.screen(from, &vote) {
+                    Err(replaced @ Denial::Reported(_)) => replaced,
+                    _ => malformed("a forged vote"),
+                })?,
             };
             double.into_iter().for_each(|pair| chain.report(now, double_vote(pair)));
         }
@@ -183,7 +207,7 @@ impl Voting {
         if let Some((_, hash)) = ballots.consensus.decision().filter(|_| height == open) {
             chain.note_head(now, from.into(), Head { height, hash }, out);
         }
-        Ok(())
+        timing
     }
 
     /// Signs whatever is due. Returns whether a block was decided, and is now the chain's head.
@@ -215,13 +239,49 @@ impl Voting {
         } else if !messages.is_empty() {
             // A crash before this returns leaves votes that no one has seen. After it, they are sent again.
             cx.chain.files().replace(VOTES_FILE, &codec::encode(&contest.ballots.to_save()))?;
-        } else {
+        } else if self.arrived_ms.is_some() {
+            // Until then, the votes on its disk may be for a height that the others have long left.
             contest.repeat_if_due(cx, &mut messages);
         }
         for to in contest.ballots.others() {
             messages.iter().for_each(|message| out.send(to, message.clone()));
         }
         Ok(is_decided)
+    }
+}
+
+/// Whether an approver that keeps up with the log could be voting on this height, under this charter.
+fn check_timing(
+    now: Now,
+    from: ProcessId,
+    (charter, height): (u32, Height),
+    ballots: &BallotBox,
+    chain: &ChainClient,
+) -> Handled {
+    let (map, lineage) = (chain.map(), chain.ledger().lineage());
+    let stray = |why| {
+        Report::observed(Kind::LateProposal, from, None, format!("sent votes for block {height}, {why}"))
+    };
+    let is_in_office = match height.cmp(&ballots.height) {
+        Ordering::Less => {
+            charter == map.charter().number || (height <= map.amended_at() && charter < map.charter().number)
+        }
+        Ordering::Equal => charter == ballots.charter,
+        Ordering::Greater => charter >= ballots.charter,
+    };
+    if charter > lineage.newest().number {
+        Err(Denial::unless(Claim::Charter(charter), stray("under a charter that the log does not hold")))
+    } else if charter >= map.recent_charter() && lineage.is_superseded(charter) {
+        // It has yet to hear of the epoch.
+        Err(Excuse::Late.into())
+    } else if !is_in_office {
+        Err(stray("under another charter than that block's").into())
+    } else if height > ballots.height {
+        Err(Denial::unless(Claim::Height(height - 1), stray("which is far beyond the log")))
+    } else if height <= map.oldest_recent_head() && chain.is_fresh(now) {
+        Err(stray("which was decided long ago").into())
+    } else {
+        Ok(())
     }
 }
 
@@ -232,6 +292,10 @@ fn double_vote(pair: [Signed<Vote>; 2]) -> Report {
         evidence: Evidence::Votes(Box::new(pair)),
         ..Report::observed(Kind::DoubleVote, signer, None, detail)
     }
+}
+
+fn in_messages(votes: &[Signed<Vote>]) -> impl Iterator<Item = ControlMessage> {
+    votes.chunks(MAX_VOTES_PER_MESSAGE).map(|some| ControlMessage::Votes(some.into()))
 }
 
 impl Context<'_> {
@@ -325,7 +389,7 @@ impl Contest {
         }
         let favourite = self.ballots.favourite();
         if favourite.is_some() {
-            messages.push(ControlMessage::Votes(self.ballots.votes()));
+            messages.extend(in_messages(&self.ballots.votes()));
         } else if !cx.allows_empty_block() && !cx.has_work() {
             return;
         }
@@ -380,7 +444,7 @@ impl Contest {
             return;
         }
         self.repeat_at_ms = None;
-        messages.push(ControlMessage::Votes(ballots.votes()));
+        messages.extend(in_messages(&ballots.votes()));
         let round = ballots.consensus.round();
         if ballots.proposer(round) == cx.chain.identity().id {
             let proposal = ballots.proposal().flatten();

@@ -2,7 +2,8 @@
 //!
 //! A handler returns [`Handled`], which the compiler does not let its caller ignore, and the only consumer of a
 //! [`Denial`] is [`ChainClient::refuse`](crate::ChainClient::refuse). So a message is acted on, or reported, or
-//! passed over for one of the reasons in [`Excuse`]. There is no fourth way.
+//! passed over for one of the reasons in [`Excuse`]. There is no fourth way, and no excuse covers a
+//! forgery: `client/screen.rs` has what is checked of a message that has no effect.
 
 use countersign_types::block::Head;
 use countersign_types::report::{Kind, Report};
@@ -29,6 +30,11 @@ pub enum Claim {
     Height(Height),
     /// The range has reached this membership version. At 0, its id has been given out.
     Version(RangeId, Version),
+    /// A draw of this round is due, or has been since the block of this height.
+    Draw {
+        round: u64,
+        since: Height,
+    },
 }
 
 impl std::fmt::Display for Claim {
@@ -36,6 +42,7 @@ impl std::fmt::Display for Claim {
         match self {
             Self::Charter(number) => write!(f, "charter {number}"),
             Self::Block(head) => write!(f, "a block {}", head.height),
+            Self::Draw { round, .. } => write!(f, "draw {round}"),
             Self::Height(height) => write!(f, "a block {height}"),
             Self::Version(range, version) => write!(f, "version {version} of range {range}"),
         }

@@ -141,3 +141,7 @@ pub const ENOUGH_APPROVERS: usize = 2;
 /// How long a claim has to come true. By then, only polls sent after it was made can make a head fresh.
 pub const CLAIM_MS: Millis = FRESH_MS + POLL_MS;
 pub const MAX_CLAIMS_PER_SENDER: usize = 16;
+/// More draws than a log makes while a claim waits.
+pub const REMEMBERED_DRAWS: usize = 1_024;
+/// An answer that comes later than this is reported like one that was never asked for.
+pub const ANSWER_WITHIN_MS: Millis = 10_000;

@@ -342,6 +342,26 @@ impl Map {
         self.state.draw
     }
 
+    /// The lowest head that a message may still name.
+    pub fn oldest_recent_head(&self) -> Height {
+        self.height() - self.state.history.head_count() as Height
+    }
+
+    /// The block that brought the charter in force.
+    pub fn amended_at(&self) -> Height {
+        self.state.history.amended_at
+    }
+
+    /// The number of the charter in force, or one less while that is so new that messages may be from before it.
+    pub fn recent_charter(&self) -> u32 {
+        self.charter.number.saturating_sub((self.amended_at() > self.oldest_recent_head()).into())
+    }
+
+    /// Whether the log has lately begun an epoch, so that ranges may still be ending orders of a void branch.
+    pub fn is_adopting(&self) -> bool {
+        self.state.time_ms < self.state.adopting_until_ms
+    }
+
     /// Whether the range may be unable to decide anything without these nodes. The destination of an open move
     /// may be a voter already, and the map would not know.
     pub fn may_lack_majority(&self, id: RangeId, is_lost: impl Fn(ProcessId) -> bool) -> bool {

@@ -281,9 +281,16 @@ fn a_proposal_that_is_late_or_out_of_turn_is_reported_if_it_was_never_legal() {
 
         let seat = (sound.header.height as usize + 1) % 4;
         let propose = |block| ControlMessage::Proposal { round: 0, block: Arc::new(block) };
+        if blocks_late > 0 {
+            cluster
+                .tell_approvers(cluster.approvers[sound.header.height as usize % 4], propose(sound.clone()));
+            cluster.run(100);
+            assert_eq!(cluster.alerts(), [], "an honest approver can be late");
+        }
         cluster.tell_approvers(cluster.approvers[seat], propose(sound));
         cluster.run(100);
-        assert_eq!(cluster.alerts(), []);
+        let raised = Vec::from_iter(cluster.alerts().into_iter().map(|it| (it.kind, it.culprit)));
+        assert_eq!(raised, [(Kind::LateProposal, Some(format!("a{seat}")))], "but never out of turn");
         cluster.tell_approvers(cluster.approvers[seat], propose(forged));
         cluster.expect_alert(Kind::InvalidProposal, &format!("a{seat}"));
     }

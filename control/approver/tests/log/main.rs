@@ -17,4 +17,5 @@ mod script;
 mod sources;
 mod statements;
 mod status;
+mod strays;
 mod upkeep;

@@ -24,7 +24,7 @@ fn amend(cluster: &mut Cluster, amendment: Endorsed<Charter>) {
 }
 
 /// A cluster whose four approvers have new keys, and three of the old ones.
-fn rotated() -> (Cluster, Vec<Identity>) {
+pub fn rotated() -> (Cluster, Vec<Identity>) {
     let mut cluster = Cluster::running(1);
     let old: Vec<_> = cluster.approvers[..3].iter().map(|&id| cluster.keys.identity(id)).collect();
     for approver in cluster.approvers.clone() {
@@ -50,7 +50,7 @@ fn certify(Block { header, entries }: Block, keys: &[Identity]) -> Arc<Certified
 }
 
 /// Another log under the first charter.
-fn false_past(
+pub fn false_past(
     cluster: &Cluster,
     keys: &[Identity],
     length: usize,

@@ -5,7 +5,8 @@
 
 use std::collections::BTreeMap;
 
-use countersign_types::report::Report;
+use countersign_types::block::Head;
+use countersign_types::report::{Kind, Report};
 use countersign_types::{Millis, ProcessId};
 
 use super::store::Store;
@@ -30,7 +31,13 @@ fn holds(claim: Claim, store: &mut Store) -> bool {
     match claim {
         // A lower number that is unknown may be from a branch that an epoch has passed.
         Claim::Charter(number) => number <= store.lineage().newest().number,
-        Claim::Block(head) => store.hash_at(head.height) == Some(head.hash),
+        Claim::Block(head) => {
+            // A checkpoint may have skipped it.
+            store.hash_at(head.height).map_or(head.height < store.head().height, |hash| hash == head.hash)
+        }
+        Claim::Draw { round, since } => {
+            map.draw_due() == Some(round) || store.draws.get(&round).is_some_and(|&last| last >= since)
+        }
         Claim::Height(height) => height <= store.head().height,
         Claim::Version(range, version) => {
             range < map.next_range_id() && map.version(range).is_none_or(|reached| reached >= version)
@@ -45,9 +52,22 @@ impl Claims {
         if pending.len() == MAX_CLAIMS_PER_SENDER {
             pending.retain(|pending| !holds(pending.claim, store));
         }
-        if pending.len() < MAX_CLAIMS_PER_SENDER && pending.iter().all(|other| other.claim != claim) {
+        let is_new = |other: &Pending| (other.claim, other.report.kind) != (claim, report.kind);
+        if pending.len() < MAX_CLAIMS_PER_SENDER && pending.iter().all(is_new) {
             pending.push(Pending { claim, since_ms: now_ms, report });
         }
+    }
+
+    /// For a head beyond this chain's.
+    pub fn add_head(&mut self, now_ms: Millis, from: ProcessId, head: Head, store: &mut Store) {
+        let detail = format!("names a block {} that the log does not hold", head.height);
+        self.add(
+            now_ms,
+            from,
+            Claim::Block(head),
+            Report::observed(Kind::RivalHead, from, None, detail),
+            store,
+        );
     }
 
     /// Call it only while the head is fresh.

@@ -1,17 +1,17 @@
 //! Holds what a source has sent until today's approvers have [confirmed](crate::Confirmation) it, and gives an
 //! approver's own answer to such a question.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use countersign_types::block::CertifiedBlock;
+use countersign_types::report::Kind;
 use countersign_types::wire::chain::{Assertion, ChainMessage};
-use countersign_types::{Charter, Millis, Outbox, ProcessId};
+use countersign_types::{Charter, Millis, Outbox, Peer, ProcessId};
 
 use super::catch_up::Lead;
 use super::store::Store;
-use crate::limits::{BLOCKS_TIMEOUT_MS, CONFIRM_WITHIN_MS};
-use crate::{Confirmation, Ledger};
+use crate::limits::{BLOCKS_TIMEOUT_MS, CONFIRM_WITHIN_MS, MAX_CLAIMS_PER_SENDER};
+use crate::{Confirmation, Denial, Handled, Ledger};
 
 pub(super) enum Fetched {
     Blocks(Vec<Arc<CertifiedBlock>>),
@@ -22,42 +22,60 @@ pub(super) enum Fetched {
 
 pub(super) struct Held {
     pub lead: Lead,
-    pub fetched: Fetched,
+    /// `None` if nothing waits but the report against a sender who has shown a false block.
+    pub fetched: Option<Fetched>,
     pub confirmation: Confirmation,
     ask_at_ms: Millis,
     until_ms: Millis,
 }
 
-/// One thing at most is held from each source, and only in answer to a request.
 #[derive(Default)]
-pub(super) struct Confirming(BTreeMap<ProcessId, Held>);
+pub(super) struct Confirming(Vec<Held>);
 
 impl Confirming {
+    /// One thing at most is held from each source, and only in answer to a request.
     pub fn hold(&mut self, now_ms: Millis, lead: Lead, fetched: Fetched, confirmation: Confirmation) {
+        self.0.retain(|held| held.lead.peer.id != lead.peer.id || held.fetched.is_none());
+        self.ask(now_ms, lead, Some(fetched), confirmation);
+    }
+
+    /// Asks about a block that is older than any that this process remembers.
+    pub fn doubt(&mut self, now_ms: Millis, peer: Peer, confirmation: Confirmation) -> Handled {
+        if self.0.iter().filter(|held| held.lead.peer.id == peer.id).count() >= MAX_CLAIMS_PER_SENDER {
+            return Err(Denial::of(
+                Kind::Flood,
+                peer.id,
+                "sent more old blocks than approvers are asked about",
+            ));
+        }
+        self.ask(now_ms, Lead { peer, height: 0, due_ms: now_ms }, None, confirmation);
+        Ok(())
+    }
+
+    fn ask(&mut self, now_ms: Millis, lead: Lead, fetched: Option<Fetched>, confirmation: Confirmation) {
         let until_ms = now_ms + CONFIRM_WITHIN_MS;
-        self.0.insert(lead.peer.id, Held { lead, fetched, confirmation, ask_at_ms: now_ms, until_ms });
+        self.0.push(Held { lead, fetched, confirmation, ask_at_ms: now_ms, until_ms });
     }
 
     pub fn note(&mut self, approver: ProcessId, assertion: Assertion, is_true: bool) {
-        let asked = self.0.values_mut().filter(|held| held.confirmation.assertion == assertion);
+        let asked = self.0.iter_mut().filter(|held| held.confirmation.assertion == assertion);
         asked.for_each(|held| held.confirmation.note(approver, is_true));
     }
 
     /// Asks what is still open, and returns what has been decided or has waited in vain.
     pub fn take_over(&mut self, now_ms: Millis, store: &Store, out: &mut Outbox) -> Vec<Held> {
-        for (&source, held) in self.0.iter_mut().filter(|(_, held)| now_ms >= held.ask_at_ms) {
+        for held in self.0.iter_mut().filter(|held| now_ms >= held.ask_at_ms) {
             held.ask_at_ms = now_ms + BLOCKS_TIMEOUT_MS;
             for &approver in &store.approvers {
-                if approver == source {
-                    held.confirmation.note(source, true);
+                if approver == held.lead.peer.id {
+                    held.confirmation.note(approver, true);
                 } else {
                     out.send(approver, ChainMessage::Confirm(held.confirmation.assertion));
                 }
             }
         }
-        let is_over =
-            |_: &_, held: &mut Held| held.confirmation.verdict().is_some() || now_ms >= held.until_ms;
-        self.0.extract_if(.., is_over).map(|(_, held)| held).collect()
+        let is_over = |held: &mut Held| held.confirmation.verdict().is_some() || now_ms >= held.until_ms;
+        self.0.extract_if(.., is_over).collect()
     }
 }
 

@@ -72,7 +72,7 @@ impl Exchange<'_> {
     }
 
     /// Checks a certificate that the peer has sent.
-    fn verify(&self, certified: &CertifiedHeader) -> Handled {
+    pub fn verify(&self, certified: &CertifiedHeader) -> Handled {
         let Err(error) = self.store.lineage().verify(&certified.header, &certified.certificate) else {
             return Ok(());
         };

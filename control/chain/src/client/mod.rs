@@ -9,6 +9,7 @@
 //! | `receiving`, `confirming` | Their answers, and those of them that wait for today's approvers to confirm them |
 //! | `serve` | Subscribers, and the checkpoint on offer |
 //! | `forks` | Certified headers that differ from this chain's, and the proof that halts it |
+//! | `screen` | The checks of every message, even one that has no effect |
 //! | `scrub` | An approver's pass over its old blocks |
 //! | `backfill` | A new approver's replay of the blocks that it skipped |
 //! | `links` | The builds that peers run |
@@ -24,6 +25,7 @@ mod history;
 mod links;
 mod receiving;
 mod reports;
+mod screen;
 mod scrub;
 mod serve;
 mod store;
@@ -55,6 +57,7 @@ use self::forks::{Exchange, Forks};
 use self::freshness::Freshness;
 use self::links::Builds;
 use self::reports::Reports;
+use self::screen::Questions;
 use self::scrub::Scrubber;
 use self::serve::Server;
 use self::store::Store;
@@ -105,6 +108,7 @@ pub struct ChainClient {
     backfill: Backfill,
     builds: Builds,
     claims: Claims,
+    questions: Questions,
     /// The last height that each peer has claimed while that was beyond the head here.
     ahead: BTreeMap<ProcessId, Height>,
     reports: Reports,
@@ -130,6 +134,7 @@ impl ChainClient {
             backfill: Backfill::default(),
             builds: Builds::default(),
             claims: Claims::default(),
+            questions: Questions::default(),
             ahead: BTreeMap::new(),
             reports: Reports::open(&mut *store.files),
             identity,
@@ -250,8 +255,12 @@ impl ChainClient {
         if head != self.head() || self.forks.is_halted() {
             let (now_ms, store) = (now.steady_ms, &mut self.store);
             if head.height > store.head().height || store.stranded {
-                self.ahead.insert(from.id, head.height);
+                if self.ahead.insert(from.id, head.height) != Some(head.height) {
+                    self.claims.add_head(now_ms, from.id, head, store);
+                }
+                let sent = out.messages.len();
                 self.catch_up.note_lead(now_ms, from, head.height, store, out);
+                self.questions.note(now_ms, &out.messages[sent..]);
             }
             if let Err(denial) =
                 self.forks.compare_head(&mut Exchange { now_ms, peer: from, store, out }, head)
@@ -268,12 +277,33 @@ impl ChainClient {
     }
 
     pub fn handle_message(&mut self, now: Now, from: Peer, message: ChainMessage, out: &mut Outbox) {
-        if let Err(denial) =
-            self.charge(now, from.id, &message).and_then(|()| self.receive(now, from, message, out))
-        {
+        let sent = out.messages.len();
+        if let Err(denial) = self.receive_screened(now, from, message, out) {
             self.refuse(now, from.id, denial);
         }
         self.follow_sources(now, out);
+        self.questions.note(now.steady_ms, &out.messages[sent..]);
+    }
+
+    fn receive_screened(&mut self, now: Now, from: Peer, message: ChainMessage, out: &mut Outbox) -> Handled {
+        self.charge(now, from.id, &message)?;
+        let asked =
+            if self.is_fresh(now) { self.questions.check(now.steady_ms, from.id, &message) } else { Ok(()) };
+        let headers = match &message {
+            // These are checked by where they lead.
+            ChainMessage::Blocks { blocks, .. } if self.backfill.awaits(from.id, blocks) => Vec::new(),
+            message => screen::headers_in(message),
+        };
+        match self.receive(now, from, message, out) {
+            Err(denial @ (Denial::Reported(_) | Denial::Unless(..))) => return Err(denial),
+            Ok(()) | Err(Denial::Excused(_)) => {}
+        }
+        for header in &headers {
+            if let Err(denial) = self.screen_header(now, from, header) {
+                self.refuse(now, from.id, denial);
+            }
+        }
+        asked
     }
 
     /// Takes what has been confirmed, asks for more, and reports what that has brought to light.
@@ -389,7 +419,10 @@ impl ChainClient {
                     let report = Report::observed(Kind::UncertifiedChain, from.id, None, detail);
                     Err(Denial::unless(Claim::Charter(newest), report))?
                 }
-                Ok(_) => {}
+                Ok(_) if with.store.lineage().is_superseded(0) => {}
+                Ok(_) => {
+                    Err(Denial::of(Kind::UncertifiedChain, from.id, "announced an epoch, and showed none"))?
+                }
                 // Only an epoch can leave two honest processes with different numberings.
                 Err(SuccessionError::OutOfOrder { .. }) if with.store.lineage().is_superseded(0) => {
                     Err(Excuse::CannotJudge)?
@@ -405,7 +438,7 @@ impl ChainClient {
         Ok(())
     }
 
-    /// A node does not check the notices that it passes on to the approvers.
+    /// A node checks who signed the notices that it passes on to the approvers, but not their evidence.
     fn pass_on(&self, from: ProcessId, notices: Vec<Signed<Notice>>, out: &mut Outbox) -> Handled {
         let is_fit = |notice: &Signed<Notice>| notice.signer == from && fits(&notice.value.report.evidence);
         if self.store.role != Role::Node || notices.len() > NOTICES_PER_MESSAGE || !notices.iter().all(is_fit)
@@ -416,6 +449,7 @@ impl ChainClient {
                 "sent reports to pass on that are too many or not its own",
             ));
         }
+        notices.iter().try_for_each(|notice| self.screen(from, notice))?;
         self.store.approvers.iter().for_each(|&id| out.send(id, ChainMessage::Notices(notices.clone())));
         Ok(())
     }
@@ -454,6 +488,7 @@ impl ChainClient {
 
     pub fn handle_tick(&mut self, now: Now, out: &mut Outbox) {
         let (now_ms, is_fresh, is_forked) = (now.steady_ms, self.is_fresh(now), self.forked());
+        let sent = out.messages.len();
         if self.freshness.is_poll_due(now_ms) {
             self.freshness.poll_in_turn(now_ms, self.random.random(), &self.store, out);
         }
@@ -464,6 +499,7 @@ impl ChainClient {
         if self.catch_up.has_arrived && !is_forked {
             self.backfill.tick(now_ms, store, out);
         }
+        self.questions.note(now_ms, &out.messages[sent..]);
 
         if is_forked {
             // A sender on another branch may be telling the truth about it.

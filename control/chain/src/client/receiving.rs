@@ -142,6 +142,10 @@ impl ChainClient {
     pub(super) fn release(&mut self, now_ms: Millis, held: Held, out: &mut Outbox) -> Handled {
         let Held { lead, fetched, confirmation, .. } = held;
         let report = Report::observed(Kind::UncertifiedChain, lead.peer.id, None, confirmation.accusation());
+        let Some(fetched) = fetched else {
+            let is_false = confirmation.verdict() == Some(false);
+            return if is_false { Err(Report { kind: Kind::ReplacedKey, ..report }.into()) } else { Ok(()) };
+        };
         let handled = match (confirmation.verdict(), fetched) {
             (Some(true), Fetched::Blocks(blocks)) => self.add_blocks(now_ms, lead, &blocks, out),
             (Some(true), Fetched::Map(ledger)) => self.catch_up.install(lead, *ledger, &mut self.store),

@@ -3,6 +3,7 @@
 //! Apart from an approver's blocks, the files are a cache of certified data. So they are written in the
 //! background, and losing them costs only time.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use countersign_rules::CharterError;
@@ -13,7 +14,7 @@ use countersign_types::{Charter, Genesis, Hash, Height, Millis, ProcessId, Range
 use rand::{Rng, RngExt};
 
 use super::history::History;
-use crate::limits::{EMPTY_BLOCKS_PER_SAVE, MAX_TOUCHED, MIN_SAVE_MS, SAVE_MS_PER_RANGE};
+use crate::limits::{EMPTY_BLOCKS_PER_SAVE, MAX_TOUCHED, MIN_SAVE_MS, REMEMBERED_DRAWS, SAVE_MS_PER_RANGE};
 use crate::saved::{read_bytes, read_saved};
 use crate::volumes::{Volumes, weight};
 use crate::{Ledger, Lineage, Rejection, Replayed, SuccessionError};
@@ -54,6 +55,8 @@ pub(super) struct Store {
     pub stranded: bool,
     /// The height of the last checkpoint that it took.
     pub skipped_to: Height,
+    /// The latest draws' rounds, each with the last head at which it was due.
+    pub draws: BTreeMap<u64, Height>,
     pub touched: Touched,
     pub changes: Changes,
     is_unsaved: bool,
@@ -76,6 +79,7 @@ impl Store {
             approvers: Vec::new(),
             stranded: false,
             skipped_to: 0,
+            draws: BTreeMap::new(),
             touched: Touched::All,
             changes: Changes::default(),
             is_unsaved: false,
@@ -152,6 +156,10 @@ impl Store {
         }
         let charters = |ledger: &Ledger| (ledger.lineage().newest().number, ledger.map().charter().number);
         let before = charters(&self.ledger);
+        self.draws.extend(self.ledger.map().draw_due().zip(Some(self.ledger.head().height)));
+        if self.draws.len() > REMEMBERED_DRAWS {
+            self.draws.pop_first();
+        }
         let outcome = self.ledger.extend(block.clone()).map(|replayed| {
             let pushed = self.history.push(&mut *self.files, block, &self.ledger);
             self.note_write(pushed);
