@@ -7,10 +7,11 @@
 use std::sync::Arc;
 
 use countersign_rules::step::{self, Advance, StepRefusal};
-use countersign_types::block::Warrant;
+use countersign_types::block::{CertifiedHeader, Warrant};
 use countersign_types::order::{Change, Consent, Shape, Step};
 use countersign_types::{ProcessId, Signature, Signed};
 
+use crate::confirmation::is_signed_by_approvers_of;
 use crate::{ChainClient, WarrantError};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -19,6 +20,14 @@ pub enum StepError {
     Warrant(#[from] WarrantError),
     #[error(transparent)]
     Refused(#[from] StepRefusal),
+    #[error("R4: it rests on keys that have been replaced, and on an order that the log does not hold")]
+    ReplacedKeys,
+    /// It may be genuine, but only a map that has reached its block can tell.
+    #[error("it rests on keys that have been replaced, and on a block that is not known here yet")]
+    Early,
+    /// It may be genuine. The copy must do without it, and take an image that the map vouches for.
+    #[error("it rests on keys that have been replaced, and on an order that has ended")]
+    Outdated,
 }
 
 /// A legal step of a certified order, with the genuine consents that it has so far.
@@ -43,8 +52,8 @@ impl ChainClient {
         PendingStep::new(shape, self.warrant(shape.range)?, step).ok()
     }
 
-    /// For a follower: checks an entry by the charters and `shape` alone, so that all copies agree. `own` is a
-    /// consent that this process signed, and so need not verify.
+    /// For a follower: checks an entry by the charters and `shape`, so that a copy whose log lags can take it.
+    /// `own` is a consent that this process signed, and so need not verify.
     pub fn verify_step(
         &self,
         shape: &Shape,
@@ -67,7 +76,48 @@ impl ChainClient {
             }
         }
         pending.check_consents()?;
+        self.check_replaced_keys(&pending)?;
         Ok(VerifiedStep { change: change.clone(), next: pending.next })
+    }
+
+    /// Whoever has keys that were replaced can sign any past. So a step that needs one of them counts only while
+    /// this process's own map holds its order open.
+    fn check_replaced_keys(
+        &self,
+        PendingStep { shape, change, consent, .. }: &PendingStep,
+    ) -> Result<(), StepError> {
+        let (Warrant { order, header, certificate, .. }, today, map) =
+            (&*change.warrant, self.charter(), self.map());
+        if header.charter >= today.number || map.order(order.range) == Some(order) {
+            return Ok(());
+        }
+        let consents_today = |node| {
+            let key = today.role(node).and(today.member(node)).map(|member| member.key);
+            let signature = change.consents.iter().find(|(signer, _)| *signer == node);
+            key.zip(signature).is_some_and(|(key, (_, it))| key.verifies(&header.cluster, consent, it))
+        };
+        let certified = CertifiedHeader { header: header.clone(), certificate: certificate.clone() };
+        if is_signed_by_approvers_of(today, &certified)
+            && step::check_consents(shape, change.step, consents_today).is_ok()
+        {
+            return Ok(());
+        }
+        let lineage = self.ledger().lineage();
+        if lineage.is_void(header) {
+            // A range may have begun an order of the branch that lost, and must end it for the map to adopt that.
+            let is_adopting = map.is_adopting() || lineage.is_superseded(map.charter().number);
+            return if is_adopting { Ok(()) } else { Err(StepError::Outdated) };
+        }
+        Err(if header.height > map.height() {
+            StepError::Early
+        } else if map
+            .version(order.range)
+            .map_or(map.is_replaced(order.range), |version| version > order.version)
+        {
+            StepError::Outdated
+        } else {
+            StepError::ReplacedKeys
+        })
     }
 }
 

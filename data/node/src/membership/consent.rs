@@ -99,8 +99,10 @@ impl Consents {
                 let Task::Split { at, .. } = &order.task else { return false };
                 copy.raft.leads() || self.sees_need_to_split(copy, at, env, out)
             }
-            // An order that has not begun can be given back for any reason, since that changes nothing.
-            Step::Abandon { stalled: false } => stage == Stage::Waiting || is_overtaken(copy, order, env),
+            Step::Abandon { stalled: false } => {
+                is_overtaken(copy, order, env)
+                    || (stage == Stage::Waiting && may_give_back(copy, order, env, out))
+            }
             Step::Abandon { stalled: true } => self.sees_stall(copy, env, out),
         }
     }
@@ -187,6 +189,24 @@ pub fn is_overtaken(copy: &State, order: &Order, env: &Env) -> bool {
     let is_dead = |seat: &Seat| env.is_dead(seat.node);
     let is_balance = matches!(order.task, Task::Move { cause: Cause::Balance, .. });
     copy.shape().learner.iter().any(is_dead) || (is_balance && copy.shape().voters.iter().any(is_dead))
+}
+
+/// Whether an order that has not begun may be given back. A move that is due would be ordered again at once, so a
+/// voter that could have it given back at will could fill the log. That takes a reason which this copy sees itself.
+pub fn may_give_back(copy: &State, order: &Order, env: &Env, out: &mut Actions) -> bool {
+    let Task::Move { add, relies_on, cause, .. } = &order.task else { return true };
+    let is_back = |&node: &ProcessId| {
+        out.push(Action::Probe(node));
+        node == env.me || !env.is_dead(node) || env.peers.answered_within(node, HEARD_WITHIN_MS, env.now())
+    };
+    *cause == Cause::Balance
+        || env.chain.forked()
+        || (add.is_none() && is_degraded(copy, env))
+        || relies_on.iter().any(is_back)
+}
+
+pub fn is_degraded(copy: &State, env: &Env) -> bool {
+    copy.shape().voters.iter().any(|seat| env.is_dead(seat.node) || env.role(seat.node).is_none())
 }
 
 /// R7. True until a probe of the node has failed.

@@ -9,7 +9,7 @@ use countersign_types::order::{Consent, Order, Seat, Step, Task};
 use countersign_types::wire::replica::Body;
 use countersign_types::{Bytes, Millis, ProcessId, Signature, Signed, Version};
 
-use super::consent::{dead_voter, is_overtaken, promotion};
+use super::consent::{dead_voter, is_degraded, is_overtaken, may_give_back, promotion};
 use crate::action::Actions;
 use crate::env::Env;
 use crate::limits::*;
@@ -169,10 +169,6 @@ impl Driver {
     }
 }
 
-fn is_degraded(copy: &State, env: &Env) -> bool {
-    copy.shape().voters.iter().any(|seat| env.is_dead(seat.node) || env.role(seat.node).is_none())
-}
-
 impl Work {
     fn choose(
         &mut self,
@@ -206,7 +202,7 @@ impl Work {
             }
         };
         match (stage, add) {
-            (Stage::Waiting, _) if is_refused => give_up,
+            (Stage::Waiting, _) if is_refused && may_give_back(copy, order, env, out) => give_up,
             (Stage::Waiting | Stage::Learning, _) if is_overtaken(copy, order, env) => give_up,
             (Stage::Waiting, Some(_)) => Some(Step::AddLearner),
             (Stage::Learning, Some(learner)) if self.is_stalled(copy, learner, env) => {

@@ -1,54 +1,38 @@
 //! Reports whoever keeps a range short of copies once its repair has been ordered.
 //!
-//! With a voter lost, the range needs both of the others for every step, so either can stop the repair by giving the
-//! order back or by doing nothing. Only the other one sees that. The time in which a new copy takes in its data is not
+//! With a voter lost, the range needs both of the others for every step, so either can stop the repair by doing
+//! nothing. Only the other one sees that. The time in which a new copy takes in its data is not
 //! counted here, since the transfer reports its own lack of progress.
 
 use std::collections::BTreeMap;
 
 use countersign_rules::step::Stage;
 use countersign_types::report::{Kind, Report};
-use countersign_types::{Millis, ProcessId, RangeId, Version};
+use countersign_types::{Millis, ProcessId, RangeId};
 
 use crate::env::Env;
 use crate::limits::*;
 use crate::range::state::State;
 use crate::replicas::Replicas;
 
-struct Wait {
-    /// In the map, when the range was first seen to be short of a copy.
-    version: Version,
-    /// Who could have moved the repair on, at which stage, and since when.
-    holder: Option<((ProcessId, Stage), Millis)>,
-}
-
+/// For each range: who could have moved its repair on, at which stage, and since when.
 #[derive(Default)]
-pub struct HeldRepairs(BTreeMap<RangeId, Wait>);
+pub struct HeldRepairs(BTreeMap<RangeId, ((ProcessId, Stage), Millis)>);
 
 impl HeldRepairs {
     pub fn review(&mut self, replicas: &Replicas, env: &Env) -> Vec<Report> {
         let (map, now) = (env.chain.map(), env.clock.steady_ms);
-        let (mut earlier, mut reports) = (std::mem::take(&mut self.0), Vec::new());
-        for copy in map.degraded().filter_map(|range| replicas.state(range)) {
-            let (range, version) = (copy.range(), map.version(copy.range()).unwrap_or_default());
-            let mut wait = earlier.remove(&range).unwrap_or(Wait { version, holder: None });
-            // Between two orders the range waits for the coordinator, but only because it gave the first one back.
-            let is_ordered = map.order(range).is_some()
-                || (version > wait.version && matches!(map.due(range), Some(Ok(_))));
-            let holder = holder(copy, env).filter(|_| is_ordered && env.chain.is_fresh(env.clock));
-            let since =
-                wait.holder.filter(|(earlier, _)| Some(*earlier) == holder).map_or(now, |(_, since)| since);
-            wait.holder = holder.map(|holder| (holder, since));
-            if let Some((node, _)) = holder.filter(|_| now - since >= REPAIR_HELD_MS) {
-                let how = match version - wait.version {
-                    0 => "it has not taken the next step",
-                    _ if copy.raft.leads() => "it has not consented to the orders",
-                    _ => "it leads, and has given the orders back",
-                };
-                let detail = format!("the repair has stood still for {} s: {how}", (now - since) / 1_000);
-                reports.push(copy.report(Kind::RepairHeld, node, detail));
+        let (earlier, mut reports) = (std::mem::take(&mut self.0), Vec::new());
+        let is_ordered = |range: &RangeId| map.order(*range).is_some() && env.chain.is_fresh(env.clock);
+        for copy in map.degraded().filter(is_ordered).filter_map(|range| replicas.state(range)) {
+            let Some(holder) = holder(copy, env) else { continue };
+            let since = earlier.get(&copy.range()).filter(|it| it.0 == holder).map_or(now, |it| it.1);
+            if now - since >= REPAIR_HELD_MS {
+                let detail =
+                    format!("the repair has waited {} s for it to take the next step", (now - since) / 1_000);
+                reports.push(copy.report(Kind::RepairHeld, holder.0, detail));
             }
-            self.0.insert(range, wait);
+            self.0.insert(copy.range(), (holder, since));
         }
         reports
     }

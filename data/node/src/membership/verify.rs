@@ -43,6 +43,8 @@ impl Objection {
             {
                 Self::Ahead(claim)
             }
+            StepError::Early => Self::Ahead(Claim::Block(change.warrant.header.head())),
+            StepError::Outdated => Self::Outdated,
             forged => Self::Forged(forged.to_string()),
         }
     }
@@ -165,6 +167,7 @@ impl EntryCheck<'_> {
                     let evidence =
                         Evidence::Change { shape: shape.clone(), change: Box::new(Change::clone(change)) };
                     let report = |detail| Report { evidence, ..report(Kind::ForgedMembership, detail) };
+                    self.is_stuck |= error == StepError::Outdated;
                     let objection = Objection::to(change, error, self.from.node, self.env);
                     objection.raise(self.from.node, report, self.out);
                 }

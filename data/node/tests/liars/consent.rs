@@ -2,8 +2,9 @@
 
 use countersign_rules::{Command, Entry as LogEntry, Move, Unpin};
 use countersign_types::block::{Block, CertifiedBlock, CertifiedHeader, Phase, Vote};
+use countersign_types::charter::Standing;
 use countersign_types::disk::Files;
-use countersign_types::order::{Cause, Consent, Statement};
+use countersign_types::order::{Cause, Consent, Ending, Statement};
 use countersign_types::wire::client::{ClientMessage, Request, Wanted};
 use countersign_types::{Charter, SecretKey, codec, command};
 
@@ -74,7 +75,11 @@ impl Range {
 
     /// Whether the copy takes a step to which the leader consents, and the third voter with this key.
     fn takes(&mut self, step: Step, third_key: &SecretKey) -> bool {
-        let (warrant, version) = (self.ledger.warrant(RANGE).unwrap(), self.rig.copy().shape.version);
+        self.takes_under(self.ledger.warrant(RANGE).unwrap(), step, third_key)
+    }
+
+    fn takes_under(&mut self, warrant: Warrant, step: Step, third_key: &SecretKey) -> bool {
+        let version = self.rig.copy().shape.version;
         let (consent, cluster) = (Consent::to(&warrant.order, version, step), self.keys.map.cluster());
         let (leader, after) = (self.voter(1), self.rig.copy().applied);
         let consents = vec![
@@ -130,6 +135,53 @@ fn a_replaced_key_consents_only_to_orders_that_were_certified_before_that() {
 }
 
 #[test]
+fn replaced_approvers_keys_order_nothing_new() {
+    let mut forged = Range::new();
+    forged.order_move();
+    let warrant = forged.ledger.warrant(RANGE).unwrap();
+
+    // The forged block lies above the true log's head, and then below it.
+    for blocks in [0, 3] {
+        let mut range = Range::new();
+        let approver = range.keys.with_role(Role::Approver)[3];
+        let amendment = range.keys.rotation(approver);
+        range.certify(LogEntry::Amendment(amendment.clone()));
+        range.keys.block(&[LogEntry::Amendment(amendment)]).unwrap();
+        (0..blocks).for_each(|_| range.certify_all(&[]));
+        let mut warrant = warrant.clone();
+        warrant.header.height = 2;
+        let (block, phase) = (Some(warrant.header.hash()), Phase::Precommit);
+        let vote = Vote { charter: 0, height: 2, round: 0, phase, block };
+        warrant.certificate.signatures.remove(0);
+        warrant
+            .certificate
+            .signatures
+            .iter_mut()
+            .for_each(|it| it.1 = forged.keys.identity(it.0).sign(vote).signature);
+        assert!(!range.takes_under(warrant, Step::AddLearner, &range.third_voters_first_key()));
+    }
+}
+
+#[test]
+fn a_replaced_key_consents_to_no_step_of_an_order_that_has_ended() {
+    for (is_replaced, counts) in [(false, true), (true, false)] {
+        let mut range = Range::new();
+        range.order_move();
+        let (warrant, voters) = (range.ledger.warrant(RANGE).unwrap(), range.rig.shape.voters.clone());
+        let ending = Ending::Abandoned { stalled: false };
+        let receipt = Statement::Finished { range: RANGE, ordered: 0, version: 1, voters, ending };
+        for voter in [1, 2] {
+            range.certify(range.keys.statements(range.voter(voter).node, vec![receipt.clone()]));
+        }
+        assert_eq!(range.ledger.map().order(RANGE), None);
+        if is_replaced {
+            range.replace_third_voters_key();
+        }
+        assert_eq!(range.takes_under(warrant, Step::AddLearner, &range.third_voters_first_key()), counts);
+    }
+}
+
+#[test]
 fn a_follower_gives_up_no_learner_on_its_leaders_word() {
     let mut range = Range::new();
     range.order_move();
@@ -139,6 +191,21 @@ fn a_follower_gives_up_no_learner_on_its_leaders_word() {
     for stalled in [true, false] {
         assert!(!range.consents_to(Step::Abandon { stalled }));
     }
+}
+
+#[test]
+fn a_follower_gives_back_no_due_move_on_its_leaders_word() {
+    let mut range = Range::new();
+    let (source, spare) =
+        (range.voter(2).node, (0..4).map(ProcessId).find(|&it| !range.rig.shape.has_voter(it)));
+    let drain = |charter: &mut Charter| charter.members[usize::from(source.0)].standing = Standing::Draining;
+    range.certify(LogEntry::Amendment(range.keys.amendment(drain)));
+    let request = Move::new(RANGE, 0, source, spare.unwrap(), Cause::Drain);
+    range.certify(LogEntry::Batch(
+        range.keys.batch_by(range.keys.map.coordinator(), vec![Command::Move(request)]),
+    ));
+    assert!(range.consents_to(Step::AddLearner));
+    assert!(!range.consents_to(Step::Abandon { stalled: false }));
 }
 
 /// Its leader has had a split ordered, to which it does not consent.

@@ -32,9 +32,9 @@ fn with_ordered_repair() -> (Cluster, [ProcessId; 3]) {
     (cluster, voters)
 }
 
-/// To its follower, this leader is one that asks to abandon each repair before it adds the learner.
+/// To its follower, this leader is one that never asks to add the learner.
 #[test]
-fn a_leader_that_gives_back_every_repair_is_named_by_its_follower() {
+fn a_repair_that_one_voter_holds_up_stays_ordered_and_that_voter_is_named() {
     let (mut cluster, [leader, follower, _]) = with_ordered_repair();
     let named = Rc::new(RefCell::new(BTreeSet::new()));
     let seen = named.clone();
@@ -48,9 +48,11 @@ fn a_leader_that_gives_back_every_repair_is_named_by_its_follower() {
     cluster.run(12_000);
     assert!(named.borrow().is_empty());
     cluster.run(12_000);
-    assert!(cluster.map().version(FIRST) > Some(1), "the order was given back again and again");
+    assert_eq!(cluster.map().version(FIRST), Some(0), "the order was given back, which grows the log");
     // To the leader, its follower is one that withholds its consent.
     assert_eq!(*named.borrow(), [(follower, Some(leader)), (leader, Some(follower))].into());
+    cluster.heal();
+    cluster.run_until("the repair was done", |cluster| cluster.map().moves_done() == 1);
 }
 
 #[test]
