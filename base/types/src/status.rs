@@ -165,7 +165,7 @@ pub struct RangeAtRisk<Keys = Span> {
     pub behind: Vec<String>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Location {
     pub range: RangeId,
     pub version: Version,

@@ -1,11 +1,9 @@
 //! Checking a report with nothing but the charters. Approvers do it before they show an alert, and anyone
 //! can do it again offline.
 
-use std::collections::BTreeMap;
-
 use countersign_rules::Batch;
 use countersign_types::block::Vote;
-use countersign_types::report::{Alert, Evidence, Kind, Notice, Report};
+use countersign_types::report::{Evidence, Kind, Notice, Report};
 use countersign_types::{Height, ProcessId, Role, Signed, codec};
 use serde::{Deserialize, Serialize};
 
@@ -176,23 +174,4 @@ pub(crate) fn fits(evidence: &Evidence) -> bool {
 
 fn require(condition: bool, otherwise: FalseEvidence) -> Result<(), FalseEvidence> {
     if condition { Ok(()) } else { Err(otherwise) }
-}
-
-/// Joins several approvers' alerts, so that none of them can hide one. Accusations come first, and within
-/// each class the newest.
-pub fn merge_alerts(alerts: impl IntoIterator<Item = Alert>) -> Vec<Alert> {
-    let mut merged = BTreeMap::<_, Alert>::new();
-    for alert in alerts {
-        let kept = merged.entry((alert.kind, alert.culprit.clone())).or_insert_with(|| alert.clone());
-        let first_seen_ms = kept.first_seen_ms.min(alert.first_seen_ms);
-        let last_seen_ms = kept.last_seen_ms.max(alert.last_seen_ms);
-        if alert.count > kept.count {
-            *kept = alert;
-        }
-        (kept.first_seen_ms, kept.last_seen_ms) = (first_seen_ms, last_seen_ms);
-        kept.accusation = kept.kind.is_accusation();
-    }
-    let mut alerts: Vec<_> = merged.into_values().collect();
-    alerts.sort_by_key(|alert| std::cmp::Reverse((alert.accusation, alert.last_seen_ms)));
-    alerts
 }

@@ -33,7 +33,7 @@ pub use checkpoint::CheckpointError;
 pub use client::{ChainClient, OpenError, Start, Touched};
 pub use confirmation::Confirmation;
 pub use denial::{Claim, Denial, Excuse, Handled};
-pub use evidence::{FalseEvidence, Finding, check_notice, merge_alerts, proven_at, rests_on_replaced_keys};
+pub use evidence::{FalseEvidence, Finding, check_notice, proven_at, rests_on_replaced_keys};
 pub use ledger::{Draft, Ledger, Rejection, Replayed, check_size};
 pub use limits::{INCIDENT_MS, MAX_BLOCK_BYTES, MAX_BLOCK_ENTRIES, MAX_CULPRITS_PER_KIND};
 pub use lineage::{CertificateError, Lineage, SuccessionError};

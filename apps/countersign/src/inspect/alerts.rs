@@ -1,21 +1,21 @@
 //! `countersign alerts`. What any approver shows is shown, and its evidence is checked here.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::ops::Deref;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use countersign_chain::{
-    Finding, INCIDENT_MS, Lineage, check_notice, merge_alerts, proven_at, rests_on_replaced_keys,
-};
+use countersign_chain::{Finding, INCIDENT_MS, Lineage, check_notice, proven_at, rests_on_replaced_keys};
 use countersign_types::block::Succession;
-use countersign_types::report::{Alert, Evidence, Kind};
+use countersign_types::report::{Alert, Evidence, Kind, Notice};
 use countersign_types::wire::control::{Answer, Question};
 use countersign_types::{Millis, ProcessId, RangeId, Role, codec};
 use serde::Serialize;
 
 use super::advice::{Advice, Safety};
+use super::agreement::Needed;
 use super::{Access, Panel};
 use crate::export_file::ExportFile;
 use crate::limits::WITNESSES;
@@ -45,7 +45,7 @@ pub struct Checked {
     #[serde(flatten)]
     pub alert: Alert<Option<Finding>>,
     pub range: Option<RangeId>,
-    /// Who signed the evidence.
+    /// Who signed the evidence, or if that does not hold, who showed it.
     pub witness: String,
     /// For a fork, the approvers who signed both sides.
     pub signers: Vec<String>,
@@ -85,7 +85,9 @@ impl Checked {
             reporters: alert.reporters.clone(),
             evidence: finding(lineage, alert),
         };
-        let (witness, signers) = (name(alert.evidence.signer), signers.into_iter().map(name).collect());
+        let witness =
+            if shown.evidence.is_some() { name(alert.evidence.signer) } else { shown.reporters.join(" ") };
+        let signers = signers.into_iter().map(name).collect();
         let mut advice = match shown.evidence {
             Some(_) => Advice::for_alert(shown.kind, shown.culprit.as_deref()),
             None => Advice::for_false_evidence(),
@@ -168,36 +170,89 @@ fn finding(lineage: &Lineage, alert: &Alert) -> Option<Finding> {
     let culprit = report.culprit.map(|id| lineage.newest().name(id));
     let relevant =
         report.kind == alert.kind && (alert.culprit.is_none() || alert.culprit.as_deref() == culprit);
-    let finding = check_notice(lineage, &alert.evidence).ok().filter(|_| relevant);
+    // Whoever has a replaced key can sign with it at any time, so then two approvers must name that reporter.
+    let is_backed = is_signed_today(lineage, alert)
+        || alert.reporters.iter().any(|it| it == lineage.newest().name(alert.evidence.signer));
+    let finding = check_notice(lineage, &alert.evidence).ok().filter(|_| relevant && is_backed);
     finding.map(|finding| if rests_on_replaced_keys(lineage, report) { Finding::Attested } else { finding })
 }
 
-/// Every approver's alerts, merged. Each keeps the best evidence that any gave, so a liar cannot spoil it.
+fn is_signed_today(lineage: &Lineage, Alert { evidence, .. }: &Alert) -> bool {
+    lineage.newest().role(evidence.signer).is_some()
+        && evidence.is_authentic(&lineage.cluster(), lineage.newest())
+}
+
+/// Every approver's alerts, so that none of them can hide one. Accusations come first, and in each class the newest.
 pub fn gather(panel: &mut Panel) -> Result<Vec<Alert>> {
-    let mut all = Vec::new();
-    for answer in panel.ask_all(Question::Alerts)?.into_values() {
-        if let Answer::Alerts(alerts) = answer {
-            all.extend(alerts);
+    let mut offered = BTreeMap::<_, BTreeMap<ProcessId, Alert>>::new();
+    for (approver, answer) in panel.ask_all(Question::Alerts)? {
+        let Answer::Alerts(alerts) = answer else { continue };
+        for alert in alerts {
+            offered.entry((alert.kind, alert.culprit.clone())).or_default().insert(approver, alert);
         }
     }
-    let mut offered = BTreeMap::<_, Vec<&Alert>>::new();
-    all.iter().for_each(|alert| offered.entry((alert.kind, &alert.culprit)).or_default().push(alert));
-    let mut merged = merge_alerts(all.iter().cloned());
-    for alert in &mut merged {
-        let offered = &offered[&(alert.kind, &alert.culprit)];
-        let worth = |this: &&&Alert| {
-            let backers = offered
-                .iter()
-                .filter(|other| other.evidence.value.report == this.evidence.value.report)
-                .count();
-            (finding(&panel.charters().lineage, this), proven_at(&this.evidence.value.report), backers)
-        };
-        if let Some(best) = offered.iter().max_by_key(worth) {
-            (alert.evidence, alert.detail) =
-                (best.evidence.clone(), best.evidence.value.report.detail.clone());
-        }
-    }
+    let mut merged: Vec<_> =
+        offered.into_values().filter_map(|it| merge(&panel.charters().lineage, it)).collect();
+    merged.sort_by_key(|alert| Reverse((alert.accusation, alert.last_seen_ms)));
     Ok(merged)
+}
+
+/// One alert from several approvers' versions of it. It has the best evidence that any gave, so a liar cannot spoil
+/// that. Each reporter, count and date is signed by a reporter, or is given by two approvers.
+fn merge(lineage: &Lineage, mut offered: BTreeMap<ProcessId, Alert>) -> Option<Alert> {
+    let (charter, two, now_ms) = (lineage.newest(), Needed(2), countersign_net::now().unix_ms);
+    let sources: Vec<_> = offered.keys().map(|&id| charter.name(id).to_owned()).collect();
+    let mut reporters = two.common(offered.values().map(|alert| &alert.reporters[..]));
+    let own_word = offered.values().zip(&sources).filter(|(alert, name)| alert.reporters.contains(name));
+    reporters.extend(own_word.map(|(_, name)| name.clone()));
+    offered.values_mut().for_each(|alert| alert.reporters.clone_from(&reporters));
+
+    let offers: Vec<_> = offered.values().collect();
+    let sound: Vec<_> = offers.iter().filter_map(|&alert| Some((alert, finding(lineage, alert)?))).collect();
+    let worth = |(this, finding): &&(&Alert, Finding)| {
+        let report = &this.evidence.value.report;
+        (
+            *finding,
+            proven_at(report),
+            sound.iter().filter(|(it, _)| it.evidence.value.report == *report).count(),
+        )
+    };
+    let Some((best, _)) = sound.iter().max_by_key(worth) else {
+        // It is shown as false, against those who showed it.
+        let accusation = offers.first()?.kind.is_accusation();
+        return Some(Alert { accusation, reporters: sources, ..offers[0].clone() });
+    };
+    // A notice under a replaced key may be a new forgery, with any figures.
+    let signed = || sound.iter().filter(|(it, _)| is_signed_today(lineage, it)).map(|(it, _)| &it.evidence);
+    reporters.extend(signed().map(|notice| charter.name(notice.signer).to_owned()));
+    let most = |given: fn(&Alert) -> u64, noticed: fn(&Notice) -> u64| {
+        signed().map(|it| noticed(&it.value)).chain(two.worst(&offers, given).map(given)).max()
+    };
+    let first = two.worst(&offers, |it| Reverse(it.first_seen_ms)).map(|it| it.first_seen_ms);
+    let notice = &best.evidence.value;
+    Some(Alert {
+        kind: best.kind,
+        accusation: best.kind.is_accusation(),
+        culprit: best.culprit.clone(),
+        count: most(|it| it.count, |it| it.count).unwrap_or(notice.count),
+        first_seen_ms: signed()
+            .map(|it| it.value.first_seen_ms)
+            .chain(first)
+            .min()
+            .unwrap_or(notice.first_seen_ms)
+            .min(now_ms),
+        last_seen_ms: most(|it| it.last_seen_ms, |it| it.last_seen_ms)
+            .unwrap_or(notice.last_seen_ms)
+            .min(now_ms),
+        detail: notice.report.detail.clone(),
+        reporters: charter
+            .members
+            .iter()
+            .map(|it| it.name.clone())
+            .filter(|it| reporters.contains(it))
+            .collect(),
+        evidence: best.evidence.clone(),
+    })
 }
 
 pub fn run(args: Args) -> Result<()> {

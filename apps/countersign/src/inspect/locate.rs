@@ -2,6 +2,7 @@
 
 use std::ffi::OsString;
 use std::os::unix::ffi::OsStringExt;
+use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 use countersign_types::Bytes;
@@ -9,8 +10,10 @@ use countersign_types::keys::MAX_KEY_BYTES;
 use countersign_types::status::Location;
 use countersign_types::wire::control::{Answer, Question};
 
+use super::agreement::Needed;
 use super::{Access, Panel};
-use crate::output::{SpanText, plain, say, say_json};
+use crate::limits::{LOOK_EVERY, STRAGGLER_GRACE};
+use crate::output::{SpanText, note, plain, say, say_json};
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -45,17 +48,28 @@ pub fn run(args: Args) -> Result<()> {
     Ok(())
 }
 
-/// The answer that most approvers give. Among equals it is the newest.
-pub fn find(panel: &mut Panel, key: Bytes) -> Result<Location> {
-    let answers = panel.ask_all(Question::Locate(key))?;
-    let locations = answers.values().filter_map(|answer| match answer {
-        Answer::Location(location) => Some(location),
-        _ => None,
-    });
-    let support = |this: &&Location| {
-        let same =
-            locations.clone().filter(|other| (other.range, &other.voters) == (this.range, &this.voters));
-        (same.clone().count(), same.filter(|other| other.leader == this.leader).count(), this.version)
-    };
-    locations.clone().max_by_key(support).cloned().context("no approver gave a location")
+/// The answer that most approvers give. They can differ for a moment, so it asks again before it takes one's word.
+fn find(panel: &mut Panel, key: Bytes) -> Result<Location> {
+    let deadline = Instant::now() + STRAGGLER_GRACE;
+    loop {
+        let located = |(id, answer)| if let Answer::Location(it) = answer { Some((id, it)) } else { None };
+        let said: Vec<_> =
+            panel.ask_all(Question::Locate(key.clone()))?.into_iter().filter_map(located).collect();
+        if let Some(location) = Needed(2).commonest(said.iter().map(|(_, location)| location)) {
+            return Ok(location.clone());
+        }
+        if Instant::now() >= deadline {
+            let places: Vec<_> = said.iter().map(|(_, it)| (it.range, &it.voters)).collect();
+            let support =
+                |it: &Location| places.iter().filter(|place| **place == (it.range, &it.voters)).count();
+            let best = said.iter().max_by_key(|(_, it)| (support(it), it.version));
+            let (source, location) = best.context("no approver gave a location")?;
+            note(format_args!(
+                "no two approvers agree, so this is only {}'s word",
+                panel.charter().name(*source)
+            ));
+            return Ok(location.clone());
+        }
+        std::thread::sleep(LOOK_EVERY);
+    }
 }

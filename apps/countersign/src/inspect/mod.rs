@@ -2,6 +2,7 @@
 //! approver can hide anything.
 
 pub mod advice;
+mod agreement;
 pub mod alerts;
 pub mod audit;
 mod charters;

@@ -1,26 +1,28 @@
 //! One account of the cluster from the approvers' several, of which one may be a lie.
 //!
 //! Each figure is the second-worst of those given. It then lies between two honest approvers' figures, so a
-//! liar can neither hide trouble nor invent it. With fewer than three accounts it is the worst.
+//! liar can neither hide trouble nor invent it. Each name or text is one that two have given. With fewer than three
+//! accounts one is enough, and `status` warns of that.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Deref;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use countersign_types::block::QUORUM;
+use countersign_types::block::{Head, QUORUM};
 use countersign_types::starts::StartId;
 use countersign_types::status::{
     Failing, LISTEN_MS, MAX_RANGES_AT_RISK, NodeState, NodeStatus, ProcessStatus, RangeAtRisk, Status,
     count_failing,
 };
 use countersign_types::wire::control::{Answer, Question};
-use countersign_types::wire::routers::MAX_RANGES_NAMED;
-use countersign_types::{Charter, Height, Millis, ProcessId, RangeId, Role};
+use countersign_types::wire::routers::{MAX_RANGES_NAMED, Serving};
+use countersign_types::{Charter, Height, Millis, ProcessId, RangeId, Role, Span};
 use serde::Serialize;
 
 use super::Panel;
+use super::agreement::Needed;
 use crate::limits::*;
 use crate::output::SpanText;
 
@@ -53,6 +55,8 @@ pub struct ApproverView {
     pub fresh: bool,
     pub log_height: Height,
     pub under_replicated: u64,
+    /// Its reasons why work is blocked or held that no other approver gives.
+    pub alone_says: Vec<String>,
 }
 
 impl Overview {
@@ -79,7 +83,9 @@ impl Overview {
     pub fn ask_in_full(panel: &mut Panel) -> Result<Self> {
         let mut accounts = await_accounts(panel)?;
         let all: Vec<_> = accounts.values().collect();
-        let at_risk = second_worst(&all, |status| status.under_replicated).map_or(0, |s| s.under_replicated);
+        let at_risk = Needed::among(all.len())
+            .worst(&all, |it| it.under_replicated)
+            .map_or(0, |it| it.under_replicated);
         add_endangered(panel, at_risk, &mut accounts);
         Self::merge(panel.charter(), &accounts).context("no approver gave a status")
     }
@@ -100,24 +106,36 @@ impl Overview {
     }
 
     fn merge(charter: &Charter, accounts: &BTreeMap<ProcessId, Status>) -> Option<Self> {
-        // An approver that knows it is behind is left out, unless that would leave one to speak alone.
-        let enough_fresh = accounts.values().filter(|status| status.fresh).count() >= 2;
-        let used: Vec<&Status> = accounts.values().filter(|status| status.fresh || !enough_fresh).collect();
-        let high = |figure: fn(&Status) -> u64| second_worst(&used, figure).map(figure);
-        let low = |figure: fn(&Status) -> u64| second_worst(&used, |s| Reverse(figure(s))).map(figure);
+        // An approver that knows it is behind is left out, unless the rest could then not outvote a liar.
+        let fresh = accounts.values().filter(|status| status.fresh).count();
+        let all: Vec<&Status> = accounts.values().collect();
+        let used: Vec<&Status> = accounts.values().filter(|status| status.fresh || fresh < QUORUM).collect();
+        let needed = Needed::among(used.len());
+        let high = |figure: fn(&Status) -> u64| needed.worst(&used, figure).map(figure);
+        let low = |figure: fn(&Status) -> u64| needed.worst(&used, |s| Reverse(figure(s))).map(figure);
         let lines = |list: fn(&Status) -> &[String]| {
-            let all = used.iter().flat_map(|status| list(status).iter().take(MAX_LINES));
-            all.cloned().collect::<BTreeSet<_>>().into_iter().collect()
+            Needed(all.len().min(2)).common(all.iter().map(|it| first_lines(list(it))))
         };
+        let (blocked, merges_held) = (lines(|status| &status.blocked), lines(|status| &status.merges_held));
         let view = |(&id, status): (&ProcessId, &Status)| {
             let Status { fresh, log_height, under_replicated, .. } = *status;
-            ApproverView { name: charter.name(id).to_owned(), fresh, log_height, under_replicated }
+            let mut alone_says =
+                Needed(1).common([first_lines(&status.blocked), first_lines(&status.merges_held)]);
+            alone_says.retain(|it| !blocked.contains(it) && !merges_held.contains(it));
+            ApproverView {
+                name: charter.name(id).to_owned(),
+                fresh,
+                log_height,
+                under_replicated,
+                alone_says,
+            }
         };
-        let agreeing =
-            |status: &&&Status| used.iter().filter(|s| s.coordinator == status.coordinator).count();
-        let Status { log_height, head, .. } = *second_worst(&used, |status| Reverse(status.log_height))?;
+        let approvers = accounts.iter().map(view).collect();
+        let log_height = low(|status| status.log_height)?;
+        let heads = used.iter().map(|status| &status.head).filter(|head| head.height == log_height);
+        let head = needed.commonest(heads).copied().unwrap_or(Head { height: log_height, ..Head::default() });
         let age = |age: fn(&Status) -> Option<Millis>| {
-            second_worst(&used, |status| age(status).unwrap_or(Millis::MAX)).and_then(age)
+            needed.worst(&used, |status| age(status).unwrap_or(Millis::MAX)).and_then(age)
         };
         let (ranges, failing) = (high(|status| status.ranges)?, failing(charter, &used));
         let merged = Status {
@@ -142,18 +160,18 @@ impl Overview {
             head,
             charter: low(|status| status.charter.into())? as u32,
             rules: low(|status| status.rules.into())? as u32,
-            fresh: enough_fresh,
-            forked: accounts.values().any(|status| status.forked),
-            coordinator: used.iter().max_by_key(agreeing)?.coordinator.clone(),
-            blocked: lines(|status| &status.blocked),
-            merges_held: lines(|status| &status.merges_held),
+            fresh: fresh >= 2,
+            forked: needed.worst(&all, |status| status.forked)?.forked,
+            coordinator: needed.commonest(used.iter().flat_map(|status| &status.coordinator)).cloned(),
+            blocked,
+            merges_held,
             drift: lines(|status| &status.drift),
             at_risk: ranges_at_risk(&used),
             nodes: nodes(charter, &used),
             others: others(charter, &used),
         };
         let taken_at_ms = countersign_net::now().unix_ms;
-        Some(Self { merged, taken_at_ms, approvers: accounts.iter().map(view).collect() })
+        Some(Self { merged, taken_at_ms, approvers })
     }
 }
 
@@ -205,10 +223,8 @@ fn add_endangered(panel: &mut Panel, at_most: u64, accounts: &mut BTreeMap<Proce
     });
 }
 
-fn second_worst<'a, T, K: Ord>(accounts: &[&'a T], badness: impl Fn(&T) -> K) -> Option<&'a T> {
-    let mut sorted = accounts.to_vec();
-    sorted.sort_by_key(|account| Reverse(badness(account)));
-    sorted.get(usize::from(sorted.len() >= QUORUM)).copied()
+fn first_lines(lines: &[String]) -> &[String] {
+    &lines[..lines.len().min(MAX_LINES)]
 }
 
 /// Gathers what the approvers say under each key, counting each approver once.
@@ -226,6 +242,7 @@ fn by_key<'a, T, K: Ord>(
 }
 
 fn nodes(charter: &Charter, accounts: &[&Status]) -> Vec<NodeStatus> {
+    let needed = Needed::among(accounts.len());
     let said = by_key(accounts, |status| &status.nodes, |node| node.name.as_str());
     let gravity = |node: &NodeStatus| match node.state {
         NodeState::Live => 0,
@@ -235,78 +252,80 @@ fn nodes(charter: &Charter, accounts: &[&Status]) -> Vec<NodeStatus> {
     };
     let merge = |(_, member): (_, &countersign_types::Member)| {
         let said = said.get(member.name.as_str())?;
+        let age = |node: &NodeStatus| node.age_ms.unwrap_or(Millis::MAX);
+        let heartbeat = needed.worst(said, |node| (Reverse(node.leaders), age(node)))?;
         Some(NodeStatus {
+            name: member.name.clone(),
             rack: member.rack.clone(),
-            state: second_worst(said, gravity)?.state,
-            copies: second_worst(said, |node| node.copies)?.copies,
-            silent_ms: second_worst(said, |node| node.silent_ms)?.silent_ms,
-            log_height: second_worst(said, |node| Reverse(node.log_height))?.log_height,
-            slow: second_worst(said, |node| node.slow)?.slow,
-            version: commonest(said.iter().map(|node| &node.version)),
-            unreachable_from: {
-                let names = &second_worst(said, |node| node.unreachable_from.len())?.unreachable_from;
-                let members = charter.serving().map(|(_, member)| &member.name);
-                members.filter(|name| names.contains(name)).cloned().collect()
-            },
-            ..second_worst(said, |node| (Reverse(node.leaders), node.age_ms.unwrap_or(Millis::MAX)))?.clone()
+            state: needed.worst(said, gravity)?.state,
+            copies: needed.worst(said, |node| node.copies)?.copies,
+            leaders: heartbeat.leaders,
+            silent_ms: needed.worst(said, |node| node.silent_ms)?.silent_ms,
+            log_height: needed.worst(said, |node| Reverse(node.log_height))?.log_height,
+            version: needed.commonest(said.iter().flat_map(|node| &node.version)).cloned(),
+            slow: needed.worst(said, |node| node.slow)?.slow,
+            unreachable_from: needed.common(
+                said.iter()
+                    .map(|it| &it.unreachable_from[..it.unreachable_from.len().min(charter.members.len())]),
+            ),
+            age_ms: needed.worst(said, age)?.age_ms,
+            stats: needed.corroborate(&heartbeat.stats, &Vec::from_iter(said.iter().map(|node| &node.stats))),
         })
     };
     charter.serving().filter(|(_, member)| member.role == Role::Node).filter_map(merge).collect()
 }
 
 fn others(charter: &Charter, accounts: &[&Status]) -> Vec<ProcessStatus> {
+    let needed = Needed::among(accounts.len());
     let said = by_key(accounts, |status| &status.others, |process| process.name.as_str());
     let merge = |(_, member): (_, &countersign_types::Member)| {
         let said = said.get(member.name.as_str())?;
-        let urgency = |process: &ProcessStatus| {
-            let serving = process.serving.as_ref()?;
-            Some((serving.reload_failures.len(), serving.certificate_expires_unix_ms.map(Reverse)))
-        };
+        let ports: Vec<_> = said.iter().flat_map(|process| &process.serving).collect();
+        let urgency =
+            |port: &Serving| (port.reload_failures.len(), port.certificate_expires_unix_ms.map(Reverse));
         Some(ProcessStatus {
+            name: member.name.clone(),
             role: member.role,
-            version: commonest(said.iter().map(|process| &process.version)),
-            serving: second_worst(said, urgency)?.serving.clone(),
-            ..second_worst(said, |process| Reverse((process.live, process.log_height)))?.clone()
+            live: needed.worst(said, |process| !process.live)?.live,
+            age_ms: needed.worst(said, |process| process.age_ms.unwrap_or(Millis::MAX))?.age_ms,
+            log_height: needed.worst(said, |process| Reverse(process.log_height))?.log_height,
+            version: needed.commonest(said.iter().flat_map(|process| &process.version)).cloned(),
+            serving: needed.worst(&ports, urgency).map(|port| needed.corroborate(port, &ports)),
         })
     };
     charter.serving().filter_map(merge).collect()
 }
 
-fn commonest<'a, T: Clone + Eq + 'a>(said: impl Iterator<Item = &'a Option<T>> + Clone) -> Option<T> {
-    let known = said.flatten();
-    known.clone().max_by_key(|value| known.clone().filter(|other| other == value).count()).cloned()
-}
-
-/// As with ranges at risk, an entry needs a second approver's word.
 fn failing(charter: &Charter, accounts: &[&Status]) -> Vec<Failing> {
-    let place = usize::from(accounts.len() >= QUORUM);
+    let needed = Needed::among(accounts.len());
     let said = by_key(accounts, |status| &status.failing, |entry| (entry.cause, &entry.node, &entry.router));
-    let merge = |mut said: Vec<&Failing>| {
-        said.sort_by_key(|entry| Reverse(entry.count));
-        let entry = *said.get(place)?;
-        let ranges = entry.ranges.iter().copied().take(MAX_RANGES_NAMED).collect();
+    let merge = |said: Vec<&Failing>| {
+        let entry = needed.worst(&said, |entry| entry.count)?;
+        let mut ranges =
+            needed.common(said.iter().map(|it| &it.ranges[..it.ranges.len().min(MAX_RANGES_NAMED)]));
+        ranges.truncate(MAX_RANGES_NAMED);
+        let (for_ms, age_ms) =
+            (needed.worst(&said, |it| it.for_ms)?.for_ms, needed.worst(&said, |it| it.age_ms)?.age_ms);
         let names_members =
             entry.node.iter().chain([&entry.router]).all(|name| charter.by_name(name).is_some());
-        names_members.then(|| Failing { ranges, ..entry.clone() })
+        names_members.then(|| Failing { ranges, for_ms, age_ms, ..entry.clone() })
     };
     said.into_values().filter_map(merge).collect()
 }
 
+/// To leave a range out is to call it healthy, so the second-worst account is the second that names it.
 fn ranges_at_risk(accounts: &[&Status]) -> Vec<RangeAtRisk<SpanText>> {
-    // To leave a range out is to call it healthy, so the second-worst account is the second that names it.
-    let place = usize::from(accounts.len() >= QUORUM);
+    let needed = Needed::among(accounts.len());
     let said = by_key(accounts, |status| &status.at_risk, |range| range.range);
-    let merge = |mut said: Vec<&RangeAtRisk>| {
-        said.sort_by_key(|range| (range.has_majority, range.healthy.len()));
-        let said = said.get(place)?;
-        Some(RangeAtRisk {
-            range: said.range,
-            span: (&said.span).into(),
-            has_majority: said.has_majority,
-            healthy: said.healthy.clone(),
-            unhealthy: said.unhealthy.clone(),
-            behind: said.behind.clone(),
-        })
+    let merge = |said: Vec<&RangeAtRisk>| {
+        let RangeAtRisk { range, has_majority, .. } = *needed.worst(&said, |range| !range.has_majority)?;
+        let names =
+            |list: fn(&RangeAtRisk) -> &[String]| needed.common(said.iter().map(|it| first_lines(list(it))));
+        let (mut healthy, unhealthy) = (names(|it| &it.healthy), names(|it| &it.unhealthy));
+        healthy.retain(|name| !unhealthy.contains(name));
+        let behind = names(|it| &it.behind).into_iter().filter(|name| healthy.contains(name)).collect();
+        let span = needed.commonest(said.iter().map(|it| &it.span)).unwrap_or(&Span::default()).into();
+        Some(RangeAtRisk { range, span, has_majority, healthy, unhealthy, behind })
     };
     let mut ranges: Vec<_> = said.into_values().filter_map(merge).collect();
     ranges.sort_by_key(|range| (range.has_majority, range.healthy.len()));
@@ -315,7 +334,7 @@ fn ranges_at_risk(accounts: &[&Status]) -> Vec<RangeAtRisk<SpanText>> {
 
 #[cfg(test)]
 mod tests {
-    use countersign_types::Member;
+    use countersign_types::{Hash, Member};
 
     use super::*;
 
@@ -345,11 +364,15 @@ mod tests {
         }
     }
 
-    fn shows_trouble(accounts: impl Iterator<Item = Status>) -> [bool; 3] {
+    fn merged(accounts: impl Iterator<Item = Status>) -> Overview {
         let node = Member { rack: "r1".into(), ..Member::new("n1".into(), Role::Node, Default::default()) };
         let (members, limits) = (vec![node], Default::default());
         let charter = Charter::new(Vec::new(), 1, members, limits);
-        let merged = Overview::merge(&charter, &(1..).map(ProcessId).zip(accounts).collect()).unwrap();
+        Overview::merge(&charter, &(1..).map(ProcessId).zip(accounts).collect()).unwrap()
+    }
+
+    fn shows_trouble(accounts: impl Iterator<Item = Status>) -> [bool; 3] {
+        let merged = merged(accounts);
         [merged.under_replicated > 0, !merged.at_risk.is_empty(), merged.nodes[0].state == NodeState::Dead]
     }
 
@@ -361,6 +384,39 @@ mod tests {
                 assert_eq!(shows_trouble((0..count).map(|each| account(each == liar))), [count == 2; 3]);
             }
         }
+    }
+
+    #[test]
+    fn a_liar_whose_figures_lie_between_the_others_cannot_slip_anything_in_beside_them() {
+        let timed = |figure: u32, is_liar: bool| {
+            let mut status = account(true);
+            let word = || "invented".to_owned();
+            status.head = Head { height: figure.into(), hash: Hash::of("head", &figure) };
+            status.log_height = figure.into();
+            for (node, range) in status.nodes.iter_mut().zip(&mut status.at_risk) {
+                (node.leaders, node.stats.reads) = (figure, figure.into());
+                range.healthy = vec!["n1".to_owned(); figure as usize];
+                if is_liar {
+                    (node.stats.reads, node.stats.unproved, node.version) =
+                        (999_999, Some((999_999, 1)), Some(word()));
+                    (range.unhealthy, range.behind, range.span.start) =
+                        (vec![word()], vec![word()], word().into());
+                    status.head.hash = Hash([0x99; 32]);
+                }
+            }
+            status
+        };
+        let shown = serde_json::to_string(
+            &merged([timed(1, false), timed(2, true), timed(3, false)].into_iter()).merged,
+        )
+        .unwrap();
+        assert!(!shown.contains("invented") && !shown.contains("999999"), "{shown}");
+    }
+
+    #[test]
+    fn a_liar_is_outvoted_although_it_has_left_only_one_other_fresh() {
+        let stale = Status { fresh: false, ..account(false) };
+        assert_eq!(shows_trouble([account(true), account(false), stale].into_iter()), [false; 3]);
     }
 
     #[test]

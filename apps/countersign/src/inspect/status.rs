@@ -121,6 +121,11 @@ fn show(overview: &Overview) {
     for (label, text) in warnings.chain(blocked).chain(overview.drift.iter().map(|text| ("drift", text))) {
         say(format_args!("{label:<12} {}", plain(text)));
     }
+    for approver in &overview.approvers {
+        for text in &approver.alone_says {
+            say(format_args!("unconfirmed  only {} says: {}", approver.name, plain(text)));
+        }
+    }
 
     say("");
     let nodes = overview.nodes.iter().map(|node| {

@@ -303,7 +303,13 @@ mod tests {
         };
         let (nodes, others) = (vec![node], vec![router("router1"), router("router2")]);
         let rules = RulesVersion::NEWEST.0;
-        let approver = ApproverView { name: "a".into(), fresh: true, log_height: 0, under_replicated: 0 };
+        let approver = ApproverView {
+            name: "a".into(),
+            fresh: true,
+            log_height: 0,
+            under_replicated: 0,
+            alone_says: Vec::new(),
+        };
         Overview {
             merged: Status { fresh: true, rules, ranges: 1, nodes, others, ..Status::default() },
             taken_at_ms: NOW_MS,

@@ -16,11 +16,13 @@ use countersign_types::block::{
     Certificate, CertifiedBlock, CertifiedHeader, Checkpoint, Head, Phase, Succession, Vote,
 };
 use countersign_types::charter::Endorsed;
+use countersign_types::report::{Alert, Kind, Notice, Report};
 use countersign_types::revision::Revision;
+use countersign_types::status::Status;
 use countersign_types::wire::chain::{ChainMessage, CheckpointPart};
 use countersign_types::wire::control::{Answer, ControlMessage, Question};
 use countersign_types::{Bytes, Charter, Identity, Machine, Message, Now, Outbox, Peer, RulesVersion};
-use serde_json::Value;
+use serde_json::{Value, json};
 
 /// What the stand-in for `a1` tells every command.
 #[derive(Clone, Default)]
@@ -33,6 +35,8 @@ struct Story {
     checkpoint: Option<Bytes>,
     /// Before each block, and each part of a checkpoint.
     delay: Duration,
+    alerts: Vec<Alert>,
+    status: Option<Status>,
 }
 
 struct Teller {
@@ -43,11 +47,16 @@ struct Teller {
 
 impl Machine for Teller {
     fn handle_message(&mut self, _: Now, from: Peer, message: Message, out: &mut Outbox) {
-        let Story { charters, head, checkpoints, blocks, checkpoint, delay } = self.story.clone();
+        let Story { charters, head, checkpoints, blocks, checkpoint, delay, alerts, status } =
+            self.story.clone();
         let answer = |id, answer| Message::from(ControlMessage::Answer { id, answer: Box::new(answer) });
         let slow = match message {
             Message::Control(ControlMessage::Query { id, question }) => match question {
                 Question::Charters { .. } => return out.send(from, answer(id, Answer::Charters(charters))),
+                Question::Alerts => return out.send(from, answer(id, Answer::Alerts(alerts))),
+                Question::Status if let Some(status) = status => {
+                    return out.send(from, answer(id, Answer::Status(status.into())));
+                }
                 Question::Checkpoints => {
                     return out.send(from, answer(id, Answer::Checkpoints { held: checkpoints, head }));
                 }
@@ -234,4 +243,62 @@ fn a_slow_approver_holds_up_no_command_and_is_named() {
         "{audit:?}"
     );
     assert_named(&cluster, "slow-source");
+}
+
+#[test]
+fn an_alert_names_only_reporters_who_signed_or_whom_two_approvers_name() {
+    let mut cluster = small();
+    let replaced = rotate(&mut cluster, "a2");
+    cluster.kill(&["a1"]);
+    let Credentials { identity, charters } = credentials(&cluster, "a1");
+    let invent = |signer: &Identity, culprit: &str| {
+        let accused = charters.lineage.newest().by_name(culprit).unwrap();
+        let report = Report::observed(Kind::IllegalCommand, accused, None, String::new());
+        Alert {
+            kind: report.kind,
+            accusation: true,
+            culprit: Some(culprit.into()),
+            count: 1_000,
+            first_seen_ms: 0,
+            last_seen_ms: u64::MAX,
+            detail: String::new(),
+            reporters: ["a2", "a3", "a4"].map(String::from).into(),
+            evidence: signer.sign(Notice { report, count: 1, first_seen_ms: 5, last_seen_ms: 7 }),
+        }
+    };
+    // To say a thing twice is not to be two approvers.
+    let alerts = vec![invent(&identity, "c2"), invent(&identity, "c2"), invent(&replaced, "c1")];
+    let _liar = Liar::start(&cluster, Story { alerts, ..Story::default() });
+
+    let shown: Vec<Value> = cluster.ask(&["alerts"]).unwrap();
+    let against = |name: &str| {
+        shown.iter().find(|it| it["kind"] == "illegal-command" && it["culprit"] == name).unwrap()
+    };
+    let fields = ["reporters", "witness", "evidence", "count", "first_seen_ms", "last_seen_ms"];
+    assert_eq!(json!(fields.map(|it| &against("c2")[it])), json!([["a1"], "a1", "attested", 1, 5, 7]));
+    assert_eq!(json!(fields.map(|it| &against("c1")[it])[..3]), json!([["a1"], "a1", null]));
+}
+
+#[test]
+fn status_shows_one_approvers_word_only_under_its_name() {
+    let cluster = small();
+    let mut status = eventually("an approver gives its status", || {
+        match panel(&cluster).ask_all(Question::Status).unwrap().into_values().next() {
+            Some(Answer::Status(status)) => Ok(*status),
+            other => Err(format!("{other:?}")),
+        }
+    });
+    cluster.kill(&["a1"]);
+    let invented = vec!["invented".to_owned()];
+    (status.blocked, status.merges_held, status.drift) = (invented.clone(), invented, vec!["n1".into()]);
+    status.forked = true;
+    let _liar = Liar::start(&cluster, Story { status: Some(status), ..Story::default() });
+
+    let shown: Value = cluster.ask(&["status"]).unwrap();
+    let fields = ["blocked", "merges_held", "drift", "forked"].map(|it| &shown[it]);
+    assert_eq!(json!(fields), json!([[], [], [], false]));
+    assert_eq!(
+        json!([&shown["approvers"][0]["name"], &shown["approvers"][0]["alone_says"]]),
+        json!(["a1", ["invented"]])
+    );
 }

@@ -1,9 +1,10 @@
 //! The verbs that the tests are written in.
 
+use std::cmp::Reverse;
 use std::sync::Arc;
 
 use countersign_approver::Approver;
-use countersign_chain::{Auditor, Finding, Ledger, check_notice, merge_alerts};
+use countersign_chain::{Auditor, Finding, Ledger, check_notice};
 use countersign_rules::{Batch, Command, Entry};
 use countersign_types::block::{Block, Certificate, CertifiedBlock, CertifiedHeader, Phase, Vote};
 use countersign_types::report::{Alert, Kind};
@@ -77,7 +78,10 @@ impl Cluster {
     pub fn alerts(&self) -> Vec<Alert> {
         let seats =
             (0..self.approvers.len()).filter(|&seat| self.processes.contains_key(&self.approvers[seat]));
-        merge_alerts(seats.flat_map(|seat| self.approver(seat).alerts()))
+        let mut alerts: Vec<_> = seats.flat_map(|seat| self.approver(seat).alerts()).collect();
+        alerts.sort_by_key(|alert| (alert.kind, alert.culprit.clone(), Reverse(alert.count)));
+        alerts.dedup_by_key(|alert| (alert.kind, alert.culprit.clone()));
+        alerts
     }
 
     fn summary(&self) -> Vec<String> {
