@@ -342,7 +342,7 @@ impl<C: Change> Raft<C> {
             if env.now() >= due {
                 self.campaign(true, env, out);
             }
-        } else if self.state.data == Data::Partial && self.recovery.is_done() {
+        } else if self.state.data != Data::Whole && self.recovery.is_done() {
             self.rebuild_without_leader(env, out);
         }
     }
@@ -628,7 +628,7 @@ impl<C: Change> Raft<C> {
             Fit::Through(index) => {
                 self.recovery.check_caught_up(&mut self.state, out);
                 self.acknowledge(from, index, out);
-                if self.state.keeps_only_log {
+                if self.state.data == Data::OnlyLog {
                     self.state.request_image(from, out);
                 }
             }
@@ -782,12 +782,8 @@ impl<C: Change> Raft<C> {
     /// Goes on from the image that it has begun, but without its rows. The copy votes and takes entries, and applies
     /// none. That lets a range whose only holders differ commit their dispute, after which they can agree on an image.
     pub fn keep_only_log(&mut self, out: &mut Vec<Output>) {
-        self.state.keeps_only_log = true;
+        self.state.data = Data::OnlyLog;
         self.state.request_save(out);
-    }
-
-    pub fn keeps_only_log(&self) -> bool {
-        self.state.keeps_only_log
     }
 
     pub fn finish_image(&mut self, out: &mut Vec<Output>) {

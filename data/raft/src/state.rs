@@ -16,6 +16,8 @@ pub enum Data {
     /// The copy keeps its log and its promises, but needs an image before it can apply or serve.
     Partial,
     Whole,
+    /// As `Partial`, but it takes entries meanwhile. See [`crate::Raft::keep_only_log`].
+    OnlyLog,
 }
 
 /// What the write-ahead log has yet to be told.
@@ -69,8 +71,6 @@ pub(crate) struct State<C> {
     pub data: Data,
     /// It has asked for an image, and takes no entries meanwhile.
     pub awaits_image: bool,
-    /// It has no data and takes entries all the same. See [`crate::Raft::keep_only_log`].
-    pub keeps_only_log: bool,
     /// It has asked to be saved. It takes no entries meanwhile, since a replay could not follow them.
     pub awaits_save: bool,
     /// The last index handed to the write-ahead log.
@@ -90,7 +90,6 @@ impl<C: Change> State<C> {
             members: Members::new(shape),
             data,
             awaits_image: false,
-            keeps_only_log: false,
             awaits_save: false,
             written: commit.index,
             must_write: false,
@@ -119,12 +118,12 @@ impl<C: Change> State<C> {
     }
 
     pub fn has_log(&self) -> bool {
-        self.data == Data::Whole || self.keeps_only_log
+        matches!(self.data, Data::Whole | Data::OnlyLog)
     }
 
     /// Whether its log stands still until an image comes.
     pub fn is_stuck(&self) -> bool {
-        self.awaits_image && !self.keeps_only_log
+        self.awaits_image && self.data != Data::OnlyLog
     }
 
     pub fn other_voters(&self) -> impl Iterator<Item = Seat> {
@@ -251,7 +250,6 @@ impl<C: Change> State<C> {
         }
         self.members.install(at.index, shape);
         (self.commit, self.data, self.written) = (at, Data::Partial, self.written.max(at.index));
-        self.keeps_only_log = false;
     }
 
     /// `through` is the last index that may be written yet.

@@ -56,6 +56,8 @@ pub enum Offer {
     /// It has data, but cannot reach the index without an image of its own.
     Behind,
     NoData,
+    /// It has none, because the holders differed.
+    OnlyLog,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -46,7 +46,9 @@ pub fn choose(asker: Asker, words: &[Word]) -> Option<Manifest> {
     let has_nothing_better = |word: &Word| match word.offer {
         Offer::Manifest(_) => true,
         _ if !word.is_awaited => true,
-        Offer::NoData | Offer::Behind if is_seconded => true,
+        Offer::NoData | Offer::Behind | Offer::OnlyLog if is_seconded => true,
+        // The asker may be the sound one of the two that differ.
+        Offer::OnlyLog => !asker.has_data,
         Offer::NoData => !asker.has_data || asker.may_have_lost_entries,
         Offer::Behind => asker.may_have_lost_entries,
         Offer::Waiting | Offer::Hashing | Offer::Refused => false,
@@ -79,6 +81,14 @@ mod tests {
             is_sound(own, &offers.map(|offer| Word { offer, is_awaited: true }), offers.into_iter())
         };
         assert_eq!([verdict(7), verdict(6)], [Some(false), None]);
+    }
+
+    #[test]
+    fn a_holder_keeps_its_data_beside_a_voter_that_has_seen_the_holders_differ() {
+        let other = Offer::Manifest(Manifest { at: 1, hash: Hash::default(), is_checked: true });
+        let words = [other, Offer::OnlyLog].map(|offer| Word { offer, is_awaited: true });
+        let takes = |has_data| choose(Asker { has_data, may_have_lost_entries: true }, &words).is_some();
+        assert_eq!([true, false].map(takes), [false, true]);
     }
 
     #[test]

@@ -137,8 +137,8 @@ impl Round {
 
     pub fn choose(&self, copy: &State, env: &Env) -> Option<Manifest> {
         let has_lost = match copy.raft.data() {
-            Data::Partial if !copy.raft.keeps_only_log() => true,
-            Data::Whole | Data::Partial => !copy.raft.has_recovered(),
+            Data::Partial => true,
+            Data::Whole | Data::OnlyLog => !copy.raft.has_recovered(),
             // A leader can have a copy skip a split, but the child has then acknowledged nothing.
             Data::Absent => !env.local.skipped.iter().any(|span| span.overlaps(&copy.shape().span)),
         };
@@ -157,7 +157,7 @@ impl Round {
     /// One of the manifests that differ in a range that cannot commit, if this voter's log could go on from there.
     pub fn contested(&self, copy: &State, env: &Env) -> Option<Manifest> {
         let (words, raft) = (self.words(copy, env), &copy.raft);
-        let has_log = copy.is_whole() || raft.keeps_only_log();
+        let has_log = matches!(raft.data(), Data::Whole | Data::OnlyLog);
         let is_needed = self.is_own_choice && !self.is_check && voters(copy, env).contains(&raft.me());
         let manifest =
             agreement::manifests(&words).next().filter(|_| is_needed && agreement::differ(&words))?;

@@ -46,8 +46,10 @@ impl World<'_> {
                     if matches!(note.body, Body::Image(ImageNote::Differ)) {
                         self.note_difference(from, note.range);
                     }
-                    if let Body::Image(ImageNote::Offer { offer: Offer::Behind | Offer::NoData, .. }) =
-                        note.body
+                    if let Body::Image(ImageNote::Offer {
+                        offer: Offer::Behind | Offer::NoData | Offer::OnlyLog,
+                        ..
+                    }) = note.body
                     {
                         self.note_no_image(from, to, note.range);
                     }

@@ -45,6 +45,7 @@ impl Images {
             (offer @ (Offer::Hashing | Offer::Manifest(_)), _) => offer,
             _ if matches!(self.stage, Stage::Pulling(..)) => Offer::Refused,
             (_, Data::Partial) => Offer::NoData,
+            (_, Data::OnlyLog) => Offer::OnlyLog,
             // Until it asks for an image itself, a split on its own node may be about to give it its data.
             (_, Data::Absent) if is_stuck => Offer::NoData,
             (_, Data::Absent) => Offer::Refused,

@@ -34,6 +34,8 @@ pub struct Images {
     /// Rounds in a row that have come to nothing, and when the next may begin.
     failures: u32,
     rests_until: Millis,
+    /// The index at which the holders last differed with no leader's choice, and since when they have.
+    contested: (Index, Millis),
 }
 
 #[derive(Default)]
@@ -254,6 +256,9 @@ impl Images {
             Stage::Pulling(round, receiver) if round.hold.nonce == nonce && offer == Offer::Refused => {
                 receiver.sources.retain(|seat| *seat != from)
             }
+            Stage::Pulling(round, _) if round.hold.nonce == nonce => {
+                round.note_offer(from, commit, offer, turn.env)
+            }
             Stage::Replaying(round, ..) if round.hold.nonce == nonce => {
                 let is_newest = copy.raft.following(turn.env).is_none_or(|leader| leader == from);
                 // Nothing else keeps entries for a learner that falls behind again.
@@ -301,9 +306,14 @@ impl Images {
         if round.is_unopposed(copy, env) {
             copy.consistent_at = copy.consistent_at.max(at);
         }
-        let Some(manifest) = manifest.or_else(|| round.contested(copy, env)) else {
-            return self.fail(copy, turn);
-        };
+        // A range that has only lost its leader for a moment needs no copy without data to commit.
+        let contested = round.contested(copy, env).filter(|manifest| {
+            if self.contested.0 != manifest.at {
+                self.contested = (manifest.at, env.now());
+            }
+            env.now() - self.contested.1 >= env.learner_patience_ms()
+        });
+        let Some(manifest) = manifest.or(contested) else { return self.fail(copy, turn) };
         // The leader has the most else to do.
         let mut sources = Vec::from_iter(round.holders(manifest.hash));
         sources.sort_by_key(|seat| Some(*seat) != leader);
@@ -334,11 +344,13 @@ impl Images {
         }
         if let Some(summary) = piece.summary.take() {
             // What let it take one source's image may have changed since it chose.
-            let is_chosen = round.choose(copy, turn.env).is_some_and(|it| it.hash == receiver.manifest.hash);
+            let chosen = round.choose(copy, turn.env).filter(|it| it.hash == receiver.manifest.hash);
+            let is_chosen = chosen.map(|chosen| receiver.manifest = chosen).is_some();
             // One of two that differ cannot overrule what this copy has committed.
             let (at, commit) = (summary.applied, copy.raft.commit());
-            let is_contested =
-                round.contested(copy, turn.env).is_some() && (at == commit || at.index > commit.index);
+            let is_contested = self.contested.0 == at.index
+                && round.contested(copy, turn.env).is_some()
+                && (at == commit || at.index > commit.index);
             if !is_genuine
                 || is_blocked
                 || !(is_chosen || is_contested)
