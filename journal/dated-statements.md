@@ -49,4 +49,4 @@ leave an honest leader stuck, since a leader that has once given up asks for not
 
 Approvers see that a range stays short, but not who leads it or who withholds consent. The other voter does, so it reports. The two may accuse each other, and operators then go by the number of ranges and reporters.
 
-**Left open.** A leader that gives back each order at once still adds a batch and two receipts for each, until operators act on the alert.
+A leader that gave back each order at once still added a batch and two receipts for each, so we [came back to the first idea](stray-messages.md#a-repair-that-is-given-back).

@@ -50,5 +50,5 @@ time of each member's last new key, and the command takes the second latest of t
 
 ## Left open
 
-A copy checks a membership entry by the charters alone, so that all copies agree. Old approvers' keys with a majority's old node keys can therefore still forge one.
+Old keys could still forge a membership entry, until [a later change](stray-messages.md#membership-under-replaced-keys).
 An epoch takes effect on operators' signatures, so one that was signed and never submitted stays usable. A charter file that 0.3.0 gave a refused amendment is not mended by `--fetch`; copy a good one over it.

@@ -85,4 +85,4 @@ The last is weak: only one or two such moves were legal.
 ## Not tried
 
 Floods, replays of nodes' statements, a starting node or approver, epochs, `health`, the console, and any cluster that is large or under load.
-The program is not in the repository, because it fails while the wins above stand. Each row can become a drill.
+The program is not in the repository. Its wins on `7d10e52` have since [become tests, and been fixed](stray-messages.md).

@@ -70,7 +70,7 @@ pub enum Kind {
     CopiesDisputed,
     /// A range's leader blames a move's destination that another copy finds in order.
     StallDisputed,
-    /// An approver proposed a block on a parent that is not a recent head. It was paused, cut off or lying.
+    /// An approver sent a proposal, a vote or a share of a draw that was not due. It was paused, cut off or lying.
     LateProposal,
     /// A process names another block than the log's at some height, and does not show a certificate for it.
     RivalHead,
@@ -92,7 +92,7 @@ pub enum Kind {
     LeaderDoubted,
     /// A process used a key that has been replaced, or showed a proof that rests on such keys.
     ReplacedKey,
-    /// A source of the map or the log was so slow that it was given up for another.
+    /// A source of the map or the log was so slow that it was given up for another, or answered unasked.
     SlowSource,
     /// Statements or testimony came again, or too late to count. They were replayed, or long held up.
     LateStatement,

@@ -240,8 +240,8 @@ fn text(kind: Kind) -> Text {
             next: "Nothing, if {who} was paused or cut off just then. Otherwise treat its key as stolen.",
         },
         Kind::LateProposal => Text {
-            summary: "{who} proposed a block that does not follow any of the log's recent blocks.",
-            effect: "Refused: it got no vote.",
+            summary: "{who} sent a proposal, a vote or a share of a draw that was not due.",
+            effect: "Refused: it did not count.",
             data: UNTOUCHED,
             next: "Nothing, if {who} was paused or cut off just then. Otherwise treat its key as stolen.",
         },
@@ -252,7 +252,7 @@ fn text(kind: Kind) -> Text {
             next: "Restart {who} with its new key, or stop it if it is retired. If the reports go on, someone else holds the old key.",
         },
         Kind::SlowSource => Text {
-            summary: "{who} was slow to give the map or the log.",
+            summary: "{who} was slow to give the map or the log, or sent a map unasked.",
             effect: "Another source was asked instead, a second or two later.",
             data: UNTOUCHED,
             next: "Check the load, disk and network of {who}. If they are in order, treat its key as stolen.",
