@@ -51,3 +51,15 @@ the copy takes an image, which is checked against the map. So a copy that lags a
 
 Refusing a node's old consent to an order that is still open would stop a range for good: its leader may hold that entry uncommitted, with the third voter dead. That exception stays. So does one for the hour after an epoch,
 in which ranges end the void branch's orders.
+
+## The drills against 0.3.0
+
+The link protocol has changed, so the four drills were copied into the source of `4db98ad` and built there. They lost only what that lacks: dated statements, and two kinds of alert, for which they
+awaited `uncertified-chain` and `replay` instead. Each ran once, under its own load, against that release's `dev` with 128 MiB nodes. None of their acts was reported as awaited.
+
+| Drill | On 0.3.0 | Now |
+|---|---|---|
+| `replaced-keys` | A router took the unlogged amendment and the false map, and the fork halted the log. The old key opened no link | Passes |
+| `slow-source` | The router had no map when the drill gave up, after 15 s | Passes |
+| `replay-statements` | Both replays were logged | Passes |
+| `fickle-node` | 1,159 entries in 15 s | Passes |
