@@ -9,13 +9,14 @@ use countersign_types::RangeId;
 use countersign_types::wire::health::{MAX_COPIES_LISTED, NodeStats};
 
 use crate::env::Env;
+use crate::limits::FETCHED_ENTRIES;
 use crate::replica::copy::Replica;
 
 /// One heartbeat's look at all copies.
 #[derive(Default)]
 pub struct Survey {
-    /// What each copy had committed. One that was not ready, or was pulling, has none.
-    commits: HashMap<RangeId, Index, foldhash::fast::FixedState>,
+    /// What each copy had committed and applied, unless it was not ready or was pulling.
+    marks: HashMap<RangeId, (Index, Index), foldhash::fast::FixedState>,
 }
 
 impl Survey {
@@ -31,12 +32,15 @@ impl Survey {
         if !replica.state.shape().has_voter(env.me) {
             return;
         }
-        let due = last.commits.get(&range).copied().unwrap_or(raft.commit().index);
+        let mark @ (commit, applied) = (raft.commit().index, replica.state.applied());
+        let (due, applied_before) = last.marks.get(&range).copied().unwrap_or(mark);
         if raft.is_ready() && !replica.is_pulling() {
-            self.commits.insert(range, raft.commit().index);
+            self.marks.insert(range, mark);
         }
-        // A copy acknowledges entries before it works them out, but can answer for no later one until it has.
-        let is_slow = replica.state.applied() < due;
+        // A copy acknowledges entries before it works them out, but can answer for no later one until it has. So it is
+        // also behind if it has more left than it has done since the last heartbeat, as after a pause.
+        let done = applied.saturating_sub(applied_before).max(FETCHED_ENTRIES as Index);
+        let is_slow = applied < due || applied + done < commit;
         if raft.serves() {
             let voters = replica.state.latest().voters.iter().map(|seat| seat.node);
             voters

@@ -135,6 +135,11 @@ impl<C: Change> Raft<C> {
         self.state.commit
     }
 
+    /// How far others may take its log for committed.
+    pub fn known_commit(&self) -> Index {
+        self.state.commit.index.max(self.state.heard_commit.min(self.state.log.last().index))
+    }
+
     /// An index through which every voter has held the log. Nothing but what is kept for them depends on it.
     pub fn held_by_all(&self) -> Index {
         self.state.held.0

@@ -67,6 +67,8 @@ pub(crate) struct State<C> {
     pub log: Log,
     pub commit: Position,
     pub held: Held,
+    /// How far a copy that keeps only its log knows that to be committed. Its own commit waits for an image.
+    pub heard_commit: Index,
     pub members: Members<C>,
     pub data: Data,
     /// It has asked for an image, and takes no entries meanwhile.
@@ -87,6 +89,7 @@ impl<C: Change> State<C> {
             log: Log::after(commit),
             commit,
             held: Held(0),
+            heard_commit: 0,
             members: Members::new(shape),
             data,
             awaits_image: false,
@@ -236,6 +239,9 @@ impl<C: Change> State<C> {
         self.log.close();
         self.commit_through(slice.commit.min(index));
         self.held.raise(slice.held.min(index));
+        if self.data == Data::OnlyLog {
+            self.heard_commit = self.heard_commit.max(slice.commit.min(index));
+        }
         Fit::Through(index)
     }
 

@@ -104,7 +104,7 @@ pub fn answer(
     stored: Option<Slice>,
     max_bytes: usize,
 ) -> Slice {
-    let (log, own_commit) = (copy.raft.log(), copy.raft.commit().index);
+    let (log, own_commit) = (copy.raft.log(), copy.raft.known_commit());
     let mut slice = stored.unwrap_or_else(|| {
         let max_bytes = if log.base().index <= last { max_bytes } else { 0 };
         log.slice(commit, own_commit, max_bytes, own_commit).0
