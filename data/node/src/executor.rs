@@ -395,7 +395,13 @@ impl Executor {
     fn take_over(&mut self, range: RangeId) {
         let Spawned { children, absorbed, released, is_overruled } = std::mem::take(&mut self.spawned);
         self.released.extend(released.into_iter().map(|call| (range, call)));
-        absorbed.into_iter().for_each(|range| self.bury(range));
+        for upper in absorbed {
+            // What the write-ahead log cannot explain of the upper half is now part of this copy.
+            if self.replicas.state(upper).is_some_and(|copy| copy.raft.awaits_save()) {
+                self.call(range, |replica, turn| replica.state.raft.request_save(&mut turn.out.raft));
+            }
+            self.bury(upper);
+        }
         children.into_iter().for_each(|child| self.adopt(child));
         if is_overruled {
             self.start_over(range);

@@ -19,8 +19,9 @@ pub enum Stand {
     GaveUp,
     /// The upper range may be frozen, but its copy here cannot be absorbed yet.
     Freezing,
-    /// The upper copy holds its range's final state, and this is what the store lacks of it.
-    Frozen(Arc<Summary>),
+    /// The upper copy holds its range's final state, and this is what the store lacks of it. It is not saved if it
+    /// came in an image that a restart would lose.
+    Frozen { summary: Arc<Summary>, is_saved: bool },
 }
 
 #[derive(Default)]
@@ -50,7 +51,7 @@ impl Partners {
         let stands = self.stands.borrow();
         stands
             .get(&range)
-            .filter(|(_, stand)| matches!(stand, Stand::Frozen(_)))
+            .filter(|(_, stand)| matches!(stand, Stand::Frozen { .. }))
             .map(|(order, _)| order.clone())
     }
 }

@@ -15,7 +15,7 @@ pub fn lacks_partner(copy: &State, env: &Env) -> bool {
     let change = copy.raft.members().change_at(copy.applied() + 1).map(|verified| verified.0.change());
     change.is_some_and(|change| {
         change.step == Step::Absorb
-            && !matches!(env.local.partners.of(&change.warrant.order), Some(Stand::Frozen(_)))
+            && !matches!(env.local.partners.of(&change.warrant.order), Some(Stand::Frozen { .. }))
     })
 }
 
@@ -23,7 +23,7 @@ pub fn lacks_partner(copy: &State, env: &Env) -> bool {
 pub fn finish(copy: &mut State, store: &mut dyn Store, env: &Env) -> Result<Option<RangeId>, DiskError> {
     let last = copy.summary.steps.last().filter(|change| change.step == Step::Absorb);
     let Some(change) = last else { return Ok(None) };
-    let Some(Stand::Frozen(upper)) = env.local.partners.of(&change.warrant.order) else {
+    let Some(Stand::Frozen { summary: upper, .. }) = env.local.partners.of(&change.warrant.order) else {
         unreachable!("a copy without its partner does not apply the step")
     };
     // A step that 0.3.0 logged must still give what it gave there.

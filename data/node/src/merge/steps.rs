@@ -35,18 +35,18 @@ impl Poster {
 
     #[cold]
     fn post_stand(&mut self, copy: &State, last: Option<&Arc<Change>>, env: &Env) {
-        // A replay must find it frozen too, so an image counts only once it is saved.
         let is_saved = copy.applied() > copy.consistent_at || !copy.raft.awaits_save();
-        let is_sound = copy.is_checked() && copy.is_whole() && is_saved;
+        let is_sound = copy.is_checked() && copy.is_whole();
         let is_awaited =
             |order: &Order| order.partner().is_some_and(|it| env.chain.map().order(it.range).is_some());
         let stand = match (copy.open_order(env), last) {
             (Some((order @ Order { task: Task::Absorb { .. }, .. }, _)), _) => {
-                (is_sound && copy.raft.is_ready()).then(|| (order.clone(), Stand::Ready))
+                (is_sound && is_saved && copy.raft.is_ready()).then(|| (order.clone(), Stand::Ready))
             }
-            (_, Some(change)) if change.step == Step::Freeze && is_sound => {
-                Some((change.warrant.order.clone(), Stand::Frozen(Arc::new(copy.summary.clone()))))
-            }
+            (_, Some(change)) if change.step == Step::Freeze && is_sound => Some((
+                change.warrant.order.clone(),
+                Stand::Frozen { summary: Arc::new(copy.summary.clone()), is_saved },
+            )),
             (Some((order, _)), _) if copy.latest().is_frozen => Some((order.clone(), Stand::Freezing)),
             (_, Some(change))
                 if matches!(change.step, Step::Abandon { .. }) && is_awaited(&change.warrant.order) =>
@@ -66,7 +66,8 @@ pub fn agrees((order, stage): (&Order, Stage), step: Step, is_fit: bool, env: &E
     let partner = env.local.partners.of(order);
     match step {
         Step::Freeze => is_fit && matches!(partner, Some(Stand::Ready)),
-        Step::Absorb => is_fit && matches!(partner, Some(Stand::Frozen(_))),
+        // A replay must find it frozen too.
+        Step::Absorb => is_fit && matches!(partner, Some(Stand::Frozen { is_saved: true, .. })),
         Step::Abandon { stalled: false } => stage == Stage::Waiting || has_partner_given_up(order, env),
         _ => false,
     }
@@ -100,10 +101,10 @@ impl Attempt {
         let partner = env.local.partners.of(order);
         let step = match partner {
             Some(Stand::Ready) => Some(Step::Freeze),
-            Some(Stand::Frozen(_)) => Some(Step::Absorb),
+            Some(Stand::Frozen { .. }) => Some(Step::Absorb),
             Some(Stand::Freezing | Stand::GaveUp) | None => None,
         };
-        if matches!(partner, Some(Stand::Freezing | Stand::Frozen(_))) {
+        if matches!(partner, Some(Stand::Freezing | Stand::Frozen { .. })) {
             self.frozen_since.get_or_insert(env.now());
         }
         let is_over = is_late

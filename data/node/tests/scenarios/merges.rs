@@ -228,3 +228,26 @@ fn a_write_that_crosses_a_merge_needs_no_third_voter() {
     assert_eq!(cluster.await_result(1), Ok(Reply::One(Value::Integer(1))));
     assert!(cluster.now_ms() - began_ms < 500);
 }
+
+#[test]
+fn a_copy_absorbs_a_partner_whose_image_is_not_saved_yet() {
+    let mut cluster = two_ranges();
+    let [leader, .., late] = cluster.voters();
+    cluster.lose(move |sent| sent.from.id == late && is_consent_to_absorb(sent));
+    cluster.order_merge();
+    cluster.run_until("it consented", |cluster| !cluster.lost.is_empty());
+    let consent = cluster.lost.clone();
+
+    cluster.disk(late).damage_span(Space::Data, Span { start: bytes("z"), end: None });
+    cluster.restart(late);
+    let is_piece = |sent: &Sent| matches!(sent.message, Message::Replica(ReplicaMessage::Piece(_)));
+    cluster.run_until("its image was sent", |cluster| cluster.history.iter().any(is_piece));
+    cluster.slow_checkpoints.insert(late);
+    cluster.run_until("it had the image", |cluster| cluster.copy(late, UPPER).unwrap().consistent);
+    cluster.deliver_again(&consent);
+    cluster.run_until("the leader absorbed", |cluster| has_absorbed(cluster, leader));
+    cluster.run(200);
+    assert!(has_absorbed(&cluster, late) && cluster.copy(late, FIRST).unwrap().imaged_at == 0);
+    cluster.slow_checkpoints.clear();
+    assert_merged(&mut cluster);
+}
