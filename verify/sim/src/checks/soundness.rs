@@ -82,8 +82,8 @@ struct Episode {
     tainted: Places,
     /// Where doubts have ended, and at which entries. A restart may take a copy back to before that.
     cleared: Vec<(ProcessId, Span, Index)>,
-    /// When each copy last gave cause for doubt, and how far it had evaluated its log by then.
-    causes: BTreeMap<(ProcessId, RangeId), (Micros, Index)>,
+    /// When each copy last gave cause for doubt, how far it had evaluated its log by then, and the keys that it held.
+    causes: BTreeMap<(ProcessId, RangeId), (Micros, Index, Span)>,
     snapshots: BTreeSet<(ProcessId, RangeId)>,
     latent: Vec<(Space, Bytes, Option<Bytes>)>,
     suspects: Places,
@@ -144,7 +144,7 @@ impl Soundness {
 impl Episode {
     fn doubt(&mut self, node: ProcessId, keys: &Span, copy: &CopyView<'_>, now: Micros) {
         self.doubted.add(node, keys);
-        self.causes.insert((node, copy.shape.range), (now, copy.last.index));
+        self.causes.insert((node, copy.shape.range), (now, copy.last.index, copy.shape.span.clone()));
         self.changed_at = now;
     }
 
@@ -179,8 +179,19 @@ impl Episode {
             return Ok(Default::default());
         };
         let is_cleared = |&(&node, &(own, taken_at)): &(&ProcessId, &(u64, Micros))| {
-            let cause = self.causes.get(&(node, *range));
-            own == truth && cause.is_none_or(|&(at, evaluated)| taken_at > at && index >= evaluated)
+            // A print from before a split says nothing about what has since been done to the child.
+            let is_later = |(&(of, in_range), &(at, evaluated, ref keys)): (
+                &(ProcessId, RangeId),
+                &(Micros, Index, Span),
+            )| {
+                of != node
+                    || if in_range == *range {
+                        taken_at > at && index >= evaluated
+                    } else {
+                        taken_at > at || !keys.overlaps(span)
+                    }
+            };
+            own == truth && self.causes.iter().all(is_later)
         };
         let cleared: Vec<_> = prints.doubted.iter().filter(is_cleared).map(|(&node, _)| node).collect();
         prints.doubted.clear();
@@ -573,5 +584,50 @@ impl World<'_> {
             self.note("ranges disputed", format_args!("{range}"));
         }
         is_true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use countersign_types::wire::raft::Position;
+
+    use super::*;
+
+    fn view(shape: &Shape) -> CopyView<'_> {
+        let applied = Position { term: 1, index: 7 };
+        CopyView {
+            copy: CopyId(0),
+            shape,
+            term: 1,
+            applied,
+            last: applied,
+            leads: false,
+            ready: true,
+            is_pulling: false,
+            is_unproved: false,
+            consistent: true,
+            checked: true,
+            imaged_at: 0,
+            disputes: &[],
+            keeping: None,
+        }
+    }
+
+    #[test]
+    fn a_print_from_before_a_split_does_not_clear_a_child_that_was_altered_since() {
+        let voters = [0, 1].map(|it| countersign_types::order::Seat { node: ProcessId(it), copy: CopyId(0) });
+        let parent = Shape { voters: voters.into_iter().collect(), ..Shape::default() };
+        let child =
+            Shape { range: RangeId(1), span: Span { start: "m".into(), end: None }, ..parent.clone() };
+        for is_altered in [false, true] {
+            let mut episode = Episode::default();
+            episode.doubt(ProcessId(0), &parent.span, &view(&parent), 1);
+            episode.compare(ProcessId(0), &view(&parent), 42, 2).unwrap();
+            if is_altered {
+                episode.doubt(ProcessId(0), &child.span, &view(&child), 3);
+            }
+            episode.compare(ProcessId(1), &view(&parent), 42, 4).unwrap();
+            assert_eq!(episode.doubted.has(ProcessId(0), |span| span.overlaps(&child.span)), is_altered);
+        }
     }
 }
