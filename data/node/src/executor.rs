@@ -278,9 +278,9 @@ impl Executor {
         if held >= wanted {
             return true;
         }
-        let indexes = (held, wanted, copy.applied());
+        let (indexes, is_sole) = ((held, wanted, copy.applied()), copy.is_sole_holder(env));
         while insists || env.budgets.allows(Class::Upkeep) {
-            if !missed.keep((range, copy.raft.log()), indexes, replica.pin(), &mut **store, env) {
+            if !missed.keep((range, copy.raft.log()), indexes, (replica.pin(), is_sole), &mut **store, env) {
                 return true;
             }
         }

@@ -120,13 +120,15 @@ fn awaits_parent(Executor { replicas, .. }: &Executor, range: RangeId) -> bool {
 pub fn keep_missed(executor: &mut Executor, insists: bool) {
     let Executor { env, replicas, services, .. } = executor;
     let held = |range| replicas.get(range).map_or(Index::MAX, |replica| replica.unwanted_through());
-    services.missed.review(held, &mut *services.store, env);
-    if env.peers.silent().next().is_none() && services.missed.bytes() == 0 {
+    let is_sole = |range| replicas.state(range).is_some_and(|copy| copy.is_sole_holder(env));
+    services.missed.review(held, is_sole, &mut *services.store, env);
+    if !insists && env.peers.silent().next().is_none() && services.missed.bytes() == 0 {
         return;
     }
     let is_missed = |copy: &&State| {
         copy.raft.held_by_all() < copy.applied()
             && (services.missed.has(copy.range())
+                || copy.is_sole_holder(env)
                 || copy.latest().voters.iter().any(|seat| env.has_failed(seat.node)))
     };
     let mut ranges: Vec<_> =

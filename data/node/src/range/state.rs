@@ -192,6 +192,12 @@ impl State {
         self.latest().is_quorum(|node| !env.is_full(node))
     }
 
+    /// Whether it knows of no other voter that has all it has applied. The range then commits nothing.
+    pub fn is_sole_holder(&self, env: &Env) -> bool {
+        let holds = |seat: &Seat| env.hears(seat.node) && self.raft.follower_holds(seat.node, self.applied());
+        self.raft.following(env).is_none() && !self.latest().voters.iter().any(holds)
+    }
+
     /// The other voters that seem to work.
     pub fn healthy_voters(&self, env: &Env) -> usize {
         let nodes = self.latest().voters.iter().map(|seat| seat.node);

@@ -1,7 +1,10 @@
 //! Keeps the entries that some voter has missed in the store, once memory has no more room for them.
 //!
 //! Every copy does this, so they outlast a change of leader. A checkpoint takes all that is applied, and the
-//! write-ahead log has the rest, so they outlast a restart too. Losing them costs only an image.
+//! write-ahead log has the rest, so they outlast a restart too.
+//!
+//! While two voters hold the range, losing them costs only an image. With a *sole* holder they are the only way to a
+//! second copy that owes it nothing, so no bound applies. Such a range commits nothing, so they cannot grow.
 
 use std::collections::BTreeMap;
 
@@ -78,12 +81,12 @@ impl MissedLogs {
         &mut self,
         (range, log): (RangeId, &Log),
         (held, wanted, applied): (Index, Index, Index),
-        pin: Option<Index>,
+        (pin, is_sole): (Option<Index>, bool),
         store: &mut dyn Store,
         env: &Env,
     ) -> bool {
         let (after, wanted) = (held.max(log.base().index), wanted.min(applied));
-        if after >= wanted || env.local.disk_full {
+        if after >= wanted || (env.local.disk_full && !is_sole) {
             return false;
         }
         let stretch = self.0.entry(range).or_default();
@@ -100,14 +103,20 @@ impl MissedLogs {
         store.write(Space::Kept, &key(range, last), Some(&row));
         (stretch.through, stretch.bytes) = (last, stretch.bytes + row.len() as u64);
         let most = MISSED_RANGE_SIZES.saturating_mul(env.limits().range_bytes).min(env.options.missed_bytes);
-        if (stretch.bytes > most || stretch.outweighs_rows) && pin.is_none() {
+        if (stretch.bytes > most || stretch.outweighs_rows) && pin.is_none() && !is_sole {
             stretch.give_up(range, store);
         }
         true
     }
 
     /// Deletes what every voter now holds, and gives up what has grown too large for the disk.
-    pub fn review(&mut self, held: impl Fn(RangeId) -> Index, store: &mut dyn Store, env: &Env) {
+    pub fn review(
+        &mut self,
+        held: impl Fn(RangeId) -> Index,
+        is_sole: impl Fn(RangeId) -> bool,
+        store: &mut dyn Store,
+        env: &Env,
+    ) {
         self.0.retain(|&range, stretch| {
             let is_over = held(range) >= stretch.through && env.budgets.allows(Class::Upkeep);
             if is_over {
@@ -122,7 +131,11 @@ impl MissedLogs {
         self.0.values_mut().for_each(|stretch| stretch.outweighs_rows = outweighs_rows);
         if bytes > 0
             && (env.local.disk_full || bytes > store.usage().free_bytes / MISSED_FREE_SHARE)
-            && let Some((&range, largest)) = self.0.iter_mut().max_by_key(|(_, stretch)| stretch.bytes)
+            && let Some((&range, largest)) = self
+                .0
+                .iter_mut()
+                .filter(|(range, _)| !is_sole(**range))
+                .max_by_key(|(_, stretch)| stretch.bytes)
         {
             largest.give_up(range, store);
         }

@@ -280,3 +280,31 @@ fn an_emptied_disk_takes_its_nodes_latest_seat_beside_another_emptied_disk() {
     cluster.settle();
     cluster.assert_holds("a");
 }
+
+#[test]
+fn the_only_holder_keeps_the_entries_that_make_a_laggard_its_second_source() {
+    for is_full in [false, true] {
+        let mut cluster = Cluster::storing_missed(3, 1, u64::MAX);
+        let [altered, emptied, laggard] = cluster.voters();
+        cluster.outrun_the_logs("bulk");
+        cluster.set("n", "1");
+        cluster.run(1_000);
+        cluster.crash(laggard);
+        cluster.outrun_the_logs("bulk");
+        cluster.crash(emptied);
+        cluster.disk(emptied).wipe();
+        cluster.start(emptied);
+        alter(&cluster, altered);
+        cluster.run(100);
+        cluster.disk(altered).set_full(is_full);
+        cluster.run(1_000);
+        cluster.disk(altered).set_full(false);
+
+        cluster.start(laggard);
+        cluster.run_until("it had data", |it| it.copy(emptied, FIRST).is_some_and(|copy| copy.ready));
+        cluster.submit(0, Op::Get { key: bytes("n") });
+        assert_ne!(cluster.await_result(0), found("2"));
+        assert_eq!(held(&cluster, laggard), Some(bytes("1")));
+        assert!(!cluster.reported.contains(&Kind::SingleSource));
+    }
+}
