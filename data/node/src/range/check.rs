@@ -4,7 +4,7 @@
 //! gets no quorum for its answer.
 
 use countersign_kv as kv;
-use countersign_raft::{Entry, Index};
+use countersign_raft::{Entry, Index, Position};
 use countersign_types::command::{Command, Effect, Reply, Route};
 use countersign_types::disk::{DiskError, Queue, Rows, Space, Store};
 use countersign_types::order::{Seat, Step};
@@ -36,8 +36,8 @@ type Confirmations = SmallVec<[[u8; 16]; 2]>;
 
 #[derive(Default)]
 pub struct Checker {
-    /// The rows of the entries through this index have been brought into the caches.
-    fetched_through: Index,
+    /// The rows of the entries through this one have been brought into the caches.
+    fetched_through: Position,
     /// And their pages of remembered replies, through this row.
     fetched_page: u64,
     is_fetching: bool,
@@ -52,7 +52,7 @@ pub struct Checker {
 }
 
 /// The last entry whose rows are in the caches, and its keys if it is a purge that needs them.
-pub type Fetched = (Index, Option<Box<Listed>>);
+pub type Fetched = (Position, Option<Box<Listed>>);
 
 impl Checker {
     /// Evaluates the entries that are new in the log, as far as this turn has room and their rows are at hand.
@@ -66,7 +66,7 @@ impl Checker {
         if !copy.is_whole() || !copy.raft.log().holds(copy.ahead.through) {
             copy.ahead = Ahead::after(copy.summary.applied);
             (self.waits_for, self.listed, self.confirmations) = (0, None, SmallVec::new());
-            (self.matched_after, self.told, self.fetched_through) = (copy.applied(), copy.applied(), 0);
+            (self.matched_after, self.told) = (copy.applied(), copy.applied());
         }
         // Before a restart it may have dissented.
         if env.local.is_replaying {
@@ -126,14 +126,15 @@ impl Checker {
                 }
                 Payload::Work(ref work) => {
                     let has_page = |ticket| copy.summary.sessions.newest_page(ticket) <= self.fetched_page;
-                    let is_fetched = index <= self.fetched_through && work.ticket.is_none_or(has_page);
+                    let is_fetched = index <= self.fetched_through.index
+                        && copy.raft.log().holds(self.fetched_through)
+                        && work.ticket.is_none_or(has_page);
                     let limits = (Class::Check, usize::MAX, is_fetched || env.local.is_replaying);
                     let bounds = &copy.raft.members().as_of(index).span;
                     if let Some(piece) = purge::piece_of(&work.job)
-                        && !self
-                            .listed
-                            .as_ref()
-                            .is_some_and(|it| it.is_of(piece) && self.fetched_through == index)
+                        && !self.listed.as_ref().is_some_and(|it| {
+                            it.is_of(piece) && self.fetched_through == Position { term: entry.term, index }
+                        })
                     {
                         self.waits_for = index - 1;
                         if copy.applied() < self.waits_for || !env.local.is_replaying {
@@ -360,7 +361,7 @@ fn fetch_rows(copy: &State, index: Index) -> Task<Fetched> {
     let bounds = copy.shape().span.clone();
     let pages = copy.summary.sessions.pages.clone();
     Task::new(Queue::Lookup, move |rows| {
-        let mut through = index - 1;
+        let mut through = Position { term: 0, index: index - 1 };
         for entry in entries.iter().take(FETCHED_ENTRIES) {
             if let Some(Payload::Work(work)) = Payload::of(&entry.payload) {
                 let mut pages = pages.iter().filter(|page| work.ticket.is_some_and(|it| page.may_hold(it)));
@@ -372,8 +373,11 @@ fn fetch_rows(copy: &State, index: Index) -> Task<Fetched> {
                     Job::Purge(purge) => {
                         evaluate::rehearse(&Command::Purge { span: purge.span.clone() }, &bounds, rows)?;
                         match &purge.piece {
-                            Some(piece) if is_next && through + 1 == index => {
-                                return Ok((index, Some(Listed::of((range, &bounds), piece, rows)?)));
+                            Some(piece) if is_next && through.index + 1 == index => {
+                                return Ok((
+                                    Position { term: entry.term, index },
+                                    Some(Listed::of((range, &bounds), piece, rows)?),
+                                ));
                             }
                             Some(_) => break,
                             None => {}
@@ -385,7 +389,7 @@ fn fetch_rows(copy: &State, index: Index) -> Task<Fetched> {
                     }
                 }
             }
-            through += 1;
+            through = Position { term: entry.term, index: through.index + 1 };
         }
         Ok((through, None))
     })

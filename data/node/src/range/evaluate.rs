@@ -3,7 +3,7 @@
 use countersign_kv::{self as kv, Clock, Stored};
 use countersign_types::Span;
 use countersign_types::command::{Command, Effect, Reply};
-use countersign_types::disk::{DiskError, Rows, Store};
+use countersign_types::disk::{DiskError, Rows, Space, Store};
 use countersign_types::restore::Closed;
 
 use super::ahead::{Ahead, Newest};
@@ -52,6 +52,14 @@ pub fn on_newest<T>(
 /// as they are by then.
 pub fn rehearse(it: &Command, bounds: &Span, rows: &mut dyn Rows) -> Result<(), DiskError> {
     let (clock, effects) = (Clock { now_ms: 0, once_ms: 0, slack_ms: 0 }, &mut Vec::new());
+    let ops = match it {
+        Command::One(op) => std::slice::from_ref(op),
+        Command::Atomic { ops, .. } => ops,
+        _ => &[],
+    };
+    // By then an id may have expired, and its write be run after all.
+    let mut keys = ops.iter().filter(|op| op.once_id().is_some()).flat_map(|op| op.keys());
+    keys.try_for_each(|key| rows.get(Space::Data, key).map(drop))?;
     match it.writes() {
         true => kv::write(it, bounds, clock, &mut Stored(rows), effects).map(drop),
         false => kv::read(it, bounds, 0, rows).map(drop),

@@ -62,7 +62,8 @@ pub fn check(shape: &Shape, &Tick { elapsed, charter, signatures }: &Tick, env: 
     };
     match is_valid && (elapsed.range, elapsed.version) == (shape.range, shape.version) {
         true => Ok(()),
-        false if charter > env.chain.charter().number => Err(Flaw::Ahead),
+        // A node may start from a charter file that is newer than its log.
+        false if !env.chain.ledger().lineage().knows(charter) => Err(Flaw::Ahead),
         false => Err(Flaw::Forged),
     }
 }

@@ -151,7 +151,7 @@ fn check_tag(work: &Work, changes_data: bool, is_its: impl Fn(&Key) -> bool, env
     } else if lineage.keys_since(work.charter, env.me).any(|key| key != env.chain.identity().key.public()) {
         Err(Flaw::Old)
     } else {
-        Err(Flaw::Forged)
+        Err(if lineage.knows(charter.number) { Flaw::Forged } else { Flaw::Ahead })
     }
 }
 
