@@ -16,6 +16,7 @@ use countersign_types::{Peer, ProcessId, Span};
 
 use crate::limits::*;
 use crate::range::decoded::Decoded;
+use crate::transfer::intake::Lane;
 use crate::work::scheduler::{Duties, Duty};
 
 pub enum Action {
@@ -42,7 +43,7 @@ pub enum Action {
     /// It has taken in this many bytes of entries that it had missed.
     CaughtUp(usize),
     /// It wants a turn to take missed entries, an image or manifests.
-    AwaitIntake,
+    AwaitIntake(Lane),
     /// Record that the copy is checked.
     LogChecked,
     /// A step of this duty cost less than it was charged.

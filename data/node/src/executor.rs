@@ -1,7 +1,7 @@
 //! Calls copies, and carries out what they return. Nothing else turns a copy's decision into a record, a message
 //! or a task, so this is where promises are held back until the log is on disk.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 
 use countersign_raft::{Data, Environment, Index, Output, Position, RaftMessage};
 use countersign_types::disk::{DiskError, Store};
@@ -61,7 +61,7 @@ pub struct Executor {
     /// Copies that have been dropped since the last checkpoint.
     pub dropped: Vec<RangeId>,
     /// The ranges that wait for a rebuild to end. An old copy has put its entries between these two into the store.
-    pub rebuilding: BTreeMap<RangeId, (Index, Index)>,
+    pub rebuilding: Vec<RangeId>,
     /// The first disk error. Nothing that the node produces after it is sent.
     pub fault: Option<DiskError>,
     pub actions: Actions,
@@ -83,7 +83,7 @@ impl Executor {
     pub fn new(env: Env, services: Services) -> Self {
         let (replicas, released, dropped, fault, actions, spawned, own_notes, retained) = Default::default();
         Self {
-            rebuilding: BTreeMap::new(),
+            rebuilding: Vec::new(),
             env,
             replicas,
             services,
@@ -507,12 +507,8 @@ fn carry_out_actions(
                 env.local.skipped.retain(|old| !span.covers(old));
                 env.local.skipped.push(span)
             }
-            Action::CaughtUp(bytes) => {
-                // Like any other entries, they are not held to the rate of repair.
-                services.intake.note_piece(range, 0);
-                actions.stats.copied_bytes += bytes as u64;
-            }
-            Action::AwaitIntake => services.intake.add(range, state.healthy_voters(env)),
+            Action::CaughtUp(bytes) => actions.stats.copied_bytes += bytes as u64,
+            Action::AwaitIntake(lane) => services.intake.add(lane, range, state.healthy_voters(env)),
             Action::LogChecked => _ = services.wal.append(&Record::Checked { range, copy: me.copy }),
             Action::Refund(duty, cost) => services.scheduler.refund(duty, cost),
             Action::Halt(error) => _ = fault.get_or_insert(error),

@@ -26,11 +26,11 @@ pub fn all_ranges(executor: &Executor) -> Vec<RangeId> {
 
 /// Takes note of what the map says about these ranges.
 pub fn reconcile(executor: &mut Executor, ranges: &[RangeId]) {
-    let waiting = executor.rebuilding.keys().filter(|range| !ranges.contains(range));
+    let waiting = executor.rebuilding.iter().filter(|range| !ranges.contains(range));
     let ranges: Vec<_> = ranges.iter().chain(waiting).copied().collect();
     take_up_rebuilds(executor, &ranges);
     for range in ranges {
-        if executor.rebuilding.contains_key(&range) {
+        if executor.rebuilding.contains(&range) {
             continue;
         }
         if executor.env.chain.map().is_replaced(range) && !merged::is_awaited(executor, range) {

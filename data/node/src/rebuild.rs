@@ -42,8 +42,7 @@ pub fn advance(executor: &mut Executor, ranges: &[RangeId]) -> Rebuilt {
 
     executor.rebuilding.clear();
     if sources.iter().filter(|&&source| executor.call(source, apply_tail) == Some(false)).count() > 0 {
-        let ranges = sources.into_iter().chain(due.iter().map(|(shape, _)| shape.range));
-        executor.rebuilding.extend(ranges.map(|range| (range, Default::default())));
+        executor.rebuilding.extend(sources.into_iter().chain(due.iter().map(|(shape, _)| shape.range)));
         return Rebuilt::default();
     }
     let copies = due.into_iter().filter_map(|(shape, sources)| create(executor, shape, &sources)).collect();

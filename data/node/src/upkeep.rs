@@ -19,6 +19,7 @@ use crate::replica::copy::Replica;
 use crate::replica::saved;
 use crate::storage::age::DiskAge;
 use crate::storage::record::{MISSED_KEY, NODE_KEY, START_KEY, STARTS_KEY, SavedCopy, SavedNode, copy_key};
+use crate::transfer::intake::Lane;
 use crate::work::scheduler::Duty;
 
 /// Ticks the copies that have asked for it, and those that a change in some node's health concerns.
@@ -93,17 +94,20 @@ pub fn start_walks(executor: &mut Executor) {
 
 fn pull_images(executor: &mut Executor, has_room: bool) {
     let Executor { env, replicas, services, .. } = executor;
-    if services.intake.is_idle() {
-        return services.scheduler.note_no_images();
-    }
     let healthy_voters =
         |range| replicas.get(range).filter(|it| it.needs_intake()).map(|it| it.state.healthy_voters(env));
-    let running = services.intake.running(env.now(), healthy_voters);
-    let (received, rate) =
-        (std::mem::take(&mut services.intake.received_bytes), env.limits().repair_bytes_per_s);
-    let allowance = services.scheduler.image_allowance(received, rate, env.learner_patience_ms());
-    let pulls = if has_room { allowance.div_ceil(env.options.piece_bytes as u64) } else { 0 };
-    for range in running.into_iter().take(pulls as usize) {
+    let [catching_up, imaging] =
+        [Lane::Entries, Lane::Images].map(|lane| services.intake.running(lane, env.now(), healthy_voters));
+    let mut pulls = 0;
+    if imaging.is_empty() {
+        services.scheduler.note_no_images();
+    } else {
+        let (received, rate) =
+            (std::mem::take(&mut services.intake.received_bytes), env.limits().repair_bytes_per_s);
+        let allowance = services.scheduler.image_allowance(received, rate, env.learner_patience_ms());
+        pulls = allowance.div_ceil(env.options.piece_bytes as u64) as usize;
+    }
+    for range in catching_up.into_iter().chain(imaging.into_iter().take(pulls)).filter(|_| has_room) {
         executor
             .call(range, if awaits_parent(executor, range) { Replica::postpone_pull } else { Replica::pull });
     }

@@ -102,7 +102,9 @@ impl MissedLogs {
         env.budgets.charge(Class::Upkeep, WRITE_WORK + bytes_work(row.len()));
         store.write(Space::Kept, &key(range, last), Some(&row));
         (stretch.through, stretch.bytes) = (last, stretch.bytes + row.len() as u64);
-        let most = MISSED_RANGE_SIZES.saturating_mul(env.limits().range_bytes).min(env.options.missed_bytes);
+        // However small the range, it keeps a piece's worth: entries need one other voter, and an image both.
+        let most = MISSED_RANGE_SIZES.saturating_mul(env.limits().range_bytes).max(PIECE_BYTES as u64);
+        let most = most.min(env.options.missed_bytes);
         if (stretch.bytes > most || stretch.outweighs_rows) && pin.is_none() && !is_sole {
             stretch.give_up(range, store);
         }

@@ -95,3 +95,23 @@ fn a_copy_that_has_just_recovered_says_that_it_is_behind_until_it_has_applied_al
     cluster.run(1_200);
     assert!(cluster.copy(slow, FIRST).unwrap().ready && !*was_fit.borrow());
 }
+
+#[test]
+fn missed_entries_wait_for_no_image_and_a_small_range_keeps_them() {
+    let mut cluster = Cluster::storing_missed(3, 2, u64::MAX);
+    let away = cluster.voters()[2];
+    cluster.amend(|charter| (charter.limits.repair_bytes_per_s, charter.limits.range_bytes) = (10_000, 4 << 10));
+    cluster.crash(away);
+    // The second range gives up its missed entries, and its image then uses up the rate of repair.
+    (0..120).for_each(|_| cluster.set("z", &"x".repeat(10_000)));
+    cluster.start(away);
+    cluster.run_until("it had a piece", |cluster| pulls(cluster) > 0);
+    cluster.run(40);
+    cluster.lose(move |sent| sent.to == away && matches!(sent.message, Message::Replica(_)));
+    (0..16).for_each(|_| cluster.set("a", &"x".repeat(1_000)));
+    cluster.heal();
+    cluster.history.clear();
+    let last = cluster.copy(cluster.voters()[0], FIRST).unwrap().last;
+    cluster.run(500);
+    assert!(cluster.copy(away, FIRST).is_some_and(|copy| copy.last >= last && copy.imaged_at == 0));
+}

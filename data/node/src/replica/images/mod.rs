@@ -19,6 +19,7 @@ use crate::range::state::State;
 use crate::range::tail::Tail;
 use crate::transfer::agreement;
 use crate::transfer::catch_up::{CatchUp, Progress};
+use crate::transfer::intake::Lane;
 use crate::transfer::receiver::{Compared, Installed, Receiver};
 use crate::transfer::round::Round;
 use crate::transfer::source::Source;
@@ -92,7 +93,7 @@ impl Images {
                 self.enter(Stage::Idle, turn);
             }
             self.catch_up = Some(Box::new(CatchUp::new(copy, origin)));
-            turn.out.push(Action::AwaitIntake);
+            turn.out.push(Action::AwaitIntake(Lane::Entries));
             turn.out.need(Duty::Tick);
         } else {
             self.want(copy, false, turn);
@@ -127,7 +128,7 @@ impl Images {
             self.abandon(copy, turn);
         } else if turn.env.now() >= self.rests_until {
             *is_queued = true;
-            turn.out.push(Action::AwaitIntake);
+            turn.out.push(Action::AwaitIntake(Lane::Images));
         } else {
             turn.out.need(Duty::Tick);
         }
