@@ -52,8 +52,7 @@ impl Impostor {
                             healthy,
                             disk_full,
                             isolation: Default::default(),
-                            lag_ms: None,
-                            work_per_s: 0,
+                            cost_ms: 0,
                         },
                     );
                 }

@@ -1,6 +1,6 @@
 //! What a copy may know of its node. A copy only reads this: to change anything, it returns an action.
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::sync::Arc;
 
 use countersign_chain::ChainClient;
@@ -64,11 +64,6 @@ pub struct Local {
     /// The spans that copies here had before an image took them past a split, which left the child empty.
     pub skipped: Vec<Span>,
     pub partners: Partners,
-    /// All that copies here have been offered, as leaders or for an opinion.
-    pub requests: Cell<u64>,
-    /// The node's work in the last period, and when that ended.
-    pub work_per_s: u64,
-    pub weighed_at: Millis,
 }
 
 impl Env {
@@ -107,7 +102,7 @@ impl Env {
     }
 
     pub fn is_healthy(&self) -> bool {
-        let stall_ms = DISK_STALL_MS + self.peers.common_lag_ms;
+        let stall_ms = self.peers.patience(DISK_STALL_MS);
         let is_recent = |since: Option<Millis>| since.is_none_or(|since| self.now() - since < stall_ms);
         let local = &self.local;
         !local.is_stopping && is_recent(local.sync_waiting_since) && is_recent(local.reads_waiting_since)
@@ -217,13 +212,13 @@ impl Environment for Env {
         let usual_ms = timer.usual_ms();
         match timer {
             Timer::Resend => self.peers.patience(usual_ms),
-            Timer::Question => self.peers.retry_delay(usual_ms * self.peers.thinning()),
+            Timer::Question => self.peers.patience(usual_ms * self.peers.thinning()),
             // With hundreds of partners a notice has its packets to itself, and would double those of a write.
             Timer::Notice => usual_ms * self.peers.thinning().pow(2),
             Timer::Election => {
                 // Votes wait for a sync, and a slow disk must not make every attempt expire.
                 let sync_ms = self.local.sync_waiting_since.map_or(0, |since| self.now() - since);
-                self.peers.retry_delay(usual_ms + sync_ms.min(DISK_STALL_MS) / 2)
+                self.peers.patience(usual_ms + sync_ms.min(DISK_STALL_MS) / 2)
             }
             Timer::Stagger | Timer::CheckLeader | Timer::Transfer | Timer::CatchUp => usual_ms,
         }

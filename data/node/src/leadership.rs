@@ -7,7 +7,6 @@ use smallvec::SmallVec;
 
 use crate::action::{Action, Actions};
 use crate::env::Env;
-use crate::heat::Heat;
 use crate::limits::*;
 use crate::range::state::State;
 use crate::work::scheduler::Duty;
@@ -43,22 +42,17 @@ pub enum Reason {
     Handicapped,
     /// The other voter is its equal, and comes first in the order of succession.
     Balance,
-    /// The other voter is its equal, and the load would be more even under it.
-    Load,
 }
 
 pub struct Leadership {
     elected_at: Millis,
     /// When it last tried to hand over, and how often. It still leads, so all have failed or are under way.
     attempts: Option<(Millis, u32)>,
-    pub heat: Heat,
-    /// The voter that would even out the load, and when it was chosen.
-    pub relief: Option<(ProcessId, Millis)>,
 }
 
 impl Leadership {
     pub fn new(now: Millis) -> Self {
-        Self { elected_at: now, attempts: None, heat: Heat::new(now), relief: None }
+        Self { elected_at: now, attempts: None }
     }
 
     /// A leader without a quorum steps down. A voter that still hears it would refuse every other candidate.
@@ -83,9 +77,7 @@ impl Leadership {
         let is_unwanted = |node| !env.hears(node) || is_unfit(node);
         let mut fit: SmallVec<[_; 6]> = shape.succession().filter(|&node| !is_unwanted(node)).collect();
         fit.sort_by_key(|&node| handicap(node));
-        let relief = self.relief.filter(|&(node, since)| env.now() < since + WEIGH_MS && fit.contains(&node));
-        let relief = relief.map(|(node, _)| node).filter(|&node| handicap(node) == handicap(fit[0]));
-        let best = relief.or(fit.first().copied()).filter(|&node| node != env.me)?;
+        let best = fit.first().copied().filter(|&node| node != env.me)?;
         // A voter that is cut off from all the others is missed by one of them first, so only a lasting cut counts.
         let cut_off = shape.voters.iter().filter(|seat| env.peers.is_long_cut_off(seat.node, env.now()));
         let own = Handicap { voters_cut_off: cut_off.count(), ..handicap(env.me) };
@@ -94,8 +86,6 @@ impl Leadership {
         } else if handicap(best) < own {
             fit.retain(|node| handicap(*node) < own);
             Reason::Handicapped
-        } else if relief.is_some() {
-            return Some((shape.seat_of(best)?, Reason::Load));
         } else {
             let comes_first = shape.succession().take_while(|&node| node != env.me).any(|node| node == best);
             return Some((shape.seat_of(best).filter(|_| comes_first)?, Reason::Balance));
@@ -109,16 +99,11 @@ impl Leadership {
 
     /// A move would have to start its step again under a new leader. And until the map shows a split, routers take
     /// both halves to have one leader.
-    pub fn is_at_rest(copy: &State, env: &Env) -> bool {
+    fn is_at_rest(copy: &State, env: &Env) -> bool {
         let (map, range) = (env.chain.map(), copy.range());
         let is_mapped = map.version(range) >= Some(copy.shape().version)
             || map.span(range).as_ref() == Some(&copy.shape().span);
         is_mapped && copy.open_order(env).is_none()
-    }
-
-    /// Whether it has led for so long that the pause of another handover would be a small part of the time.
-    pub fn has_lasted(&self, env: &Env) -> bool {
-        env.now() - self.elected_at >= TENURE_ROUND_TRIPS * env.peers.round_trip_ms
     }
 
     pub fn may_hand_over(
@@ -129,18 +114,17 @@ impl Leadership {
         env: &Env,
         out: &mut Actions,
     ) -> bool {
-        let (now, is_balance) = (env.now(), matches!(reason, Reason::Balance | Reason::Load));
+        let (now, is_balance) = (env.now(), reason == Reason::Balance);
         let rest_ms = |count| if is_balance { BALANCE_RETRY.wait_ms(count - 1) } else { STEADY_MS };
         let has_rested = self.attempts.is_none_or(|(at, count)| now >= at + rest_ms(count));
-        let is_calm = Self::is_at_rest(copy, env)
-            && env.peers.steady_for(to, now) >= STEADY_MS
-            && (reason == Reason::Load || now >= self.heat.heavy_until);
+        let is_calm = Self::is_at_rest(copy, env) && env.peers.steady_for(to, now) >= STEADY_MS;
         if !(has_rested && copy.is_steady() && copy.raft.follower_keeps_up(to) && (is_calm || !is_balance)) {
             return false;
         }
-        // Routine pings may be a minute apart. On older word, a range would go back to the node that gave it up.
-        let word_ms = env.peers.patience(STEADY_MS).min(now - self.elected_at);
-        let is_informed = reason == Reason::Leaving || env.peers.answered_within(to, word_ms, now);
+        // On word from before this election, a range would go back to the node that gave it up.
+        let word_ms = (now - self.elected_at).checked_sub(1).min(Some(env.peers.patience(STEADY_MS)));
+        let is_informed =
+            reason == Reason::Leaving || word_ms.is_some_and(|ms| env.peers.answered_within(to, ms, now));
         if !is_informed {
             out.push(Action::Probe(to));
         }

@@ -5,10 +5,10 @@
 //! | Layer | Modules |
 //! |---|---|
 //! | The turn of the event loop | `boot`, `node`, `alterations` |
-//! | Taking inputs to copies | `serve`, `inbox`, `inquiries`, `placement`, `rebuild`, `merged`, `statements`, `upkeep`, `balance`, `fitness` |
+//! | Taking inputs to copies | `serve`, `inbox`, `inquiries`, `placement`, `rebuild`, `merged`, `statements`, `upkeep`, `fitness` |
 //! | Calling a copy, and doing what it returns | `executor`, `replicas` |
 //! | One copy | `replica` |
-//! | A copy's jobs, which each own their state | `range`, `membership`, `leadership`, `heat`, `transfer`, `scrub`, `split`, `merge`, `gauge`, `trust` |
+//! | A copy's jobs, which each own their state | `range`, `membership`, `leadership`, `transfer`, `scrub`, `split`, `merge`, `gauge`, `trust` |
 //! | What a job reads, and what it returns | `env`, `action` |
 //! | What all copies share | `storage`, `liveness`, `work`, `cuts`, `memory`, `burden`, `unread`, `outgoing`, `partners`, `limits` |
 //!
@@ -18,7 +18,6 @@ mod action;
 mod acts;
 #[cfg(feature = "alterations")]
 mod alterations;
-mod balance;
 mod boot;
 mod burden;
 mod cuts;
@@ -26,7 +25,6 @@ mod env;
 mod executor;
 mod fitness;
 mod gauge;
-mod heat;
 mod inbox;
 mod inquiries;
 mod leadership;

@@ -153,9 +153,6 @@ pub const SUSPECT_SILENT_AFTER_MS: Millis = 150;
 /// overloaded, and elections and second questions would only add to that.
 pub const ROUND_TRIPS_OF_PATIENCE: Millis = 4;
 pub const MAX_ROUND_TRIP_MS: Millis = 1000;
-/// For each [`MANY_PARTNERS`], they and [`DISK_STALL_MS`] also grow by this many times the lag that is usual among peers.
-pub const LAGS_OF_PATIENCE: Millis = 8;
-pub const MOST_COMMON_LAG_MS: Millis = 200;
 /// The least time between two pings to one node.
 pub const PROBE_MS: Millis = 100;
 /// Routine pings go out at about one in this time, over all partners together.
@@ -170,7 +167,7 @@ pub const PINGS: Rate = Rate { per_s: 125, burst: 512 };
 pub const LONG_SILENT_PROBE_MS: Millis = 500;
 /// More silent nodes than two lost racks explain suggest a congested network, which repeats would keep so.
 pub const MOST_SILENT_IN_CALM: Millis = 32;
-/// For each silent node beyond those, a question is repeated this much later.
+/// For each silent node beyond those, every timeout grows by this much.
 pub const RETRY_MS_PER_SILENT: Millis = 20;
 /// Copies are then ticked only this often in that extra time. Nearly all would ask at every tick, for nothing.
 pub const CONGESTED_TICKS: Millis = 8;
@@ -184,53 +181,23 @@ pub const SUSPECTS_MS: Millis = 4 * HEARTBEAT_MS;
 pub const ENOUGH_APPROVERS: usize = 2;
 /// A router's complaint lapses. Several repeats may be lost, or be given to a node that cannot pass them on.
 pub const COMPLAINT_LAPSE_MS: Millis = 6 * COMPLAINT_MS;
-/// How long the node still declines to lead after that. It grows with each relapse, so that a path which comes
-/// and goes does not move leadership each time.
-pub const PROBATION: Backoff = Backoff { first_ms: 4_000, most_ms: 64_000 };
-/// After this long without trouble, the next is no relapse.
-pub const FORGIVEN_AFTER_MS: Millis = 300_000;
-/// A node is slow, and on probation, if its lag has been this long for a while, and so many times that of the
-/// middle one of the peers that answered last. When all lag, moving leadership would only add to the load.
-pub const SLOW_LAG_MS: Millis = 10;
-pub const SLOW_AFTER_MS: Millis = 1500;
-pub const SLOW_LAG_FACTOR: Millis = 4;
-pub const LAG_PEERS: usize = 15;
-pub const LAG_SYNCS: usize = 16;
-pub const LAG_WINDOW_MS: Millis = 3000;
-/// Figures of slowness cover this long.
-pub const SLOWNESS_WINDOW_MS: Millis = 10_000;
 /// Status needs no more than these to show that a node is busy.
 pub const HOT_RANGES_LISTED: usize = 8;
 
 // Leadership
 
+/// A node's cost is a mean over about this long. One stall, however long, leaves it just under [`SLOW_COST_MS`].
+pub const COST_WINDOW_MS: Millis = 10_000;
+/// A node is on probation from when its cost is this much, and so many times the usual one, until it is half that.
+/// When all are slow, moving leadership would only add to the load.
+pub const SLOW_COST_MS: Millis = 10;
+pub const SLOW_COST_FACTOR: Millis = 4;
+/// The cost while any router complains. Probation outlasts one complaint by 4 s, and many by up to 18 s.
+pub const UNREACHED_COST_MS: Millis = 30;
 /// A node must have been healthy for this long to be handed leadership, and a failed attempt rests as long.
 pub const STEADY_MS: Millis = 1000;
 /// Each attempt pauses writes, so one that only evens out the load rests longer after each failure.
 pub const BALANCE_RETRY: Backoff = Backoff { first_ms: STEADY_MS, most_ms: 64 * STEADY_MS };
-
-// Following the load
-
-/// What any request costs beyond the work that a turn counts, in the same units.
-pub const REQUEST_WORK: u64 = 10;
-/// A request that counts no more work than this is one of the charter's operations. A scan or a large value is several.
-pub const ORDINARY_WORK: u64 = 16;
-/// A node weighs its work this often, and believes a peer's figure for twice as long.
-pub const WEIGH_MS: Millis = 250;
-/// A range is led where there is room if it has this part of the load at which it splits, and this part of its node's.
-pub const HOT_ONE_IN: u64 = 8;
-pub const HEAVY_ONE_IN: u64 = 32;
-/// After this long without such a load, it goes back to the first in its order of succession.
-pub const HEAVY_FOR_MS: Millis = 5000;
-/// Voters are unevenly loaded if one is above their mean by this part of it, in this many periods in a row.
-pub const UNEVEN_ONE_IN: u64 = 8;
-pub const UNEVEN_PERIODS: u32 = 2;
-/// A handover pauses the range, so it must take this part off the sum of the squares of the voters' loads.
-pub const RELIEF_ONE_IN: u128 = 100;
-/// The pause is about five round trips, and loads swing in a congested network. So a leader stays for this many.
-pub const TENURE_ROUND_TRIPS: Millis = 250;
-/// Among uneven voters, a range with this part of their mean load does not wait for [`HOT_SECONDS`] to split.
-pub const HUGE_ONE_IN: u64 = 2;
 
 // Membership
 
@@ -379,6 +346,8 @@ pub const LEAST_LOT_MS: Millis = 1000;
 
 // Splits
 
+/// A request that counts no more work than this is one of the charter's operations. A scan or a large value is several.
+pub const ORDINARY_WORK: u64 = 16;
 /// A range must be over its load for this many seconds in a row.
 pub const HOT_SECONDS: u8 = 5;
 /// Its latest requests are sampled, to find the key that halves them.
@@ -434,12 +403,12 @@ pub const CONGESTED_ROUND_TRIP_MS: Millis = 32;
 pub const BUSY_ORDERS: usize = 128;
 /// The most of the charter's repair rate that can be saved up.
 pub const IMAGE_BURST_MS: Millis = 50;
-/// Load is measured over this long, in this many parts.
-pub const LOAD_WINDOW_MS: Millis = 100;
+/// Background work gives up one of these parts of its rate for each step by which this many ticks, on average, come
+/// later than a timer's usual slack. It has given up all that it will at 6 ms.
 pub const LOAD_PARTS: u64 = 16;
-/// Background work gives up a part of its rate for each step by which a turn's queue is longer than a short one.
-pub const SHORT_QUEUE_REQUESTS: u64 = 24;
-pub const QUEUE_STEP_REQUESTS: u64 = 2;
+pub const LATE_MS_PER_PART: f64 = 0.25;
+pub const LATE_TICKS: f64 = 8.0;
+pub const PROMPT_MS: f64 = 2.0;
 
 /// A tick moves a range's clock by at most this part of the time for which ids are kept, or else by the least.
 pub const TICKS_PER_LIFE: Millis = 64;

@@ -17,12 +17,10 @@ use countersign_types::{
     Charter, CopyId, Height, LinkEvent, Machine, Message, Millis, Now, Outbox, Peer, RangeId, Role,
 };
 
-use crate::balance::Balancer;
 use crate::executor::Executor;
 use crate::fitness::Survey;
 use crate::limits::*;
 use crate::liveness::heartbeats::{Heard, Heartbeats};
-use crate::liveness::slowness::Slowness;
 use crate::liveness::starts::SavedStarts;
 use crate::replica::copy::Replica;
 use crate::replica::turn::Done;
@@ -42,10 +40,8 @@ pub struct Node {
     server: Server,
     unread: Unread,
     heartbeats: Heartbeats,
-    slowness: Slowness,
     survey: Survey,
     teller: Teller,
-    balancer: Balancer,
     load_counted_at: Millis,
     copies_ticked_at: Millis,
     /// The last death, revival or amendment that the copies have been ticked for.
@@ -63,7 +59,7 @@ impl Machine for Node {
                 Role::Router | Role::Reader,
                 Message::Client(ClientMessage::Requests { head, session, floor, requests }),
             ) => {
-                // The router then asks others for their opinions.
+                // The router then asks others first.
                 if env.local.isolation.on_probation {
                     self.heartbeats.pong(from, 0, env, &mut services.outgoing.out);
                 }
@@ -131,7 +127,6 @@ impl Machine for Node {
             self.keep_missed_at = now.steady_ms + KEEP_MISSED_MS;
             upkeep::keep_missed(executor, false);
         }
-        self.balancer.tick(executor);
         use Duty::*;
         if now.steady_ms - self.copies_ticked_at >= executor.env.peers.congestion_ms() / CONGESTED_TICKS {
             self.copies_ticked_at = now.steady_ms;
@@ -157,8 +152,7 @@ impl Machine for Node {
         let executor = &mut self.executor;
         self.unread.read(|from, notes, room| inbox::handle_notes(executor, from, notes, room));
         if let Some(took_ms) = executor.services.wal.poll(now.steady_ms)? {
-            self.slowness.note_sync(took_ms);
-            self.heartbeats.lag.note_sync(now.steady_ms, took_ms);
+            self.heartbeats.cost.note_sync(now.steady_ms, took_ms);
         }
         executor.env.local.unsynced_bytes = executor.services.wal.end() - executor.services.wal.synced;
         executor.release_promises();
@@ -194,7 +188,7 @@ impl Machine for Node {
 
 impl Node {
     pub(crate) fn new(mut executor: Executor) -> Self {
-        let (age, heartbeats, server, slowness) = Default::default();
+        let (age, heartbeats, server) = Default::default();
         let teller = Teller::open(executor.env.chain.files());
         Self {
             executor,
@@ -202,10 +196,8 @@ impl Node {
             server,
             unread: Unread::default(),
             heartbeats,
-            slowness,
             survey: Survey::default(),
             teller,
-            balancer: Balancer::default(),
             load_counted_at: 0,
             copies_ticked_at: 0,
             layout: 0,
@@ -214,10 +206,13 @@ impl Node {
     }
 
     fn begin(&mut self, now: Now) {
-        let served = self.executor.stats().reads + self.executor.stats().writes;
         let Executor { env, services, .. } = &mut self.executor;
         env.clock = now;
-        services.scheduler.begin_turn(now.steady_ms, served, env.chain.charter().members.len() as u64);
+        services.scheduler.begin_turn(
+            now.steady_ms,
+            self.heartbeats.cost.late_ms,
+            env.chain.charter().members.len() as u64,
+        );
         env.local.piece_bytes = services.scheduler.piece_bytes(env.options.piece_bytes);
     }
 
@@ -302,10 +297,8 @@ impl Node {
         restart::shut_out_the_silent(&mut self.executor, self.heartbeats.answered_at());
         let Executor { env, services, .. } = &mut self.executor;
         self.age.tick(&mut services.wal, env);
-        self.heartbeats.lag.note_stall(now, self.slowness.note_tick(now));
-        self.heartbeats.ping(env, &mut services.outgoing.out);
+        self.heartbeats.tick(env, &mut services.outgoing.out);
         if let Some(stats) = stats {
-            self.slowness.sample(now);
             self.heartbeats.beat(
                 self.age.mark(services.wal.synced, env),
                 &stats,
@@ -365,17 +358,15 @@ impl Node {
         }
         counted.snapshots = snapshot::gather(counted.snapshots);
         counted.snapshots.truncate(2 * snapshot::MAX_OPEN);
+        let (cost, now) = (&self.heartbeats.cost, env.now());
         NodeStats {
             disk_full: env.local.disk_full,
             lacks_page: services.wal.page.is_none(),
             stored_bytes,
             free_bytes,
             keys,
-            sync_ms: self
-                .slowness
-                .mean_sync_ms()
-                .max(services.wal.waiting_since.map_or(0, |since| env.now() - since)),
-            paused_percent: self.slowness.paused_percent(env.now()),
+            sync_ms: cost.recent_sync_ms(now).max(services.wal.waiting_since.map_or(0, |since| now - since)),
+            paused_percent: cost.paused_percent(),
             ..counted
         }
     }

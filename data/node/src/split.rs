@@ -42,8 +42,6 @@ struct Census {
 pub struct Splits {
     /// In this second, with a costly one counted as several.
     pub requests: u64,
-    /// When the first of those came.
-    counted_at: Millis,
     hot_seconds: u8,
     samples: VecDeque<Bytes>,
     /// Between pieces. While a task has it, a nonce names that task.
@@ -82,35 +80,16 @@ impl Splits {
         })
     }
 
-    pub fn count_request(&mut self, route: Route<'_>, work: u64, env: &Env, out: &mut Actions) {
+    pub fn count_request(&mut self, route: Route<'_>, work: u64, out: &mut Actions) {
         out.need(Duty::CountLoad);
         let before = self.requests;
-        if before == 0 {
-            self.counted_at = env.now();
-        }
         self.requests += (work / ORDINARY_WORK).max(1);
-        if (self.hot_seconds > 0 || self.requests > env.limits().range_ops_per_s / HOT_ONE_IN)
+        if self.hot_seconds > 0
             && self.requests / SAMPLE_EVERY > before / SAMPLE_EVERY
             && let Route::At(key) | Route::Below(Some(key)) = route
         {
             self.samples.truncate(MAX_SAMPLES - 1);
             self.samples.push_front(Bytes::copy_from_slice(keys::group(key)));
-        }
-    }
-
-    /// Asks for a split now, if the range is over its load so far in this second. Returns whether it waits for one.
-    pub fn hasten(&mut self, shape: &Shape, env: &Env, out: &mut Actions) -> bool {
-        let elapsed_ms = (env.now() - self.counted_at).clamp(WEIGH_MS, 1000);
-        if self.hot_seconds > 0 || self.requests * 1000 / elapsed_ms > env.limits().range_ops_per_s {
-            self.halve_load(shape, out);
-        }
-        self.wanted(shape).is_some()
-    }
-
-    fn halve_load(&mut self, shape: &Shape, out: &mut Actions) {
-        if self.wanted(shape).is_none() {
-            self.split_at = self.median_sample();
-            out.need(Duty::Tell);
         }
     }
 
@@ -120,7 +99,10 @@ impl Splits {
         self.hot_seconds = if rate > env.limits().range_ops_per_s { self.hot_seconds + 1 } else { 0 };
         if self.hot_seconds >= HOT_SECONDS {
             self.hot_seconds = 0;
-            self.halve_load(copy.shape(), out);
+            if self.wanted(copy.shape()).is_none() {
+                self.split_at = self.median_sample();
+                out.need(Duty::Tell);
+            }
         }
         if self.hot_seconds == 0 {
             self.samples = VecDeque::new();

@@ -18,6 +18,18 @@ impl Router {
         self.leaders.guess(range).filter(|&node| !self.links[node].down).or_else(|| self.choose_anew(range))
     }
 
+    /// The same, for a new request. A node on probation hands its ranges over, and may be slow to say to whom. So its
+    /// successor is asked, and sends the request back if the node still leads.
+    #[inline]
+    pub(crate) fn choose_first(&mut self, range: RangeId) -> Option<ProcessId> {
+        let node = self.choose(range)?;
+        if !self.links[node].on_probation {
+            return Some(node);
+        }
+        let mut candidates = self.leaders.members(self.chain.map(), range).0.iter().copied();
+        candidates.find(|&it| !self.links[it].down && !self.links[it].on_probation).or(Some(node))
+    }
+
     fn choose_anew(&mut self, range: RangeId) -> Option<ProcessId> {
         let map = self.chain.map();
         let node = self.leaders.rotate(map, range, |node| !self.links[node].down)?;

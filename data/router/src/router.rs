@@ -147,7 +147,7 @@ impl Router {
     pub fn submit(&mut self, now: Now, tag: u64, command: Command) {
         self.counters.submitted += 1;
         let range = self.chain.map().route(command.route());
-        let node = if self.searches.covers(range) { None } else { self.choose(range) };
+        let node = if self.searches.covers(range) { None } else { self.choose_first(range) };
         let pending = Pending::new(tag, command, range, now.steady_ms, self.patience_ms);
         if !self.admits(now, node, &pending) {
             // Without a node to ask, room is short only because the range is down.

@@ -44,10 +44,8 @@ pub enum HealthMessage {
         healthy: bool,
         disk_full: bool,
         isolation: Isolation,
-        /// How much longer than it should a request has lately waited at the node, on average.
-        lag_ms: Option<Millis>,
-        /// How busy it has lately been. Leaders compare that, so the unit does not matter here.
-        work_per_s: u32,
+        /// How long a request has lately waited at the node, on average.
+        cost_ms: Millis,
     },
     Heartbeat(Box<Heartbeat>),
     /// An approver's answer to a heartbeat. It asks the node to probe `suspects`, dead nodes included.

@@ -9,9 +9,7 @@ use countersign_types::wire::health::{
 };
 use countersign_types::{Millis, Outbox, Peer, ProcessId, Role, Signed};
 
-use super::complaints::Complaints;
-use super::lag::Lag;
-use super::probation::Probation;
+use super::cost::Cost;
 use crate::env::Env;
 use crate::limits::*;
 
@@ -22,9 +20,10 @@ pub struct Heartbeats {
     long_cut_off: Vec<ProcessId>,
     /// Each approver's latest suspects, in order, and when they came.
     suspects: BTreeMap<ProcessId, (Millis, Vec<ProcessId>)>,
-    complaints: Complaints,
-    pub lag: Lag,
-    probation: Probation,
+    /// When each router last said that it cannot reach this node, which the node cannot see for itself: the links
+    /// that it dials still work.
+    complaints: BTreeMap<ProcessId, Millis>,
+    pub cost: Cost,
 }
 
 /// What a message says that concerns the rest of the node.
@@ -71,16 +70,10 @@ impl Heartbeats {
                 }
                 Some(Heard { head: Some(head), remembered: None })
             }
-            (
-                Role::Node,
-                HealthMessage::Pong { nonce, head, healthy, disk_full, isolation, lag_ms, work_per_s },
-            ) => {
+            (Role::Node, HealthMessage::Pong { nonce, head, healthy, disk_full, isolation, cost_ms }) => {
                 if is_own(nonce, env) {
-                    if let Some(round_trip_ms) = env.peers.awaited_for(from.id, now) {
-                        self.lag.note_pong(now, round_trip_ms, lag_ms);
-                    }
                     env.peers.hear(from.id, healthy, disk_full, now);
-                    env.peers.note_work(from.id, work_per_s);
+                    env.peers.note_cost(cost_ms);
                     env.peers.note_isolation(from.id, isolation);
                     // So that its first notes need not wait for that.
                     if env.hears(from.id) {
@@ -103,8 +96,8 @@ impl Heartbeats {
             }
             (Role::Node, HealthMessage::Unreached { router, node }) => {
                 if node == env.me && env.role(router) == Some(Role::Router) {
-                    self.complaints.note(router, now);
-                    self.probation.note_trouble(now, COMPLAINT_LAPSE_MS);
+                    self.complaints.insert(router, now);
+                    self.cost.on_probation = true;
                     self.set_isolation(env.local.isolation.nodes.clone(), env);
                 }
                 Some(Heard::default())
@@ -120,8 +113,7 @@ impl Heartbeats {
             healthy: env.is_healthy(),
             disk_full: env.local.disk_full,
             isolation: env.local.isolation.clone(),
-            lag_ms: self.lag.told_ms,
-            work_per_s: env.local.work_per_s.try_into().unwrap_or(u32::MAX),
+            cost_ms: self.cost.told_ms(env.peers.least_round_trip_ms),
         };
         out.send(to, pong);
     }
@@ -138,12 +130,14 @@ impl Heartbeats {
 
     /// If it changes, the ranges that this node leads may have a better leader.
     fn set_isolation(&self, nodes: Vec<ProcessId>, env: &mut Env) {
-        let (routers, on_probation) = (self.complaints.routers(env.now()), self.probation.is_on(env.now()));
+        let (routers, on_probation) = (self.complaints.len() as u16, self.cost.on_probation);
         let before = std::mem::replace(&mut env.local.isolation, Isolation { routers, on_probation, nodes });
         env.peers.has_changed |= before != env.local.isolation;
     }
 
-    pub fn ping(&self, env: &mut Env, out: &mut Outbox) {
+    pub fn tick(&mut self, env: &mut Env, out: &mut Outbox) {
+        let unreached_ms = if self.complaints.is_empty() { 0 } else { UNREACHED_COST_MS };
+        self.cost.note_tick(env.now(), env.peers.least_round_trip_ms + unreached_ms);
         for node in env.peers.tick(env.clock.steady_ms) {
             if node != env.me && env.role(node) == Some(Role::Node) {
                 out.send(node, HealthMessage::Ping { nonce: env.starts.id(), head: env.chain.head() });
@@ -165,10 +159,10 @@ impl Heartbeats {
         let (now, charter) = (env.now(), env.chain.charter().clone());
         self.due = now + HEARTBEAT_MS;
         self.suspects.retain(|_, (at, _)| now - *at < SUSPECTS_MS);
-        if self.lag.is_slow(now) {
-            self.probation.note_trouble(now, 0);
+        self.complaints.retain(|_, at| now - *at < COMPLAINT_LAPSE_MS);
+        if self.complaints.is_empty() {
+            self.cost.judge(env.peers.usual_cost_ms);
         }
-        env.peers.note_usual_lag(self.lag.usual_ms);
         let cut_off =
             env.peers.find_cut_off(now, |node| charter.role(node).is_some() && self.approvers_hear(node));
         self.set_isolation(cut_off, env);

@@ -28,7 +28,6 @@ struct State {
     /// Its last answer was that it is both full and unhealthy.
     has_no_room_to_log: bool,
     isolation: Isolation,
-    work_per_s: u32,
 }
 
 #[derive(Default)]
@@ -49,10 +48,17 @@ pub struct Peers {
     pub has_changed: bool,
     /// The nodes whose health has changed, which concerns only the copies that share a range with them.
     pub changed: BTreeSet<ProcessId>,
-    /// Tracks the median, so that a few slow peers do not move it.
+    /// Medians, so that a few slow peers do not move them.
     pub round_trip_ms: Millis,
-    /// What timeouts allow for a lag that all nodes share.
-    pub common_lag_ms: Millis,
+    pub usual_cost_ms: Millis,
+    /// Of the last few. If this node's own network is slow, so is every round trip.
+    pub least_round_trip_ms: Millis,
+}
+
+/// Moves a running median one step toward a sample.
+fn follow(median: &mut Millis, sample: Millis) {
+    let step = 1 + *median / 16;
+    *median = sample.clamp(median.saturating_sub(step), *median + step).min(MAX_ROUND_TRIP_MS);
 }
 
 impl Peers {
@@ -107,16 +113,8 @@ impl Peers {
         self.get(node).map(|state| &state.isolation)
     }
 
-    pub fn note_work(&mut self, node: ProcessId, work_per_s: u32) {
-        self.entry(node).work_per_s = work_per_s;
-    }
-
-    /// Unknown unless it has just said. A node that declines to lead is idle for a reason.
-    pub fn work_per_s(&self, node: ProcessId, now: Millis) -> Option<u64> {
-        let is_known = self.answered_within(node, 2 * WEIGH_MS, now);
-        self.get(node)
-            .filter(|state| is_known && !state.isolation.on_probation)
-            .map(|it| it.work_per_s.into())
+    pub fn note_cost(&mut self, cost_ms: Millis) {
+        follow(&mut self.usual_cost_ms, cost_ms);
     }
 
     pub fn note_isolation(&mut self, node: ProcessId, mut isolation: Isolation) {
@@ -174,22 +172,11 @@ impl Peers {
         self.entry(node).suspected = true;
     }
 
-    pub fn note_round_trip(&mut self, sample: Millis) {
-        let (usual, step) = (self.round_trip_ms, 1 + self.round_trip_ms / 16);
-        self.round_trip_ms = sample.clamp(usual.saturating_sub(step), usual + step).min(MAX_ROUND_TRIP_MS);
-    }
-
-    /// When hundreds of nodes all lag, the elections that timeouts set off would keep them so. To be called regularly,
-    /// since the allowance ebbs slowly.
-    pub fn note_usual_lag(&mut self, lag_ms: Millis) {
-        let excess_ms = lag_ms.min(MOST_COMMON_LAG_MS).saturating_sub(SLOW_LAG_MS);
-        let ebbed_ms = self.common_lag_ms - self.common_lag_ms.div_ceil(LAGS_OF_PATIENCE);
-        self.common_lag_ms = ebbed_ms.max(excess_ms * LAGS_OF_PATIENCE * (self.thinning() - 1));
-    }
-
-    /// A timeout, stretched by how slow peers are in general.
+    /// The one rule by which timeouts stretch. When hundreds of nodes all lag, the elections and repeats that timeouts
+    /// set off would keep them so. A large cluster therefore also allows for what its nodes' loops and disks cost.
     pub fn patience(&self, timeout: Millis) -> Millis {
-        timeout + self.common_lag_ms + ROUND_TRIPS_OF_PATIENCE * self.round_trip_ms
+        let crowd_ms = (self.thinning() - 1) * (self.round_trip_ms + self.usual_cost_ms);
+        timeout + ROUND_TRIPS_OF_PATIENCE * (self.round_trip_ms + crowd_ms) + self.congestion_ms()
     }
 
     /// How many times rarer repeats are than in a small cluster. A node that seems silent is asked by all its
@@ -198,11 +185,7 @@ impl Peers {
         1 + self.partners.len() as u64 / MANY_PARTNERS
     }
 
-    /// When to repeat a question that every copy may be asking at once, as after a start.
-    pub fn retry_delay(&self, usual: Millis) -> Millis {
-        self.patience(usual) + self.congestion_ms()
-    }
-
+    /// Stands in for the round trips that never end.
     pub fn congestion_ms(&self) -> Millis {
         self.silent_count.saturating_sub(MOST_SILENT_IN_CALM) * RETRY_MS_PER_SILENT
     }
@@ -222,14 +205,11 @@ impl Peers {
         self.lose(node, now);
     }
 
-    /// How long a ping to it has gone unanswered.
-    pub fn awaited_for(&self, node: ProcessId, now: Millis) -> Option<Millis> {
-        self.get(node)?.unanswered_since.map(|since| now - since)
-    }
-
     pub fn hear(&mut self, node: ProcessId, healthy: bool, disk_full: bool, now: Millis) {
         if let Some(since) = self.entry(node).unanswered_since.take() {
-            self.note_round_trip(now - since);
+            follow(&mut self.round_trip_ms, now - since);
+            self.least_round_trip_ms =
+                (now - since).min(2 * self.least_round_trip_ms + 1).min(MAX_ROUND_TRIP_MS);
         }
         // A disk that is too full for its log is unhealthy as well.
         self.changed.extend((self.is_full(node) != disk_full).then_some(node));
@@ -330,12 +310,12 @@ mod tests {
     }
 
     #[test]
-    fn questions_are_repeated_later_only_when_more_than_two_racks_are_silent() {
+    fn timeouts_stretch_only_when_more_than_two_racks_are_silent() {
         let mut peers = Peers::new(ProcessId(0));
         let mut delay_with = |silent| {
             (1..=silent).for_each(|node| peers.lose(ProcessId(node), 0));
             peers.tick(0);
-            peers.retry_delay(200)
+            peers.patience(200)
         };
         assert_eq!([0, 30, 232].map(&mut delay_with), [200, 200, 4_200]);
     }
@@ -359,15 +339,10 @@ mod tests {
         let patience = |nodes, lag_ms| {
             let mut peers = Peers::new(ProcessId(0));
             (1..nodes).for_each(|node| peers.add_partner(ProcessId(node)));
-            peers.note_usual_lag(lag_ms);
-            let at_first = peers.patience(400);
-            (0..60).for_each(|_| peers.note_usual_lag(0));
-            (at_first, peers.patience(400))
+            (0..60).for_each(|_| peers.note_cost(lag_ms));
+            peers.patience(400)
         };
-        assert_eq!(
-            [patience(30, 60), patience(450, 5), patience(450, 60)],
-            [(400, 400), (400, 400), (1600, 400)]
-        );
+        assert_eq!([patience(30, 60), patience(450, 1), patience(450, 60)], [400, 412, 1120]);
     }
 
     #[test]

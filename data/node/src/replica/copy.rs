@@ -2,7 +2,7 @@
 
 use std::hint::black_box;
 
-use countersign_raft::{Environment, Index, NextTick, Output, Raft, RaftMessage, Slice, SliceView, Term};
+use countersign_raft::{Index, NextTick, Output, Raft, RaftMessage, Slice, SliceView, Term};
 use countersign_types::charter::Endorsed;
 use countersign_types::disk::{DiskError, Lsn, Store};
 use countersign_types::dispute::Settlement;
@@ -20,8 +20,6 @@ use super::turn::{Child, Finished, Turn};
 use crate::action::{Action, Actions};
 use crate::burden::Hoard;
 use crate::env::Env;
-use crate::heat::Cost;
-use crate::leadership::Leadership;
 use crate::limits::*;
 use crate::membership::consent::Consents;
 use crate::membership::removal::Removal;
@@ -217,13 +215,7 @@ impl Replica {
         ));
         black_box((copy.summary.closed.len(), copy.summary.disputes.len(), copy.latest().is_frozen));
         match &self.leader {
-            Some(leader) => {
-                _ = black_box((
-                    leader.splits.requests,
-                    leader.leadership.heat.heavy_until,
-                    leader.disputes.is_any(copy),
-                ))
-            }
+            Some(leader) => _ = black_box((leader.splits.requests, leader.disputes.is_any(copy))),
             None => _ = black_box(self.consents.busy_until),
         }
         self.leader.iter().for_each(|leader| leader.writes.prefetch_groups());
@@ -250,11 +242,14 @@ impl Replica {
     pub fn serve(&mut self, call: &mut Call, turn: &mut Turn) -> Served {
         let raft = &mut self.state.raft;
         let worked = turn.env.budgets.total();
-        turn.env.local.requests.update(|count| count + 1);
         let served = match &mut self.leader {
             Some(leader) => leader.serve(&mut self.state, call, turn).inspect(|served| {
                 if matches!(served, Served::Write(_)) && !std::mem::replace(&mut call.is_counted, true) {
-                    leader.count(&call.command, turn.env.budgets.total() - worked, true, turn.env, turn.out);
+                    leader.splits.count_request(
+                        call.command.route(),
+                        turn.env.budgets.total() - worked,
+                        turn.out,
+                    );
                 }
             }),
             None if raft.is_candidate() => Ok(Served::Wait),
@@ -280,7 +275,6 @@ impl Replica {
         out: &mut Actions,
     ) -> Result<Query, DiskError> {
         let copy = &self.state;
-        env.local.requests.update(|count| count + 1);
         match (read.wanted, &mut self.leader) {
             _ if !read.command.is_comparable() => Ok(Query::Unfit),
             (Wanted::Claim, Some(leader)) => leader.claim(copy, read, store, env, out),
@@ -314,23 +308,6 @@ impl Replica {
     /// Ends a period of counting, and returns its requests a second.
     pub fn count_load(&mut self, elapsed_ms: Millis, Turn { env, out, .. }: &mut Turn) -> u32 {
         self.leader.as_mut().map_or(0, |leader| leader.splits.count_load(&self.state, elapsed_ms, env, out))
-    }
-
-    pub fn weigh(&mut self, elapsed_ms: Millis, env: &Env) -> Option<Cost> {
-        self.leader.as_mut()?.leadership.heat.weigh(elapsed_ms, env)
-    }
-
-    /// Its voters are unevenly loaded. Returns whether it could change leaders now, rather than split.
-    pub fn offer_relief(&mut self, is_huge: bool, Turn { env, out, .. }: &mut Turn) -> bool {
-        let Some(leader) = &mut self.leader else { return false };
-        !(is_huge && leader.splits.hasten(self.state.shape(), env, out))
-            && leader.leadership.has_lasted(env)
-            && Leadership::is_at_rest(&self.state, env)
-    }
-
-    pub fn relieve(&mut self, to: ProcessId, turn: &mut Turn) {
-        self.leader.iter_mut().for_each(|leader| leader.leadership.relief = Some((to, turn.env.now())));
-        turn.out.need(Duty::Tick);
     }
 }
 

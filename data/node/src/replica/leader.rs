@@ -57,7 +57,7 @@ pub struct Leader {
     pub ticker: Ticker,
     opener: Opener,
     pub sweeper: Box<Sweeper>,
-    pub leadership: Leadership,
+    leadership: Leadership,
     pub pace: Option<Pace>,
 }
 
@@ -136,7 +136,11 @@ impl Leader {
         if !read.is_fetched {
             let least =
                 if matches!(query, Query::Slow(..)) { env.budgets.step_work(Class::Light) } else { 0 };
-            self.count(read.command, (env.budgets.total() - before).max(least as u64), false, env, out);
+            self.splits.count_request(
+                read.command.route(),
+                (env.budgets.total() - before).max(least as u64),
+                out,
+            );
         }
         Ok(query)
     }
@@ -175,13 +179,6 @@ impl Leader {
             self.sweeper.note_step(copy);
         }
         Ok(Served::Write(attempt))
-    }
-
-    /// Adds a request to the range's load, with the work that it has just taken.
-    #[inline]
-    pub fn count(&mut self, command: &Command, work: u64, is_logged: bool, env: &Env, out: &mut Actions) {
-        self.splits.count_request(command.route(), work, env, out);
-        self.leadership.heat.count(work, is_logged, env, out);
     }
 
     fn open_snapshots(
@@ -265,7 +262,7 @@ impl Leader {
         self.leadership.better_leader(copy, |node| self.driver.should_not_lead(copy, node, env), env)
     }
 
-    /// Steps down or hands over, if it should. Unless it must leave, it waits until the scheduler `allows` it.
+    /// Steps down or hands over, if it should. For balance alone, it waits until the scheduler `allows` it.
     pub fn give_way(&mut self, copy: &mut State, allows: bool, turn: &mut Turn) {
         let Turn { env, out, .. } = turn;
         if Leadership::should_resign(copy, env, out) {
@@ -278,7 +275,7 @@ impl Leader {
         if !is_free || !self.leadership.may_hand_over(copy, to.node, reason, env, out) {
             return;
         }
-        if allows || reason == Reason::Leaving {
+        if allows || reason != Reason::Balance {
             self.leadership.note_attempt(env.now());
             copy.raft.transfer_leadership(to, *env, &mut out.raft);
         } else {

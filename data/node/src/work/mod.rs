@@ -2,5 +2,4 @@
 
 pub mod background;
 pub mod budget;
-mod load;
 pub mod scheduler;

@@ -1,14 +1,13 @@
 //! Decides when each copy is called for each of its duties.
 //!
 //! No copy has a timer, so an idle one costs nothing. A copy with something to do asks for a [`Duty`], and joins
-//! that duty's queue. Background duties each have a rate, and all slow down by one measure of [load](super::load).
+//! that duty's queue. Background duties each have a rate, and all slow down by how late the event loop runs.
 
 use std::collections::VecDeque;
 
 use countersign_types::rate::{Bucket, Rate};
 use countersign_types::{Millis, RangeId};
 
-use super::load::Load;
 use crate::limits::*;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -29,8 +28,6 @@ pub enum Duty {
     AwaitSave,
     /// A leader has served something in this second.
     CountLoad,
-    /// It has served so much in this period that another leader might even out the load.
-    Weigh,
     /// A leader has worked on an order since the last tick.
     CountOrder,
     /// It may have a statement for the command log.
@@ -101,7 +98,8 @@ pub struct Scheduler {
     /// For each duty, the ranges that asked for it and when.
     queues: [VecDeque<(RangeId, Millis)>; DUTIES],
     buckets: [Bucket; DUTIES],
-    load: Load,
+    /// Of [`LOAD_PARTS`], those that background work gives up. One is always left.
+    yielded_parts: u64,
     now: Millis,
     members: u64,
     pub notice_ms: Millis,
@@ -123,12 +121,13 @@ impl Scheduler {
         }
     }
 
-    /// `served` counts all the requests that the node has ever served.
-    pub fn begin_turn(&mut self, now: Millis, served: u64, members: u64) {
+    /// A rate of requests cannot show how much is to spare, as machines differ, and nor can busy time, which background
+    /// work itself fills. What shows it is how long a request waits for its turn: `late_ms`.
+    pub fn begin_turn(&mut self, now: Millis, late_ms: f64, members: u64) {
         let elapsed = now - std::mem::replace(&mut self.now, now);
         self.members = members;
-        self.load.note_turn(now, served, self.yielded_ms.is_none());
-        if let Some(yielded_ms) = self.yielded_ms.as_mut().filter(|_| self.load.parts > LOAD_PARTS / 2) {
+        self.yielded_parts = (((late_ms - PROMPT_MS) / LATE_MS_PER_PART) as u64).min(LOAD_PARTS - 1);
+        if let Some(yielded_ms) = self.yielded_ms.as_mut().filter(|_| self.yielded_parts > LOAD_PARTS / 2) {
             *yielded_ms += elapsed.min(IMAGE_BURST_MS);
         }
     }
@@ -172,7 +171,7 @@ impl Scheduler {
 
     fn slowed(&self, rate: Rate, most_parts: u64) -> Rate {
         Rate {
-            per_s: (rate.per_s.min(1 << 48) * (LOAD_PARTS - self.load.parts.min(most_parts)) / LOAD_PARTS)
+            per_s: (rate.per_s.min(1 << 48) * (LOAD_PARTS - self.yielded_parts.min(most_parts)) / LOAD_PARTS)
                 .max(1),
             ..rate
         }
@@ -200,7 +199,7 @@ impl Scheduler {
 
     /// A busy node asks for smaller pieces, which hold up its clients for less long.
     pub fn piece_bytes(&self, most_bytes: usize) -> usize {
-        let share = most_bytes * (LOAD_PARTS - self.load.parts) as usize / LOAD_PARTS as usize;
+        let share = most_bytes * (LOAD_PARTS - self.yielded_parts) as usize / LOAD_PARTS as usize;
         share.max(WALK_BYTES).min(most_bytes)
     }
 }
@@ -210,64 +209,44 @@ mod tests {
     use super::*;
 
     /// What `step` yields in each second, among turns of 5 ms.
-    fn by_second(
-        seconds: u64,
-        queue: impl Fn(u64) -> u64,
-        mut step: impl FnMut(&mut Scheduler) -> u64,
-    ) -> Vec<u64> {
-        let (mut scheduler, mut served) = (Scheduler::default(), 0);
+    fn by_second(seconds: u64, late_ms: f64, mut step: impl FnMut(&mut Scheduler) -> u64) -> Vec<u64> {
+        let mut scheduler = Scheduler::default();
         let mut turn = |now: Millis| {
-            served += queue(now / 1000);
-            scheduler.begin_turn(now + 5, served, 450);
+            scheduler.begin_turn(now + 5, late_ms, 450);
             step(&mut scheduler)
         };
         (0..seconds).map(|second| (0..200).map(|at| turn(second * 1000 + at * 5)).sum()).collect()
     }
 
     /// The sixteenths of the charter's rate that images get in each second.
-    fn sixteenths(seconds: u64, queue: impl Fn(u64) -> u64) -> Vec<u64> {
+    fn sixteenths(seconds: u64, late_ms: f64) -> Vec<u64> {
         let mut pulled = 0;
         let pull = |scheduler: &mut Scheduler| {
             pulled = scheduler.image_allowance(pulled, 16_000_000, 10_000).min(100_000);
             pulled
         };
-        by_second(seconds, queue, pull).iter().map(|bytes| (bytes + 500_000) / 1_000_000).collect()
+        by_second(seconds, late_ms, pull).iter().map(|bytes| (bytes + 500_000) / 1_000_000).collect()
     }
 
     #[test]
-    fn a_short_queue_leaves_images_their_full_rate() {
-        assert_eq!(sixteenths(3, |_| 20)[1..], [16, 16]);
-    }
-
-    #[test]
-    fn images_start_slowly_on_a_node_that_is_fairly_busy() {
-        let first_allowance = |queue: u64| {
-            let mut scheduler = Scheduler::default();
-            (1..=1000).for_each(|turn| scheduler.begin_turn(turn, turn * queue, 3));
-            scheduler.image_allowance(0, 16_000, 10_000)
-        };
-        assert_eq!((first_allowance(5), first_allowance(20)), (800, 50));
-    }
-
-    #[test]
-    fn images_give_way_to_a_long_queue_until_it_has_gone() {
-        assert_eq!(sixteenths(5, |second| if second < 2 { 300 } else { 0 })[1..], [1, 6, 15, 16]);
+    fn images_give_way_as_far_as_the_loop_is_late() {
+        assert_eq!([2.0, 4.0, 30.0].map(|late_ms| sixteenths(2, late_ms)[1]), [16, 8, 1]);
     }
 
     #[test]
     fn images_never_give_way_for_so_long_that_they_look_stalled() {
-        assert_eq!(sixteenths(7, |_| 300)[1..], [1, 1, 1, 1, 8, 8]);
+        assert_eq!(sixteenths(7, 30.0)[1..], [1, 1, 1, 1, 8, 8]);
     }
 
     #[test]
     fn other_duties_keep_half_their_rate_however_busy_the_node_is() {
-        let surveys = |queue| by_second(3, |_| queue, |scheduler| scheduler.allows(Duty::Survey).into())[2];
-        assert_eq!((surveys(0), surveys(300)), (50, 25));
+        let surveys = |late_ms| by_second(3, late_ms, |scheduler| scheduler.allows(Duty::Survey).into())[2];
+        assert_eq!((surveys(0.0), surveys(30.0)), (50, 25));
     }
 
     #[test]
     fn the_members_of_a_large_cluster_share_its_rate_of_moves() {
-        let starts = by_second(31, |_| 0, |scheduler| scheduler.allows(Duty::StartMove).into());
+        let starts = by_second(31, 0.0, |scheduler| scheduler.allows(Duty::StartMove).into());
         assert_eq!(450 * starts[1..].iter().sum::<u64>() / 30, CLUSTER_MOVES_PER_S);
     }
 

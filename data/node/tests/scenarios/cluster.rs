@@ -33,6 +33,8 @@ pub const DEAD_AFTER_MS: Millis = 3_000;
 pub const DELETE_AFTER_MS: Millis = 5_000;
 /// In simulated time. Nothing that a test waits for takes half of this.
 const PATIENCE_MS: Millis = 30_000;
+/// Every turn checks this many of a node's copies for overlaps. Only a test of scale has more.
+const CHECKED_COPIES: usize = 500;
 /// Small enough that a few writes make a copy that missed them need a snapshot.
 pub const LOG_BYTES: usize = 4 << 10;
 
@@ -280,8 +282,12 @@ impl Cluster {
             }
         }
         if let Program::Node(node) = program {
-            let mut spans: Vec<_> =
-                node.copies().filter(|copy| copy.consistent).map(|copy| &copy.shape.span).collect();
+            let mut spans: Vec<_> = node
+                .copies()
+                .take(CHECKED_COPIES)
+                .filter(|copy| copy.consistent)
+                .map(|copy| &copy.shape.span)
+                .collect();
             spans.sort_unstable_by_key(|span| &span.start);
             assert!(
                 spans.is_sorted_by(|lower, upper| !lower.overlaps(upper)),

@@ -1,5 +1,5 @@
 //! Real nodes, routers, approvers and coordinators on disks in memory, each test taking them through one order of
-//! events that once went wrong here or in another store. `docs/scenarios.md` is the index.
+//! events that once went wrong here or in another store. `docs/testing.md` says how to add one.
 
 mod altered;
 mod cluster;
@@ -16,6 +16,7 @@ mod reads;
 mod rebuilds;
 mod repairs;
 mod replies;
+mod slow_nodes;
 mod splits;
 mod stops;
 mod tags;

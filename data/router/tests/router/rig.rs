@@ -201,8 +201,7 @@ impl Rig {
                 healthy,
                 disk_full: false,
                 isolation: Default::default(),
-                lag_ms: None,
-                work_per_s: 0,
+                cost_ms: 0,
             },
         );
     }

@@ -1,0 +1,115 @@
+//! What it costs clients that this node leads: how long a request waits here, on an average that fades.
+//!
+//! A request that comes at a random moment falls into a stall in proportion to its length, and then waits for half of
+//! it. So stalls count by their squares. Ticks are such moments, and so nothing is measured for each request.
+//!
+//! The average is also the back-off. Trouble that is worse, longer or repeated leaves more of it to fade.
+
+use countersign_types::Millis;
+use countersign_types::machine::TICK_MS;
+
+use crate::limits::*;
+
+#[derive(Default)]
+pub struct Cost {
+    mean_ms: f64,
+    /// The node then declines to lead.
+    pub on_probation: bool,
+    /// The event loop's part, over the last few ticks.
+    pub late_ms: f64,
+    paused_ms: f64,
+    ticked_at: Option<Millis>,
+    /// A mean that fades only as syncs come, since an idle node's disk is no faster for having nothing to do.
+    sync_ms: f64,
+    syncs: f64,
+    synced_at: Millis,
+}
+
+/// What is left of a sum after this long.
+fn fade(elapsed_ms: Millis) -> f64 {
+    COST_WINDOW_MS as f64 / (COST_WINDOW_MS + elapsed_ms) as f64
+}
+
+impl Cost {
+    /// `outside_ms` is what a request now loses on its way to the node.
+    pub fn note_tick(&mut self, now: Millis, outside_ms: Millis) {
+        let gap_ms = self.ticked_at.replace(now).map_or(0, |at| now - at);
+        let late_ms = gap_ms.saturating_sub(TICK_MS);
+        let stall_ms = self.note_stall(late_ms);
+        self.late_ms += (stall_ms - self.late_ms) / LATE_TICKS;
+        self.mean_ms += (stall_ms + outside_ms as f64) * TICK_MS as f64 / COST_WINDOW_MS as f64;
+        self.mean_ms *= fade(gap_ms);
+        // A loop that is merely busy may miss one tick.
+        self.paused_ms = (self.paused_ms + late_ms.saturating_sub(TICK_MS) as f64) * fade(gap_ms);
+    }
+
+    pub fn note_sync(&mut self, now: Millis, took_ms: Millis) {
+        self.note_stall(took_ms);
+        self.syncs = self.syncs * fade(now - std::mem::replace(&mut self.synced_at, now)) + 1.0;
+        self.sync_ms += (took_ms as f64 - self.sync_ms) / self.syncs;
+    }
+
+    /// Returns the part that counts. In a longer stall peers take the node's ranges, and clients wait no more for it.
+    fn note_stall(&mut self, length_ms: Millis) -> f64 {
+        let length_ms = length_ms.min(SILENT_AFTER_MS) as f64;
+        self.mean_ms += length_ms * length_ms / 2.0 / COST_WINDOW_MS as f64;
+        length_ms
+    }
+
+    /// Compares the cost with what is usual among peers.
+    pub fn judge(&mut self, usual_ms: Millis) {
+        let limit_ms = SLOW_COST_MS.max(SLOW_COST_FACTOR * usual_ms) as f64;
+        self.on_probation = self.mean_ms >= if self.on_probation { limit_ms / 2.0 } else { limit_ms };
+    }
+
+    /// For peers to compare theirs with. Where all disks or links are slow, a node that has been busy must not stand
+    /// out from one that is idle or has just started.
+    pub fn told_ms(&self, network_ms: Millis) -> Millis {
+        network_ms.max(self.mean_ms.max(self.sync_ms / 2.0) as Millis)
+    }
+
+    pub fn recent_sync_ms(&self, now: Millis) -> Millis {
+        if now - self.synced_at < COST_WINDOW_MS { self.sync_ms as Millis } else { 0 }
+    }
+
+    pub fn paused_percent(&self) -> u8 {
+        (100.0 * self.paused_ms / COST_WINDOW_MS as f64) as u8
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The seconds in which probation begins and ends, for a node that stalls this long in each period of a minute.
+    fn changes(stall_ms: Millis, period_ms: Millis, usual_ms: Millis) -> Vec<Millis> {
+        let mut cost = Cost::default();
+        let ticks =
+            (0..120_000).step_by(20).filter(|now| *now >= 60_000 || now % period_ms < period_ms - stall_ms);
+        let changes = ticks.filter(|&now| {
+            let was = cost.on_probation;
+            cost.note_tick(now, 0);
+            cost.judge(usual_ms);
+            was != cost.on_probation
+        });
+        changes.map(|now| now / 1000).collect()
+    }
+
+    #[test]
+    fn the_worse_a_node_stalls_the_sooner_its_probation_begins_and_the_later_it_ends() {
+        assert_eq!([changes(200, 220, 1), changes(1_000, 3_000, 1)], [[1, 90], [6, 78]]);
+    }
+
+    #[test]
+    fn a_rare_hitch_is_no_cause_and_nor_are_stalls_that_peers_share() {
+        assert_eq!([changes(100, 2_000, 0), changes(5_000, 60_000, 0), changes(200, 220, 40)], [[0; 0]; 3]);
+    }
+
+    #[test]
+    fn an_idle_node_still_tells_peers_how_slow_its_disk_is_but_not_operators() {
+        let mut cost = Cost::default();
+        cost.note_sync(0, 30);
+        (0..60_000).step_by(20).for_each(|now| cost.note_tick(now, 0));
+        assert_eq!((cost.told_ms(0), cost.recent_sync_ms(0), cost.recent_sync_ms(60_000)), (15, 30, 0));
+    }
+}
