@@ -144,14 +144,7 @@ impl Round {
         };
         let has_lost = has_lost || copy.raft.fence().is_up;
         let may_have_lost_entries = has_lost && voters(copy, env).contains(&copy.raft.me());
-        let (asker, mut words) =
-            (Asker { has_data: copy.is_whole(), may_have_lost_entries }, self.words(copy, env));
-        agreement::choose(asker, &words).or_else(|| {
-            // A learner may second a voter's image, but not hold it up in a range that cannot commit. Their difference
-            // needs an entry to become a dispute, and that entry needs this copy.
-            words.retain(|word| word.is_awaited || !matches!(word.offer, Offer::Manifest(_)));
-            agreement::choose(asker, &words).filter(|_| self.is_own_choice)
-        })
+        agreement::choose(Asker { has_data: copy.is_whole(), may_have_lost_entries }, &self.words(copy, env))
     }
 
     /// One of the manifests that differ in a range that cannot commit, if this voter's log could go on from there.

@@ -3,6 +3,7 @@
 use countersign_types::command::{Op, Reply, Value, Write};
 use countersign_types::disk::{Space, Store};
 use countersign_types::dispute::{Inquiry, Settlement};
+use countersign_types::order::Step;
 use countersign_types::report::Kind;
 use countersign_types::sessions::Ticket;
 use countersign_types::wire::replica::{Body, Note, ReplicaMessage};
@@ -307,4 +308,39 @@ fn the_only_holder_keeps_the_entries_that_make_a_laggard_its_second_source() {
         assert_eq!(held(&cluster, laggard), Some(bytes("1")));
         assert!(!cluster.reported.contains(&Kind::SingleSource));
     }
+}
+
+#[test]
+fn a_learner_that_differs_keeps_an_emptied_voter_from_taking_the_only_other_image() {
+    let mut cluster = Cluster::new(4, 1);
+    let ([altered, emptied, laggard], learner) = (cluster.voters(), cluster.spare());
+    let is_join = |sent: &Sent| match &sent.message {
+        Message::Replica(ReplicaMessage::Notes { notes, .. }) => {
+            notes.iter().any(|note| matches!(note.body, Body::AskConsent { step: Step::Join { .. }, .. }))
+        }
+        _ => false,
+    };
+    cluster.outrun_the_logs("bulk");
+    cluster.set("n", "1");
+    cluster.lose(is_join);
+    cluster.drain(laggard);
+    await_image(&mut cluster, learner);
+    cluster.run(100);
+    cluster.crash(laggard);
+    (0..2).for_each(|_| cluster.outrun_the_logs("bulk"));
+    cluster.run(1_000);
+    cluster.crash(emptied);
+    cluster.disk(emptied).wipe();
+    alter(&cluster, altered);
+
+    [emptied, laggard].into_iter().for_each(|node| cluster.start(node));
+    // No missed entries are left.
+    for node in [altered, learner, laggard] {
+        cluster.disk(node).store().delete_span(Space::Kept, &Span::default());
+    }
+    cluster.heal();
+    await_image(&mut cluster, emptied);
+    cluster.run_until("it had data", |it| it.copy(emptied, FIRST).unwrap().consistent);
+    assert_ne!(held(&cluster, emptied), Some(bytes("2")));
+    assert!(!cluster.reported.contains(&Kind::SingleSource));
 }
