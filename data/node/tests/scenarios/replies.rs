@@ -1,12 +1,15 @@
 //! Remembered replies that have left a node's memory.
+//! And how long it keeps ids and snapshots, while one node's clock races or a voter is away.
 
-use countersign_types::command::Write;
+use countersign_types::command::{Command, Op, Reply, Value, Write};
 use countersign_types::disk::Space;
+use countersign_types::report::Kind;
 use countersign_types::sessions::PAGE_SERIES;
+use countersign_types::snapshot::{At, Manage, Managed, Read};
 use countersign_types::wire::client::ClientMessage;
-use countersign_types::{Message, Span};
+use countersign_types::{Message, Millis, Span};
 
-use crate::cluster::{Cluster, LOG_BYTES, bytes, found};
+use crate::cluster::{Cluster, FIRST, LOG_BYTES, bytes, found};
 
 /// Every copy has paged out a reply that its router has not had.
 fn with_a_lost_reply() -> (Cluster, String) {
@@ -40,4 +43,75 @@ fn a_copy_keeps_its_pages_when_the_nodes_own_records_are_damaged() {
     }
     cluster.heal();
     assert_eq!(cluster.await_result(0), found(&value));
+}
+
+const LIFE_MS: Millis = 20_000;
+const DAY_MS: Millis = 86_400_000;
+
+fn pay(cluster: &mut Cluster) -> i64 {
+    let write = Write::Adjust { key: bytes("n"), delta: 1, floor: None, records: Vec::new() }.into();
+    match cluster.ask(0, Command::One(Op::Once { id: bytes("payment"), write })) {
+        Ok(Reply::One(Value::Integer(sum))) => sum,
+        other => panic!("{other:?}"),
+    }
+}
+
+/// Makes a snapshot, and returns a read in it.
+fn snapshot_of_k(cluster: &mut Cluster) -> Command {
+    let create = Command::Snapshots(Manage::Create { life_ms: LIFE_MS, owner: Default::default() }.into());
+    let Ok(Reply::Snapshots(created)) = cluster.ask(0, create) else { panic!("no snapshot") };
+    let Managed::Created(snapshot, _) = *created else { panic!("{created:?}") };
+    Command::At(At { snapshot, read: Read::One(Op::Get { key: bytes("k") }) }.into())
+}
+
+/// An id and a snapshot must last for their lives and end soon after, while `meddle` is called every second.
+fn assert_lives(mut cluster: Cluster, meddle: impl Fn(&mut Cluster)) {
+    cluster.write("k");
+    let (began_ms, first) = (cluster.now_ms(), pay(&mut cluster));
+    let read = snapshot_of_k(&mut cluster);
+    while cluster.now_ms() + 1000 < began_ms + LIFE_MS {
+        meddle(&mut cluster);
+        cluster.run(1000);
+        assert_eq!((pay(&mut cluster), cluster.ask(0, read.clone())), (first, found("k")));
+    }
+    cluster.run(LIFE_MS / 2);
+    assert_eq!(pay(&mut cluster), first + 1);
+    assert_ne!(cluster.ask(0, read), found("k"));
+    assert!(!cluster.reported.iter().any(|&kind| Kind::is_accusation(kind)), "{:?}", cluster.reported);
+}
+
+fn with_short_lives() -> Cluster {
+    let mut cluster = Cluster::new(3, 1);
+    cluster.amend(|charter| charter.limits.once_ms = LIFE_MS);
+    cluster
+}
+
+#[test]
+fn no_node_whose_clock_jumps_by_days_ends_an_id_or_a_snapshot_early() {
+    for position in 0..3 {
+        let cluster = with_short_lives();
+        let node = cluster.voters()[position];
+        assert_lives(cluster, |cluster| *cluster.ahead_ms.entry(node).or_default() += 4 * DAY_MS);
+    }
+}
+
+#[test]
+fn a_snapshot_ends_on_time_although_the_leader_has_counted_far_longer_than_its_followers() {
+    let mut cluster = Cluster::new(3, 1);
+    let leads = |node: &_| cluster.copy(*node, FIRST).unwrap().leads;
+    let leader = cluster.voters().into_iter().find(leads).unwrap();
+    cluster.ahead_ms.insert(leader, DAY_MS);
+    cluster.write("k");
+    let read = snapshot_of_k(&mut cluster);
+    cluster.run(LIFE_MS + LIFE_MS / 2);
+    assert_ne!(cluster.ask(0, read), found("k"));
+}
+
+#[test]
+fn ids_and_snapshots_end_on_time_without_the_voter_that_led() {
+    let mut cluster = with_short_lives();
+    let leads = |node: &_| cluster.copy(*node, FIRST).unwrap().leads;
+    let leader = cluster.voters().into_iter().find(leads).unwrap();
+    cluster.lose_power(leader);
+    assert_lives(cluster, |_| {});
 }
