@@ -71,7 +71,7 @@ pub struct Sender {
     pub node: ProcessId,
     /// It made the entry, so it cannot have been deceived by an earlier leader.
     pub is_author: bool,
-    /// The receiver has yet to catch up since it started.
+    /// The receiver has yet to catch up with it since it started.
     pub is_recovering: bool,
 }
 

@@ -494,7 +494,7 @@ impl Replica {
         let raft = &mut self.state.raft;
         let burden = self.hoard.burden(commit, raft.log().last().term == term, env.room(from.node, *store));
         let mut check = EntryCheck {
-            from: Sender { node: from.node, is_author, is_recovering: !raft.is_ready() },
+            from: Sender { node: from.node, is_author, is_recovering: raft.lacks_older_entries(from) },
             own: self.consents.given.as_deref(),
             is_swamped,
             is_stuck: false,

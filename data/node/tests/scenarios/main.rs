@@ -18,5 +18,6 @@ mod repairs;
 mod replies;
 mod slow_nodes;
 mod splits;
+mod stalls;
 mod stops;
 mod tags;

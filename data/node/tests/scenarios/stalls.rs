@@ -18,20 +18,27 @@ fn has_note(sent: &Sent, is_it: impl Fn(&Body) -> bool) -> bool {
 }
 
 fn pulls(cluster: &Cluster) -> usize {
-    cluster.history.iter().filter(|it| has_note(it, |it| matches!(it, Body::Image(ImageNote::Pull { .. })))).count()
+    cluster
+        .history
+        .iter()
+        .filter(|it| has_note(it, |it| matches!(it, Body::Image(ImageNote::Pull { .. }))))
+        .count()
 }
 
 #[test]
 fn a_learner_that_falls_behind_again_before_it_votes_needs_no_second_image() {
     let mut cluster = Cluster::storing_missed(4, 1, 1);
     let (lost, spare) = (cluster.voters()[2], cluster.spare());
-    let is_consent = move |sent: &Sent| sent.from.id == spare && has_note(sent, |it| matches!(it, Body::Consent { .. }));
+    let is_consent =
+        move |sent: &Sent| sent.from.id == spare && has_note(sent, |it| matches!(it, Body::Consent { .. }));
     cluster.lose(is_consent);
     cluster.crash(lost);
     cluster.outrun_the_logs("a");
     cluster.run_until("it had its image", |it| it.copy(spare, FIRST).is_some_and(|copy| copy.ready));
     cluster.run(1_000);
-    cluster.lose(move |sent| is_consent(sent) || (sent.to == spare && matches!(sent.message, Message::Replica(_))));
+    cluster.lose(move |sent| {
+        is_consent(sent) || (sent.to == spare && matches!(sent.message, Message::Replica(_)))
+    });
     cluster.outrun_the_logs("a");
     cluster.history.clear();
     cluster.heal();
@@ -46,7 +53,11 @@ fn a_learner_fetches_two_pieces_while_it_installs_one() {
     (0..16).for_each(|key| cluster.set(&key.to_string(), &"x".repeat(100_000)));
     cluster.slow_reads.insert(spare);
     cluster.crash(lost);
-    cluster.run_until("the transfer began", |cluster| cluster.history.last().is_some_and(|it| it.to == spare && matches!(it.message, Message::Replica(ReplicaMessage::Piece(_)))));
+    cluster.run_until("the transfer began", |cluster| {
+        cluster.history.last().is_some_and(|it| {
+            it.to == spare && matches!(it.message, Message::Replica(ReplicaMessage::Piece(_)))
+        })
+    });
     cluster.run(300);
     assert_eq!(pulls(&cluster), 3);
     cluster.slow_reads.clear();
@@ -63,9 +74,16 @@ fn a_copy_that_has_missed_its_own_removal_holds_up_no_image() {
     cluster.lost_receipts = Some(FIRST);
     cluster.drain(leaving);
     cluster.run_until("the removal was logged", |it| {
-        it.history.last().is_some_and(|sent| sent.from.id == laggard && has_note(sent, |it| matches!(it, Body::Consent { step: Step::Remove { .. }, .. })))
+        it.history.last().is_some_and(|sent| {
+            sent.from.id == laggard
+                && has_note(sent, |it| matches!(it, Body::Consent { step: Step::Remove { .. }, .. }))
+        })
     });
-    cluster.lose(move |sent| sent.from.id == leader && [laggard, leaving].contains(&sent.to) && matches!(sent.message, Message::Replica(_)));
+    cluster.lose(move |sent| {
+        sent.from.id == leader
+            && [laggard, leaving].contains(&sent.to)
+            && matches!(sent.message, Message::Replica(_))
+    });
     cluster.outrun_the_logs("a");
     [spare, laggard, leader].into_iter().for_each(|node| cluster.crash(node));
     cluster.heal();
@@ -85,7 +103,8 @@ fn a_copy_that_has_just_recovered_says_that_it_is_behind_until_it_has_applied_al
     let seen = was_fit.clone();
     cluster.lose(move |sent| {
         if let Message::Health(HealthMessage::Heartbeat(beat)) = &sent.message {
-            *seen.borrow_mut() |= sent.from.id == slow && beat.stats.behind.is_empty() && beat.stats.unready.is_empty();
+            *seen.borrow_mut() |=
+                sent.from.id == slow && beat.stats.behind.is_empty() && beat.stats.unready.is_empty();
         }
         false
     });
@@ -100,7 +119,8 @@ fn a_copy_that_has_just_recovered_says_that_it_is_behind_until_it_has_applied_al
 fn missed_entries_wait_for_no_image_and_a_small_range_keeps_them() {
     let mut cluster = Cluster::storing_missed(3, 2, u64::MAX);
     let away = cluster.voters()[2];
-    cluster.amend(|charter| (charter.limits.repair_bytes_per_s, charter.limits.range_bytes) = (10_000, 4 << 10));
+    cluster
+        .amend(|charter| (charter.limits.repair_bytes_per_s, charter.limits.range_bytes) = (10_000, 4 << 10));
     cluster.crash(away);
     // The second range gives up its missed entries, and its image then uses up the rate of repair.
     (0..120).for_each(|_| cluster.set("z", &"x".repeat(10_000)));
