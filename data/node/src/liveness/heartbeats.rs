@@ -159,6 +159,8 @@ impl Heartbeats {
         let (now, charter) = (env.now(), env.chain.charter().clone());
         self.due = now + HEARTBEAT_MS;
         self.suspects.retain(|_, (at, _)| now - *at < SUSPECTS_MS);
+        // The next pong restores it. A node without partners gets none.
+        env.peers.least_round_trip_ms /= 2;
         self.complaints.retain(|_, at| now - *at < COMPLAINT_LAPSE_MS);
         if self.complaints.is_empty() {
             self.cost.judge(env.peers.usual_cost_ms);
