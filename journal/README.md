@@ -27,6 +27,7 @@ and is not kept up to date. [The manual](../README.md#documentation) describes t
 | [Joint moves](joint-moves.md) | Both ends of a move share one vote | |
 | [Unreachable nodes](unreachable-nodes.md) | Routers complain, and leaders hand over | |
 | [Slow nodes](slow-nodes.md) | A node compares its own lag with its peers' | |
+| [One cost decides who leads](one-cost.md) | A mean wait that fades, in place of three measures and handover for load | Giving way by lateness is not measured |
 | [Short turns](short-turns.md) | Counted budgets, reads on other threads, and a limit on one command | |
 | [Copying ranges](copying-ranges.md) | Rows pass the event loop in bulk | **In part.** Reading ahead gave way to [short turns](short-turns.md) |
 | [Yielding to clients](yielding-to-clients.md) | Repair slows while requests queue | |

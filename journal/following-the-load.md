@@ -1,5 +1,7 @@
 # Leaders and splits that follow the load
 
+[One cost](one-cost.md) has since replaced this design.
+
 **Problem.** Leadership went by a fixed order, and a range split after five seconds over its load, counted in commands. A hot spot that moves every five seconds was never
 caught: most of the traffic lay on one range, its leader and its second. A scan or a megabyte counted as one `GET`.
 

@@ -1,5 +1,7 @@
 # A node that is slow, but not down
 
+[One cost](one-cost.md) has since replaced this design.
+
 **Problem.** A node that ran for 20 ms in every 220 answered every ping in time, and kept its ranges. With six nodes at 20,000 operations a second,
 0.2.0's p99 stayed near 200 ms for as long as that lasted. With two copies in each answer it matters more: the node is also asked for opinions
 on ranges that it does not lead.

@@ -1,5 +1,7 @@
 # Repair gives way to clients
 
+[One cost](one-cost.md) has since replaced the signal.
+
 **Problem.** With a rack killed at 70% of peak load, p99 was 197 ms. A timeline in steps of 100 ms showed nothing wrong between
 the kill and the death. Then latency climbed for as long as the copies ran, and drained afterwards. I suspected the shared disk,
 but it was the same with the data in memory. Five nodes each copied at 200 MB/s and checkpointed their whole buffers, on six
