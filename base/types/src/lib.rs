@@ -16,6 +16,7 @@ pub mod command;
 pub mod crypto;
 pub mod disk;
 pub mod dispute;
+pub mod encoded;
 pub mod failure;
 pub mod folder;
 pub mod ids;

@@ -14,7 +14,7 @@ use smallvec::SmallVec;
 use crate::command::{Command, Op, Reply, Value};
 use crate::sessions::Ticket;
 use crate::wire::client::Fingerprint;
-use crate::{Charter, Identity, ProcessId, PublicKey, codec};
+use crate::{Charter, Identity, ProcessId, PublicKey, codec, encoded};
 
 /// Beyond this size it is quicker to hash the bytes with BLAKE3 first.
 const SHORT_BYTES: usize = 1024;
@@ -77,11 +77,16 @@ impl<'a> Sealable<'a> {
 /// Gives `take` a short string that stands for `what` and for nothing else.
 #[inline]
 fn shortened<T>(purpose: Purpose, what: &impl Serialize, take: impl FnOnce(&[u8]) -> T) -> T {
-    codec::with_encoding(&(purpose, what), |bytes| match Sealable::new(bytes) {
+    codec::with_encoding(&(purpose, what), |bytes| shorten(bytes, take))
+}
+
+#[inline]
+fn shorten<T>(bytes: &[u8], take: impl FnOnce(&[u8]) -> T) -> T {
+    match Sealable::new(bytes) {
         Sealable::Short(bytes) => take(bytes),
         // No purpose is encoded so.
         Sealable::Long(hash) => take(&[&[u8::MAX][..], hash.as_bytes()].concat()),
-    })
+    }
 }
 
 impl Subject {
@@ -154,6 +159,17 @@ impl Key {
         })
     }
 
+    /// The same, from their encodings.
+    pub fn confirmation_encoded(&self, session: u64, number: u64, read: Option<&[u8]>, reply: &[u8]) -> Tag {
+        codec::with_buffer(|bytes| {
+            bytes.push(Purpose::Confirmation as u8);
+            bytes.extend_from_slice([session, number].map(u64::to_le_bytes).as_flattened());
+            bytes.push(read.is_some().into());
+            read.into_iter().chain([reply]).for_each(|part| bytes.extend_from_slice(part));
+            shorten(bytes, |bytes| self.mac(bytes))
+        })
+    }
+
     fn mac(&self, bytes: &[u8]) -> Tag {
         Tag(SipHasher24::new_with_key(&self.for_tags).hash(bytes).to_le_bytes())
     }
@@ -161,19 +177,29 @@ impl Key {
     /// For an opinion. Without the key, a leader cannot look for another reply that has the same fingerprint. Unlike
     /// a tag, a fingerprint is shown to no one else, so SipHash's shorter form is ample.
     pub fn fingerprint(&self, reply: &Reply) -> Fingerprint {
+        match reply {
+            Reply::One(Value::Bytes(value)) => self.fingerprint_of(Purpose::Value, value),
+            _ => codec::with_encoding(reply, |bytes| self.fingerprint_of(Purpose::Reply, bytes)),
+        }
+    }
+
+    /// The same, from its encoding.
+    #[inline]
+    pub fn fingerprint_encoded(&self, reply: &[u8]) -> Fingerprint {
+        let (purpose, bytes) =
+            encoded::string(reply).map_or((Purpose::Reply, reply), |it| (Purpose::Value, it));
+        self.fingerprint_of(purpose, bytes)
+    }
+
+    #[inline]
+    fn fingerprint_of(&self, purpose: Purpose, bytes: &[u8]) -> Fingerprint {
         let hash = |bytes: &[u8]| SipHasher13::new_with_key(&self.for_opinions).hash(bytes).as_u128();
+        let hash = match bytes.len() <= SHORT_REPLY_BYTES {
+            true => hash(bytes),
+            false => hash(blake3::hash(bytes).as_bytes()) ^ (Purpose::LongReply as u128) << 8,
+        };
         // Each kind of input has its own constant, so that equal bytes of two kinds differ.
-        let of = |purpose: Purpose, bytes: &[u8]| match bytes.len() <= SHORT_REPLY_BYTES {
-            true => hash(bytes) ^ purpose as u128,
-            false => {
-                hash(blake3::hash(bytes).as_bytes()) ^ purpose as u128 ^ (Purpose::LongReply as u128) << 8
-            }
-        };
-        let hash = match reply {
-            Reply::One(Value::Bytes(value)) => of(Purpose::Value, value),
-            _ => codec::with_encoding(reply, |bytes| of(Purpose::Reply, bytes)),
-        };
-        Fingerprint(hash.to_le_bytes())
+        Fingerprint((hash ^ purpose as u128).to_le_bytes())
     }
 }
 

@@ -34,9 +34,10 @@ fn measure(name: &str, depth: usize, request: impl Fn(usize) -> String) {
     let start = Instant::now();
     for _ in 0..COMMANDS / depth {
         session.handle_bytes(&mut service, Admission::Admit, 0, pipeline.as_bytes());
-        while let Some((ticket, command)) = session.poll_command() {
-            session.handle_result(&mut service, ticket, Ok(answer(command)));
+        while let Some((ticket, command)) = session.poll_command(0) {
+            session.handle_result(&mut service, ticket, Ok(answer(command.decode()).into()));
         }
+        session.advance(&mut service);
         session.advance_output(&mut service, session.output().len());
     }
     assert!(session.is_idle());

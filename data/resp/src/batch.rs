@@ -4,126 +4,115 @@
 //! out by every copy, and remembered by them for a retry. But a `GET` that follows a plain `SET` of its key needs no
 //! node, and nor does a `SET` that the next one replaces. So any pipeline of those two on one key takes two round trips.
 
-use countersign_kv::{MAX_COMMAND_KEYS, MAX_REPLY_BYTES, command_bytes, command_keys, value_bytes};
-use countersign_types::command::{Command, Fault, Op, Reply, Value};
+use countersign_kv::{MAX_COMMAND_KEYS, MAX_REPLY_BYTES};
+use countersign_types::Failure;
+use countersign_types::command::{Fault, Reply, Value};
+use countersign_types::encoded::{EncodedCommand, EncodedReply, Form, take_values};
+use countersign_types::keys::group;
+use smallvec::SmallVec;
 
-use crate::limits::{FOLDED_WITHIN_OPS, MAX_BATCH_BYTES};
+use crate::limits::{FOLDED_WITHIN_COMMANDS, MAX_BATCH_BYTES};
+
+type Few<T> = SmallVec<[T; 8]>;
 
 /// Where a command's reply comes from.
-#[derive(Debug)]
-enum Source {
-    /// The next value.
-    One,
-    /// So many next values, for a client's transaction.
-    Each(usize),
-    /// The same value as an earlier operation's.
-    Like(usize),
-    /// It is known already, if the batch succeeds.
-    Known(Value),
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum Source {
+    #[default]
+    Node,
+    /// For a `GET`: what this member of the batch reads or sets.
+    Earlier(u16),
+    /// For a `SET`, which succeeds if the batch does.
+    Replaced,
 }
 
-#[derive(Debug)]
-pub(crate) struct Batch {
-    sources: Vec<Source>,
-    ops: usize,
+pub(crate) enum Split {
+    Replies(Few<EncodedReply>),
+    /// It took no effect, and is to be sent again in this many parts.
+    Divide(u16),
+    Failed(Failure),
 }
 
-impl Batch {
-    /// Takes the first of `commands` that can leave together, if those are several. A read brings `reply_bytes`.
-    pub(crate) fn of<'a>(
-        commands: impl Iterator<Item = &'a Command>,
-        reply_bytes: usize,
-    ) -> Option<(Self, Command)> {
-        let (mut ops, mut sources) = (Vec::<&Op>::new(), Vec::new());
-        let (mut bytes, mut keys, mut is_logged) = (0, 0, None);
-        for command in commands {
-            let writes = command.writes();
-            bytes += command_bytes(command) + if writes { 0 } else { reply_bytes };
-            keys += command_keys(command);
-            let is_alike = *is_logged.get_or_insert(writes) == writes;
-            sources.push(match command {
-                _ if bytes > MAX_BATCH_BYTES || keys > MAX_COMMAND_KEYS => break,
-                Command::One(op) if let Some(source) = fold(&mut ops, op, is_logged == Some(true)) => {
-                    if let Source::Known(value) = &source {
-                        bytes += value_bytes(value);
-                    }
-                    source
-                }
-                _ if !is_alike => break,
-                Command::One(op) => {
-                    ops.push(op);
-                    Source::One
-                }
-                // A transaction stays atomic inside a batch, but its watches would abort its neighbours too.
-                Command::Atomic { watches, ops: own } if watches.is_empty() => {
-                    ops.extend(own);
-                    Source::Each(own.len())
-                }
-                _ => break,
-            });
-        }
-        let command = match ops[..] {
-            _ if sources.len() < 2 => return None,
-            [op] => Command::One(op.clone()),
-            _ => Command::Atomic { watches: Vec::new(), ops: ops.iter().map(|&op| op.clone()).collect() },
+/// Takes the first of `commands` that can leave together, if those are several. A read brings `reply_bytes`.
+pub(crate) fn of<'a>(
+    commands: impl Iterator<Item = &'a EncodedCommand>,
+    reply_bytes: usize,
+) -> Option<(Few<Source>, EncodedCommand)> {
+    let (mut members, mut sources) = (Few::<&EncodedCommand>::new(), Few::new());
+    let (mut bytes, mut keys) = (0, 0);
+    for command in commands {
+        let first = members.first().copied().unwrap_or(command);
+        let earlier = earlier(&members, &sources, command);
+        let source = match (earlier.map(|at| (at, members[at].form)), command.form) {
+            (Some((at, Form::Get | Form::Set)), Form::Get) => Source::Earlier(at as u16),
+            // A transaction stays atomic inside a batch, but its watches would abort its neighbours too.
+            (_, Form::Get | Form::Set | Form::Op | Form::Transaction) if command.writes == first.writes => {
+                Source::Node
+            }
+            _ => break,
         };
-        Some((Self { sources, ops: ops.len() }, command))
-    }
-
-    /// How many commands it stands for.
-    pub(crate) fn len(&self) -> usize {
-        self.sources.len()
-    }
-
-    /// The fault that undid it, if one did. Repeats of a value count toward the size of its reply, since each is written out.
-    pub(crate) fn aborted_by(&self, reply: &Reply) -> Option<Fault> {
-        let repeat = |source: &Source| {
-            if let Source::Like(earlier) = source { values(reply).get(*earlier) } else { None }
-        };
-        let is_too_large =
-            self.sources.iter().filter_map(repeat).map(value_bytes).sum::<usize>() > MAX_REPLY_BYTES;
-        values(reply).first()?.aborts_command().or(is_too_large.then_some(Fault::ReplyTooLarge))
-    }
-
-    /// Gives each command's reply in turn, or none if this one has the wrong shape.
-    pub(crate) fn split(self, reply: Reply, mut give: impl FnMut(Reply)) -> Option<()> {
-        let values = Some(values(&reply)).filter(|values| values.len() == self.ops)?;
-        let mut next = values.iter().cloned();
-        for source in self.sources {
-            give(match source {
-                Source::One => Reply::One(next.next()?),
-                Source::Each(count) => Reply::Each(next.by_ref().take(count).collect()),
-                Source::Like(earlier) => Reply::One(values[earlier].clone()),
-                Source::Known(value) => Reply::One(value),
-            });
+        let echoed_bytes = earlier.filter(|_| first.writes).map_or(0, |at| members[at].len());
+        bytes += command.weight() + if command.writes { 0 } else { reply_bytes.max(echoed_bytes) };
+        keys += usize::from(command.keys);
+        if bytes > MAX_BATCH_BYTES || keys > MAX_COMMAND_KEYS || group(command.key()) != group(first.key()) {
+            break;
         }
-        Some(())
+        if let Some(at) = earlier.filter(|&at| (members[at].form, command.form) == (Form::Set, Form::Set)) {
+            sources[at] = Source::Replaced;
+        }
+        members.push(command);
+        sources.push(source);
     }
+    let sent = members.iter().zip(&sources).filter(|(_, source)| **source == Source::Node).map(|(it, _)| *it);
+    let command = match sent.clone().nth(1) {
+        _ if sources.len() < 2 => return None,
+        None => sent.clone().next()?.clone(),
+        Some(_) => EncodedCommand::together(sent),
+    };
+    Some((sources, command))
 }
 
-pub(crate) fn values(reply: &Reply) -> &[Value] {
-    match reply {
-        Reply::One(value) => std::slice::from_ref(value),
-        Reply::Each(values) => values,
-        _ => &[],
-    }
+/// The member that last read or may have written the key of `new`, or the one that it takes its reply from.
+fn earlier(members: &[&EncodedCommand], sources: &[Source], new: &EncodedCommand) -> Option<usize> {
+    let names_key = |it: &EncodedCommand| (it.writes && it.keys > 1) || it.key() == new.key();
+    let last = (0..members.len()).rev().take(FOLDED_WITHIN_COMMANDS).find(|&at| names_key(members[at]))?;
+    Some(if let Source::Earlier(origin) = sources[last] { origin.into() } else { last })
 }
 
-/// Spares a `GET` or `SET` an operation of its own, if the last one that named its key allows that.
-fn fold<'a>(ops: &mut [&'a Op], new: &'a Op, is_logged: bool) -> Option<Source> {
-    let (Op::Get { key } | Op::Set { key, .. }) = new else { return None };
-    let recent = ops.iter().enumerate().rev().take(FOLDED_WITHIN_OPS);
-    // One with many keys is taken to name this one, which keeps the search short.
-    let names_key =
-        |op: &Op| op.keys().enumerate().any(|(at, other)| other == key || at >= FOLDED_WITHIN_OPS);
-    let (place, &last) = recent.into_iter().find(|(_, op)| names_key(op))?;
-    match (last, new) {
-        (Op::Get { .. }, Op::Get { .. }) if !is_logged => Some(Source::Like(place)),
-        (Op::Set { value, .. }, Op::Get { .. }) => Some(Source::Known(Value::Bytes(value.clone()))),
-        (Op::Set { .. }, Op::Set { .. }) => {
-            ops[place] = new;
-            Some(Source::Known(Value::Ok))
-        }
-        _ => None,
+pub(crate) fn split<'a>(
+    members: impl Iterator<Item = (&'a EncodedCommand, Source)>,
+    reply: &EncodedReply,
+) -> Split {
+    let members: Few<_> = members.collect();
+    let Some(values) = divide(&members, reply) else { return Split::Failed(Failure::Unknown) };
+    // A repeat of a value counts toward the size of the reply, since each is written out.
+    let is_too_large = values.iter().map(|it| it.len()).sum::<usize>() > MAX_REPLY_BYTES;
+    match reply
+        .fault()
+        .and_then(|it| Value::Fault(it).aborts_command())
+        .or(is_too_large.then_some(Fault::ReplyTooLarge))
+    {
+        Some(Fault::ReplyTooLarge) => return Split::Divide((2 * MAX_REPLY_BYTES / MAX_BATCH_BYTES) as u16),
+        Some(_) => return Split::Divide(2),
+        None => {}
     }
+    let reply = |(&(command, source), values)| match source {
+        Source::Replaced => Reply::One(Value::Ok).into(),
+        Source::Earlier(at) if members[usize::from(at)].0.writes => members[usize::from(at)].0.echo(),
+        Source::Earlier(_) | Source::Node => EncodedReply::to(command, values),
+    };
+    Split::Replies(members.iter().zip(values).map(reply).collect())
+}
+
+/// Each member's encoded values, unless the reply has the wrong shape.
+fn divide<'a>(members: &[(&EncodedCommand, Source)], reply: &'a EncodedReply) -> Option<Few<&'a [u8]>> {
+    let ((_, mut rest), mut values) = (reply.values()?, Few::new());
+    for &(command, source) in members {
+        values.push(match source {
+            Source::Node => take_values(&mut rest, command.ops.into())?,
+            Source::Earlier(at) => values[usize::from(at)],
+            Source::Replaced => &[],
+        });
+    }
+    rest.is_empty().then_some(values)
 }

@@ -31,15 +31,17 @@ impl CommandCounts {
         Self { recent: zeros.clone(), published: Arc::new(Mutex::new(zeros)) }
     }
 
-    pub(crate) fn record(&mut self, command: Option<CommandId>, reply: &Frame, took_ms: Millis) {
+    /// A `reply` is `None` if it is a string.
+    #[inline]
+    pub(crate) fn record(&mut self, command: Option<CommandId>, reply: Option<&Frame>, took_ms: Millis) {
         let Some(command) = command else { return };
         let count = &mut self.recent[command.index()];
-        if matches!(reply, Frame::Overloaded(_)) {
+        if matches!(reply, Some(Frame::Overloaded(_))) {
             count.rejected += 1;
         } else {
             count.calls += 1;
             count.total_ms += took_ms;
-            count.failed += u64::from(matches!(reply, Frame::Error(_)));
+            count.failed += u64::from(matches!(reply, Some(Frame::Error(_))));
         }
     }
 

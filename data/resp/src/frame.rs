@@ -3,10 +3,9 @@
 use std::fmt::Display;
 
 use countersign_types::command::{Fault, Value};
+use countersign_types::encoded::Buffer;
 use countersign_types::snapshot::{Listed, Managed};
 use countersign_types::{Bytes, Failure};
-
-use crate::limits::LARGE_REPLY_BYTES;
 
 pub(crate) const CRLF: &[u8] = b"\r\n";
 pub(crate) const OVERLOADED: &[u8] = b"-TRYAGAIN the cluster is overloaded; nothing was written\r\n";
@@ -33,6 +32,8 @@ pub(crate) enum Frame {
     /// Differs from `Null` in RESP2 only.
     NullArray,
     Array(Vec<Frame>),
+    /// An array of so many items, which have been written out.
+    Written(usize, Buffer),
     Map(Vec<(&'static str, Frame)>),
 }
 
@@ -80,18 +81,10 @@ impl Frame {
                 | Frame::NullArray => 0,
                 Frame::Error(text) | Frame::Verbatim(text) => text.len(),
                 Frame::Bulk(bytes) => bytes.len(),
+                Frame::Written(_, text) => text.len(),
                 Frame::Array(items) => items.iter().map(Frame::bytes).sum(),
                 Frame::Map(fields) => fields.iter().map(|(_, value)| value.bytes()).sum(),
             }
-    }
-
-    /// Copies its values out of any larger buffer. One that is large itself is most of that buffer.
-    pub(crate) fn keep(&mut self) {
-        match self {
-            Frame::Bulk(bytes) if bytes.len() < LARGE_REPLY_BYTES => *bytes = bytes.kept(),
-            Frame::Array(items) => items.iter_mut().for_each(Frame::keep),
-            _ => {}
-        }
     }
 
     pub(crate) fn encode(&self, protocol: Protocol, out: &mut Vec<u8>) {
@@ -111,6 +104,10 @@ impl Frame {
             Frame::Array(items) => {
                 number(b'*', items.len(), out);
                 items.iter().for_each(|item| item.encode(protocol, out));
+            }
+            Frame::Written(count, text) => {
+                number(b'*', *count, out);
+                out.extend_from_slice(text);
             }
             Frame::Map(fields) => {
                 let (marker, count) = if resp3 { (b'%', fields.len()) } else { (b'*', 2 * fields.len()) };
@@ -192,10 +189,22 @@ fn line(marker: u8, text: &[u8], out: &mut Vec<u8>) {
 
 #[inline]
 pub(crate) fn number(marker: u8, number: impl itoa::Integer, out: &mut Vec<u8>) {
-    line(marker, itoa::Buffer::new().format(number).as_bytes(), out);
+    // A few digits are not worth a call to copy.
+    out.push(marker);
+    itoa::Buffer::new().format(number).bytes().for_each(|digit| out.push(digit));
+    out.extend_from_slice(CRLF);
 }
 
-fn blob(marker: u8, bytes: &[u8], out: &mut Vec<u8>) {
+#[inline]
+pub(crate) fn string(string: Option<&[u8]>, protocol: Protocol, out: &mut Vec<u8>) {
+    match string {
+        Some(string) => blob(b'$', string, out),
+        None => Frame::Null.encode(protocol, out),
+    }
+}
+
+#[inline]
+pub(crate) fn blob(marker: u8, bytes: &[u8], out: &mut Vec<u8>) {
     out.reserve(bytes.len() + 16);
     number(marker, bytes.len(), out);
     out.extend_from_slice(bytes);

@@ -1,23 +1,31 @@
-//! Builds one request's reply from the results of the commands that it needed.
+//! Builds the reply to a request that is more than one command's result.
 
 use countersign_types::command::{Command, Fault, Reply, Value};
+use countersign_types::snapshot::SnapshotId;
 use countersign_types::{Failure, Millis};
 
+use crate::access::Record;
 use crate::cursors::Cursors;
 use crate::frame::Frame;
 use crate::key_count::KeyCount;
+use crate::lanes::Outcome;
 use crate::limits::{ANSWER_WITHIN_MS, INFO_WITHIN_MS};
 use crate::listing::{Range, Scan};
 use crate::purge::Purge;
-use crate::scatter::Scatter;
 use crate::transaction::Transaction;
 
-#[derive(Debug, Default)]
-pub(crate) enum Job {
-    Done(Frame),
-    #[default]
+#[derive(Debug)]
+pub(crate) struct Job {
+    pub(crate) task: Task,
+    /// What the access log gets if it turns out to change a write-once key.
+    pub(crate) denial: Option<Box<Record>>,
+    /// What its commands read, unless it is the present.
+    pub(crate) snapshot: Option<SnapshotId>,
+}
+
+#[derive(Debug)]
+pub(crate) enum Task {
     One,
-    Scatter(Box<Scatter>),
     Watch,
     /// `None` stands for the result of the next operation.
     Exec {
@@ -33,84 +41,65 @@ pub(crate) enum Job {
 }
 
 pub(crate) enum Step {
-    Wait,
-    /// With the number of its part.
-    Send(usize, Command),
+    Send(Command),
     Done(Frame),
 }
 
-impl Job {
-    /// Takes in the result of one part. A reply of the wrong shape tells nothing, so it counts as unknown.
+impl Task {
+    /// Takes in the result of its last command. A reply of the wrong shape tells nothing, so it counts as unknown.
     pub(crate) fn absorb(
         &mut self,
-        part: usize,
-        result: Result<Reply, Failure>,
+        result: Outcome,
         age_ms: Millis,
         transaction: &mut Transaction,
         cursors: &Cursors,
     ) -> Result<Step, Failure> {
-        Ok(match (self, result) {
-            (Job::Done(_), _) => Step::Wait,
-            (Job::Purge(purge), result) => purge.absorb(result, age_ms),
-            (_, Ok(Reply::One(Value::Fault(fault @ Fault::NoSnapshot)))) => Step::Done(fault.into()),
-            (Job::Snapshots { .. }, Ok(Reply::Snapshots(managed))) => Step::Done((*managed).into()),
-            (Job::Scatter(scatter), result) => scatter.absorb(part, result)?,
-            (Job::Watch, Ok(Reply::Mark(mark))) => {
+        match (&mut *self, result.as_ref().ok().and_then(|reply| reply.page())) {
+            (Task::Range(range), Some((pairs, rest))) => return Ok(range.absorb(pairs, rest)),
+            (Task::Scan(scan), Some((pairs, rest))) => return Ok(scan.absorb(pairs, rest, cursors)),
+            (Task::Count(count), Some((pairs, rest))) => return Ok(count.absorb(pairs, rest)),
+            _ => {}
+        }
+        Ok(Step::Done(match (self, result.and_then(|reply| reply.decode().ok_or(Failure::Unknown))) {
+            (Task::Purge(purge), result) => return Ok(purge.absorb(result, age_ms)),
+            (Task::One, Ok(Reply::One(value))) => value.into(),
+            (_, Ok(Reply::One(Value::Fault(fault @ Fault::NoSnapshot)))) => fault.into(),
+            (Task::Snapshots { .. }, Ok(Reply::Snapshots(managed))) => (*managed).into(),
+            (Task::Watch, Ok(Reply::Mark(mark))) => {
                 transaction.mark(mark);
-                Step::Done(Frame::OK)
+                Frame::OK
             }
-            (Job::Exec { .. }, Ok(Reply::Aborted)) => Step::Done(Frame::NullArray),
-            (Job::Exec { replies }, Ok(Reply::Each(values))) => {
-                Step::Done(interleave(std::mem::take(replies), values).ok_or(Failure::Unknown)?)
+            (Task::Exec { .. }, Ok(Reply::Aborted)) => Frame::NullArray,
+            (Task::Exec { replies }, Ok(Reply::Each(values))) => {
+                interleave(std::mem::take(replies), values).ok_or(Failure::Unknown)?
             }
-            (Job::Range(range), Ok(Reply::Page { pairs, rest })) => {
-                range.absorb(pairs, rest.map(|rest| *rest));
-                range.step()
-            }
-            (Job::Scan(scan), Ok(Reply::Page { pairs, rest })) => {
-                scan.absorb(pairs, rest.map(|rest| *rest));
-                scan.step(cursors)
-            }
-            (Job::Count(count), Ok(Reply::Page { pairs, rest })) => {
-                count.absorb(&pairs, rest.map(|rest| *rest));
-                count.step()
-            }
-            (Job::Count(count), Err(failure)) => Step::Done(count.after_failure(failure)?),
-            (_, Ok(_)) => return Err(Failure::Unknown),
-            (_, Err(failure)) => return Err(failure),
-        })
+            // It is answered whatever the cluster does.
+            (Task::Count(count), Err(_)) if count.is_for_info() => count.reply(None),
+            (_, result) => return Err(result.err().unwrap_or(Failure::Unknown)),
+        }))
     }
 
     /// How long after its request arrived it must be answered.
     pub(crate) fn patience_ms(&self) -> Millis {
         match self {
-            Job::Count(count) if count.is_for_info() => INFO_WITHIN_MS,
-            Job::Snapshots { extra_ms } => ANSWER_WITHIN_MS + extra_ms,
+            Task::Count(count) if count.is_for_info() => INFO_WITHIN_MS,
+            Task::Snapshots { extra_ms } => ANSWER_WITHIN_MS + extra_ms,
             _ => ANSWER_WITHIN_MS,
         }
     }
 
-    /// The reply to a request whose time ran out while it waited for one answer, or for its turn.
-    pub(crate) fn when_stuck(&self, is_sent: bool, writes: bool) -> Frame {
+    /// Its own reply, if it has one, for when time has run out. If it `is_advancing`, a plain repeat would do no better.
+    pub(crate) fn when_late(
+        &mut self,
+        has_left: bool,
+        is_advancing: bool,
+        cursors: &Cursors,
+    ) -> Option<Frame> {
         match self {
-            Job::Count(count) if count.is_for_info() => count.reply(None),
-            _ if !is_sent => Frame::error(
-                "TRYAGAIN",
-                "it ran out of time behind this connection's earlier commands; nothing was written",
-            ),
-            Job::Purge(purge) => purge.stopped(&Failure::Unknown),
-            _ => Frame::failure(&Failure::Unknown, writes),
-        }
-    }
-
-    /// The reply to one whose time ran out while its parts kept being answered. A plain repeat would do no better.
-    pub(crate) fn when_too_long(&mut self, writes: bool, cursors: &Cursors) -> Option<Frame> {
-        const CAUSE: &str = "it ran out of time before it had reached all its keys; name fewer at once";
-        match self {
-            Job::Range(range) => range.out_of_time(),
-            Job::Scan(scan) => Some(scan.reply(cursors)),
-            Job::Count(count) => Some(count.reply(None)),
-            Job::Scatter(_) => Some(Frame::error(if writes { "UNKNOWN" } else { "TRYAGAIN" }, CAUSE)),
+            Task::Count(count) if is_advancing || count.is_for_info() => Some(count.reply(None)),
+            Task::Range(range) if is_advancing => range.out_of_time(),
+            Task::Scan(scan) if is_advancing => Some(scan.reply(cursors)),
+            Task::Purge(purge) if has_left => Some(purge.stopped(&Failure::Unknown)),
             _ => None,
         }
     }

@@ -5,7 +5,8 @@
 
 use std::sync::Arc;
 
-use countersign_types::{Bytes, Failure, Span};
+use countersign_types::encoded::Pairs;
+use countersign_types::{Bytes, Span};
 
 use crate::frame::Frame;
 use crate::info::Info;
@@ -45,24 +46,20 @@ impl KeyCount {
     pub(crate) fn step(&mut self) -> Step {
         match self.unread.pop() {
             None => Step::Done(self.reply(Some(self.keys))),
-            Some(span) if self.read < self.max_keys => Step::Send(0, page(span, false, MAX_SCAN_KEYS, false)),
+            Some(span) if self.read < self.max_keys => Step::Send(page(span, false, MAX_SCAN_KEYS, false)),
             Some(_) => Step::Done(self.reply(None)),
         }
     }
 
-    pub(crate) fn absorb(&mut self, pairs: &[(Bytes, Bytes)], rest: Option<Span>) {
+    pub(crate) fn absorb(&mut self, pairs: Pairs, rest: Option<Span>) -> Step {
         self.read += pairs.len() as u64;
         self.keys += pairs.iter().filter(|(key, _)| self.allowed.contains(key)).count() as u64;
         self.unread.extend(rest);
+        self.step()
     }
 
     pub(crate) fn is_for_info(&self) -> bool {
         self.sections.is_some()
-    }
-
-    /// `INFO` is answered whatever the cluster does.
-    pub(crate) fn after_failure(&self, failure: Failure) -> Result<Frame, Failure> {
-        if self.is_for_info() { Ok(self.reply(None)) } else { Err(failure) }
     }
 
     /// `keys` is `None` if the count did not end.

@@ -1,294 +1,402 @@
-//! Keeps one connection's commands in order within each group of keys.
+//! One connection's requests, in order of arrival, and which of their commands may leave.
 //!
-//! Each group has a lane, and lanes run side by side, so a pipeline over many keys takes one round trip. Only the
-//! commands at the front of a lane are in flight. They travel as one [batch](crate::batch), since two requests to a
+//! Each group of keys has a lane, and lanes run side by side, so a pipeline over many keys takes one round trip. Only
+//! the commands at the front of a lane are in flight. They travel as one [batch](crate::batch), since two requests to a
 //! range may take effect in either order.
 //!
 //! When a command fails, those queued behind it fail too, unsent. They may have relied on it, and sending them
 //! to a range in trouble would turn a certain `TRYAGAIN` into an `UNKNOWN`.
 
-use std::collections::{HashMap, VecDeque};
-use std::hash::BuildHasher;
+use std::collections::VecDeque;
 use std::iter::successors;
+use std::ops::{Index, IndexMut};
 
-use countersign_kv::{MAX_REPLY_BYTES, command_bytes};
-use countersign_types::Failure;
-use countersign_types::command::{Command, Fault, Op, Reply, Route, Write};
-use countersign_types::keys::{MAX_VALUE_BYTES, group};
-use countersign_types::snapshot::Read;
-use foldhash::fast::FixedState;
-use slab::Slab;
+use countersign_kv::MAX_REPLY_BYTES;
+use countersign_types::encoded::{EncodedCommand, EncodedReply};
+use countersign_types::keys::MAX_VALUE_BYTES;
+use countersign_types::{Failure, Millis, prefetch};
 
-use crate::batch::Batch;
-use crate::limits::{
-    FIRST_VALUES_IN_FLIGHT, IN_FLIGHT_BYTES, MAX_BATCH_BYTES, MAX_BATCH_COMMANDS, MAX_IN_FLIGHT,
-};
+use crate::batch::{self, Source, Split};
+use crate::frame::{Frame, Protocol};
+use crate::job::Job;
+use crate::limits::{FIRST_VALUES_IN_FLIGHT, IN_FLIGHT_BYTES, MAX_BATCH_COMMANDS, MAX_IN_FLIGHT};
+use crate::request::CommandId;
+use crate::scatter::Part;
 
-/// Roughly what a command costs in a lane of its own, beyond its keys and values.
-pub(crate) const QUEUED_BYTES: usize = size_of::<Queued>() + size_of::<Write>() + 32;
+/// So many marks fill a line of the processor's cache, and are compared in a few instructions.
+const MARKS: usize = 32;
 
-/// Names a command in flight. It is reused once the command's result has been handed back.
+/// Names a command in flight: the number of its entry.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Ticket(pub u32);
 
-/// Whom a result is for: a request, numbered in order of arrival, and one of its parts.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Owner {
-    pub(crate) request: u64,
-    pub(crate) part: usize,
-}
+pub type Outcome = Result<EncodedReply, Failure>;
 
-pub(crate) type Results = Vec<(Owner, Result<Reply, Failure>)>;
-
-/// The hash of a group, which saves copying its key. Groups that collide merely take turns.
-type LaneId = u64;
-
-#[derive(Debug)]
-struct Queued {
-    owner: Owner,
-    lane: LaneId,
+#[derive(Debug, Default)]
+pub(crate) enum State {
     /// One that travels alone is given away. Those of a batch stay, in case it has to be sent again in smaller ones.
-    command: Option<Command>,
-    next: Option<u32>,
-    /// The rest matters only at the front of a lane.
-    load: Load,
-    batch: Option<Box<Batch>>,
-    max_batch_commands: u16,
+    Command(EncodedCommand),
+    Sent,
+    Settled(Outcome),
+    Done(Frame),
+    #[default]
+    Answered,
 }
 
-/// What is in flight.
+/// All that is kept of a request, or of one [part](Part) of it, from its parsing to its reply.
+#[derive(Debug, Default)]
+#[repr(align(64))]
+pub(crate) struct Entry {
+    pub(crate) state: State,
+    /// Without one, the result of its command is its reply.
+    pub(crate) job: Option<Box<Job>>,
+    pub(crate) part: Option<Part>,
+    pub(crate) name: Option<CommandId>,
+    pub(crate) arrived_ms: Millis,
+    /// The memory that it holds, and how much of that is for writing.
+    pub(crate) bytes: u32,
+    pub(crate) writing_bytes: u32,
+    /// A later `HELLO` must not change how this reply is written.
+    pub(crate) protocol: Protocol,
+    /// Whether a command has left, so that it may have taken effect.
+    pub(crate) has_left: bool,
+    /// Whether one was answered in the second half of its time, which shows that no one range has used that up.
+    pub(crate) is_advancing: bool,
+    /// The hash of its group. Groups that collide merely take turns.
+    pub(crate) lane: u32,
+    /// How far on the next entry of its lane lies, or 0.
+    pub(crate) next: u32,
+    pub(crate) source: Source,
+    pub(crate) flight: Flight,
+}
+
+const _: () = assert!(size_of::<Entry>() == 128);
+
+/// It matters only at the front of a lane.
 #[derive(Clone, Copy, Debug, Default)]
-struct Load {
-    /// How many of the largest values the replies could hold, and at least 1 for each.
-    weight: u16,
-    /// The weight of those that read values.
-    reading: u16,
+pub struct Flight {
+    /// When it left, by the caller's clock.
+    pub since_us: u32,
     written_bytes: u32,
+    /// How many of the largest values the reply could hold.
+    values: u8,
+    commands: u16,
+    /// Set once a batch has been too large.
+    max_commands: u16,
 }
 
-#[derive(Debug)]
+impl Flight {
+    pub fn writes(&self) -> bool {
+        self.written_bytes > 0
+    }
+}
+
+impl Entry {
+    /// Whether it is in a lane.
+    #[inline]
+    pub(crate) fn is_open(&self) -> bool {
+        matches!(self.state, State::Command(_) | State::Sent)
+    }
+
+    pub(crate) fn writes(&self) -> bool {
+        self.writing_bytes > 0
+    }
+
+    fn command(&self) -> Option<&EncodedCommand> {
+        if let State::Command(command) = &self.state { Some(command) } else { None }
+    }
+}
+
+/// An entry's *place* counts from the oldest that is kept.
+#[derive(Debug, Default)]
 pub(crate) struct Lanes {
-    queued: Slab<Queued>,
-    /// The last command of each lane.
-    ends: HashMap<LaneId, u32, FixedState>,
-    /// The fronts of the lanes that have nothing in flight, by request, since all replies wait for the oldest.
-    ready: VecDeque<(u64, u32)>,
-    load: Load,
-    /// The weight of the flights that have read values.
+    entries: VecDeque<Entry>,
+    /// The number of the first.
+    first: u32,
+    /// How many have had their replies. Such an entry stays only while one whose time ran out is still in a lane.
+    pub(crate) answered: usize,
+    /// For the last entry of each lane some bits of that, and otherwise 0. A pipeline's marks lie in a few lines,
+    /// where a hash table would miss the cache for each command.
+    marks: VecDeque<[u16; MARKS]>,
+    /// The numbers of the fronts of the lanes that have nothing in flight, in order, since all replies wait for the oldest.
+    ready: VecDeque<u32>,
+    /// Over all flights: their values, the same with at least 1 for each, and the size of their writes.
+    values: usize,
+    weight: usize,
+    written_bytes: usize,
+    /// The values of the flights that have ended.
     read: usize,
     /// A moving average of the size of results.
     pub(crate) usual_reply_bytes: usize,
 }
 
 impl Lanes {
-    pub(crate) fn new(hasher: FixedState) -> Self {
-        let (queued, ready, load, read, usual_reply_bytes) = Default::default();
-        Self { queued, ends: HashMap::with_hasher(hasher), ready, load, read, usual_reply_bytes }
+    pub(crate) fn len(&self) -> usize {
+        self.entries.len()
     }
 
-    #[inline]
-    pub(crate) fn push(&mut self, owner: Owner, command: Command) {
-        let lane = self.ends.hasher().hash_one(group_of(&command));
-        let (command, load, max_batch_commands) = (Some(command), Load::default(), MAX_BATCH_COMMANDS as u16);
-        let place = self.queued.insert(Queued {
-            owner,
-            lane,
-            command,
-            next: None,
-            load,
-            batch: None,
-            max_batch_commands,
-        });
-        match self.ends.insert(lane, place as u32) {
-            Some(last) => self.queued[last as usize].next = Some(place as u32),
-            None => self.list(owner.request, place as u32),
-        }
+    pub(crate) fn capacity(&self) -> usize {
+        self.entries.capacity()
     }
 
-    /// Whether a request up to `newest` has a command that may leave.
-    #[inline]
-    pub(crate) fn is_ready(&self, newest: impl FnOnce() -> Option<u64>) -> bool {
-        let (weight, reading) = (usize::from(self.load.weight), usize::from(self.load.reading));
-        self.ready.front().is_some_and(|&(request, _)| Some(request) <= newest())
-            && weight < MAX_IN_FLIGHT
-            && self.load.written_bytes as usize + weight * self.usual_reply_bytes < IN_FLIGHT_BYTES
-            && reading < FIRST_VALUES_IN_FLIGHT + self.read
+    pub(crate) fn unanswered(&self) -> impl ExactSizeIterator<Item = &Entry> + Clone {
+        self.entries.range(self.answered..)
     }
 
-    /// Takes the next command, if a request up to `newest` has one ready, and tells `sent` whose it is. The
-    /// commands of requests before `oldest` are dropped, since their client has been told that time ran out.
+    pub(crate) fn last_unanswered(&mut self) -> Option<&mut Entry> {
+        self.entries.range_mut(self.answered..).next_back()
+    }
+
+    /// Of the entry that has this ticket, or else of where the next one will go.
     #[inline]
-    pub(crate) fn poll(
-        &mut self,
-        oldest: u64,
-        newest: u64,
-        mut sent: impl FnMut(Owner),
-    ) -> Option<(Ticket, Command)> {
-        let front = loop {
-            let (request, front) = self.is_ready(|| Some(newest)).then(|| self.ready.pop_front())??;
-            rewind(&mut self.ready);
-            if request >= oldest {
-                break front;
+    pub(crate) fn prefetch(&self, ticket: Option<Ticket>) {
+        match ticket {
+            Some(Ticket(number)) => {
+                _ = self.entries.get(self.place(number)).inspect(|&it| prefetch::value(it))
             }
-            let (_, next) = self.remove(front);
-            self.list_front(next);
-        };
-        let batch =
-            self.queued[front as usize].next.and_then(|_| self.batch(front, (oldest, newest), &mut sent));
-        let first = &mut self.queued[front as usize];
-        sent(first.owner);
-        let command = batch.or_else(|| first.command.take())?;
-        first.load = Load::of(&command);
-        self.load.weight += first.load.weight;
-        self.load.reading += first.load.reading;
-        self.load.written_bytes += first.load.written_bytes;
-        Some((Ticket(front), command))
+            None => {
+                _ = (prefetch::ends(&self.entries), prefetch::ends(&self.marks), prefetch::ends(&self.ready))
+            }
+        }
     }
 
-    /// Returns whose a command was, if it had its lane to itself. Any other's result goes to [`Self::settle`].
     #[inline]
-    pub(crate) fn complete(&mut self, Ticket(front): Ticket) -> Option<Owner> {
-        let Queued { load, next, .. } = self.queued[front as usize];
-        self.load.weight -= load.weight;
-        self.load.reading -= load.reading;
-        self.load.written_bytes -= load.written_bytes;
-        self.read = MAX_IN_FLIGHT.min(self.read + usize::from(load.reading));
-        next.is_none().then(|| self.remove(front).0)
+    pub(crate) fn push(&mut self, entry: Entry) {
+        let (place, is_open) = (self.entries.len(), entry.is_open());
+        self.entries.push_back(entry);
+        if self.marks.len() * MARKS <= self.first as usize % MARKS + place {
+            self.marks.push_back([0; MARKS]);
+        }
+        if is_open {
+            self.join(place);
+        }
     }
 
-    /// Appends to `results` the result of each part that this one settles.
-    pub(crate) fn settle(
-        &mut self,
-        Ticket(front): Ticket,
-        result: Result<Reply, Failure>,
-        results: &mut Results,
-    ) {
-        let batch = self.queued[front as usize].batch.take();
-        let count = batch.as_ref().map_or(1, |batch| batch.len());
-        // The client did not ask for a batch, so it must not suffer for one. A batch that one command
-        // aborted is divided, and one that a full disk refused may hold deletes that it allows.
-        let parts = match &result {
-            Ok(reply) => batch.as_ref().and_then(|batch| batch.aborted_by(reply)).map(|fault| match fault {
-                Fault::ReplyTooLarge => 2 * MAX_REPLY_BYTES / MAX_BATCH_BYTES,
-                _ => 2,
-            }),
-            Err(Failure::DiskFull | Failure::TagFull | Failure::Disputed(_)) => Some(count),
-            Err(_) => None,
-        };
-        if let Some(parts) = parts.filter(|_| count > 1) {
-            self.queued[front as usize].max_batch_commands = (count / parts) as u16;
-            return self.list_front(Some(front));
+    /// Drops the entries that have no further use.
+    #[inline]
+    pub(crate) fn trim(&mut self) {
+        while self.answered > 0 && !self.entries[0].is_open() {
+            self.entries.pop_front();
+            (self.first, self.answered) = (self.first.wrapping_add(1), self.answered - 1);
+            if (self.first as usize).is_multiple_of(MARKS) {
+                self.marks.pop_front();
+            }
         }
-        let mut front = Some(front);
-        let mut answer = |result| {
-            let (owner, next) = self.remove(front?);
-            results.push((owner, result));
-            front = next;
-            front
-        };
-        let split = |reply| match batch {
-            Some(batch) => batch.split(reply, |reply| _ = answer(Ok(reply))).ok_or(Failure::Unknown),
-            None => Ok(_ = answer(Ok(reply))),
-        };
-        if let Err(failure) = result.and_then(split) {
-            (0..count).for_each(|_| _ = answer(Err(failure.clone())));
-            let behind = match failure {
-                Failure::Unavailable | Failure::Unknown => Some(Failure::Unavailable),
-                Failure::Overloaded | Failure::Restoring | Failure::Unproved => Some(failure),
-                Failure::DiskFull | Failure::TagFull | Failure::Disputed(_) | Failure::Invalid(_) => None,
-            };
-            while behind.clone().and_then(|behind| answer(Err(behind))).is_some() {}
+        // Left alone, a queue goes round all the room that a burst once made it take, none of it in the cache.
+        if self.entries.is_empty() {
+            self.entries.clear();
+            self.ready.clear();
         }
-        self.list_front(front);
     }
 
     pub(crate) fn shrink(&mut self) {
-        if self.queued.is_empty() {
-            (self.queued, self.ready) = Default::default();
-            self.ends.shrink_to_fit();
+        if self.entries.is_empty() {
+            (self.entries, self.marks, self.ready) = Default::default();
         }
     }
 
-    /// Makes one command of those at the front of a lane, if more than one can leave.
-    fn batch(
-        &mut self,
-        front: u32,
-        (oldest, newest): (u64, u64),
-        sent: impl FnMut(Owner),
-    ) -> Option<Command> {
-        let first = &self.queued[front as usize];
-        let lane = successors(Some(first), |it| Some(&self.queued[it.next? as usize]));
-        let due = lane.clone().take_while(|it| (oldest..=newest).contains(&it.owner.request));
-        let group = group_of(first.command.as_ref()?);
-        let commands = due.map_while(|it| it.command.as_ref().filter(|command| group_of(command) == group));
-        let (batch, command) =
-            Batch::of(commands.take(first.max_batch_commands.into()), self.usual_reply_bytes)?;
-        lane.take(batch.len()).map(|it| it.owner).for_each(sent);
-        self.queued[front as usize].batch = Some(Box::new(batch));
-        Some(command)
-    }
-
-    /// Takes out the front of a lane, and returns its owner and the new front.
+    /// Whether a command may leave that lies less than `reach` beyond the entries that are answered.
     #[inline]
-    fn remove(&mut self, front: u32) -> (Owner, Option<u32>) {
-        let Queued { owner, lane, next, max_batch_commands, .. } = self.queued.remove(front as usize);
-        match next {
-            Some(next) => self.queued[next as usize].max_batch_commands = max_batch_commands,
-            None => _ = self.ends.remove(&lane),
-        }
-        (owner, next)
+    pub(crate) fn is_ready(&self, reach: impl FnOnce() -> usize) -> bool {
+        self.ready.front().is_some_and(|&number| self.place(number) < self.answered + reach())
+            && self.weight < MAX_IN_FLIGHT
+            && self.written_bytes + self.weight * self.usual_reply_bytes < IN_FLIGHT_BYTES
+            && self.values < FIRST_VALUES_IN_FLIGHT + self.read
     }
 
-    fn list_front(&mut self, front: Option<u32>) {
-        front.into_iter().for_each(|front| self.list(self.queued[front as usize].owner.request, front));
-    }
-
+    /// Takes the next such command. Those of answered entries are dropped, since their client has been told that time ran out.
     #[inline]
-    fn list(&mut self, request: u64, front: u32) {
-        if self.ready.back().is_none_or(|&(last, _)| last <= request) {
-            self.ready.push_back((request, front));
-        } else {
-            self.ready.insert(self.ready.partition_point(|&(other, _)| other < request), (request, front));
-        }
-    }
-}
-
-impl Load {
-    #[inline]
-    fn of(command: &Command) -> Self {
-        let ops = match command {
-            Command::One(Op::Get { .. }) => return Self { weight: 1, reading: 1, written_bytes: 0 },
-            Command::At(at) if let Read::One(op) = &at.read => std::slice::from_ref(op),
-            command => command.ops(),
+    pub(crate) fn poll(&mut self, reach: usize, now_us: u32) -> Option<(Ticket, EncodedCommand)> {
+        let (number, front) = loop {
+            let number = self.is_ready(|| reach).then(|| self.ready.pop_front())??;
+            let front = self.place(number);
+            if front >= self.answered {
+                break (number, front);
+            }
+            let next = self.settle_one(front, Err(Failure::Unavailable), &mut |_, _| {});
+            self.list(next);
+            self.trim();
         };
-        let values = ops.iter().map(|op| match op {
-            Op::Get { .. } => 1,
-            Op::GetMany { keys } => keys.len(),
-            _ => 0,
+        let batch = if self[front].next == 0 { None } else { self.batch(front, self.answered + reach) };
+        let entry = &mut self.entries[front];
+        let (commands, command) =
+            batch.or_else(|| match std::mem::replace(&mut entry.state, State::Sent) {
+                State::Command(command) => Some((1, command)),
+                _ => None,
+            })?;
+        let values = usize::from(command.values).min(MAX_REPLY_BYTES / MAX_VALUE_BYTES) as u8;
+        let written_bytes = if command.writes { command.weight() as u32 } else { 0 };
+        entry.has_left = true;
+        entry.flight = Flight { since_us: now_us, written_bytes, values, commands, ..entry.flight };
+        self.values += usize::from(values);
+        self.weight += usize::from(values.max(1));
+        self.written_bytes += written_bytes as usize;
+        Some((Ticket(number), command))
+    }
+
+    /// Has `absorb` take in the result for each unanswered entry that this one settles. It may give the entry a further
+    /// command. That must be for the same lane, unless no entry follows.
+    #[inline]
+    pub(crate) fn settle(
+        &mut self,
+        Ticket(number): Ticket,
+        result: Outcome,
+        absorb: &mut impl FnMut(&mut Entry, Outcome),
+    ) -> Flight {
+        let front = self.place(number);
+        let flight = self[front].flight;
+        self.values -= usize::from(flight.values);
+        self.weight -= usize::from(flight.values.max(1));
+        self.written_bytes -= flight.written_bytes as usize;
+        self.read = MAX_IN_FLIGHT.min(self.read + usize::from(flight.values));
+        let next = match result {
+            Ok(_) if flight.commands == 1 => self.settle_one(front, result, absorb),
+            _ => self.settle_several(front, result, absorb),
+        };
+        self.list(next);
+        flight
+    }
+
+    /// Returns the lane's new front.
+    #[inline]
+    fn settle_one(
+        &mut self,
+        place: usize,
+        result: Outcome,
+        absorb: &mut impl FnMut(&mut Entry, Outcome),
+    ) -> Option<usize> {
+        let entry = &mut self.entries[place];
+        let lane = entry.lane;
+        if place < self.answered {
+            entry.state = State::Answered
+        } else {
+            absorb(entry, result)
+        }
+        let (is_open, max_commands) = (entry.is_open(), entry.flight.max_commands);
+        if is_open && entry.lane == lane {
+            return Some(place);
+        }
+        let next = self.after(place).inspect(|&next| self[next].flight.max_commands = max_commands);
+        *self.mark(place) = 0;
+        if is_open {
+            self.join(place);
+        }
+        next
+    }
+
+    fn settle_several(
+        &mut self,
+        front: usize,
+        result: Outcome,
+        absorb: &mut impl FnMut(&mut Entry, Outcome),
+    ) -> Option<usize> {
+        let count = self[front].flight.commands;
+        let members = || self.lane(front).take(count.into()).map(|place| &self[place]);
+        let split = match result {
+            Ok(reply) => batch::split(members().filter_map(|it| Some((it.command()?, it.source))), &reply),
+            // The client did not ask for a batch, so it must not suffer for one, which may hold deletes that a full disk allows.
+            Err(Failure::DiskFull | Failure::TagFull | Failure::Disputed(_)) if count > 1 => {
+                Split::Divide(count)
+            }
+            Err(failure) => Split::Failed(failure),
+        };
+        let mut next = Some(front);
+        let mut answer = |result| {
+            next = self.settle_one(next?, result, absorb);
+            next
+        };
+        match split {
+            Split::Replies(replies) => replies.into_iter().for_each(|reply| _ = answer(Ok(reply))),
+            Split::Divide(parts) => self[front].flight.max_commands = (count / parts).max(1),
+            Split::Failed(failure) => {
+                (0..count).for_each(|_| _ = answer(Err(failure.clone())));
+                let behind = match failure {
+                    Failure::Unavailable | Failure::Unknown => Some(Failure::Unavailable),
+                    Failure::Overloaded | Failure::Restoring | Failure::Unproved => Some(failure),
+                    Failure::DiskFull | Failure::TagFull | Failure::Disputed(_) | Failure::Invalid(_) => None,
+                };
+                while behind.clone().and_then(|behind| answer(Err(behind))).is_some() {}
+            }
+        }
+        next
+    }
+
+    /// Makes one command of those at the front of a lane, if more than one can leave, and says how many they are.
+    fn batch(&mut self, front: usize, end: usize) -> Option<(u16, EncodedCommand)> {
+        let most =
+            Some(self[front].flight.max_commands.into()).filter(|&it| it > 0).unwrap_or(MAX_BATCH_COMMANDS);
+        let due = self.lane(front).take(most).take_while(|&place| place < end);
+        let (sources, command) =
+            batch::of(due.map_while(|place| self[place].command()), self.usual_reply_bytes)?;
+        sources.iter().fold(front, |place, &source| {
+            (self[place].source, self[place].has_left) = (source, true);
+            place + self[place].next as usize
         });
-        let reading = values.sum::<usize>().min(MAX_REPLY_BYTES / MAX_VALUE_BYTES) as u16;
-        let written_bytes = if command.writes() { command_bytes(command) as u32 } else { 0 };
-        Self { weight: reading.max(1), reading, written_bytes }
+        Some((sources.len() as u16, command))
+    }
+
+    /// Puts the last entry at the end of its lane.
+    #[inline]
+    fn join(&mut self, place: usize) {
+        let (lane, skipped) = (self[place].lane, self.first as usize % MARKS);
+        let mark = lane as u16 | 1;
+        let last = self.marks.iter().enumerate().find_map(|(line, marks)| {
+            // This stops at none of them, so that it compares them together.
+            marks.iter().fold(false, |any, &it| any | (it == mark)).then_some(())?;
+            let mut places = (0..MARKS).filter(|&at| marks[at] == mark).map(|at| line * MARKS + at - skipped);
+            places.find(|&other| other < place && self[other].lane == lane)
+        });
+        *self.mark(place) = mark;
+        match last {
+            Some(last) => (self[last].next, *self.mark(last)) = ((place - last) as u32, 0),
+            None => self.list(Some(place)),
+        }
+    }
+
+    #[inline]
+    fn list(&mut self, front: Option<usize>) {
+        let Some(front) = front else { return };
+        let number = self.first.wrapping_add(front as u32);
+        if self.ready.back().is_none_or(|&last| self.place(last) < front) {
+            self.ready.push_back(number);
+        } else {
+            self.ready.insert(self.ready.partition_point(|&other| self.place(other) < front), number);
+        }
+    }
+
+    fn lane(&self, front: usize) -> impl Iterator<Item = usize> + Clone {
+        successors(Some(front), |&place| self.after(place))
+    }
+
+    #[inline]
+    fn after(&self, place: usize) -> Option<usize> {
+        Some(place + self[place].next as usize).filter(|&next| next > place)
+    }
+
+    #[inline]
+    fn place(&self, number: u32) -> usize {
+        number.wrapping_sub(self.first) as usize
+    }
+
+    #[inline]
+    fn mark(&mut self, place: usize) -> &mut u16 {
+        let at = self.first as usize % MARKS + place;
+        &mut self.marks[at / MARKS][at % MARKS]
     }
 }
 
-/// Has an empty queue fill its first places next. Left alone, it goes round all the room that a burst once made it take,
-/// and every place has left the processor's cache by the time that it is used again.
-#[inline]
-pub(crate) fn rewind<T>(queue: &mut VecDeque<T>) {
-    if queue.is_empty() {
-        queue.clear();
+impl Index<usize> for Lanes {
+    type Output = Entry;
+
+    #[inline]
+    fn index(&self, place: usize) -> &Entry {
+        &self.entries[place]
     }
 }
 
-#[inline]
-fn group_of(command: &Command) -> &[u8] {
-    group(match command {
-        Command::One(Op::Get { key } | Op::Set { key, .. }) => key,
-        Command::Page { span, .. } => &span.start,
-        _ => match command.route() {
-            Route::At(key) => key,
-            Route::Below(key) => key.unwrap_or_default(),
-        },
-    })
+impl IndexMut<usize> for Lanes {
+    #[inline]
+    fn index_mut(&mut self, place: usize) -> &mut Entry {
+        &mut self.entries[place]
+    }
 }

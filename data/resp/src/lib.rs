@@ -1,19 +1,14 @@
 //! The RESP protocol and its commands, without I/O.
 //!
-//! A [`Session`] is one client's connection. Bytes go in and [`Command`]s come out; their results go in and
+//! A [`Session`] is one client's connection. Bytes go in and encoded [`Command`]s come out; their results go in and
 //! reply bytes come out, in the order of the requests.
-//!
-//! ```text
-//! bytes -> parser -> request -> session -> lanes -> commands
-//!                                  |
-//! bytes <- frame <------------- job <------------- results
-//! ```
 //!
 //! - `parser` cuts bytes into arguments, and `request` gives them meaning. Neither knows any state.
 //! - `session` takes requests in order. `login` and `transaction` hold what a connection remembers.
-//! - `lanes` decides which commands may be in flight together, and `batch` joins those that had to wait.
-//! - `job` turns one or more results into a request's reply, and `listing`, `key_count` and `scatter` do
-//!   so for those that have many.
+//! - `lanes` has an entry for each request, and decides which commands may be in flight together. `batch` joins those
+//!   that had to wait.
+//! - `scatter` divides a request for many groups. `job` makes a reply that is more than a command's result, and
+//!   `listing`, `key_count` and `purge` do so for requests that go from range to range.
 //! - `user` says what a user may do, and [`access`] records who did what.
 //!
 //! [`Command`]: countersign_types::command::Command
@@ -42,7 +37,7 @@ mod user;
 
 pub use counts::CommandCount;
 pub use info::Info;
-pub use lanes::Ticket;
+pub use lanes::{Flight, Outcome, Ticket};
 pub use limits::ANSWER_WITHIN_MS;
 pub use service::Service;
 pub use session::{Admission, Session};

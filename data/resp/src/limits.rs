@@ -18,7 +18,7 @@ pub(crate) const KEPT_REQUESTS: usize = 32;
 
 /// Reading stops with this much in unanswered writes, since more would only use up their time by waiting.
 pub(crate) const MAX_WRITING_BYTES: usize = 4 << 20;
-/// Reading stops with this many requests unanswered.
+/// Reading stops with this many requests, or parts of them, unanswered. No more than twice as many are started.
 pub(crate) const MAX_REQUESTS: usize = 4096;
 /// All that a client without a login can make the router hold for one request.
 pub(crate) const MAX_UNAUTHENTICATED_BYTES: usize = 16 << 10;
@@ -52,9 +52,7 @@ pub(crate) const MAX_BATCH_COMMANDS: usize = 1024;
 pub(crate) const MAX_BATCH_BYTES: usize = 1 << 20;
 
 /// How far back in a batch a `GET` or `SET` looks for the last operation on its key.
-pub(crate) const FOLDED_WITHIN_OPS: usize = 16;
-/// An `MGET` of more keys copies its small values at once, since each may keep a node's whole message alive.
-pub(crate) const LENT_KEYS: usize = 8;
+pub(crate) const FOLDED_WITHIN_COMMANDS: usize = 16;
 /// How many parts of one `MGET`, `EXISTS` or `DEL` exist at a time.
 pub(crate) const MAX_PARTS: usize = 1024;
 

@@ -2,14 +2,39 @@
 
 use countersign_kv::{MAX_REPLY_BYTES, item_bytes};
 use countersign_types::command::{Command, Fault};
+use countersign_types::encoded::{Buffer, Pairs};
 use countersign_types::{Bytes, Span};
 
 use crate::cursors::Cursors;
-use crate::frame::Frame;
+use crate::frame::{Frame, blob};
 use crate::glob::Glob;
 use crate::job::Step;
-use crate::limits::{MAX_SCAN_KEYS, MAX_SCAN_PAGES};
+use crate::limits::{LARGE_REPLY_BYTES, MAX_SCAN_KEYS, MAX_SCAN_PAGES};
 use crate::user::Keys;
+
+/// The strings that have been found, as they will be written.
+#[derive(Debug)]
+struct Found {
+    count: usize,
+    text: Buffer,
+    bytes: usize,
+}
+
+impl Found {
+    fn new() -> Self {
+        Self { count: 0, text: Buffer::with_capacity(LARGE_REPLY_BYTES / 4), bytes: 0 }
+    }
+
+    fn push(&mut self, string: &[u8]) {
+        self.count += 1;
+        self.bytes += item_bytes(string);
+        blob(b'$', string, &mut self.text);
+    }
+
+    fn take(&mut self) -> Frame {
+        Frame::Written(self.count, std::mem::take(&mut self.text))
+    }
+}
 
 /// A reply shorter than the limit always means that the span is exhausted. One that would be too large is an
 /// error: cut short in silence, it would let a reconciliation miss records.
@@ -18,23 +43,23 @@ pub(crate) struct Range {
     unread: Option<Span>,
     reverse: bool,
     pairs_left: u64,
-    items: Vec<Frame>,
-    bytes: usize,
+    first: Option<Bytes>,
+    found: Found,
 }
 
 impl Range {
     pub(crate) fn new(span: Span, limit: u64, reverse: bool) -> Self {
-        Self { unread: Some(span), reverse, pairs_left: limit, items: Vec::new(), bytes: 0 }
+        Self { unread: Some(span), reverse, pairs_left: limit, first: None, found: Found::new() }
     }
 
     pub(crate) fn step(&mut self) -> Step {
-        if self.bytes > MAX_REPLY_BYTES {
+        if self.found.bytes > MAX_REPLY_BYTES {
             let advice = format_args!("{}: page through the span with LIMIT", Fault::ReplyTooLarge);
             return Step::Done(Frame::error("ERR", advice));
         }
         match self.unread.clone().filter(|span| !span.is_empty() && self.pairs_left > 0) {
-            Some(span) => Step::Send(0, page(span, self.reverse, self.pairs_left, true)),
-            None => Step::Done(Frame::Array(std::mem::take(&mut self.items))),
+            Some(span) => Step::Send(page(span, self.reverse, self.pairs_left, true)),
+            None => Step::Done(self.found.take()),
         }
     }
 
@@ -42,23 +67,21 @@ impl Range {
     /// repeat at the last. Only a stretch with no key is passed for good. Either way the client gets further.
     pub(crate) fn out_of_time(&self) -> Option<Frame> {
         let unread = self.unread.as_ref()?;
-        let Some(Frame::Bulk(first)) = self.items.first() else {
+        let Some(first) = &self.first else {
             let edge = if self.reverse { unread.end.as_ref()? } else { &unread.start };
             return Some(Frame::unfinished("PARTIAL", "RANGE ran out of time before it found a key", edge));
         };
         let from = if self.reverse { [first, &[0][..]].concat() } else { first.to_vec() };
-        let cause = format!("RANGE ran out of time; ask for less with LIMIT {}", self.items.len() / 2);
+        let cause = format!("RANGE ran out of time; ask for less with LIMIT {}", self.found.count / 2);
         Some(Frame::unfinished("PARTIAL", cause, &from))
     }
 
-    pub(crate) fn absorb(&mut self, pairs: Vec<(Bytes, Bytes)>, rest: Option<Span>) {
+    pub(crate) fn absorb(&mut self, pairs: Pairs, rest: Option<Span>) -> Step {
         self.pairs_left = self.pairs_left.saturating_sub(pairs.len() as u64);
         self.unread = rest;
-        self.items.reserve(2 * pairs.len());
-        for item in pairs.into_iter().flat_map(<[Bytes; 2]>::from) {
-            self.bytes += item_bytes(&item);
-            self.items.push(Frame::Bulk(item));
-        }
+        self.first = self.first.take().or_else(|| pairs.first().map(|&(key, _)| key.into()));
+        pairs.into_iter().flat_map(<[_; 2]>::from).for_each(|item| self.found.push(item));
+        self.step()
     }
 }
 
@@ -70,7 +93,7 @@ pub(crate) struct Scan {
     pattern: Option<Glob>,
     keys_left: u64,
     pages_left: u32,
-    matches: Vec<Frame>,
+    matches: Found,
     bytes: usize,
 }
 
@@ -86,7 +109,7 @@ impl Scan {
             pattern,
             keys_left: count.min(MAX_SCAN_KEYS),
             pages_left: MAX_SCAN_PAGES,
-            matches: Vec::new(),
+            matches: Found::new(),
             bytes: 0,
         }
     }
@@ -94,7 +117,7 @@ impl Scan {
     pub(crate) fn step(&mut self, cursors: &Cursors) -> Step {
         let may_read = self.keys_left > 0 && self.pages_left > 0 && self.bytes < MAX_REPLY_BYTES;
         match self.unread.last() {
-            Some(span) if may_read => Step::Send(0, page(span.clone(), false, self.keys_left, false)),
+            Some(span) if may_read => Step::Send(page(span.clone(), false, self.keys_left, false)),
             _ => Step::Done(self.reply(cursors)),
         }
     }
@@ -102,23 +125,22 @@ impl Scan {
     /// What it has found so far, and a cursor for the rest.
     pub(crate) fn reply(&mut self, cursors: &Cursors) -> Frame {
         let cursor = self.unread.pop().map_or(0, |span| cursors.save(span.start));
-        let matches = Frame::Array(std::mem::take(&mut self.matches));
-        Frame::Array(vec![Frame::text(&cursor.to_string()), matches])
+        Frame::Array(vec![Frame::text(&cursor.to_string()), self.matches.take()])
     }
 
-    pub(crate) fn absorb(&mut self, pairs: Vec<(Bytes, Bytes)>, rest: Option<Span>) {
+    pub(crate) fn absorb(&mut self, pairs: Pairs, rest: Option<Span>, cursors: &Cursors) -> Step {
         self.keys_left = self.keys_left.saturating_sub(pairs.len() as u64);
         self.pages_left -= 1;
         self.unread.pop();
         self.unread.extend(rest);
         for (key, _) in pairs {
-            self.bytes += item_bytes(&key);
-            if self.allowed.contains(&key)
-                && self.pattern.as_ref().is_none_or(|pattern| pattern.matches(&key))
+            self.bytes += item_bytes(key);
+            if self.allowed.contains(key) && self.pattern.as_ref().is_none_or(|pattern| pattern.matches(key))
             {
-                self.matches.push(Frame::Bulk(key));
+                self.matches.push(key);
             }
         }
+        self.step(cursors)
     }
 }
 

@@ -26,17 +26,17 @@ impl Purge {
             Ok(Reply::Purged { rest: Some(rest) }) if !rest.is_empty() && self.rest.covers(&rest) => {
                 self.rest.start = rest.start;
                 if age_ms >= PURGE_WITHIN_MS {
-                    return Step::Done(self.out_of_time());
+                    return Step::Done(Frame::unfinished(
+                        "PARTIAL",
+                        "DELRANGE ran out of time",
+                        &self.rest.start,
+                    ));
                 }
-                Step::Send(0, Command::Purge { span: self.rest.clone() })
+                Step::Send(Command::Purge { span: self.rest.clone() })
             }
             Ok(_) => Step::Done(self.stopped(&Failure::Unknown)),
             Err(failure) => Step::Done(self.stopped(&failure)),
         }
-    }
-
-    pub(crate) fn out_of_time(&self) -> Frame {
-        Frame::unfinished("PARTIAL", "DELRANGE ran out of time", &self.rest.start)
     }
 
     pub(crate) fn stopped(&self, failure: &Failure) -> Frame {

@@ -1,32 +1,35 @@
 //! `MGET`, `EXISTS` and `DEL` across groups, which promise no atomicity and run in parts.
 //!
-//! Only so many parts exist at a time, and each result lets another begin. So one command with a great many keys takes
-//! many short turns.
+//! Each part has its own entry, and their results are joined in order. Only so many parts exist at a time, so one
+//! command with a great many keys takes many short turns.
 
 use std::vec;
 
-use countersign_kv::{MAX_REPLY_BYTES, value_bytes};
+use countersign_kv::{MAX_REPLY_BYTES, item_bytes};
 use countersign_types::command::{Command, Fault, Op, Reply, Value, Write};
+use countersign_types::encoded::Buffer;
 use countersign_types::keys::group;
 use countersign_types::{Bytes, Failure};
 
-use crate::frame::Frame;
-use crate::job::Step;
-use crate::limits::{LARGE_REPLY_BYTES, LENT_KEYS, MAX_BATCH_COMMANDS};
+use crate::frame::{self, Frame, Protocol};
+use crate::lanes::Outcome;
+use crate::limits::{LARGE_REPLY_BYTES, MAX_BATCH_COMMANDS};
 
-#[derive(Debug)]
-pub(crate) struct Scatter {
-    unsent: vec::IntoIter<Bytes>,
-    /// The keys that have been sent. A part is named by the place of its first.
-    sent: usize,
-    parts_left: usize,
-    outcome: Outcome,
+type OnKey = fn(Bytes) -> Op;
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Part {
+    /// How many values it reads. With none, its result is a number to add.
+    pub(crate) values: u16,
+    pub(crate) is_last: bool,
 }
 
+/// The keys that are in no part yet.
 #[derive(Debug)]
-enum Outcome {
-    Values { values: Vec<Frame>, missing: usize, bytes: usize },
-    Sum { on_one_key: fn(Bytes) -> Op, total: i64, failure: Option<Failure> },
+pub(crate) struct Scatter {
+    keys: vec::IntoIter<Bytes>,
+    /// `MGET` has a part for each run of keys that share a group, and the others one for each key.
+    on_one_key: Option<OnKey>,
 }
 
 impl Scatter {
@@ -36,93 +39,92 @@ impl Scatter {
     }
 
     pub(crate) fn new(op: Op) -> Self {
-        let sum = |on_one_key| Outcome::Sum { on_one_key, total: 0, failure: None };
-        let (outcome, keys) = match op {
-            Op::GetMany { keys } => (
-                Outcome::Values { values: Vec::with_capacity(keys.len()), missing: keys.len(), bytes: 0 },
-                keys,
-            ),
-            Op::Exists { keys } => (sum(|key| Op::Exists { keys: vec![key] }), keys),
+        let (keys, on_one_key): (_, Option<OnKey>) = match op {
+            Op::GetMany { keys } => (keys, None),
+            Op::Exists { keys } => (keys, Some(|key| Op::Exists { keys: vec![key] })),
             op => match op.into_write() {
-                Some(Write::Delete { keys }) => (sum(|key| Write::Delete { keys: vec![key] }.into()), keys),
+                Some(Write::Delete { keys }) => (keys, Some(|key| Write::Delete { keys: vec![key] }.into())),
                 _ => unreachable!("nothing else suits"),
             },
         };
-        Self { unsent: keys.into_iter(), sent: 0, parts_left: 0, outcome }
+        Self { keys: keys.into_iter(), on_one_key }
     }
 
-    pub(crate) fn has_unsent(&self) -> bool {
-        self.unsent.len() > 0
-    }
-
-    /// `MGET` has a part for each run of keys that share a group, and the others one for each key.
-    pub(crate) fn next_part(&mut self) -> Option<(usize, Command)> {
-        let (part, keys) = (self.sent, self.unsent.as_slice());
-        let first = group(keys.first()?);
-        let (op, count) = match &mut self.outcome {
-            Outcome::Sum { on_one_key, .. } => (on_one_key(self.unsent.next()?), 1),
-            Outcome::Values { values, .. } => {
-                let run = 1 + keys[1..]
-                    .iter()
-                    .take(MAX_BATCH_COMMANDS - 1)
-                    .take_while(|key| group(key) == first)
-                    .count();
-                values.resize(part + run, Frame::Null);
-                match run {
-                    1 => (Op::Get { key: self.unsent.next()? }, 1),
-                    _ => (Op::GetMany { keys: self.unsent.by_ref().take(run).collect() }, run),
-                }
-            }
+    pub(crate) fn next_part(&mut self) -> Option<(Part, Command)> {
+        let (values, op) = match (self.on_one_key, run(self.keys.as_slice().iter().map(|key| &key[..]))) {
+            (Some(op), _) => (0, op(self.keys.next()?)),
+            (None, ..=1) => (1, Op::Get { key: self.keys.next()? }),
+            (None, run) => (run as u16, Op::GetMany { keys: self.keys.by_ref().take(run).collect() }),
         };
-        (self.sent, self.parts_left) = (part + count, self.parts_left + 1);
-        Some((part, Command::One(op)))
+        Some((Part { values, is_last: self.keys.len() == 0 }, Command::One(op)))
     }
+}
 
-    pub(crate) fn absorb(&mut self, part: usize, result: Result<Reply, Failure>) -> Result<Step, Failure> {
-        self.parts_left -= 1;
-        match (&mut self.outcome, result) {
-            (Outcome::Values { .. }, Ok(Reply::One(Value::Fault(fault)))) => {
-                return Ok(Step::Done(fault.into()));
-            }
-            (Outcome::Values { values, missing, bytes }, result) => {
-                let Reply::One(value) = result? else { return Err(Failure::Unknown) };
-                let value_bytes = value_bytes(&value);
-                *bytes += value_bytes;
-                if *bytes > MAX_REPLY_BYTES {
-                    return Ok(Step::Done(Fault::ReplyTooLarge.into()));
+/// How many of the first keys are read together.
+#[inline]
+pub(crate) fn run<'a>(mut keys: impl Iterator<Item = &'a [u8]>) -> usize {
+    let Some(first) = keys.next().map(group) else { return 0 };
+    1 + keys.take(MAX_BATCH_COMMANDS - 1).take_while(|key| group(key) == first).count()
+}
+
+/// What the parts of the oldest request have given so far.
+#[derive(Debug, Default)]
+pub(crate) struct Joined {
+    /// The values as they will be written.
+    pub(crate) text: Buffer,
+    /// Their number, or the sum.
+    total: i64,
+    bytes: usize,
+    pub(crate) failure: Option<Failure>,
+    /// As in an entry, for any of those parts.
+    pub(crate) has_left: bool,
+    pub(crate) is_advancing: bool,
+}
+
+impl Joined {
+    /// Returns the request's reply, once that is known.
+    #[inline]
+    pub(crate) fn add(
+        &mut self,
+        part: Part,
+        result: &Outcome,
+        protocol: Protocol,
+        writes: bool,
+    ) -> Option<Frame> {
+        match result {
+            Ok(reply) if let Some(fault) = reply.fault().filter(|_| !writes) => return Some(fault.into()),
+            Ok(reply) if part.values > 0 => {
+                if self.total == 0 {
+                    self.text = Buffer::with_capacity(LARGE_REPLY_BYTES);
                 }
-                let count = if let Value::List(run) = &value { run.len() } else { 1 };
-                *missing = missing.checked_sub(count).ok_or(Failure::Unknown)?;
-                let places = values.get_mut(part..part + count).ok_or(Failure::Unknown)?;
-                match value {
-                    Value::List(run) => places.iter_mut().zip(run).for_each(|(place, it)| *place = it.into()),
-                    one => places[0] = one.into(),
-                }
-                if self.sent > LENT_KEYS && value_bytes < LARGE_REPLY_BYTES {
-                    places.iter_mut().for_each(Frame::keep);
-                }
+                self.total += i64::from(part.values);
+                let found = reply.for_each_found(part.values.into(), |value| {
+                    self.bytes += item_bytes(value.unwrap_or_default());
+                    frame::string(value, protocol, &mut self.text);
+                });
+                return match found {
+                    None => Some(Frame::failure(&Failure::Unknown, false)),
+                    Some(()) if self.bytes > MAX_REPLY_BYTES => Some(Fault::ReplyTooLarge.into()),
+                    Some(()) => part
+                        .is_last
+                        .then(|| Frame::Written(self.total as usize, std::mem::take(&mut self.text))),
+                };
             }
-            (Outcome::Sum { total, .. }, Ok(Reply::One(Value::Integer(count)))) => {
-                *total = total.saturating_add(count)
+            Ok(reply) if let Some(Reply::One(Value::Integer(count))) = reply.decode() => {
+                self.total = self.total.saturating_add(count)
             }
+            Err(failure) if part.values > 0 => return Some(Frame::failure(failure, false)),
             // It still waits for the parts that have begun, so as to tell whether anything was deleted.
-            (Outcome::Sum { failure, .. }, result) => {
-                let new = result.err().unwrap_or(Failure::Unknown);
-                *failure = failure.take().filter(|_| new != Failure::Unknown).or(Some(new));
-                self.unsent = Default::default();
+            _ => {
+                let new = result.clone().err().unwrap_or(Failure::Unknown);
+                self.failure = self.failure.take().filter(|_| new != Failure::Unknown).or(Some(new));
             }
         }
-        if let Some((part, command)) = self.next_part() {
-            return Ok(Step::Send(part, command));
-        }
-        match &mut self.outcome {
-            _ if self.parts_left > 0 => Ok(Step::Wait),
-            Outcome::Values { values, missing: 0, .. } => {
-                Ok(Step::Done(Frame::Array(std::mem::take(values))))
+        part.is_last.then(|| match &self.failure {
+            None => Frame::Integer(self.total),
+            Some(failure) => {
+                Frame::failure(if self.total == 0 { failure } else { &Failure::Unknown }, writes)
             }
-            Outcome::Sum { total, failure: None, .. } => Ok(Step::Done(Frame::Integer(*total))),
-            Outcome::Sum { total: 0, failure: Some(failure), .. } => Err(failure.clone()),
-            _ => Err(Failure::Unknown),
-        }
+        })
     }
 }

@@ -28,10 +28,10 @@ impl Opinions {
         Self { requests: Packed::reused(), count: 0 }
     }
 
-    /// Takes the encoding of the request for the `claim`.
+    /// Takes the encoding of the request for the `claim`, whose first byte says what is wanted.
     fn add(&mut self, claim: &[u8]) {
         self.requests.push(&Wanted::Opinion);
-        self.requests.extend_encoded(&claim[codec::size(&Wanted::Claim)..]);
+        self.requests.extend_encoded(&claim[1..]);
         self.count += 1;
     }
 
@@ -51,10 +51,10 @@ impl Router {
             number,
             range: *range,
             reply_room: room.bytes() as u32,
-            command,
+            command: (),
         };
         if !opinions.is_full() {
-            codec::with_encoding(&request, |claim| opinions.add(claim));
+            opinions.add(&[&codec::encode(&request)[..], command].concat());
         }
     }
 
@@ -91,11 +91,13 @@ impl Router {
             let due_ms = pending.enter(Stage::Sent(node), now.steady_ms, RESEND.first_ms);
             let (range, reply_room) = (pending.range, pending.room.bytes() as u32);
             let (map, identity, charter) = (self.chain.map(), self.chain.identity(), self.chain.charter());
-            if pending.writes {
+            if pending.command.writes {
                 let (ticket, trouble) = (Ticket { session, number, floor }, pending.trouble());
                 let passed_over =
                     if let Wanted::AgreedWithout(node) = pending.wanted { Some(node) } else { None };
-                codec::with_encoding(&Sealed::new(ticket, trouble.former, &pending.command), |bytes| {
+                codec::with_buffer(|bytes| {
+                    codec::encode_into(&Sealed::new(ticket, trouble.former, ()), bytes);
+                    bytes.extend_from_slice(&pending.command);
                     let sealable = Sealable::new(bytes);
                     self.tags.clear();
                     for &copy in self.leaders.members(map, range).0.iter().chain(&trouble.unmapped) {
@@ -104,7 +106,7 @@ impl Router {
                         }
                     }
                     let (charter, tags) = (charter.number, self.tags[..].into());
-                    let write = SealedWrite::<InPlace> { charter, tags, bytes: bytes.into() };
+                    let write = SealedWrite::<InPlace> { charter, tags, bytes: bytes[..].into() };
                     writes.push(&WriteRequest { range, reply_room, passed_over, write });
                 });
             } else {
@@ -116,8 +118,9 @@ impl Router {
                         self.counters.reads_through_log += 1 + pending.sharers.len() as u64;
                     }
                 }
-                let (start, wanted, command) = (requests.bytes().len(), pending.wanted, &pending.command);
-                requests.push(&Request { wanted, number, range, reply_room, command });
+                let (start, wanted) = (requests.bytes().len(), pending.wanted);
+                requests.push(&Request { wanted, number, range, reply_room, command: () });
+                requests.extend_encoded(&pending.command);
                 pending.tally.forget_silent();
                 for &second in seconds.iter().filter(|&&second| pending.tally.ask(second)) {
                     let batch = &mut self.links[second].opinions;

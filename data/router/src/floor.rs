@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 
 use countersign_types::command::Command;
+use countersign_types::encoded::Form;
 use countersign_types::{Millis, Now, Span};
 
 use crate::Router;
@@ -38,9 +39,9 @@ impl Router {
     /// The keys that a write could change, however the ranges have split or merged by then.
     fn reach(&self, pending: &Pending) -> Span {
         let map = self.chain.map();
-        match &pending.command {
-            Command::Purge { span } => span.clone(),
-            command => map.span(map.route(command.route())).unwrap_or_default(),
+        match (pending.command.form == Form::Other).then(|| pending.command.decode()) {
+            Some(Command::Purge { span }) => span,
+            _ => map.span(map.route(pending.command.route())).unwrap_or_default(),
         }
     }
 
@@ -54,7 +55,7 @@ impl Router {
 
     /// Parks a new write that lies behind a fence, and returns whether it has.
     pub(crate) fn wait_at_fence(&mut self, now: Now, number: u64) -> bool {
-        let Some(write) = self.table.get(number).filter(|it| it.writes) else { return false };
+        let Some(write) = self.table.get(number).filter(|it| it.command.writes) else { return false };
         let span = self.reach(write);
         let Some(fence) = self.floor.fences.iter_mut().find(|fence| fence.span.overlaps(&span)) else {
             return false;

@@ -44,5 +44,5 @@ mod tally;
 pub use countersign_types::Failure;
 pub use limits::DEADLINE_MS;
 pub use log::Log;
-pub use router::{Counters, Router};
+pub use router::{Counters, Router, decode};
 pub use tally::{Count, Tally};

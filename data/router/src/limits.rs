@@ -21,8 +21,10 @@ pub const MAX_HOPS: u8 = 3;
 /// A write is sealed for at most this many copies that the map does not show.
 pub const EXTRA_TAGS: usize = 6;
 
-/// How long a leader's claim waits for the followers' opinions, at least.
+/// How long a leader's claim waits for the followers' opinions, at least, and how long after it was asked for at most.
+/// A failover slows the leader's answers, and must not also make it wait for a dead follower.
 pub const OPINION_MS: Millis = 30;
+pub const MAX_OPINION_MS: Millis = 600;
 /// Two copies answer at different moments, so a write can come between them. They are asked this many times in all.
 pub const READ_TRIES: u8 = 4;
 /// No honest opinion has more.

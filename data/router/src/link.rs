@@ -112,7 +112,7 @@ impl Link {
             self.rests_until_ms = self.rests_until_ms.max(now_ms + rest_ms);
         }
         if bytes <= LARGE_BYTES {
-            if pending.size == Size::Small && !pending.command.ops().is_empty() {
+            if pending.size == Size::Small && pending.command.names_keys() {
                 self.shared_ticks = SHARED_TICKS;
             }
             self.usual_reply_bytes = (self.usual_reply_bytes * 15 + bytes) / 16;

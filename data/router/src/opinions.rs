@@ -4,54 +4,53 @@
 //! both. If that keeps failing, or one is late, it has the leader take the read through the range's log. There all
 //! copies answer at one entry, and the one at fault is found.
 
-use countersign_kv::reply_bytes;
-use countersign_types::command::Reply;
+use countersign_types::encoded::EncodedReply;
 use countersign_types::wire::client::Wanted;
 use countersign_types::{Millis, Now};
 
 use crate::Router;
-use crate::limits::{LARGE_BYTES, OPINION_MS, PASS_OVER_TICKS, READ_TRIES};
+use crate::limits::{LARGE_BYTES, MAX_OPINION_MS, OPINION_MS, PASS_OVER_TICKS, READ_TRIES};
 use crate::table::Stage;
-use crate::tally::{Count, Tally};
+use crate::tally::Count;
 
 impl Router {
-    /// Adds something that a copy has said to a read's tally, and acts on the count.
-    pub(crate) fn count(&mut self, now: Now, number: u64, note: impl FnOnce(&mut Tally)) {
-        let Some(pending) = self.table.get_mut(number).filter(|pending| pending.wanted == Wanted::Claim)
-        else {
+    /// Acts on a read's tally, after a copy has spoken.
+    #[inline]
+    pub(crate) fn count(&mut self, now: Now, number: u64) {
+        let Some(pending) = self.table.get_mut(number).filter(|it| it.tally.claimant().is_some()) else {
             return;
         };
-        let had_claim = pending.tally.claimant().is_some();
-        note(&mut pending.tally);
         let (identity, charter) = (self.chain.identity(), self.chain.charter());
-        let fingerprint =
-            |node, reply: &Reply| Some(self.keys.with(node, identity, charter)?.fingerprint(reply));
+        let fingerprint = |node, reply: &EncodedReply| {
+            Some(self.keys.with(node, identity, charter)?.fingerprint_encoded(reply))
+        };
         let (_, voters) = self.leaders.members(self.chain.map(), pending.range);
         match pending.tally.count(voters, fingerprint) {
             Count::Agreed(leader, reply) => self.succeed(now, number, leader, reply),
-            Count::Open if !had_claim && pending.tally.claimant().is_some() => {
+            Count::Open if !std::mem::replace(&mut pending.awaits_opinions, true) => {
                 self.claimed.push_back((now.steady_ms, number));
             }
             Count::Open => {}
-            Count::Failed => {
-                // A busy leader answers long after its follower, and would do so again.
-                if let early @ [_, ..] = &pending.tally.take_early()[..] {
-                    self.counters.reads_asked_again += 1 + pending.sharers.len() as u64;
-                    self.claimed.push_back((now.steady_ms, number));
-                    return early.iter().for_each(|&node| self.ask_follower(number, node));
-                }
-                if let Some(node) = pending.tally.unfit() {
-                    self.leaders.pass_over_second(
-                        pending.range,
-                        node,
-                        self.ticks.wrapping_add(PASS_OVER_TICKS),
-                    );
-                }
-                // A large reply takes so long that writes would come between again.
-                let is_large = pending.tally.claimed().is_some_and(|reply| reply_bytes(reply) > LARGE_BYTES);
-                self.ask_again(now, number, if is_large { 1 } else { READ_TRIES });
-            }
+            Count::Failed => self.handle_disagreement(now, number),
         }
+    }
+
+    #[cold]
+    fn handle_disagreement(&mut self, now: Now, number: u64) {
+        let Some(pending) = self.table.get_mut(number) else { return };
+        // A busy leader answers long after its follower, and would do so again.
+        if let early @ [_, ..] = &pending.tally.take_early()[..] {
+            self.counters.reads_asked_again += 1 + pending.sharers.len() as u64;
+            pending.awaits_opinions = true;
+            self.claimed.push_back((now.steady_ms, number));
+            return early.iter().for_each(|&node| self.ask_follower(number, node));
+        }
+        if let Some(node) = pending.tally.unfit() {
+            self.leaders.pass_over_second(pending.range, node, self.ticks.wrapping_add(PASS_OVER_TICKS));
+        }
+        // A large reply takes so long that writes would come between again.
+        let is_large = pending.tally.claimed().is_some_and(|reply| reply.len() > LARGE_BYTES);
+        self.ask_again(now, number, if is_large { 1 } else { READ_TRIES });
     }
 
     /// Stops waiting for the opinions that are late. A second may take as long as its leader did, and twice more.
@@ -62,9 +61,9 @@ impl Router {
             let Some(pending) = self.table.get_mut(number) else { continue };
             let Some(leader) = pending.tally.claimant() else { continue };
             if pending.stage == Stage::Sent(leader)
-                && now.steady_ms < pending.sent_ms + self.links[leader].timeout_ms(OPINION_MS)
+                && now.steady_ms
+                    < pending.sent_ms + self.links[leader].timeout_ms(OPINION_MS).min(MAX_OPINION_MS)
             {
-                pending.tally.keep_claim();
                 self.claimed.push_back((now.steady_ms, number));
                 continue;
             }
@@ -78,6 +77,7 @@ impl Router {
         let Some(pending) = self.table.get_mut(number) else { return };
         let (leader, hops, reads) =
             (pending.tally.claimant(), pending.hops, 1 + pending.sharers.len() as u64);
+        pending.awaits_opinions = false;
         if pending.tally.start_over() < tries {
             self.counters.reads_asked_again += reads;
         } else {

@@ -58,6 +58,7 @@ impl Router {
         }
     }
 
+    #[cold]
     pub(crate) fn handle_refusal(&mut self, now: Now, from: ProcessId, number: u64, refusal: Outcome) {
         let Some(pending) = self.table.get_mut(number) else { return };
         let (range, hops) = (pending.range, pending.hops);
@@ -266,13 +267,13 @@ impl Router {
         if self.withdraw(number).is_some_and(|pending| pending.in_doubt()) {
             return self.give_up(now, number, Failure::Unknown);
         }
-        let Some(mut pending) = self.table.remove(number) else { return };
+        let Some(mut pending) = self.table.remove(number).and_then(Option::take) else { return };
         let (hops, first) = (pending.hops, pending.trouble().former.map_or(number, |(first, _)| first));
         pending.trouble_mut().former = Some((first, number));
         self.floor.renumbered.remove(&number);
         let number = self.table.next_number();
         self.floor.renumbered.insert(number, first);
-        self.table.insert(pending);
+        self.table.insert(|| pending);
         if hops < MAX_HOPS { self.dispatch(now, number, hops + 1) } else { self.place(now, number, None) }
     }
 }

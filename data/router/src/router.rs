@@ -4,17 +4,16 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use countersign_chain::{ChainClient, OpenError, Start, Touched};
-use countersign_kv::reply_bytes;
-use countersign_types::command::{Command, Reply};
+use countersign_types::command::Reply;
 use countersign_types::disk::{DiskError, Files};
+use countersign_types::encoded::{EncodedCommand, EncodedReply, Said, take_response};
 use countersign_types::rate::Bucket;
 use countersign_types::seal::Keys;
-use countersign_types::wire::Packed;
-use countersign_types::wire::client::{ClientMessage, Outcome, Response, Wanted};
+use countersign_types::wire::client::{ClientMessage, Outcome, Wanted};
 use countersign_types::wire::health::HealthMessage;
 use countersign_types::wire::routers::Serving;
 use countersign_types::{
-    Charter, Failure, Hash, LinkEvent, Machine, Message, Millis, Now, Outbox, Peer, ProcessId, Role, codec,
+    Charter, Failure, Hash, LinkEvent, Machine, Message, Millis, Now, Outbox, Peer, ProcessId, Role,
 };
 
 use crate::cuts::CutMail;
@@ -27,7 +26,7 @@ use crate::outages::Outages;
 use crate::queue::Size;
 use crate::search::Searches;
 use crate::sharing::LatestReads;
-use crate::table::{Pending, Stage, Table};
+use crate::table::{Pending, Stage, Table, charge};
 
 const PREFETCHED_REQUESTS: usize = 16;
 
@@ -64,8 +63,8 @@ pub struct Router {
     pub(crate) keys: Keys,
     /// Those of the write that is being sealed.
     pub(crate) tags: Vec<u8>,
-    /// The responses whose requests are being fetched.
-    fetched: Vec<Response>,
+    /// The next number at the last flush that left no request waiting.
+    pub(crate) flushed: u64,
     pub(crate) floor: Floor,
     pub(crate) searches: Searches,
     pub(crate) latest_reads: LatestReads,
@@ -85,7 +84,7 @@ pub struct Router {
     /// Each approver's latest estimate.
     key_counts: BTreeMap<ProcessId, u64>,
     pub(crate) ticks: u32,
-    done: VecDeque<(u64, Result<Reply, Failure>)>,
+    done: VecDeque<(u64, Result<EncodedReply, Failure>)>,
     pub(crate) cut_mail: CutMail,
     pub(crate) counters: Counters,
 }
@@ -115,7 +114,7 @@ impl Router {
             leaders: Leaders::default(),
             keys: Keys::default(),
             tags: Vec::new(),
-            fetched: Vec::new(),
+            flushed: 0,
             floor: Floor::default(),
             searches: Searches::default(),
             latest_reads: LatestReads::default(),
@@ -144,30 +143,41 @@ impl Router {
 
     /// Takes on a command. Exactly one result follows under `tag`, within [`DEADLINE_MS`] and a tick.
     /// Commands that are unsettled together may take effect in any order.
-    pub fn submit(&mut self, now: Now, tag: u64, command: Command) {
+    #[inline]
+    pub fn submit(&mut self, now: Now, tag: u64, command: impl Into<EncodedCommand>) {
+        let (command, patience_ms) = (command.into(), self.patience_ms);
         self.counters.submitted += 1;
         let range = self.chain.map().route(command.route());
         let node = if self.searches.covers(range) { None } else { self.choose_first(range) };
-        let pending = Pending::new(tag, command, range, now.steady_ms, self.patience_ms);
-        if !self.admits(now, node, &pending) {
+        let make = |command| Pending::new(tag, command, range, now.steady_ms, patience_ms);
+        if !self.admits(now, node, charge(&command)) {
             // Without a node to ask, room is short only because the range is down.
             let failure = node.map_or(Failure::Unavailable, |node| self.links[node].lack(now.steady_ms));
-            return self.fail_clients(now, &pending, failure);
+            return self.fail_clients(now, &make(command), failure);
         }
-        if !self.join(&pending) {
+        if !self.join(tag, &command, now.steady_ms.saturating_add(patience_ms)) {
             let number = self.table.next_number();
-            self.table.insert(pending);
+            self.table.insert(|| make(command));
             if self.floor.fences.is_empty() || !self.wait_at_fence(now, number) {
                 self.place(now, number, node);
             }
         }
     }
 
-    /// The next result and its tag. The values in a [`Reply::One`] or [`Reply::Each`] may be slices of a node's
-    /// message, so whoever holds one for long should [copy it](Reply::keep).
-    #[inline]
+    /// The next result and its tag.
     pub fn poll_done(&mut self) -> Option<(u64, Result<Reply, Failure>)> {
+        self.poll_encoded().map(|(tag, result)| (tag, decode(result)))
+    }
+
+    #[inline]
+    pub fn poll_encoded(&mut self) -> Option<(u64, Result<EncodedReply, Failure>)> {
         self.done.pop_front()
+    }
+
+    /// The tag of the result that has so many `ahead` of it.
+    #[inline]
+    pub fn peek_done(&self, ahead: usize) -> Option<u64> {
+        self.done.get(ahead).map(|(tag, _)| *tag)
     }
 
     /// The commands whose results have not been collected.
@@ -223,14 +233,14 @@ impl Router {
 
     /// No node may hold more than is still free, and leaderless ranges take only from the first half. So
     /// however many are stuck, there is room left for the healthy.
-    fn admits(&self, now: Now, node: Option<ProcessId>, pending: &Pending) -> bool {
+    fn admits(&self, now: Now, node: Option<ProcessId>, bytes: usize) -> bool {
         let most = self.share.of(HELD_BYTES);
         let free = most.saturating_sub(self.table.bytes());
         match node.map(|node| &self.links[node]) {
             Some(link) => {
-                link.held_bytes() + pending.bytes <= free && !link[pending.size].is_backed_up(now.steady_ms)
+                link.held_bytes() + bytes <= free && !link[Size::of(bytes)].is_backed_up(now.steady_ms)
             }
-            None => most / 2 + pending.bytes <= free,
+            None => most / 2 + bytes <= free,
         }
     }
 
@@ -260,22 +270,24 @@ impl Router {
         Some(pending)
     }
 
-    pub(crate) fn succeed(&mut self, now: Now, number: u64, leader: ProcessId, reply: Reply) {
-        let Some(mut pending) = self.table.remove(number) else { return };
-        self.links.release(&mut pending);
+    #[inline]
+    pub(crate) fn succeed(&mut self, now: Now, number: u64, leader: ProcessId, reply: EncodedReply) {
+        let Some(place) = self.table.remove(number) else { return };
+        let Some(pending) = place else { return };
+        self.links.release(pending);
         if pending.trouble().former.is_some() {
             self.floor.renumbered.remove(&number);
         }
-        self.outages.note_success(pending.range);
-        for &tag in &pending.sharers {
-            self.done.push_back((tag, Ok(reply.clone())));
-        }
+        pending.sharers.iter().for_each(|&tag| self.done.push_back((tag, Ok(reply.clone()))));
         self.done.push_back((pending.tag, Ok(reply)));
-        self.found_leader(now, pending.range, leader);
+        let range = pending.range;
+        *place = None;
+        self.outages.note_success(range);
+        self.found_leader(now, range, leader);
     }
 
     pub(crate) fn give_up(&mut self, now: Now, number: u64, failure: Failure) {
-        let Some(mut pending) = self.table.remove(number) else { return };
+        let Some(mut pending) = self.table.remove(number).and_then(Option::take) else { return };
         self.links.release(&mut pending);
         if pending.in_doubt() {
             self.fence(number, &pending);
@@ -301,43 +313,45 @@ impl Router {
     }
 
     /// Their requests have mostly left the processor's caches, so several are fetched together.
-    fn handle_responses(&mut self, now: Now, from: ProcessId, responses: &Packed<Response>) {
-        let (mut responses, mut fetched) = (responses.lent::<Response>(), std::mem::take(&mut self.fetched));
+    fn handle_responses(&mut self, now: Now, from: ProcessId, mut responses: &[u8]) {
+        let mut fetched = [const { None }; PREFETCHED_REQUESTS];
         loop {
-            for (mut response, encoding) in responses.by_ref().take(PREFETCHED_REQUESTS) {
-                self.table.prefetch(response.number);
-                // Other replies may be held for long, so they get copies of their strings.
-                if let Outcome::Done(reply, _) | Outcome::Claim(reply, _) = &response.outcome
-                    && !matches!(reply, Reply::One(_) | Reply::Each(_))
-                {
-                    response = codec::decode(encoding).expect("it has just been decoded");
-                }
-                fetched.push(response);
+            for place in &mut fetched {
+                *place = take_response(&mut responses);
+                let Some((number, _)) = place else { break };
+                self.table.prefetch(*number);
             }
-            let is_last = fetched.len() < PREFETCHED_REQUESTS;
-            fetched.drain(..).for_each(|response| self.handle_response(now, from, response));
-            if is_last {
-                return self.fetched = fetched;
+            for place in &mut fetched {
+                let Some((number, said)) = place.take() else { return };
+                self.handle_response(now, from, number, said);
             }
         }
     }
 
-    fn handle_response(&mut self, now: Now, from: ProcessId, Response { number, outcome }: Response) {
+    #[inline]
+    fn handle_response(&mut self, now: Now, from: ProcessId, number: u64, said: Said) {
         let Some(pending) = self.table.get_mut(number) else { return };
         let awaited = pending.stage == Stage::Sent(from);
         // A late reply to an earlier attempt is as good as any. A late refusal says nothing.
         let was_asked = awaited || pending.trouble().unanswered.contains(&from);
-        match outcome {
-            Outcome::Done(reply, confirmations) if was_asked => {
-                self.links[from].note_reply(pending, reply_bytes(&reply), now.steady_ms);
+        match said {
+            Said::Done(reply, confirmations) if was_asked => {
+                let reply = EncodedReply::copy(reply);
+                self.links[from].note_reply(pending, reply.weight(), now.steady_ms);
                 self.handle_done(now, from, number, reply, &confirmations);
             }
-            Outcome::Claim(reply, basis) if was_asked && pending.wanted == Wanted::Claim => {
-                self.links[from].note_reply(pending, reply_bytes(&reply), now.steady_ms);
-                self.count(now, number, |tally| tally.note_claim(from, reply, basis));
+            Said::Claim(reply, basis) if was_asked && pending.wanted == Wanted::Claim => {
+                let reply = EncodedReply::copy(reply);
+                self.links[from].note_reply(pending, reply.weight(), now.steady_ms);
+                pending.tally.note_claim(from, reply, basis);
+                self.count(now, number);
             }
-            Outcome::Opinion(opinion) => self.count(now, number, |tally| tally.note_opinion(from, opinion)),
-            refusal if awaited => self.handle_refusal(now, from, number, refusal),
+            Said::Opinion(opinion) if pending.wanted == Wanted::Claim => {
+                pending.tally.note_opinion(from, opinion);
+                self.count(now, number);
+            }
+            Said::Refusal(refusal) if awaited => self.handle_refusal(now, from, number, *refusal),
+            Said::Claim(..) if awaited => self.handle_refusal(now, from, number, Outcome::Interrupted),
             _ => {}
         }
     }
@@ -358,6 +372,11 @@ impl Router {
     }
 }
 
+/// A reply that does not decode tells nothing.
+pub fn decode(result: Result<EncodedReply, Failure>) -> Result<Reply, Failure> {
+    result?.decode().ok_or(Failure::Unknown)
+}
+
 impl Machine for Router {
     fn handle_message(&mut self, now: Now, from: Peer, message: Message, out: &mut Outbox) {
         match message {
@@ -369,7 +388,7 @@ impl Machine for Router {
                 self.chain.note_head(now, from, head, out);
                 self.links.hear(from.id);
                 self.links[from.id].asked_ms = None;
-                self.handle_responses(now, from.id, &responses);
+                self.handle_responses(now, from.id, responses.bytes());
             }
             Message::Health(HealthMessage::Pong { head, healthy, isolation, .. })
                 if self.is_node(from.id) =>
@@ -437,6 +456,9 @@ impl Machine for Router {
             self.send_batch(now, node, Size::Large, floor, out);
             self.links[node].has_waiting()
         });
+        if backlog.is_empty() {
+            self.flushed = self.table.next_number();
+        }
         self.backlog = backlog;
         self.send_opinions(floor, out);
         self.chain.followed().map_or(Ok(()), ChainClient::check_disk)

@@ -3,7 +3,8 @@
 //! A confirmation that does not fit was spoiled by the follower or by the leader, and the router cannot tell which. So it
 //! asks again without that follower. If another's does not fit either, it is the leader that lies.
 
-use countersign_types::command::{Command, Reply};
+use countersign_types::command::Reply;
+use countersign_types::encoded::{EncodedReply, Form};
 use countersign_types::report::{Evidence, Kind, Report};
 use countersign_types::seal::Confirmations;
 use countersign_types::wire::client::{Outcome, Wanted};
@@ -30,18 +31,18 @@ impl Router {
         now: Now,
         leader: ProcessId,
         number: u64,
-        reply: Reply,
+        reply: EncodedReply,
         confirmations: &Confirmations,
     ) {
         let Some(pending) = self.table.get_mut(number) else { return };
         let (identity, charter, command) = (self.chain.identity(), self.chain.charter(), &pending.command);
         let (members, voters) = self.leaders.members(self.chain.map(), pending.range);
-        let read = (!pending.writes).then_some(command);
+        let read = (!command.writes).then_some(&command[..]);
         let (mut lacking, mut spoiled) = (least_followers(voters), None);
         for &node in members.iter().filter(|&&node| node != leader) {
             let Some((_, tag)) = confirmations.iter().find(|(from, _)| *from == node) else { continue };
             let Some(key) = self.keys.with(node, identity, charter) else { continue };
-            if key.confirmation(self.session, number, read, &reply) == *tag {
+            if key.confirmation_encoded(self.session, number, read, &reply) == *tag {
                 lacking -= 1
             } else {
                 spoiled = Some(node)
@@ -52,13 +53,13 @@ impl Router {
         }
         let is_agreed = lacking == 0;
         // A mark says nothing about the data.
-        if is_agreed || matches!((command, &reply), (Command::Watch { .. }, Reply::Mark(_))) {
+        if is_agreed || (command.form == Form::Watch && matches!(reply.decode(), Some(Reply::Mark(_)))) {
             return self.succeed(now, number, leader, reply);
         }
         self.counters.answers_refused += 1;
         let earlier = std::mem::replace(&mut pending.trouble_mut().spoiled, spoiled.map(|it| (leader, it)));
         // A follower that lags behind a change of keys can spoil the confirmation for a read, but takes no such write.
-        let is_second = pending.writes
+        let is_second = pending.command.writes
             && spoiled.zip(earlier).is_some_and(|(one, (by, other))| by == leader && one != other);
         if confirmations.is_empty() || is_second {
             let detail = "it gave a reply that the range's other copies do not vouch for".into();

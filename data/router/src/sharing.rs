@@ -4,41 +4,49 @@
 
 use std::hash::BuildHasher;
 
-use countersign_types::command::{Command, Op};
+use countersign_types::Millis;
+use countersign_types::encoded::{EncodedCommand, Form};
 
 use crate::Router;
 use crate::limits::{SHARED_BYTES, SHARED_KEYS};
-use crate::table::{Pending, Stage};
+use crate::table::{Stage, charge};
 
-/// For each group of keys, the number of the latest read.
-pub struct LatestReads(Vec<u64>);
+/// For each group of keys, some bits of the hash of the key that was read last, and the low bits of that read's number.
+pub struct LatestReads(Vec<(u16, u16)>);
 
 impl Default for LatestReads {
     fn default() -> Self {
-        Self(vec![0; SHARED_KEYS])
+        Self(vec![(0, 0); SHARED_KEYS])
     }
 }
 
 impl Router {
     /// Returns whether the command has joined a request. If not, it must be the next to enter the table.
     #[inline]
-    pub(crate) fn join(&mut self, new: &Pending) -> bool {
-        let Command::One(Op::Get { key }) = &new.command else { return false };
-        let group = foldhash::fast::FixedState::default().hash_one(key) as usize % SHARED_KEYS;
-        let latest = &mut self.latest_reads.0[group];
-        if let Some(first) = self.table.get_mut(*latest)
+    pub(crate) fn join(&mut self, tag: u64, command: &EncodedCommand, deadline_ms: Millis) -> bool {
+        if command.form != Form::Get {
+            return false;
+        }
+        let (hash, next) =
+            (foldhash::fast::FixedState::default().hash_one(command.key()), self.table.next_number());
+        let (mark, latest) = &mut self.latest_reads.0[(hash >> u16::BITS) as usize % SHARED_KEYS];
+        let (number, bytes) =
+            (next.wrapping_sub((next as u16).wrapping_sub(*latest).into()), charge(command));
+        if *mark == hash as u16
+            && number >= self.flushed
+            && let Some(first) = self.table.get_mut(number)
             && let Stage::Queued(node) = first.stage
             && !first.has_left
-            && first.bytes + new.bytes <= SHARED_BYTES
-            && first.deadline_ms <= new.deadline_ms
-            && first.command == new.command
+            && first.bytes + bytes <= SHARED_BYTES
+            && first.deadline_ms <= deadline_ms
+            && *first.command == **command
         {
             // It is charged as if it were sent, since its client needs as much room for the reply.
-            self.links[node][first.size].held_bytes += new.bytes;
-            self.table.share(*latest, new);
+            self.links[node][first.size].held_bytes += bytes;
+            self.table.share(number, tag, bytes);
             return true;
         }
-        *latest = self.table.next_number();
+        (*mark, *latest) = (hash as u16, next as u16);
         false
     }
 }

@@ -7,10 +7,10 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 
-use countersign_kv::command_bytes;
-use countersign_types::command::Command;
+use countersign_types::encoded::{EncodedCommand, Form};
 use countersign_types::wire::client::Wanted;
 use countersign_types::{Millis, ProcessId, RangeId, prefetch};
+use smallvec::SmallVec;
 
 use crate::limits::{HEAVY_WRITE_BYTES, REQUEST_OVERHEAD_BYTES, STRAGGLE_MS};
 use crate::queue::Size;
@@ -49,11 +49,12 @@ impl Room {
 pub struct Pending {
     pub tag: u64,
     /// The tags of the reads that have [joined](crate::sharing) it.
-    pub sharers: Vec<u64>,
-    pub command: Command,
-    pub writes: bool,
+    pub sharers: SmallVec<[u64; 2]>,
+    pub command: EncodedCommand,
     pub wanted: Wanted,
     pub tally: Tally,
+    /// Whether it is among the reads whose claims wait.
+    pub awaits_opinions: bool,
     pub range: RangeId,
     pub stage: Stage,
     /// Its charge against the bounds on memory.
@@ -98,17 +99,32 @@ static NO_TROUBLE: Trouble = Trouble {
     former: None,
 };
 
+/// Against the bounds on memory.
+#[inline]
+pub fn charge(command: &EncodedCommand) -> usize {
+    command.weight() + REQUEST_OVERHEAD_BYTES
+}
+
 impl Pending {
-    #[inline]
-    pub fn new(tag: u64, command: Command, range: RangeId, now_ms: Millis, patience_ms: Millis) -> Self {
-        let (bytes, deadline_ms) =
-            (command_bytes(&command) + REQUEST_OVERHEAD_BYTES, now_ms.saturating_add(patience_ms));
+    #[inline(always)]
+    pub fn new(
+        tag: u64,
+        command: EncodedCommand,
+        range: RangeId,
+        now_ms: Millis,
+        patience_ms: Millis,
+    ) -> Self {
+        let (bytes, deadline_ms) = (charge(&command), now_ms.saturating_add(patience_ms));
         Self {
             tag,
-            sharers: Vec::new(),
-            writes: command.writes(),
-            wanted: if command.is_comparable() { Wanted::Claim } else { Wanted::Agreed },
+            sharers: SmallVec::new(),
+            wanted: if command.writes || command.form == Form::Watch {
+                Wanted::Agreed
+            } else {
+                Wanted::Claim
+            },
             tally: Tally::default(),
+            awaits_opinions: false,
             range,
             stage: Stage::Parked,
             bytes,
@@ -135,12 +151,12 @@ impl Pending {
     }
 
     pub fn is_heavy_write(&self) -> bool {
-        self.bytes > HEAVY_WRITE_BYTES && self.writes
+        self.bytes > HEAVY_WRITE_BYTES && self.command.writes
     }
 
     /// Whether an earlier attempt may have changed something, or yet may.
     pub fn in_doubt(&self) -> bool {
-        self.writes && !self.trouble().unanswered.is_empty()
+        self.command.writes && !self.trouble().unanswered.is_empty()
     }
 
     pub fn doubt(&mut self, node: ProcessId) {
@@ -192,20 +208,21 @@ impl Table {
         self.stragglers.first_key_value().map_or(self.base, |(&number, _)| number)
     }
 
-    /// Gives it the next number.
-    #[inline]
-    pub fn insert(&mut self, pending: Pending) {
+    /// Gives it the next number. It is made in its place.
+    #[inline(always)]
+    pub fn insert(&mut self, make: impl FnOnce() -> Pending) {
         if self.ring.len() == RING_SLOTS {
             self.shift();
         }
-        self.bytes += pending.bytes;
-        self.count += 1 + pending.sharers.len();
         let place = self.free.pop().unwrap_or_else(|| {
             self.requests.push(None);
             self.requests.len() as u32 - 1
         });
         self.ring.push_back(Some(place));
-        self.requests[place as usize].insert(pending).straggles = false;
+        let pending = self.requests[place as usize].get_or_insert_with(make);
+        pending.straggles = false;
+        self.bytes += pending.bytes;
+        self.count += 1 + pending.sharers.len();
         self.free.last().inspect(|&&next| prefetch::value(&self.requests[next as usize]));
     }
 
@@ -213,11 +230,11 @@ impl Table {
         self.base + self.ring.len() as u64
     }
 
-    pub fn share(&mut self, number: u64, sharer: &Pending) {
+    pub fn share(&mut self, number: u64, tag: u64, bytes: usize) {
         let first = self.get_mut(number).expect("it is unsettled");
-        first.sharers.push(sharer.tag);
-        first.bytes += sharer.bytes;
-        self.bytes += sharer.bytes;
+        first.sharers.push(tag);
+        first.bytes += bytes;
+        self.bytes += bytes;
         self.count += 1;
     }
 
@@ -248,17 +265,18 @@ impl Table {
         self.get(number).is_some_and(|pending| pending.stage == Stage::Parked)
     }
 
+    /// The caller must empty the place.
     #[inline]
-    pub fn remove(&mut self, number: u64) -> Option<Pending> {
+    pub fn remove(&mut self, number: u64) -> Option<&mut Option<Pending>> {
         let place = match number.checked_sub(self.base) {
             Some(slot) => self.ring.get_mut(usize::try_from(slot).ok()?)?.take(),
             None => self.stragglers.remove(&number),
         }?;
         self.free.push(place);
-        let pending = self.requests[place as usize].take()?;
+        let pending = self.requests[place as usize].as_ref()?;
         self.bytes -= pending.bytes;
         self.count -= 1 + pending.sharers.len();
-        Some(pending)
+        Some(&mut self.requests[place as usize])
     }
 
     pub fn enter(&mut self, number: u64, stage: Stage, now_ms: Millis, wait_ms: Millis) {

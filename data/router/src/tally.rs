@@ -4,7 +4,7 @@
 //! term from a quorum show both that no other leader had taken over, and that the reply is not one copy's fault.
 
 use countersign_types::ProcessId;
-use countersign_types::command::Reply;
+use countersign_types::encoded::EncodedReply;
 use countersign_types::wire::client::{Basis, Fingerprint, Opinion};
 use smallvec::SmallVec;
 
@@ -12,7 +12,7 @@ use crate::limits::MAX_VERSIONS;
 
 #[derive(Default)]
 pub struct Tally {
-    claim: Option<(ProcessId, Reply, Basis)>,
+    claim: Option<(ProcessId, EncodedReply, Basis)>,
     asked: SmallVec<[(ProcessId, Option<Opinion>); 1]>,
     /// How many times the copies have all spoken without agreeing.
     misses: u8,
@@ -22,7 +22,7 @@ pub struct Tally {
 
 pub enum Count {
     /// With the leader that gave it.
-    Agreed(ProcessId, Reply),
+    Agreed(ProcessId, EncodedReply),
     Open,
     /// All have spoken, and it is not enough.
     Failed,
@@ -49,7 +49,7 @@ impl Tally {
         self.misses
     }
 
-    pub fn note_claim(&mut self, from: ProcessId, reply: Reply, basis: Basis) {
+    pub fn note_claim(&mut self, from: ProcessId, reply: EncodedReply, basis: Basis) {
         self.claim = Some((from, reply, basis));
     }
 
@@ -59,12 +59,7 @@ impl Tally {
         }
     }
 
-    /// A claim that waits must not keep its whole message alive, which a liar could pad.
-    pub fn keep_claim(&mut self) {
-        self.claim.iter_mut().for_each(|(_, reply, _)| reply.keep());
-    }
-
-    pub fn claimed(&self) -> Option<&Reply> {
+    pub fn claimed(&self) -> Option<&EncodedReply> {
         self.claim.as_ref().map(|(_, reply, _)| reply)
     }
 
@@ -101,7 +96,7 @@ impl Tally {
     pub fn count(
         &mut self,
         voters: usize,
-        mut expected: impl FnMut(ProcessId, &Reply) -> Option<Fingerprint>,
+        mut expected: impl FnMut(ProcessId, &EncodedReply) -> Option<Fingerprint>,
     ) -> Count {
         let Some((_, reply, claim)) = &self.claim else { return Count::Open };
         let (mut votes, mut followers) = (0_u8, 0);

@@ -1,7 +1,6 @@
 //! Makes, lists and drops snapshots, as a client of a [`Router`]. It does no I/O.
 //!
-//! A [`Driver`] stands in front of the router, and passes on every command but [`Command::Snapshots`]. That one it
-//! carries out in rounds, each of which asks every node (`cut`) or every range (`round`):
+//! A [`Driver`] carries out [`Command::Snapshots`] in rounds, each of which asks every node (`cut`) or every range (`round`):
 //!
 //! ```text
 //! nodes:   Prepare ──> Hold ──> Resume
@@ -72,14 +71,31 @@ impl Driver {
     /// As [`Router::poll_done`]. It may submit requests, so drain it before each flush, and at least once a tick.
     pub fn poll_done(&mut self, router: &mut Router, now: Now) -> Option<(u64, Result<Reply, Failure>)> {
         while let Some((tag, result)) = router.poll_done() {
-            let Some(own) = tag.checked_sub(FIRST_OWN_TAG) else { return Some((tag, result)) };
-            let (place, span, since_ms) = self.requests.remove(own as usize);
-            self.window.note_reply(now.steady_ms - since_ms, router.log().charter().members.len());
-            // The range has split since the span was learnt.
-            if let Some(rest) = self.operations[place].1.absorb(span, result) {
-                self.unsent.push_back((place, vec![rest]));
+            if !Self::owns(tag) {
+                return Some((tag, result));
             }
+            self.absorb(router, now, tag, result);
         }
+        self.poll(router, now)
+    }
+
+    /// Whether a router's result is for [`Self::absorb`]. A caller that sorts them needs the driver for no other command.
+    #[inline]
+    pub fn owns(tag: u64) -> bool {
+        tag >= FIRST_OWN_TAG
+    }
+
+    pub fn absorb(&mut self, router: &Router, now: Now, tag: u64, result: Result<Reply, Failure>) {
+        let (place, span, since_ms) = self.requests.remove((tag - FIRST_OWN_TAG) as usize);
+        self.window.note_reply(now.steady_ms - since_ms, router.log().charter().members.len());
+        // The range has split since the span was learnt.
+        if let Some(rest) = self.operations[place].1.absorb(span, result) {
+            self.unsent.push_back((place, vec![rest]));
+        }
+    }
+
+    /// The part of [`Self::poll_done`] that gives its own results.
+    pub fn poll(&mut self, router: &mut Router, now: Now) -> Option<(u64, Result<Reply, Failure>)> {
         while let Some((node, id, reply)) = router.poll_cut() {
             self.operations.iter_mut().for_each(|(_, (_, it))| it.absorb_cut(node, id, reply, now.steady_ms));
         }

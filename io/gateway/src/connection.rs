@@ -92,6 +92,7 @@ impl Connection {
         let open = self.phase == Phase::Open;
         let share = if open { self.session.wanted_bytes().min(most_bytes) } else { most_bytes };
         let mut count = 0;
+        self.session.prefetch(None);
         let more = self.stream.read(share, |bytes| {
             count += bytes.len();
             if open {
@@ -107,6 +108,7 @@ impl Connection {
     }
 
     pub fn write(&mut self, service: &mut Service, counts: &mut Counts, now_ms: Millis) {
+        self.session.advance(service);
         if matches!(self.phase, Phase::Open | Phase::Finishing)
             && self.try_write(service, counts, now_ms).is_err()
         {

@@ -11,9 +11,9 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use countersign_net::{FOREIGN_TOKENS, Stream};
-use countersign_resp::{Admission, Info, Service, Session, Ticket, User};
-use countersign_types::command::{Command, Reply};
-use countersign_types::{Failure, Millis};
+use countersign_resp::{Admission, Info, Outcome, Service, Session, Ticket, User};
+use countersign_types::Millis;
+use countersign_types::encoded::EncodedCommand;
 use mio::event::Event;
 use mio::{Registry, Token};
 
@@ -26,6 +26,7 @@ use crate::limits::{
     VISITS_PER_TURN,
 };
 use crate::slots::{Slot, Slots};
+use crate::stats::Latencies;
 
 /// What the gateway tells a shard.
 pub enum Input {
@@ -54,12 +55,26 @@ pub struct Shard {
     /// The reads of clients that would have sent as much had they been answered later, so that waiting slows none of them.
     pub unprompted_reads: u32,
     counts: Counts,
+    pub now_us: u32,
+    pub latencies: Latencies,
 }
 
 impl Shard {
     pub fn new(number: usize, gauges: Arc<Gauges>, service: Service) -> Self {
-        let (slots, admission, logins, counts) = Default::default();
-        Self { number, gauges, service, slots, admission, logins, visits: 0, unprompted_reads: 0, counts }
+        let (slots, admission, logins, counts, now_us, latencies) = Default::default();
+        Self {
+            number,
+            gauges,
+            service,
+            slots,
+            admission,
+            logins,
+            visits: 0,
+            unprompted_reads: 0,
+            counts,
+            now_us,
+            latencies,
+        }
     }
 
     pub fn handle_input(&mut self, input: Input, registry: &Registry, now_ms: Millis) {
@@ -117,11 +132,27 @@ impl Shard {
         }
     }
 
-    pub fn handle_result(&mut self, slot: usize, ticket: Ticket, result: Result<Reply, Failure>) {
-        let slot = self.slots.wake(slot).expect("a slot is kept while it has commands in flight");
+    /// A command's tag is its slot, and then its ticket.
+    #[inline]
+    pub fn handle_result(&mut self, tag: u64, result: Outcome) {
+        let slot = self
+            .slots
+            .wake((tag >> u32::BITS) as usize)
+            .expect("a slot is kept while it has commands in flight");
         slot.in_flight -= 1;
         if let Some(connection) = &mut slot.connection {
-            connection.session.handle_result(&mut self.service, ticket, result);
+            let flight = connection.session.handle_result(&mut self.service, Ticket(tag as u32), result);
+            self.latencies.record(flight.writes(), self.now_us.wrapping_sub(flight.since_us).into());
+        }
+    }
+
+    #[inline]
+    pub fn prefetch(&self, tag: Option<u64>) {
+        if let Some(tag) = tag
+            && let Some(Slot { connection: Some(connection), .. }) =
+                self.slots.all.get((tag >> u32::BITS) as usize)
+        {
+            connection.session.prefetch(Some(Ticket(tag as u32)));
         }
     }
 
@@ -142,12 +173,12 @@ impl Shard {
             || (!self.admission.is_empty() && queue_moves())
     }
 
-    /// Each command that it gives to `submit` must come back through [`Shard::handle_result`], with the same slot.
+    /// Each command that it gives to `submit` must come back through [`Shard::handle_result`], with the same tag.
     pub fn take_input(
         &mut self,
         now_ms: Millis,
         is_saturated: bool,
-        submit: &mut impl FnMut(usize, Ticket, Command),
+        submit: &mut impl FnMut(u64, EncodedCommand),
     ) {
         let is_contended = is_saturated || !self.admission.is_empty();
         let visits = self.slots.to_visit.len().min(VISITS_PER_TURN);
@@ -192,7 +223,7 @@ impl Shard {
         index: usize,
         is_contended: bool,
         now_ms: Millis,
-        submit: &mut impl FnMut(usize, Ticket, Command),
+        submit: &mut impl FnMut(u64, EncodedCommand),
     ) {
         let slot = &self.slots.all[index];
         let is_idle_user = |c: &Connection| c.session.is_authenticated() && c.session.is_idle();
@@ -212,7 +243,7 @@ impl Shard {
     }
 
     /// This goes by the clock, because one read may cost next to nothing, or a TLS handshake.
-    fn read_logins(&mut self, now_ms: Millis, submit: &mut impl FnMut(usize, Ticket, Command)) {
+    fn read_logins(&mut self, now_ms: Millis, submit: &mut impl FnMut(u64, EncodedCommand)) {
         let mut began = None;
         while let Some(index) = self.logins.pop_front() {
             let began = *began.get_or_insert_with(Instant::now);
@@ -243,7 +274,7 @@ impl Shard {
         }
     }
 
-    fn admit_waiting(&mut self, now_ms: Millis, submit: &mut impl FnMut(usize, Ticket, Command)) {
+    fn admit_waiting(&mut self, now_ms: Millis, submit: &mut impl FnMut(u64, EncodedCommand)) {
         let mut bytes = 0;
         for _ in 0..VISITS_PER_TURN {
             if bytes >= ADMITTED_BYTES_PER_TURN {
@@ -278,11 +309,13 @@ impl Shard {
         bytes
     }
 
-    fn gather(&mut self, index: usize, submit: &mut impl FnMut(usize, Ticket, Command)) {
+    fn gather(&mut self, index: usize, submit: &mut impl FnMut(u64, EncodedCommand)) {
         let slot = &mut self.slots.all[index];
-        while let Some((ticket, command)) = slot.connection.as_mut().and_then(|c| c.session.poll_command()) {
+        while let Some((ticket, command)) =
+            slot.connection.as_mut().and_then(|c| c.session.poll_command(self.now_us))
+        {
             slot.in_flight += 1;
-            submit(index, ticket, command);
+            submit((index as u64) << u32::BITS | u64::from(ticket.0), command);
         }
     }
 

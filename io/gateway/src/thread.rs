@@ -9,17 +9,18 @@ use std::sync::mpsc::{self, Receiver, Sender, TryRecvError};
 use std::time::{Duration, Instant};
 
 use countersign_net::Network;
-use countersign_resp::{Service, Ticket};
+use countersign_resp::Service;
 use countersign_router::Router;
 use countersign_snapshots::Driver;
+use countersign_types::encoded::Form;
 use countersign_types::{Millis, Now};
 use mio::Waker;
-use slab::Slab;
 
 use crate::gauges::Gauges;
 use crate::limits::SWEEP_EVERY_MS;
 use crate::shard::{Input, Shard};
-use crate::stats::Latencies;
+
+const PREFETCHED_RESULTS: usize = 8;
 
 /// The gateway's end. The thread ends when this is dropped.
 pub struct Handle {
@@ -34,22 +35,12 @@ impl Handle {
     }
 }
 
-/// A command that the router has.
-struct Flight {
-    slot: usize,
-    ticket: Ticket,
-    writes: bool,
-    since_us: u64,
-}
-
 pub struct Thread {
     number: usize,
     network: Network,
     router: Router,
     snapshots: Driver,
     shard: Shard,
-    flights: Slab<Flight>,
-    latencies: Latencies,
     gauges: Arc<Gauges>,
     started: Instant,
     next_sweep_ms: Millis,
@@ -65,8 +56,6 @@ impl Thread {
             router,
             snapshots: Driver::new(u64::from_le_bytes(countersign_credentials::random())),
             shard: Shard::new(number, gauges.clone(), service),
-            flights: Slab::new(),
-            latencies: Latencies::default(),
             gauges,
             started: Instant::now(),
             next_sweep_ms: 0,
@@ -92,29 +81,37 @@ impl Thread {
         if now.steady_ms >= self.next_sweep_ms {
             self.next_sweep_ms = now.steady_ms + SWEEP_EVERY_MS;
             self.shard.sweep(now.steady_ms);
-            self.gauges.post_routing(self.number, &self.router, &mut self.latencies);
+            self.gauges.post_routing(self.number, &self.router, &mut self.shard.latencies);
         }
-        let now_us = self.started.elapsed().as_micros() as u64;
-        self.hand_out_results(now, now_us);
-        self.shard.take_input(now.steady_ms, self.router.is_saturated(), &mut |slot, ticket, command| {
-            let flight =
-                self.flights.insert(Flight { slot, ticket, writes: command.writes(), since_us: now_us });
-            self.snapshots.submit(&mut self.router, now, flight as u64, command);
+        self.shard.now_us = self.started.elapsed().as_micros() as u32;
+        self.hand_out_results(now);
+        self.shard.take_input(now.steady_ms, self.router.is_saturated(), &mut |tag, command| match command
+            .form
+        {
+            Form::Snapshots => self.snapshots.submit(&mut self.router, now, tag, command.decode()),
+            _ => self.router.submit(now, tag, command),
         });
         self.network.count_reads(std::mem::take(&mut self.shard.unprompted_reads));
         if self.network.flush(&mut self.router).is_err() {
             return false;
         }
-        self.hand_out_results(now, now_us);
+        self.hand_out_results(now);
         self.shard.give_output(now.steady_ms);
         true
     }
 
-    fn hand_out_results(&mut self, now: Now, now_us: u64) {
-        while let Some((flight, result)) = self.snapshots.poll_done(&mut self.router, now) {
-            let Flight { slot, ticket, writes, since_us } = self.flights.remove(flight as usize);
-            self.latencies.record(writes, now_us - since_us);
-            self.shard.handle_result(slot, ticket, result);
+    /// Their connections' entries have mostly left the processor's caches, so each is fetched some results ahead.
+    fn hand_out_results(&mut self, now: Now) {
+        (0..PREFETCHED_RESULTS).for_each(|ahead| self.shard.prefetch(self.router.peek_done(ahead)));
+        while let Some((tag, result)) = self.router.poll_encoded() {
+            self.shard.prefetch(self.router.peek_done(PREFETCHED_RESULTS));
+            match Driver::owns(tag) {
+                true => self.snapshots.absorb(&self.router, now, tag, countersign_router::decode(result)),
+                false => self.shard.handle_result(tag, result),
+            }
+        }
+        while let Some((tag, result)) = self.snapshots.poll(&mut self.router, now) {
+            self.shard.handle_result(tag, result.map(Into::into));
         }
     }
 }

@@ -210,14 +210,15 @@ impl Cluster {
         let (now, ticks) = (self.now(), self.turns.is_multiple_of(TICK_MS * TURNS_PER_MS));
         let (id, router) = &mut self.router;
         self.service.now_ms = now.steady_ms;
-        while let Some((ticket, command)) = self.session.poll_command() {
+        while let Some((ticket, command)) = self.session.poll_command(0) {
             router.submit(now, ticket.0.into(), command);
         }
         self.wires.turn(*id, router, now, ticks);
-        while let Some((tag, result)) = router.poll_done() {
+        while let Some((tag, result)) = router.poll_encoded() {
             assert!(result.is_ok(), "{result:?}");
             self.session.handle_result(&mut self.service, Ticket(tag as u32), result);
         }
+        self.session.advance(&mut self.service);
         while let output @ [first, ..] = self.session.output() {
             assert!(*first != b'-', "{}", output.escape_ascii());
             self.session.advance_output(&mut self.service, output.len());

@@ -2,13 +2,11 @@
 //!
 //! A request is a flat array of bulk strings, or one line of words. The parser keeps its place between calls,
 //! so it takes linear time however the bytes are divided. It allocates for what has arrived, never for
-//! what a length announces, and it does not recurse. Most requests arrive whole, and `whole` finds their
-//! arguments where they lie.
+//! what a length announces, and it does not recurse. A request that arrives whole is not copied.
 
 mod inline;
 #[cfg(test)]
 mod tests;
-mod whole;
 
 use std::ops::Range;
 
@@ -18,8 +16,9 @@ use countersign_types::keys::MAX_VALUE_BYTES;
 use crate::frame::CRLF;
 use crate::limits::{MAX_ANNOUNCED_ARGUMENTS, MAX_ANNOUNCED_BYTES, MAX_COMMAND_NAME_BYTES, MAX_LINE_BYTES};
 
-/// A buffer that one large request grew past this is given back afterwards.
-const KEPT_BUFFER_BYTES: usize = 16 << 10;
+/// A connection keeps room for this many arguments.
+const KEPT_ARGUMENTS: usize = 32;
+const TOO_LONG: ParseError = ParseError::Malformed("too big inline request");
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub(crate) enum ParseError {
@@ -57,6 +56,10 @@ impl<'a> Iterator for Arguments<'a> {
         self.data.get(self.places.next()?.clone())
     }
 
+    fn nth(&mut self, skipped: usize) -> Option<&'a [u8]> {
+        self.data.get(self.places.nth(skipped)?.clone())
+    }
+
     fn size_hint(&self) -> (usize, Option<usize>) {
         self.places.size_hint()
     }
@@ -64,162 +67,176 @@ impl<'a> Iterator for Arguments<'a> {
 
 impl ExactSizeIterator for Arguments<'_> {}
 
-#[derive(Clone, Copy, Debug, Default)]
-enum Awaiting {
-    #[default]
-    Request,
-    Length,
-    /// This many more bytes of an argument and the line break after it.
-    Body(usize),
+/// Why a scan has stopped.
+enum Stop {
+    /// At the end of a request, or of the header of an argument that is to be dropped.
+    End,
+    /// At a line of words, which has this length.
+    Inline(usize),
+    /// For want of so many bytes, or with 0, of the end of a line.
+    Wants(usize),
+}
+
+/// How far a request has been understood.
+#[derive(Debug, Default)]
+struct Scan {
+    length: usize,
+    arguments_left: usize,
+    places: Vec<Range<usize>>,
+    /// The sum of their lengths.
+    bytes: usize,
+    /// Whether the request was refused, and how much of its present argument is still to be dropped.
+    is_refused: bool,
+    unwanted_bytes: usize,
 }
 
 #[derive(Debug, Default)]
 pub(crate) struct Parser {
-    awaiting: Awaiting,
-    line: Vec<u8>,
-    /// The request's arguments, end to end.
-    data: Vec<u8>,
-    /// Where each argument lies: in `data`, or in the input if the request came whole.
-    places: Vec<Range<usize>>,
-    arguments_left: usize,
-    /// Whether the request was refused, and its remaining bytes are being dropped.
-    skipping: bool,
+    scan: Scan,
+    /// A request that did not come whole, and what it [wants](Stop::Wants) unless it has been given out.
+    held: Vec<u8>,
+    wants: Option<usize>,
 }
 
 impl Parser {
     /// Consumes `input` up to the end of the next request, or all of it if that request is incomplete.
+    #[inline]
     pub(crate) fn next<'a, 'i: 'a>(
         &'a mut self,
         input: &mut &'i [u8],
         max_bytes: usize,
     ) -> Result<Option<Arguments<'a>>, ParseError> {
         loop {
-            if matches!(self.awaiting, Awaiting::Request) {
-                self.forget_request();
-                if self.line.is_empty()
-                    && let Some(data) = whole::take(input, max_bytes, &mut self.places)
-                {
-                    return Ok(Some(Arguments { data, places: self.places.iter() }));
-                }
-                self.places.clear();
+            if self.wants.is_none() {
+                self.forget_request(input);
             }
-            if input.is_empty() {
+            if input.is_empty() || (self.wants.is_some() && !self.hold_more(input)?) {
                 return Ok(None);
             }
-            match self.awaiting {
-                Awaiting::Body(bytes_left) => self.read_body(input, bytes_left)?,
-                Awaiting::Request | Awaiting::Length => self.read_line(input, max_bytes)?,
-            }
-            if matches!(self.awaiting, Awaiting::Request) && !self.skipping && !self.places.is_empty() {
-                return Ok(Some(Arguments { data: &self.data, places: self.places.iter() }));
+            let (whole, is_held) = (*input, self.wants.take().is_some());
+            let data = if is_held { &self.held } else { whole };
+            let stop = self.scan.resume(data, max_bytes);
+            let used = match stop {
+                Ok(Stop::Wants(bytes)) => {
+                    self.wants = Some(bytes);
+                    self.held.extend_from_slice(if is_held { &[] } else { whole });
+                    whole.len()
+                }
+                Ok(Stop::Inline(length)) => {
+                    let mut words = Vec::new();
+                    inline::split(&data[..length], &mut words, &mut self.scan.places)
+                        .ok_or(ParseError::Malformed("unbalanced quotes in request"))?;
+                    self.held = words;
+                    length
+                }
+                Ok(Stop::End) | Err(_) => self.scan.length,
+            };
+            *input = &whole[if is_held { 0 } else { used }..];
+            let lies_in_input = matches!(stop?, Stop::End) && !is_held;
+            if self.wants.is_none() && !self.scan.is_refused && !self.scan.places.is_empty() {
+                let data = if lies_in_input { &whole[..used] } else { &self.held };
+                return Ok(Some(Arguments { data, places: self.scan.places.iter() }));
             }
         }
     }
 
     pub(crate) fn buffered_bytes(&self) -> usize {
-        self.line.len() + self.data.len() + size_of_val(&self.places[..])
+        self.held.len() + size_of_val(&self.scan.places[..])
     }
 
-    /// Gives back its buffers, unless a request has begun to arrive, or they hold no more than a usual one needs.
-    pub(crate) fn shrink(&mut self) {
-        let is_small = self.data.capacity() + self.line.capacity() == 0 && self.places.capacity() <= 16;
-        if matches!(self.awaiting, Awaiting::Request) && self.line.is_empty() && !is_small {
-            *self = Self::default();
+    #[inline]
+    fn forget_request(&mut self, input: &mut &[u8]) {
+        let scan = &mut self.scan;
+        if self.held.capacity() > 0 || scan.places.capacity() > KEPT_ARGUMENTS {
+            (self.held, scan.places) = Default::default();
+        }
+        scan.places.clear();
+        (scan.length, scan.bytes) = (0, 0);
+        if scan.is_refused {
+            let dropped = scan.unwanted_bytes.min(input.len());
+            (*input, scan.unwanted_bytes) = (&input[dropped..], scan.unwanted_bytes - dropped);
+            scan.is_refused = scan.arguments_left + scan.unwanted_bytes > 0;
         }
     }
 
-    fn forget_request(&mut self) {
-        self.data.clear();
-        self.data.shrink_to(KEPT_BUFFER_BYTES);
-        self.places.clear();
-        self.places.shrink_to(KEPT_BUFFER_BYTES / size_of::<Range<usize>>());
-        self.skipping = false;
+    /// Takes what the scan wants and no more, and returns whether that has come.
+    fn hold_more(&mut self, input: &mut &[u8]) -> Result<bool, ParseError> {
+        let wants = self.wants.unwrap_or_default();
+        let line_end = || input.iter().position(|&byte| byte == b'\n').map(|at| at + 1);
+        let end = if wants == 0 { line_end() } else { Some(wants).filter(|&it| it <= input.len()) };
+        let (part, rest) = input.split_at(end.unwrap_or(input.len()));
+        self.held.extend_from_slice(part);
+        (*input, self.wants) = (rest, Some(wants.saturating_sub(part.len())));
+        let is_too_long = wants == 0 && self.held.len() - self.scan.length > MAX_LINE_BYTES;
+        if is_too_long { Err(TOO_LONG) } else { Ok(end.is_some()) }
     }
+}
 
-    fn read_line(&mut self, input: &mut &[u8], max_bytes: usize) -> Result<(), ParseError> {
-        let end = input.iter().position(|&byte| byte == b'\n');
-        let (part, rest) = input.split_at(end.map_or(input.len(), |end| end + 1));
-        *input = rest;
-        if self.line.len() + part.len() > MAX_LINE_BYTES {
-            return Err(ParseError::Malformed("too big inline request"));
-        }
-        if end.is_none() {
-            self.line.extend_from_slice(part);
-            Ok(())
-        } else if self.line.is_empty() {
-            self.take_line(part, max_bytes)
-        } else {
-            let mut line = std::mem::take(&mut self.line);
-            line.extend_from_slice(part);
-            self.take_line(&line, max_bytes)
-        }
-    }
-
-    fn take_line(&mut self, line: &[u8], max_bytes: usize) -> Result<(), ParseError> {
-        let announced = || line[1..].strip_suffix(CRLF).and_then(parse_integer);
-        match (self.awaiting, line[0]) {
-            (Awaiting::Request, b'*') => {
-                let count = announced().filter(|count| *count <= MAX_ANNOUNCED_ARGUMENTS);
-                let count = count.ok_or(ParseError::Malformed("invalid multibulk length"))?;
-                self.expect_arguments(count.max(0) as usize);
-                Ok(())
+impl Scan {
+    /// `data` begins where the request does, or where its last argument was dropped.
+    #[inline]
+    fn resume(&mut self, data: &[u8], max_bytes: usize) -> Result<Stop, ParseError> {
+        if self.arguments_left == 0 {
+            let Some((count, length)) = header(data)? else { return Ok(Stop::Wants(0)) };
+            if data[0] != b'*' {
+                return Ok(Stop::Inline(length));
             }
-            (Awaiting::Request, _) => inline::split(line, &mut self.data, &mut self.places)
-                .ok_or(ParseError::Malformed("unbalanced quotes in request")),
-            (_, b'$') => {
-                let length = announced().filter(|length| (0..=MAX_ANNOUNCED_BYTES).contains(length));
-                self.begin_body(
-                    length.ok_or(ParseError::Malformed("invalid bulk length"))? as usize,
-                    max_bytes,
-                )
+            let count = count.filter(|count| *count <= MAX_ANNOUNCED_ARGUMENTS);
+            self.arguments_left =
+                count.ok_or(ParseError::Malformed("invalid multibulk length"))?.max(0) as usize;
+            self.length = length;
+        }
+        while self.arguments_left > 0 {
+            let Some((bytes, length)) = header(&data[self.length..])? else { return Ok(Stop::Wants(0)) };
+            if data[self.length] != b'$' {
+                return Err(ParseError::Malformed("expected '$'"));
             }
-            _ => Err(ParseError::Malformed("expected '$'")),
+            let bytes = bytes.filter(|bytes| (0..=MAX_ANNOUNCED_BYTES).contains(bytes));
+            let bytes = bytes.ok_or(ParseError::Malformed("invalid bulk length"))? as usize;
+            let (start, arguments) = (self.length + length, self.places.len() + self.arguments_left);
+            // What a refusal does to a transaction depends on the command, so its name is always read.
+            let is_too_large = self.bytes + bytes + arguments * item_bytes(b"") > max_bytes
+                && !(self.places.is_empty() && bytes <= MAX_COMMAND_NAME_BYTES);
+            if self.is_refused || is_too_large || bytes > MAX_VALUE_BYTES {
+                (self.length, self.unwanted_bytes) = (start, bytes + CRLF.len());
+                self.arguments_left -= 1;
+                return self.refuse(data, bytes > MAX_VALUE_BYTES, max_bytes);
+            }
+            let end = start + bytes + CRLF.len();
+            match data.get(start + bytes..end) {
+                Some(CRLF) => self.places.push(start..start + bytes),
+                Some(_) => return Err(ParseError::Malformed("invalid CRLF in request")),
+                None => return Ok(Stop::Wants(end - data.len())),
+            }
+            (self.length, self.bytes, self.arguments_left) =
+                (end, self.bytes + bytes, self.arguments_left - 1);
         }
+        Ok(Stop::End)
     }
 
-    fn expect_arguments(&mut self, count: usize) {
-        self.arguments_left = count;
-        self.awaiting = if count == 0 { Awaiting::Request } else { Awaiting::Length };
+    #[cold]
+    fn refuse(&mut self, data: &[u8], is_for_value: bool, max_bytes: usize) -> Result<Stop, ParseError> {
+        let (what, max_bytes) =
+            if is_for_value { ("a key or value", MAX_VALUE_BYTES) } else { ("the command", max_bytes) };
+        let command = self.places.first().map_or(Vec::new(), |name| data[name.clone()].to_vec());
+        let is_news = !std::mem::replace(&mut self.is_refused, true);
+        if is_news { Err(ParseError::TooLarge { what, max_bytes, command }) } else { Ok(Stop::End) }
     }
+}
 
-    fn begin_body(&mut self, length: usize, max_bytes: usize) -> Result<(), ParseError> {
-        self.awaiting = Awaiting::Body(length + CRLF.len());
-        if self.skipping {
-            return Ok(());
+/// The number in a line such as `$12`, if it has one, and the line's length, once all of it has come.
+#[inline(always)]
+fn header(data: &[u8]) -> Result<Option<(Option<i64>, usize)>, ParseError> {
+    let digit = |byte: u8| i64::from(byte - b'0');
+    match *data {
+        [b'*' | b'$', ones @ b'0'..=b'9', b'\r', b'\n', ..] => Ok(Some((Some(digit(ones)), 4))),
+        [b'*' | b'$', tens @ b'1'..=b'9', ones @ b'0'..=b'9', b'\r', b'\n', ..] => {
+            Ok(Some((Some(10 * digit(tens) + digit(ones)), 5)))
         }
-        let arguments = self.places.len() + self.arguments_left;
-        // What a refusal does to a transaction depends on the command, so its name is always read.
-        let is_name = self.places.is_empty() && length <= MAX_COMMAND_NAME_BYTES;
-        let (what, max_bytes) = if length > MAX_VALUE_BYTES {
-            ("a key or value", MAX_VALUE_BYTES)
-        } else if !is_name && self.data.len() + length + arguments * item_bytes(b"") > max_bytes {
-            ("the command", max_bytes)
-        } else {
-            self.places.push(self.data.len()..self.data.len() + length);
-            return Ok(());
-        };
-        let command = self.places.first().map_or(Vec::new(), |name| self.data[name.clone()].to_vec());
-        self.forget_request();
-        self.skipping = true;
-        Err(ParseError::TooLarge { what, max_bytes, command })
-    }
-
-    fn read_body(&mut self, input: &mut &[u8], bytes_left: usize) -> Result<(), ParseError> {
-        let (part, rest) = input.split_at(bytes_left.min(input.len()));
-        *input = rest;
-        if !self.skipping {
-            self.data.extend_from_slice(part);
-        }
-        if part.len() < bytes_left {
-            self.awaiting = Awaiting::Body(bytes_left - part.len());
-            return Ok(());
-        }
-        if !self.skipping {
-            let body =
-                self.data.strip_suffix(CRLF).ok_or(ParseError::Malformed("invalid CRLF in request"))?;
-            self.data.truncate(body.len());
-        }
-        self.expect_arguments(self.arguments_left - 1);
-        Ok(())
+        _ => match data.iter().take(MAX_LINE_BYTES).position(|&byte| byte == b'\n') {
+            Some(last) => Ok(Some((data[..=last][1..].strip_suffix(CRLF).and_then(parse_integer), last + 1))),
+            None if data.len() > MAX_LINE_BYTES => Err(TOO_LONG),
+            None => Ok(None),
+        },
     }
 }

@@ -8,13 +8,13 @@ mod table;
 use std::fmt::Display;
 
 use countersign_types::command::Op;
-use countersign_types::keys::MAX_KEY_BYTES;
 use countersign_types::snapshot::{Manage, SnapshotId};
-use countersign_types::{Bytes, Span};
+use countersign_types::{Bytes, Span, keys};
 use smallvec::SmallVec;
 
 use crate::frame::{Frame, Protocol};
 use crate::glob::Glob;
+use crate::info::Info;
 use crate::limits::MAX_QUOTED_BYTES;
 use crate::parser::Arguments;
 pub(crate) use table::CommandId;
@@ -118,6 +118,21 @@ impl Request {
         })
     }
 
+    /// A listing over many groups has no one lane to keep it in order, and what follows a `WATCH` needs its marks.
+    /// A snapshot holds all that was sent before it, and nothing that was sent after.
+    pub(crate) fn runs_alone(&self) -> bool {
+        match self.without_snapshot() {
+            Request::Range { span, .. } => {
+                let tag = keys::group(&span.start);
+                !(matches!(tag, [b'{', .., b'}']) && Span::prefixed(tag).covers(span))
+            }
+            Request::Info(sections) => Info::asks_for_keys(sections),
+            Request::Purge(_) => true,
+            Request::Scan { .. } | Request::CountKeys | Request::Watch(_) | Request::Snapshots(_) => true,
+            _ => false,
+        }
+    }
+
     fn without_snapshot(&self) -> &Request {
         if let Request::At(_, read) = self { read } else { self }
     }
@@ -136,15 +151,6 @@ impl<'a> Arguments<'a> {
     /// The command that the next word names.
     pub(crate) fn command(&self) -> Option<CommandId> {
         self.clone().next().and_then(CommandId::find)
-    }
-
-    /// The key of a `GET`, or the key and value of a `SET` without options, if they are within their limits.
-    #[inline]
-    pub(crate) fn get_or_set(&self, command: Option<CommandId>) -> Option<(&'a [u8], Option<&'a [u8]>)> {
-        let mut words = self.clone();
-        let is_plain = matches!((command?, words.len()), (CommandId::GET, 2) | (CommandId::SET, 3));
-        let (key, value) = (words.nth(1)?, words.next());
-        (is_plain && key.len() <= MAX_KEY_BYTES).then_some((key, value))
     }
 
     fn word(&mut self) -> Parsed<&'a [u8]> {

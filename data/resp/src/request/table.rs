@@ -32,10 +32,11 @@ const fn entry(
     Entry { name, arity, flag, keys, parse }
 }
 
-/// Searched in order, so the commonest come first. [`CommandId`] knows the places of the first two.
+/// Searched in order, so the commonest come first. [`CommandId`] knows the places of the first three.
 pub(super) static COMMANDS: &[Entry] = &[
     entry("get", 2, "readonly", Keys::First, data::get),
     entry("set", -3, "write", Keys::First, data::set),
+    entry("mget", -2, "readonly", Keys::All, data::mget),
     entry("once", -4, "write", Keys::None, data::once),
     entry("adjust", -3, "write", Keys::First, data::adjust),
     entry("atomic", -3, "write", Keys::None, data::atomic),
@@ -46,7 +47,6 @@ pub(super) static COMMANDS: &[Entry] = &[
     entry("del", -2, "write", Keys::All, data::del),
     entry("delifeq", 3, "write", Keys::First, data::delifeq),
     entry("exists", -2, "readonly", Keys::All, data::exists),
-    entry("mget", -2, "readonly", Keys::All, data::mget),
     entry("mset", -3, "write", Keys::EveryOther, data::mset),
     entry("msetnx", -3, "write", Keys::EveryOther, data::msetnx),
     entry("setnx", 3, "write", Keys::First, data::msetnx),
@@ -88,6 +88,7 @@ pub(crate) struct CommandId(u8);
 impl CommandId {
     pub(crate) const GET: Self = Self(0);
     pub(crate) const SET: Self = Self(1);
+    pub(crate) const MGET: Self = Self(2);
 
     #[inline]
     pub(crate) fn find(name: &[u8]) -> Option<Self> {
@@ -114,7 +115,8 @@ impl CommandId {
 
     /// Whether it reads or writes keys, and leaves nothing behind on its connection unless a transaction is open.
     pub(crate) fn is_data(self) -> bool {
-        matches!(self, Self::GET | Self::SET) || matches!(self.entry().flag, "readonly" | "write")
+        matches!(self, Self::GET | Self::SET | Self::MGET)
+            || matches!(self.entry().flag, "readonly" | "write")
     }
 
     pub(super) fn entry(self) -> &'static Entry {

@@ -6,19 +6,20 @@
 //! Of those only the name is read, and a run of them is only a count.
 
 use countersign_kv::MAX_COMMAND_BYTES;
-use countersign_types::command::{Command, Op};
-use countersign_types::{Bytes, Millis};
+use countersign_types::Millis;
+use countersign_types::encoded::EncodedCommand;
+use countersign_types::keys::MAX_KEY_BYTES;
 
-use super::{Session, Started, Waiting};
+use super::{Session, Waiting};
 use crate::frame::{Frame, OVERLOADED};
-use crate::job::Job;
-use crate::lanes::{Owner, QUEUED_BYTES};
+use crate::lanes::{Entry, State};
 use crate::limits::{
-    LEAST_REQUEST_BYTES, MAX_HELD_BYTES, MAX_REQUESTS, MAX_UNAUTHENTICATED_BYTES, MAX_WRITING_BYTES,
-    SHARE_REQUESTS,
+    LEAST_REQUEST_BYTES, MAX_HELD_BYTES, MAX_PARTS, MAX_REQUESTS, MAX_UNAUTHENTICATED_BYTES,
+    MAX_WRITING_BYTES, SHARE_REQUESTS,
 };
-use crate::parser::ParseError;
+use crate::parser::{Arguments, ParseError};
 use crate::request::{CommandId, Request};
+use crate::scatter::{self, Part};
 use crate::service::Service;
 
 /// Whether requests may go to the cluster.
@@ -40,31 +41,30 @@ impl Session {
         arrived_ms: Millis,
         mut input: &[u8],
     ) {
+        let mut parser = std::mem::take(&mut self.parser);
         while !self.ending {
             let is_authenticated = self.is_authenticated();
             let max_bytes = if is_authenticated { MAX_COMMAND_BYTES } else { MAX_UNAUTHENTICATED_BYTES };
             // A waiting request may yet log in, or open a transaction.
-            let is_settled = self.waiting.is_empty() && !self.transaction.is_open();
-            let (command, request, bytes) = match self.parser.next(&mut input, max_bytes) {
+            let is_settled =
+                self.waiting.is_empty() && self.scattering.is_none() && !self.transaction.is_open();
+            let (command, request, bytes) = match parser.next(&mut input, max_bytes) {
                 Ok(None) => break,
                 Ok(Some(arguments)) => {
                     let command = arguments.command();
                     let is_plain = is_settled && is_authenticated && command.is_some_and(CommandId::is_data);
                     if is_plain && admission == Admission::Refuse {
-                        self.refuse_unread(service, command, arrived_ms);
+                        self.refuse_unread(service, command);
                         continue;
                     }
                     self.usual_bytes = (7 * self.usual_bytes + arguments.sent_bytes()) / 8;
-                    let bytes = arguments.size_bytes();
                     if is_plain
-                        && !self.running_alone
-                        && let Some((key, value)) = arguments.get_or_set(command)
-                        && self.login.allows_as_it_is(service, key, value.is_some())
+                        && self.may_start(false)
+                        && self.begin_plain(service, command, arguments.clone(), arrived_ms)
                     {
-                        let (key, value) = (key.into(), value.map(Bytes::from));
-                        self.begin_get_or_set(command, key, value, bytes, arrived_ms);
                         continue;
                     }
+                    let bytes = arguments.size_bytes();
                     // Parsing can be costly, so a client without a login gets none.
                     let is_refused =
                         is_settled && !is_authenticated && command.is_some_and(CommandId::needs_login);
@@ -87,20 +87,21 @@ impl Session {
             let bytes = bytes + request.extra_bytes();
             self.pending_bytes += bytes;
             let request = Waiting { command, request, admission, arrived_ms, bytes };
-            if self.waiting.is_empty() && self.may_start(&request) {
+            if self.waiting.is_empty() && self.may_start(request.request.runs_alone()) {
                 self.begin(service, request);
             } else {
                 self.waiting.push_back(request);
             }
             self.advance(service);
         }
+        self.parser = parser;
     }
 
     /// How much to read next: none while the session is full, or else the connection's fair share.
     pub fn wanted_bytes(&self) -> usize {
         let max_bytes = if self.is_authenticated() { MAX_HELD_BYTES } else { MAX_UNAUTHENTICATED_BYTES };
         if self.ending
-            || self.waiting.len() + self.started.len() >= MAX_REQUESTS
+            || self.waiting.len() + self.lanes.len() >= MAX_REQUESTS
             || self.held_bytes() >= max_bytes
             || self.writing_bytes >= MAX_WRITING_BYTES
         {
@@ -109,52 +110,55 @@ impl Session {
         max_bytes.min(SHARE_REQUESTS * self.usual_bytes.max(LEAST_REQUEST_BYTES))
     }
 
-    /// The short way for the commonest requests, when nothing stands in their way.
+    /// Starts a `GET`, a `SET` without options or an `MGET` straight from its words, unless it needs a closer look.
     #[inline]
-    fn begin_get_or_set(
+    fn begin_plain(
         &mut self,
-        command: Option<CommandId>,
-        key: Bytes,
-        value: Option<Bytes>,
-        bytes: usize,
+        service: &Service,
+        name: Option<CommandId>,
+        mut words: Arguments,
         arrived_ms: Millis,
-    ) {
-        let owner = Owner { request: self.oldest + self.started.len() as u64, part: 0 };
-        let (writes, protocol) = (value.is_some(), self.login.protocol);
-        let (writing_bytes, bytes) = (if writes { bytes } else { 0 }, bytes + QUEUED_BYTES);
-        self.pending_bytes += bytes;
-        self.writing_bytes += writing_bytes;
-        self.started.push_back(Started {
-            command,
-            arrived_ms,
-            bytes,
-            protocol,
-            writes,
-            writing_bytes,
-            ..Started::default()
-        });
-        let op = match value {
-            Some(value) => Op::Set { key, value },
-            None => Op::Get { key },
+    ) -> bool {
+        let allows = |key: &[u8], writes| {
+            key.len() <= MAX_KEY_BYTES && self.login.allows_as_it_is(service, key, writes)
         };
-        self.lanes.push(owner, Command::One(op));
+        let protocol = self.login.protocol;
+        let entry = |part| Entry { name, part, arrived_ms, protocol, ..Entry::default() };
+        match (name, words.next().map(|_| words.len())) {
+            (Some(CommandId::GET), Some(1)) | (Some(CommandId::SET), Some(2))
+                if let (Some(key), value) = (words.next(), words.next())
+                    && allows(key, value.is_some()) =>
+            {
+                self.push_command(service, entry(None), EncodedCommand::plain(key, value), value.is_some());
+            }
+            (Some(CommandId::MGET), Some(1..=MAX_PARTS)) if words.clone().all(|key| allows(key, false)) => {
+                while let run @ 1.. = scatter::run(words.clone()) {
+                    let command = match words.clone().next() {
+                        Some(key) if run == 1 => EncodedCommand::plain(key, None),
+                        _ => EncodedCommand::get_many(words.clone().take(run)),
+                    };
+                    words.nth(run - 1);
+                    let part = Part { values: run as u16, is_last: words.len() == 0 };
+                    self.push_command(service, entry(Some(part)), command, false);
+                }
+            }
+            _ => return false,
+        }
+        self.running_alone = false;
+        true
     }
 
-    fn refuse_unread(&mut self, service: &mut Service, command: Option<CommandId>, arrived_ms: Millis) {
-        let (mut frame, protocol, bytes) = (Frame::Overloaded(1), self.login.protocol, OVERLOADED.len());
+    fn refuse_unread(&mut self, service: &mut Service, command: Option<CommandId>) {
+        let frame = Frame::Overloaded(1);
         service.refused += 1;
-        service.counts.record(command, &frame, 0);
-        match self.started.back_mut() {
-            None => return self.output.push(&mut frame, protocol, &mut service.spare_buffers),
-            Some(Started { job: Job::Done(Frame::Overloaded(count)), bytes: run_bytes, .. }) => {
-                *count += 1;
-                *run_bytes += bytes;
-            }
-            Some(_) => {
-                let job = Job::Done(frame);
-                self.started.push_back(Started { job, arrived_ms, bytes, protocol, ..Started::default() });
-            }
+        service.counts.record(command, Some(&frame), 0);
+        if let Some(Entry { state: State::Done(Frame::Overloaded(count)), bytes, part: None, .. }) =
+            self.lanes.last_unanswered()
+        {
+            (*count, *bytes) = (*count + 1, *bytes + OVERLOADED.len() as u32);
+            self.pending_bytes += OVERLOADED.len();
+        } else {
+            self.push_done(service, Entry::default(), frame);
         }
-        self.pending_bytes += bytes;
     }
 }

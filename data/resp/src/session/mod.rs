@@ -3,35 +3,43 @@
 //! A request passes through three queues, always in order of arrival:
 //!
 //! 1. `waiting`, usually for no time at all. It stays here while a request that runs alone is in the way.
-//! 2. `started`, until it and every request before it have their replies.
+//! 2. `lanes`, until it and every request before it have their replies.
 //! 3. `output`, until the caller has written its reply.
 
+mod answer;
 mod input;
 mod output;
 mod rights;
 mod start;
 
 use std::collections::VecDeque;
+use std::hash::BuildHasher;
 use std::net::SocketAddr;
 
-use countersign_kv::reply_bytes;
-use countersign_types::command::{Command, Fault, Reply, Value};
+use countersign_types::command::{Command, Fault};
+use countersign_types::encoded::EncodedCommand;
 use countersign_types::snapshot::SnapshotId;
-use countersign_types::{Failure, Millis, Span, keys};
+use countersign_types::{Failure, Millis, keys};
 
 use crate::access::Record;
-use crate::frame::{Frame, Protocol};
-use crate::info::Info;
-use crate::job::{Job, Step};
-use crate::lanes::{Lanes, Owner, Results, Ticket, rewind};
-use crate::limits::{ANSWER_WITHIN_MS, KEPT_REQUESTS, LARGE_REPLY_BYTES, MAX_HELD_BYTES};
+use crate::frame::Frame;
+use crate::job::{Job, Step, Task};
+use crate::lanes::{Entry, Flight, Lanes, Outcome, State, Ticket};
+use crate::limits::{
+    ANSWER_WITHIN_MS, KEPT_REQUESTS, LARGE_REPLY_BYTES, MAX_HELD_BYTES, MAX_PARTS, MAX_REQUESTS,
+};
 use crate::login::Login;
 use crate::parser::Parser;
 use crate::request::{CommandId, Request};
+use crate::scatter::{Joined, Scatter};
 use crate::service::Service;
 use crate::transaction::Transaction;
 pub use input::Admission;
 use output::Output;
+use start::Start;
+
+/// Roughly what an entry costs with its buffer, beyond its keys and values.
+const ENTRY_BYTES: usize = 2 * size_of::<Entry>();
 
 #[derive(Debug)]
 struct Waiting {
@@ -42,26 +50,15 @@ struct Waiting {
     bytes: usize,
 }
 
-#[derive(Debug, Default)]
-struct Started {
-    job: Job,
-    command: Option<CommandId>,
-    /// What the access log gets if it turns out to change a write-once key.
-    denial: Option<Box<Record>>,
-    /// What its commands read, unless it is the present.
-    snapshot: Option<Box<SnapshotId>>,
+/// The last request, while some of its parts have no entry yet.
+#[derive(Debug)]
+struct Scattering {
+    scatter: Scatter,
+    name: Option<CommandId>,
     arrived_ms: Millis,
-    bytes: usize,
-    /// A later `HELLO` must not change how this reply is written.
-    protocol: Protocol,
+    snapshot: Option<SnapshotId>,
     writes: bool,
-    writing_bytes: usize,
-    /// Whether any of its commands has left, so that it may have taken effect.
-    sent: bool,
-    /// Whether any was answered in the second half of its time, which shows that no one range has used that up.
-    is_advancing: bool,
-    /// Whether its reply has waited long enough to be given memory of its own.
-    is_kept: bool,
+    bytes: usize,
 }
 
 /// The request that is being started.
@@ -73,7 +70,7 @@ struct Starting {
     snapshot: Option<SnapshotId>,
 }
 
-/// After each call that takes a [`Service`], drain [`Session::poll_command`] and write [`Session::output`].
+/// After input or a tick, drain [`Session::poll_command`] and write [`Session::output`].
 #[derive(Debug)]
 pub struct Session {
     parser: Parser,
@@ -84,23 +81,19 @@ pub struct Session {
     flowing_until_ms: Millis,
     login: Login,
     transaction: Transaction,
-    lanes: Lanes,
     waiting: VecDeque<Waiting>,
-    started: VecDeque<Started>,
-    /// The number of the request at the front of `started`.
-    oldest: u64,
+    scattering: Option<Box<Scattering>>,
+    lanes: Lanes,
+    joined: Joined,
     /// Whether the last request started must finish before another may.
     running_alone: bool,
     starting: Starting,
-    /// The bytes held by `waiting` and `started`.
+    /// The bytes held by requests that are unanswered, and by the started ones that write.
     pending_bytes: usize,
-    /// The size of the commands in `started` that write.
     writing_bytes: usize,
     output: Output,
     /// Set by `QUIT` and by a protocol error, after which input is ignored.
     ending: bool,
-    /// Results on their way to their requests. Kept between calls only to save allocating it.
-    results: Results,
 }
 
 impl Session {
@@ -112,17 +105,16 @@ impl Session {
             flowing_until_ms: 0,
             login: Login::new(service.next_connection_id()),
             transaction: Transaction::default(),
-            lanes: Lanes::new(service.hasher.clone()),
             waiting: VecDeque::new(),
-            started: VecDeque::new(),
-            oldest: 0,
+            scattering: None,
+            lanes: Lanes::default(),
+            joined: Joined::default(),
             running_alone: false,
             starting: Starting::default(),
             pending_bytes: 0,
             writing_bytes: 0,
             output: Output::default(),
             ending: false,
-            results: Vec::new(),
         }
     }
 
@@ -133,60 +125,62 @@ impl Session {
 
     /// The next command to run. Each must come back through [`Session::handle_result`], however late: its
     /// group waits for it, so that a write reported as unknown is not overtaken while it is still being tried.
-    pub fn poll_command(&mut self) -> Option<(Ticket, Command)> {
-        let newest = self.newest()?;
-        self.lanes.poll(self.oldest, newest, |owner| {
-            self.started[(owner.request - self.oldest) as usize].sent = true;
-        })
+    #[inline]
+    pub fn poll_command(&mut self, now_us: u32) -> Option<(Ticket, EncodedCommand)> {
+        self.lanes.poll(self.reach(), now_us)
     }
 
     /// Whether [`Session::poll_command`] has anything to do.
     pub fn has_command(&self) -> bool {
-        self.lanes.is_ready(|| self.newest())
+        self.lanes.is_ready(|| self.reach())
     }
 
-    /// The last request whose commands may leave.
-    fn newest(&self) -> Option<u64> {
+    /// How many unanswered entries may have their commands leave.
+    #[inline]
+    fn reach(&self) -> usize {
         // Replies that wait for the oldest request can be freed only by finishing it.
         // And those that are on their way must fit too, so a pipeline runs less far ahead when they are large.
-        let room = if self.held_bytes() >= MAX_HELD_BYTES { 0 } else { MAX_HELD_BYTES };
-        let ahead = room / (1 + self.lanes.usual_reply_bytes);
-        (self.output.len() < MAX_HELD_BYTES).then_some(self.oldest + ahead as u64)
+        match self.held_bytes() {
+            MAX_HELD_BYTES.. => usize::from(self.output.len() < MAX_HELD_BYTES),
+            _ => 1 + (MAX_HELD_BYTES >> (1 + self.lanes.usual_reply_bytes).next_power_of_two().ilog2()),
+        }
     }
 
-    pub fn handle_result(&mut self, service: &mut Service, ticket: Ticket, result: Result<Reply, Failure>) {
-        if let Some(owner) = self.lanes.complete(ticket) {
-            self.absorb(service, owner, result);
-            if owner.request != self.oldest {
+    /// Asks for the memory that this ticket's result will need, or else for that which input will.
+    #[inline]
+    pub fn prefetch(&self, ticket: Option<Ticket>) {
+        self.lanes.prefetch(ticket);
+    }
+
+    /// Call [`Session::advance`] after the last of a turn.
+    #[inline]
+    pub fn handle_result(&mut self, service: &mut Service, ticket: Ticket, result: Outcome) -> Flight {
+        let mut usual_bytes = self.lanes.usual_reply_bytes;
+        let flight = self.lanes.settle(ticket, result, &mut |entry, result| {
+            let bytes = result.as_ref().map_or(0, |reply| reply.weight());
+            usual_bytes = (7 * usual_bytes + bytes) / 8;
+            self.had_large_reply |= bytes >= LARGE_REPLY_BYTES;
+            entry.is_advancing |= result.is_ok() && service.now_ms > entry.arrived_ms + ANSWER_WITHIN_MS / 2;
+            let before = entry.bytes;
+            entry.bytes = before.saturating_add(bytes as u32);
+            self.pending_bytes += (entry.bytes - before) as usize;
+            absorb(service, &mut self.transaction, entry, result);
+        });
+        self.lanes.usual_reply_bytes = usual_bytes;
+        flight
+    }
+
+    /// Moves requests along the queues as far as they can go. Afterwards the oldest unanswered entry, if
+    /// any, is in a lane, and no request is waiting unless there is one.
+    pub fn advance(&mut self, service: &mut Service) {
+        loop {
+            self.answer_settled(service);
+            self.scatter(service);
+            if !self.waiting.front().is_some_and(|next| self.may_start(next.request.runs_alone())) {
                 return;
             }
-        } else {
-            self.lanes.settle(ticket, result, &mut self.results);
-            self.absorb_results(service);
-        }
-        self.advance(service);
-    }
-
-    /// Answers the requests that are out of time. Call it at least every 100 ms.
-    pub fn handle_tick(&mut self, service: &mut Service, now_ms: Millis) {
-        self.check_login(service);
-        // A value may be a slice of a node's whole message, which no bound would count.
-        for started in self.started.iter_mut().filter(|it| !it.is_kept) {
-            if let Job::Done(frame) = &mut started.job {
-                started.is_kept = true;
-                frame.keep();
-            }
-        }
-        if std::mem::take(&mut self.had_large_reply) {
-            self.flowing_until_ms = now_ms + ANSWER_WITHIN_MS;
-        }
-        while self.must_give_up(now_ms)
-            && let Some(late) = self.started.front_mut()
-        {
-            let too_long = late.is_advancing.then(|| late.job.when_too_long(late.writes, &service.cursors));
-            let frame = too_long.flatten().unwrap_or_else(|| late.job.when_stuck(late.sent, late.writes));
-            late.job = Job::Done(frame);
-            self.advance(service);
+            let next = self.waiting.pop_front().expect("it is there");
+            self.begin(service, next);
         }
     }
 
@@ -202,18 +196,14 @@ impl Session {
 
     /// Whether every request has been answered, and every answer written.
     pub fn is_idle(&self) -> bool {
-        self.started.is_empty() && self.output.len() == 0
+        self.lanes.unanswered().len() == 0 && self.output.len() == 0
     }
 
     /// Gives back the room that a deep pipeline or a large value left in an idle session, which no bound on
     /// buffered bytes counts.
     pub fn shrink(&mut self) {
-        if !self.is_idle() {
-            return;
-        }
-        self.parser.shrink();
-        if self.started.capacity().max(self.waiting.capacity()) > KEPT_REQUESTS {
-            (self.waiting, self.started, self.results) = Default::default();
+        if self.is_idle() && self.lanes.capacity().max(self.waiting.capacity()) > KEPT_REQUESTS {
+            self.waiting = VecDeque::new();
             self.lanes.shrink();
         }
     }
@@ -232,135 +222,140 @@ impl Session {
         self.held_bytes() + self.parser.buffered_bytes() + self.transaction.buffered_bytes()
     }
 
-    /// Whether the oldest request is out of time. A read may outlast its own while large replies keep coming, since
-    /// it then waits only for its turn. A write must not run after its client may have given up, so its time
-    /// also ends that of the reads before it.
-    fn must_give_up(&self, now_ms: Millis) -> bool {
-        let is_late = |started: &Started| started.arrived_ms + started.job.patience_ms() <= now_ms;
-        self.started.front().is_some_and(is_late)
-            && (now_ms >= self.flowing_until_ms
-                || self.started.iter().any(|started| started.writes && is_late(started))
-                || self
-                    .waiting
-                    .front()
-                    .is_some_and(|waiting| waiting.arrived_ms + ANSWER_WITHIN_MS <= now_ms))
-    }
-
     /// What will be freed without further input.
+    #[inline]
     fn held_bytes(&self) -> usize {
-        self.pending_bytes + self.output.len()
+        self.pending_bytes + self.joined.text.len() + self.output.len()
     }
 
-    fn absorb_results(&mut self, service: &mut Service) {
-        let mut results = std::mem::take(&mut self.results);
-        for (owner, result) in results.drain(..) {
-            self.absorb(service, owner, result);
-        }
-        self.results = results;
-    }
-
-    fn absorb(&mut self, service: &mut Service, owner: Owner, result: Result<Reply, Failure>) {
-        let position = owner.request.checked_sub(self.oldest);
-        let Some(started) = position.and_then(|position| self.started.get_mut(position as usize)) else {
-            return;
-        };
-        if let Some(denial) = started.denial.take_if(|_| result.as_ref().is_ok_and(breaks_write_once)) {
-            service.log(*denial);
-        }
-        let bytes = result.as_ref().map_or(0, reply_bytes);
-        self.lanes.usual_reply_bytes = (7 * self.lanes.usual_reply_bytes + bytes) / 8;
-        self.had_large_reply |= bytes >= LARGE_REPLY_BYTES;
-        started.bytes += bytes;
-        self.pending_bytes += bytes;
-        if let (Job::One, Ok(Reply::One(_))) = (&started.job, &result) {
-            let Ok(Reply::One(value)) = result else { return };
-            return started.job = Job::Done(value.into());
-        }
-        let age_ms = service.now_ms.saturating_sub(started.arrived_ms);
-        started.is_advancing |= result.is_ok() && age_ms > ANSWER_WITHIN_MS / 2;
-        match started.job.absorb(owner.part, result, age_ms, &mut self.transaction, &service.cursors) {
-            Ok(Step::Wait) => {}
-            Ok(Step::Send(part, command)) => {
-                self.lanes.push(Owner { part, ..owner }, command.at(started.snapshot.as_deref().copied()))
-            }
-            Ok(Step::Done(frame)) => started.job = Job::Done(frame),
-            Err(failure) => started.job = Job::Done(Frame::failure(&failure, started.writes)),
-        }
-    }
-
-    /// Moves requests along the queues as far as they can go. Afterwards the oldest started request, if
-    /// any, is unfinished, and none is waiting unless one has started.
-    fn advance(&mut self, service: &mut Service) {
-        loop {
-            while let Some(done) = self.started.front_mut()
-                && let Job::Done(frame) = &mut done.job
-            {
-                service.counts.record(done.command, frame, service.now_ms.saturating_sub(done.arrived_ms));
-                self.output.push(frame, done.protocol, &mut service.spare_buffers);
-                self.pending_bytes -= done.bytes;
-                self.writing_bytes -= done.writing_bytes;
-                self.started.pop_front();
-                self.oldest += 1;
-            }
-            rewind(&mut self.started);
-            if !self.waiting.front().is_some_and(|next| self.may_start(next)) {
-                return;
-            }
-            let next = self.waiting.pop_front().expect("it is there");
-            self.begin(service, next);
-        }
-    }
-
-    fn may_start(&self, next: &Waiting) -> bool {
-        self.started.is_empty() || !(self.running_alone || runs_alone(&next.request))
+    #[inline]
+    fn may_start(&self, runs_alone: bool) -> bool {
+        let unanswered = self.lanes.unanswered().len();
+        let is_held_up = self.running_alone || runs_alone || unanswered >= 2 * MAX_REQUESTS;
+        self.scattering.is_none() && (unanswered == 0 || !is_held_up)
     }
 
     fn begin(&mut self, service: &mut Service, next: Waiting) {
-        let Waiting { command, request, admission, arrived_ms, bytes } = next;
-        self.running_alone = runs_alone(&request);
-        self.starting = Starting { command, admission, denial: None, snapshot: None };
-        let (others_bytes, others_writing) = (self.pending_bytes - bytes, self.writing_bytes);
-        let (job, writes) = self.start(service, request);
-        let bytes = self.pending_bytes - others_bytes;
-        let (protocol, denial) = (self.login.protocol, self.starting.denial.take());
-        self.started.push_back(Started {
-            job,
-            command,
-            denial,
-            snapshot: self.starting.snapshot.map(Box::new),
-            arrived_ms,
-            bytes,
-            protocol,
-            writes,
-            writing_bytes: self.writing_bytes - others_writing,
-            ..Started::default()
-        });
-        if !self.results.is_empty() {
-            service.refused += 1;
-            self.absorb_results(service);
+        let Waiting { command: name, request, admission, arrived_ms, bytes } = next;
+        self.running_alone = request.runs_alone();
+        self.starting = Starting { command: name, admission, denial: None, snapshot: None };
+        let start = self.start(service, request);
+        let (denial, snapshot) = (self.starting.denial.take(), self.starting.snapshot);
+        let mut entry = Entry { name, arrived_ms, protocol: self.login.protocol, ..Entry::default() };
+        let is_refused = admission == Admission::Refuse && !matches!(start, Start::Done(_));
+        service.refused += u64::from(is_refused);
+        self.pending_bytes -= bytes;
+        match start {
+            Start::Done(frame) => self.push_done(service, entry, frame),
+            Start::Scatter(..) if is_refused => self.push_done(service, entry, Frame::Overloaded(1)),
+            Start::Scatter(scatter, writes) => {
+                self.pending_bytes += bytes;
+                self.scattering =
+                    Some(Box::new(Scattering { scatter, name, arrived_ms, snapshot, writes, bytes }));
+                self.scatter(service);
+            }
+            Start::Send(command, task, writes) => {
+                if !matches!(task, Task::One) || denial.is_some() {
+                    entry.job = Some(Box::new(Job { task, denial, snapshot }));
+                }
+                if is_refused {
+                    absorb(service, &mut self.transaction, &mut entry, Err(Failure::Overloaded));
+                    return self.push(entry, 0);
+                }
+                let (lane, command) = encode(service, command, snapshot);
+                self.push_in_lane(Entry { lane, ..entry }, command, writes);
+            }
         }
     }
-}
 
-/// A listing over many groups has no one lane to keep it in order, and what follows a `WATCH` needs its marks.
-/// A snapshot holds all that was sent before it, and nothing that was sent after.
-fn runs_alone(request: &Request) -> bool {
-    match request {
-        Request::Range { span, .. } => !is_within_one_tag(span),
-        Request::Info(sections) => Info::asks_for_keys(sections),
-        Request::Purge(_) => true,
-        Request::Scan { .. } | Request::CountKeys | Request::Watch(_) | Request::Snapshots(_) => true,
-        _ => false,
+    /// Makes more parts, if there is room for them.
+    fn scatter(&mut self, service: &Service) {
+        while self.scattering.is_some()
+            && self.lanes.unanswered().len() < MAX_PARTS
+            && let Some(Scattering { scatter, name, arrived_ms, snapshot, writes, .. }) =
+                self.scattering.as_deref_mut()
+            && let Some((part, command)) = scatter.next_part()
+        {
+            let ((lane, command), writes) = (encode(service, command, *snapshot), *writes);
+            let (name, arrived_ms, protocol) = (*name, *arrived_ms, self.login.protocol);
+            let entry = Entry { name, arrived_ms, protocol, lane, part: Some(part), ..Entry::default() };
+            self.push_in_lane(entry, command, writes);
+            if part.is_last {
+                self.stop_scattering();
+            }
+        }
+    }
+
+    /// The parts that it has made are all that there will be.
+    fn stop_scattering(&mut self) {
+        if let Some(scattering) = self.scattering.take() {
+            self.pending_bytes -= scattering.bytes;
+            self.lanes
+                .last_unanswered()
+                .and_then(|it| it.part.as_mut())
+                .into_iter()
+                .for_each(|it| it.is_last = true);
+        }
+    }
+
+    #[inline(always)]
+    fn push_command(&mut self, service: &Service, entry: Entry, command: EncodedCommand, writes: bool) {
+        self.push_in_lane(Entry { lane: lane_of(service, command.key()), ..entry }, command, writes);
+    }
+
+    #[inline(always)]
+    fn push_in_lane(&mut self, entry: Entry, command: EncodedCommand, writes: bool) {
+        let bytes = command.weight();
+        let writing_bytes = if writes { bytes as u32 } else { 0 };
+        self.writing_bytes += writing_bytes as usize;
+        self.push(Entry { state: State::Command(command), writing_bytes, ..entry }, bytes);
+    }
+
+    fn push_done(&mut self, service: &mut Service, entry: Entry, frame: Frame) {
+        let bytes = frame.bytes();
+        self.push(Entry { state: State::Done(frame), ..entry }, bytes);
+        self.answer_settled(service);
+    }
+
+    #[inline(always)]
+    fn push(&mut self, entry: Entry, bytes: usize) {
+        self.pending_bytes += ENTRY_BYTES + bytes;
+        self.lanes.push(Entry { bytes: (ENTRY_BYTES + bytes) as u32, ..entry });
     }
 }
 
-fn breaks_write_once(reply: &Reply) -> bool {
-    crate::batch::values(reply).first() == Some(&Value::Fault(Fault::WriteOnce))
+#[inline]
+fn absorb(service: &mut Service, transaction: &mut Transaction, entry: &mut Entry, result: Outcome) {
+    let writes = entry.writes();
+    let Some(job) = &mut entry.job else { return entry.state = State::Settled(result) };
+    if let Some(denial) =
+        job.denial.take_if(|_| result.as_ref().is_ok_and(|it| it.fault() == Some(Fault::WriteOnce)))
+    {
+        service.log(*denial);
+    }
+    let age_ms = service.now_ms.saturating_sub(entry.arrived_ms);
+    entry.state = match job.task.absorb(result, age_ms, transaction, &service.cursors) {
+        Ok(Step::Send(command)) => {
+            let (lane, command) = encode(service, command, job.snapshot);
+            entry.lane = lane;
+            State::Command(command)
+        }
+        Ok(Step::Done(frame)) => State::Done(frame),
+        Err(failure) => State::Done(Frame::failure(&failure, writes)),
+    };
 }
 
-fn is_within_one_tag(span: &Span) -> bool {
-    let tag = keys::group(&span.start);
-    matches!(tag, [b'{', .., b'}']) && Span::prefixed(tag).covers(span)
+/// With its lane. A listing in reverse is routed by its end, which may lie beyond its tag.
+fn encode(service: &Service, command: Command, snapshot: Option<SnapshotId>) -> (u32, EncodedCommand) {
+    let listed =
+        if let Command::Page { span, .. } = &command { Some(lane_of(service, &span.start)) } else { None };
+    let command = EncodedCommand::from(command.at(snapshot));
+    (listed.unwrap_or_else(|| lane_of(service, command.key())), command)
+}
+
+#[inline]
+fn lane_of(service: &Service, key: &[u8]) -> u32 {
+    service.hasher.hash_one(keys::group(key)) as u32
 }
 
 #[cfg(test)]
@@ -377,13 +372,14 @@ mod tests {
         let input = format!("AUTH secret\r\n{}", "GET a\r\n".repeat(1_000));
         session.handle_bytes(&mut service, Admission::Admit, 0, input.as_bytes());
         session.shrink();
-        let (ticket, _) = session.poll_command().unwrap();
+        let (ticket, _) = session.poll_command(0).unwrap();
         session.handle_result(&mut service, ticket, Err(Failure::Overloaded));
+        session.advance(&mut service);
         session.shrink();
         assert_eq!(session.output().iter().filter(|&&byte| byte == b'-').count(), 1_000);
 
         session.advance_output(&mut service, session.output().len());
         session.shrink();
-        assert_eq!(session.started.capacity(), 0);
+        assert_eq!(session.lanes.capacity(), 0);
     }
 }

@@ -1,19 +1,17 @@
-//! Starts a request: checks that its user may make it, then answers it or hands its commands to the lanes.
+//! Starts a request: checks that its user may make it, and then answers it or makes its first command.
 
-use std::{iter, slice};
+use std::slice;
 
 use countersign_types::command::{Command, Op};
 use countersign_types::keys::group;
-use countersign_types::{Bytes, Failure, Span};
+use countersign_types::{Bytes, Span};
 
-use super::{Admission, Session};
+use super::Session;
 use crate::access::Event;
 use crate::frame::Frame;
 use crate::glob::Glob;
-use crate::job::{Job, Step};
+use crate::job::{Step, Task};
 use crate::key_count::KeyCount;
-use crate::lanes::{Owner, QUEUED_BYTES};
-use crate::limits::MAX_PARTS;
 use crate::listing::{Range, Scan};
 use crate::purge::Purge;
 use crate::request::{CommandId, Request};
@@ -21,17 +19,17 @@ use crate::scatter::Scatter;
 use crate::service::Service;
 use crate::transaction::{Execution, cross_slot};
 
-/// A job, and whether it writes.
-type Start = (Job, bool);
-
-fn done(frame: Frame) -> Start {
-    (Job::Done(frame), false)
+/// Each that goes to the cluster says whether it writes.
+pub(super) enum Start {
+    Done(Frame),
+    Send(Command, Task, bool),
+    Scatter(Scatter, bool),
 }
 
 impl Session {
     pub(super) fn start(&mut self, service: &mut Service, request: Request) -> Start {
         self.check_login(service);
-        self.try_start(service, request).unwrap_or_else(|error| done(self.refuse(service, error)))
+        self.try_start(service, request).unwrap_or_else(|error| Start::Done(self.refuse(service, error)))
     }
 
     /// Whatever a request is refused for, from its length to its user's rights, no guard may lapse with it.
@@ -64,14 +62,14 @@ impl Session {
     fn try_start(&mut self, service: &mut Service, request: Request) -> Result<Start, Frame> {
         match request {
             Request::Refused(error) | Request::Fatal(error) => Err(error),
-            Request::Quit => Ok(done(Frame::OK)),
+            Request::Quit => Ok(Start::Done(Frame::OK)),
             Request::Reset => {
                 self.login.reset();
                 self.transaction.discard();
-                Ok(done(Frame::Status("RESET")))
+                Ok(Start::Done(Frame::Status("RESET")))
             }
             Request::Login(request) if !self.transaction.is_open() || !self.is_authenticated() => {
-                self.login.handle(service, request).map(done)
+                self.login.handle(service, request).map(Start::Done)
             }
             Request::Login(_) => Err(not_in_transaction()),
             request if self.transaction.is_open() => self.start_in_transaction(service, request),
@@ -83,26 +81,28 @@ impl Session {
             }
             Request::Snapshots(manage) => {
                 let manage = self.allow(service, |user| user.authorize_snapshots(manage))?;
-                self.send(0, Command::Snapshots(Box::new(manage)));
-                Ok((Job::Snapshots { extra_ms: service.info.snapshot_extra_ms }, false))
+                let task = Task::Snapshots { extra_ms: service.info.snapshot_extra_ms };
+                Ok(Start::Send(Command::Snapshots(Box::new(manage)), task, false))
             }
             Request::Purge(span) => self.start_purge(service, span),
             Request::CountKeys => self.start_count(service, None),
             Request::Scan { cursor, pattern, count } => self.start_scan(service, cursor, pattern, count),
             Request::Watch(keys) => self.start_watch(service, keys),
-            Request::Constant(frame) => self.login.user().map(|_| done(frame)),
+            Request::Constant(frame) => self.login.user().map(|_| Start::Done(frame)),
             Request::Info(sections) => self.start_count(service, Some(sections)),
             Request::Unwatch => {
                 self.login.user()?;
                 self.transaction.discard();
-                Ok(done(Frame::OK))
+                Ok(Start::Done(Frame::OK))
             }
             Request::Multi => {
                 self.login.user()?;
                 self.transaction.begin();
-                Ok(done(Frame::OK))
+                Ok(Start::Done(Frame::OK))
             }
-            Request::Exec => self.login.user().map(|_| done(Frame::error("ERR", "EXEC without MULTI"))),
+            Request::Exec => {
+                self.login.user().map(|_| Start::Done(Frame::error("ERR", "EXEC without MULTI")))
+            }
             Request::Discard => self.login.user().and(Err(Frame::error("ERR", "DISCARD without MULTI"))),
         }
     }
@@ -112,22 +112,21 @@ impl Session {
         match request {
             Request::Op(op) => {
                 let op = self.allow(service, |user| user.authorize(op))?;
-                self.transaction.queue_op(op).map(done)
+                self.transaction.queue_op(op).map(Start::Done)
             }
-            Request::Constant(frame) => self.transaction.queue_constant(frame).map(done),
+            Request::Constant(frame) => self.transaction.queue_constant(frame).map(Start::Done),
             // `EXEC` has checked and dropped the watches by the time that this would run.
-            Request::Unwatch => self.transaction.queue_constant(Frame::OK).map(done),
+            Request::Unwatch => self.transaction.queue_constant(Frame::OK).map(Start::Done),
             Request::Discard => {
                 self.transaction.discard();
-                Ok(done(Frame::OK))
+                Ok(Start::Done(Frame::OK))
             }
             Request::Exec => Ok(match self.transaction.execute() {
-                Execution::Reply(frame) => done(frame),
+                Execution::Reply(frame) => Start::Done(frame),
                 Execution::Send { command, replies } => {
                     let writes = command.ops().iter().any(Op::writes);
                     self.note_writes(service, command.ops())?;
-                    self.send(0, command);
-                    (Job::Exec { replies }, writes)
+                    Start::Send(command, Task::Exec { replies }, writes)
                 }
             }),
             _ => Err(not_in_transaction()),
@@ -145,17 +144,10 @@ impl Session {
             return Err(cross_slot());
         }
         self.note_writes(service, slice::from_ref(&op))?;
-        if is_one_group {
-            self.send(0, Command::One(op));
-            return Ok((Job::One, writes));
-        }
-        let mut scatter = Box::new(Scatter::new(op));
-        iter::from_fn(|| scatter.next_part())
-            .take(MAX_PARTS)
-            .for_each(|(part, command)| self.send(part, command));
-        // Later requests must not get into a lane before its last parts do.
-        self.running_alone |= scatter.has_unsent();
-        Ok((Job::Scatter(scatter), writes))
+        Ok(match is_one_group {
+            true => Start::Send(Command::One(op), Task::One, writes),
+            false => Start::Scatter(Scatter::new(op), writes),
+        })
     }
 
     fn start_watch(&mut self, service: &mut Service, keys: Vec<Bytes>) -> Result<Start, Frame> {
@@ -163,9 +155,8 @@ impl Session {
             self.allow(service, |user| user.check_key(key))?;
             check_limits(&Command::Watch { key: key.clone() })?;
         }
-        let Some(key) = self.transaction.watch(keys)? else { return Ok(done(Frame::OK)) };
-        self.send(0, Command::Watch { key });
-        Ok((Job::Watch, false))
+        let Some(key) = self.transaction.watch(keys)? else { return Ok(Start::Done(Frame::OK)) };
+        Ok(Start::Send(Command::Watch { key }, Task::Watch, false))
     }
 
     fn start_range(
@@ -177,20 +168,19 @@ impl Session {
     ) -> Result<Start, Frame> {
         self.allow(service, |user| user.check_span(&span))?;
         let mut range = Box::new(Range::new(span, limit, reverse));
-        self.start_listing(range.step(), Job::Range(range))
+        start_listing(range.step(), Task::Range(range))
     }
 
     fn start_purge(&mut self, service: &mut Service, span: Span) -> Result<Start, Frame> {
         self.allow(service, |user| user.check_purge(&span))?;
         if span.is_empty() {
-            return Ok(done(Frame::OK));
+            return Ok(Start::Done(Frame::OK));
         }
         let first = Command::Purge { span: span.clone() };
         check_limits(&first)?;
         let ends = [(Event::PurgeFrom, Some(span.start.clone())), (Event::PurgeUntil, span.end.clone())];
         self.log_changes(service, ends)?;
-        self.send(0, first);
-        Ok((Job::Purge(Box::new(Purge::new(span))), true))
+        Ok(Start::Send(first, Task::Purge(Box::new(Purge::new(span))), true))
     }
 
     fn start_scan(
@@ -206,36 +196,19 @@ impl Session {
         })?;
         let mut scan = Box::new(Scan::new(start, allowed, pattern, count));
         let first = scan.step(&service.cursors);
-        self.start_listing(first, Job::Scan(scan))
+        start_listing(first, Task::Scan(scan))
     }
 
     fn start_count(&mut self, service: &mut Service, sections: Option<Vec<Bytes>>) -> Result<Start, Frame> {
         let mut count = Box::new(KeyCount::new(self.login.user()?.keys(), service.info.clone(), sections));
-        self.start_listing(count.step(), Job::Count(count))
+        start_listing(count.step(), Task::Count(count))
     }
+}
 
-    fn start_listing(&mut self, first: Step, job: Job) -> Result<Start, Frame> {
-        match first {
-            Step::Done(frame) => return Ok(done(frame)),
-            Step::Send(part, page) => check_limits(&page).map(|()| self.send(part, page))?,
-            Step::Wait => {}
-        }
-        Ok((job, false))
-    }
-
-    /// Queues a command for the request that is being started, or fails it as the cluster would have.
-    fn send(&mut self, part: usize, command: Command) {
-        let owner = Owner { request: self.oldest + self.started.len() as u64, part };
-        self.pending_bytes += QUEUED_BYTES;
-        match self.starting.admission {
-            Admission::Admit => {
-                if command.writes() {
-                    self.writing_bytes += countersign_kv::command_bytes(&command);
-                }
-                self.lanes.push(owner, command.at(self.starting.snapshot));
-            }
-            Admission::Refuse => self.results.push((owner, Err(Failure::Overloaded))),
-        }
+fn start_listing(first: Step, task: Task) -> Result<Start, Frame> {
+    match first {
+        Step::Done(frame) => Ok(Start::Done(frame)),
+        Step::Send(page) => check_limits(&page).map(|()| Start::Send(page, task, false)),
     }
 }
 

@@ -238,7 +238,7 @@ fn a_reply_of_the_wrong_shape_is_not_believed() {
         let mut world = World::new();
         world.send(requests);
         let (ticket, _) = world.take_only_command();
-        world.session.handle_result(&mut world.service, ticket, Ok(Reply::Each(Vec::new())));
+        world.answer(ticket, Ok(Reply::Each(Vec::new())));
         assert_eq!(world.take_first_words(), expected);
     }
 }
@@ -310,9 +310,33 @@ proptest! {
                 world.complete(in_flight.remove(choice.index(in_flight.len())));
             }
         }
-        while let Some(newest) = world.session.poll_command().or_else(|| in_flight.pop()) {
+        while let Some(newest) = world.poll_command().or_else(|| in_flight.pop()) {
             world.complete(newest);
         }
         prop_assert_eq!(world.take_output(), expected.join(" "));
+    }
+}
+
+#[test]
+fn a_command_of_many_parts_gives_one_reply_when_one_fails_or_time_runs_out() {
+    for (request, count, late) in
+        [("MGET", 3, "-TRYAGAIN"), ("MGET", 3_000, "-TRYAGAIN"), ("DEL", 3_000, "-UNKNOWN")]
+    {
+        let keys: String = (0..count).map(|at| format!(" k{at}")).collect();
+        for is_late in [false, true] {
+            let mut world = World::new();
+            world.send(&format!("{request}{keys}"));
+            let mut commands = world.take_commands();
+            let second = commands.remove(1);
+            commands.into_iter().for_each(|command| world.complete(command));
+            if is_late {
+                world.wait_until(ANSWER_WITHIN_MS);
+            }
+            world.send("INCR other");
+            world.fail(second, Failure::Unavailable);
+            world.run_commands();
+            assert_eq!(world.take_first_words(), [if is_late { late } else { "-TRYAGAIN" }, ":1"]);
+            assert!(world.session.is_idle() && world.session.buffered_bytes() == 0);
+        }
     }
 }

@@ -61,7 +61,7 @@ fn only_a_refusal_that_passes_is_tryagain() {
         world.send("SNAPSHOT CREATE");
         let (ticket, Command::Snapshots(_)) = world.take_only_command() else { panic!() };
         let reply = Reply::Snapshots(Box::new(Managed::Refused(refusal)));
-        world.session.handle_result(&mut world.service, ticket, Ok(reply));
+        world.answer(ticket, Ok(reply));
     }
     assert_eq!(world.take_first_words(), ["-TRYAGAIN", "-ERR"]);
 }

@@ -163,7 +163,16 @@ impl World {
     }
 
     pub fn take_commands(&mut self) -> Vec<(Ticket, Command)> {
-        iter::from_fn(|| self.session.poll_command()).collect()
+        iter::from_fn(|| self.poll_command()).collect()
+    }
+
+    pub fn poll_command(&mut self) -> Option<(Ticket, Command)> {
+        self.session.poll_command(0).map(|(ticket, command)| (ticket, command.decode()))
+    }
+
+    pub fn answer(&mut self, ticket: Ticket, result: Result<Reply, Failure>) {
+        self.session.handle_result(&mut self.service, ticket, result.map(Reply::into));
+        self.session.advance(&mut self.service);
     }
 
     #[track_caller]
@@ -173,7 +182,8 @@ impl World {
     }
 
     pub fn complete(&mut self, (ticket, command): (Ticket, Command)) {
-        self.session.handle_result(&mut self.service, ticket, Ok(self.cluster.run(&command)));
+        let reply = self.cluster.run(&command);
+        self.answer(ticket, Ok(reply));
     }
 
     /// Answers commands one at a time, each `each_ms` after the last, until there is a reply.
@@ -191,7 +201,7 @@ impl World {
     }
 
     pub fn fail(&mut self, (ticket, _): (Ticket, Command), failure: Failure) {
-        self.session.handle_result(&mut self.service, ticket, Err(failure));
+        self.answer(ticket, Err(failure));
     }
 
     pub fn wait_until(&mut self, now_ms: Millis) {
@@ -219,7 +229,7 @@ impl World {
     }
 
     pub fn run_commands(&mut self) {
-        while let Some(command) = self.session.poll_command() {
+        while let Some(command) = self.poll_command() {
             self.complete(command);
         }
     }

@@ -370,7 +370,7 @@ impl<const N: usize> State<N> {
                 (seat(copy).node, Vec::from_iter(it.versions.into_iter().flatten().map(version)));
             if it.is_claim {
                 let (reply, basis) = versions.remove(0);
-                tally.note_claim(node, reply, basis);
+                tally.note_claim(node, reply.into(), basis);
             } else if tally.ask(node) {
                 // Any of them may be the one that the router compares, if their entries overlap.
                 versions.sort_by_key(|(reply, _)| Some(reply) != claimed.as_ref());
@@ -379,8 +379,9 @@ impl<const N: usize> State<N> {
                 tally.note_opinion(node, hashed.collect());
             }
         }
-        if let Count::Agreed(_, Reply::One(Value::Integer(value))) =
-            tally.count(N, |_, reply| Some(Fingerprint::of(Some(reply), &[])))
+        if let Count::Agreed(_, reply) =
+            tally.count(N, |_, reply| Some(Fingerprint::of(reply.decode().as_ref(), &[])))
+            && let Some(Reply::One(Value::Integer(value))) = reply.decode()
         {
             let mut values = (sent_at..=self.committed.last).map(|index| self.committed.truth(index).value);
             self.broken = (!values.any(|right| value == right.into())).then_some(RIGHT_READS);

@@ -1,0 +1,153 @@
+//! Gives requests their replies, in order: when their results have come, or when their time has run out.
+
+use countersign_types::command::Reply;
+use countersign_types::{Failure, Millis, encoded, prefetch};
+
+use super::Session;
+use crate::frame::Frame;
+use crate::lanes::{Entry, State};
+use crate::limits::ANSWER_WITHIN_MS;
+use crate::scatter::Joined;
+use crate::service::Service;
+
+const PREFETCHED_REPLIES: usize = 16;
+const TOO_LONG: &str = "it ran out of time before it had reached all its keys; name fewer at once";
+const BEHIND: &str = "it ran out of time behind this connection's earlier commands; nothing was written";
+
+impl Session {
+    /// Answers the requests that are out of time. Call it at least every 100 ms.
+    pub fn handle_tick(&mut self, service: &mut Service, now_ms: Millis) {
+        self.check_login(service);
+        if std::mem::take(&mut self.had_large_reply) {
+            self.flowing_until_ms = now_ms + ANSWER_WITHIN_MS;
+        }
+        self.advance(service);
+        while self.must_give_up(now_ms) {
+            let (mut has_left, mut is_advancing) = (self.joined.has_left, self.joined.is_advancing);
+            for entry in self.lanes.unanswered().take(self.oldest_entries()) {
+                (has_left, is_advancing) = (has_left || entry.has_left, is_advancing || entry.is_advancing);
+            }
+            let oldest = self.lanes.answered;
+            let late = &mut self.lanes[oldest];
+            let own = late
+                .job
+                .as_mut()
+                .and_then(|job| job.task.when_late(has_left, is_advancing, &service.cursors));
+            let frame = own.unwrap_or_else(|| match late.part {
+                Some(_) if is_advancing => {
+                    Frame::error(if late.writes() { "UNKNOWN" } else { "TRYAGAIN" }, TOO_LONG)
+                }
+                _ if has_left => Frame::failure(&Failure::Unknown, late.writes()),
+                _ => Frame::error("TRYAGAIN", BEHIND),
+            });
+            self.answer(service, frame);
+            self.advance(service);
+        }
+    }
+
+    /// Whether the oldest request is out of time. A read may outlast its own while large replies keep coming, since
+    /// it then waits only for its turn. A write must not run after its client may have given up, so its time
+    /// also ends that of the reads before it.
+    fn must_give_up(&self, now_ms: Millis) -> bool {
+        let is_late = |entry: &Entry| {
+            entry.arrived_ms + entry.job.as_ref().map_or(ANSWER_WITHIN_MS, |job| job.task.patience_ms())
+                <= now_ms
+        };
+        let mut unstarted = self.waiting.front().map(|it| it.arrived_ms).into_iter();
+        self.lanes.unanswered().next().is_some_and(is_late)
+            && (now_ms >= self.flowing_until_ms
+                || self.lanes.unanswered().any(|entry| entry.writes() && is_late(entry))
+                || self
+                    .scattering
+                    .as_ref()
+                    .is_some_and(|it| it.writes && it.arrived_ms + ANSWER_WITHIN_MS <= now_ms)
+                || unstarted.any(|arrived_ms| arrived_ms + ANSWER_WITHIN_MS <= now_ms))
+    }
+
+    /// Replies that have waited for an earlier one have left the processor's caches, so several are fetched together.
+    pub(super) fn answer_settled(&mut self, service: &mut Service) {
+        loop {
+            let settled =
+                self.lanes.unanswered().take(PREFETCHED_REPLIES).take_while(|entry| !entry.is_open());
+            let end = settled.fold(self.lanes.answered, |end, entry| {
+                if let State::Settled(Ok(reply)) = &entry.state {
+                    prefetch::value::<[u8]>(reply);
+                }
+                end + 1
+            });
+            if end == self.lanes.answered {
+                return self.lanes.trim();
+            }
+            while self.lanes.answered < end {
+                self.answer_oldest(service);
+            }
+        }
+    }
+
+    #[inline]
+    fn answer_oldest(&mut self, service: &mut Service) {
+        let oldest = self.lanes.answered;
+        let state = std::mem::take(&mut self.lanes[oldest].state);
+        if self.scattering.is_some() && matches!(state, State::Settled(Err(_))) && self.is_oldest_scattering()
+        {
+            self.stop_scattering();
+        }
+        let entry = &self.lanes[oldest];
+        let frame = match (state, entry.part) {
+            (State::Settled(result), Some(part)) => {
+                self.joined.has_left |= entry.has_left;
+                self.joined.is_advancing |= entry.is_advancing;
+                let Some(frame) = self.joined.add(part, &result, entry.protocol, entry.writes()) else {
+                    return self.pass();
+                };
+                frame
+            }
+            (State::Settled(Ok(reply)), None)
+                if let Some(length) = encoded::string(&reply).map(<[u8]>::len) =>
+            {
+                service.counts.record(entry.name, None, service.now_ms.saturating_sub(entry.arrived_ms));
+                self.output.open(&mut service.spare_buffers).push_string(reply.0, length);
+                return self.pass();
+            }
+            (State::Settled(result), None) => match result.map(|reply| reply.decode()) {
+                Ok(Some(Reply::One(value))) => value.into(),
+                other => Frame::failure(&other.err().unwrap_or(Failure::Unknown), entry.writes()),
+            },
+            (State::Done(frame), _) => frame,
+            _ => unreachable!("it is settled and unanswered"),
+        };
+        self.answer(service, frame);
+    }
+
+    /// Ends the oldest request, whatever becomes of the parts that it has left.
+    fn answer(&mut self, service: &mut Service, frame: Frame) {
+        let entry = &self.lanes[self.lanes.answered];
+        service.counts.record(entry.name, Some(&frame), service.now_ms.saturating_sub(entry.arrived_ms));
+        self.output.open(&mut service.spare_buffers).push(frame, entry.protocol);
+        if entry.part.is_none() {
+            return self.pass();
+        }
+        if self.scattering.is_some() && self.is_oldest_scattering() {
+            self.stop_scattering();
+        }
+        self.joined = Joined::default();
+        (0..self.oldest_entries()).for_each(|_| self.pass());
+    }
+
+    #[inline]
+    fn pass(&mut self) {
+        let entry = &self.lanes[self.lanes.answered];
+        self.pending_bytes -= entry.bytes as usize;
+        self.writing_bytes -= entry.writing_bytes as usize;
+        self.lanes.answered += 1;
+    }
+
+    /// How many unanswered entries the oldest request has. It is one too many while it has parts without one.
+    fn oldest_entries(&self) -> usize {
+        1 + self.lanes.unanswered().take_while(|entry| entry.part.is_some_and(|it| !it.is_last)).count()
+    }
+
+    fn is_oldest_scattering(&self) -> bool {
+        self.oldest_entries() > self.lanes.unanswered().len()
+    }
+}
