@@ -200,7 +200,7 @@ impl Node {
             Some((head, entries)) => {
                 broken.extend((!saved::replay(&mut replica.state, head, &entries)?).then_some(range))
             }
-            None => replica.state.end_unchecked(),
+            None => replica.state.is_unchecked = false,
         }
         self.executor.call(range, |_, turn| turn.out.need(Duty::Save));
         Ok(())

@@ -365,16 +365,9 @@ impl Executor {
         if has_more {
             carry_out_actions(replica, env, services, actions, &mut self.own_notes, &mut self.fault);
         }
-        if let Some((leader, Matched { after, through, unchecked_through, appended, ref confirmations })) =
-            matched
-        {
-            let matched = Matched {
-                after,
-                through,
-                unchecked_through,
-                appended,
-                confirmations: confirmations.as_flattened().into(),
-            };
+        if let Some((leader, Matched { after, through, appended, ref confirmations })) = matched {
+            let matched =
+                Matched { after, through, appended, confirmations: confirmations.as_flattened().into() };
             let note = Note { range, from: me.copy, to: leader.copy, term, body: Usual::Matched(matched) };
             services.send(leader.node, &note, !is_synced);
         }
@@ -487,7 +480,7 @@ fn carry_out_actions(
             Action::Respond(to, number, outcome) => services.outgoing.respond(to, number, outcome),
             Action::TookUnverified if state.is_checked() => {
                 tracing::warn!(%range, "took a write whose seal it cannot verify, and will compare its copy");
-                state.unchecked_through = Index::MAX;
+                state.is_unchecked = true;
                 [Duty::Save, Duty::Tick].into_iter().for_each(|duty| actions.duties.insert(duty));
                 services.checkpoints.request();
             }
@@ -511,6 +504,7 @@ fn carry_out_actions(
             Action::AwaitIntake(lane) => services.intake.add(lane, range, state.healthy_voters(env)),
             Action::LogChecked => _ = services.wal.append(&Record::Checked { range, copy: me.copy }),
             Action::Refund(duty, cost) => services.scheduler.refund(duty, cost),
+            Action::ChargeSteps(duty, steps) => services.scheduler.charge_steps(duty, steps),
             Action::Halt(error) => _ = fault.get_or_insert(error),
         }
     }

@@ -59,6 +59,4 @@ pub use limits::{Options, PINNED_LOG_FACTOR};
 pub use node::{CopyView, Node, Stopping};
 pub use range::payload::claim;
 #[cfg(feature = "alterations")]
-pub use scrub::verdict::{Verdict, judge};
-#[cfg(feature = "alterations")]
 pub use transfer::agreement;

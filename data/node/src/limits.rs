@@ -111,7 +111,7 @@ pub const DISPUTE_WORK: usize = 512;
 pub const UNREAD_BATCHES: usize = 1024;
 pub const UNREAD_BYTES: usize = 4 * BATCH_BYTES;
 /// It lists a piece of the smallest rows, each with its hash.
-pub const MAX_DIGEST_BYTES: usize = 2 << 20;
+pub const MAX_LISTING_BYTES: usize = 2 << 20;
 /// The lists of the largest transaction with its reply and effects, once they are decoded.
 pub const ENTRY_MEMORY_BYTES: usize = 6 << 20;
 /// An unapplied entry lies in the log and decoded beside it, and twice more while it is sent or saved.
@@ -303,8 +303,7 @@ pub const CATCH_UP_UNSYNCED_BYTES: Lsn = 4 << 20;
 
 // Walks through a range
 
-/// One step of comparing, expiring or deleting, and the least that a busy node asks for of an image. It is part
-/// of the protocol, since every copy must end a compared piece at the same key.
+/// One step of comparing, expiring or deleting, and the least that a busy node asks for of an image.
 pub const WALK_BYTES: usize = 256 << 10;
 /// What each item costs beyond its bytes, so that tiny items also bound a piece.
 pub const ITEM_OVERHEAD_BYTES: usize = 16;
@@ -324,18 +323,8 @@ pub const LEAST_EXPIRY_SPACING_MS: Millis = 1000;
 
 // Scrubbing
 
-/// Followers report at their next word from the leader, so a few comparisons are open at once.
-pub const OPEN_COMPARISONS: usize = 8;
-/// The pieces that one copy hashes at once.
-pub const HASHED_AT_ONCE: usize = 4;
-/// A voter that never lists its rows must not keep the range comparing one piece without rest.
-pub const REPEAT_COMPARISON_MS: Millis = 400;
-/// While copies are known to differ, a piece on which no verdict has come by then is compared again.
-pub const RECHECK_MS: Millis = 500;
 /// A dispute lasts until operators end it, so there is no hurry.
 pub const DISPUTED_RECHECK_MS: Millis = 5000;
-/// Rows that differ are refused for this long while they are compared again.
-pub const SUSPECTED_MS: Millis = 2000;
 
 /// A copy that has missed more terms than these cannot tell what became of its last entries.
 pub const REMEMBERED_TERMS: usize = 32;
@@ -385,8 +374,6 @@ pub const GAUGES: Rate = Rate { per_s: 16, burst: 4 };
 pub const LATER_MS: Millis = 250;
 /// Pieces compared a minute, over all the ranges that the node leads: about 35 GB a day.
 pub const SCRUBS: Rate = Rate { per_s: 100, burst: 60 };
-/// Pieces compared in the search for the rows that differ: up to 200 MiB a second, the usual rate of repair.
-pub const SEARCHES: Rate = Rate { per_s: 800, burst: 16 };
 /// Pieces of surveys, and ranges asked whether their ids are due for a pass.
 pub const ONCE_A_TICK: Rate = Rate { per_s: 50, burst: 2 };
 /// Bytes read to find what to delete, which keeps that to a modest part of the disk.

@@ -21,7 +21,7 @@ pub fn work(body: &Body) -> usize {
 
 /// Whether it has a longer list than any copy sends. Copies go through such lists again and again.
 pub fn is_oversized(note: &Note, bytes: usize) -> bool {
-    matches!(note.body, Body::Digest(_)) && bytes > MAX_DIGEST_BYTES
+    matches!(note.body, Body::Listing(_)) && bytes > MAX_LISTING_BYTES
 }
 
 /// Each batch is with its sender's height in the command log.

@@ -77,7 +77,6 @@ pub fn watch_space(Executor { env, services, .. }: &mut Executor) {
 
 /// Starts the next piece of each walk that goes by the turn, to keep up with any writer or image.
 pub fn start_walks(executor: &mut Executor) {
-    executor.run(Duty::CheckNext, |_| true);
     let pressure = executor.services.store.pressure();
     if pressure < Pressure::Stalled {
         executor.run(Duty::Expire, |_| true);

@@ -7,6 +7,7 @@ use super::replica::{Cursor, Summary};
 use crate::disk::Space;
 use crate::dispute::History;
 use crate::order::Seat;
+use crate::sessions::Floors;
 use crate::{Hash, RangeId, codec};
 
 /// Between the copy that asks and the voters that hold. A nonce names one round of asking.
@@ -30,7 +31,7 @@ pub enum ImageNote {
         nonce: u64,
         replayed: Option<Index>,
     },
-    /// The asker tells the leader that it was offered different manifests.
+    /// Tells the leader that copies have had different manifests or results.
     Differ,
 }
 
@@ -43,6 +44,8 @@ pub struct Hold {
     /// The highest commit that the asker has heard of, which the voter may have missed.
     pub committed: Position,
     pub pulled_bytes: u64,
+    /// The asker only compares its own data with the voters', and so needs no entries kept.
+    pub is_check: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -117,4 +120,17 @@ pub struct Item<'a> {
     pub key: &'a [u8],
     #[serde(with = "serde_bytes")]
     pub value: &'a [u8],
+}
+
+/// What a piece of an image holds, to show where copies differ.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Listing {
+    pub nonce: u64,
+    pub from: Cursor,
+    /// Each row, with a hash of its value.
+    pub rows: Vec<(Cursor, Hash)>,
+    pub next: Option<Cursor>,
+    /// From the image's summary, in the first piece only.
+    pub ceilings: Floors,
+    pub keeping: Option<u64>,
 }

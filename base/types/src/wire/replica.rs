@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::client::Fingerprint;
-use super::image::{ImageNote, Piece};
+use super::image::{ImageNote, Listing, Piece};
 use super::raft::{Index, Position, RaftMessage, SliceView, Term};
 use super::write::{InPlace, Logged};
 use super::{Lane, Packed};
@@ -18,7 +18,7 @@ use crate::dispute::{Dispute, DisputeStep, History};
 use crate::order::{Change, Ending, Shape, Step};
 use crate::restore::Closed;
 use crate::seal::{Seal, Tag};
-use crate::sessions::{Floors, Sessions, Ticket};
+use crate::sessions::{Sessions, Ticket};
 use crate::{Bytes, CopyId, Hash, Millis, ProcessId, RangeId, Signature, Version, codec};
 
 /// The payload of an entry. `W` is how a write is held, and all the ways share one encoding.
@@ -30,7 +30,7 @@ pub enum Action<W = Arc<Written>> {
     /// Effects that every copy takes as they are. Releases before 0.3.0 logged every write so.
     Write(W),
     Change(Arc<Change>),
-    /// Every copy hashes the piece of its data that begins here.
+    /// The leader compares the copies at this index. Only earlier releases went by its cursor.
     Inspect(Arc<Inspection>),
     /// Every copy works out the job for itself, and stores its own result. The leader's comes first, for the
     /// others to compare theirs with. Release 0.3.0 logged routers' writes so too.
@@ -269,8 +269,6 @@ pub enum UsualRaft<'a> {
 pub struct Matched<B = Bytes> {
     pub after: Index,
     pub through: Index,
-    /// Its results through this entry may share another copy's fault.
-    pub unchecked_through: Index,
     /// With a commit index and whether the sender is ready, this is also a [`RaftMessage::Appended`] for `through`.
     pub appended: Option<(Index, bool)>,
     /// For the clients' entries among those, unless it has sent them before. Each is an index and a tag, of eight bytes each.
@@ -322,12 +320,13 @@ pub enum Body {
     },
 
     Digest(Box<Digest>),
-    /// The receiver's digest at this entry is a wrong one. That is only a hint, which the receiver checks.
+    /// The receiver's manifest of this index is a wrong one. That is only a hint, which the receiver checks.
     Diverged {
         index: Index,
     },
-    /// The voters differ, and nothing shows which is right. The receiver's next digest should list its rows.
-    Disputed,
+    /// For the piece that begins here, of the image that is held under this nonce.
+    AskListing(u64, Box<Cursor>),
+    Listing(Box<Listing>),
 
     /// The sender has recovered without hearing from every voter, and asks the leader to log that. It had committed an
     /// entry of this term.
@@ -352,24 +351,10 @@ pub enum Body {
     Elapsed(Box<(Elapsed, Signature)>),
 }
 
-/// What one copy made of an entry: the piece that an [`Inspection`] names, the reply to a logged read, or a result of
-/// a [`Run`] that differs from the leader's.
+/// What one copy made of a logged read.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Digest {
     pub index: Index,
     pub hash: Hash,
-    /// Whether its data is known to share no other copy's fault.
-    pub is_checked: bool,
-    pub rows: Option<Box<Listing>>,
-    /// For a logged read.
     pub confirmation: Option<Tag>,
-}
-
-/// What a piece holds, to show where copies differ.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Listing {
-    /// Each row, with a hash of its value.
-    pub rows: Vec<(Cursor, Hash)>,
-    /// The range's sessions count as part of its first piece.
-    pub ceilings: Option<Floors>,
 }

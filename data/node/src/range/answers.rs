@@ -39,17 +39,10 @@ impl Held {
 }
 
 /// A follower's latest word: it got the leader's results for the entries after `after`, through `through`.
-pub struct Match {
-    pub seat: Seat,
-    pub after: Index,
-    pub through: Index,
-    pub unchecked_through: Index,
-}
-
-impl Match {
-    fn covers(&self, index: Index) -> bool {
-        self.after < index && index <= self.through
-    }
+struct Match {
+    seat: Seat,
+    after: Index,
+    through: Index,
 }
 
 pub struct Answers {
@@ -124,7 +117,7 @@ impl Answers {
 
     #[inline]
     pub fn note(&mut self, seat: Seat, matched: &Matched<impl AsRef<[u8]>>) {
-        let (Matched { after, through, unchecked_through, .. }, node) = (matched, seat.node);
+        let (Matched { after, through, .. }, node) = (matched, seat.node);
         let mut at = None;
         for (index, tag) in matched.confirmations() {
             let at = at.get_or_insert_with(|| self.held.partition_point(|held| held.index < index));
@@ -135,18 +128,13 @@ impl Answers {
                 *at += 1;
             }
         }
-        let news = Match { seat, after: *after, through: *through, unchecked_through: *unchecked_through };
+        let news = Match { seat, after: *after, through: *through };
         match self.matches.iter_mut().find(|known| known.seat.node == news.seat.node) {
             Some(known)
                 if known.seat == news.seat && known.through > news.through && known.after == news.after => {}
             Some(known) => *known = news,
             None => self.matches.push(news),
         }
-    }
-
-    /// The followers that got the leader's result for the entry at `index`.
-    pub fn matching(&self, index: Index) -> impl Iterator<Item = &Match> {
-        self.matches.iter().filter(move |it| it.covers(index))
     }
 
     /// Sends the replies that are ready.

@@ -10,10 +10,10 @@ use countersign_types::disk::{DiskError, Queue, Rows, Space, Store};
 use countersign_types::order::{Seat, Step};
 use countersign_types::report::{Kind, Report};
 use countersign_types::sessions::Recall;
+use countersign_types::wire::image::ImageNote;
 use countersign_types::wire::replica::{
-    Action as Entered, Body, Digest, Job, Matched, Summary, Written, spell_confirmation,
+    Action as Entered, Body, Job, Matched, Summary, Written, spell_confirmation,
 };
-use countersign_types::wire::write::Claim;
 use countersign_types::{Hash, Span};
 use serde::Serialize;
 use smallvec::SmallVec;
@@ -111,7 +111,7 @@ impl Checker {
                 },
                 // The rows that it would read are newer than the entry, or this program cannot work it out.
                 Payload::Work(work) if index <= copy.consistent_at || work.meaning != kv::MEANING => {
-                    (self.matched_after, copy.unchecked_through) = (index, Index::MAX);
+                    (self.matched_after, copy.is_unchecked) = (index, true);
                     let stated = work.stated.map(|it| it.0);
                     let reply = stated.as_ref().and_then(|it| it.client.as_ref()).map(|(_, reply)| reply);
                     deleted = purge::deleted(&work.job, &copy.raft.members().as_of(index).span, reply);
@@ -155,22 +155,19 @@ impl Checker {
                     };
                     let own = work.claim_of(reply.as_ref(), &effects);
                     if own != work.claim {
-                        if let Some((
-                            leader,
-                            Matched { after, through, unchecked_through, appended, confirmations },
-                        )) = self.news(copy, index - 1)
+                        if let Some((leader, Matched { after, through, appended, confirmations })) =
+                            self.news(copy, index - 1)
                         {
                             let matched = Matched {
                                 after,
                                 through,
-                                unchecked_through,
                                 appended,
                                 confirmations: confirmations.as_flattened().into(),
                             };
                             out.push(Action::Promise(leader, Body::Matched(matched)));
                         }
                         (self.matched_after, self.told) = (index, index);
-                        dissent(copy, (index, work), own, env, out);
+                        dissent(copy, work, env, out);
                         // Only the size that the leader claimed was weighed when the entry was taken.
                         if memory::entry_weight(own.bytes as usize, effects.len()) > LEAST_RANGE_BYTES {
                             self.waits_for = index;
@@ -231,10 +228,10 @@ impl Checker {
             && through > self.told.max(self.matched_after)
             && copy.raft.log().term_at(through) == Some(copy.raft.term());
         let leader = copy.raft.known_leader().filter(|_| is_news)?;
-        let (after, unchecked_through) = (self.matched_after, copy.unchecked_through);
+        let after = self.matched_after;
         let confirmations = std::mem::take(&mut self.confirmations);
         self.told = through;
-        Some((leader, Matched { after, through, unchecked_through, appended: None, confirmations }))
+        Some((leader, Matched { after, through, appended: None, confirmations }))
     }
 }
 
@@ -304,13 +301,13 @@ pub fn work_out(
     })
 }
 
-/// What stands for a result when copies are polled.
+/// What stands for a logged read's reply.
 pub fn hash(result: impl Serialize) -> Hash {
     Hash::of("result", &result)
 }
 
 /// Names what a job is about, for operators.
-pub fn subject(work: &Work) -> String {
+fn subject(work: &Work) -> String {
     match (&work.job, work.rows().first()) {
         (job, _) if let Some(command) = job.command() => command_subject(command),
         (Job::Purge(purge), _) => kv::describe_row(Space::Data, &purge.span.start),
@@ -328,30 +325,21 @@ pub fn difference(copy: &State, subject: &str) -> Report {
     copy.report(Kind::AnswersDiffer, None, format!("its copies answer differently for {subject}"))
 }
 
+/// Reports that at once. The leader then compares the copies, to find the one at fault.
+pub fn differ(copy: &State, subject: &str, out: &mut Actions) {
+    out.report(difference(copy, subject));
+    copy.raft.known_leader().into_iter().for_each(|leader| out.send(leader, Body::Image(ImageNote::Differ)));
+}
+
 #[cold]
-fn dissent(copy: &State, (index, work): (Index, &Work), own: Claim, env: &Env, out: &mut Actions) {
+fn dissent(copy: &State, work: &Work, env: &Env, out: &mut Actions) {
     // A copy that has applied more than its leader had may have dropped the session, and cannot judge a repeat.
     let is_forgotten = |ticket| copy.summary.sessions.forgotten(ticket).is_some();
     // In a replay, it has said so before it restarted.
     if env.local.is_replaying || (work.job == Job::Repeat && work.ticket.is_some_and(is_forgotten)) {
         return;
     }
-    out.report(difference(copy, &subject(work)));
-    // An entry of an earlier term may not be in this leader's log.
-    if let Some(leader) =
-        copy.raft.known_leader().filter(|_| copy.raft.log().term_at(index) == Some(copy.raft.term()))
-    {
-        out.send(
-            leader,
-            Body::Digest(Box::new(Digest {
-                index,
-                hash: hash(own),
-                is_checked: index > copy.unchecked_through,
-                rows: None,
-                confirmation: None,
-            })),
-        );
-    }
+    differ(copy, &subject(work), out);
 }
 
 /// Brings the rows of the entry at `index`, and of some that follow it, into the caches.

@@ -16,7 +16,7 @@ use countersign_types::dispute::DisputeStep;
 use countersign_types::order::{Order, Seat, Shape};
 use countersign_types::report::{Kind, Report};
 use countersign_types::sessions::{Recall, Ticket};
-use countersign_types::wire::replica::{Action, Inspection, LongRead, Summary, Written};
+use countersign_types::wire::replica::{Action, LongRead, Summary, Written};
 use countersign_types::{ProcessId, RangeId, codec};
 use serde::Serialize;
 
@@ -46,9 +46,8 @@ pub struct State {
     /// The index of its latest image, or of its latest comparison with others'. A rebuild, and 0.3.0, can leave it
     /// beyond the applied index. Some rows are then newer than that.
     pub consistent_at: Index,
-    /// Its results through this entry may share another copy's fault. It is the highest index while the copy is
-    /// *unchecked*: from an image that had only one source, until its data has been compared.
-    pub unchecked_through: Index,
+    /// It may share another copy's fault: from an image that had only one source, until its data has been compared.
+    pub is_unchecked: bool,
     /// The latest entry at which a leader has said that its data is wrong.
     pub accused_at: Index,
     pub ahead: Ahead,
@@ -62,7 +61,6 @@ pub struct State {
 pub enum Applied {
     /// With the range that it creates, if it is a split.
     Step(Option<Shape>),
-    Inspect(Arc<Inspection>),
     Query(Arc<LongRead>),
     Failed(DiskError),
     /// The caller must carry it out.
@@ -78,7 +76,7 @@ impl State {
             raft,
             summary,
             consistent_at: 0,
-            unchecked_through: 0,
+            is_unchecked: false,
             accused_at: 0,
             has_deleted: false,
             clock_seen: None,
@@ -118,7 +116,7 @@ impl State {
     }
 
     pub fn is_checked(&self) -> bool {
-        self.unchecked_through < Index::MAX
+        !self.is_unchecked
     }
 
     pub fn is_accused(&self) -> bool {
@@ -130,19 +128,13 @@ impl State {
         self.is_accused() || (!self.is_checked() && self.shape().voters.contains(&self.raft.me()))
     }
 
-    /// Its image at `index` is the other voters' too.
-    pub fn note_sound(&mut self, index: Index, out: &mut Actions) {
+    /// Its image at `index` is the other voters' too. That may be proof that it shares no fault.
+    pub fn note_compared(&mut self, index: Index, is_proof: bool, out: &mut Actions) {
         self.consistent_at = self.consistent_at.max(index);
-        if !self.is_checked() {
-            self.end_unchecked();
+        if is_proof && std::mem::take(&mut self.is_unchecked) {
             out.push(crate::action::Action::LogChecked);
         }
         out.need(Duty::Save);
-    }
-
-    /// A wrong row may have been overwritten before it was compared, so its results so far stay in doubt.
-    pub fn end_unchecked(&mut self) {
-        self.unchecked_through = self.raft.log().last().index;
     }
 
     pub fn has_unchecked(&self) -> bool {
@@ -297,10 +289,7 @@ impl State {
                         return Some(Applied::Purge);
                     }
                 }
-                Outcome::Inspect(inspection) => {
-                    summary.clock.follow(inspection.clock_ms);
-                    return Some(Applied::Inspect(inspection));
-                }
+                Outcome::Inspect(inspection) => summary.clock.follow(inspection.clock_ms),
                 Outcome::Query(query) => return Some(Applied::Query(query)),
                 Outcome::Dispute(step) => return Some(Applied::Dispute(step)),
                 Outcome::Doubt(since) => summary.history.doubt(since..position.term, REMEMBERED_TERMS),
@@ -339,7 +328,7 @@ impl State {
             Summary { shape, steps: Vec::new(), ending: None, disputes, closed, ..self.summary.clone() };
         let mut child = Self::new(raft, summary);
         (child.ahead.still_since, child.clock_seen) = (self.ahead.still_since, self.clock_seen);
-        child.unchecked_through = if self.is_checked() { 0 } else { Index::MAX };
+        child.is_unchecked = self.is_unchecked;
         child.accused_at = if self.is_accused() { child.applied() } else { 0 };
         child
     }

@@ -35,7 +35,7 @@ use crate::range::past;
 use crate::range::query::{self, Query, Read};
 use crate::range::state::{Applied, State, Verified};
 use crate::range::tail::Tail;
-use crate::scrub::digest::Digests;
+use crate::scrub::comparison::Comparison;
 use crate::split::Splits;
 use crate::transfer::pace::Pace;
 use crate::trust::clock::{self, Ticker};
@@ -58,7 +58,7 @@ pub struct Replica {
     images: Images,
     tail: Tail,
     hoard: Hoard,
-    digests: Box<Digests>,
+    comparison: Comparison,
 }
 
 /// What the node notes about a copy, and keeps here to save a search.
@@ -105,7 +105,7 @@ impl Replica {
             images: Images::default(),
             tail: Tail::default(),
             hoard: Hoard::default(),
-            digests: Box::default(),
+            comparison: Comparison::default(),
         }
     }
 
@@ -338,7 +338,6 @@ impl Replica {
         let is_current = raft.observe_term(term, env) && raft.leads();
         if let Some(leader) = self.leader.as_mut().filter(|_| is_current) {
             leader.writes.answers.note(from, matched);
-            leader.results.handle_matches(&self.state, &leader.writes.answers, env, turn.out);
         }
     }
 
@@ -354,6 +353,10 @@ impl Replica {
             }
             Body::Missed { nonce, slice } if self.images.expects_missed(from, nonce) => {
                 return slice.expand().into_iter().for_each(|it| self.take_missed((from, term), &it, turn));
+            }
+            Body::AskListing(nonce, place) => {
+                let task = self.images.source.list(from, nonce, *place, env);
+                return turn.spawn(task, move |listing| Finished::Listed(from, Box::new(listing)));
             }
             Body::AskHistory => return self.tell_history(from, turn),
             Body::History(history) => {
@@ -392,10 +395,10 @@ impl Replica {
 
     /// These notes do not depend on the term, since they are about what is committed.
     fn handle_image(&mut self, from: Seat, note: ImageNote, turn: &mut Turn) {
-        let (Self { state: copy, images, leader, .. }, env) = (self, turn.env);
+        let (Self { state: copy, images, comparison, leader, .. }, env) = (self, turn.env);
         match note {
             ImageNote::Hold(hold) => {
-                if let Some(leader) = leader {
+                if let Some(leader) = leader.as_mut().filter(|_| !hold.is_check) {
                     leader.driver.note_pulled(copy, from, hold.pulled_bytes, env);
                     let is_hashing = images.source.offer(from, hold.nonce) == Offer::Hashing;
                     Pace::note_image(&mut leader.pace, copy, (from.node, hold), is_hashing, env);
@@ -403,10 +406,12 @@ impl Replica {
                 images.handle_hold(copy, from, hold, turn)
             }
             ImageNote::HoldFor(asker, hold) if copy.raft.known_leader() == Some(from) => {
+                comparison.handle_choice(hold, env, turn.out);
                 images.handle_choice(copy, asker, hold, turn)
             }
             ImageNote::HoldFor(..) => {}
             ImageNote::Offer { nonce, commit, offer } => {
+                comparison.handle_offer(copy, (from, nonce), (commit, offer), env, turn.out);
                 images.handle_offer(copy, (from, nonce), (commit, offer), turn)
             }
             ImageNote::Pull { nonce, number } => {
@@ -421,9 +426,7 @@ impl Replica {
                 }
                 images.handle_release(copy, (from, nonce), replayed, turn)
             }
-            ImageNote::Differ => {
-                leader.iter_mut().for_each(|it| it.comparisons.search(Some(from.node), turn.out))
-            }
+            ImageNote::Differ => leader.iter().for_each(|_| comparison.suspect(turn.out)),
         }
     }
 
@@ -517,7 +520,7 @@ impl Replica {
         if is_overruled == Some(true) && !self.images.is_past_catching_up() {
             // Only an image on which the voters agree can show that the sender is right.
             self.state.raft.fall_behind(sender.0, &mut Vec::new());
-            self.images.want(&mut self.state, false, turn);
+            self.images.want(&mut self.state, turn);
         }
         is_overruled == Some(false)
     }
@@ -590,15 +593,9 @@ impl Replica {
                 self.check(turn);
                 self.apply(turn);
             }
-            (Duty::CheckNext, Some(leader)) => {
-                let Some(from) = leader.comparisons.searched_piece(env, turn.out) else { return false };
-                leader.compare(copy, Some(from), turn)
-            }
-            (Duty::Scrub, Some(leader)) => {
+            (Duty::Scrub, Some(_)) => {
                 turn.out.need(Duty::Scrub);
-                if self.digests.hashing.is_empty() {
-                    leader.compare(copy, None, turn);
-                }
+                self.comparison.begin(copy, env, turn.out);
             }
             (Duty::Survey, Some(leader)) => turn.spawn(leader.splits.survey(copy, env), Finished::Surveyed),
             (Duty::ConsiderMerge, _) => self.candidate.consider(copy, env, turn.out),
@@ -637,16 +634,16 @@ impl Replica {
         self.state.raft.tick(env, &mut turn.out.raft);
         self.removal.tick(env, turn.out);
         self.images.tick(&mut self.state, turn);
+        self.comparison.tick(&mut self.state, self.images.is_pulling(), env, turn.out);
         self.tail.tick(&self.state, env, turn.out);
         if let Some(leader) = &mut self.leader {
             Tail::give_up_answers(&mut self.state, &mut leader.writes.answers, env, turn.out);
             leader.drive(&mut self.state, &mut self.consents, turn);
             leader.give_way(&mut self.state, false, turn);
-            leader.comparisons.tick(turn.out);
             leader.ticker.ask_if_due(&mut self.state, env, turn.out);
             leader.writes.answers.tick(self.state.applied(), env, turn.out);
             leader.results.tick(&self.state, env, turn.out);
-            leader.disputes.tick(&self.state, env, turn.out);
+            leader.disputes.tick(&self.state, self.comparison.is_suspicious(), env, turn.out);
         } else if self.state.raft.following(env).is_some() && self.state.open_order(env).is_some() {
             self.state.raft.check_leader(env, &mut turn.out.raft);
             turn.out.need(Duty::TickLater);
@@ -672,7 +669,11 @@ impl Replica {
                 self.images.send_missed(copy, to, nonce, asked, stored, turn)
             }
             (Finished::Compared(compared), _) => self.images.install(copy, compared, turn),
-            (Finished::Hashed(hashed), _) => self.scrubbing().handle_hashed(hashed, turn),
+            (Finished::Listed(to, listing), _) => {
+                self.images.source.finish_reading(to, listing.nonce);
+                env.budgets.charge(Class::Upkeep, listing.rows.len());
+                turn.out.send(to, Body::Listing(listing));
+            }
             (Finished::Surveyed(surveyed), Some(leader)) => {
                 if let Some(bytes) = leader.splits.finish_piece(copy, surveyed, env, turn.out) {
                     (copy.summary.surveyed_bytes, copy.summary.written_bytes) = (bytes, 0);
@@ -696,8 +697,8 @@ impl Replica {
     }
 
     fn scrubbing(&mut self) -> Scrubbing<'_> {
-        let Self { state: copy, digests, leader, .. } = self;
-        Scrubbing { copy, digests, leader: leader.as_deref_mut() }
+        let Self { state: copy, comparison, leader, .. } = self;
+        Scrubbing { copy, comparison, leader: leader.as_deref_mut() }
     }
 }
 
@@ -826,7 +827,6 @@ impl Replica {
             let stop = self.images.source.next_stop();
             match self.state.apply(stop, turn.store, turn.env, turn.out) {
                 Some(Applied::Step(child)) => self.follow_step(child, turn),
-                Some(Applied::Inspect(inspection)) => self.scrubbing().hash(&inspection, turn),
                 Some(Applied::Failed(error)) => return turn.out.push(Action::Halt(error)),
                 Some(Applied::Query(query)) => self.scrubbing().read(query, turn),
                 Some(Applied::Dispute(step)) => self.scrubbing().follow_dispute(&step, turn),

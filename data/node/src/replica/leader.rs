@@ -1,14 +1,12 @@
 //! The jobs that a copy has only while it leads. They begin afresh in each term.
 
-use std::sync::Arc;
-
 use countersign_kv as kv;
 use countersign_raft::{Environment, Index, Term};
 use countersign_types::command::{Command, Mark, Reply};
 use countersign_types::disk::{DiskError, Store};
 use countersign_types::order::{Seat, Step};
 use countersign_types::wire::client::Outcome;
-use countersign_types::wire::replica::{Action, Cursor, Inspection, Job, Written};
+use countersign_types::wire::replica::{Action, Job, Written};
 
 use super::turn::{Tenure, Turn};
 use crate::action::Actions;
@@ -26,7 +24,6 @@ use crate::range::past::{self, Sweeper, Swept};
 use crate::range::query::{self, Query, Read};
 use crate::range::state::{State, Verified};
 use crate::range::writes::{Attempt, Writes};
-use crate::scrub::comparisons::Comparisons;
 use crate::scrub::disputes::Disputes;
 use crate::scrub::results::Results;
 use crate::split::Splits;
@@ -50,7 +47,6 @@ pub struct Leader {
     pub writes: Writes,
     pub splits: Splits,
     pub driver: Box<Driver>,
-    pub comparisons: Box<Comparisons>,
     pub results: Results,
     pub disputes: Disputes,
     pub expiry: Box<Expiry>,
@@ -73,7 +69,6 @@ impl Leader {
             writes: Writes::new(copy),
             splits: Splits::default(),
             driver: Box::default(),
-            comparisons: Box::default(),
             results: Results::default(),
             disputes: Disputes::default(),
             expiry: Box::default(),
@@ -280,17 +275,6 @@ impl Leader {
             copy.raft.transfer_leadership(to, *env, &mut out.raft);
         } else {
             out.need(Duty::HandOver);
-        }
-    }
-
-    /// Has every copy hash the piece that begins at `from`, or else the next one of the background pass.
-    pub fn compare(&mut self, copy: &mut State, from: Option<Cursor>, Turn { env, out, .. }: &mut Turn) {
-        if copy.may_log_upkeep(env)
-            && from.as_ref().is_none_or(|from| from.key.len() <= kv::MAX_STORED_KEY_BYTES)
-        {
-            let from = from.unwrap_or_else(|| self.comparisons.next_piece(copy.raft.log().last().index + 1));
-            let inspection = Inspection { from, clock_ms: copy.summary.clock.ms() };
-            copy.propose(&Action::Inspect(Arc::new(inspection)), out);
         }
     }
 

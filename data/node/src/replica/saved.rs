@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 
 use countersign_chain::VerifiedStep;
-use countersign_raft::{Data, Entry, Fence, Index, Raft, Saved, Unwritten};
+use countersign_raft::{Data, Entry, Fence, Raft, Saved, Unwritten};
 use countersign_types::disk::DiskError;
 use countersign_types::order::{Seat, Shape};
 use countersign_types::wire::replica::{Action, Summary};
@@ -59,7 +59,7 @@ pub fn restore(
     );
     let mut state = state(me, saved.summary.into_owned(), saved.data, fence);
     state.consistent_at = saved.consistent_at;
-    state.unchecked_through = if is_checked { 0 } else { Index::MAX };
+    state.is_unchecked = !is_checked;
     let after = state.applied();
     let is_intact = replay(&mut state, (saved.term, 0, after), &saved.tail)?;
     Ok((Replica::new(state), is_intact))

@@ -4,7 +4,7 @@ use countersign_raft::{Index, Output, Outputs, Slice, SliceView, Term};
 use countersign_types::disk::Store;
 use countersign_types::dispute::{Disclosure, GivenUp};
 use countersign_types::order::Seat;
-use countersign_types::wire::image::Piece;
+use countersign_types::wire::image::{Listing, Piece};
 use countersign_types::wire::replica::{Note, Usual, UsualRaft};
 use countersign_types::{CopyId, Peer, RangeId};
 
@@ -18,7 +18,6 @@ use crate::range::expiry::Expired;
 use crate::range::past::Swept;
 use crate::range::query::Queried;
 use crate::range::state::State;
-use crate::scrub::digest::Hashed;
 use crate::split::Surveyed;
 use crate::transfer::receiver::Compared;
 use crate::transfer::source;
@@ -87,7 +86,7 @@ pub enum Finished {
         stored: Option<Slice>,
     },
     Compared(Compared),
-    Hashed(Hashed),
+    Listed(Seat, Box<Listing>),
     Surveyed(Surveyed),
     Gauged(Gauged),
     Expired(Tenure, Expired),

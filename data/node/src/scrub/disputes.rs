@@ -8,17 +8,16 @@ use countersign_raft::{Environment, Index, Position};
 use countersign_types::Millis;
 use countersign_types::charter::Endorsed;
 use countersign_types::command::Command;
-use countersign_types::disk::Space;
 use countersign_types::dispute::{Dispute, DisputeStep, MAX_DISPUTES, Settlement};
 use countersign_types::report::Kind;
 use countersign_types::sessions::Floors;
 use countersign_types::wire::client::Outcome;
-use countersign_types::wire::replica::{Action as Entered, Cursor, Job};
+use countersign_types::wire::replica::{Action as Entered, Cursor};
 
+use super::search::Found;
 use crate::action::Actions;
 use crate::env::Env;
 use crate::limits::*;
-use crate::range::payload::{Payload, Work};
 use crate::range::state::State;
 use crate::range::{check, disputed};
 use crate::work::scheduler::Duty;
@@ -27,7 +26,7 @@ use crate::work::scheduler::Duty;
 pub struct Disputes {
     /// Rows that differ, and are not on the range's list yet. They are refused already, so that they stand still.
     suspects: Vec<Cursor>,
-    suspected_until: Millis,
+    suspected_at: Index,
     /// Its latest entry about disputes.
     logged: Index,
     report_at: Millis,
@@ -45,66 +44,34 @@ impl Disputes {
         Some(Outcome::Disputed(kv::describe_row(row.space, &row.key)))
     }
 
-    /// The copies differed in these rows at the entry `compared`. Returns false if they must be compared again.
+    /// A row that is written to may come right by itself. So it is first refused, and is disputed if it differs again.
     pub fn open(
         &mut self,
         copy: &mut State,
-        compared: Index,
-        mut rows: Vec<Cursor>,
+        Found { at, mut rows, ceilings }: Found,
         env: &Env,
         out: &mut Actions,
-    ) -> bool {
+    ) {
+        // A comparison from before its latest entry may be about rows that have since been settled.
+        if self.logged > at || !copy.may_log_upkeep(env) {
+            return;
+        }
         let open = &copy.summary.disputes;
         rows.retain(|row| {
             disputed::is_within(&copy.shape().span, row) && open.iter().all(|it| it.row != *row)
         });
         rows.truncate(MAX_DISPUTES.saturating_sub(open.len()));
-        // A comparison from before its latest entry may be about rows that have since been settled.
-        if rows.is_empty() || self.logged > compared {
-            return true;
-        }
-        (self.suspects, self.suspected_until) = (rows.clone(), env.now() + SUSPECTED_MS);
-        out.need(Duty::TickLater);
-        let Some(term) = copy.raft.log().term_at(compared).filter(|_| copy.may_log_upkeep(env)) else {
-            return false;
-        };
-        // A write since then may have made the copies alike.
-        for payload in copy.payloads_after(compared).flatten() {
-            rows.retain(|row| match (&payload, payload.stated()) {
-                (_, Some(written)) => {
-                    written.effects.iter().all(|it| (it.space, &it.key) != (row.space, &row.key))
-                }
-                (Payload::Work(Work { job: Job::Write(command), claim, .. }), _) => {
-                    claim.rows == 0 || !kv::depends_on(command, row.space, &row.key)
-                }
-                (Payload::Work(Work { job: Job::Purge(purge), .. }), _) => {
-                    row.space == Space::Data && !purge.span.contains(&row.key)
-                }
-                _ => true,
-            });
-        }
-        if rows.len() < self.suspects.len() {
-            return false;
-        }
-        let since = Position { term, index: compared };
-        self.log(copy, DisputeStep::Open(rows.into_iter().map(|row| Dispute { row, since }).collect()), out);
-        true
-    }
-
-    /// The copies differ in nothing but their sessions, which have these ceilings.
-    pub fn forget<'a>(
-        &mut self,
-        copy: &mut State,
-        ceilings: impl Iterator<Item = &'a Floors>,
-        env: &Env,
-        out: &mut Actions,
-    ) {
-        let mut floors = Floors::default();
-        ceilings.for_each(|ceilings| floors.raise(ceilings));
-        if floors != Floors::default() && self.logged <= copy.applied() && copy.may_log_upkeep(env) {
+        let since = Position { term: copy.raft.term(), index: at };
+        let still = rows.iter().filter(|row| at >= self.suspected_at && self.suspects.contains(row));
+        let opened = Vec::from_iter(still.map(|row| Dispute { row: row.clone(), since }));
+        if !opened.is_empty() {
+            self.log(copy, DisputeStep::Open(opened), out);
+        } else if rows.is_empty() && ceilings != Floors::default() {
             out.report(check::difference(copy, "repeated writes, whose replies they now forget"));
-            self.log(copy, DisputeStep::Forget(floors), out);
+            self.log(copy, DisputeStep::Forget(ceilings), out);
         }
+        (self.suspects, self.suspected_at) = (rows, copy.raft.log().last().index);
+        out.need(Duty::TickLater);
     }
 
     /// The caller has checked the settlement.
@@ -135,12 +102,12 @@ impl Disputes {
 
     /// Its latest entry about disputes has been applied.
     pub fn note_applied(&mut self, copy: &State, env: &Env, out: &mut Actions) {
-        (self.suspects, self.report_at) = (Vec::new(), 0);
-        self.tick(copy, env, out);
+        self.report_at = 0;
+        self.tick(copy, false, env, out);
     }
 
-    pub fn tick(&mut self, copy: &State, env: &Env, out: &mut Actions) {
-        if env.now() >= self.suspected_until && self.logged <= copy.applied() {
+    pub fn tick(&mut self, copy: &State, is_suspicious: bool, env: &Env, out: &mut Actions) {
+        if !is_suspicious && self.logged <= copy.applied() {
             self.suspects.clear();
         }
         let open = &copy.summary.disputes;

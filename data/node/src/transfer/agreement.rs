@@ -33,6 +33,13 @@ pub fn differ(words: &[Word]) -> bool {
     manifests(words).zip(manifests(words).skip(1)).any(|(one, next)| one.hash != next.hash)
 }
 
+/// Whether no further manifest can come.
+pub fn is_final(words: &[Word]) -> bool {
+    !words
+        .iter()
+        .any(|it| it.is_awaited && matches!(it.offer, Offer::Waiting | Offer::Hashing | Offer::Refused))
+}
+
 /// The image to take, given the other copies' words.
 ///
 /// A leader that lies can make a follower seem behind, and can keep a learner or a split's child empty. So none of
@@ -63,7 +70,7 @@ pub fn is_sound(own: Manifest, words: &[Word], mut voters: impl Iterator<Item = 
     let is_unanimous = voters.all(|offer| matches!(offer, Offer::Manifest(it) if it.hash == own.hash));
     proven(manifests(words).filter(|it| it.at == own.at))
         .map(|it| it.hash == own.hash)
-        .or(is_unanimous.then_some(true))
+        .or((is_unanimous && !differ(words)).then_some(true))
 }
 
 #[cfg(test)]
@@ -89,6 +96,25 @@ mod tests {
         let words = [other, Offer::OnlyLog].map(|offer| Word { offer, is_awaited: true });
         let takes = |has_data| choose(Asker { has_data, may_have_lost_entries: true }, &words).is_some();
         assert_eq!([true, false].map(takes), [false, true]);
+    }
+
+    /// Each copy has a value and is checked or not. The first compares itself, and the first three vote.
+    fn verdict(copies: &[(u8, bool)]) -> Option<bool> {
+        let all =
+            copies.iter().map(|&(value, is_checked)| Manifest { at: 1, hash: Hash([value; 32]), is_checked });
+        let offers = all.clone().map(Offer::Manifest).chain(std::iter::repeat(Offer::Waiting));
+        let words: Vec<_> = offers.clone().take(4).map(|offer| Word { offer, is_awaited: true }).collect();
+        is_sound(all.clone().next()?, &words, offers.take(3))
+    }
+
+    #[test]
+    fn two_checked_copies_settle_it_and_an_unchecked_one_outvotes_no_one() {
+        assert_eq!(verdict(&[(1, true), (1, true)]), Some(true));
+        assert_eq!(verdict(&[(2, true), (1, true), (1, true)]), Some(false));
+        assert_eq!(verdict(&[(1, true), (2, true)]), None);
+        assert_eq!(verdict(&[(1, true), (2, true), (2, false)]), None);
+        assert_eq!(verdict(&[(2, false), (2, true), (2, false)]), Some(true));
+        assert_eq!(verdict(&[(2, false), (2, true), (2, false), (1, true)]), None, "a learner differs");
     }
 
     #[test]

@@ -5,10 +5,10 @@
 //! commit can still be copied.
 
 use countersign_raft::{Data, Environment, Index, Position};
+use countersign_types::Millis;
 use countersign_types::order::{Seat, Task, Voters};
 use countersign_types::wire::image::{Hold, ImageNote, Manifest, Offer};
 use countersign_types::wire::replica::Body;
-use countersign_types::{Hash, Millis};
 
 use super::agreement::{self, Asker, Word};
 use crate::action::Actions;
@@ -18,14 +18,15 @@ use crate::range::state::State;
 
 pub struct Round {
     pub hold: Hold,
-    /// The asker offers a manifest too, to learn whether its own data is sound.
-    pub is_check: bool,
+    pub began_at: Millis,
     /// Each copy that is asked, with its latest answer and its commit index then.
     answers: Vec<(Seat, Option<(Offer, Index)>)>,
     is_own_choice: bool,
     ask_at: Millis,
     /// When a voter last came closer to a manifest.
     moved_at: Millis,
+    /// When it stops waiting for manifests that it can do without.
+    ends_at: Option<Millis>,
 }
 
 /// A copy that is far behind knows only voters that may have left, so the map's count if they are newer.
@@ -59,16 +60,17 @@ impl Round {
     }
 
     pub fn new(copy: &State, is_check: bool, env: &Env) -> Self {
-        let (nonce, piece_bytes, committed) =
-            (env.random(), env.local.piece_bytes as u32, copy.raft.commit());
+        let piece_bytes = if is_check { WALK_BYTES } else { env.local.piece_bytes } as u32;
+        let (nonce, committed) = (env.random(), copy.raft.commit());
         let asked = others(copy, env).into_iter().chain(is_check.then(|| copy.raft.me()));
         Self {
-            hold: Hold { nonce, at: None, piece_bytes, committed, pulled_bytes: 0 },
-            is_check,
+            hold: Hold { nonce, at: None, piece_bytes, committed, pulled_bytes: 0, is_check },
+            began_at: env.now(),
             answers: asked.map(|seat| (seat, None)).collect(),
             is_own_choice: false,
             ask_at: 0,
             moved_at: env.now(),
+            ends_at: None,
         }
     }
 
@@ -79,7 +81,12 @@ impl Round {
         }
     }
 
-    pub fn tell(&self, note: ImageNote, out: &mut Actions) {
+    /// Ends the holding of its image. The voters keep the entries after `replayed`.
+    pub fn release(&self, replayed: Option<Index>, out: &mut Actions) {
+        self.tell(ImageNote::Release { nonce: self.hold.nonce, replayed }, out);
+    }
+
+    fn tell(&self, note: ImageNote, out: &mut Actions) {
         self.answers.iter().for_each(|(seat, _)| out.send(*seat, Body::Image(note)));
     }
 
@@ -91,9 +98,10 @@ impl Round {
         }
     }
 
-    pub fn note_choice(&mut self, Hold { nonce, at, .. }: Hold) {
+    pub fn note_choice(&mut self, Hold { nonce, at, .. }: Hold, env: &Env, out: &mut Actions) {
         if nonce == self.hold.nonce && self.hold.at.is_none() {
             (self.hold.at, self.ask_at) = (at, 0);
+            self.ask(env, out);
         }
     }
 
@@ -106,6 +114,11 @@ impl Round {
         }
         *answer = Some((offer, commit.index));
         self.hold.committed = self.hold.committed.max(commit);
+    }
+
+    /// From the first call on, the others get as long again as it has taken so far. A liar could hash for ever.
+    pub fn has_time(&mut self, env: &Env) -> bool {
+        env.now() < *self.ends_at.get_or_insert(2 * env.now() - self.began_at + env.peers.patience(REACH_MS))
     }
 
     fn is_late(&self, env: &Env) -> bool {
@@ -151,7 +164,7 @@ impl Round {
     pub fn contested(&self, copy: &State, env: &Env) -> Option<Manifest> {
         let (words, raft) = (self.words(copy, env), &copy.raft);
         let has_log = matches!(raft.data(), Data::Whole | Data::OnlyLog);
-        let is_needed = self.is_own_choice && !self.is_check && voters(copy, env).contains(&raft.me());
+        let is_needed = self.is_own_choice && voters(copy, env).contains(&raft.me());
         let manifest =
             agreement::manifests(&words).next().filter(|_| is_needed && agreement::differ(&words))?;
         let is_ahead = manifest.at >= raft.commit().index + u64::from(has_log);
@@ -160,7 +173,7 @@ impl Round {
 
     /// The asker's own manifest, in a check.
     pub fn own(&self, copy: &State) -> Option<Manifest> {
-        if let Offer::Manifest(own) = self.offer_of(copy.raft.me()) { Some(own) } else { None }
+        self.manifests().find(|(seat, _)| *seat == copy.raft.me()).map(|(_, own)| own)
     }
 
     pub fn is_sound(&self, copy: &State, env: &Env) -> Option<bool> {
@@ -175,9 +188,11 @@ impl Round {
         self.own(copy).is_some() && !agreement::differ(&words) && agreement::choose(asker, &words).is_some()
     }
 
-    pub fn holders(&self, hash: Hash) -> impl Iterator<Item = Seat> {
-        let holds = move |seat: &Seat| matches!(self.offer_of(*seat), Offer::Manifest(it) if it.hash == hash);
-        self.answers.iter().map(|(seat, _)| *seat).filter(holds)
+    pub fn manifests(&self) -> impl Iterator<Item = (Seat, Manifest)> {
+        self.answers.iter().filter_map(|(seat, answer)| match answer {
+            Some((Offer::Manifest(manifest), _)) => Some((*seat, *manifest)),
+            _ => None,
+        })
     }
 
     /// Chooses the index itself if it must. Returns whether more manifests may still come.

@@ -9,9 +9,9 @@ use countersign_raft::{Environment, Index};
 use countersign_types::disk::{DiskError, Frozen, Queue, Rows, Space, Store};
 use countersign_types::order::Seat;
 use countersign_types::sessions::PAGE_SERIES;
-use countersign_types::wire::image::{Hold, Item, Manifest, Offer, Piece};
+use countersign_types::wire::image::{Hold, Item, Listing, Manifest, Offer, Piece};
 use countersign_types::wire::replica::{Cursor, Summary};
-use countersign_types::{Hash, Millis, Span, codec};
+use countersign_types::{Bytes, Hash, Millis, Span, codec};
 
 use crate::env::Env;
 use crate::limits::*;
@@ -26,6 +26,7 @@ pub struct Source(Vec<Held>);
 struct Held {
     asker: Seat,
     nonce: u64,
+    is_check: bool,
     until: Millis,
     /// The image's index, and later the last entry that the asker has replayed.
     index: Index,
@@ -60,19 +61,24 @@ pub struct Hashed(Arc<Contents>, Vec<(Cursor, Hash)>, Option<Cursor>);
 
 pub enum Hashing {
     GoesOn(Task<Hashed>),
-    /// The manifest for this asker and nonce is ready.
-    Ended(Seat, u64),
+    /// The manifest for this asker and nonce is ready, and has this many pieces.
+    Ended(Seat, u64, usize),
 }
 
 impl Contents {
-    fn read(&self, rows: &mut dyn Rows, from: &Cursor, mut items: Vec<u8>) -> Result<Piece, DiskError> {
+    fn read(
+        &self,
+        rows: &mut dyn Rows,
+        (from, bytes): (&Cursor, usize),
+        mut items: Vec<u8>,
+    ) -> Result<Piece, DiskError> {
         let mut summary = (*from == Cursor::START).then(|| self.summary.clone());
         if let Some(summary) = &mut summary {
             summary.sessions = summary.sessions.whole(rows)?;
         }
         let (bounds, rows) = (&self.summary.shape.span, &mut Undisputed(rows, &self.summary.disputes));
         items.clear();
-        let walked = walk::piece(rows, bounds, from, Size::Live(self.piece_bytes), |space, key, value| {
+        let walked = walk::piece(rows, bounds, from, Size::Live(bytes), |space, key, value| {
             codec::encode_into(&Item { space, key, value }, &mut items);
             true
         })?;
@@ -84,7 +90,7 @@ impl Contents {
         let hash = move |rows: &mut dyn Rows| {
             let (mut pieces, mut next, mut buffer) = (Vec::new(), Some(from), Vec::new());
             while let Some(from) = next.take_if(|_| pieces.len() < PIECES_HASHED_AT_ONCE) {
-                let piece = contents.read(rows, &from, buffer)?;
+                let piece = contents.read(rows, (&from, contents.piece_bytes), buffer)?;
                 pieces.push((from, piece.contents_hash()));
                 (next, buffer) = (piece.next, piece.items);
             }
@@ -101,11 +107,11 @@ impl Source {
 
     /// The last index that no asker needs to replay.
     pub fn pin(&self) -> Option<Index> {
-        self.0.iter().map(|held| held.index).min()
+        self.0.iter().filter(|held| !held.is_check).map(|held| held.index).min()
     }
 
     pub fn holds_for(&self, asker: Seat) -> bool {
-        self.0.iter().any(|held| held.asker == asker)
+        self.0.iter().any(|held| held.asker == asker && !held.is_check)
     }
 
     /// The next index at which the copy must stop applying, for [`Self::freeze`].
@@ -119,34 +125,38 @@ impl Source {
     }
 
     /// Takes the asker's own word that this is its round. Returns the index that is held for it, if any.
-    pub fn renew(&mut self, asker: Seat, nonce: u64, env: &Env) -> Option<Index> {
-        self.0.retain(|held| held.asker.node != asker.node || (held.asker, held.nonce) == (asker, nonce));
+    pub fn renew(&mut self, asker: Seat, nonce: u64, is_check: bool, env: &Env) -> Option<Index> {
+        self.0.retain(|it| {
+            (it.asker.node, it.is_check) != (asker.node, is_check) || (it.asker, it.nonce) == (asker, nonce)
+        });
         let held = self.find(asker, nonce)?;
         held.until = env.now() + env.peers.patience(HOLD_MS);
         Some(held.index)
     }
 
     /// A leader's word can overtake the asker's, so one round may be held beside the asker's last.
-    pub fn hold(&mut self, copy: &State, asker: Seat, Hold { nonce, at, piece_bytes, .. }: Hold, env: &Env) {
+    pub fn hold(&mut self, copy: &State, asker: Seat, hold: Hold, env: &Env) {
+        let Hold { nonce, at, piece_bytes, is_check, .. } = hold;
         let Some(index) = at.filter(|&at| copy.is_whole() && at >= copy.applied().max(copy.consistent_at))
         else {
             return;
         };
         if self.find(asker, nonce).is_none()
-            && self.0.iter().filter(|it| it.asker.node == asker.node).count() < 2
+            && self.0.iter().filter(|it| (it.asker.node, it.is_check) == (asker.node, is_check)).count() < 2
         {
             let piece_bytes =
                 (piece_bytes as usize).clamp(env.options.piece_bytes.min(WALK_BYTES), PIECE_BYTES);
             let (until, stage) = (env.now() + HOLD_MS, Stage::Waiting { piece_bytes });
-            self.0.push(Held { asker, nonce, until, index, stage });
+            self.0.push(Held { asker, nonce, is_check, until, index, stage });
         }
     }
 
     pub fn release(&mut self, asker: Seat, nonce: u64, replayed: Option<Index>, env: &Env) {
         self.0.retain(|held| (held.asker, held.nonce) != (asker, nonce));
         if let Some(index) = replayed {
-            self.renew(asker, nonce, env);
-            self.0.push(Held { asker, nonce, until: env.now() + HOLD_MS, index, stage: Stage::Released });
+            self.renew(asker, nonce, false, env);
+            let until = env.now() + HOLD_MS;
+            self.0.push(Held { asker, nonce, is_check: false, until, index, stage: Stage::Released });
         }
     }
 
@@ -195,9 +205,9 @@ impl Source {
     }
 
     pub fn note_hashed(&mut self, Hashed(contents, pieces, next): Hashed) -> Option<Hashing> {
-        let (image, ended) = self.0.iter_mut().find_map(|held| match &mut held.stage {
+        let (image, asker, nonce) = self.0.iter_mut().find_map(|held| match &mut held.stage {
             Stage::Frozen(image) if Arc::ptr_eq(&image.contents, &contents) => {
-                Some((image, Hashing::Ended(held.asker, held.nonce)))
+                Some((image, held.asker, held.nonce))
             }
             _ => None,
         })?;
@@ -210,7 +220,7 @@ impl Source {
             *hash
         });
         image.is_hashed = true;
-        Some(ended)
+        Some(Hashing::Ended(asker, nonce, image.pieces.len()))
     }
 
     fn image(&mut self, asker: Seat, nonce: u64) -> Option<&mut Image> {
@@ -225,9 +235,28 @@ impl Source {
         let read = move |rows: &mut dyn Rows| {
             // Growing the buffer of a full piece would copy it twice over.
             let items = Vec::with_capacity(rest.map_or(0, |_| contents.piece_bytes));
-            Ok(Piece { nonce, number, rest: rest.unwrap_or_default(), ..contents.read(rows, &from, items)? })
+            let piece = contents.read(rows, (&from, contents.piece_bytes), items)?;
+            Ok(Piece { nonce, number, rest: rest.unwrap_or_default(), ..piece })
         };
         Some(Task::new(Queue::Comparison, read).at(&image.contents.view))
+    }
+
+    pub fn list(&mut self, asker: Seat, nonce: u64, from: Cursor, env: &Env) -> Option<Task<Listing>> {
+        let image = self.image(asker, nonce).filter(|image| !image.is_reading)?;
+        let (contents, bytes) = (image.contents.clone(), (16 * env.options.piece_bytes).min(WALK_BYTES));
+        image.is_reading = true;
+        let list = move |rows: &mut dyn Rows| {
+            let Piece { summary, items, next, .. } = contents.read(rows, (&from, bytes), Vec::new())?;
+            let listed = |Item { space, key, value }| {
+                (Cursor { space, key: Bytes::copy_from_slice(key) }, Hash(blake3::hash(value).into()))
+            };
+            let rows =
+                codec::decode_each(&items).expect("it was encoded here").into_iter().map(listed).collect();
+            let (ceilings, keeping) =
+                summary.map(|it| (it.sessions.ceilings(), it.keeping)).unwrap_or_default();
+            Ok(Listing { nonce, from, rows, next, ceilings, keeping })
+        };
+        Some(Task::new(Queue::Comparison, list).at(&image.contents.view))
     }
 
     pub fn finish_reading(&mut self, asker: Seat, nonce: u64) {

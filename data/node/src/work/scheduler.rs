@@ -34,10 +34,8 @@ pub enum Duty {
     Tell,
 
     // The rest are background work.
-    /// Compare the next piece of the range.
+    /// Compare the range's copies. That takes a step for each piece.
     Scrub,
-    /// Compare the next piece of a range whose copies are known to differ.
-    CheckNext,
     /// Measure the next piece of the range.
     Survey,
     /// See whether the range might merge.
@@ -63,7 +61,6 @@ impl Duty {
     fn pace(self, members: u64) -> Option<(Rate, u64)> {
         Some(match self {
             Self::Scrub => (SCRUBS, 60),
-            Self::CheckNext => (SEARCHES, 1),
             Self::Survey | Self::CheckExpiry | Self::ConsiderMerge => (ONCE_A_TICK, 1),
             Self::Gauge => (GAUGES, 1),
             Self::Expire | Self::SweepPast => (SWEEP_BYTES, WALK_BYTES as u64),
@@ -162,6 +159,12 @@ impl Scheduler {
 
     pub fn refund(&mut self, duty: Duty, cost: u64) {
         self.buckets[duty as usize].refund(cost);
+    }
+
+    pub fn charge_steps(&mut self, duty: Duty, steps: u64) {
+        if let Some((rate, cost)) = duty.pace(self.members) {
+            self.buckets[duty as usize].charge(self.now, rate, steps * cost);
+        }
     }
 
     /// Takes back the charge for a step that had nothing to do.

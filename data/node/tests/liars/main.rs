@@ -289,8 +289,14 @@ fn a_leader_cannot_settle_a_dispute_without_the_operators() {
 #[test]
 fn a_flood_of_small_requests_gets_a_bounded_answer() {
     let (mut rig, pull) = (Rig::with_data(), Body::Image(ImageNote::Pull { nonce: 0, number: 0 }));
-    let hold =
-        Hold { nonce: 0, at: Some(1), piece_bytes: 0, committed: Position::default(), pulled_bytes: 0 };
+    let hold = Hold {
+        nonce: 0,
+        at: Some(1),
+        piece_bytes: 0,
+        committed: Position::default(),
+        pulled_bytes: 0,
+        is_check: false,
+    };
     rig.tell(rig.shape.voters[2], 1, [Body::Image(ImageNote::Hold(hold))]);
     tick(&mut rig);
     for request in [pull, Body::Raft(RaftMessage::Fetch { after: 0 })] {

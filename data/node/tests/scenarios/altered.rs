@@ -7,6 +7,7 @@ use countersign_types::order::Step;
 use countersign_types::report::Kind;
 use countersign_types::sessions::{Sessions, Ticket};
 use countersign_types::wire::client::ClientMessage;
+use countersign_types::wire::image::{ImageNote, Offer};
 use countersign_types::wire::replica::{Body, ReplicaMessage};
 use countersign_types::{Message, ProcessId};
 
@@ -42,8 +43,11 @@ fn is_request(sent: &Sent) -> bool {
     matches!(sent.message, Message::Client(ClientMessage::Requests { .. } | ClientMessage::Writes { .. }))
 }
 
-pub fn has_digest(sent: &Sent) -> bool {
-    bodies(sent).iter().any(|body| matches!(body, Body::Digest(_)))
+/// Whether it gives the leader a manifest, without which that compares no copies.
+pub fn has_manifest(sent: &Sent, leader: ProcessId) -> bool {
+    let is_manifest =
+        |body: &Body| matches!(body, Body::Image(ImageNote::Offer { offer: Offer::Manifest(_), .. }));
+    sent.to == leader && bodies(sent).iter().any(is_manifest)
 }
 
 fn is_verdict(sent: &Sent) -> bool {
@@ -56,9 +60,10 @@ fn consents_to_removal(sent: &Sent) -> bool {
 
 #[test]
 fn a_copy_that_has_restarted_does_not_vouch_for_what_it_dissented_from() {
-    let (mut cluster, [_, restarted, third]) = with_an_altered_leader();
+    let (mut cluster, [leader, restarted, third]) = with_an_altered_leader();
     cluster.lose(move |sent| {
-        has_digest(sent) || (sent.from.id == third && matches!(bodies(sent)[..], [.., Body::Matched { .. }]))
+        has_manifest(sent, leader)
+            || (sent.from.id == third && matches!(bodies(sent)[..], [.., Body::Matched { .. }]))
     });
     cluster.submit(0, increment());
     cluster.deliver_all();
@@ -157,16 +162,16 @@ fn a_move_leaves_sound_copies_although_those_that_stay_take_images_beside_an_alt
     alter(&cluster, leader);
     for node in [third, spare] {
         let before = cluster.copy(node, FIRST).unwrap().imaged_at;
-        cluster.lose(move |sent| is_removal(sent) || has_digest(sent) || sent.touches(node));
+        cluster.lose(move |sent| is_removal(sent) || has_manifest(sent, leader) || sent.touches(node));
         cluster.outrun_the_logs("bulk");
-        cluster.lose(move |sent| is_removal(sent) || has_digest(sent));
+        cluster.lose(move |sent| is_removal(sent) || has_manifest(sent, leader));
         cluster.run_until("it had its image", |it| {
             it.copy(node, FIRST).is_some_and(|copy| copy.ready && copy.imaged_at > before)
         });
         // Its source keeps entries for a while, which would spare the next one an image.
         cluster.run(10_000);
     }
-    cluster.lose(has_digest);
+    cluster.lose(move |sent| has_manifest(sent, leader));
     cluster.run(1_000);
     cluster.heal();
     cluster.run_until("the move ended", |cluster| !cluster.voters().contains(&drained));
@@ -236,7 +241,9 @@ fn a_copy_that_has_missed_its_verdict_gives_no_consent_that_counts_however_late(
     cluster.run_until("it was found", |cluster| cluster.lost.iter().any(is_verdict));
 
     // No comparison finds it again.
-    cluster.lose(move |sent| sent.from.id == altered && (has_digest(sent) || consents_to_removal(sent)));
+    cluster.lose(move |sent| {
+        sent.from.id == altered && (has_manifest(sent, leader) || consents_to_removal(sent))
+    });
     cluster.run(10_000);
     let last = cluster.copy(leader, FIRST).unwrap().last;
     cluster.deliver_again(&consents);

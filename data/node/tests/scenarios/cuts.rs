@@ -15,7 +15,7 @@ use countersign_types::wire::client::ClientMessage;
 use countersign_types::wire::replica::ReplicaMessage;
 use countersign_types::{Failure, Message, ProcessId, Role, Span};
 
-use crate::altered::has_digest;
+use crate::altered::has_manifest;
 use crate::cluster::{Cluster, FIRST, Sent, bytes, found};
 use crate::disputes;
 
@@ -202,7 +202,7 @@ fn a_copy_is_rebuilt_if_what_it_remembers_of_its_snapshots_is_wrong_and_its_rows
     let mut cluster = cluster_with("k");
     let [leader, _, altered] = cluster.voters();
     // Its list is missing when the snapshot is dropped. Then that comes right, as does the reply that it remembers.
-    cluster.lose(has_digest);
+    cluster.lose(move |sent| has_manifest(sent, leader));
     let resumes = hold(&mut cluster);
     ask(&mut cluster, &resumes);
     assert_eq!(get_then(&mut cluster, "k"), found("before"));

@@ -4,6 +4,7 @@ use countersign_types::command::{Command, Op, Reply, Value, Write};
 use countersign_types::disk::Space;
 use countersign_types::order::Step;
 use countersign_types::snapshot::{At, Manage, Managed, Read};
+use countersign_types::wire::image::ImageNote;
 use countersign_types::wire::replica::{Body, Note, ReplicaMessage};
 use countersign_types::{Message, ProcessId, RangeId, Role, Span};
 
@@ -199,7 +200,8 @@ fn a_frozen_copy_is_absorbed_while_it_saves_the_end_of_its_fence() {
     cluster.run(1_000);
     cluster.slow_checkpoints.clear();
     cluster.run_until("it has the merged range", |cluster| has_absorbed(cluster, restored));
-    assert!(!cluster.history.iter().any(|sent| has_note(sent, |note| matches!(note.body, Body::Image(_)))));
+    let asks = |note: Note| matches!(note.body, Body::Image(ImageNote::Hold(hold)) if !hold.is_check);
+    assert!(!cluster.history.iter().any(|sent| has_note(sent, asks)));
     assert_merged(&mut cluster);
 }
 

@@ -43,8 +43,12 @@ impl World<'_> {
                         to.0,
                         note.range
                     );
-                    if matches!(note.body, Body::Image(ImageNote::Differ)) {
-                        self.note_difference(from, note.range);
+                    if let Body::Image(ImageNote::Offer {
+                        offer: Offer::Behind | Offer::NoData | Offer::OnlyLog,
+                        ..
+                    }) = note.body
+                    {
+                        self.note_need(from, note.range);
                     }
                     if let Body::Image(ImageNote::Offer {
                         offer: Offer::Behind | Offer::NoData | Offer::OnlyLog,

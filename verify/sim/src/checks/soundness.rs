@@ -314,8 +314,8 @@ impl World<'_> {
         self.may_miss_a_voter(shape) && voters().any(is_gone)
     }
 
-    /// The node's copy has been offered images that differ. If it is a voter that needs one, it has no digest to give.
-    pub fn note_difference(&mut self, node: ProcessId, range: RangeId) {
+    /// The node's copy says that it needs an image. If it is a voter and that is true, it can break no tie.
+    pub fn note_need(&mut self, node: ProcessId, range: RangeId) {
         let needs_image = self
             .process(node)
             .node()

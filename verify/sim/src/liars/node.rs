@@ -278,14 +278,10 @@ impl World<'_> {
                     tag.0[0] ^= 1;
                     confirmations.extend(spell_confirmation(index, tag));
                 }
-                vec![Body::Matched(Matched {
-                    unchecked_through: 0,
-                    confirmations: confirmations.into(),
-                    ..matched
-                })]
+                vec![Body::Matched(Matched { confirmations: confirmations.into(), ..matched })]
             }
             Body::Digest(mut digest) if self.tells(Lie::FalseWitness, "lie: false witness") => {
-                (digest.hash, digest.is_checked) = (Hash(self.random.random()), true);
+                digest.hash = Hash(self.random.random());
                 vec![Body::Digest(digest)]
             }
             honest => vec![honest],

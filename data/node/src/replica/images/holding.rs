@@ -7,6 +7,7 @@ use countersign_types::wire::image::{Hold, ImageNote, Offer};
 use countersign_types::wire::replica::Body;
 
 use super::{Images, Stage};
+use crate::action::Action;
 use crate::limits::*;
 use crate::range::state::State;
 use crate::replica::turn::{Finished, Turn};
@@ -18,7 +19,7 @@ use crate::work::scheduler::Duty;
 
 impl Images {
     pub fn handle_hold(&mut self, copy: &mut State, asker: Seat, mut hold: Hold, turn: &mut Turn) {
-        let held = self.source.renew(asker, hold.nonce, turn.env);
+        let held = self.source.renew(asker, hold.nonce, hold.is_check, turn.env);
         if hold.at.is_none() && copy.raft.leads() {
             hold.at = held.or(Some(copy.raft.log().last().index));
             let voters = copy.latest().voters.iter().filter(|&&seat| seat != asker && seat != copy.raft.me());
@@ -70,10 +71,7 @@ impl Images {
     pub fn handle_choice(&mut self, copy: &mut State, asker: Seat, hold: Hold, turn: &mut Turn) {
         match &mut self.stage {
             _ if asker != copy.raft.me() => self.hold(copy, asker, hold, turn),
-            Stage::Asking(round) => {
-                round.note_choice(hold);
-                round.ask(turn.env, turn.out);
-            }
+            Stage::Asking(round) => round.note_choice(hold, turn.env, turn.out),
             _ => {}
         }
     }
@@ -105,7 +103,10 @@ impl Images {
     pub fn note_hashed(&mut self, copy: &State, hashed: Hashed, turn: &mut Turn) {
         match self.source.note_hashed(hashed) {
             Some(Hashing::GoesOn(task)) => turn.spawn(Some(task), Finished::HashedImage),
-            Some(Hashing::Ended(to, nonce)) => {
+            Some(Hashing::Ended(to, nonce, pieces)) => {
+                if to == copy.raft.me() {
+                    turn.out.push(Action::ChargeSteps(Duty::Scrub, pieces as u64 - 1));
+                }
                 Self::offer(copy, (to, nonce), self.source.offer(to, nonce), turn)
             }
             None => {}

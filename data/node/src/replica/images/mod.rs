@@ -1,5 +1,4 @@
-//! How a copy that needs data gets it: from missed entries if it can, and otherwise in an image. A copy that doubts
-//! its data asks in the same way, but only for manifests.
+//! How a copy that needs data gets it: from missed entries if it can, and otherwise in an image.
 
 mod holding;
 
@@ -45,7 +44,6 @@ enum Stage {
     Idle,
     /// It waits for its rest to end, and then for its turn at the node's intake.
     Wanted {
-        is_check: bool,
         is_queued: bool,
     },
     Asking(Box<Round>),
@@ -69,21 +67,13 @@ impl Images {
     }
 
     pub fn is_past_catching_up(&self) -> bool {
-        match &self.stage {
-            Stage::Wanted { is_check, .. } => !is_check,
-            Stage::Asking(round) => !round.is_check,
-            Stage::Pulling(..) => true,
-            Stage::Idle | Stage::Replaying(..) => false,
-        }
+        !matches!(self.stage, Stage::Idle | Stage::Replaying(..))
     }
 
     /// Whether it has a use for a turn at the node's intake.
     pub fn needs_intake(&self) -> bool {
         self.catch_up.is_some()
-            || matches!(
-                self.stage,
-                Stage::Wanted { is_queued: true, .. } | Stage::Asking(_) | Stage::Pulling(..)
-            )
+            || matches!(self.stage, Stage::Wanted { is_queued: true } | Stage::Asking(_) | Stage::Pulling(..))
     }
 
     /// Raft cannot go on from what `origin` has in memory.
@@ -96,20 +86,17 @@ impl Images {
             turn.out.push(Action::AwaitIntake(Lane::Entries));
             turn.out.need(Duty::Tick);
         } else {
-            self.want(copy, false, turn);
+            self.want(copy, turn);
         }
     }
 
-    /// It needs an image, or if `is_check` only the voters' manifests.
-    pub fn want(&mut self, copy: &mut State, is_check: bool, turn: &mut Turn) {
+    pub fn want(&mut self, copy: &mut State, turn: &mut Turn) {
         let (commit, moved_at) = (copy.raft.commit().index, turn.env.now());
         self.catch_up = None;
-        self.enter(Stage::Wanted { is_check, is_queued: false }, turn);
-        if !is_check {
-            self.need.take_if(|need| need.commit != commit);
-            self.need.get_or_insert_with(|| Box::new(Need { commit, has_asked: false, moved_at }));
-            self.report_stall(copy, turn);
-        }
+        self.enter(Stage::Wanted { is_queued: false }, turn);
+        self.need.take_if(|need| need.commit != commit);
+        self.need.get_or_insert_with(|| Box::new(Need { commit, has_asked: false, moved_at }));
+        self.report_stall(copy, turn);
         self.queue(copy, turn);
     }
 
@@ -118,13 +105,13 @@ impl Images {
         if let Stage::Asking(round) | Stage::Pulling(round, _) | Stage::Replaying(round, ..) =
             std::mem::replace(&mut self.stage, stage)
         {
-            round.tell(ImageNote::Release { nonce: round.hold.nonce, replayed: None }, turn.out);
+            round.release(None, turn.out);
         }
     }
 
     fn queue(&mut self, copy: &mut State, turn: &mut Turn) {
-        let Stage::Wanted { is_check, is_queued: is_queued @ false } = &mut self.stage else { return };
-        if !Round::could_succeed(copy, *is_check, turn.env) {
+        let Stage::Wanted { is_queued: is_queued @ false } = &mut self.stage else { return };
+        if !Round::could_succeed(copy, false, turn.env) {
             self.abandon(copy, turn);
         } else if turn.env.now() >= self.rests_until {
             *is_queued = true;
@@ -169,7 +156,7 @@ impl Images {
                 self.catch_up = None;
                 copy.raft.end_catch_up(turn.env, &mut turn.out.raft)
             }
-            Some(Progress::NeedsImage) => self.want(copy, false, turn),
+            Some(Progress::NeedsImage) => self.want(copy, turn),
             None => {}
         }
     }
@@ -179,13 +166,7 @@ impl Images {
         self.source.expire(env);
         let progress = self.catch_up.as_mut().map(|catch_up| catch_up.tick(copy, env));
         self.follow_catch_up(copy, progress, turn);
-        // Manifests leave out the rows in dispute, so they can make no copy checked until those are settled.
-        let is_of_use = copy.is_accused() || copy.summary.disputes.is_empty();
-        let is_due_a_check =
-            copy.is_doubted() && is_of_use && copy.raft.is_ready() && self.catch_up.is_none();
         match &mut self.stage {
-            Stage::Idle if is_due_a_check => self.want(copy, true, turn),
-            Stage::Replaying(..) if is_due_a_check && copy.is_accused() => self.want(copy, true, turn),
             Stage::Idle => {}
             Stage::Wanted { .. } => self.queue(copy, turn),
             Stage::Asking(_) => self.decide(copy, turn),
@@ -201,13 +182,13 @@ impl Images {
             {
                 (*told, *told_at) = (commit, env.now());
                 copy.raft.following(env).into_iter().for_each(|leader| round.include(leader));
-                round.tell(ImageNote::Release { nonce: round.hold.nonce, replayed: Some(commit) }, turn.out);
+                round.release(Some(commit), turn.out);
             }
             Stage::Replaying(..) => {}
         }
         if matches!(self.stage, Stage::Asking(_) | Stage::Pulling(..) | Stage::Replaying(..)) {
             turn.out.need(Duty::Tick);
-        } else if copy.is_doubted() || !self.source.is_empty() {
+        } else if !self.source.is_empty() {
             turn.out.need(Duty::TickLater);
         }
     }
@@ -226,9 +207,9 @@ impl Images {
         let env = turn.env;
         self.catch_up.iter_mut().for_each(|catch_up| catch_up.pull(copy, env, turn.out));
         match &mut self.stage {
-            &mut Stage::Wanted { is_check, .. } => {
-                self.need.iter_mut().for_each(|need| need.has_asked |= !is_check);
-                let mut round = Box::new(Round::new(copy, is_check, env));
+            Stage::Wanted { .. } => {
+                self.need.iter_mut().for_each(|need| need.has_asked = true);
+                let mut round = Box::new(Round::new(copy, false, env));
                 round.ask(env, turn.out);
                 self.stage = Stage::Asking(round);
                 turn.out.need(Duty::Tick);
@@ -279,33 +260,12 @@ impl Images {
     /// Acts on the offers so far.
     fn decide(&mut self, copy: &mut State, turn: &mut Turn) {
         let (env, Stage::Asking(round)) = (turn.env, &mut self.stage) else { return };
-        // Only its own manifest shows that it has applied the index, and it would skip the entries before that.
-        let at = round.own(copy).map_or(0, |own| own.at);
-        let is_sound = round.is_sound(copy, env);
-        let manifest = if round.is_check { None } else { round.choose(copy, env) };
-        if is_sound.is_none() && manifest.is_none() && round.goes_on(copy, env) {
+        let (manifest, leader) = (round.choose(copy, env), copy.leader(env));
+        if manifest.is_none() && round.goes_on(copy, env) {
             return round.ask(env, turn.out);
         }
-        let leader = copy.leader(env);
-        if let Some(leader) =
-            leader.filter(|_| is_sound != Some(false) && agreement::differ(&round.words(copy, env)))
-        {
+        if let Some(leader) = leader.filter(|_| agreement::differ(&round.words(copy, env))) {
             turn.out.send(leader, Body::Image(ImageNote::Differ));
-        }
-        if let Some(is_sound) = is_sound {
-            self.failures = 0;
-            self.enter(Stage::Idle, turn);
-            return if is_sound && !copy.summary.disputes.is_empty() {
-                copy.consistent_at = copy.consistent_at.max(at)
-            } else if is_sound {
-                copy.note_sound(at, turn.out)
-            } else {
-                copy.raft.discard_data(env, &mut turn.out.raft)
-            };
-        }
-        // That does not make the copy checked, but it ends an accusation, which would hold up the range's repair.
-        if round.is_unopposed(copy, env) {
-            copy.consistent_at = copy.consistent_at.max(at);
         }
         // A range that has only lost its leader for a moment needs no copy without data to commit.
         let contested = round.contested(copy, env).filter(|manifest| {
@@ -316,7 +276,9 @@ impl Images {
         });
         let Some(manifest) = manifest.or(contested) else { return self.fail(copy, turn) };
         // The leader has the most else to do.
-        let mut sources = Vec::from_iter(round.holders(manifest.hash));
+        let mut sources = Vec::from_iter(
+            round.manifests().filter(|(_, it)| it.hash == manifest.hash).map(|(seat, _)| seat),
+        );
         sources.sort_by_key(|seat| Some(*seat) != leader);
         let receiver = Box::new(Receiver::new(round.hold.nonce, manifest, sources));
         if let Stage::Asking(round) = std::mem::take(&mut self.stage) {
@@ -439,5 +401,5 @@ fn begin(copy: &mut State, summary: Summary, receiver: &mut Receiver, Turn { env
     let is_checked = receiver.manifest.is_checked && receiver.spared.len() == summary.disputes.len();
     copy.raft.begin_image(summary.applied, summary.shape.clone(), *env, &mut out.raft);
     (copy.consistent_at, copy.summary, copy.clock_seen) = (summary.applied.index, summary, None);
-    (copy.unchecked_through, copy.accused_at) = (if is_checked { 0 } else { Index::MAX }, 0);
+    (copy.is_unchecked, copy.accused_at) = (!is_checked, 0);
 }
