@@ -5,8 +5,10 @@ use countersign_types::disk::{Space, Store};
 use countersign_types::dispute::{Inquiry, Settlement};
 use countersign_types::order::Step;
 use countersign_types::report::Kind;
+use countersign_types::restore::{Closed, Stage};
 use countersign_types::sessions::Ticket;
-use countersign_types::wire::replica::{Body, Note, ReplicaMessage};
+use countersign_types::wire::image::Piece;
+use countersign_types::wire::replica::{Body, Note, ReplicaMessage, Summary};
 use countersign_types::{Bytes, Message, ProcessId, Role, Span};
 
 use crate::cluster::{Cluster, DEAD_AFTER_MS, FIRST, Sent, bytes, found};
@@ -343,4 +345,13 @@ fn a_learner_that_differs_keeps_an_emptied_voter_from_taking_the_only_other_imag
     cluster.run_until("it had data", |it| it.copy(emptied, FIRST).unwrap().consistent);
     assert_ne!(held(&cluster, emptied), Some(bytes("2")));
     assert!(!cluster.reported.contains(&Kind::SingleSource));
+}
+
+#[test]
+fn a_manifest_covers_the_keys_that_a_restore_has_closed() {
+    let hash = |closed| {
+        Piece { summary: Some(Summary { closed, ..Summary::default() }), ..Piece::default() }.contents_hash()
+    };
+    let closed = Closed { span: Span::default(), restore: Default::default(), stage: Stage::Checking };
+    assert_ne!(hash(Vec::new()), hash(vec![closed]));
 }
