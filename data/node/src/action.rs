@@ -48,8 +48,6 @@ pub enum Action {
     LogChecked,
     /// A step of this duty cost less than it was charged.
     Refund(Duty, u64),
-    /// A step of the duty has turned out to be worth this many more.
-    ChargeSteps(Duty, u64),
     Halt(DiskError),
 }
 

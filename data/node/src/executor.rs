@@ -504,7 +504,6 @@ fn carry_out_actions(
             Action::AwaitIntake(lane) => services.intake.add(lane, range, state.healthy_voters(env)),
             Action::LogChecked => _ = services.wal.append(&Record::Checked { range, copy: me.copy }),
             Action::Refund(duty, cost) => services.scheduler.refund(duty, cost),
-            Action::ChargeSteps(duty, steps) => services.scheduler.charge_steps(duty, steps),
             Action::Halt(error) => _ = fault.get_or_insert(error),
         }
     }

@@ -595,7 +595,7 @@ impl Replica {
             }
             (Duty::Scrub, Some(_)) => {
                 turn.out.need(Duty::Scrub);
-                self.comparison.begin(copy, env, turn.out);
+                self.comparison.earn(copy, turn.store.usage().row_bytes, env, turn.out);
             }
             (Duty::Survey, Some(leader)) => turn.spawn(leader.splits.survey(copy, env), Finished::Surveyed),
             (Duty::ConsiderMerge, _) => self.candidate.consider(copy, env, turn.out),

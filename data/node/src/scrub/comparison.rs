@@ -31,6 +31,8 @@ pub struct Comparison {
     /// The comparisons that have followed each other closely, and when the next may begin.
     repeats: u32,
     rests_until: Millis,
+    /// What it has saved up of the node's rate for comparisons that have no cause.
+    earned_bytes: u64,
 }
 
 struct Running {
@@ -51,8 +53,16 @@ impl Comparison {
         self.is_suspicious || self.running.as_ref().is_some_and(|it| it.is_suspicious)
     }
 
+    /// The leader has its turn at that rate. `node_bytes` bounds the range's size, whose estimate may be far too high.
+    pub fn earn(&mut self, copy: &mut State, node_bytes: u64, env: &Env, out: &mut Actions) {
+        self.earned_bytes += WALK_BYTES as u64;
+        if self.earned_bytes >= copy.estimated_bytes().min(node_bytes) {
+            self.begin(copy, env, out);
+        }
+    }
+
     /// Unless there is a cause, it gives way to the images that the node holds.
-    pub fn begin(&mut self, copy: &mut State, env: &Env, out: &mut Actions) {
+    fn begin(&mut self, copy: &mut State, env: &Env, out: &mut Actions) {
         let most_views = if self.is_suspicious || copy.is_accused() { MAX_VIEWS / 2 } else { MAX_VIEWS / 4 };
         if self.running.is_none()
             && Arc::strong_count(&env.local.views) <= most_views
@@ -66,6 +76,7 @@ impl Comparison {
             let (mut round, is_suspicious) =
                 (Round::new(copy, true, env), std::mem::take(&mut self.is_suspicious));
             round.ask(env, out);
+            self.earned_bytes = 0;
             let _slot = env.local.views.clone();
             self.running = Some(Box::new(Running { round, search: None, is_suspicious, _slot }));
             out.need(Duty::Tick);

@@ -61,8 +61,8 @@ pub struct Hashed(Arc<Contents>, Vec<(Cursor, Hash)>, Option<Cursor>);
 
 pub enum Hashing {
     GoesOn(Task<Hashed>),
-    /// The manifest for this asker and nonce is ready, and has this many pieces.
-    Ended(Seat, u64, usize),
+    /// The manifest for this asker and nonce is ready.
+    Ended(Seat, u64),
 }
 
 impl Contents {
@@ -205,9 +205,9 @@ impl Source {
     }
 
     pub fn note_hashed(&mut self, Hashed(contents, pieces, next): Hashed) -> Option<Hashing> {
-        let (image, asker, nonce) = self.0.iter_mut().find_map(|held| match &mut held.stage {
+        let (image, ended) = self.0.iter_mut().find_map(|held| match &mut held.stage {
             Stage::Frozen(image) if Arc::ptr_eq(&image.contents, &contents) => {
-                Some((image, held.asker, held.nonce))
+                Some((image, Hashing::Ended(held.asker, held.nonce)))
             }
             _ => None,
         })?;
@@ -220,7 +220,7 @@ impl Source {
             *hash
         });
         image.is_hashed = true;
-        Some(Hashing::Ended(asker, nonce, image.pieces.len()))
+        Some(ended)
     }
 
     fn image(&mut self, asker: Seat, nonce: u64) -> Option<&mut Image> {

@@ -34,7 +34,7 @@ pub enum Duty {
     Tell,
 
     // The rest are background work.
-    /// Compare the range's copies. That takes a step for each piece.
+    /// Come a piece's worth closer to comparing the range's copies.
     Scrub,
     /// Measure the next piece of the range.
     Survey,
@@ -159,12 +159,6 @@ impl Scheduler {
 
     pub fn refund(&mut self, duty: Duty, cost: u64) {
         self.buckets[duty as usize].refund(cost);
-    }
-
-    pub fn charge_steps(&mut self, duty: Duty, steps: u64) {
-        if let Some((rate, cost)) = duty.pace(self.members) {
-            self.buckets[duty as usize].charge(self.now, rate, steps * cost);
-        }
     }
 
     /// Takes back the charge for a step that had nothing to do.

@@ -3,12 +3,12 @@
 //! Raft is taken as sound, so an election is one step. A message is late, or lost, when the step that reads it comes
 //! late or never. The router's tally and the verdict are the real code.
 
-use countersign_node::{Verdict, judge};
+use countersign_node::agreement;
 use countersign_router::{Count, Tally};
 use countersign_types::command::{Reply, Value};
 use countersign_types::order::{Seat, Shape};
 use countersign_types::wire::client::{Basis, Fingerprint};
-use countersign_types::wire::replica;
+use countersign_types::wire::image::{Manifest, Offer};
 use countersign_types::{CopyId, Hash, ProcessId, RangeId};
 
 use crate::copy::{Copies, Data, Digest, FIRST_VALUE, Finding, Job, Log, Replica, Session};
@@ -251,61 +251,43 @@ impl<const N: usize> State<N> {
         Self::others(at).filter(move |&other| covers(self.heard[at][other]))
     }
 
-    /// The leader judges each entry on which there are digests, by any that have reached it, and tells any one copy.
+    /// Any one copy judges itself by any of the manifests of one entry.
     fn settle(
         &self,
         at: usize,
         bounds: &Bounds,
         step: &mut impl FnMut(&'static str, usize, &dyn Fn(&mut Self)),
     ) {
-        let (leader, shape) =
-            (&self.copies[at], Shape { voters: (0..N).map(seat).collect(), ..Shape::default() });
+        let leader = &self.copies[at];
         for index in
             (1..=leader.log.last).filter(|&index| bounds.verdicts && leader.log.at(index).term == leader.term)
         {
             let sent =
                 |copy: &Replica| copy.digest.filter(|it| it.index == index && copy.term == leader.term);
-            let (mut digests, entry) = (self.copies.each_ref().map(sent), leader.log.at(index));
+            let digests = self
+                .copies
+                .each_ref()
+                .map(sent)
+                .map(|it| it.filter(|it| matches!(it.finding, Finding::Data(_))));
             if digests.iter().all(Option::is_none) {
                 continue;
             }
-            let claimed = Digest { index, finding: Finding::Result(entry.claimed) };
-            let before = leader.log.truth(index - 1);
-            let truth = if entry.job == Job::Inspect {
-                Finding::Data(before)
-            } else {
-                digests[at] = Some(claimed);
-                self.matching(at, index).for_each(|other| _ = digests[other].get_or_insert(claimed));
-                Finding::Result(before.evaluate(entry.job))
-            };
+            let truth = Finding::Data(leader.log.truth(index - 1));
             for arrived in (0..1 << N)
                 .map(Copies)
                 .filter(|set| (0..N).all(|copy| !set.has(copy) || digests[copy].is_some()))
             {
                 let polled =
                     (0..N).filter(|&copy| arrived.has(copy)).filter_map(|copy| Some((copy, digests[copy]?)));
-                let real = |(copy, Digest { finding, .. })| {
-                    (
-                        seat(copy),
-                        replica::Digest {
-                            index: index.into(),
-                            hash: hash(finding),
-                            is_checked: true,
-                            rows: None,
-                            confirmation: None,
-                        },
-                    )
-                };
-                let poll: Vec<_> = polled.clone().map(real).collect();
-                let Verdict::Agreed(right) =
-                    judge(&shape, poll.iter().map(|(seat, it)| (*seat, it)), |_| false)
-                else {
-                    continue;
-                };
+                let manifest = |finding| Manifest { at: index.into(), hash: hash(finding), is_checked: true };
+                let offers = polled.clone().map(|(_, it)| Offer::Manifest(manifest(it.finding)));
+                let words: Vec<_> = offers.map(|offer| agreement::Word { offer, is_awaited: true }).collect();
                 for (copy, Digest { finding, .. }) in
                     polled.filter(|(copy, _)| self.copies[*copy].term == leader.term)
                 {
-                    if hash(finding) != right {
+                    if agreement::is_sound(manifest(finding), &words, [Offer::Waiting].into_iter())
+                        == Some(false)
+                    {
                         step("gives up its data", copy, &|it| {
                             (it.copies[copy].has_given_up, it.copies[copy].leads) = (true, false);
                             it.broken = (finding == truth).then_some(NO_BLAME);

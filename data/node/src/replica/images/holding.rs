@@ -7,7 +7,6 @@ use countersign_types::wire::image::{Hold, ImageNote, Offer};
 use countersign_types::wire::replica::Body;
 
 use super::{Images, Stage};
-use crate::action::Action;
 use crate::limits::*;
 use crate::range::state::State;
 use crate::replica::turn::{Finished, Turn};
@@ -103,10 +102,7 @@ impl Images {
     pub fn note_hashed(&mut self, copy: &State, hashed: Hashed, turn: &mut Turn) {
         match self.source.note_hashed(hashed) {
             Some(Hashing::GoesOn(task)) => turn.spawn(Some(task), Finished::HashedImage),
-            Some(Hashing::Ended(to, nonce, pieces)) => {
-                if to == copy.raft.me() {
-                    turn.out.push(Action::ChargeSteps(Duty::Scrub, pieces as u64 - 1));
-                }
+            Some(Hashing::Ended(to, nonce)) => {
                 Self::offer(copy, (to, nonce), self.source.offer(to, nonce), turn)
             }
             None => {}
