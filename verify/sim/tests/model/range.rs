@@ -6,7 +6,7 @@
 use countersign_node::agreement;
 use countersign_router::{Count, Tally};
 use countersign_types::command::{Reply, Value};
-use countersign_types::order::{Seat, Shape};
+use countersign_types::order::Seat;
 use countersign_types::wire::client::{Basis, Fingerprint};
 use countersign_types::wire::image::{Manifest, Offer};
 use countersign_types::{CopyId, Hash, ProcessId, RangeId};
