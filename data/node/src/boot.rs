@@ -100,7 +100,6 @@ impl Node {
         saved.trash.into_iter().for_each(|span| services.trash.add(span, now.steady_ms));
         let mut node = Self::new(Executor::new(env, services));
         (node.age.state, node.age.start) = (saved.disk, saved_start.transpose()?.unwrap_or_default());
-        node.share_disk_age();
 
         // The ranges whose logs end at an entry that has been altered.
         let mut broken = BTreeSet::new();
@@ -111,6 +110,7 @@ impl Node {
             placement::create_first_copies(&mut node.executor, genesis_ranges);
         }
         // Before the replay, which must not apply entries on top of a hole.
+        let mut hit = Vec::new();
         node.executor.call_all(|replica, turn| {
             let bounds = &replica.state.shape().span;
             let pages = &replica.state.summary.sessions.pages;
@@ -120,7 +120,7 @@ impl Node {
             };
             if damage.iter().any(is_hit) {
                 replica.state.raft.discard_data(turn.env, &mut turn.out.raft);
-                replica.state.raft.raise_fence();
+                hit.push(replica.state.range());
             }
         });
         records.into_iter().try_for_each(|record| node.replay(record?, &mut broken))?;
@@ -136,20 +136,25 @@ impl Node {
         }
         // Damage to data alone spares the other copies, but the replay may have missed a split's child.
         let is_damaged = !is_intact || !damage.is_empty();
-        node.age.state.is_fenced |= is_damaged;
-        node.age.state.fences +=
-            u32::from(!is_intact || damage.iter().any(|(space, _)| *space == Space::Meta));
-        if node.age.state.is_fenced {
+        hit.into_iter().for_each(|range| env.starts.fence(range));
+        if is_damaged {
             env.starts.disown_all_but(replicas.ranges());
         }
         let (end, last) = (services.wal.end(), page.as_ref().and_then(|page| page.read()));
-        if let Some(Progress { synced, .. }) = last.filter(|last| last.synced > end) {
-            node.age.state.fences += 1;
+        let longer = last.filter(|last| last.synced > end);
+        if let Some(Progress { synced, .. }) = longer {
             let detail = format!("its log ends at {end}, but had reached {synced} when its process ended");
             env.chain.report(now, Report::observed(Kind::DiskOld, env.me, None, detail));
         }
-        // This must be the first record, since any record hides the gap from the next start.
-        node.age.begin_test(&mut services.wal);
+        let lacks_copies = !is_intact || damage.iter().any(|(space, _)| *space == Space::Meta);
+        if std::mem::take(&mut node.age.state.is_fenced) || longer.is_some() || lacks_copies {
+            env.starts.disown();
+        }
+        // These must be the first records, since any record hides the gap from the next start.
+        if env.starts.is_changed {
+            services.wal.append(&Record::Starts(env.starts.saved.clone()));
+        }
+        node.age.begin_test(end, &mut services.wal);
         let progress = env.starts.begin(env.random(), last, end);
         let logged_at = services.wal.append(&Record::Starts(env.starts.saved.clone()));
         env.starts.hold_until(logged_at);
@@ -159,10 +164,6 @@ impl Node {
             let log = if is_intact { "is whole" } else { "has a gap" };
             let detail = format!("its log {log}, and {} spans of its store were unreadable", damage.len());
             env.chain.report(now, Report::observed(Kind::DiskDamaged, env.me, None, detail));
-        }
-        node.share_disk_age();
-        if node.age.state.fences != saved.disk.fences {
-            node.fence_copies();
         }
         let ranges = placement::all_ranges(&node.executor);
         placement::reconcile(&mut node.executor, &ranges);
@@ -219,6 +220,9 @@ fn restore(executor: &mut Executor, saved: SavedCopy<'_>) -> Result<Option<Range
         SavedCopy::Unsealed(live) => (live.upgraded(record::upgrade), Vec::new(), Vec::new()),
         SavedCopy::UnsealedUnchecked(live, sources) => (live.upgraded(record::upgrade), sources, Vec::new()),
     };
+    if live.is_fenced {
+        executor.env.starts.fence(live.summary.shape.range);
+    }
     let (mut replica, is_intact) = saved::restore(live, sources.is_empty(), &executor.env)?;
     let range = replica.state.range();
     executor.services.pages.note_used(&pages);

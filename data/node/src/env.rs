@@ -46,8 +46,6 @@ pub struct Local {
 
     pub disk_full: bool,
     pub disk_has_passed: bool,
-    /// The disk was found old, and may have forgotten whole copies.
-    pub disk_is_fenced: bool,
     pub unsynced_bytes: Lsn,
     /// Since when the log's syncs, and the store's reads, have been waiting with no progress.
     pub sync_waiting_since: Option<Millis>,

@@ -234,7 +234,7 @@ impl Executor {
             let summary = Summary { shape, ..Summary::default() };
             let mut empty = saved::create(old.state.raft.me().copy, summary, Data::Absent, &self.env);
             empty.state.raft.replace(&old.state.raft);
-            empty.state.raft.raise_fence();
+            self.env.starts.fence(range);
             self.insert(empty, true);
         }
     }

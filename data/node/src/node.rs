@@ -265,29 +265,13 @@ impl Node {
             return self.refuse_role(from, "a liveness message");
         };
         if remembered.is_some_and(|mark| self.age.compare(from.id, mark, services.wal.synced, env)) {
-            self.fence_copies();
+            // The proofs must be gone from the disk before it says that its test is over.
+            env.starts.disown();
+            services.wal.append(&Record::Starts(env.starts.saved.clone()));
+            self.age.log(&mut services.wal);
+            self.executor.call_all(|replica, _| replica.state.raft.doubt_disk());
         }
         head.into_iter().for_each(|head| self.note_head(from, head));
-    }
-
-    /// The disk is old, so each copy that has not recovered must hear from all of its range's voters.
-    pub(crate) fn fence_copies(&mut self) {
-        let Executor { env, services, .. } = &mut self.executor;
-        (self.age.state.is_fenced, self.age.state.fences) = (true, self.age.state.fences + 1);
-        self.age.log(&mut services.wal);
-        env.starts.disown();
-        // Until a checkpoint says which copies had recovered already, a restart must fence them all.
-        services.checkpoints.request();
-        self.executor.call_all(|replica, turn| {
-            replica.state.raft.raise_fence();
-            turn.out.need(Duty::Save);
-        });
-        self.share_disk_age();
-    }
-
-    pub(crate) fn share_disk_age(&mut self) {
-        let local = &mut self.executor.env.local;
-        (local.disk_has_passed, local.disk_is_fenced) = (self.age.has_passed(), self.age.state.is_fenced);
     }
 
     fn tick_health(&mut self) {
@@ -306,11 +290,7 @@ impl Node {
                 &mut services.outgoing.out,
             );
         }
-        // The copies that the disk may have forgotten are listed by now.
-        if env.starts.has_listed_copies() && std::mem::take(&mut self.age.state.is_fenced) {
-            self.age.log(&mut services.wal);
-        }
-        self.share_disk_age();
+        env.local.disk_has_passed = self.age.has_passed();
     }
 
     fn follow_map(&mut self) {

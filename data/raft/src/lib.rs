@@ -50,5 +50,4 @@ pub use limits::Timer;
 pub use log::Log;
 pub use members::{Change, Members, Verdict};
 pub use raft::{Raft, Saved};
-pub use recovery::Fence;
 pub use state::{Data, Unwritten};

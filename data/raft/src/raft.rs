@@ -10,7 +10,7 @@ use crate::leader::Leader;
 use crate::limits::{KEEPS_UP_ENTRIES, SLICE_BYTES, Timer};
 use crate::log::Log;
 use crate::members::{Change, Members, Verdict};
-use crate::recovery::{Adopted, Fence, Recovery};
+use crate::recovery::{Adopted, Recovery};
 use crate::state::{Data, Fit, State, Unwritten};
 
 /// What a copy starts from. Its entries after `commit` are given to [`Raft::replay`].
@@ -19,7 +19,6 @@ pub struct Saved {
     pub commit: Position,
     pub shape: Shape,
     pub data: Data,
-    pub fence: Fence,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -45,11 +44,11 @@ pub struct Raft<C> {
 
 /// Starting, and what the owner may look at.
 impl<C: Change> Raft<C> {
-    pub fn new(Saved { me, commit, shape, data, fence }: Saved) -> Self {
+    pub fn new(Saved { me, commit, shape, data }: Saved) -> Self {
         Self {
             state: State::new(me, commit, shape, data),
             role: Role::Follower { leader: None },
-            recovery: Recovery::new(fence),
+            recovery: Recovery::default(),
             voted_for: Some(me.node),
             campaign_at: None,
             check_leader_at: 0,
@@ -84,8 +83,7 @@ impl<C: Change> Raft<C> {
     /// The leader that logged the split goes on to lead both halves in the same term, so clients wait for no
     /// election. No one else can lead the child in that term, since every copy of it is born having voted.
     pub fn split_off(&self, at: Position, shape: Shape, env: &dyn Environment) -> Self {
-        let mut child =
-            Self::new(Saved { me: self.me(), commit: at, shape, data: Data::Whole, fence: Fence::default() });
+        let mut child = Self::new(Saved { me: self.me(), commit: at, shape, data: Data::Whole });
         child.recovery = self.recovery.for_child(at.index);
         if self.term() == at.term && child.recovery.is_done() && !self.awaits_save() {
             child.role = match &self.role {
@@ -151,10 +149,6 @@ impl<C: Change> Raft<C> {
 
     pub fn data(&self) -> Data {
         self.state.data
-    }
-
-    pub fn fence(&self) -> Fence {
-        self.recovery.fence
     }
 
     /// Whether it has recovered, and holds all its data.
@@ -631,7 +625,7 @@ impl<C: Change> Raft<C> {
         }
         match self.state.accept(from, slice, check, out) {
             Fit::Through(index) => {
-                self.recovery.check_caught_up(&mut self.state, out);
+                self.recovery.check_caught_up(&self.state);
                 self.acknowledge(from, index, out);
                 if self.state.data == Data::OnlyLog {
                     self.state.request_image(from, out);
@@ -674,7 +668,7 @@ impl<C: Change> Raft<C> {
                 self.role = Role::Follower { leader };
             }
         }
-        self.recovery.check_caught_up(&mut self.state, out);
+        self.recovery.check_caught_up(&self.state);
         let leader = self.following(env);
         match self.recovery.next_source(&self.state, leader, env) {
             Some(source) if !self.state.has_log() => self.state.request_image(source, out),
@@ -706,13 +700,15 @@ impl<C: Change> Raft<C> {
                 self.state.send(from, RaftMessage::Fetch { after: index }, out);
             }
             Fit::TooFar => self.state.request_image(from, out),
-            Fit::Through(_) | Fit::Gap(_) => self.recovery.check_caught_up(&mut self.state, out),
+            Fit::Through(_) | Fit::Gap(_) => self.recovery.check_caught_up(&self.state),
         }
     }
 
-    /// The node has found its disk old, so a copy that has not recovered must hear from every voter.
-    pub fn raise_fence(&mut self) {
-        self.recovery.raise_fence();
+    /// The node has found its disk old, so a copy that has not recovered yet begins again without its proof.
+    pub fn doubt_disk(&mut self) {
+        if !self.recovery.is_done() {
+            self.recovery.restart();
+        }
     }
 }
 
@@ -773,7 +769,7 @@ impl<C: Change> Raft<C> {
     /// Those entries have brought it up to date, or it can get no more for now.
     pub fn end_catch_up(&mut self, env: &dyn Environment, out: &mut Vec<Output>) {
         self.abandon_image();
-        self.recovery.check_caught_up(&mut self.state, out);
+        self.recovery.check_caught_up(&self.state);
         self.greet_leader(env, out);
     }
 
@@ -813,7 +809,7 @@ impl<C: Change> Raft<C> {
     /// The state as of the latest [`Output::Save`] is durable.
     pub fn handle_saved(&mut self, env: &dyn Environment, out: &mut Vec<Output>) {
         self.state.awaits_save = false;
-        self.recovery.check_caught_up(&mut self.state, out);
+        self.recovery.check_caught_up(&self.state);
         if self.state.has_log() {
             self.greet_leader(env, out);
         }

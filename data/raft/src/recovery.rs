@@ -10,7 +10,7 @@
 //! Copies that are recovering answer too, so a whole range can restart at once.
 //!
 //! A copy goes on without a silent voter only if its disk is proved to hold all that it has promised that voter, or
-//! operators have decided to take it so. No time limit ends the wait, and nothing does on a disk that is *fenced*.
+//! operators have decided to take it so. No time limit ends the wait.
 //!
 //! Part of the proof is that no start came between on another disk. No start ends the asking until a quorum of
 //! approvers, or all who answered, have recorded it. So one that has promised anything is known to an honest approver
@@ -24,16 +24,6 @@ use crate::environment::{Environment, Output, Trust};
 use crate::limits::{MAX_ANSWERS, MAX_STATUS_VOTERS, Timer};
 use crate::members::Change;
 use crate::state::State;
-
-/// What is known of a disk that was found old. The owner stores this.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub struct Fence {
-    /// The copy must hear from every voter to recover.
-    pub is_up: bool,
-    /// Where its log stood when it did. The child of a split up to here may have had a life that the disk has
-    /// forgotten, and is fenced in turn.
-    pub through: Index,
-}
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct Answer {
@@ -67,7 +57,6 @@ pub(crate) struct Adopted {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(crate) struct Recovery {
     phase: Phase,
-    pub fence: Fence,
     /// While it asks: only operators' word is lacking for it to go on.
     pub is_unproved: bool,
     /// The voters that it went on without.
@@ -75,10 +64,6 @@ pub(crate) struct Recovery {
 }
 
 impl Recovery {
-    pub fn new(fence: Fence) -> Self {
-        Self { fence, ..Self::default() }
-    }
-
     pub fn is_asking(&self) -> bool {
         matches!(self.phase, Phase::Asking { .. })
     }
@@ -104,16 +89,7 @@ impl Recovery {
             Phase::Done { known } if split > known => Phase::Done { known: split },
             _ => Phase::default(),
         };
-        let fence = Fence { is_up: self.fence.is_up || split <= self.fence.through, through: 0 };
-        Self { phase, ..Self::new(fence) }
-    }
-
-    /// The disk has been found old. A copy that has recovered already stays so.
-    pub fn raise_fence(&mut self) {
-        match self.phase {
-            Phase::Done { known } => self.fence.through = known,
-            _ => (self.fence.is_up, self.phase) = (true, Phase::default()),
-        }
+        Self { phase, ..Self::default() }
     }
 
     pub fn handle_status<C: Change>(
@@ -163,10 +139,7 @@ impl Recovery {
         let own = state.members.committed();
         let trust = if missing.is_empty() {
             Trust::Proved
-        } else if !is_minority
-            || missing.iter().any(|seat| env.hears(seat.node))
-            || (is_voter && self.fence.is_up)
-        {
+        } else if !is_minority || missing.iter().any(|seat| env.hears(seat.node)) {
             Trust::Never
         } else if is_voter {
             let witnesses: Voters = answered.copied().filter(|seat| own.voters.contains(seat)).collect();
@@ -219,20 +192,14 @@ impl Recovery {
     }
 
     /// Ends recovery if the log is now good enough.
-    pub fn check_caught_up<C: Change>(&mut self, state: &mut State<C>, out: &mut Vec<Output>) {
+    pub fn check_caught_up<C: Change>(&mut self, state: &State<C>) {
         let last = state.log.last();
         if let Phase::CatchingUp { best, .. } = self.phase
             && last >= best
             && state.has_log()
             && !state.awaits_save
         {
-            if self.fence.is_up {
-                // Were the fence to return after a crash, the range could not survive another copy's loss.
-                self.fence = Fence { is_up: false, through: last.index };
-                state.request_save(out);
-            } else {
-                self.phase = Phase::Done { known: best.index.max(last.index) };
-            }
+            self.phase = Phase::Done { known: best.index.max(last.index) };
         }
     }
 

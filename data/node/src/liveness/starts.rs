@@ -17,7 +17,8 @@ pub struct SavedStarts {
     pub history: History,
     pub has_stopped: bool,
     pub register: Register,
-    /// The last start in which a copy had recovered, or 0 if it never has on this disk. A proof must reach back to that.
+    /// The last start in which a copy had recovered, or 0 if it never has on this disk or is *fenced*.
+    /// A proof must reach back to that.
     pub recovered_in: BTreeMap<RangeId, StartNumber>,
     /// The same for every other copy, including those that the node has yet to get.
     pub others_recovered_in: StartNumber,
@@ -89,8 +90,15 @@ impl Starts {
         self.saved.history.forget_blank();
     }
 
-    pub fn has_listed_copies(&self) -> bool {
-        self.saved.others_recovered_in == self.saved.history.number
+    /// The copy may have lost promises, so it must hear from every voter to recover, whatever operators say.
+    pub fn fence(&mut self, range: RangeId) {
+        self.saved.recovered_in.insert(range, 0);
+        self.saved.history.forget_blank();
+        self.is_changed = true;
+    }
+
+    pub fn is_fenced(&self, range: RangeId) -> bool {
+        self.recovered_in(range) == 0 && !self.saved.history.began_blank()
     }
 
     pub fn id(&self) -> StartId {
@@ -134,7 +142,7 @@ impl Starts {
         let is_vouched = charter.with_role(Role::Approver).filter(|&id| vouches(id)).count() >= QUORUM
             && witnesses.iter().any(|seat| vouches(seat.node));
         match since {
-            0 if !(is_vouched && history.began_blank()) => Trust::Never,
+            0 if self.is_fenced(range) || !is_vouched => Trust::Never,
             _ if (is_vouched && has_kept) || since == history.number => Trust::Proved,
             _ => Trust::Unproved,
         }

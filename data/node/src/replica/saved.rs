@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 
 use countersign_chain::VerifiedStep;
-use countersign_raft::{Data, Entry, Fence, Raft, Saved, Unwritten};
+use countersign_raft::{Data, Entry, Raft, Saved, Unwritten};
 use countersign_types::disk::DiskError;
 use countersign_types::order::{Seat, Shape};
 use countersign_types::wire::replica::{Action, Summary};
@@ -15,15 +15,14 @@ use crate::range::payload::Payload;
 use crate::range::state::{State, Verified};
 use crate::storage::record::{LiveCopy, SavedCopy};
 
-fn state(me: Seat, summary: Summary, data: Data, fence: Fence) -> State {
-    let raft = Raft::new(Saved { me, commit: summary.applied, shape: summary.shape.clone(), data, fence });
+fn state(me: Seat, summary: Summary, data: Data) -> State {
+    let raft = Raft::new(Saved { me, commit: summary.applied, shape: summary.shape.clone(), data });
     State::new(raft, summary)
 }
 
 /// With no data, the summary's shape only tells the copy whom to ask.
 pub fn create(copy: CopyId, summary: Summary, data: Data, env: &Env) -> Replica {
-    let fence = Fence { is_up: env.local.disk_is_fenced, through: 0 };
-    Replica::new(state(Seat { node: env.me, copy }, summary, data, fence))
+    Replica::new(state(Seat { node: env.me, copy }, summary, data))
 }
 
 pub fn save(replica: &Replica) -> SavedCopy<'_> {
@@ -34,8 +33,8 @@ pub fn save(replica: &Replica) -> SavedCopy<'_> {
         copy: raft.me().copy,
         term: raft.term(),
         data: raft.data(),
-        is_fenced: raft.fence().is_up,
-        fenced_through: raft.fence().through,
+        is_fenced: false,
+        fenced_through: 0,
         consistent_at: *consistent_at,
         summary: Cow::Borrowed(summary),
         tail: raft.log().entries_after(summary.applied.index).map(stored).collect(),
@@ -53,11 +52,7 @@ pub fn restore(
     is_checked: bool,
     env: &Env,
 ) -> Result<(Replica, bool), DiskError> {
-    let (me, fence) = (
-        Seat { node: env.me, copy: saved.copy },
-        Fence { is_up: saved.is_fenced, through: saved.fenced_through },
-    );
-    let mut state = state(me, saved.summary.into_owned(), saved.data, fence);
+    let mut state = state(Seat { node: env.me, copy: saved.copy }, saved.summary.into_owned(), saved.data);
     state.consistent_at = saved.consistent_at;
     state.is_unchecked = !is_checked;
     let after = state.applied();

@@ -29,8 +29,8 @@ pub struct DiskAge {
 }
 
 impl DiskAge {
-    pub fn begin_test(&mut self, wal: &mut SharedWal) {
-        self.state.untested.get_or_insert(DiskMark { epoch: self.state.epoch, synced: wal.end() });
+    pub fn begin_test(&mut self, end: Lsn, wal: &mut SharedWal) {
+        self.state.untested.get_or_insert(DiskMark { epoch: self.state.epoch, synced: end });
         self.log(wal);
     }
 

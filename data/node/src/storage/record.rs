@@ -83,9 +83,8 @@ pub struct DiskState {
     pub epoch: u32,
     /// Where the disk stood at the earliest start that has not yet been compared with others' memories.
     pub untested: Option<DiskMark>,
-    /// The disk was found old or damaged, and may have forgotten whole copies.
+    /// Only earlier releases set these: the disk had been found old or damaged, and how often.
     pub is_fenced: bool,
-    /// How often that has happened. A checkpoint with the same count has each copy's own fence.
     pub fences: u32,
 }
 
@@ -122,6 +121,7 @@ pub struct LiveCopy<S, E = Entry> {
     pub copy: CopyId,
     pub term: Term,
     pub data: Data,
+    /// Only earlier releases set these.
     pub is_fenced: bool,
     pub fenced_through: Index,
     pub consistent_at: Index,

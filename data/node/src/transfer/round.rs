@@ -152,10 +152,10 @@ impl Round {
         let has_lost = match copy.raft.data() {
             Data::Partial => true,
             Data::Whole | Data::OnlyLog => !copy.raft.has_recovered(),
+            Data::Absent if env.starts.is_fenced(copy.range()) => true,
             // A leader can have a copy skip a split, but the child has then acknowledged nothing.
             Data::Absent => !env.local.skipped.iter().any(|span| span.overlaps(&copy.shape().span)),
         };
-        let has_lost = has_lost || copy.raft.fence().is_up;
         let may_have_lost_entries = has_lost && voters(copy, env).contains(&copy.raft.me());
         agreement::choose(Asker { has_data: copy.is_whole(), may_have_lost_entries }, &self.words(copy, env))
     }

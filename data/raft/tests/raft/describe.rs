@@ -57,7 +57,6 @@ pub fn copy(raft: &Raft<Shape>, leader: Option<Seat>) -> String {
         (members.is_changing(), " (uncommitted)"),
         (raft.data() != Data::Whole, ", no data"),
         (!raft.is_ready(), ", recovering"),
-        (raft.fence().is_up, ", fenced"),
     ];
     line.extend(notes.iter().filter(|(holds, _)| *holds).map(|(_, note)| *note));
     line

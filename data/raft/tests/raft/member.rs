@@ -1,8 +1,8 @@
 //! The least that can own a Raft copy: a disk, and a check of membership entries by the real rules.
 
 use countersign_raft::{
-    Data, Entry, Environment, Fence, Index, Output, Position, Raft, RaftMessage, Saved, Slice, Term,
-    Unwritten, Verdict,
+    Data, Entry, Environment, Index, Output, Position, Raft, RaftMessage, Saved, Slice, Term, Unwritten,
+    Verdict,
 };
 use countersign_rules::step::{self, StepRefusal};
 use countersign_types::order::{Cause, Order, Seat, Shape, Step, Task};
@@ -50,7 +50,6 @@ pub struct Disk {
     base: Position,
     shape: Shape,
     data: Data,
-    fence: Fence,
     term: Term,
     commit: Index,
     entries: Vec<Entry>,
@@ -58,8 +57,7 @@ pub struct Disk {
 
 impl Disk {
     pub fn empty(shape: Shape, data: Data) -> Self {
-        let (base, fence) = Default::default();
-        Self { base, shape, data, fence, term: 0, commit: 0, entries: Vec::new() }
+        Self { base: Position::default(), shape, data, term: 0, commit: 0, entries: Vec::new() }
     }
 
     /// The commit index is written only along with something else, so a disk may well lack it.
@@ -85,8 +83,8 @@ fn entries_after(raft: &Raft<Shape>, index: Index) -> impl Iterator<Item = Entry
 
 impl Member {
     pub fn start(me: Seat, disk: Disk) -> Self {
-        let Disk { base, data, fence, term, commit, .. } = disk;
-        let mut raft = Raft::new(Saved { me, commit: base, shape: disk.shape.clone(), data, fence });
+        let Disk { base, data, term, commit, .. } = disk;
+        let mut raft = Raft::new(Saved { me, commit: base, shape: disk.shape.clone(), data });
         let through = base.index + disk.entries.len() as Index;
         let entries = disk.entries.iter().map(|entry| Entry {
             term: entry.term,
@@ -135,7 +133,6 @@ impl Member {
             base,
             shape: raft.members().committed().clone(),
             data: raft.data(),
-            fence: raft.fence(),
             term: raft.term(),
             commit: base.index,
             entries: entries_after(raft, base.index).collect(),

@@ -94,6 +94,8 @@ struct Cluster {
     in_flight: VecDeque<Envelope>,
     delayed: Vec<Envelope>,
     order: Option<Order>,
+    /// Nodes that have found their disks old, until their copies have recovered.
+    fenced: BTreeSet<Node>,
     printed: String,
 }
 
@@ -102,6 +104,7 @@ struct View {
     now: Millis,
     heard: BTreeSet<Node>,
     lost: BTreeSet<Node>,
+    is_fenced: bool,
 }
 
 impl Environment for View {
@@ -119,7 +122,9 @@ impl Environment for View {
 
     /// In a script, operators vouch for a start as soon as the voters that it waits for are lost.
     fn trust(&self, _: RangeId, silent: &[Seat], _: &[Seat]) -> Trust {
-        if silent.iter().all(|seat| self.lost.contains(&seat.node.0)) {
+        if self.is_fenced {
+            Trust::Never
+        } else if silent.iter().all(|seat| self.lost.contains(&seat.node.0)) {
             Trust::Decided
         } else {
             Trust::Unproved
@@ -139,7 +144,13 @@ impl Cluster {
     fn view(&self, me: Node) -> View {
         let is_heard =
             |node: &Node| self.reaches(me, *node) && self.reaches(*node, me) && !self.hung.contains(node);
-        View { me, now: self.now, heard: (1..10).filter(is_heard).collect(), lost: self.lost.clone() }
+        View {
+            me,
+            now: self.now,
+            heard: (1..10).filter(is_heard).collect(),
+            lost: self.lost.clone(),
+            is_fenced: self.fenced.contains(&me),
+        }
     }
 
     fn say(&mut self, line: String) {
@@ -264,12 +275,12 @@ impl Cluster {
             "backup" => self.backups[&node].clone(),
             other => return Err(format!("no disk is called {other}").into()),
         };
-        let mut member = Member::start(seat(node), disk);
         if noticed {
-            member.raft.raise_fence();
-            member.save();
+            self.fenced.insert(node);
+        } else if self.members[&node].raft.is_ready() {
+            self.fenced.remove(&node);
         }
-        self.members.insert(node, member);
+        self.members.insert(node, Member::start(seat(node), disk));
         [&mut self.down, &mut self.lost, &mut self.hung].into_iter().for_each(|set| _ = set.remove(&node));
         Ok(())
     }

@@ -84,10 +84,8 @@ pub enum Input {
         vouching: Nodes,
         silent: Nodes,
     },
-    /// The disk that it has started from is an old one, which its node may notice.
-    TurnOld {
-        is_noticed: bool,
-    },
+    /// The disk that it has started from is an old one.
+    TurnOld,
 }
 
 /// What a copy becomes, and what it sends.
@@ -147,8 +145,9 @@ const UNKNOWN: &View = &View { unaware: Nodes(!0), ..*CALM };
 struct Local {
     member: Member,
     wants_image: bool,
-    /// Such a disk is the range's one failure, so no voter is lost until the copy has recovered.
-    is_old_unnoticed: bool,
+    /// Such a disk is the range's one failure, so no voter is lost until the copy has recovered. If its node
+    /// notices, it refuses operators' word as well.
+    is_old: bool,
     /// It is asking, and its start is on no record.
     is_unknown: bool,
     /// It had recovered before that start, and its disk has all that it promised.
@@ -204,7 +203,7 @@ impl Local {
         self.member.disk.forget_commit();
         let raft = &self.member.raft;
         let (term, last) = (raft.term(), raft.log().last().index);
-        self.is_old_unnoticed &= !raft.is_ready();
+        self.is_old &= !raft.is_ready();
         if raft.leads() {
             let rejections = (1..=DESTINATION).flat_map(|node| (0..=last).map(move |after| (node, after)));
             let reject = |(node, after)| self.receive(node, term, RaftMessage::Rejected { after, hint: 0 });
@@ -276,13 +275,8 @@ impl Copies {
     /// A copy that has started on an empty disk. The destination is as if it had taken an image of that.
     pub fn empty(&mut self, node: Node) -> CopyId {
         let member = Member::start(seat(node), Disk::empty(first_shape(3), Data::Whole));
-        let mut copy = Local {
-            member,
-            wants_image: false,
-            is_old_unnoticed: false,
-            is_unknown: false,
-            is_provable: false,
-        };
+        let mut copy =
+            Local { member, wants_image: false, is_old: false, is_unknown: false, is_provable: false };
         copy.tick(CALM);
         self.number(copy)
     }
@@ -363,7 +357,7 @@ impl Copies {
                 .map(take)
                 .collect();
             }
-            Input::StopWaiting if !copy.is_old_unnoticed && !copy.is_unknown => {
+            Input::StopWaiting if !copy.is_old && !copy.is_unknown => {
                 copy.tick(&View { others_are_lost: true, silent: Nodes(!0), ..*CALM })
             }
             Input::Restart => {
@@ -385,12 +379,8 @@ impl Copies {
                 }
                 sent
             }
-            Input::TurnOld { is_noticed } => {
-                copy.is_old_unnoticed = !is_noticed;
-                if is_noticed {
-                    copy.member.raft.raise_fence();
-                    copy.member.save();
-                }
+            Input::TurnOld => {
+                copy.is_old = true;
                 copy.tick(CALM)
             }
             Input::Put | Input::Step { .. } | Input::StopWaiting => return Vec::new(),

@@ -442,9 +442,7 @@ impl Group {
         if !self.bounds.late_messages {
             return next.push(self.recover(restored, node));
         }
-        for is_noticed in [false, true] {
-            self.give(&restored, node, Input::TurnOld { is_noticed }, next);
-        }
+        self.give(&restored, node, Input::TurnOld, next);
         if state.backup.is_none() {
             next.push(State {
                 backup: Some(self.copies.outcomes(state.copy(node), Input::Restart)[0].0),
