@@ -314,7 +314,13 @@ impl Executor {
             }
             self.retained.pop_front();
             let Some(replica) = self.replicas.get_mut(range) else { continue };
-            held_back += usize::from(!replica.trim(index));
+            // A voter that lacks only a few entries must not need an image because the store cannot take them.
+            let (held, log) = (replica.unwanted_through(), replica.state.raft.log());
+            let is_spared = (log.base().index..index).contains(&held)
+                && !is_overfull
+                && log.weight() <= budget
+                && !self.services.missed.takes(range, &self.env);
+            held_back += usize::from(!replica.trim(if is_spared { held } else { index }) || is_spared);
             replica.books.is_retained = false;
             retain(&mut self.retained, replica);
             recount(&mut self.env, replica);

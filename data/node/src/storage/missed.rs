@@ -148,6 +148,11 @@ impl MissedLogs {
         self.0.remove(&range).into_iter().for_each(|mut stretch| stretch.give_up(range, store));
     }
 
+    /// Whether it would store more of the range's entries.
+    pub fn takes(&self, range: RangeId, env: &Env) -> bool {
+        !env.local.disk_full && self.0.get(&range).is_none_or(|stretch| !stretch.is_given_up)
+    }
+
     pub fn has(&self, range: RangeId) -> bool {
         self.0.contains_key(&range)
     }

@@ -4,7 +4,7 @@
 //! identically at one committed index. So no fault is ever copied, and a new copy is a full witness at once.
 //!
 //! A copy that has fallen behind first tries to `catch_up` from the log. Otherwise it begins a `round`, in which each
-//! voter's `source` freezes and hashes an image. Once there is `agreement`, the `receiver` pulls one piece at a time,
+//! voter's `source` freezes and hashes an image. Once there is `agreement`, the `receiver` pulls a piece or two at a time,
 //! so it sets the rate. Then the copy replays the log from the image's index, while its leader keeps writers to a
 //! `pace`. The node's `intake` lets a few copies do this at a time.
 

@@ -1,6 +1,8 @@
 //! Pulling an image that has been agreed on. Each piece is checked against the manifest before it is written. The old
 //! data is overwritten piece by piece, never wiped first, and the node keeps what is replaced for the grace time.
 
+use std::ops::Range;
+
 use countersign_raft::Environment;
 use countersign_types::disk::{Queue, Store};
 use countersign_types::order::Seat;
@@ -15,6 +17,9 @@ use crate::limits::*;
 use crate::range::state::State;
 use crate::work::background::Task;
 
+/// The pieces that one transfer has on their way. Each more would hide more of the holder's disk, and take its memory.
+pub const PULLED_AT_ONCE: usize = 2;
+
 pub struct Receiver {
     pub manifest: Manifest,
     /// The holders that are left to try. It pulls from the last.
@@ -22,18 +27,28 @@ pub struct Receiver {
     /// Disputed rows, of which the copy keeps its own version.
     pub spared: Vec<Cursor>,
     nonce: u64,
-    /// The next piece to fetch, where that begins if there is one, and its link.
-    number: u32,
+    /// Where the next piece begins, if there is one, and its link.
     cursor: Option<Cursor>,
     link: Hash,
-    asked_at: Option<Millis>,
-    /// How long it has asked for that piece in vain.
-    waited_ms: Millis,
+    fetch: Fetch,
     /// The rows that have come while earlier ones are installed, and where they begin.
     received: Option<(Cursor, Vec<u8>)>,
     /// What is left of those earlier ones, unless the task that this nonce names is comparing them with the store.
     rest: Option<Box<Install>>,
     comparing: Option<u64>,
+}
+
+#[derive(Default)]
+struct Fetch {
+    /// The pieces that are on their way, and since when it has waited for the first.
+    asked: Range<u32>,
+    since: Millis,
+    /// How long it has waited for that piece at other holders.
+    waited_ms: Millis,
+    /// The last piece took so long that the rate of repair would have allowed another.
+    is_slow: bool,
+    /// The second, if that came first.
+    early: Option<(ProcessId, Piece)>,
 }
 
 /// How a stretch of a piece differs from the store. A malformed piece gives no differences.
@@ -53,32 +68,20 @@ pub enum Installed {
 impl Receiver {
     pub fn new(nonce: u64, manifest: Manifest, sources: Vec<Seat>) -> Self {
         let (cursor, link) = (Some(Cursor::START), manifest.hash);
-        let (spared, number, asked_at, waited_ms, received, rest, comparing) = Default::default();
-        Self {
-            manifest,
-            sources,
-            spared,
-            nonce,
-            number,
-            cursor,
-            link,
-            asked_at,
-            waited_ms,
-            received,
-            rest,
-            comparing,
-        }
+        let (spared, fetch, received, rest, comparing) = Default::default();
+        Self { manifest, sources, spared, nonce, cursor, link, fetch, received, rest, comparing }
     }
 
-    /// Asks for the next piece, unless that is on its way or the store is two pieces behind.
+    /// Keeps a piece on its way, or two if they are slow, unless the store is two behind.
     pub fn ask(&mut self, env: &Env, out: &mut Actions) {
+        let Fetch { asked, since, is_slow, .. } = &mut self.fetch;
         let has_room =
             self.received.as_ref().is_none_or(|(_, items)| items.len() < 2 * env.options.piece_bytes);
-        if let Some(&source) = self.sources.last().filter(|_| has_room && self.cursor.is_some())
-            && self.asked_at.is_none()
+        while let Some(&source) = self.sources.last().filter(|_| has_room && self.cursor.is_some())
+            && asked.len() < if *is_slow { PULLED_AT_ONCE } else { 1 }
         {
-            out.send(source, Body::Image(ImageNote::Pull { nonce: self.nonce, number: self.number }));
-            self.asked_at = Some(env.now());
+            out.send(source, Body::Image(ImageNote::Pull { nonce: self.nonce, number: asked.end }));
+            (*since, asked.end) = (if asked.start == asked.end { env.now() } else { *since }, asked.end + 1);
         }
     }
 
@@ -98,38 +101,57 @@ impl Receiver {
     pub fn tick(&mut self, env: &Env) -> bool {
         let Some(source) = self.sources.last() else { return self.cursor.is_none() };
         let wait_ms = if env.hears(source.node) { env.peers.patience(PULL_AGAIN_MS) } else { ASK_HOLD_MS };
-        if self.asked_at.take_if(|at| env.now() - *at >= wait_ms).is_some() {
-            self.waited_ms += wait_ms;
+        let Fetch { asked, since, waited_ms, .. } = &mut self.fetch;
+        if asked.start < asked.end && self.cursor.is_some() && env.now() - *since >= wait_ms {
+            (asked.end, *waited_ms) = (asked.start, *waited_ms + wait_ms);
             self.sources.rotate_left(1);
         }
-        self.waited_ms < env.peers.patience(HOLD_MS)
+        *waited_ms < env.peers.patience(HOLD_MS)
     }
 
-    /// Whether this is the next piece of the agreed image. A holder that sends another is asked no more.
-    pub fn admits(&mut self, from: ProcessId, piece: &Piece) -> bool {
-        let is_awaited = (piece.nonce, piece.number) == (self.nonce, self.number)
-            && (self.asked_at.is_some() || (self.received.is_none() && self.cursor.is_some()))
+    /// Gives back the next piece of the agreed image, and keeps the one after it. A holder that sends a false piece is
+    /// asked no more.
+    pub fn admit(&mut self, from: ProcessId, piece: Piece) -> Option<Piece> {
+        let Fetch { asked, early, .. } = &mut self.fetch;
+        let is_awaited = piece.nonce == self.nonce
+            && asked.contains(&piece.number)
+            && self.cursor.is_some()
             && self.sources.iter().any(|seat| seat.node == from);
-        let is_right = is_awaited
-            && piece.items.len() <= MAX_PIECE_BYTES
-            && piece.summary.is_some() == (self.number == 0)
-            && (piece.next.is_none() || piece.next > self.cursor)
-            && Piece::link(piece.contents_hash(), piece.rest) == self.link;
-        if is_awaited && !is_right {
+        let is_fit = piece.items.len() <= MAX_PIECE_BYTES && piece.summary.is_some() == (piece.number == 0);
+        let is_next = || {
+            (piece.next.is_none() || piece.next > self.cursor)
+                && Piece::link(piece.contents_hash(), piece.rest) == self.link
+        };
+        if is_awaited && is_fit && piece.number > asked.start {
+            *early = Some((from, piece));
+        } else if is_awaited && is_fit && is_next() {
+            return Some(piece);
+        } else if is_awaited {
             self.sources.retain(|seat| seat.node != from);
-            self.asked_at = None;
+            asked.end = asked.start;
         }
-        is_right
+        None
     }
 
-    /// Keeps a piece that it has admitted.
-    pub fn receive(&mut self, Piece { items, next, rest, .. }: Piece) {
-        let from = std::mem::replace(&mut self.cursor, next);
+    pub fn has_early_from(&self, node: ProcessId) -> bool {
+        self.fetch.early.as_ref().is_some_and(|(from, _)| *from == node)
+    }
+
+    /// Keeps a piece that it has admitted. Returns the size of that, and of the next if it has come already.
+    pub fn receive(&mut self, Piece { items, next, rest, .. }: Piece, env: &Env) -> usize {
+        let (from, bytes) = (std::mem::replace(&mut self.cursor, next), items.len());
         match &mut self.received {
             Some((_, earlier)) => earlier.extend(items),
             none => *none = from.zip(Some(items)),
         }
-        (self.number, self.link, self.asked_at, self.waited_ms) = (self.number + 1, rest, None, 0);
+        let Fetch { asked, since, waited_ms, is_slow, early } = &mut self.fetch;
+        *is_slow = (env.now() - *since).saturating_mul(env.limits().repair_bytes_per_s) > 1000 * bytes as u64;
+        (self.link, asked.start, *since, *waited_ms) = (rest, asked.start + 1, env.now(), 0);
+        let was_slow = *is_slow;
+        let next = early.take().and_then(|(from, piece)| self.admit(from, piece));
+        let more = next.map_or(0, |piece| self.receive(piece, env));
+        self.fetch.is_slow = was_slow;
+        bytes + more
     }
 
     pub fn install(

@@ -13,6 +13,7 @@ use countersign_types::wire::image::{Hold, Item, Listing, Manifest, Offer, Piece
 use countersign_types::wire::replica::{Cursor, Summary};
 use countersign_types::{Bytes, Hash, Millis, Span, codec};
 
+use super::receiver::PULLED_AT_ONCE;
 use crate::env::Env;
 use crate::limits::*;
 use crate::range::disputed::Undisputed;
@@ -45,7 +46,7 @@ struct Image {
     /// Where each piece begins, with the hash of its contents. Once all are hashed, those become their links.
     pieces: Vec<(Cursor, Hash)>,
     is_hashed: bool,
-    is_reading: bool,
+    reads: usize,
 }
 
 struct Contents {
@@ -197,7 +198,7 @@ impl Source {
             let contents = Arc::new(Contents { view, summary, piece_bytes, _slot });
             tasks.push(contents.hash(Cursor::START));
             let (is_checked, pieces) = (copy.is_checked(), Vec::new());
-            let image = Image { contents, is_checked, pieces, is_hashed: false, is_reading: false };
+            let image = Image { contents, is_checked, pieces, is_hashed: false, reads: 0 };
             held.stage = Stage::Frozen(Box::new(image));
             true
         });
@@ -228,10 +229,11 @@ impl Source {
     }
 
     pub fn read(&mut self, asker: Seat, nonce: u64, number: u32) -> Option<Task<Piece>> {
-        let image = self.image(asker, nonce).filter(|image| image.is_hashed && !image.is_reading)?;
+        let image =
+            self.image(asker, nonce).filter(|image| image.is_hashed && image.reads < PULLED_AT_ONCE)?;
         let (from, contents) = (image.pieces.get(number as usize)?.0.clone(), image.contents.clone());
         let rest = image.pieces.get(number as usize + 1).map(|(_, link)| *link);
-        image.is_reading = true;
+        image.reads += 1;
         let read = move |rows: &mut dyn Rows| {
             // Growing the buffer of a full piece would copy it twice over.
             let items = Vec::with_capacity(rest.map_or(0, |_| contents.piece_bytes));
@@ -242,9 +244,9 @@ impl Source {
     }
 
     pub fn list(&mut self, asker: Seat, nonce: u64, from: Cursor, env: &Env) -> Option<Task<Listing>> {
-        let image = self.image(asker, nonce).filter(|image| !image.is_reading)?;
+        let image = self.image(asker, nonce).filter(|image| image.reads == 0)?;
         let (contents, bytes) = (image.contents.clone(), (16 * env.options.piece_bytes).min(WALK_BYTES));
-        image.is_reading = true;
+        image.reads += 1;
         let list = move |rows: &mut dyn Rows| {
             let Piece { summary, items, next, .. } = contents.read(rows, (&from, bytes), Vec::new())?;
             let listed = |Item { space, key, value }| {
@@ -260,6 +262,6 @@ impl Source {
     }
 
     pub fn finish_reading(&mut self, asker: Seat, nonce: u64) {
-        self.image(asker, nonce).into_iter().for_each(|image| image.is_reading = false);
+        self.image(asker, nonce).into_iter().for_each(|image| image.reads = image.reads.saturating_sub(1));
     }
 }

@@ -145,9 +145,11 @@ fn a_copy_gets_the_right_old_value_from_a_source_that_goes_back_between_two_piec
     let is_copying = move |sent: &Sent| sent.from.id == behind && matches!(sent.message, Message::Replica(_));
     let give_a_piece = |cluster: &mut Cluster, is_lost: fn(&Sent, [ProcessId; 3]) -> bool| {
         let seen = cluster.history.len();
-        cluster.lose(move |sent| is_lost(sent, voters));
+        // A copy may ask for two pieces at once.
+        let given = std::cell::Cell::new(false);
+        cluster.lose(move |sent| is_lost(sent, voters) || (is_piece(sent) && given.replace(true)));
         cluster.run_until("a piece was sent", |cluster| cluster.history[seen..].iter().any(is_piece));
-        cluster.lose(is_copying);
+        cluster.lose(move |sent| is_copying(sent) || is_piece(sent));
         cluster.run(100);
     };
     give_a_piece(&mut cluster, |_, _| false);

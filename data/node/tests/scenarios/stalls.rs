@@ -47,7 +47,7 @@ fn a_learner_that_falls_behind_again_before_it_votes_needs_no_second_image() {
 }
 
 #[test]
-fn a_learner_fetches_two_pieces_while_it_installs_one() {
+fn a_learner_fetches_more_pieces_while_it_installs_one() {
     let mut cluster = Cluster::new(4, 1);
     let (lost, spare) = (cluster.voters()[2], cluster.spare());
     (0..16).for_each(|key| cluster.set(&key.to_string(), &"x".repeat(100_000)));
@@ -59,7 +59,9 @@ fn a_learner_fetches_two_pieces_while_it_installs_one() {
         })
     });
     cluster.run(300);
-    assert_eq!(pulls(&cluster), 3);
+    let notes =
+        cluster.history.iter().filter(|it| matches!(it.message, Message::Replica(ReplicaMessage::Piece(_))));
+    assert!((3..=4).contains(&notes.count()));
     cluster.slow_reads.clear();
     cluster.run_until("it was a voter", |cluster| cluster.voters().contains(&spare));
     cluster.settle();
@@ -134,4 +136,36 @@ fn missed_entries_wait_for_no_image_and_a_small_range_keeps_them() {
     let last = cluster.copy(cluster.voters()[0], FIRST).unwrap().last;
     cluster.run(500);
     assert!(cluster.copy(away, FIRST).is_some_and(|copy| copy.last >= last && copy.imaged_at == 0));
+}
+
+#[test]
+fn a_voter_that_lacks_one_entry_needs_no_image_although_nothing_is_stored() {
+    let mut cluster = Cluster::new(3, 2);
+    let behind = cluster.voters()[2];
+    cluster.lose(move |sent| sent.to == behind && matches!(sent.message, Message::Replica(_)));
+    cluster.write("a");
+    cluster.run(2_500);
+    (0..4).for_each(|_| cluster.set("z", &"x".repeat(1_500)));
+    cluster.heal();
+    cluster.settle();
+    assert_eq!(cluster.copy(behind, FIRST).unwrap().imaged_at, 0);
+}
+
+#[test]
+fn a_learner_keeps_two_slow_pieces_on_their_way_and_takes_them_in_any_order() {
+    let mut cluster = Cluster::new(4, 1);
+    let (lost, spare) = (cluster.voters()[2], cluster.spare());
+    (0..16).for_each(|key| cluster.set(&key.to_string(), &"x".repeat(100_000)));
+    cluster.lose(|sent| matches!(sent.message, Message::Replica(ReplicaMessage::Piece(_))));
+    cluster.crash(lost);
+    cluster.run_until("a piece was sent", |cluster| !cluster.lost.is_empty());
+    for expected in [1, 2, 2] {
+        cluster.run(100);
+        let pieces: Vec<_> = cluster.lost.drain(..).rev().collect();
+        assert_eq!(pieces.len(), expected);
+        cluster.deliver_again(&pieces);
+    }
+    cluster.heal();
+    cluster.run_until("it was a voter", |cluster| cluster.voters().contains(&spare));
+    cluster.settle();
 }

@@ -290,7 +290,7 @@ impl Images {
     pub fn handle_piece(
         &mut self,
         (copy, tail): (&mut State, &mut Tail),
-        (from, mut piece): (ProcessId, Piece),
+        (from, piece): (ProcessId, Piece),
         is_blocked: bool,
         turn: &mut Turn,
     ) -> bool {
@@ -302,9 +302,8 @@ impl Images {
         });
         let Stage::Pulling(round, receiver) = &mut self.stage else { return false };
         turn.env.budgets.charge(Class::Upkeep, bytes_work(piece.items.len()));
-        if !receiver.admits(from, &piece) {
-            return false;
-        }
+        // One that has come early counts against the rate of repair too.
+        let Some(mut piece) = receiver.admit(from, piece) else { return receiver.has_early_from(from) };
         if let Some(summary) = piece.summary.take() {
             // What let it take one source's image may have changed since it chose.
             let chosen = round.choose(copy, turn.env).filter(|it| it.hash == receiver.manifest.hash);
@@ -334,8 +333,7 @@ impl Images {
                 turn.out.report(copy.report(Kind::SingleSource, turn.env.me, detail.into()));
             }
         }
-        round.hold.pulled_bytes += piece.items.len() as u64;
-        receiver.receive(piece);
+        round.hold.pulled_bytes += receiver.receive(piece, turn.env) as u64;
         turn.spawn(receiver.compare(copy, turn.env), Finished::Compared);
         let (commit, moved_at) = (copy.raft.commit().index, turn.env.now());
         self.need = Some(Box::new(Need { commit, has_asked: true, moved_at }));
