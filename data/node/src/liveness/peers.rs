@@ -150,8 +150,10 @@ impl Peers {
         self.watched.iter().copied().filter(|&node| !self.hears(node))
     }
 
-    /// A node that asks after this one may be back.
+    /// A node that asks after this one may be back. It is pinged in turn, since it compares its cost with this node's,
+    /// which would otherwise lack the network's part.
     pub fn note_ping(&mut self, node: ProcessId) {
+        self.add_partner(node);
         let state = self.entry(node);
         state.wanted |= state.silent_since.is_some();
     }

@@ -2,7 +2,7 @@
 
 use countersign_kv::{self as kv, Clock, Stored};
 use countersign_types::Span;
-use countersign_types::command::{Command, Effect, Reply};
+use countersign_types::command::{Command, Effect, Op, Reply};
 use countersign_types::disk::{DiskError, Rows, Space, Store};
 use countersign_types::restore::Closed;
 
@@ -57,8 +57,8 @@ pub fn rehearse(it: &Command, bounds: &Span, rows: &mut dyn Rows) -> Result<(), 
         Command::Atomic { ops, .. } => ops,
         _ => &[],
     };
-    // By then an id may have expired, and its write be run after all.
-    let mut keys = ops.iter().filter(|op| op.once_id().is_some()).flat_map(|op| op.keys());
+    // A command that stops early now may go further then, as when its id has expired.
+    let mut keys = ops.iter().filter(|op| !matches!(op, Op::Set { .. })).flat_map(|op| op.keys());
     keys.try_for_each(|key| rows.get(Space::Data, key).map(drop))?;
     match it.writes() {
         true => kv::write(it, bounds, clock, &mut Stored(rows), effects).map(drop),
