@@ -48,3 +48,14 @@ Our first try excused only a dead or lost voter, and failed seed 7, in which a v
 | Two router tests expect three retries before the log | As strict. No wrong opinion answers a read |
 | 27 planted bugs lost their names | Four were renamed. The others went with kin, results taken on trust, the questions between followers, the guard on clocks and pieces from a moving source. Each that was aimed anew still breaks the guard that it names. We read them, and did not run them |
 | The store's test of remembered tombstones | Gone with its code |
+
+## With the second round on stalls
+
+The author of these changes wrote this list.
+
+| Change | Why |
+|---|---|
+| The model of starts proves a blank disk only while its witness has kept its records | That proof is new, and [rests on more](stalls.md#a-blank-disk). The others are checked as before |
+| The simulator no longer names the stall of a new cluster, and counts the offer `OnlyLog` as it does `NoData` | The name only labelled a failure. Such a copy has no data |
+| Raft's model no longer tells a noticed old disk from an unnoticed one, and its scripts get the refusal from their environment | The fence has left Raft. `believe-old-disk` now breaks the node's guard, and `fence-for-good` replaces four planted bugs whose code has gone |
+| The test of a source that goes back between two pieces loses any second piece | A copy may now have two on their way, and the image ended before the fault |

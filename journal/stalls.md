@@ -44,7 +44,7 @@ empty seat), and ran a sample of its failed seeds again.
 With all the changes, 1 of 600 new seeds failed in `disks` (171, two holders again), 1 of 900 in `outages` (1195), and none of 400 in `promises` or 250 in `liar`.
 At the old rates about eleven of those would have failed. That is far too few seeds to show that 100,000 pass.
 
-## What is open
+## What was open then
 
 | Failure | Seeds at `edf2c84` | What we know |
 |---|---|---|
@@ -66,3 +66,62 @@ confirmed no answer until then would avoid that. It needs another stored bit, an
 
 `disks` 3012878 served an altered row. A sound voter had been silent for the charter's time, returned, and answered the round. It counted as absent until it had also answered a ping, so the
 asker took the altered leader's image alone. A voter that has answered the round is now awaited, and the seed passes. One whose first answer comes after the other's manifest is still given up.
+
+## The second round
+
+101 of 100,000 seeds still failed. We ran batches of 37,000 to 58,000 seeds, sorted each failure by its last state, and changed the product. No check became looser, and the draws are the same.
+
+| Commit | Seeds | Failed | Wrong answers |
+|---|---|---|---|
+| `c7d520b` | 53,800, none of `liar` | 70 | 0 |
+| `63d4959`, with the change of `0ad5abf` | 54,803 | 21 | **5, all from a change of ours** |
+| `1ed9681` | 58,467 | 14 | 0 |
+| `6a27145` | 36,920 | 2 | 0 |
+
+Each batch had other seeds and another mix of modes, and others' work on clocks, leadership, comparisons and the router came between them. So the counts below say what each cause had cost, and not what its change gained alone.
+
+| Seeds | Cause | Change |
+|---|---|---|
+| 22 of the first 70 | A node was lost before a new cluster's copies had met | [A blank disk is a proof](#a-blank-disk) |
+| 8 | The only two holders differ, and cannot commit a dispute without a voter that needs an image | [That voter keeps only the log](#keeping-only-the-log) |
+| 2 | A node with a new key recovered before its leader knew the key, and then refused the leader's last entries for good | It takes them from a voter that its recovery passed over, until its next commit |
+| 1 | A laggard awaited the manifest of a copy that had missed its own removal, and that copy never learned that it was behind | A copy with no leader catches up when it is asked for an index that it lacks |
+| 1 | A replay after an image ended only on the leader's word, and the new leader had joined after the round began | The leader is added to the round |
+| 4 | A learner caught up, fell behind the leader's memory again, and took image after image | The holders keep its entries until it votes |
+| 4 | One piece took 27 ms: a read at the holder, and then a read at the learner | The two overlap, which gave 16 ms. Two pieces travel at once if the rate of repair has room |
+| 6 | `status` called a range whole beside a laggard. A new leader allowed 1,000 entries, and a copy that had just recovered any backlog | One mark for each copy and heartbeat. A copy without one must lack nothing |
+| 3 in the second batch | A paused follower took 1,000 entries at once, and said so only a heartbeat later | It is behind if it has more left than it did in the last heartbeat |
+| 2 | A copy that lacked one entry waited behind other ranges' images, or for the debt that they had left at the rate of repair | Entries have a lane of their own |
+| 2 | A range of 4 KiB gave up its missed entries within a second | Each keeps 1 MiB. So in `outages` fewer voters need images now; the other modes still draw nodes that keep 4 KiB or nothing |
+| 5, and 4 in the third batch | A node that could store no missed entries trimmed the one entry that a voter lacked | A short log is spared until memory is four times over |
+| 3 in later batches | Rows were fetched for entries that were then replaced, or a rehearsal stopped at its first key | The fetch names a position, and reads every key that the command names |
+| 1 | A node's charter file was newer than its log, so it called a newer key's signature forged | It waits for the log |
+| 2 | A node with no copies told a cost without round trips, and a peer that compared itself with several stayed on probation | A node pings those that ping it |
+
+The first eleven seeds of the second to fifth rows all passed when we put just those changes onto `c7d520b`, where they replay.
+
+### A blank disk
+
+A witness with no record of a node used to count as one that had lost its records. It now says "no start before this one", but only to a disk that began blank and still has a copy that has never recovered.
+Three approvers and a voter must say so, as for any proof. An earlier disk that promised anything was recorded by three approvers or by every voter that answered it, so one liar or one emptied witness is not enough to hide it.
+That is weaker than the other proofs, which also survive an honest witness that loses its records, and the model of starts says so. We weighed a signed "first start" in the command log: it would survive more, but needs a new kind of entry and a block before any range serves.
+
+### Keeping only the log
+
+| Option | Why not |
+|---|---|
+| Take either image, as a single source | The altered holder and its new twin would confirm each other |
+| The same, with a bit that confirms nothing | Opinions, confirmations, digests and elections would each need a guard. A copy without data has all those already |
+| Have the holders agree on the differing rows outside the log | A second protocol for disputes |
+| **Take the image's position and members, and no rows** | Chosen. The copy votes and acknowledges, the dispute commits, and the next manifests agree |
+
+Our first form took that step whenever the asker had to choose the index itself, which is true in any moment without a leader. We had seen that the sound holder might then fall behind, and judged it too rare to matter.
+It gave five wrong answers and three stalls in 54,803 seeds: the range committed without the sound holder, which restarted, found the third voter without data, and took the altered leader's image alone.
+Now one index must stay contested for a learner's patience, the state is stored, it is no reason for a copy with data to take a single source, and a holder that falls behind gets the entries from it.
+
+### Deleted
+
+- **Raft's fence.** Each copy had a flag and an index, and the disk a flag and a count, to say that no proof counts. The record of starts already says that with "never recovered on this disk".
+- **The rebuild's own evaluator.** It takes the survivor's log for committed instead.
+
+Two pieces at once failed at first, with no condition: under a low rate they came in bursts, and the leader took the gaps for a learner that stood still.
