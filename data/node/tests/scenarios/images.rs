@@ -355,3 +355,40 @@ fn a_manifest_covers_the_keys_that_a_restore_has_closed() {
     let closed = Closed { span: Span::default(), restore: Default::default(), stage: Stage::Checking };
     assert_ne!(hash(Vec::new()), hash(vec![closed]));
 }
+
+#[test]
+fn writers_do_not_outrun_a_copy_that_replays_at_a_small_part_of_their_rate() {
+    let (mut cluster, [.., slow]) = with_a_laggard();
+    let is_slice = |sent: &Sent| match &sent.message {
+        Message::Replica(ReplicaMessage::Notes { notes, .. }) => {
+            notes.iter().any(|note| matches!(note.body, Body::Missed { .. }))
+        }
+        _ => false,
+    };
+    let (value, mut open) = (Bytes::from(vec![0; 32 << 10]), Vec::new());
+    cluster.lose(is_piece);
+    cluster.run_until("a piece was sent", |cluster| cluster.lost.iter().any(is_piece));
+    cluster.lose(move |sent| is_piece(sent) || is_slice(sent));
+    // It gets a slice of 1 MiB every 400 ms. They could write ten times that.
+    for tick in 1..3_000 {
+        while let Some(result) = cluster.poll_result(0) {
+            let waited_ms = cluster.now_ms() - open.remove(0);
+            assert!(result.is_ok() && waited_ms < 2_000, "{result:?} after {waited_ms} ms");
+        }
+        while open.len() < 16 {
+            cluster.submit(0, Op::Set { key: bytes("bulk"), value: value.clone() });
+            open.push(cluster.now_ms());
+        }
+        cluster.run(20);
+        cluster.history.clear();
+        if tick % 20 == 0 {
+            let late = std::mem::take(&mut cluster.lost);
+            cluster.deliver_again(&late);
+            let applied = cluster.voters().map(|node| cluster.copy(node, FIRST).unwrap().applied.index);
+            if cluster.copy(slow, FIRST).unwrap().applied.index + 32 >= applied[0] {
+                return assert!(tick > 20);
+            }
+        }
+    }
+    panic!("it was outrun for a minute");
+}
