@@ -14,7 +14,7 @@ use countersign_types::wire::replica::ReplicaMessage;
 use countersign_types::{LinkEvent, Message, Peer, ProcessId, Role};
 use rand::{RngExt, SeedableRng};
 
-use crate::checks::{Log, Ranges, Soundness};
+use crate::checks::{Log, Ranges, Soundness, Transfers};
 use crate::faults::Harm;
 use crate::liars::Lies;
 use crate::network::Network;
@@ -98,6 +98,7 @@ pub struct World<'a> {
     pub log: Log,
     pub ranges: Ranges,
     pub soundness: Soundness,
+    pub transfers: Transfers,
     pub tally: Tally,
     tracer: Option<Tracer<'a>>,
 }
@@ -126,6 +127,7 @@ impl<'a> World<'a> {
             operator: Operator::default(),
             ranges: Ranges::default(),
             soundness: Soundness::default(),
+            transfers: Transfers::default(),
             tally: Tally::default(),
         }
     }
@@ -295,7 +297,7 @@ impl<'a> World<'a> {
             && let Message::Replica(ReplicaMessage::Piece(piece)) = &**message
             && piece.summary.is_some()
         {
-            self.soundness.note_snapshot(id, piece.range);
+            self.note_first_piece(id, piece.range);
         }
         let members = &self.scenario.genesis.charter.members;
         let role = |id: ProcessId| members[usize::from(id.0)].role;
@@ -351,7 +353,7 @@ impl<'a> World<'a> {
             _ => self.collect_results(id)?,
         }
         self.check_copies(id).or_else(|why| self.judge(why))?;
-        self.check_soundness(id).or_else(|why| self.judge(why))
+        self.check_soundness(id).and_then(|()| self.check_transfers(id)).or_else(|why| self.judge(why))
     }
 
     fn start_disk_work(&mut self, id: ProcessId) {

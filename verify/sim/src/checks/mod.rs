@@ -1,4 +1,4 @@
-//! The promises. `log`, `ranges`, `soundness` and `turns` hold after every step, and `settled` once the faults are over.
+//! The promises. `log`, `ranges`, `soundness`, `transfers` and `turns` hold after every step, and `settled` once the faults are over.
 //!
 //! The checks keep their own record of what has happened, and restate the rules rather than call them, so
 //! that a rule that is broken or left out cannot vouch for itself.
@@ -7,11 +7,13 @@ mod log;
 mod ranges;
 mod settled;
 mod soundness;
+mod transfers;
 mod turns;
 
 pub use log::Log;
 pub use ranges::Ranges;
 pub use soundness::Soundness;
+pub use transfers::Transfers;
 
 use countersign_types::report::{Kind, Notice};
 use countersign_types::wire::chain::ChainMessage;

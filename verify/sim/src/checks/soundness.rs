@@ -63,8 +63,8 @@ impl Places {
 #[derive(Default)]
 struct Prints {
     sound: Option<(ProcessId, u64)>,
-    /// Each with the time at which it was taken.
-    doubted: BTreeMap<ProcessId, (u64, Micros)>,
+    /// Each with the time at which it was taken, and how far the copy had evaluated its log by then.
+    doubted: BTreeMap<ProcessId, (u64, Micros, Index)>,
 }
 
 /// Whether a copy was doubted, lacked a version and was tainted, and its version of a row.
@@ -84,6 +84,8 @@ struct Episode {
     cleared: Vec<(ProcessId, Span, Index)>,
     /// When each copy last gave cause for doubt, how far it had evaluated its log by then, and the keys that it held.
     causes: BTreeMap<(ProcessId, RangeId), (Micros, Index, Span)>,
+    /// The copies that have been seen right once since their cause.
+    come_right: BTreeSet<(ProcessId, RangeId)>,
     snapshots: BTreeSet<(ProcessId, RangeId)>,
     latent: Vec<(Space, Bytes, Option<Bytes>)>,
     suspects: Places,
@@ -145,6 +147,7 @@ impl Episode {
     fn doubt(&mut self, node: ProcessId, keys: &Span, copy: &CopyView<'_>, now: Micros) {
         self.doubted.add(node, keys);
         self.causes.insert((node, copy.shape.range), (now, copy.last.index, copy.shape.span.clone()));
+        self.come_right.remove(&(node, copy.shape.range));
         self.changed_at = now;
     }
 
@@ -160,7 +163,7 @@ impl Episode {
         let is_doubted = |node| self.doubted.has(node, |doubted| doubted.overlaps(span));
         let prints = self.prints.entry((*range, index)).or_default();
         if is_doubted(node) {
-            prints.doubted.insert(node, (print, now));
+            prints.doubted.insert(node, (print, now, copy.last.index));
         } else {
             let (first, known) = *prints.sound.get_or_insert((node, print));
             ensure!(
@@ -173,12 +176,12 @@ impl Episode {
         // A copy that has come right by a write, or that has its data from a sound one, is not always seen at the
         // same entry as that. If no other is left by then, the clients' histories must show whether it is right.
         let agrees =
-            |node| is_doubted(node) && prints.doubted.get(&node).is_some_and(|(own, _)| *own == print);
+            |node| is_doubted(node) && prints.doubted.get(&node).is_some_and(|(own, ..)| *own == print);
         let is_unanimous = prints.sound.is_none() && voters.iter().all(|seat| agrees(seat.node));
         let Some(truth) = prints.sound.map(|(_, print)| print).or(is_unanimous.then_some(print)) else {
             return Ok(Default::default());
         };
-        let is_cleared = |&(&node, &(own, taken_at)): &(&ProcessId, &(u64, Micros))| {
+        let is_cleared = |&(&node, &(own, taken_at, _)): &(&ProcessId, &(u64, Micros, Index))| {
             // A print from before a split says nothing about what has since been done to the child.
             let is_later = |(&(of, in_range), &(at, evaluated, ref keys)): (
                 &(ProcessId, RangeId),
@@ -193,7 +196,18 @@ impl Episode {
             };
             own == truth && self.causes.iter().all(is_later)
         };
-        let cleared: Vec<_> = prints.doubted.iter().filter(is_cleared).map(|(&node, _)| node).collect();
+        let right: Vec<_> =
+            prints.doubted.iter().filter(is_cleared).map(|(&node, it)| (node, it.2)).collect();
+        let mut cleared = Vec::new();
+        for (node, evaluated) in right {
+            // An entry may have put an altered session right after later ones were evaluated on it.
+            match self.causes.get_mut(&(node, *range)) {
+                Some(cause) if evaluated > index && self.come_right.insert((node, *range)) => {
+                    cause.1 = evaluated
+                }
+                _ => cleared.push(node),
+            }
+        }
         prints.doubted.clear();
         for &node in &cleared {
             [&mut self.doubted, &mut self.tainted].into_iter().for_each(|places| places.remove(node, span));
@@ -224,7 +238,16 @@ impl World<'_> {
             let floors =
                 self.ranges.all_newest().map(|shape| (shape.range, self.ranges.applied(shape.range).index));
             let copies = program.copies().map(|copy| (copy.copy, copy.shape.span.clone())).collect();
+            // A copy that had been removed did not keep the last episode open, and may still be there.
+            let mut doubted =
+                self.soundness.episodes.last().map_or(Vec::new(), |last| last.doubted.0.clone());
+            doubted.retain(|(at, keys)| {
+                self.ranges
+                    .all_newest()
+                    .all(|shape| !shape.span.overlaps(keys) || shape.seat_of(*at).is_none())
+            });
             self.soundness.episodes.push(Episode {
+                doubted: Places(doubted),
                 origin: node,
                 copies,
                 floors: floors.collect(),
@@ -510,8 +533,9 @@ impl World<'_> {
         let is_fit = |copy: CopyView<'_>| {
             copy.consistent && copy.checked && copy.shape.is_frozen && copy.shape.version == upper.version + 1
         };
-        // A wounded node, which catches up from the log, may be the first to come to the step.
-        let is_first = self.harm.wounded() == Some(node.chain().identity().id)
+        // A wounded node, which catches up from the log, may be the first to come to the step. So may an altered leader.
+        let is_first = [self.harm.wounded(), self.soundness.origin()]
+            .contains(&Some(node.chain().identity().id))
             && self.ranges.newest(upper.range).is_some_and(|it| it.is_frozen);
         (self.ranges.is_absorbed(upper.range) || is_first) && !node.copy(upper.range).is_some_and(is_fit)
     }
