@@ -165,9 +165,9 @@ impl Sessions {
             return Ok(Recall::New);
         };
         let mut found = own.replies.iter().rfind(|it| it.0 == number).cloned();
-        for page in self.pages.iter().filter(|page| page.may_hold(ticket)) {
+        for page in self.pages.iter().rev().filter(|page| page.may_hold(ticket)) {
             if found.is_none() {
-                found = page.read(rows)?.into_iter().find(|it| it.0 == number);
+                found = page.read(rows)?.into_iter().rfind(|it| it.0 == number);
             }
         }
         Ok(found.map_or(Recall::New, |(_, reply)| Recall::Applied(reply)))
@@ -202,9 +202,9 @@ impl Sessions {
     /// The same with no pages, in the form that copies compare and send.
     pub fn whole(&self, rows: &mut dyn Rows) -> Result<Self, DiskError> {
         let mut whole = Self { pages: Vec::new(), ..self.clone() };
-        for page in &self.pages {
+        for page in self.pages.iter().rev() {
             let at = whole.find_or_add(page.session);
-            whole.sessions[at].replies.extend(page.read(rows)?);
+            page.read(rows)?.into_iter().rev().for_each(|reply| whole.sessions[at].replies.push_front(reply));
         }
         whole.tidy();
         Ok(whole)
@@ -319,9 +319,9 @@ impl Sessions {
     /// Drops what is settled, and then the oldest sessions until the rest fits.
     fn tidy(&mut self) {
         for Session { floor, replies, .. } in &mut self.sessions {
-            let mut sorted: Vec<_> = replies.drain(..).filter(|(number, _)| number >= floor).collect();
+            let mut sorted: Vec<_> = replies.drain(..).rev().filter(|(number, _)| number >= floor).collect();
             sorted.sort_by_key(|(number, _)| *number);
-            // Both halves of a split have the replies from before it.
+            // Both halves of a split have the replies from before it. The latest counts, as it does for a retry.
             sorted.dedup_by_key(|(number, _)| *number);
             *replies = sorted.into();
         }

@@ -120,3 +120,24 @@ fn paging_changes_no_answer_even_where_sessions_are_dropped_for_their_size() {
     }
     assert!(has_dropped);
 }
+
+#[test]
+fn the_latest_reply_with_a_number_is_the_one_that_is_recalled_and_compared_however_they_are_paged() {
+    for paged_after in [[false, false], [true, false], [false, true], [true, true]] {
+        let (mut sessions, mut sound, mut pages) = <(Sessions, Sessions, Pages)>::default();
+        let (write, right) = (ticket(1, 11, 10), Reply::One(Value::Integer(4)));
+        sound.record(write, right.clone());
+        // The first was altered into being, before its write had come.
+        for (reply, is_paged) in [Reply::Aborted, right.clone()].into_iter().zip(paged_after) {
+            sessions.record(write, reply);
+            if is_paged {
+                sessions.page_out(|page| {
+                    pages.0.push(Bytes::copy_from_slice(page));
+                    pages.0.len() as u64 - 1
+                });
+            }
+        }
+        assert_eq!(sessions.recall(write, &mut pages), Ok(Recall::Applied(right)));
+        assert_eq!(sessions.whole(&mut pages), Ok(sound), "{paged_after:?}");
+    }
+}
