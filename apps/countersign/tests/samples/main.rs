@@ -14,12 +14,14 @@ mod write;
 use std::path::Path;
 use std::process::Command;
 
-use countersign_testkit::{Cluster, Reply, Reservation, Spec, program, spread_key};
+use countersign_testkit::{Cluster, Reply, Reservation, Spec, eventually, program, spread_key};
 use serde_json::Value;
 
 const SAMPLES: [&str; 3] = ["0.1.0-test-keys.tar.gz", "0.2.0-test-keys.tar.gz", "0.3.0-test-keys.tar.gz"];
 /// Only backups: a plain one, and an encrypted chain across a split, with its identity and their digests.
 const BACKUPS: &str = "0.3.0-backups-test-keys.tar.gz";
+/// Only a `cluster/` of three nodes. Release 0.3.0 had given n1 a range's data from n2 alone, and had not compared it.
+const UNCOMPARED: &str = "0.3.0-uncompared-test-keys.tar.gz";
 
 const KEYS: usize = 200;
 const SPLIT_AT: &str = "key:20";
@@ -31,6 +33,10 @@ const PAYMENTS: [&str; 2] = ["early", "late"];
 
 fn spec() -> Spec {
     Spec { nodes: 4, racks: 4, ranges: 4, ..Spec::default() }
+}
+
+fn three_nodes() -> Spec {
+    Spec { nodes: 3, racks: 3, ranges: 1, ..Spec::default() }
 }
 
 fn key(index: usize) -> String {
@@ -105,6 +111,20 @@ fn a_cluster_resumes_with_its_data_and_its_log() {
         let counts: Vec<_> = alerts.map(|alert| (alert.kind, alert.count)).collect();
         assert_eq!(counts, [("disk-old".into(), disk_old(&frozen)["count"].as_u64().unwrap())]);
     }
+}
+
+#[test]
+fn a_copy_that_an_earlier_release_had_not_compared_is_compared_and_then_stands_in_for_its_source() {
+    let cluster = Cluster::start_with(three_nodes(), Reservation::for_sample, |to| unpack(UNCOMPARED, to));
+    assert_holds_the_sample(&cluster);
+    let log = |node: &str| std::fs::read_to_string(&cluster.member(node).log).unwrap();
+    let is_compared =
+        |node| log(node).lines().any(|it| it.contains("doubted copy compared") && it.contains("true"));
+    eventually("n1 has compared its copy", || is_compared("n1").then_some(()).ok_or(log("n1")));
+    assert!(!is_compared("n2") && !is_compared("n3") && !log("n1").contains("image begun"));
+    cluster.wait_for_status("every copy serves", |status| status.under_replicated == 0);
+    cluster.kill(&["n2"]);
+    assert_holds_the_sample(&cluster);
 }
 
 #[test]

@@ -3,7 +3,6 @@
 use std::fs;
 
 use age::secrecy::ExposeSecret;
-use countersign_testkit::eventually;
 
 use super::*;
 
@@ -126,4 +125,34 @@ fn new_backups() {
         "digests.json",
     ]);
     assert!(tar.current_dir(scratch).stdout(archive).status().unwrap().success());
+}
+
+#[test]
+#[ignore = "writes a new sample to the file that COUNTERSIGN_NEW_SAMPLE names"]
+fn a_new_sample_with_an_uncompared_copy() {
+    let archive = new_archive();
+    let arguments = ["--memory=128MiB", "--range-bytes=4MiB"].map(String::from).into();
+    let cluster = Cluster::start_with(Spec { arguments, ..three_nodes() }, Reservation::for_sample, |_| {});
+    write_first_values(&cluster);
+
+    // n1 falls behind all the entries that are kept, and has only n2 to turn to.
+    cluster.pause(&["n1"]);
+    let (mut client, filler) = (cluster.client(), "f".repeat(64 << 10));
+    (0..16 * 24).for_each(|_| assert_eq!(client.insist(&["SET", "filler", &filler]), Reply::ok()));
+    write_last_values(&cluster);
+    cluster.kill(&["n3"]);
+    cluster.resume(&["n1"]);
+    std::thread::sleep(std::time::Duration::from_secs(20));
+    cluster.kill(&cluster.names(|it| it.name != "n3"));
+
+    let mut tar = Command::new("tar");
+    tar.args([
+        "-cz",
+        "--sort=name",
+        "--numeric-owner",
+        "--exclude=logs",
+        "--exclude=cluster.json",
+        "cluster",
+    ]);
+    assert!(tar.current_dir(cluster.scratch()).stdout(archive).status().unwrap().success());
 }

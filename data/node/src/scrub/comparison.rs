@@ -178,6 +178,7 @@ impl Comparison {
         }
         // Agreement without proof leaves a copy unchecked, but ends an accusation, which would hold up a repair.
         if copy.is_doubted() && (is_sound == Some(true) || is_unopposed) {
+            tracing::info!(range = copy.range().0, is_proof = is_sound.is_some(), "doubted copy compared");
             copy.note_compared(own.at, is_sound.is_some() && copy.summary.disputes.is_empty(), out);
         }
         self.end(copy, is_sound.is_some() || is_final || !leads, env, out);
