@@ -23,6 +23,7 @@ and is not kept up to date. [The manual](../README.md#documentation) describes t
 | [A range's clock](the-ranges-clock.md) | It moves only by ticks that two voters sign, so no one node ends an id early | |
 | [Lying nodes](lying-nodes.md) | Seals, receipts and followers that ask each other, and why no second is fixed | **In part.** Followers [no longer ask each other](agreed-image.md) |
 | [The agreed image](agreed-image.md) | A copy takes only data on which two voters agree | |
+| [One way to compare copies](one-comparison.md) | Manifests settle every doubt, and a sole holder keeps the entries that make a second source | |
 | [Settling disputes](settling-disputes.md) | Operators sign what a disputed row holds, and nodes keep what they give up | |
 | [Joint moves](joint-moves.md) | Both ends of a move share one vote | |
 | [Unreachable nodes](unreachable-nodes.md) | Routers complain, and leaders hand over | |
