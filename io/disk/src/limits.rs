@@ -23,8 +23,10 @@ pub const VERIFY_BYTES_MAX: u64 = 1 << 30;
 
 // The log.
 
-/// A buffer that one large batch has grown past this gives the memory back.
-pub const KEPT_BUFFER_BYTES: usize = 2 << 20;
+/// A buffer that holds this much takes no more records, so that a large record is never moved to make room for the next.
+pub const LOG_BUFFER_BYTES: usize = 128 << 10;
+/// More turns than one sync usually serves.
+pub const KEPT_LOG_BUFFERS: usize = 8;
 /// Released segments beyond this much are deleted. It is more than one checkpoint normally releases.
 pub const FREE_MAX_BYTES: u64 = 512 << 20;
 
@@ -91,13 +93,6 @@ pub const REST_EVERY_BYTES: u64 = 512 << 10;
 pub const REST_PER_WORK: u32 = 3;
 /// One slow sync must not be paid for several times over.
 pub const REST_MAX: Duration = Duration::from_millis(20);
-/// Writing this much takes about a tenth of a millisecond. Without a yield, an event loop that wakes on the
-/// same core would wait out the scheduler's whole slice of several milliseconds.
-pub const YIELD_EVERY_BYTES: u64 = 32 << 10;
-/// A yield gives up the rest of a slice. On a core that is never idle, a writer that always yielded would get
-/// almost none of it, and no checkpoint would end. So after a yield this long, it keeps its slices for a while.
-pub const SATURATED_YIELD: Duration = Duration::from_millis(5);
-pub const SLICES_KEPT_FOR: Duration = Duration::from_millis(500);
 /// A table reaches the disk this much at a time, since one large sync would hold up the log's.
 pub const DISK_BYTES: usize = 512 << 10;
 

@@ -32,19 +32,25 @@ pub const FOLDER: &str = "wal";
 /// node had recorded the damage would leave a shortened log that looks intact.
 const DAMAGE_MARK: &str = "not-intact";
 
-/// A sync costs the kernel as much as some twenty writes cost the node. Its sources are the turns that it serves.
+/// A sync costs the kernel as much as some twenty writes cost the node. Its sources are the buffers that it takes.
 const SYNCS: Gathering = Gathering {
     free_sources: 1,
     gap_per_source: Duration::from_micros(500),
     most_gap: Duration::from_millis(1),
 };
 
+/// A turn's buffer goes to the sync thread as it is, and comes back empty.
+#[derive(Default)]
+struct Buffers {
+    submitted: Vec<Vec<u8>>,
+    empty: Vec<Vec<u8>>,
+}
+
 struct Shared {
     folder: Arc<Folder>,
     reserve: Arc<Reserve>,
     wake: Wake,
-    /// What waits for the next sync, and the number of turns that it came from.
-    submitted: Mutex<(Vec<u8>, u32)>,
+    buffers: Mutex<Buffers>,
     synced: AtomicU64,
     released: Arc<AtomicU64>,
     failure: OnceLock<DiskError>,
@@ -56,22 +62,28 @@ impl Shared {
         let mut writer = Writer::start(self.folder.clone(), self.reserve.clone(), segments, start, stop)?;
         let (mut batch, mut gap) = (Vec::new(), Duration::ZERO);
         while !stop.is_raised() {
-            let turns;
-            (batch, turns) = mem::replace(&mut *lock(&self.submitted), (batch, 0));
+            mem::swap(&mut lock(&self.buffers).submitted, &mut batch);
             if batch.is_empty() {
                 thread::park();
                 continue;
             }
-            let began = Instant::now();
-            writer.write_and_sync(&batch, stop)?;
+            let (began, turns, mut bytes) = (Instant::now(), batch.len() as u32, 0);
+            for mut buffer in batch.drain(..) {
+                writer.add(&buffer, stop)?;
+                bytes += buffer.len() as u64;
+                buffer.clear();
+                let mut buffers = lock(&self.buffers);
+                if buffer.capacity() <= 2 * LOG_BUFFER_BYTES && buffers.empty.len() < KEPT_LOG_BUFFERS {
+                    buffers.empty.push(buffer);
+                }
+            }
+            writer.sync(stop)?;
             if mem::take(&mut marked) {
                 self.folder.remove(DAMAGE_MARK)?;
                 self.folder.sync_names()?;
             }
-            self.synced.fetch_add(batch.len() as u64, Ordering::Release);
+            self.synced.fetch_add(bytes, Ordering::Release);
             (self.wake)();
-            batch.clear();
-            batch.shrink_to(KEPT_BUFFER_BYTES);
             gap = SYNCS.gap(gap, turns);
             thread::sleep(gap.saturating_sub(began.elapsed()));
         }
@@ -90,7 +102,7 @@ pub struct DirWal {
     /// Started by `replay`, which finds where writing continues.
     syncer: Option<Worker>,
     shared: Arc<Shared>,
-    buffer: Vec<u8>,
+    unsubmitted: Vec<Vec<u8>>,
     end: Lsn,
 }
 
@@ -100,12 +112,12 @@ impl DirWal {
             folder: Arc::new(Folder::open(dir, FOLDER, |_| Ok(()))?),
             reserve,
             wake,
-            submitted: Mutex::default(),
+            buffers: Mutex::default(),
             synced: AtomicU64::new(0),
             released: Arc::default(),
             failure: OnceLock::new(),
         };
-        Ok(Self { syncer: None, shared: Arc::new(shared), buffer: Vec::new(), end: 0 })
+        Ok(Self { syncer: None, shared: Arc::new(shared), unsubmitted: Vec::new(), end: 0 })
     }
 
     fn recover(&mut self, from: Lsn, visit: &mut dyn FnMut(&[u8])) -> io::Result<bool> {
@@ -147,7 +159,10 @@ impl Wal for DirWal {
     }
 
     fn append(&mut self, record: &[u8]) -> Lsn {
-        self.end = frame::append(&mut self.buffer, self.end, record);
+        if self.unsubmitted.last().is_none_or(|buffer| buffer.len() >= LOG_BUFFER_BYTES) {
+            self.unsubmitted.push(lock(&self.shared.buffers).empty.pop().unwrap_or_default());
+        }
+        self.end = frame::append(self.unsubmitted.last_mut().expect("there is one"), self.end, record);
         self.end
     }
 
@@ -156,17 +171,10 @@ impl Wal for DirWal {
     }
 
     fn submit(&mut self) {
-        if self.buffer.is_empty() {
+        if self.unsubmitted.is_empty() {
             return;
         }
-        let mut submitted = lock(&self.shared.submitted);
-        if submitted.1 == 0 {
-            mem::swap(&mut submitted.0, &mut self.buffer);
-        } else {
-            submitted.0.append(&mut self.buffer);
-        }
-        submitted.1 += 1;
-        drop(submitted);
+        lock(&self.shared.buffers).submitted.append(&mut self.unsubmitted);
         self.syncer.as_ref().expect("the log is replayed before any append").thread().unpark();
     }
 

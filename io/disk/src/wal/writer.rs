@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use countersign_types::disk::Lsn;
 
-use super::sector::{self, PAYLOAD_BYTES, Place, SECTOR_BYTES};
+use super::sector::{self, PAYLOAD_BYTES, Place, SECTOR_BYTES, Sector};
 use super::segments::{Segment, Segments};
 use crate::folder::{DIRECT_ALIGNMENT, Folder, bypass_page_cache};
 use crate::reserve::Reserve;
@@ -27,8 +27,9 @@ pub struct Writer {
     segments: Segments,
     segment: Segment,
     file: File,
-    /// Bytes of the stream in this segment, and how many of them are durable.
+    /// Bytes of the stream in this segment, and how many of them are in the file, and durable.
     filled: usize,
+    written: usize,
     synced: usize,
     /// One block longer than needed, so that an aligned part can be cut from it.
     buffer: Vec<u8>,
@@ -43,30 +44,35 @@ impl Writer {
         stop: &Stop,
     ) -> io::Result<Self> {
         let (segment, file) = segments.begin(start, stop)?;
-        let buffer = vec![0; BUFFER_SECTORS * SECTOR_BYTES + BLOCK_BYTES];
-        Ok(Self {
-            folder,
-            reserve,
-            segments,
-            segment,
-            file: bypass_page_cache(file),
-            filled: 0,
-            synced: 0,
-            buffer,
-        })
+        let (file, buffer) = (bypass_page_cache(file), vec![0; BUFFER_SECTORS * SECTOR_BYTES + BLOCK_BYTES]);
+        Ok(Self { folder, reserve, segments, segment, file, filled: 0, written: 0, synced: 0, buffer })
     }
 
     /// A segment is synced before the next is begun, so only the last can have a torn tail.
-    pub fn write_and_sync(&mut self, mut stream: &[u8], stop: &Stop) -> io::Result<()> {
+    pub fn add(&mut self, mut stream: &[u8], stop: &Stop) -> io::Result<()> {
         while !stream.is_empty() {
             if self.filled == self.segment.capacity() {
+                self.sync(stop)?;
                 let (segment, file) = self.segments.begin(self.segment.start + self.filled as u64, stop)?;
-                (self.segment, self.file, self.filled, self.synced) =
-                    (segment, bypass_page_cache(file), 0, 0);
+                (self.segment, self.file) = (segment, bypass_page_cache(file));
+                (self.filled, self.written, self.synced) = (0, 0, 0);
             }
-            while !stream.is_empty() && self.filled < self.segment.capacity() {
-                stream = &stream[self.write(stream, stop)?..];
+            let (index, used) = (self.filled / PAYLOAD_BYTES, self.filled % PAYLOAD_BYTES);
+            if index == self.first_sector() + BUFFER_SECTORS {
+                self.write(stop)?;
             }
+            let (bytes, rest) = stream.split_at(stream.len().min(PAYLOAD_BYTES - used));
+            let (at, place) =
+                (index - self.first_sector(), Place { generation: self.segment.generation, index });
+            sector::extend(&mut sectors(&mut self.buffer)[at], place, self.synced, used, bytes);
+            (self.filled, stream) = (self.filled + bytes.len(), rest);
+        }
+        Ok(())
+    }
+
+    pub fn sync(&mut self, stop: &Stop) -> io::Result<()> {
+        if self.synced < self.filled {
+            self.write(stop)?;
             self.folder.sync(&self.file)?;
             self.synced = self.filled;
             self.segments.note_filled(self.filled);
@@ -74,31 +80,27 @@ impl Writer {
         Ok(())
     }
 
-    /// Writes as much as fits in the buffer and the segment, and returns how much that was.
-    fn write(&mut self, stream: &[u8], stop: &Stop) -> io::Result<usize> {
-        let aligned = self.buffer.as_ptr().addr().wrapping_neg() % BLOCK_BYTES;
-        let (sectors, _) = self.buffer[aligned..].as_chunks_mut::<SECTOR_BYTES>();
-        let first = self.filled / PAYLOAD_BYTES / BLOCK_SECTORS * BLOCK_SECTORS;
-        let room = self.segment.capacity().min((first + BUFFER_SECTORS) * PAYLOAD_BYTES) - self.filled;
-        let taken = stream.len().min(room);
+    /// The one with which the buffer begins.
+    fn first_sector(&self) -> usize {
+        self.written / PAYLOAD_BYTES / BLOCK_SECTORS * BLOCK_SECTORS
+    }
 
-        let mut rest = &stream[..taken];
-        while !rest.is_empty() {
-            let (index, used) = (self.filled / PAYLOAD_BYTES, self.filled % PAYLOAD_BYTES);
-            let (bytes, after) = rest.split_at(rest.len().min(PAYLOAD_BYTES - used));
-            let place = Place { generation: self.segment.generation, index };
-            sector::extend(&mut sectors[index - first], place, self.synced, used, bytes);
-            self.filled += bytes.len();
-            rest = after;
-        }
-
-        let written = self.filled.div_ceil(PAYLOAD_BYTES) - first;
-        let padded = written.next_multiple_of(BLOCK_SECTORS);
-        sectors[written..padded].fill([0; SECTOR_BYTES]);
+    /// Something must have been added since the last write.
+    fn write(&mut self, stop: &Stop) -> io::Result<()> {
+        let (first, sectors) = (self.first_sector(), sectors(&mut self.buffer));
+        let used = self.filled.div_ceil(PAYLOAD_BYTES) - first;
+        let padded = used.next_multiple_of(BLOCK_SECTORS);
+        sectors[used..padded].fill([0; SECTOR_BYTES]);
         // Where the file system copies on write, even an overwrite needs space.
         let (blocks, offset) = (sectors[..padded].as_flattened(), (first * SECTOR_BYTES) as u64);
         self.reserve.persist(stop, || self.file.write_all_at(blocks, offset))?;
         sectors.copy_within(padded - BLOCK_SECTORS..padded, 0);
-        Ok(taken)
+        self.written = self.filled;
+        Ok(())
     }
+}
+
+fn sectors(buffer: &mut [u8]) -> &mut [Sector] {
+    let aligned = buffer.as_ptr().addr().wrapping_neg() % BLOCK_BYTES;
+    buffer[aligned..].as_chunks_mut().0
 }

@@ -1,7 +1,6 @@
 //! Writes a table.
 
-use std::time::Instant;
-use std::{io, mem, thread};
+use std::{io, mem};
 
 use countersign_types::disk::Space;
 use countersign_types::{Bytes, codec};
@@ -11,7 +10,6 @@ use super::block;
 use super::index::{Index, Section};
 use super::output::Output;
 use super::{Entry, Facts, Format, Reader, Table, Tables, file_name, filter};
-use crate::limits::*;
 
 /// A read of one row steps through half a block's rows, so a smaller row counts as this large.
 const ROW_BYTES_MIN: usize = 64;
@@ -43,7 +41,6 @@ pub struct Builder<'a> {
     hashes: Vec<u64>,
     sections: Vec<Ended>,
     tombstones: Sample,
-    yields_from: Instant,
 }
 
 impl<'a> Builder<'a> {
@@ -63,13 +60,12 @@ impl<'a> Builder<'a> {
             hashes: Vec::new(),
             sections: Vec::new(),
             tombstones: Sample::default(),
-            yields_from: Instant::now(),
         })
     }
 
     /// Keys must ascend, and the table must stay far below 4 GiB.
     pub fn add(&mut self, entry: &Entry) -> io::Result<()> {
-        let (key, bytes_before) = (&*entry.key, self.facts.bytes);
+        let key = entry.key();
         // A large row begins a block, so that its small neighbours are read without it.
         if self.block_rows == self.block_bytes / ROW_BYTES_MIN
             || self.block_rows > 0 && self.block.len() + entry.bytes() > self.block_bytes
@@ -95,9 +91,6 @@ impl<'a> Builder<'a> {
         }
         self.facts.rows += 1;
         self.facts.bytes += entry.bytes() as u64;
-        if bytes_before / YIELD_EVERY_BYTES != self.facts.bytes / YIELD_EVERY_BYTES {
-            self.give_way();
-        }
         Ok(())
     }
 
@@ -119,16 +112,6 @@ impl<'a> Builder<'a> {
         self.sections.push(Ended { start, rows_end: self.output.end(), index, filter });
         self.blocks.clear();
         self.hashes.clear();
-    }
-
-    fn give_way(&mut self) {
-        let began = Instant::now();
-        if began >= self.yields_from {
-            thread::yield_now();
-            if began.elapsed() >= SATURATED_YIELD {
-                self.yields_from = Instant::now() + SLICES_KEPT_FOR;
-            }
-        }
     }
 
     /// Makes the file's contents durable. It must have an entry.
