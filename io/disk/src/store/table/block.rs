@@ -5,6 +5,7 @@
 //! row     bytes shared with the key before, other key bytes, value bytes + 1 or 0 (varints)  key  value
 //! ```
 
+use std::borrow::Cow;
 use std::io;
 
 use byteview::ByteView;
@@ -24,26 +25,21 @@ pub struct Address {
 }
 
 impl Address {
-    fn checksum(self, checked: &[u8]) -> [u8; CHECKSUM_BYTES] {
+    fn checksum(self, checked: &[&[u8]]) -> [u8; CHECKSUM_BYTES] {
         let mut sum = crc32fast::Hasher::new_with_initial((self.table as u32).rotate_left(24) ^ self.offset);
-        sum.update(checked);
+        checked.iter().for_each(|part| sum.update(part));
         sum.finalize().to_le_bytes()
     }
 }
 
-/// Appends a block to `out`, and returns whether it was compressed.
-pub fn pack(contents: &[u8], address: Address, may_compress: bool, out: &mut Vec<u8>) -> bool {
+/// A block's header, and its contents as they are stored.
+pub fn pack(contents: &[u8], address: Address, may_compress: bool) -> ([[u8; 4]; 3], Cow<'_, [u8]>) {
     let packed = may_compress.then(|| lz4_flex::block::compress(contents));
     let packed = packed.filter(|packed| packed.len() < contents.len() - contents.len() / SAVED_PART_MIN);
-    let (stored, unpacked_bytes) = packed.as_ref().map_or((contents, 0), |packed| (packed, contents.len()));
-    let start = out.len();
-    for number in [0, stored.len(), unpacked_bytes] {
-        out.extend_from_slice(&(number as u32).to_le_bytes());
-    }
-    out.extend_from_slice(stored);
-    let (checksum, checked) = out[start..].split_at_mut(CHECKSUM_BYTES);
-    checksum.copy_from_slice(&address.checksum(checked));
-    packed.is_some()
+    let (stored, unpacked_bytes) =
+        packed.map_or((Cow::Borrowed(contents), 0), |it| (it.into(), contents.len()));
+    let lengths = [stored.len(), unpacked_bytes].map(|length| (length as u32).to_le_bytes());
+    ([address.checksum(&[lengths.as_flattened(), &stored]), lengths[0], lengths[1]], stored)
 }
 
 /// Verifies the block at `start` of `bytes`. Returns its contents, and the bytes that it took.
@@ -53,7 +49,7 @@ pub fn unpack(bytes: &ByteView, start: usize, address: Address) -> io::Result<(B
     let [_, length, unpacked_bytes] =
         [0, 1, 2].map(|at| u32::from_le_bytes(header.as_chunks().0[at]) as usize);
     let end = start + HEADER_BYTES + length;
-    if address.checksum(bytes.get(start + CHECKSUM_BYTES..end).ok_or_else(broken)?)
+    if address.checksum(&[bytes.get(start + CHECKSUM_BYTES..end).ok_or_else(broken)?])
         != header[..CHECKSUM_BYTES]
     {
         return Err(broken());

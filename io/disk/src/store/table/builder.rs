@@ -30,7 +30,7 @@ struct Ended {
 pub struct Builder<'a> {
     tables: &'a Tables,
     pub facts: Facts,
-    output: Output,
+    output: Output<'a>,
     last_key: Vec<u8>,
     block: Vec<u8>,
     block_bytes: usize,
@@ -50,7 +50,7 @@ impl<'a> Builder<'a> {
         Ok(Self {
             tables,
             facts: Facts { id, space, first, last, bytes: 0, file_bytes: 0, rows: 0, deletes: 0, format },
-            output: Output::new(id, file, !is_copied && !tables.caches.warmth.is_cold()),
+            output: Output::new(&tables.folder, id, file, !is_copied && !tables.caches.warmth.is_cold()),
             last_key: Vec::new(),
             block: Vec::new(),
             block_bytes: tables.block_bytes(),
@@ -75,7 +75,7 @@ impl<'a> Builder<'a> {
         let mut shared = block::shared_bytes(&self.last_key, key);
         if self.block_rows == 0 {
             // The shortest start that lies above the block before.
-            self.blocks.push((key[..key.len().min(shared + 1)].to_vec(), self.output.end()));
+            self.blocks.push((key[..key.len().min(shared + 1)].to_vec(), self.output.end));
             shared = 0;
         }
         block::push_row(&mut self.block, shared, key, entry.value.as_deref());
@@ -95,21 +95,22 @@ impl<'a> Builder<'a> {
     }
 
     fn end_block(&mut self) -> io::Result<()> {
-        let is_compressed = self.output.add(&self.block, self.blocks_untried == 0);
+        let is_compressed = self.output.add(&self.block, self.blocks_untried == 0)?;
         self.blocks_untried =
             if is_compressed { 0 } else { self.blocks_untried.checked_sub(1).unwrap_or(BLOCKS_UNTRIED) };
         self.block.clear();
+        self.block.shrink_to(2 * self.block_bytes);
         self.block_rows = 0;
         if self.blocks.len() == SECTION_BLOCKS {
             self.end_section();
         }
-        self.output.write_if_due(&self.tables.folder)
+        Ok(())
     }
 
     fn end_section(&mut self) {
         let (index, filter) = (codec::encode(&Index::new(&self.blocks)), filter::build(&self.hashes));
         let start = mem::take(&mut self.blocks[0].0);
-        self.sections.push(Ended { start, rows_end: self.output.end(), index, filter });
+        self.sections.push(Ended { start, rows_end: self.output.end, index, filter });
         self.blocks.clear();
         self.hashes.clear();
     }
@@ -122,17 +123,17 @@ impl<'a> Builder<'a> {
         }
         let Self { mut output, mut facts, .. } = self;
         let write = |Ended { start, rows_end, index, filter }| {
-            let [index_at, filter_at] = [index, filter].map(|contents| {
-                let at = output.end();
-                output.add(&contents, false);
-                at
-            });
-            (start, Section { rows_end, index_at, filter_at, filter_end: output.end() })
+            let mut add = |contents: Vec<u8>| {
+                let at = output.end;
+                output.add(&contents, false).map(|_| at)
+            };
+            let (index_at, filter_at) = (add(index)?, add(filter)?);
+            Ok((start, Section { rows_end, index_at, filter_at, filter_end: output.end }))
         };
-        let sections = Index::new(&self.sections.into_iter().map(write).collect::<Vec<_>>());
-        facts.format = Format::Current { sections_at: output.end() };
-        output.add(&codec::encode(&sections), false);
-        facts.file_bytes = output.finish(&self.tables.folder)?.into();
+        let sections = Index::new(&self.sections.into_iter().map(write).collect::<io::Result<Vec<_>>>()?);
+        facts.format = Format::Current { sections_at: output.end };
+        output.add(&codec::encode(&sections), false)?;
+        facts.file_bytes = output.finish()?.into();
         self.tables.reading(&facts).file()?;
         facts.last = self.last_key.into();
         Ok(Table { facts, tombstones: self.tombstones, reader: Reader::Current(sections) })

@@ -7,67 +7,57 @@ use super::block::{self, Address};
 use crate::folder::{DIRECT_ALIGNMENT, Folder, bypass_page_cache};
 use crate::limits::*;
 
-pub struct Output {
+pub struct Output<'a> {
+    folder: &'a Folder,
     table: u64,
     file: File,
-    unwritten: Vec<u8>,
-    written_bytes: u32,
-    /// Empty unless the table bypasses the page cache. Then an aligned part is cut from it.
-    staging: Vec<u8>,
+    fills_page_cache: bool,
+    /// What has yet to be written begins at `start`, which is aligned. It never grows, however large a block is.
+    buffer: Vec<u8>,
+    start: usize,
+    pub end: u32,
 }
 
-impl Output {
+impl<'a> Output<'a> {
     /// Filling the page cache costs more than all else in writing a table, and pushes out what clients read.
-    pub fn new(table: u64, file: File, fills_page_cache: bool) -> Self {
-        let staging = if fills_page_cache { Vec::new() } else { vec![0; DISK_BYTES + DIRECT_ALIGNMENT] };
+    pub fn new(folder: &'a Folder, table: u64, file: File, fills_page_cache: bool) -> Self {
         let file = if fills_page_cache { file } else { bypass_page_cache(file) };
-        Self { table, file, unwritten: Vec::new(), written_bytes: 0, staging }
-    }
-
-    pub fn end(&self) -> u32 {
-        self.written_bytes + self.unwritten.len() as u32
+        let mut buffer = Vec::<u8>::with_capacity(DISK_BYTES + DIRECT_ALIGNMENT);
+        let start = buffer.as_ptr().addr().wrapping_neg() % DIRECT_ALIGNMENT;
+        buffer.resize(start, 0);
+        Self { folder, table, file, fills_page_cache, buffer, start, end: 0 }
     }
 
     /// Returns whether it was compressed.
-    pub fn add(&mut self, contents: &[u8], may_compress: bool) -> bool {
-        let address = Address { table: self.table, offset: self.end() };
-        block::pack(contents, address, may_compress, &mut self.unwritten)
+    pub fn add(&mut self, contents: &[u8], may_compress: bool) -> io::Result<bool> {
+        let (header, stored) =
+            block::pack(contents, Address { table: self.table, offset: self.end }, may_compress);
+        self.append(header.as_flattened())?;
+        self.append(&stored).map(|()| stored.len() < contents.len())
     }
 
     /// Whole, aligned pieces let the kernel use large pages, which saves a third of its time.
-    pub fn write_if_due(&mut self, folder: &Folder) -> io::Result<()> {
-        let due = self.unwritten.len() / DISK_BYTES * DISK_BYTES;
-        if due > 0 {
-            self.write(due)?;
-            if self.staging.is_empty() {
-                folder.sync(&self.file)?;
+    fn append(&mut self, mut bytes: &[u8]) -> io::Result<()> {
+        self.end += bytes.len() as u32;
+        while let Some((last, rest)) = bytes.split_at_checked(self.start + DISK_BYTES - self.buffer.len()) {
+            self.buffer.extend_from_slice(last);
+            self.file.write_all(&self.buffer[self.start..])?;
+            if self.fills_page_cache {
+                self.folder.sync(&self.file)?;
             }
+            self.buffer.truncate(self.start);
+            bytes = rest;
         }
+        self.buffer.extend_from_slice(bytes);
         Ok(())
     }
 
     /// Makes the file's contents durable, and returns their length.
-    pub fn finish(mut self, folder: &Folder) -> io::Result<u32> {
-        let end = self.end();
-        self.unwritten.resize(self.unwritten.len().next_multiple_of(DIRECT_ALIGNMENT), 0);
-        self.write(self.unwritten.len())?;
-        self.file.set_len(end.into())?;
-        folder.sync(&self.file).map(|()| end)
-    }
-
-    fn write(&mut self, bytes: usize) -> io::Result<()> {
-        if self.staging.is_empty() {
-            self.file.write_all(&self.unwritten[..bytes])?;
-        } else {
-            let aligned = self.staging.as_ptr().addr().wrapping_neg() % DIRECT_ALIGNMENT;
-            for chunk in self.unwritten[..bytes].chunks(DISK_BYTES) {
-                let staged = &mut self.staging[aligned..][..chunk.len()];
-                staged.copy_from_slice(chunk);
-                self.file.write_all(staged)?;
-            }
-        }
-        self.unwritten.drain(..bytes);
-        self.written_bytes += bytes as u32;
-        Ok(())
+    pub fn finish(mut self) -> io::Result<u32> {
+        self.buffer
+            .resize(self.start + (self.buffer.len() - self.start).next_multiple_of(DIRECT_ALIGNMENT), 0);
+        self.file.write_all(&self.buffer[self.start..])?;
+        self.file.set_len(self.end.into())?;
+        self.folder.sync(&self.file).map(|()| self.end)
     }
 }
