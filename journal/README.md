@@ -72,6 +72,7 @@ and is not kept up to date. [The manual](../README.md#documentation) describes t
 | [What a request costs its router](router-path.md) | Workers read in rounds; no shards, and no `io_uring` | **In part.** Shards, [after all](identical-threads.md) |
 | [A request's path and its seal](request-table.md) | SipHash stays, a request is encoded once, and why instructions misled | **Not met:** the budgets for a read and a `SET` |
 | [A router of identical threads](identical-threads.md) | No request changes threads, and a lane keeps reads out of its writes | |
+| [One record for a request](one-record.md) | Commands and replies stay encoded, and a tag keeps one command in flight | **Not met:** a router's budget, by a factor of two |
 | [Large requests](large-requests.md) | Two large values in flight, and rests between slow writes | |
 
 ## The rules and the command log

@@ -16,7 +16,8 @@
 //! is searched by one request a tick while its others wait (`search`). And a request that is answered
 //! promptly touches no timer and no hash table (`table`).
 //!
-//! Large requests and replies have a window of their own (`queue`). Trouble that lasts is told to the nodes and
+//! Large requests and replies have a window of their own (`queue`), and `overload` refuses what would wait too long.
+//! Trouble that lasts is told to the nodes and
 //! approvers (`outages`, `report`).
 //!
 //! A retry keeps its number, by which nodes apply a write only once. The router remembers which attempts
@@ -31,6 +32,7 @@ mod link;
 mod log;
 mod opinions;
 mod outages;
+mod overload;
 mod queue;
 mod report;
 mod retry;

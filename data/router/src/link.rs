@@ -7,7 +7,7 @@
 
 use std::ops::{Index, IndexMut};
 
-use countersign_types::{Failure, Millis, ProcessId};
+use countersign_types::{Millis, ProcessId};
 
 use crate::batches::Opinions;
 use crate::limits::*;
@@ -31,7 +31,7 @@ pub struct Link {
     queues: [Queue; 2],
     pub share: Share,
     /// A moving average over small requests.
-    usual_reply_bytes: usize,
+    pub usual_reply_bytes: usize,
     /// Counts down from the last answer to a small command on keys. Backups and restores have none of those.
     shared_ticks: u32,
     rests_until_ms: Millis,
@@ -56,29 +56,6 @@ impl Link {
 
     pub fn has_waiting(&self) -> bool {
         self.queues.iter().any(|queue| !queue.waiting.is_empty())
-    }
-
-    /// Large replies do not count: to stop reading clients' input for them would hold up everyone's.
-    pub fn is_saturated(&self) -> bool {
-        let window_bytes = self.share.of(WINDOW_BYTES);
-        self[Size::Small].is_saturated(2 * self.usual_reply_bytes, window_bytes)
-            || self[Size::Large].is_saturated(0, window_bytes)
-    }
-
-    /// Whether a request has waited long enough in a crowd. A write in doubt never has, since only
-    /// an answer can spare its client an unknown outcome.
-    pub fn sheds(&self, pending: &Pending, now_ms: Millis) -> bool {
-        self[pending.size].is_crowded()
-            && now_ms >= pending.submitted_ms + OVERLOAD_WAIT_MS
-            && !pending.in_doubt()
-    }
-
-    /// What to call a lack of room here. A node that responds to nothing is stuck, and less work would not help.
-    pub fn lack(&self, now_ms: Millis) -> Failure {
-        match self.asked_ms {
-            Some(asked_ms) if now_ms >= asked_ms + OVERLOAD_WAIT_MS => Failure::Unavailable,
-            _ => Failure::Overloaded,
-        }
     }
 
     /// Whether the first of a queue may be sent.

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 
 use countersign_types::Millis;
 
-use crate::limits::{CROWD_REQUESTS, LARGE_BYTES, STANDING_QUEUE_MS};
+use crate::limits::LARGE_BYTES;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Size {
@@ -44,20 +44,6 @@ impl Queue {
 
     pub fn has_stood(&self, for_ms: Millis, now_ms: Millis) -> bool {
         self.waiting.front().is_some_and(|&(_, since_ms)| since_ms + for_ms <= now_ms)
-    }
-
-    pub fn is_crowded(&self) -> bool {
-        self.requests() > CROWD_REQUESTS
-    }
-
-    /// Whether a crowd fills the window, or will at the next flush, if each is charged `reply_bytes` more.
-    pub fn is_saturated(&self, reply_bytes: usize, window_bytes: usize) -> bool {
-        self.is_crowded() && self.held_bytes + self.requests() * reply_bytes > window_bytes
-    }
-
-    /// A queue that soon drains absorbs a burst. One that stands only adds delay.
-    pub fn is_backed_up(&self, now_ms: Millis) -> bool {
-        self.is_crowded() && self.has_stood(STANDING_QUEUE_MS, now_ms)
     }
 
     pub fn enter_window(&mut self, bytes: usize) {

@@ -19,7 +19,7 @@ use countersign_types::{
 use crate::cuts::CutMail;
 use crate::floor::Floor;
 use crate::leaders::Leaders;
-use crate::limits::{BOTTLENECK_SHARE, DEADLINE_MS, HELD_BYTES, HINT_TICKS, OVERLOAD_WAIT_MS, Share};
+use crate::limits::{DEADLINE_MS, HINT_TICKS, OVERLOAD_WAIT_MS, Share};
 use crate::link::{Check, Links};
 use crate::log::Log;
 use crate::outages::Outages;
@@ -55,7 +55,7 @@ pub struct Counters {
 pub struct Router {
     pub(crate) chain: Log,
     pub(crate) session: u64,
-    share: Share,
+    pub(crate) share: Share,
     pub(crate) patience_ms: Millis,
     pub(crate) table: Table,
     pub(crate) links: Links,
@@ -69,7 +69,7 @@ pub struct Router {
     pub(crate) searches: Searches,
     pub(crate) latest_reads: LatestReads,
     /// The nodes whose queues are not empty.
-    backlog: Vec<ProcessId>,
+    pub(crate) backlog: Vec<ProcessId>,
     /// The nodes that have requests for opinions waiting.
     pub(crate) consulted: Vec<ProcessId>,
     /// The reads whose claims came before their opinions, and since when each has waited.
@@ -150,9 +150,7 @@ impl Router {
         let range = self.chain.map().route(command.route());
         let node = if self.searches.covers(range) { None } else { self.choose_first(range) };
         let make = |command| Pending::new(tag, command, range, now.steady_ms, patience_ms);
-        if !self.admits(now, node, charge(&command)) {
-            // Without a node to ask, room is short only because the range is down.
-            let failure = node.map_or(Failure::Unavailable, |node| self.links[node].lack(now.steady_ms));
+        if let Some(failure) = self.refusal(now.steady_ms, node, charge(&command)) {
             return self.fail_clients(now, &make(command), failure);
         }
         if !self.join(tag, &command, now.steady_ms.saturating_add(patience_ms)) {
@@ -183,16 +181,6 @@ impl Router {
     /// The commands whose results have not been collected.
     pub fn unsettled(&self) -> usize {
         self.table.count() + self.done.len()
-    }
-
-    /// Whether more commands would only queue, because nodes that do much of the work have all they can take.
-    /// A stuck node does none, so it does not keep commands from the others.
-    pub fn is_saturated(&self) -> bool {
-        let saturated = self.backlog.iter().map(|&node| &self.links[node]).filter(|link| link.is_saturated());
-        saturated.map(|link| link.recent_replies).reduce(|a, b| a + b).is_some_and(|replies| {
-            let all: u64 = self.links.nodes().map(|node| self.links[node].recent_replies).sum();
-            replies * BOTTLENECK_SHARE >= all
-        })
     }
 
     /// Sets what approvers are told of the port that clients use.
@@ -229,19 +217,6 @@ impl Router {
     /// The nodes that this router cannot reach.
     pub fn nodes_down(&self) -> impl Iterator<Item = ProcessId> {
         self.links.nodes().filter(|&node| self.links[node].down && self.is_node(node))
-    }
-
-    /// No node may hold more than is still free, and leaderless ranges take only from the first half. So
-    /// however many are stuck, there is room left for the healthy.
-    fn admits(&self, now: Now, node: Option<ProcessId>, bytes: usize) -> bool {
-        let most = self.share.of(HELD_BYTES);
-        let free = most.saturating_sub(self.table.bytes());
-        match node.map(|node| &self.links[node]) {
-            Some(link) => {
-                link.held_bytes() + bytes <= free && !link[Size::of(bytes)].is_backed_up(now.steady_ms)
-            }
-            None => most / 2 + bytes <= free,
-        }
     }
 
     /// Queues a request that is nowhere for `node`, or parks it if there is none.

@@ -3,6 +3,7 @@
 use countersign_resp::ANSWER_WITHIN_MS;
 use countersign_types::Failure;
 use countersign_types::command::{Command, Op, Reply};
+use countersign_types::encoded::EncodedReply;
 use countersign_types::keys::MAX_VALUE_BYTES;
 use proptest::collection::vec;
 use proptest::prelude::*;
@@ -315,6 +316,39 @@ proptest! {
         }
         prop_assert_eq!(world.take_output(), expected.join(" "));
     }
+}
+
+#[test]
+fn reads_allocate_nothing_once_a_thread_has_its_buffers() {
+    let mut world = World::new();
+    world.call(&format!("MSET {{a}}1 {0} {{a}}2 {0}", "v".repeat(300)));
+    let input: String = ["GET {a}1", "GET {a}2", "GET {a}1", "GET c", "MGET {a}1 {a}2 b"]
+        .map(|request| {
+            request.split(' ').map(|word| format!("${}\r\n{word}\r\n", word.len())).collect::<Vec<_>>()
+        })
+        .map(|words| format!("*{}\r\n{}", words.len(), words.concat()))
+        .concat();
+    world.send_bytes(input.as_bytes());
+    let mut replies = Vec::new();
+    for (ticket, command) in world.take_commands() {
+        let reply = world.cluster.run(&command);
+        replies.push(EncodedReply::from(reply.clone()));
+        world.answer(ticket, Ok(reply));
+    }
+    world.take_output();
+    let World { session, service, admission, .. } = &mut world;
+    let mut round = || {
+        session.handle_bytes(service, *admission, 0, input.as_bytes());
+        for reply in &replies {
+            let (ticket, _) = session.poll_command(0).unwrap();
+            session.handle_result(service, ticket, Ok(reply.clone()));
+        }
+        session.advance(service);
+        assert!(session.output().len() > 5 * 300);
+        session.advance_output(service, session.output().len());
+    };
+    (0..40).for_each(|_| round());
+    assert_eq!(allocation_counter::measure(|| (0..100).for_each(|_| round())).count_total, 0);
 }
 
 #[test]

@@ -1,0 +1,68 @@
+//! Judges whether nodes are overloaded, from the crowd that waits for each.
+//!
+//! A caller that can leave its input unread asks [`Router::is_saturated`], and then seldom meets these refusals.
+
+use countersign_types::{Failure, Millis, ProcessId};
+
+use crate::Router;
+use crate::limits::{
+    BOTTLENECK_SHARE, CROWD_REQUESTS, HELD_BYTES, OVERLOAD_WAIT_MS, STANDING_QUEUE_MS, WINDOW_BYTES,
+};
+use crate::link::Link;
+use crate::queue::Size;
+use crate::table::Pending;
+
+impl Router {
+    /// Whether more commands would only queue, because nodes that do much of the work have all they can take.
+    /// A stuck node does none, so it does not keep commands from the others.
+    pub fn is_saturated(&self) -> bool {
+        let fills = |link: &Link, size, reply_bytes| {
+            link.is_crowded(size)
+                && link[size].held_bytes + link[size].requests() * reply_bytes > self.share.of(WINDOW_BYTES)
+        };
+        // Large replies do not count: to stop reading clients' input for them would hold up everyone's.
+        let is_full = |link: &&Link| {
+            fills(link, Size::Small, 2 * link.usual_reply_bytes) || fills(link, Size::Large, 0)
+        };
+        let full = self.backlog.iter().map(|&node| &self.links[node]).filter(is_full);
+        full.map(|link| link.recent_replies).reduce(|a, b| a + b).is_some_and(|replies| {
+            let all: u64 = self.links.nodes().map(|node| self.links[node].recent_replies).sum();
+            replies * BOTTLENECK_SHARE >= all
+        })
+    }
+
+    /// Why a new command is refused, if it is. No node may hold more than is still free, and leaderless ranges take
+    /// only from the first half. So however many are stuck, there is room left for the healthy.
+    #[inline]
+    pub(crate) fn refusal(&self, now_ms: Millis, node: Option<ProcessId>, bytes: usize) -> Option<Failure> {
+        let most = self.share.of(HELD_BYTES);
+        let (free, size) = (most.saturating_sub(self.table.bytes()), Size::of(bytes));
+        // Without a node to ask, room is short only because the range is down.
+        let Some(link) = node.map(|node| &self.links[node]) else {
+            return (most / 2 + bytes > free).then_some(Failure::Unavailable);
+        };
+        // A queue that soon drains absorbs a burst. One that stands only adds delay.
+        let is_backed_up = link.is_crowded(size) && link[size].has_stood(STANDING_QUEUE_MS, now_ms);
+        (is_backed_up || link.held_bytes() + bytes > free).then(|| link.lack(now_ms))
+    }
+}
+
+impl Link {
+    /// Whether a request has waited long enough in a crowd. A write in doubt never has, since only
+    /// an answer can spare its client an unknown outcome.
+    pub fn sheds(&self, pending: &Pending, now_ms: Millis) -> bool {
+        self.is_crowded(pending.size)
+            && now_ms >= pending.submitted_ms + OVERLOAD_WAIT_MS
+            && !pending.in_doubt()
+    }
+
+    /// What to call a lack of room here. A node that responds to nothing is stuck, and less work would not help.
+    pub fn lack(&self, now_ms: Millis) -> Failure {
+        let is_stuck = self.asked_ms.is_some_and(|asked_ms| now_ms >= asked_ms + OVERLOAD_WAIT_MS);
+        if is_stuck { Failure::Unavailable } else { Failure::Overloaded }
+    }
+
+    fn is_crowded(&self, size: Size) -> bool {
+        self[size].requests() > CROWD_REQUESTS
+    }
+}
