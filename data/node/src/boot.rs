@@ -164,6 +164,8 @@ impl Node {
             let log = if is_intact { "is whole" } else { "has a gap" };
             let detail = format!("its log {log}, and {} spans of its store were unreadable", damage.len());
             env.chain.report(now, Report::observed(Kind::DiskDamaged, env.me, None, detail));
+            // No copy recovers before a checkpoint, since until then each start would find the damage again.
+            node.executor.call_all(|replica, turn| replica.state.raft.request_save(&mut turn.out.raft));
         }
         let ranges = placement::all_ranges(&node.executor);
         placement::reconcile(&mut node.executor, &ranges);

@@ -40,7 +40,8 @@ impl Survey {
         // A copy acknowledges entries before it works them out, but can answer for no later one until it has. So it is
         // also behind if it has more left than it has done since the last heartbeat, as after a pause.
         let done = applied.saturating_sub(applied_before).max(FETCHED_ENTRIES as Index);
-        let is_slow = applied < due || applied + done < commit;
+        // A split that it has yet to apply may bring a child that must recover first.
+        let is_slow = applied < due || applied + done < commit || !replica.state.is_settled();
         if raft.serves() {
             let voters = replica.state.latest().voters.iter().map(|seat| seat.node);
             voters

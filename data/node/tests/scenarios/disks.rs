@@ -126,6 +126,22 @@ fn damage_to_one_range_fences_no_other_on_its_node() {
 }
 
 #[test]
+fn damage_that_a_node_has_recovered_from_fences_nothing_at_its_next_start() {
+    let mut cluster = Cluster::new(3, 1);
+    let [lost, damaged, _] = cluster.voters();
+    cluster.write("a");
+    cluster.disk(damaged).damage_span(Space::Meta, Span { start: bytes("~"), end: None });
+    cluster.restart(damaged);
+    cluster.settle();
+    cluster.run(1_000);
+
+    cluster.crash(lost);
+    cluster.restart(damaged);
+    cluster.write("b");
+    cluster.assert_holds("a");
+}
+
+#[test]
 fn a_crash_as_the_test_of_a_disk_ends_does_not_make_it_look_old() {
     // The test ends soon after a start, and each of these crashes loses the last 200 ms of the node's log.
     for crash_after_ms in (300..1_500).step_by(100) {
