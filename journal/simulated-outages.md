@@ -74,6 +74,8 @@ These seeds replay at `2198086`, unless another commit is named. Those of 0.3.0'
 
 ## A third run
 
+[Later runs](stalls.md#the-second-round) have replaced this one.
+
 At `536fabc`, with the two fixes at the end of [stalls](stalls.md) and stricter checks, 101 of 100,000 seeds failed, counting up from 5000000: 54 in `promises`, 21 in `disks` and 26 in `outages`.
 In 34 a node was lost before a new cluster's copies had met. `disks` 5005234 served an altered counter: one voter's disk was emptied, another was behind, and both took the altered third's image.
 That is the price of going on from one source. `disks` 5006865, where a sound copy is given up, and `promises` 5037116, where sound copies differ, have not been traced, and nor have the rest.

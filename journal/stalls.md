@@ -77,13 +77,14 @@ asker took the altered leader's image alone. A voter that has answered the round
 | `63d4959`, with the change of `0ad5abf` | 54,803 | 21 | **5, all from a change of ours** |
 | `1ed9681` | 58,467 | 14 | 0 |
 | `6a27145` | 36,920 | 2 | 0 |
+| `f88ea8c`, with a new check | 100,000 | [131](#the-last-run) | 1 |
 
 Each batch had other seeds and another mix of modes, and others' work on clocks, leadership, comparisons and the router came between them. So the counts below say what each cause had cost, and not what its change gained alone.
 
 | Seeds | Cause | Change |
 |---|---|---|
 | 22 of the first 70 | A node was lost before a new cluster's copies had met | [A blank disk is a proof](#a-blank-disk) |
-| 8 | The only two holders differ, and cannot commit a dispute without a voter that needs an image | [That voter keeps only the log](#keeping-only-the-log) |
+| 7 | The only two holders differ, and cannot commit a dispute without a voter that needs an image | [That voter keeps only the log](#keeping-only-the-log) |
 | 2 | A node with a new key recovered before its leader knew the key, and then refused the leader's last entries for good | It takes them from a voter that its recovery passed over, until its next commit |
 | 1 | A laggard awaited the manifest of a copy that had missed its own removal, and that copy never learned that it was behind | A copy with no leader catches up when it is asked for an index that it lacks |
 | 1 | A replay after an image ended only on the leader's word, and the new leader had joined after the round began | The leader is added to the round |
@@ -98,7 +99,7 @@ Each batch had other seeds and another mix of modes, and others' work on clocks,
 | 1 | A node's charter file was newer than its log, so it called a newer key's signature forged | It waits for the log |
 | 2 | A node with no copies told a cost without round trips, and a peer that compared itself with several stayed on probation | A node pings those that ping it |
 
-The first eleven seeds of the second to fifth rows all passed when we put just those changes onto `c7d520b`, where they replay.
+The eleven seeds of the second to fifth rows all passed when we put just those changes onto `c7d520b`, where they replay.
 
 ### A blank disk
 
@@ -125,3 +126,21 @@ Now one index must stay contested for a learner's patience, the state is stored,
 - **The rebuild's own evaluator.** It takes the survivor's log for committed instead.
 
 Two pieces at once failed at first, with no condition: under a low rate they came in bursts, and the leader took the gaps for a learner that stood still.
+
+### The last run
+
+At `f88ea8c`, each mode's seeds counted up from 5000000: 45,000 of `promises`, 15,000 each of `disks` and `liar`, and 25,000 of `outages`. A seed ends at its first failure, so the 122 of the first row may hide others.
+
+| Failure | Seeds | What we know |
+|---|---|---|
+| A repair takes a second image | 122, such as `promises` 5031747 and `outages` 5019213 | The check was new, and had seen 600 seeds. In the six that we read, the copy had replayed its image and then could not get its next few entries. Five of those kept no missed entries |
+| **A listing lacks a key** | `promises` 5015283 | One disk had lost its copy, and one voter was behind with nothing stored, so the altered third was the single source. Only that copy held the committed rows, so the other choice is to stop |
+| An alteration reaches every copy | `disks` 5013974 | The same |
+| A range stops after its liar is retired | `liar` 5006856 | One voter had applied and trimmed an entry on the liar's word. The other two are behind, and each waits for the other, since a liar could arrange just that to hand out its data. Open |
+| A range waits for a lost voter | `promises` 5012665 and 5041498 | We had deleted, with the fence, the checkpoint after damage, so the next start found the damage again. Changed in `1fef90e` |
+| A whole range serves late | `outages` 5016134 | After a power cut a split was applied late, and its child had to recover first. `status` has shown that since `1fef90e` |
+| A false `false-answer` | `disks` 5014827 | Two followers had new keys, and the router seems to have had neither yet. Open |
+| A long turn | `promises` 5009185 | It applied a settlement of 72 rows. The check allows that, but seems not to have seen this one. Open |
+| Copies that count as sound differ | `promises` 5003000 | Not traced |
+
+We had also meant to take 400 lines out of the node and Raft. Our changes deleted 470 and added 550.
