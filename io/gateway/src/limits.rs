@@ -37,9 +37,6 @@ pub(crate) const READ_BYTES: usize = 256 << 10;
 pub(crate) const FAST_PATH_BYTES: usize = 1 << 10;
 /// A turn stays short even in a flood, or answers and pongs from nodes would wait behind it.
 pub(crate) const VISITS_PER_TURN: usize = 512;
-/// A request waits for one turn to end and its reply for another, so without a flood a turn visits far fewer. Each turn
-/// also reads and writes every node's link, and this keeps that to an eighth of its system calls.
-pub(crate) const VISITS_PER_NODE: usize = 8;
 pub(crate) const ADMITTED_BYTES_PER_TURN: usize = 512 << 10;
 /// Enough to keep up with ten times the load. Past that the excess stays in its sockets, and serving goes on.
 pub(crate) const REFUSED_BYTES_PER_TURN: usize = 6 << 20;

@@ -23,7 +23,7 @@ use crate::gauges::{Counts, Gauges};
 use crate::limits::{
     ADMITTED_BYTES_PER_TURN, ANONYMOUS_TIME_PER_TURN, FAST_PATH_BYTES, MAX_ANONYMOUS_BYTES,
     MAX_BUFFERED_BYTES, MAX_CONNECTIONS, MAX_QUEUE_WAIT_MS, READ_BYTES, REFUSED_BYTES_PER_TURN,
-    VISITS_PER_NODE, VISITS_PER_TURN,
+    VISITS_PER_TURN,
 };
 use crate::slots::{Slot, Slots};
 use crate::stats::Latencies;
@@ -52,8 +52,6 @@ pub struct Shard {
     logins: VecDeque<usize>,
     /// How many of the slots to visit have had the first half of their visit.
     visits: usize,
-    /// In one turn, while no client waits to be admitted.
-    most_visits: usize,
     /// The reads of clients that would have sent as much had they been answered later, so that waiting slows none of them.
     pub unprompted_reads: u32,
     counts: Counts,
@@ -72,7 +70,6 @@ impl Shard {
             admission,
             logins,
             visits: 0,
-            most_visits: VISITS_PER_TURN,
             unprompted_reads: 0,
             counts,
             now_us,
@@ -184,8 +181,7 @@ impl Shard {
         submit: &mut impl FnMut(u64, EncodedCommand),
     ) {
         let is_contended = is_saturated || !self.admission.is_empty();
-        let visits =
-            self.slots.to_visit.len().min(if is_contended { VISITS_PER_TURN } else { self.most_visits });
+        let visits = self.slots.to_visit.len().min(VISITS_PER_TURN);
         for visit in 0..visits {
             self.begin_visit(self.slots.to_visit[visit], is_contended, now_ms, submit);
         }
@@ -207,8 +203,7 @@ impl Shard {
         self.evict(now_ms);
     }
 
-    pub fn sweep(&mut self, now_ms: Millis, nodes: usize) {
-        self.most_visits = (VISITS_PER_NODE * nodes).clamp(1, VISITS_PER_TURN);
+    pub fn sweep(&mut self, now_ms: Millis) {
         for (index, slot) in &mut self.slots.all {
             let due =
                 slot.connection.as_mut().is_some_and(|c| c.tick(&mut self.service, &mut self.counts, now_ms));

@@ -13,7 +13,7 @@ use countersign_resp::Service;
 use countersign_router::Router;
 use countersign_snapshots::Driver;
 use countersign_types::encoded::Form;
-use countersign_types::{Millis, Now, Role};
+use countersign_types::{Millis, Now};
 use mio::Waker;
 
 use crate::gauges::Gauges;
@@ -80,7 +80,7 @@ impl Thread {
         }
         if now.steady_ms >= self.next_sweep_ms {
             self.next_sweep_ms = now.steady_ms + SWEEP_EVERY_MS;
-            self.shard.sweep(now.steady_ms, self.router.log().charter().with_role(Role::Node).count());
+            self.shard.sweep(now.steady_ms);
             self.gauges.post_routing(self.number, &self.router, &mut self.shard.latencies);
         }
         self.shard.now_us = self.started.elapsed().as_micros() as u32;
