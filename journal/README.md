@@ -127,6 +127,7 @@ and is not kept up to date. [The manual](../README.md#documentation) describes t
 | [The cost of an operation](the-cost-of-an-operation.md) | Sorted arrays, inline keys, and why the node is not three times as fast | |
 | [The path of a write](the-path-of-a-write.md) | The sealed bytes as the entry, one acknowledgment, and prefetching | **Not met:** the nodes take about twice their budget |
 | [Separate cores](separate-cores.md) | A busy loop claims a core | |
+| [The tail](the-tail.md) | Background work rests, and no longer yields. Idle priority and short turns of the router were tried | |
 | [Stalls](stalls.md) | Huge pages, elections after splits, and the row cache | |
 | [Scale](scale.md) | What broke with hundreds of nodes | |
 | [Congestion](congestion.md) | Retries that do not feed on themselves | |

@@ -62,7 +62,7 @@ Each row is three runs of 1,500 direct writes of 16 KiB over a file of zeros, on
 
 The cost is the two trips to the device, and not the system calls, so `fdatasync` stays. What is left is to sync less often, by the rule for gathering.
 
-A record is still copied into the turn's buffer and then into sectors, and once between if a sync is running. Building sectors on the loop would save a copy, and would move their checksums to the thread that is short of time.
+A record is still copied into the turn's buffer and then into sectors. Building sectors on the loop would save a copy, and would move their checksums to the thread that is short of time.
 
 The fault test `failed_sync` once found a node running after its failed sync. We suspected the new gathering, and were wrong. The node's log showed that the one failure had
 fallen to the thread that saves small files in the background, which only logged it. The folder then refused every later sync, but the node made no call that waits, so it

@@ -54,3 +54,28 @@ it served 1,771 such requests in 5 s against 1,715, and 99 of 1 MiB against 91.
 follower. No admission rule helps, since one command is too much. It takes a write path that shares those bytes.
 
 The thread that watches resident memory stays, since the allocator still keeps freed pages. It now outlives a failed read of `/proc`.
+
+## Commands of 7 MiB, again
+
+An entry no longer holds its effects. Eight clients of such commands then took nodes of 128 MiB to peaks of 156 to 167, and one client to 108. **The limit of 140 is still missed.**
+A trial build kept a backtrace for each large allocation, and listed those alive at a node's peak:
+
+| Holder | MiB |
+|---|---|
+| The store's two buffers, whose share is 6 | 21 to 49 |
+| Batches for followers, half of it room that was never touched | 14 to 35 |
+| Merges reading, and tables being written | 14 to 37 |
+| Raft's logs | 14 |
+| Messages that are arriving | 7 to 14 |
+| The write-ahead log's buffers | 0 to 14 |
+
+We had blamed the last row. But two such entries overfill the logs' share, so they go to the store as missed entries, in rows of 7 MiB that are buffered, written and merged whole.
+
+| Tried. The last three build on each other | Peaks of three nodes in each run, MiB |
+|---|---|
+| The allocator gives back blocks of 1 MiB at once | 149 to 153, 147 to 150 |
+| The log's buffers are handed over, and large ones freed. Kept | 130 to 181, 140 to 169 |
+| A table's output never grows. Kept | 126 to 164, 147 to 188 |
+| No missed entries go into a full buffer | 149 to 153, 137 to 171 |
+
+None of those stands out of the noise. It would take missed entries that are cut into small rows, which changes their format, and links that send an entry from where it lies in the log.
