@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 
 use countersign_raft::{Entry, Environment, Index, Slice};
 use countersign_types::Millis;
+use countersign_types::machine::TICK_MS;
 use countersign_types::order::Seat;
 use countersign_types::wire::MAX_BATCH_ITEMS;
 use countersign_types::wire::replica::Body;
@@ -28,6 +29,8 @@ pub struct CatchUp {
     attempts: u8,
     /// Where the last slice began. The next is asked for once all before that is applied.
     working_after: Index,
+    /// Since when it has been sent entries that it cannot take, and when it last was.
+    declined: Option<(Millis, Millis)>,
 }
 
 #[derive(PartialEq, Eq)]
@@ -42,13 +45,13 @@ impl CatchUp {
     pub fn new(copy: &State, origin: Seat) -> Self {
         let others = copy.latest().voters.iter().filter(|&&seat| seat != origin && seat != copy.raft.me());
         let sources = [origin].into_iter().chain(others.copied()).collect();
-        Self { origin, sources, refusals: 0, asked: None, attempts: 0, working_after: 0 }
+        Self { origin, sources, refusals: 0, asked: None, attempts: 0, working_after: 0, declined: None }
     }
 
     pub fn pull(&mut self, copy: &State, env: &Env, out: &mut Actions) {
         let has_room =
             copy.applied() >= self.working_after && env.local.unsynced_bytes < CATCH_UP_UNSYNCED_BYTES;
-        if self.asked.is_none() && has_room {
+        if self.asked.is_none() && has_room && self.declined.is_none_or(|(_, at)| env.now() >= at + TICK_MS) {
             let (nonce, commit, last) =
                 (env.random(), copy.raft.commit().index, copy.raft.log().last().index);
             self.asked = Some((nonce, env.now()));
@@ -74,13 +77,21 @@ impl CatchUp {
         self.sources[0] == from && self.asked.is_some_and(|(asked, _)| asked == nonce)
     }
 
-    /// An answer has taken the copy's commit index from `before` to `after`. Its sender's is `target`.
-    pub fn note_answer(&mut self, (before, after): (Index, Index), target: Index) -> Progress {
-        if after == before {
-            return self.turn_to_next();
+    /// This slice has taken the copy's commit index from `before` to `after`.
+    pub fn note_answer(&mut self, (before, after): (Index, Index), slice: &Slice, env: &Env) -> Progress {
+        if after > before {
+            (self.asked, self.attempts, self.refusals, self.working_after, self.declined) =
+                (None, 0, 0, before, None);
+            return if after >= slice.commit { Progress::Over } else { Progress::GoingOn };
         }
-        (self.asked, self.attempts, self.refusals, self.working_after) = (None, 0, 0, before);
-        if after >= target { Progress::Over } else { Progress::GoingOn }
+        // It may only lack the memory for them, or a block of the command log. That is no reason for an image.
+        let since = self.declined.map_or(env.now(), |(since, _)| since);
+        if slice.commit > after && !slice.entries.is_empty() && env.now() - since < 2 * PULL_AGAIN_MS {
+            (self.asked, self.declined) = (None, Some((since, env.now())));
+            self.sources.rotate_left(1);
+            return Progress::GoingOn;
+        }
+        self.turn_to_next()
     }
 
     fn turn_to_next(&mut self) -> Progress {

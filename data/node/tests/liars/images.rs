@@ -1,6 +1,7 @@
 //! The leader would have a copy give up its data.
 
 use countersign_types::Hash;
+use countersign_types::charter::Endorsed;
 use countersign_types::wire::image::{Manifest, Offer, Piece};
 use countersign_types::wire::replica::Summary;
 
@@ -129,4 +130,36 @@ fn a_forged_image_is_reported_although_the_copy_is_not_waiting_for_it() {
         let sent = rig.send(leader, ReplicaMessage::Piece(piece.into()));
         assert_eq!(reports(&mut rig, sent, Kind::ForgedSnapshot), is_forged);
     }
+}
+
+#[test]
+fn missed_entries_that_a_copy_cannot_take_lead_to_an_image_only_after_two_seconds() {
+    let mut rig = Rig::with_data();
+    let after = rig.copy().last;
+    let gap = Slice { after: AHEAD, entries: Default::default(), commit: 9, held: 0, oldest: true };
+    // Its node does not know this charter yet.
+    let settlement =
+        Endorsed { value: Settlement { charter: 9, rulings: Vec::new() }, signatures: Vec::new() };
+    let payload = Action::<&Written>::Dispute(DisputeStep::Settle(settlement).into()).to_payload();
+    let entry = Entry::new(Position { term: 1, index: after.index + 1 }, payload.into());
+    let missed = Slice { after, entries: vec![entry].into(), ..gap.clone() };
+    let (mut sent, mut answers) =
+        (rig.tell(rig.shape.voters[1], 1, [Body::Raft(RaftMessage::Append(gap))]), 0);
+    let began_ms = rig.now.steady_ms;
+    while asked(sent.clone()).is_none() {
+        assert!(rig.now.steady_ms - began_ms < 3_000);
+        let nonce = |body| if let Body::AskMissed { nonce, .. } = body { Some(nonce) } else { None };
+        sent = match bodies(sent).into_iter().find_map(nonce) {
+            Some(nonce) => {
+                answers += 1;
+                rig.tell(
+                    rig.shape.voters[2 - answers % 2],
+                    1,
+                    [Body::Missed { nonce, slice: missed.clone().into() }],
+                )
+            }
+            None => tick(&mut rig),
+        };
+    }
+    assert!(rig.now.steady_ms - began_ms >= 2_000);
 }

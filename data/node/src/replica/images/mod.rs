@@ -145,7 +145,7 @@ impl Images {
     pub fn note_missed(&mut self, copy: &mut State, before: Index, slice: &Slice, turn: &mut Turn) {
         turn.out.push(Action::CaughtUp(slice.entries.bytes().len()));
         let moved = (before, copy.raft.commit().index);
-        let progress = self.catch_up.as_mut().map(|catch_up| catch_up.note_answer(moved, slice.commit));
+        let progress = self.catch_up.as_mut().map(|catch_up| catch_up.note_answer(moved, slice, turn.env));
         self.follow_catch_up(copy, progress, turn);
     }
 
