@@ -86,6 +86,22 @@ None of these is both sound and quicker, so a lane still has one.
 | A request names the one that it must follow, and the leader holds it | Between two writes, every copy must check that, which is a new version of the rules. A write still cannot follow a read, which may yet fail. So of the chain *write, read, write* it saves one short trip and no sync |
 | Reads between two writes travel with them | Sound, and built again. The peak was level, and p99 at peak 15% lower (above). But those reads are then worked out three times and remembered for a retry. It is in `8be39a0`; try it again once the nodes are not the limit |
 
+## A bystander beside the largest commands
+
+`scripts/commands`, in three alternating runs of 2 s on the same idle machine. Each cell is the median of the bystander's p99 in ms, for reads and for writes.
+
+| Beside | `67f0d1c` | `20c4d99` |
+|---|---|---|
+| `SET` of 1 MiB, alone and 64 pipelined | 5, 10 and 5, 13 | 5, 10 and 5, 13 |
+| `GET` of 1 MiB, alone and 1,000 pipelined | 6, 8 and 6, 9 | 7, 7 and 6, 9 |
+| `MGET` of 50,000 tags | 2, 3 | 2, 3 |
+| `RANGE` of 5,000 values of 1,500 B | 15, 16 | 17, 18 |
+| `MGET` of the same | 13, 15 | **19, 20** |
+| `MSET` of the same | 24, 61 | **24, 64** |
+
+The large `MGET` got worse, since its reply is now copied twice in one turn. Its text also grows by doubling, and reserving its room at once is the next thing to try. **`MSET` misses the 20 ms.** The router still copies
+it five times in one turn, but had only a fifth of the samples beside it.
+
 ## Overload
 
 `overload.rs` now holds all that the router decides, but it keeps two thresholds. With only the one for new commands, a backlog at ten times the load takes over two seconds to clear. With

@@ -61,6 +61,8 @@ pub struct Router {
     pub(crate) links: Links,
     pub(crate) leaders: Leaders,
     pub(crate) keys: Keys,
+    /// The charter's number, and the first request that can have been sent under no other.
+    pub(crate) charter_since: (u32, u64),
     /// Those of the write that is being sealed.
     pub(crate) tags: Vec<u8>,
     /// The next number at the last flush that left no request waiting.
@@ -113,6 +115,7 @@ impl Router {
             links: Links::default(),
             leaders: Leaders::default(),
             keys: Keys::default(),
+            charter_since: (0, 0),
             tags: Vec::new(),
             flushed: 0,
             floor: Floor::default(),
@@ -338,6 +341,9 @@ impl Router {
     /// Catches up with whatever the chain client has applied.
     fn follow_map(&mut self) {
         self.links.cover(self.chain.charter().members.len(), self.share);
+        if self.charter_since.0 != self.chain.charter().number {
+            self.charter_since = (self.chain.charter().number, self.table.next_number());
+        }
         let touched = self.chain.take_touched();
         let map = self.chain.map();
         match touched {

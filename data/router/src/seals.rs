@@ -59,7 +59,9 @@ impl Router {
         self.counters.answers_refused += 1;
         let earlier = std::mem::replace(&mut pending.trouble_mut().spoiled, spoiled.map(|it| (leader, it)));
         // A follower that lags behind a change of keys can spoil the confirmation for a read, but takes no such write.
+        // One that it took before the change keeps the confirmation that it had then.
         let is_second = pending.command.writes
+            && number >= self.charter_since.1
             && spoiled.zip(earlier).is_some_and(|(one, (by, other))| by == leader && one != other);
         if confirmations.is_empty() || is_second {
             let detail = "it gave a reply that the range's other copies do not vouch for".into();
