@@ -99,7 +99,7 @@ None of these is both sound and quicker, so a lane still has one.
 | `MGET` of the same | 13, 15 | **19, 20** |
 | `MSET` of the same | 24, 61 | **24, 64** |
 
-The large `MGET` got worse, since its reply is now copied twice in one turn. Its text also grows by doubling, and reserving its room at once is the next thing to try. **`MSET` misses the 20 ms.** The router still copies
+The large `MGET` got worse, since its reply is now copied twice in one turn. Its text also grew by doubling. It now gets its room at once, which was not timed. **`MSET` misses the 20 ms.** The router still copies
 it five times in one turn, but had only a fifth of the samples beside it.
 
 ## Overload

@@ -98,6 +98,8 @@ impl Joined {
                     self.text = Buffer::with_capacity(LARGE_REPLY_BYTES);
                 }
                 self.total += i64::from(part.values);
+                // A large reply would otherwise be moved each time that the text doubles.
+                self.text.reserve(reply.len() + 8 * usize::from(part.values));
                 let found = reply.for_each_found(part.values.into(), |value| {
                     self.bytes += item_bytes(value.unwrap_or_default());
                     frame::string(value, protocol, &mut self.text);
