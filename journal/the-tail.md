@@ -56,9 +56,24 @@ None is kept. The idle class may gain most of a millisecond, but a thread withou
 Short turns take a millisecond off, but every turn sends to every node, whose loops then use a tenth more CPU. Longer gaps between the nodes' turns did not win that back. It is in the history, as
 "Try router turns that visit eight clients for each node", and is worth another trial once the nodes have CPU to spare.
 
+We then built the last row of the first table into the product: while a process had claimed a core, its other threads kept off all claimed cores. It gained nothing, and is not kept. These are fresh clusters in turns, for 6 s each:
+
+| | As it is | Other threads kept off |
+|---|---|---|
+| `realistic` at peak, thousands a second | 328, 326, 341 | 297, 350, 289 |
+| Its writes' p99 at 190,000, ms | 12.4, 13.4, 13.8 | 16.2, 81, 13.2 |
+| Only writes at peak, thousands a second | 277, 328, 272 | 263, 337, 258 |
+
 Two copies also went, and neither was timed alone. The log now hands each turn's buffer to its thread as it is, and a table goes through one aligned buffer.
 
 ## Cold data
 
-`scripts/large-data cold` ran once, for 8 s at each rate, on twelve cores of a busy machine. The worst p99 was 11.1 ms at 5,000 operations a second for each node, and 54 ms at 10,000. **The target of 10 ms at that rate is missed,**
-and nothing was changed for it. An operation cost the reading threads about 100 µs and four calls, and the loops 64 to 110 µs.
+`scripts/large-data cold` ran once on each of two machines, for 8 s at each rate, the lower one first and 5 s after loading. Nothing was changed for it.
+
+| Worst p99, ms | 5,000 operations a second for each node | 10,000 |
+|---|---|---|
+| The idle machine, all 32 cores | 36.4 | 8.8 |
+| Twelve cores of a busy one | 11.1 | 54.3 |
+
+**The target is not shown.** It asks for 10 ms at the higher rate in 19 minutes of 20, with twenty times the memory in data, and these nodes held eight times theirs. We did not trace why the lower rate was the slower one on the idle
+machine; merges that were left over from loading are the likely cause. An operation cost the reading threads 100 to 140 µs and four calls, and the loops 60 to 130 µs.
