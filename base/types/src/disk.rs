@@ -176,11 +176,17 @@ pub type Job = Box<dyn FnOnce(&mut dyn Rows) -> Box<dyn Any + Send> + Send>;
 #[derive(Clone, Debug)]
 pub struct Frozen(pub Arc<dyn Any + Send + Sync>);
 
+/// A key's value or its absence, if that is at hand in memory.
+pub type AtHand<'a> = Option<Option<&'a [u8]>>;
+
 /// A node's ordered store. Reads see every earlier `put`. A crash returns it to exactly its state at one
 /// call of `checkpoint`, no older than the last one reported durable.
 pub trait Store: Rows {
     /// What [`Rows::get`] would give, if that is at hand in memory.
     fn get_cached(&mut self, space: Space, key: &[u8]) -> Option<Option<Bytes>>;
+
+    /// The same for each of these keys of [`Space::Data`], where it lies. It waits for all their memory at once.
+    fn lend<'a>(&'a mut self, keys: &[&[u8]], values: &mut [AtHand<'a>]);
 
     /// What [`Rows::get`] would give, unless that would wait for the disk. It seldom does just after a job has
     /// made the same read.

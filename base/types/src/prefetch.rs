@@ -5,13 +5,19 @@ use std::collections::VecDeque;
 
 const LINE_BYTES: usize = 64;
 /// The processor goes on by itself through a longer value.
-const MOST_BYTES: usize = 2 << 10;
+const MOST_BYTES: usize = 5 << 10;
 
 #[inline(always)]
 fn lines(start: *const u8, bytes: usize) {
     for offset in (0..bytes.min(MOST_BYTES) + LINE_BYTES - 1).step_by(LINE_BYTES) {
         branches::prefetch_read_data::<_, 1>(start.wrapping_add(offset));
     }
+}
+
+/// Only the line in which it begins.
+#[inline(always)]
+pub fn line<T>(value: &T) {
+    lines(std::ptr::from_ref(value).cast(), 1);
 }
 
 #[inline(always)]

@@ -80,7 +80,7 @@ impl MemoryDisk {
     }
 
     pub fn store(&self) -> MemoryStore {
-        MemoryStore(self.clone())
+        MemoryStore(self.clone(), Vec::new())
     }
 
     pub fn files(&self) -> MemoryFiles {

@@ -7,7 +7,7 @@ use std::ops::Bound;
 use std::sync::Arc;
 
 use countersign_types::disk::{
-    DiskError, Frozen, Job, Pressure, Queue, Rows, Space, Store, Usage, Visit, old_value,
+    AtHand, DiskError, Frozen, Job, Pressure, Queue, Rows, Space, Store, Usage, Visit, old_value,
 };
 use countersign_types::{Bytes, Span};
 use rand::{Rng, RngExt};
@@ -160,7 +160,8 @@ impl Rows for Held<'_> {
     }
 }
 
-pub struct MemoryStore(pub(super) MemoryDisk);
+/// With the values that it has lent last.
+pub struct MemoryStore(pub(super) MemoryDisk, pub(super) Vec<Option<Option<Bytes>>>);
 
 impl MemoryStore {
     fn count(&self, space: Space, rows: usize, needs_disk: bool) {
@@ -201,6 +202,13 @@ impl Store for MemoryStore {
         drop(state);
         self.count(space, 1, false);
         Some(value)
+    }
+
+    fn lend<'a>(&'a mut self, keys: &[&[u8]], values: &mut [AtHand<'a>]) {
+        self.1 = keys.iter().map(|key| self.get_cached(Space::Data, key)).collect();
+        for (value, lent) in values.iter_mut().zip(&self.1) {
+            *value = lent.as_ref().map(Option::as_deref);
+        }
     }
 
     fn get_warm(&mut self, space: Space, key: &[u8]) -> Result<Option<Option<Bytes>>, DiskError> {

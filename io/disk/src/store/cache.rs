@@ -1,197 +1,282 @@
 //! The newest rows of keys that are in use, absent keys included.
 //!
-//! A lookup's time is all waits for main memory, so a row's slot holds all that eviction needs to know of it, and the
-//! row itself is the only other place to visit. Eviction is by CLOCK: a hand goes round the slots, takes one use off
-//! each, and evicts those that have none left.
+//! A lookup's time is all waits for main memory, so it visits two places, and each can be asked for ahead of time. One
+//! line of the index has the key's slot, and the slot gives the row's place and its size.
+//!
+//! Rows lie in a queue of large chunks, apart from the allocator's short-lived blocks. Eviction drops the oldest
+//! chunk, and a slot that points before the queue counts as empty. A row that is read just before its turn moves to
+//! the back. A row that changes its size leaves a hole for the next one of the old size.
 
-use std::cell::Cell;
+use std::collections::VecDeque;
 
 use countersign_types::disk::Space;
 use countersign_types::{Span, prefetch};
-use hashbrown::HashTable;
 
-use super::erased::{Erased, Stamp};
+use super::erased::Erased;
 use super::key::Key;
-use super::row::Row;
 
-/// A table that doubles holds up the event loop, so there are many, and each is small.
-const SHARDS: usize = 64;
-/// A row that was used this often outlasts as many rounds of the hand.
-const MOST_USES: u8 = 3;
-/// A row's reference count, and its slot in a table that is two thirds full.
-const OVERHEAD_BYTES: usize = 8 + size_of::<Slot>() * 3 / 2;
-/// The hand jumps after this many slots. If it went round in order, the table would be full just ahead of it.
-const SLOTS_IN_A_ROW: usize = 8;
-const PREFETCHED_ROWS: usize = 32;
-/// Spreads the bits of a number over a whole word.
-const SCATTER: u64 = 0x9e37_79b9_7f4a_7c15;
+/// The slots in one line. A key that finds them all in use takes the one whose row is oldest.
+const WAYS: usize = 8;
+/// The index has a slot for this much of the most memory that the cache may get.
+const BYTES_PER_SLOT: usize = 128;
+/// A small cache has about this many chunks, and a large one has chunks that hold a few of the largest rows.
+const LEAST_CHUNKS: usize = 64;
+const MOST_CHUNK_BYTES: usize = 4 << 20;
+/// This part of a full queue is about to be evicted.
+const OLD_PART: u64 = 4;
+/// New keys leave this part to the rows that grow.
+const SPARE_PART: usize = 16;
+const UNIT_BYTES: usize = 16;
+/// Three numbers: the count of deleted spans when the row was last known to be current, the length of its value plus
+/// one or 0, and the length of its key with its space.
+const HEADER_BYTES: usize = 12;
+/// A slot has 14 bits of a hash, 8 of a [`Size`], and these of a place. Keys with the same bits push each other out.
+const PLACE_BITS: u32 = 42;
+const TAG_SHIFT: u32 = PLACE_BITS + u8::BITS;
 /// The cache knows the bounds of at least this many of the latest deleted spans. A row that has not been used
 /// since before them is read again.
 const ERASURES_KEPT: usize = if cfg!(test) { 2 } else { 1024 };
 
-/// Part of a key's hash. Two keys with the same tag in one shard only push each other out.
+/// The room that a row takes. There are 16 sizes to each doubling.
 #[derive(Clone, Copy, PartialEq)]
-struct Tag(u32);
+struct Size(u8);
 
-impl Tag {
-    fn place(self) -> u64 {
-        u64::from(self.0).wrapping_mul(SCATTER)
+impl Size {
+    fn of(key: Key<'_>, value: Option<&[u8]>) -> Self {
+        let bytes = HEADER_BYTES + key.bytes.len() + value.map_or(0, <[u8]>::len);
+        let last_unit = (bytes - 1) / UNIT_BYTES;
+        let shift = (last_unit | 16).ilog2() as usize - 4;
+        Self((16 * shift + (last_unit >> shift)).try_into().unwrap_or(u8::MAX))
+    }
+
+    #[inline]
+    fn bytes(self) -> usize {
+        let shift = usize::from(self.0 / 16).saturating_sub(1);
+        (usize::from(self.0) - 16 * shift + 1) * (UNIT_BYTES << shift)
     }
 }
 
-struct Slot {
-    tag: Tag,
-    uses: Cell<u8>,
-    /// When the row was last known to be current.
-    stamp: Cell<Stamp>,
-    row: Row,
-}
-
-/// An eighth is added for the allocator's size classes.
-fn weight(row_bytes: usize) -> usize {
-    row_bytes + row_bytes / 8 + OVERHEAD_BYTES
-}
+#[derive(Clone, Copy)]
+pub struct Slot(u64);
 
 impl Slot {
-    fn weight(&self) -> usize {
-        weight(self.row.bytes().len())
+    /// Where its row begins, as if no chunk had ever been dropped.
+    #[inline]
+    fn place(self) -> u64 {
+        (self.0 & ((1 << PLACE_BITS) - 1)) * UNIT_BYTES as u64
+    }
+
+    #[inline]
+    fn size(self) -> Size {
+        Size((self.0 >> PLACE_BITS) as u8)
     }
 }
 
 #[inline]
-fn locate(hash: u64) -> (usize, Tag) {
-    (hash as usize % SHARDS, Tag((hash >> 32) as u32))
+fn header(row: &[u8]) -> [u32; 3] {
+    let words = row[..HEADER_BYTES].as_chunks().0;
+    [0, 1, 2].map(|at| u32::from_le_bytes(words[at]))
 }
 
-#[derive(Default)]
-struct Shard {
-    slots: HashTable<Slot>,
-    bytes: usize,
-    hand: usize,
-}
-
-impl Shard {
-    #[inline]
-    fn find(&self, tag: Tag) -> Option<&Slot> {
-        self.slots.find(tag.place(), |slot| slot.tag == tag)
-    }
-
-    fn remove(&mut self, tag: Tag) {
-        if let Ok(entry) = self.slots.find_entry(tag.place(), |slot| slot.tag == tag) {
-            self.bytes -= entry.remove().0.weight();
-        }
-    }
-
-    /// No slot may have its tag.
-    fn insert(&mut self, slot: Slot, max_bytes: usize) {
-        let Some(others_bytes) = max_bytes.checked_sub(slot.weight()) else { return };
-        self.shrink(others_bytes);
-        self.bytes += slot.weight();
-        self.slots.insert_unique(slot.tag.place(), slot, |slot| slot.tag.place());
-    }
-
-    fn shrink(&mut self, max_bytes: usize) {
-        while self.bytes > max_bytes {
-            self.advance_hand();
-        }
-    }
-
-    fn advance_hand(&mut self) {
-        self.hand = self.hand.wrapping_add(1);
-        let first = (self.hand / SLOTS_IN_A_ROW * SLOTS_IN_A_ROW).wrapping_mul(SCATTER as usize);
-        let at = (first + self.hand % SLOTS_IN_A_ROW) & (self.slots.num_buckets() - 1);
-        let Ok(entry) = self.slots.get_bucket_entry(at) else { return };
-        match entry.get().uses.get().checked_sub(1) {
-            Some(uses) => entry.get().uses.set(uses),
-            None => self.bytes -= entry.remove().0.weight(),
-        }
-    }
+#[inline]
+fn key_word(key: Key<'_>) -> u32 {
+    (key.bytes.len() << 8 | key.space as usize) as u32
 }
 
 pub struct RowCache {
-    shards: Vec<Shard>,
-    shard_bytes: usize,
+    /// Zeros take no memory until they are used.
+    slots: Vec<u64>,
+    chunks: VecDeque<Vec<u8>>,
+    chunk_shift: u32,
+    most_chunks: usize,
+    /// The place of the first chunk, and the first place that is not about to be evicted.
+    start: u64,
+    young: u64,
+    /// By size.
+    holes: Vec<Vec<u64>>,
     erased: Erased,
 }
 
 impl RowCache {
-    pub fn new(bytes: usize) -> Self {
+    /// It holds no rows until it is [given room](Self::resize), which may be up to `most_bytes`.
+    pub fn new(most_bytes: usize) -> Self {
+        let chunk_shift = (most_bytes / LEAST_CHUNKS).clamp(UNIT_BYTES, MOST_CHUNK_BYTES).ilog2();
         Self {
-            shards: (0..SHARDS).map(|_| Shard::default()).collect(),
-            shard_bytes: bytes / SHARDS,
+            slots: vec![0; (most_bytes / BYTES_PER_SLOT + 1).next_multiple_of(WAYS)],
+            chunks: VecDeque::new(),
+            chunk_shift,
+            most_chunks: 1,
+            start: 1 << chunk_shift,
+            young: 1 << chunk_shift,
+            holes: vec![Vec::new(); 1 << u8::BITS],
             erased: Erased::default(),
         }
     }
 
     /// Rows beyond this leave as others come.
     pub fn resize(&mut self, bytes: usize) {
-        self.shard_bytes = bytes / SHARDS;
+        // Places run out after 64 TiB of rows.
+        if self.start / UNIT_BYTES as u64 >= 7 << (PLACE_BITS - 3) {
+            *self = Self::new(self.slots.len() * BYTES_PER_SLOT);
+        }
+        self.most_chunks = (bytes.saturating_sub(size_of_val(&self.slots[..])) >> self.chunk_shift).max(1);
+    }
+
+    /// Their rows are seldom read twice.
+    pub fn takes(space: Space) -> bool {
+        !matches!(space, Space::Once | Space::Kept)
+    }
+
+    #[inline]
+    fn line(&self, hash: u64) -> (usize, &[u64; WAYS]) {
+        let lines = self.slots.as_chunks().0;
+        let line = ((u64::from(hash as u32) * lines.len() as u64) >> u32::BITS) as usize;
+        (line * WAYS, &lines[line])
+    }
+
+    /// The first slot with the hash's tag. A tag is only ever replaced, so any later one has never been used.
+    #[inline]
+    fn position(&self, hash: u64) -> Option<usize> {
+        let (first, line) = self.line(hash);
+        let matches = (0..WAYS).fold(0, |all, at| all | u32::from((line[at] ^ hash) >> TAG_SHIFT == 0) << at);
+        (matches != 0).then(|| first + matches.trailing_zeros() as usize)
+    }
+
+    #[inline]
+    fn split(&self, place: u64) -> Option<(usize, usize)> {
+        let at = place.checked_sub(self.start)? as usize;
+        Some((at >> self.chunk_shift, at & ((1 << self.chunk_shift) - 1)))
+    }
+
+    #[inline]
+    fn row(&self, slot: Slot) -> Option<&[u8]> {
+        let (chunk, at) = self.split(slot.place())?;
+        Some(&self.chunks[chunk][at..][..slot.size().bytes()])
+    }
+
+    fn row_mut(&mut self, slot: Slot) -> &mut [u8] {
+        let (chunk, at) = self.split(slot.place()).expect("it is in the queue");
+        &mut self.chunks[chunk][at..][..slot.size().bytes()]
     }
 
     /// In these short loops the processor waits for many keys' memory at once.
-    pub fn prefetch(&self, hashes: impl Iterator<Item = u64>) {
-        let mut hashes = hashes.peekable();
-        while hashes.peek().is_some() {
-            let mut some = [0; PREFETCHED_ROWS];
-            let count = some.iter_mut().zip(&mut hashes).map(|(to, hash)| *to = hash).count();
-            let slots = some[..count]
-                .iter()
-                .map(|hash| locate(*hash))
-                .filter_map(|(shard, tag)| self.shards[shard].find(tag));
-            slots.for_each(|slot| prefetch::value(slot.row.bytes()));
-        }
+    #[inline]
+    pub fn prefetch(&self, hashes: impl Iterator<Item = u64> + Clone) {
+        hashes.clone().for_each(|hash| prefetch::line(self.line(hash).1));
+        let slots = hashes.filter_map(|hash| self.position(hash)).map(|at| Slot(self.slots[at]));
+        slots.filter_map(|slot| self.row(slot)).for_each(prefetch::value);
     }
 
-    #[inline(always)]
-    pub fn get(&self, key: Key<'_>) -> Option<&Row> {
-        let (shard, tag) = locate(key.hash);
-        let Slot { uses, stamp, row, .. } = self.shards[shard].find(tag)?;
-        if !row.is_for(key) || self.erased.hides(key.space, key.bytes, stamp.get()) {
+    /// The slot is good until the next write.
+    #[inline]
+    pub fn find(&mut self, key: Key<'_>) -> Option<Slot> {
+        let slot = Slot(self.slots[self.position(key.hash)?]);
+        let row = self.row(slot)?;
+        let [stamp, _, its_key] = header(row);
+        if its_key != key_word(key) || row[HEADER_BYTES..][..key.bytes.len()] != *key.bytes {
             return None;
         }
-        stamp.set(self.erased.now());
-        uses.update(|uses| MOST_USES.min(uses + 1));
-        Some(row)
+        let is_fresh = u64::from(stamp) == self.erased.now() && slot.place() >= self.young;
+        if is_fresh { Some(slot) } else { self.renew(key, slot, stamp) }
     }
 
-    /// A `ONCE` id is seldom read twice.
-    pub fn takes(space: Space) -> bool {
-        space != Space::Once
+    #[cold]
+    fn renew(&mut self, key: Key<'_>, slot: Slot, stamp: u32) -> Option<Slot> {
+        if self.erased.hides(key.space, key.bytes, stamp.into()) {
+            return None;
+        }
+        if slot.place() >= self.young {
+            let stamp = (self.erased.now() as u32).to_le_bytes();
+            self.row_mut(slot)[..stamp.len()].copy_from_slice(&stamp);
+            return Some(slot);
+        }
+        let value = self.value(slot)?.map(<[u8]>::to_vec);
+        self.admit(key, value.as_deref())
+    }
+
+    /// `None` if the row has been evicted since it was found.
+    #[inline]
+    pub fn value(&self, slot: Slot) -> Option<Option<&[u8]>> {
+        let row = self.row(slot)?;
+        let [_, value, key] = header(row).map(|word| word as usize);
+        Some(value.checked_sub(1).map(|length| &row[HEADER_BYTES + (key >> 8)..][..length]))
     }
 
     /// Keeps a row that was read, evicting others as needed.
-    pub fn admit(&mut self, hash: u64, row: Row) {
-        let (shard, tag) = locate(hash);
-        self.shards[shard].remove(tag);
-        let slot = Slot { tag, uses: 0.into(), stamp: self.erased.now().into(), row };
-        self.shards[shard].insert(slot, self.shard_bytes);
+    pub fn admit(&mut self, key: Key<'_>, value: Option<&[u8]>) -> Option<Slot> {
+        let at = self.position(key.hash).unwrap_or_else(|| {
+            let (first, line) = self.line(key.hash);
+            first + (0..WAYS).min_by_key(|&at| Slot(line[at]).place()).unwrap_or(0)
+        });
+        self.vacate(at);
+        let (size, stamp) = (Size::of(key, value), self.erased.now() as u32);
+        let place = self.allocate(size)? / UNIT_BYTES as u64;
+        let slot = Slot(key.hash >> TAG_SHIFT << TAG_SHIFT | u64::from(size.0) << PLACE_BITS | place);
+        self.slots[at] = slot.0;
+        let header = [stamp, value.map_or(0, |value| value.len() as u32 + 1), key_word(key)];
+        let (head, rest) = self.row_mut(slot).split_at_mut(HEADER_BYTES);
+        head.copy_from_slice(header.map(u32::to_le_bytes).as_flattened());
+        let ((its_key, rest), value) = (rest.split_at_mut(key.bytes.len()), value.unwrap_or_default());
+        its_key.copy_from_slice(key.bytes);
+        rest[..value.len()].copy_from_slice(value);
+        Some(slot)
+    }
+
+    /// The hole that this leaves is the next of its size to be filled, so a row that keeps its size keeps its place.
+    fn vacate(&mut self, at: usize) {
+        let slot = Slot(self.slots[at]);
+        self.slots[at] = slot.0 >> TAG_SHIFT << TAG_SHIFT;
+        if slot.place() >= self.young {
+            self.holes[usize::from(slot.size().0)].push(slot.place());
+        }
+    }
+
+    fn allocate(&mut self, size: Size) -> Option<u64> {
+        let holes = &mut self.holes[usize::from(size.0)];
+        if let Some(hole) = std::iter::from_fn(|| holes.pop()).find(|&hole| hole >= self.young) {
+            return Some(hole);
+        }
+        let (bytes, chunk_bytes) = (size.bytes(), 1 << self.chunk_shift);
+        if self.chunks.back().is_none_or(|last| last.len() + bytes > chunk_bytes) {
+            (bytes <= chunk_bytes).then(|| self.add_chunk())?;
+        }
+        let (number, last) = (self.chunks.len() - 1, self.chunks.back_mut()?);
+        last.resize(last.len() + bytes, 0);
+        Some(self.start + (number * chunk_bytes + last.len() - bytes) as u64)
+    }
+
+    #[cold]
+    fn add_chunk(&mut self) {
+        let evicted = (self.chunks.len() + 1).saturating_sub(self.most_chunks);
+        let mut chunk = self.chunks.drain(..evicted).next().unwrap_or_default();
+        chunk.clear();
+        chunk.reserve_exact(1 << self.chunk_shift);
+        self.chunks.push_back(chunk);
+        if evicted > 0 {
+            self.start += (evicted as u64) << self.chunk_shift;
+            self.young = self.start + ((self.chunks.len() as u64 / OLD_PART) << self.chunk_shift);
+        }
     }
 
     /// The span must not be empty.
     pub fn erase(&mut self, space: Space, span: &Span) {
-        self.erased.add(space, span);
+        Self::takes(space).then(|| self.erased.add(space, span));
         if self.erased.edge_count() > 4 * ERASURES_KEPT {
             self.erased.forget_all_but(ERASURES_KEPT as u64);
         }
     }
 
     pub fn forget(&mut self, key: Key<'_>) {
-        let (shard, tag) = locate(key.hash);
-        self.shards[shard].remove(tag);
+        self.position(key.hash).into_iter().for_each(|at| self.vacate(at));
     }
 
     /// Takes note of a write. A client's new key gets in only if there is room, so that a stream of writes evicts
     /// nothing.
     pub fn update(&mut self, key: Key<'_>, value: Option<&[u8]>) {
-        let ((shard, tag), stamp) = (locate(key.hash), self.erased.now().into());
-        let (shard, bytes) = (&mut self.shards[shard], weight(Row::length(key, value)));
-        if let Some(slot) = shard.slots.find_mut(tag.place(), |slot| slot.tag == tag) {
-            shard.bytes = shard.bytes - slot.weight() + bytes;
-            slot.row.set(key, value);
-            slot.stamp = stamp;
-            shard.shrink(self.shard_bytes);
-        } else if key.space == Space::Data && shard.bytes + bytes <= self.shard_bytes {
-            shard.insert(Slot { tag, uses: 0.into(), stamp, row: Row::new(key, value) }, self.shard_bytes);
+        let is_held = self.position(key.hash).is_some_and(|at| Slot(self.slots[at]).place() >= self.start);
+        let has_room = self.chunks.len() < self.most_chunks - self.most_chunks / SPARE_PART;
+        if is_held || (key.space == Space::Data && has_room) {
+            self.admit(key, value);
         }
     }
 }
@@ -200,27 +285,35 @@ impl RowCache {
 mod tests {
     use super::*;
 
+    /// Returns whether the row was cached. It is afterwards.
+    fn read(cache: &mut RowCache, number: u32, value: &[u8]) -> bool {
+        let bytes = number.to_be_bytes();
+        let key = Key::new(Space::Data, &bytes);
+        let found = cache.find(key).inspect(|&slot| assert_eq!(cache.value(slot), Some(Some(value))));
+        found.map_or_else(|| cache.admit(key, Some(value)).is_none(), |_| true)
+    }
+
     #[test]
     fn rows_in_use_outlast_a_stream_of_others_and_the_cache_keeps_to_its_size() {
-        let mut cache = RowCache::new(4 << 20);
-        let mut read = |number: u32| {
-            let bytes = number.to_be_bytes();
-            let key = Key::new(Space::Data, &bytes);
-            let was_cached = cache.get(key).is_some();
-            if !was_cached {
-                cache.admit(key.hash, Row::new(key, Some(&[0; 200])));
-            }
-            was_cached
-        };
-        let mut hits = 0;
+        let (mut cache, mut hits) = (RowCache::new(4 << 20), 0);
+        cache.resize(4 << 20);
         for other in 1_000..200_000 {
-            read(other);
-            hits += usize::from(read(other % 1_000));
+            read(&mut cache, other, &[1; 200]);
+            hits += usize::from(read(&mut cache, other % 1_000, &[2; 200]));
         }
         assert!(hits > 195_000, "{hits}");
-        for shard in &cache.shards {
-            assert_eq!(shard.bytes, shard.slots.iter().map(Slot::weight).sum());
-            assert!(shard.bytes <= cache.shard_bytes);
+        assert!(cache.chunks.iter().map(Vec::capacity).sum::<usize>() + 8 * cache.slots.len() <= 4 << 20);
+    }
+
+    #[test]
+    fn rows_that_keep_changing_their_sizes_evict_nothing() {
+        let mut cache = RowCache::new(4 << 20);
+        cache.resize(4 << 20);
+        let value = |turn: u32| vec![turn as u8; 100 * (turn as usize % 7)];
+        for turn in 0..200_000_u32 {
+            cache.update(Key::new(Space::Data, &(turn % 5_000).to_be_bytes()), Some(&value(turn)));
         }
+        let hits = (195_000..200_000).filter(|&turn| read(&mut cache, turn % 5_000, &value(turn))).count();
+        assert!(hits > 4_950, "{hits}");
     }
 }

@@ -30,7 +30,6 @@ mod plan;
 mod queue;
 mod readers;
 mod rest;
-mod row;
 mod run;
 mod salvage;
 mod sample;
@@ -46,10 +45,12 @@ use std::sync::{Arc, Mutex, OnceLock, Weak};
 use std::time::Instant;
 use std::{io, mem};
 
+use countersign_types::command::Effect;
 use countersign_types::disk::{
-    self, DiskError, Job, Pressure, Queue, Rows, Space, Store, Usage, Visit, old_value,
+    self, AtHand, DiskError, Job, Pressure, Queue, Rows, Space, Store, Usage, Visit, old_value,
 };
 use countersign_types::{Bytes, Span};
+use smallvec::SmallVec;
 
 use crate::folder::Folder;
 use crate::limits::*;
@@ -63,7 +64,6 @@ use layers::Layers;
 use manifest::Manifest;
 use moment::{Held, Moment};
 use readers::{Found, Readers, Subject};
-use row::Row;
 use shared::{Frozen, Retired, Shared, View};
 use table::Tables;
 
@@ -71,6 +71,9 @@ pub const FOLDER: &str = "store";
 
 /// So many single deletes may be a span's, and are saved as soon, for compaction to [cut out](hollow).
 const MANY_DELETES: u64 = 4 * hollow::LEAST_TOMBSTONES;
+
+/// A node asks for about this many at once.
+const USUAL_KEYS: usize = 64;
 
 /// The [`Store`] in `DIR/store`.
 pub struct DirStore {
@@ -138,6 +141,8 @@ impl DirStore {
         let checkpointer = spawn("checkpoint", &shared, move |shared, stop| {
             checkpoint::run(shared, &compactor_thread, stop)
         })?;
+        let mut cache = RowCache::new((ROW_CACHE_SHARE + BLOCK_CACHE_SHARE) * share_bytes);
+        cache.resize(ROW_CACHE_SHARE * share_bytes);
         Ok(Self {
             checkpointer,
             _compactor: compactor,
@@ -148,7 +153,7 @@ impl DirStore {
             last_moment: Weak::new(),
             frees_space: false,
             deletes: 0,
-            cache: RowCache::new(ROW_CACHE_SHARE * share_bytes),
+            cache,
             owed: (0, Pressure::Low),
             share_bytes,
             checkpoints: 0,
@@ -206,11 +211,11 @@ impl DirStore {
     fn admit(&mut self, Found { checkpoints, rows }: Found) {
         if checkpoints == Some(self.checkpoints) && !rows.is_empty() {
             self.file_puts();
-            for row in rows {
-                let key = row.key();
+            for Effect { space, key, value } in rows {
+                let key = Key::new(space, &key);
                 if !self.buffer.deferred.holds(key) {
-                    let newer = self.buffer.get(key).map(|value| Row::new(key, value.as_deref()));
-                    self.cache.admit(key.hash, newer.unwrap_or(row));
+                    let newer = self.buffer.get(key);
+                    self.cache.admit(key, newer.as_ref().map_or(value.as_deref(), Option::as_deref));
                 }
             }
         }
@@ -229,10 +234,9 @@ impl DirStore {
         }
     }
 
-    #[inline(always)]
-    fn cached(&self, key: Key<'_>) -> Option<Option<Bytes>> {
-        match RowCache::takes(key.space).then(|| self.cache.get(key)).flatten() {
-            Some(row) => Some(row.value(key)),
+    fn cached(&mut self, key: Key<'_>) -> Option<Option<Bytes>> {
+        match RowCache::takes(key.space).then(|| self.cache.find(key)).flatten() {
+            Some(slot) => Some(self.cache.value(slot)?.map(Bytes::copy_from_slice)),
             None => (key.bytes.len() > KEY_MAX_BYTES).then_some(None),
         }
     }
@@ -254,13 +258,10 @@ impl DirStore {
             }
             return Ok(None);
         };
-        if !RowCache::takes(space) {
-            return Ok(Some(found.as_deref().map(Bytes::copy_from_slice)));
+        if RowCache::takes(space) {
+            self.cache.admit(key, found.as_deref());
         }
-        let row = Row::new(key, found.as_deref());
-        let value = row.value(key);
-        self.cache.admit(key.hash, row);
-        Ok(Some(value))
+        Ok(Some(found.as_deref().map(Bytes::copy_from_slice)))
     }
 }
 
@@ -315,7 +316,18 @@ impl Store for DirStore {
     }
 
     fn prefetch(&mut self, keys: &mut dyn Iterator<Item = &[u8]>) {
-        self.cache.prefetch(keys.map(|key| Key::new(Space::Data, key).hash));
+        let hashes: SmallVec<[_; USUAL_KEYS]> = keys.map(|key| Key::new(Space::Data, key).hash).collect();
+        self.cache.prefetch(hashes.iter().copied());
+    }
+
+    fn lend<'a>(&'a mut self, keys: &[&[u8]], values: &mut [AtHand<'a>]) {
+        self.file_puts();
+        let keys: SmallVec<[_; USUAL_KEYS]> = keys.iter().map(|key| Key::new(Space::Data, key)).collect();
+        self.cache.prefetch(keys.iter().map(|key| key.hash));
+        let slots: SmallVec<[_; USUAL_KEYS]> = keys.iter().map(|key| self.cache.find(*key)).collect();
+        for (value, slot) in values.iter_mut().zip(&slots) {
+            *value = slot.and_then(|slot| self.cache.value(slot));
+        }
     }
 
     fn spawn_read(&mut self, queue: Queue, job: Job) {

@@ -10,6 +10,7 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
 use std::{io, mem};
 
+use countersign_types::command::Effect;
 use countersign_types::disk::{DiskError, Job, Queue, Rows, Space, Visit};
 use countersign_types::{Bytes, Span};
 
@@ -18,7 +19,6 @@ use super::key::{KEY_MAX_BYTES, Key};
 use super::layers::Layers;
 use super::moment::{Held, Moment};
 use super::queue::WorkQueue;
-use super::row::Row;
 use super::shared::Shared;
 use crate::limits::*;
 use crate::worker::{Stop, Worker, lock};
@@ -69,7 +69,7 @@ pub struct Found {
     /// How many checkpoints had begun by then. Until the next, the buffer holds every write since.
     /// `None` for a frozen view, whose rows may be of any age.
     pub checkpoints: Option<u64>,
-    pub rows: Vec<Row>,
+    pub rows: Vec<Effect>,
 }
 
 type Finished = (Box<dyn Any + Send>, Found);
@@ -213,7 +213,7 @@ fn run(shared: &Shared, queue: Queue, tasks: &WorkQueue<Batch>, results: &Result
 struct Reader<'a> {
     layers: Layers<'a>,
     queue: Queue,
-    found: Vec<Row>,
+    found: Vec<Effect>,
     gets: usize,
     tombstones: usize,
     hand_on: &'a mut dyn FnMut(),
@@ -240,11 +240,10 @@ impl Rows for Reader<'_> {
         if self.gets > SHORT_LOOKUP_ROWS {
             (self.hand_on)();
         }
-        let key = Key::new(space, key);
-        let row = Row::new(key, self.checked(self.layers.get(key))?.as_deref());
-        let value = row.value(key);
+        let value =
+            self.checked(self.layers.get(Key::new(space, key)))?.as_deref().map(Bytes::copy_from_slice);
         if self.queue == Queue::Lookup && RowCache::takes(space) && self.found.len() < FOUND_ROWS_MAX {
-            self.found.push(row);
+            self.found.push(Effect { space, key: key.into(), value: value.clone() });
         }
         Ok(value)
     }

@@ -121,7 +121,14 @@ fn compare_with_model(seed: u64) {
                 store.write(space, &at, value.as_deref());
                 model.put(space, at, value);
             }
-            500..850 => assert_eq!(store.get(space, &at), model.get(space, &at)),
+            500..800 => assert_eq!(store.get(space, &at), model.get(space, &at)),
+            800..850 => {
+                let (keys, mut lent) = ([at.clone(), random_key(random), at], [None; 3]);
+                store.lend(&keys.each_ref().map(|key| &key[..]), &mut lent);
+                for (key, value) in keys.iter().zip(lent).filter_map(|(key, it)| Some((key, it?))) {
+                    assert_eq!(Ok(value.map(Bytes::from)), model.get(Space::Data, key));
+                }
+            }
             850..858 => {
                 let first = random.random_range(0..6000);
                 let span = match random.random_range(0..20) {
