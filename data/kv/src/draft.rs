@@ -3,12 +3,13 @@
 use std::hash::BuildHasher;
 
 use countersign_types::Bytes;
-use countersign_types::command::Effect;
+use countersign_types::command::{Effect, Fault};
 use countersign_types::disk::{DiskError, Space};
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
 
 use crate::Source;
+use crate::limits::MAX_READ_BYTES;
 
 /// Looking through this many writes is quicker than keeping an index of them.
 const FEW_WRITES: usize = 8;
@@ -22,12 +23,14 @@ pub(crate) struct Draft<'a> {
     writes: &'a mut Vec<Effect>,
     /// Where each key is among those, once they are many.
     places: Option<(HashTable<usize>, RandomState)>,
+    /// How much more it may read. Past that every key seems absent, and the result is thrown away.
+    room: Option<usize>,
 }
 
 impl<'a> Draft<'a> {
     pub(crate) fn new(source: &'a mut dyn Source, writes: &'a mut Vec<Effect>) -> Self {
         debug_assert!(writes.is_empty());
-        Self { source, writes, places: None }
+        Self { source, writes, places: None, room: Some(MAX_READ_BYTES) }
     }
 
     #[inline]
@@ -43,8 +46,16 @@ impl<'a> Draft<'a> {
     pub(crate) fn get(&mut self, space: Space, key: &[u8]) -> Result<Option<Bytes>, DiskError> {
         match self.place(space, key) {
             Some(at) => Ok(self.writes[at].value.clone()),
-            None => self.source.get(space, key),
+            None => self.get_stored(space, key),
         }
+    }
+
+    #[inline]
+    fn get_stored(&mut self, space: Space, key: &[u8]) -> Result<Option<Bytes>, DiskError> {
+        let Some(room) = self.room else { return Ok(None) };
+        let value = self.source.get(space, key)?;
+        self.room = room.checked_sub(value.as_ref().map_or(0, Bytes::len));
+        Ok(value)
     }
 
     pub(crate) fn put(&mut self, space: Space, key: Bytes, value: Option<Bytes>) {
@@ -72,7 +83,7 @@ impl<'a> Draft<'a> {
             return Ok(attempt(self)?.inspect_err(|_| self.undo()));
         }
         let mut writes = Vec::new();
-        let result = attempt(&mut Draft::new(self, &mut writes))?;
+        let result = attempt(&mut Draft { room: Some(usize::MAX), ..Draft::new(self, &mut writes) })?;
         if result.is_ok() {
             writes.into_iter().for_each(|Effect { space, key, value }| self.put(space, key, value));
         }
@@ -81,18 +92,19 @@ impl<'a> Draft<'a> {
 
     /// Whether this draft changes or deletes a client's key that existed before it.
     pub(crate) fn overwrites(&mut self, key: &Bytes) -> Result<bool, DiskError> {
-        Ok(self.place(Space::Data, key).is_some() && self.source.get(Space::Data, key)?.is_some())
+        Ok(self.place(Space::Data, key).is_some() && self.get_stored(Space::Data, key)?.is_some())
     }
 
-    pub(crate) fn undo(&mut self) {
+    fn undo(&mut self) {
         self.writes.clear();
         self.places = None;
     }
 
-    /// Leaves the writes in the order of their keys.
+    /// Leaves the writes in the order of their keys, or else none, and gives the fault that has undone them.
     #[inline]
-    pub(crate) fn commit(self) {
+    pub(crate) fn finish(mut self, fault: Option<Fault>) -> Option<Fault> {
         self.writes.sort_unstable_by(|a, b| (a.space, &a.key).cmp(&(b.space, &b.key)));
+        self.room.map_or(Some(Fault::ReadsTooMuch), |_| fault).inspect(|_| self.undo())
     }
 }
 

@@ -4,9 +4,8 @@
 
 use countersign_types::command::{Command, Effect, Fault, Op, Reply, Value};
 use countersign_types::disk::{DiskError, Rows, Space};
-use countersign_types::{Bytes, Span};
+use countersign_types::Span;
 
-use crate::limits::MAX_READ_BYTES;
 use crate::snapshot::{self, View};
 use crate::{Clock, Source, Stored, backup, execute, execute_all, page, purge, restore};
 
@@ -25,8 +24,8 @@ pub fn write(
             effects.push(Effect { space: Space::Data, key: key.clone(), value: Some(value.clone()) });
             Ok(Reply::One(Value::Ok))
         }
-        Command::One(op) => one(op, clock, source, effects),
-        Command::Atomic { ops, .. } => each(ops, clock, source, effects),
+        Command::One(op) => execute(op, clock, source, effects).map(Reply::One),
+        Command::Atomic { ops, .. } => execute_all(ops, clock, source, effects).map(Reply::Each),
         Command::Import { items } => backup::import(items, bounds, clock, source, effects).map(Reply::One),
         Command::Restore(step) => restore::run(step, bounds, clock, source, effects).map(Reply::One),
         Command::Snapshot(step) => {
@@ -50,10 +49,8 @@ pub fn read(
     // Only writes look at the time.
     let clock = Clock { now_ms: 0, once_ms: 0, slack_ms: 0 };
     match command {
-        // The commonest command, which can pass no bound.
-        Command::One(Op::Get { key }) => Ok(Reply::One(rows.get(Space::Data, key)?.into())),
-        Command::One(op) => one(op, clock, &mut Stored(rows), &mut Vec::new()),
-        Command::Atomic { ops, .. } => each(ops, clock, &mut Stored(rows), &mut Vec::new()),
+        Command::One(op) => execute(op, clock, &mut Stored(rows), &mut Vec::new()).map(Reply::One),
+        Command::Atomic { ops, .. } => execute_all(ops, clock, &mut Stored(rows), &mut Vec::new()).map(Reply::Each),
         Command::Page { span, reverse, limit, values } => {
             page(rows, bounds, span, *reverse, *limit, *values, tombstones_max)
         }
@@ -65,50 +62,5 @@ pub fn read(
             None => Ok(Reply::One(Value::Fault(Fault::NoSnapshot))),
         },
         _ => unreachable!("no other command reads rows"),
-    }
-}
-
-fn one(
-    op: &Op,
-    clock: Clock,
-    source: &mut dyn Source,
-    effects: &mut Vec<Effect>,
-) -> Result<Reply, DiskError> {
-    let mut source = Bounded { source, bytes: 0 };
-    let value = execute(op, clock, &mut source, effects).inspect_err(|_| effects.clear())?;
-    Ok(Reply::One(source.abort_if_spent(effects).unwrap_or(value)))
-}
-
-fn each(
-    ops: &[Op],
-    clock: Clock,
-    source: &mut dyn Source,
-    effects: &mut Vec<Effect>,
-) -> Result<Reply, DiskError> {
-    let mut source = Bounded { source, bytes: 0 };
-    let values = execute_all(ops, clock, &mut source, effects).inspect_err(|_| effects.clear())?;
-    Ok(Reply::Each(source.abort_if_spent(effects).map_or(values, |fault| vec![fault; ops.len()])))
-}
-
-/// Stops reading past [`MAX_READ_BYTES`]. Every key then seems absent, so the result must be thrown away.
-struct Bounded<'a> {
-    source: &'a mut dyn Source,
-    bytes: usize,
-}
-
-impl Bounded<'_> {
-    fn abort_if_spent(self, effects: &mut Vec<Effect>) -> Option<Value> {
-        (self.bytes > MAX_READ_BYTES).then(|| {
-            effects.clear();
-            Value::Fault(Fault::ReadsTooMuch)
-        })
-    }
-}
-
-impl Source for Bounded<'_> {
-    fn get(&mut self, space: Space, key: &[u8]) -> Result<Option<Bytes>, DiskError> {
-        let value = if self.bytes > MAX_READ_BYTES { None } else { self.source.get(space, key)? };
-        self.bytes += value.as_ref().map_or(0, Bytes::len);
-        Ok(value)
     }
 }

@@ -20,8 +20,7 @@ pub fn execute(
 ) -> Result<Value, DiskError> {
     let mut draft = Draft::new(source, effects);
     let value = run(op, clock, &mut draft)?;
-    draft.commit();
-    Ok(value)
+    Ok(draft.finish(None).map_or(value, Value::Fault))
 }
 
 /// Runs the operations of one atomic command in order, and gives one effect for each key they changed.
@@ -34,20 +33,17 @@ pub fn execute_all(
     effects: &mut Vec<Effect>,
 ) -> Result<Vec<Value>, DiskError> {
     let mut draft = Draft::new(source, effects);
-    let mut values = Vec::with_capacity(ops.len());
-    let mut reply_bytes = 0;
+    let (mut values, mut reply_bytes, mut fault) = (Vec::with_capacity(ops.len()), 0, None);
     for op in ops {
         let value = run(op, clock, &mut draft)?;
         reply_bytes += value_bytes(&value);
-        let too_large = (reply_bytes > MAX_REPLY_BYTES).then_some(Fault::ReplyTooLarge);
-        if let Some(fault) = value.aborts_command().or(too_large) {
-            draft.undo();
-            return Ok(vec![Value::Fault(fault); ops.len()]);
+        fault = value.aborts_command().or((reply_bytes > MAX_REPLY_BYTES).then_some(Fault::ReplyTooLarge));
+        if fault.is_some() {
+            break;
         }
         values.push(value);
     }
-    draft.commit();
-    Ok(values)
+    Ok(draft.finish(fault).map_or(values, |fault| vec![Value::Fault(fault); ops.len()]))
 }
 
 /// Reads a decimal integer as Valkey does: in its shortest form only, so `+1`, `01` and `-0` are refused.
