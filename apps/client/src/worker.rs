@@ -7,7 +7,7 @@ use countersign_net::Network;
 use countersign_net::mio::Waker;
 use countersign_router::Router;
 use countersign_snapshots::Driver;
-use countersign_types::command::{Command, Reply};
+use countersign_types::command::Command;
 use countersign_types::{Failure, Height, Now, Span};
 use slab::Slab;
 
@@ -124,8 +124,7 @@ impl Worker {
     }
 
     fn hand_out_results(&mut self, now: Now, waiting: &mut Slab<oneshot::Sender<Outcome>>) {
-        while let Some((tag, mut outcome)) = self.snapshots.poll_done(&mut self.router, now) {
-            outcome.iter_mut().for_each(Reply::keep);
+        while let Some((tag, outcome)) = self.snapshots.poll_done(&mut self.router, now) {
             answer(waiting.remove(tag as usize), outcome);
         }
     }

@@ -2,12 +2,8 @@
 //!
 //! A request's key is decoded, compared and dropped on several machines, and allocating for it cost more than all
 //! of those. So a usual key lies inside its [`Bytes`], and only longer strings are shared.
-//!
-//! Decoding copies a long string, unless its source is [lending](Bytes::lending). Then it is a slice of the source,
-//! and keeps all of that alive, so whoever holds it for longer than a turn takes [`Bytes::kept`] instead.
 
 use std::borrow::{Borrow, Cow};
-use std::cell::RefCell;
 use std::cmp::Ordering;
 use std::fmt;
 use std::hash::{Hash, Hasher};
@@ -18,30 +14,6 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 /// A UUID as text with a short prefix fits, and the whole takes 48 bytes.
 const INLINE_BYTES: usize = 46;
-
-thread_local! {
-    /// The buffer that is lending. Serde gives a decoder no way to hand it to the value that is being made.
-    static LENDER: RefCell<Option<ByteView>> = const { RefCell::new(None) };
-}
-
-/// Runs `decode` with `lender` as the buffer that lends. It is moved there and back, which changes no count.
-#[inline]
-pub(crate) fn lend<R>(lender: &mut Option<ByteView>, decode: impl FnOnce() -> R) -> R {
-    LENDER.with_borrow_mut(|place| std::mem::swap(place, lender));
-    let decoded = decode();
-    LENDER.with_borrow_mut(|place| std::mem::swap(place, lender));
-    decoded
-}
-
-/// `part` as a slice of the buffer that is lending, if it lies there.
-pub(crate) fn borrow_or_copy(part: &[u8]) -> ByteView {
-    LENDER.with_borrow(|lender| {
-        match lender.as_ref().and_then(|lender| Some((lender, lender.element_offset(part.first()?)?))) {
-            Some((lender, start)) => lender.slice(start..start + part.len()),
-            None => ByteView::new(part),
-        }
-    })
-}
 
 /// A string of bytes that does not change, and is cheap to clone.
 #[derive(Clone)]
@@ -78,43 +50,28 @@ impl Bytes {
         self.len() == 0
     }
 
-    /// Within `decode`, long strings and packed lists that are decoded from this become slices of it.
-    #[inline]
-    pub fn lending<'a, R>(&'a self, decode: impl FnOnce(&'a [u8]) -> R) -> R {
-        let mut lender = if let Held::Shared(view) = &self.0 { Some(view.clone()) } else { None };
-        lend(&mut lender, || decode(self))
-    }
-
     /// A copy that keeps no larger buffer alive.
     #[inline]
     pub fn kept(&self) -> Self {
         Self::copy_from_slice(self)
     }
 
-    /// A long part keeps the whole of `view` alive.
-    #[inline]
-    pub fn part_of(view: &ByteView, range: Range<usize>) -> Self {
-        match range.len() > INLINE_BYTES {
-            true => Self(Held::Shared(view.slice(range))),
-            false => Self::copy_from_slice(&view[range]),
-        }
-    }
-
     /// A long part keeps the whole alive.
+    #[inline]
     pub fn slice(&self, range: Range<usize>) -> Self {
         match &self.0 {
-            Held::Inline { .. } => Self::copy_from_slice(&self[range]),
-            Held::Shared(view) => Self::part_of(view, range),
+            Held::Shared(view) if range.len() > INLINE_BYTES => Self(Held::Shared(view.slice(range))),
+            _ => Self::copy_from_slice(&self[range]),
         }
     }
 
-    /// The same, for a `part` that was borrowed from this.
+    /// The same for a `part` that was borrowed from this. Any other is copied.
+    #[inline]
     pub fn slice_ref(&self, part: &[u8]) -> Self {
-        if part.len() <= INLINE_BYTES {
-            return Self::copy_from_slice(part);
+        match part.first().and_then(|first| self.element_offset(first)) {
+            Some(start) => self.slice(start..start + part.len()),
+            None => Self::copy_from_slice(part),
         }
-        let start = self.element_offset(&part[0]).expect("it is a part of this");
-        self.slice(start..start + part.len())
     }
 
     /// Takes off the first `length` bytes.
@@ -244,12 +201,7 @@ impl<'de> Deserialize<'de> for Bytes {
         if from.is_human_readable() {
             return serde_bytes::deserialize(from).map(|bytes: Cow<'de, [u8]>| Self::copy_from_slice(&bytes));
         }
-        let bytes = <&[u8]>::deserialize(from)?;
-        Ok(if bytes.len() > INLINE_BYTES {
-            borrow_or_copy(bytes).into()
-        } else {
-            Self::copy_from_slice(bytes)
-        })
+        <&[u8]>::deserialize(from).map(Self::copy_from_slice)
     }
 }
 

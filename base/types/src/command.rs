@@ -495,24 +495,6 @@ pub enum Reply {
     Restore(Box<Standing>),
 }
 
-impl Reply {
-    /// Copies the values of its operations out of the message that they may be slices of.
-    pub fn keep(&mut self) {
-        let values = match self {
-            Reply::One(value) => slice::from_mut(value),
-            Reply::Each(values) => values,
-            _ => return,
-        };
-        let keep = |bytes: &mut Bytes| *bytes = bytes.kept();
-        values.iter_mut().for_each(|value| match value {
-            Value::Bytes(bytes) => keep(bytes),
-            Value::List(list) => list.iter_mut().flatten().for_each(keep),
-            Value::StepFailed(failed) => keep(&mut failed.key),
-            _ => {}
-        });
-    }
-}
-
 const _: () = assert!(size_of::<Reply>() == size_of::<Value>());
 
 /// One key that a command changed.

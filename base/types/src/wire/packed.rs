@@ -9,12 +9,11 @@ use std::fmt;
 use std::hash::{Hash, Hasher};
 use std::marker::PhantomData;
 
-use byteview::ByteView;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::{MAX_BATCH_ITEMS, MAX_BATCH_MEMORY_BYTES, MAX_PACKED_ITEMS};
-use crate::{Bytes, bytes, codec};
+use crate::{Bytes, codec};
 
 /// A thread keeps this many buffers for [`Packed::reused`], each of at most this size.
 const SPARE_BUFFERS: usize = 16;
@@ -22,6 +21,17 @@ const SPARE_BUFFER_BYTES: usize = 128 << 10;
 
 thread_local! {
     static SPARE: RefCell<Vec<Vec<u8>>> = const { RefCell::new(Vec::new()) };
+    /// The message that is being decoded. Serde gives a decoder no way to hand it to the value that is being made.
+    static MESSAGE: RefCell<Bytes> = const { RefCell::new(Bytes::new()) };
+}
+
+/// The lists that `decode` finds in `message` are slices of it, and keep all of it alive.
+#[inline]
+pub(super) fn in_place<R>(message: &Bytes, decode: impl FnOnce(&[u8]) -> R) -> R {
+    MESSAGE.set(message.clone());
+    let decoded = decode(message);
+    MESSAGE.take();
+    decoded
 }
 
 /// The encodings of `T`s, one after another. Those from another process may be anything.
@@ -31,7 +41,7 @@ pub struct Packed<T>(Held, PhantomData<T>);
 #[derive(Clone)]
 enum Held {
     Growing { bytes: Vec<u8>, is_reused: bool },
-    Received(ByteView),
+    Received(Bytes),
 }
 
 impl Drop for Held {
@@ -98,10 +108,7 @@ impl<T> Packed<T> {
     /// A `part` that a view has borrowed from this. A long one keeps the whole message alive.
     #[inline]
     pub fn share(&self, part: &[u8]) -> Bytes {
-        match (&self.0, part.first().and_then(|first| self.bytes().element_offset(first))) {
-            (Held::Received(view), Some(start)) => Bytes::part_of(view, start..start + part.len()),
-            _ => Bytes::copy_from_slice(part),
-        }
+        if let Held::Received(whole) = &self.0 { whole.slice_ref(part) } else { part.into() }
     }
 
     /// The items as `V`s, each with its encoding. They end at one that is malformed, or that passes a
@@ -109,14 +116,6 @@ impl<T> Packed<T> {
     #[inline]
     pub fn views<'a, V: Deserialize<'a>>(&'a self) -> impl Iterator<Item = (V, &'a [u8])> {
         codec::take_each(self.bytes(), MAX_BATCH_MEMORY_BYTES, usize::MAX).take(MAX_PACKED_ITEMS)
-    }
-
-    /// The same, but their long strings and packed lists are slices of the message, and keep all of it alive.
-    #[inline]
-    pub fn lent<'a, V: Deserialize<'a>>(&'a self) -> impl Iterator<Item = (V, &'a [u8])> {
-        let mut lender = if let Held::Received(view) = &self.0 { Some(view.clone()) } else { None };
-        let mut items = self.views();
-        std::iter::from_fn(move || bytes::lend(&mut lender, || items.next()))
     }
 }
 
@@ -158,7 +157,8 @@ impl<T> Serialize for Packed<T> {
 impl<'de, T> Deserialize<'de> for Packed<T> {
     #[inline]
     fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
-        <&[u8]>::deserialize(from).map(|part| Self(Held::Received(bytes::borrow_or_copy(part)), PhantomData))
+        let part = <&[u8]>::deserialize(from)?;
+        Ok(Self(Held::Received(MESSAGE.with_borrow(|message| message.slice_ref(part))), PhantomData))
     }
 }
 
@@ -193,14 +193,12 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_a_lent_item_shares_its_message() {
+    fn a_list_shares_its_message_and_its_items_do_not() {
         let frame = Bytes::from(codec::encode(&Packed::from(vec![Bytes::from(vec![7; 99])])));
         let is_shared = |value: &[u8]| frame.element_offset(&value[0]).is_some();
-        let packed: Packed<Bytes> = frame.lending(codec::decode).unwrap();
+        let packed: Packed<Bytes> = in_place(&frame, |bytes| codec::decode(bytes)).unwrap();
         assert!(is_shared(packed.bytes()));
-        let (lent, _) = packed.lent::<Bytes>().next().unwrap();
-        assert!(is_shared(&lent) && !is_shared(&lent.kept()));
-        assert_eq!(packed.batch(0).filter(|copy| *copy == lent && !is_shared(copy)).count(), 1);
+        assert_eq!(packed.iter().filter(|item| *item == [7; 99] && !is_shared(item)).count(), 1);
     }
 
     #[test]

@@ -214,7 +214,7 @@ impl Admitted {
     /// A batch's lists stay where they are in `bytes`. Parts of other messages may be kept for long, so they are copied.
     pub fn decode_in_place(self, bytes: &crate::Bytes) -> Result<Message, Breach> {
         let is_batch = self.0.max_memory_bytes() == BATCH.memory_bytes;
-        if is_batch { bytes.lending(|bytes| self.decode(bytes)) } else { self.decode(bytes) }
+        if is_batch { super::packed::in_place(bytes, |bytes| self.decode(bytes)) } else { self.decode(bytes) }
     }
 
     pub fn decode(self, bytes: &[u8]) -> Result<Message, Breach> {
