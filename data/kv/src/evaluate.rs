@@ -2,9 +2,9 @@
 //!
 //! [`check`]: crate::check
 
+use countersign_types::Span;
 use countersign_types::command::{Command, Effect, Fault, Op, Reply, Value};
 use countersign_types::disk::{DiskError, Rows, Space};
-use countersign_types::Span;
 
 use crate::snapshot::{self, View};
 use crate::{Clock, Source, Stored, backup, execute, execute_all, page, purge, restore};
@@ -50,7 +50,9 @@ pub fn read(
     let clock = Clock { now_ms: 0, once_ms: 0, slack_ms: 0 };
     match command {
         Command::One(op) => execute(op, clock, &mut Stored(rows), &mut Vec::new()).map(Reply::One),
-        Command::Atomic { ops, .. } => execute_all(ops, clock, &mut Stored(rows), &mut Vec::new()).map(Reply::Each),
+        Command::Atomic { ops, .. } => {
+            execute_all(ops, clock, &mut Stored(rows), &mut Vec::new()).map(Reply::Each)
+        }
         Command::Page { span, reverse, limit, values } => {
             page(rows, bounds, span, *reverse, *limit, *values, tombstones_max)
         }

@@ -313,20 +313,32 @@ fn too_large(what: &str, bytes: usize, max_bytes: usize) -> String {
     format!("{what} is too large: {bytes} bytes, and the limit is {max_bytes}")
 }
 
-fn check_one_group<'a>(mut keys: impl Iterator<Item = &'a Bytes>) -> Result<(), String> {
-    let first = group(keys.next().ok_or("the command names no key")?);
+fn check_one_group<'a>(keys: impl Iterator<Item = &'a Bytes>) -> Result<(), String> {
+    let mut keys = keys.map(|key| &key[..]).peekable();
+    keys.peek().ok_or("the command names no key")?;
+    are_one_group(keys)
+        .then_some(())
+        .ok_or_else(|| "the keys of one command must begin with the same {tag}".into())
+}
+
+/// Whether there is a key, and all are of its group.
+#[inline]
+pub fn are_one_group<'a>(mut keys: impl Iterator<Item = &'a [u8]>) -> bool {
+    let Some(first) = keys.next() else { return false };
     // A tag ends at its first brace, so a key that begins with one has that tag.
-    let is_tag = matches!(first, [b'{', .., b'}']);
-    if !keys.all(|key| if is_tag { key.starts_with(first) } else { key == first }) {
-        return Err("the keys of one command must begin with the same {tag}".into());
-    }
-    Ok(())
+    let mut tag = None;
+    keys.all(|key| match *tag.get_or_insert_with(|| group(first)) {
+        tag @ [b'{', .., b'}'] => key.starts_with(tag),
+        _ => key == first,
+    })
 }
 
 #[cfg(test)]
 mod tests {
     use countersign_types::command::{AddOnly, Step, StepKind};
-    use countersign_types::wire::{MAX_BATCH_ITEMS, MAX_REQUEST_MEMORY_BYTES, Packed};
+    use countersign_types::wire::{
+        MAX_BATCH_ITEMS, MAX_BATCH_MEMORY_BYTES, MAX_REQUEST_MEMORY_BYTES, Packed,
+    };
 
     use super::*;
 
@@ -343,11 +355,10 @@ mod tests {
             let ops = vec![op.clone(); MAX_COMMAND_KEYS];
             let mut commands = vec![Command::Watch { key: key() }; MAX_BATCH_ITEMS - 1];
             commands.push(Command::Atomic { watches: Vec::new(), ops });
-            assert_eq!(
-                Packed::from(commands).batch(MAX_REQUEST_MEMORY_BYTES).count(),
-                MAX_BATCH_ITEMS,
-                "{op:?}"
-            );
+            let packed = Packed::from(commands);
+            let taken =
+                codec::take_each::<Command>(packed.bytes(), MAX_BATCH_MEMORY_BYTES, MAX_REQUEST_MEMORY_BYTES);
+            assert_eq!(taken.count(), MAX_BATCH_ITEMS, "{op:?}");
         }
     }
 }

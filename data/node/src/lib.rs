@@ -38,6 +38,7 @@ mod node;
 mod outgoing;
 mod partners;
 mod placement;
+mod plain_reads;
 mod range;
 mod rebuild;
 mod replica;

@@ -86,7 +86,8 @@ impl Outgoing {
         self.add_response(to, |responses| responses.extend_from_slice(response));
     }
 
-    fn add_response(&mut self, to: Peer, add: impl FnOnce(&mut Vec<u8>)) {
+    #[inline]
+    pub fn add_response(&mut self, to: Peer, add: impl FnOnce(&mut Vec<u8>)) {
         if let Some(responses) = self.responses.add(to, add) {
             self.out.send(to, ClientMessage::Responses { head: self.head, responses });
         }

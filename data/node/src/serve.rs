@@ -10,15 +10,16 @@ use countersign_raft::Environment;
 use countersign_types::acts::{Act, ActKind};
 use countersign_types::command::{Command, Op};
 use countersign_types::disk::Queue;
+use countersign_types::seal::Key;
 use countersign_types::sessions::Ticket;
 use countersign_types::wire::client::{Outcome, Request, Response, Wanted};
 use countersign_types::wire::write::{InPlace, Sealed, SealedWrite, WriteRequest};
 use countersign_types::wire::{MAX_BATCH_ITEMS, MAX_BATCH_MEMORY_BYTES, MAX_REQUEST_MEMORY_BYTES, Packed};
 use countersign_types::{Bytes, Peer, RangeId, Role, codec};
-use smallvec::SmallVec;
 
 use crate::executor::Executor;
 use crate::limits::*;
+use crate::plain_reads::PlainReads;
 use crate::range::call::Call;
 use crate::range::evaluate;
 use crate::range::purge::Listed;
@@ -43,8 +44,6 @@ pub struct Server {
     heavy: Backlog,
     /// The reads that tasks are answering. A router sends a slow one again, which must not start it again.
     answering: BTreeSet<(Peer, u64, bool)>,
-    /// Room for the reads that are prefetched together.
-    chunk: Vec<Request>,
 }
 
 fn respond(executor: &mut Executor, call: &Call, outcome: Outcome) {
@@ -83,42 +82,51 @@ impl Server {
     ) {
         let is_router = executor.env.role(from.id) == Some(Role::Router);
         let key = &executor.env.key_with(from.id).unwrap_or_default();
-        let (mut requests, mut chunk) =
-            (requests.batch(MAX_REQUEST_MEMORY_BYTES), std::mem::take(&mut self.chunk));
-        loop {
-            chunk.extend(requests.by_ref().take(PREFETCHED_ITEMS));
-            if self.light.calls.is_empty() {
-                prefetch(executor, chunk.iter().map(|request| (request.range, &request.command)));
+        let (mut rest, mut room) = (requests.bytes(), MAX_BATCH_MEMORY_BYTES);
+        let (mut plain, mut others) = (PlainReads::default(), Vec::new());
+        let mut serve = |server: &mut Self, executor: &mut Executor, rest: &mut &[u8]| {
+            let request = codec::take_within(rest, &mut room, MAX_REQUEST_MEMORY_BYTES)?;
+            server.read(executor, (from, session, floor), key, request);
+            Some(())
+        };
+        for _ in 0..MAX_BATCH_ITEMS {
+            if !(is_router && plain.take(&mut rest)) && serve(self, executor, &mut rest).is_none() {
+                break;
             }
-            for &mut Request { number, range, reply_room, wanted, ref mut command } in &mut chunk {
-                let refusal = || command.writes().then(|| "a write must be sealed".into());
-                if let Some(reason) = kv::check(command).err().or_else(refusal) {
-                    executor.services.outgoing.respond(from, number, Outcome::Invalid(reason));
-                    continue;
-                }
-                if !is_router {
-                    let read = |range| Act::new(ActKind::Read { by: from.id, session }, range);
-                    executor.actions.acts.extend(executor.replicas.route(range, command.route()).map(read));
-                }
-                let mut left = Query::Unfit;
-                if self.has_room(executor, Class::Light) {
-                    let read = Read { command, wanted, reply_room, key, is_fetched: false };
-                    let Some(query) = answer(executor, range, (from, number), &read) else { continue };
-                    left = query;
-                }
-                // Any command will do in its place, since the chunk is about to be cleared.
-                let command = std::mem::replace(command, Command::Import { items: Vec::new() });
-                let ticket = Ticket { session, number, floor };
-                let call = Call::new(from, ticket, reply_room, wanted, command, &executor.env.budgets);
-                if let Some(call) = self.read_later(executor, range, call, left) {
-                    self.submit(executor, range, call);
-                }
+            if plain.is_full() {
+                plain.answer(executor, from, key, &mut others);
+                others.drain(..).for_each(|mut other| _ = serve(self, executor, &mut other));
             }
-            let is_last = chunk.len() < PREFETCHED_ITEMS;
-            chunk.clear();
-            if is_last {
-                return self.chunk = chunk;
-            }
+        }
+        plain.answer(executor, from, key, &mut others);
+        others.drain(..).for_each(|mut other| _ = serve(self, executor, &mut other));
+    }
+
+    fn read(
+        &mut self,
+        executor: &mut Executor,
+        (from, session, floor): (Peer, u64, u64),
+        key: &Key,
+        Request { number, range, reply_room, wanted, command }: Request,
+    ) {
+        let refusal = || command.writes().then(|| "a write must be sealed".into());
+        if let Some(reason) = kv::check(&command).err().or_else(refusal) {
+            return executor.services.outgoing.respond(from, number, Outcome::Invalid(reason));
+        }
+        if executor.env.role(from.id) != Some(Role::Router) {
+            let read = |range| Act::new(ActKind::Read { by: from.id, session }, range);
+            executor.actions.acts.extend(executor.replicas.route(range, command.route()).map(read));
+        }
+        let mut left = Query::Unfit;
+        if self.has_room(executor, Class::Light) {
+            let read = Read { command: &command, wanted, reply_room, key, is_fetched: false };
+            let Some(query) = answer(executor, range, (from, number), &read) else { return };
+            left = query;
+        }
+        let ticket = Ticket { session, number, floor };
+        let call = Call::new(from, ticket, reply_room, wanted, command, &executor.env.budgets);
+        if let Some(call) = self.read_later(executor, range, call, left) {
+            self.submit(executor, range, call);
         }
     }
 
@@ -313,7 +321,6 @@ impl Server {
 }
 
 /// Sends the claim or the opinion of this very range, or else returns what stands in the way.
-#[inline(always)]
 fn answer(executor: &mut Executor, range: RangeId, (to, number): (Peer, u64), read: &Read) -> Option<Query> {
     let Executor { env, replicas, services, actions, fault, .. } = executor;
     env.budgets.charge(Class::Light, 1);
@@ -346,18 +353,9 @@ fn prefetch<'a>(
 ) {
     if commands.len() > 1 {
         executor.replicas.prefetch(commands.clone().map(|(range, command)| (range, command.writes())));
-        let mut keys = SmallVec::<[&[u8]; PREFETCHED_KEYS]>::new();
-        for (_, command) in commands {
-            for op in command.ops() {
-                match op {
-                    _ if keys.len() == PREFETCHED_KEYS => break,
-                    Op::Get { key } => keys.push(key),
-                    // It reads nothing.
-                    Op::Set { .. } => {}
-                    _ => keys.extend(op.keys().take(PREFETCHED_KEYS - keys.len()).map(|key| &key[..])),
-                }
-            }
-        }
-        executor.services.store.prefetch(&mut keys.iter().copied());
+        // A plain `SET` reads nothing.
+        let ops = commands.flat_map(|(_, command)| command.ops()).filter(|op| !matches!(op, Op::Set { .. }));
+        let keys = ops.flat_map(Op::keys).map(|key| &key[..]);
+        executor.services.store.prefetch(&mut keys.take(PREFETCHED_KEYS));
     }
 }

@@ -21,7 +21,7 @@ fn for_each_command(count: impl Fn(&mut dyn FnMut()) -> u64) -> [f64; 2] {
 fn a_read_and_a_write_allocate_little() {
     let [read, write] = for_each_command(|serve| allocation_counter::measure(serve).count_total);
     println!("allocations: {read:.2} for a read, {write:.2} for a write");
-    assert!(read < 1.5 && write < 9.0);
+    assert!(read < 0.3 && write < 9.0);
 }
 
 /// A pass that only measures a size counts too.
@@ -36,7 +36,7 @@ fn a_read_and_a_write_are_encoded_few_times() {
         ENCODES.get()
     });
     println!("encodes: {read:.2} for a read, {write:.2} for a write");
-    assert!(read < 6.0 && write < 26.0);
+    assert!(read < 4.5 && write < 26.0);
 }
 
 /// All that a run gives to `memcpy` and its like, the store's threads included.

@@ -52,6 +52,16 @@ pub fn encode_into<T: Serialize + ?Sized>(value: &T, bytes: &mut impl Append) {
     postcard::serialize_with_flavor(value, Appender(bytes)).expect("our types have known lengths");
 }
 
+/// Appends the encoding of a length or a count.
+#[inline]
+pub fn push_number(mut number: usize, bytes: &mut Vec<u8>) {
+    while number >= 0x80 {
+        bytes.push(number as u8 | 0x80);
+        number >>= 7;
+    }
+    bytes.push(number as u8);
+}
+
 /// Lends `work` an empty buffer that this thread keeps, for bytes that are used at once.
 #[inline]
 pub fn with_buffer<R>(work: impl FnOnce(&mut Vec<u8>) -> R) -> R {
@@ -139,25 +149,39 @@ pub fn decode_prefix<'a, T: Deserialize<'a>>(bytes: &'a [u8], memory_bytes: usiz
     Ok(Decoder { rest: bytes, memory_bytes }.take(PhantomData)?)
 }
 
-/// Decodes values that were encoded one after another, each with its own bytes. It stops at one that is
-/// malformed, or that takes them all together past the bound of [`decode_within`], or alone past `item_bytes`.
+/// Takes a value off `rest`, and its memory off `memory_bytes`, unless it is malformed, or needs more than that or
+/// than `item_bytes`.
+#[inline(always)]
+pub fn take_within<'a, T: Deserialize<'a>>(
+    rest: &mut &'a [u8],
+    memory_bytes: &mut usize,
+    item_bytes: usize,
+) -> Option<T> {
+    let allowed = item_bytes.min(*memory_bytes);
+    let mut decoder = Decoder { rest: Some(*rest).filter(|it| !it.is_empty())?, memory_bytes: allowed };
+    let value = decoder.take(PhantomData).ok()?;
+    (*rest, *memory_bytes) = (decoder.rest, *memory_bytes - (allowed - decoder.memory_bytes));
+    Some(value)
+}
+
+/// The same for a value that has no list or box.
+#[inline(always)]
+pub fn take<'a, T: Deserialize<'a>>(rest: &mut &'a [u8]) -> Option<T> {
+    take_within(rest, &mut 0, 0)
+}
+
+/// The same for values that were encoded one after another, each with its own bytes, up to the first that fails.
 #[inline]
 pub fn take_each<'a, T: Deserialize<'a>>(
-    mut bytes: &'a [u8],
+    mut rest: &'a [u8],
     mut memory_bytes: usize,
     item_bytes: usize,
 ) -> impl Iterator<Item = (T, &'a [u8])> {
     std::iter::from_fn(
         #[inline(always)]
         move || {
-            let allowed = memory_bytes.min(item_bytes);
-            let mut decoder =
-                Decoder { rest: Some(bytes).filter(|it| !it.is_empty())?, memory_bytes: allowed };
-            let value = decoder.take(PhantomData).ok()?;
-            memory_bytes -= allowed - decoder.memory_bytes;
-            let taken;
-            (taken, bytes) = (&bytes[..bytes.len().saturating_sub(decoder.rest.len())], decoder.rest);
-            Some((value, taken))
+            let (start, value) = (rest, take_within(&mut rest, &mut memory_bytes, item_bytes)?);
+            Some((value, &start[..start.len() - rest.len()]))
         },
     )
 }

@@ -12,7 +12,7 @@ use std::marker::PhantomData;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use super::{MAX_BATCH_ITEMS, MAX_BATCH_MEMORY_BYTES, MAX_PACKED_ITEMS};
+use super::{MAX_BATCH_MEMORY_BYTES, MAX_PACKED_ITEMS};
 use crate::{Bytes, codec};
 
 /// A thread keeps this many buffers for [`Packed::reused`], each of at most this size.
@@ -122,14 +122,6 @@ impl<T> Packed<T> {
 impl<T: DeserializeOwned> Packed<T> {
     pub fn iter(&self) -> impl Iterator<Item = T> {
         self.views().map(|(item, _)| item)
-    }
-
-    /// The same for items that are each work to do, and that may each take this much memory.
-    #[inline]
-    pub fn batch(&self, item_bytes: usize) -> impl Iterator<Item = T> {
-        codec::take_each(self.bytes(), MAX_BATCH_MEMORY_BYTES, item_bytes)
-            .take(MAX_BATCH_ITEMS)
-            .map(|(item, _)| item)
     }
 }
 

@@ -283,13 +283,17 @@ impl Ahead {
         (changes, through)
     }
 
+    #[inline]
+    pub fn is_written(&self, key: &[u8]) -> bool {
+        self.get(Space::Data, key).is_some()
+    }
+
     /// Whether any of these writes may change the reply to a read.
     pub fn touches(&self, command: &Command) -> bool {
-        let is_written = |key: &Bytes| self.get(Space::Data, key).is_some();
         match command {
             _ if self.newest.is_empty() && self.purges.is_empty() => false,
             Command::One(_) | Command::Atomic { .. } => {
-                command.ops().iter().any(|op| op.keys().any(is_written))
+                command.ops().iter().any(|op| op.keys().any(|key| self.is_written(key)))
             }
             Command::At(_) => false,
             _ if !self.purges.is_empty() => true,

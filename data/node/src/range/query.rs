@@ -55,7 +55,6 @@ pub enum Query {
 }
 
 impl Read<'_> {
-    #[inline(always)]
     fn testify(&self, reply: Reply, basis: Basis) -> Outcome {
         match self.wanted {
             // The leader will refuse such a reply too, and the router will ask both again.
@@ -78,8 +77,13 @@ pub fn basis(copy: &State, index: Index) -> Basis {
     Basis { range: shape.range, term: copy.raft.term(), version: shape.version, index, rests_on: 0, votes }
 }
 
+/// Whether a follower may give opinions. Only an entry of the leader's term shows that its log so far is the leader's.
+#[inline]
+pub fn may_judge(copy: &State) -> bool {
+    copy.raft.witnessed_term() == Some(copy.ahead.through.term) && !copy.latest().is_frozen
+}
+
 /// Evaluates a read against what is applied, with `changes` laid over that.
-#[inline(always)]
 pub fn query(
     copy: &State,
     read: &Read,
@@ -109,7 +113,6 @@ pub fn query(
 }
 
 /// A follower's reply, as of the last entry that it has evaluated.
-#[inline(always)]
 pub fn opinion(copy: &State, read: &Read, store: &mut dyn Store, env: &Env) -> Result<Query, DiskError> {
     let basis = basis(copy, copy.ahead.through.index);
     match copy.ahead.touches(read.command) {

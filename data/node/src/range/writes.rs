@@ -65,9 +65,9 @@ impl Writes {
         prefetch::value(&self.written_at[..KEY_GROUPS]);
     }
 
-    /// The last applied entry that may have changed the reply to a read.
-    pub fn changed_at(&self, copy: &State, command: &Command) -> Index {
-        let keys = command.ops().iter().flat_map(Op::keys);
+    /// The last applied entry that may have changed the reply to a read of these keys. None stands for any.
+    #[inline]
+    pub fn changed_at<'a>(&self, copy: &State, keys: impl Iterator<Item = &'a [u8]>) -> Index {
         let written_at = keys.map(|key| self.written_at[group(key, self.written_at.len())]).max();
         written_at.unwrap_or(Index::MAX).min(copy.applied())
     }

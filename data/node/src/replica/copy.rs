@@ -4,10 +4,11 @@ use std::hint::black_box;
 
 use countersign_raft::{Index, NextTick, Output, Raft, RaftMessage, Slice, SliceView, Term};
 use countersign_types::charter::Endorsed;
+use countersign_types::command::Route;
 use countersign_types::disk::{DiskError, Lsn, Store};
 use countersign_types::dispute::Settlement;
 use countersign_types::order::{Seat, Shape, Statement, Step};
-use countersign_types::wire::client::{Outcome, Wanted};
+use countersign_types::wire::client::{Basis, Outcome, Wanted};
 use countersign_types::wire::image::{ImageNote, Offer, Piece};
 use countersign_types::wire::replica::{Body, Matched, Usual, UsualRaft};
 use countersign_types::{Millis, ProcessId, Version, prefetch};
@@ -266,7 +267,6 @@ impl Replica {
     }
 
     /// Gives a claim or an opinion, if the copy is in a position to. Nothing that it does needs settling.
-    #[inline(always)]
     pub fn read(
         &mut self,
         read: &Read,
@@ -278,10 +278,8 @@ impl Replica {
         match (read.wanted, &mut self.leader) {
             _ if !read.command.is_comparable() => Ok(Query::Unfit),
             (Wanted::Claim, Some(leader)) => leader.claim(copy, read, store, env, out),
-            // Only an entry of the leader's term shows that this copy's log so far is the leader's.
             (Wanted::Opinion, None)
-                if copy.raft.witnessed_term() == Some(copy.ahead.through.term)
-                    && !copy.latest().is_frozen
+                if query::may_judge(copy)
                     && !countersign_kv::restore::refuses(&copy.summary.closed, read.command) =>
             {
                 self.consents.note_request(env);
@@ -289,6 +287,34 @@ impl Replica {
             }
             _ => Ok(Query::Unfit),
         }
+    }
+
+    /// The basis on which it gives the stored values of these keys of one group, if nothing stands in the way.
+    #[inline(always)]
+    pub fn read_plainly(
+        &mut self,
+        wanted: Wanted,
+        keys: &[&[u8]],
+        work: usize,
+        env: &Env,
+        out: &mut Actions,
+    ) -> Option<Basis> {
+        let (copy, route) = (&self.state, Route::At(keys[0]));
+        let index = match (wanted, &mut self.leader) {
+            _ if !copy.holds(route) || !copy.summary.closed.is_empty() => return None,
+            (Wanted::Claim, Some(leader)) if !Leader::pauses_reads(copy) && !leader.disputes.is_any(copy) => {
+                leader.splits.count_request(route, work as u64, out);
+                leader.writes.changed_at(copy, keys.iter().copied())
+            }
+            (Wanted::Opinion, None)
+                if query::may_judge(copy) && !keys.iter().any(|key| copy.ahead.is_written(key)) =>
+            {
+                self.consents.note_request(env);
+                copy.ahead.through.index
+            }
+            _ => return None,
+        };
+        Some(query::basis(copy, index))
     }
 
     /// Keeps a request until the copy can serve it, or knows who does.

@@ -2,7 +2,7 @@
 
 use countersign_kv as kv;
 use countersign_raft::{Environment, Index, Term};
-use countersign_types::command::{Command, Mark, Reply};
+use countersign_types::command::{Command, Mark, Op, Reply};
 use countersign_types::disk::{DiskError, Store};
 use countersign_types::order::{Seat, Step};
 use countersign_types::wire::client::Outcome;
@@ -91,7 +91,8 @@ impl Leader {
     }
 
     /// Requests wait while the leader opens its term or changes the range's keys, some of which may get another leader.
-    fn pauses_reads(copy: &State) -> bool {
+    #[inline]
+    pub fn pauses_reads(copy: &State) -> bool {
         let is_changing = || copy.latest().span != copy.shape().span || copy.latest().is_frozen;
         !copy.serves() || copy.shape().is_frozen || (!copy.is_settled() && is_changing())
     }
@@ -112,7 +113,6 @@ impl Leader {
     }
 
     /// Whether a read that it is unfit for must wait or be refused is for [`Self::serve`] to say.
-    #[inline(always)]
     pub fn claim(
         &mut self,
         copy: &State,
@@ -125,8 +125,8 @@ impl Leader {
         if Self::pauses_reads(copy) || (may_refuse && self.refusal(copy, read.command).is_some()) {
             return Ok(Query::Unfit);
         }
-        let (basis, before) =
-            (query::basis(copy, self.writes.changed_at(copy, read.command)), env.budgets.total());
+        let keys = read.command.ops().iter().flat_map(Op::keys).map(|key| &key[..]);
+        let (basis, before) = (query::basis(copy, self.writes.changed_at(copy, keys)), env.budgets.total());
         let query = query::query(copy, read, &[], basis, store, env)?;
         if !read.is_fetched {
             let least =

@@ -27,6 +27,8 @@ pub fn bytes_work(bytes: usize) -> usize {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Class {
     Light,
+    /// Reads of a few cached rows, which take less to answer than to put off.
+    Plain,
     /// Requests that are too large to be light, and must not delay those that are.
     Heavy,
     /// Working out the entries that other copies made.
@@ -39,7 +41,7 @@ pub enum Class {
 
 pub struct Budgets {
     turn_work: usize,
-    spent: [Cell<usize>; 5],
+    spent: [Cell<usize>; 6],
     total: Cell<u64>,
 }
 

@@ -11,7 +11,7 @@ fn is_between_nodes(sent: &Sent) -> bool {
     matches!(sent.message, Message::Replica(_))
 }
 
-/// Reads the keys one by one, together, and as a listing in each direction. An empty value stands for none.
+/// Reads the keys one by one, together, in a transaction, and as a listing in each direction. An empty value stands for none.
 #[track_caller]
 fn assert_reads(cluster: &mut Cluster, values: [&str; 4]) {
     let values = values.map(|value| (!value.is_empty()).then(|| bytes(value)));
@@ -27,6 +27,9 @@ fn assert_reads(cluster: &mut Cluster, values: [&str; 4]) {
         Command::One(Op::GetMany { keys: KEYS.map(bytes).into() }),
         Reply::One(Value::List(values.to_vec())),
     );
+    let ops = vec![Op::GetMany { keys: vec![bytes(KEYS[0])] }, Op::Get { key: bytes(KEYS[1]) }];
+    let each = vec![Value::List(values[..1].to_vec()), values[1].clone().into()];
+    assert(Command::Atomic { watches: Vec::new(), ops }, Reply::Each(each));
     let pairs = KEYS.into_iter().zip(values).filter_map(|(key, value)| Some((bytes(key), value?)));
     for (reverse, pairs) in [(false, pairs.clone().collect()), (true, pairs.rev().collect())] {
         let span = Span { start: bytes("{t}"), end: Some(bytes("{t}z")) };
