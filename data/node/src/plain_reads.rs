@@ -6,16 +6,18 @@
 use std::ops::Range;
 
 use countersign_kv as kv;
-use countersign_raft::Environment;
+use countersign_raft::{Environment, Index};
+use countersign_types::command::Effect;
 use countersign_types::disk::AtHand;
 use countersign_types::keys::MAX_KEY_BYTES;
 use countersign_types::seal::Key;
-use countersign_types::wire::client::{Request, Wanted};
-use countersign_types::{Peer, codec};
+use countersign_types::wire::client::{Basis, Request, Wanted};
+use countersign_types::{Bytes, Peer, codec};
 use smallvec::SmallVec;
 
 use crate::executor::Executor;
 use crate::limits::*;
+use crate::range::query;
 use crate::work::budget::{Class, bytes_work};
 
 /// The first bytes of commands, operations, replies, values and outcomes. The scenarios of reads hold them to the types.
@@ -70,7 +72,7 @@ impl<'a> PlainReads<'a> {
             self.parts.truncate(first);
             return false;
         };
-        let encoding = &std::mem::replace(rest, after)[..];
+        let encoding = std::mem::replace(rest, after);
         self.reads.push(PlainRead { request, keys: first..self.keys.len(), encoding });
         true
     }
@@ -99,70 +101,103 @@ impl<'a> PlainReads<'a> {
         Some(Request { wanted, number, range, reply_room, command: ops })
     }
 
-    /// Answers those that it can, and leaves in `others` where each of the rest begins.
-    pub fn answer(&mut self, executor: &mut Executor, to: Peer, key: &Key, others: &mut Vec<&'a [u8]>) {
+    /// Answers those that it can, and returns where each of the others begins.
+    pub fn answer(&mut self, executor: &mut Executor, to: Peer, key: &Key) -> Vec<&'a [u8]> {
         let Executor { env, replicas, services, actions, .. } = executor;
         replicas.prefetch(self.reads.iter().map(|read| (read.request.range, false)));
-        let mut all_values = [None; PREFETCHED_KEYS];
-        services.store.lend(&self.keys, &mut all_values);
-        for PlainRead { request, keys: at, encoding } in &self.reads {
+        let (mut at_hand, work_max) = ([None; PREFETCHED_KEYS], env.budgets.step_work(Class::Light));
+        services.store.lend(&self.keys, &mut at_hand);
+        let mut answer = |PlainRead { request, keys: at, .. }: &PlainRead| {
             let &Request { wanted, number, range, reply_room, command: ops } = request;
-            let (keys, values) = (&self.keys[at.clone()], &all_values[at.clone()]);
-            let mut prepare = || {
-                let sizes = values.iter().map(|value| Some(kv::item_bytes((*value)?.unwrap_or_default())));
-                let bytes = sizes.sum::<Option<usize>>().filter(|&bytes| bytes <= reply_room as usize)?;
-                let work = keys.len() + bytes_work(bytes);
-                let is_quick =
-                    work <= env.budgets.step_work(Class::Light) && env.budgets.allows(Class::Plain);
-                let replica = replicas.get_mut(range).filter(|_| is_quick)?;
-                let basis = replica.read_plainly(wanted, keys, work, env, actions)?;
-                let duties = std::mem::take(&mut actions.duties);
-                services.scheduler.request(range, duties, &mut replica.books.queued, env.now());
-                env.budgets.charge(Class::Plain, work);
-                Some(basis)
-            };
-            let Some(basis) = prepare() else {
-                others.push(encoding);
-                continue;
-            };
-            actions.stats.reads += u64::from(wanted == Wanted::Claim);
-            services.outgoing.add_response(to, |out| {
-                out.extend_from_slice(&number.to_le_bytes());
-                out.push(if wanted == Wanted::Claim { CLAIM } else { OPINION });
-                let start = out.len();
-                encode_reply(ops, &self.parts[at.clone()], values, out);
-                if wanted != Wanted::Claim {
-                    let fingerprint = key.fingerprint_encoded(&out[start..]);
-                    out.truncate(start);
-                    // It has one version.
-                    out.push(1);
-                    out.extend_from_slice(&fingerprint.0);
-                }
-                codec::encode_into(&basis, out);
-            });
-        }
-        self.reads.clear();
+            let (keys, at_hand) = (&self.keys[at.clone()], &at_hand[at.clone()]);
+            let found = Found { number, ops, parts: &self.parts[at.clone()], keys, at_hand };
+            let sizes = at_hand.iter().map(|value| Some(kv::item_bytes((*value)?.unwrap_or_default())));
+            let bytes = sizes.sum::<Option<usize>>()?;
+            let (mut work, is_claim) = (keys.len() + bytes_work(bytes), wanted == Wanted::Claim);
+            let fits = work <= work_max && (!is_claim || bytes <= reply_room as usize);
+            let replica = replicas.get_mut(range).filter(|_| fits && env.budgets.allows(Class::Plain))?;
+            let basis = replica.read_plainly(wanted, keys, work, env, actions)?;
+            let duties = std::mem::take(&mut actions.duties);
+            services.scheduler.request(range, duties, &mut replica.books.queued, env.now());
+            if is_claim {
+                actions.stats.reads += 1;
+                services.outgoing.add_response(to, |out| found.encode_claim(basis, out));
+            } else {
+                let changes = replica.state.ahead.writes_to(keys.iter().copied(), MOST_KEYS)?;
+                let changed = changes.iter().map(|(_, effect)| effect.value.as_ref().map_or(0, Bytes::len));
+                work = Some((work + bytes_work(changed.sum())) * (1 + changes.len()))
+                    .filter(|&it| it <= work_max)?;
+                let versions = query::versions(&replica.state, &changes, basis);
+                services.outgoing.add_response(to, |out| found.encode_opinion(versions, key, out));
+            }
+            env.budgets.charge(Class::Plain, work);
+            Some(())
+        };
+        let others =
+            self.reads.drain(..).filter(|read| answer(read).is_none()).map(|read| read.encoding).collect();
         self.keys.clear();
         self.parts.clear();
+        others
     }
 }
 
-#[inline(always)]
-fn encode_reply(ops: Option<u8>, parts: &[Part], values: &[AtHand], out: &mut Vec<u8>) {
-    match ops {
-        None => out.push(ONE),
-        Some(ops) => out.extend_from_slice(&[MANY, ops]),
+/// A read with all its stored values.
+struct Found<'a> {
+    number: u64,
+    ops: Option<u8>,
+    parts: &'a [Part],
+    keys: &'a [&'a [u8]],
+    at_hand: &'a [AtHand<'a>],
+}
+
+impl Found<'_> {
+    #[inline(always)]
+    fn encode_claim(&self, basis: Basis, out: &mut Vec<u8>) {
+        out.extend_from_slice(&self.number.to_le_bytes());
+        out.push(CLAIM);
+        self.encode_reply(&[], out);
+        codec::encode_into(&basis, out);
     }
-    for (part, value) in parts.iter().zip(values) {
-        let value = value.flatten();
-        match part {
-            Part::Alone => out.push(if value.is_some() { BYTES } else { NIL }),
-            Part::FirstOf(count) => out.extend_from_slice(&[LIST, *count, value.is_some().into()]),
-            Part::Later => out.push(value.is_some().into()),
+
+    /// Each version's reply lies at the end of `out` while it is hashed.
+    #[inline(always)]
+    fn encode_opinion<'v>(
+        &self,
+        versions: impl Iterator<Item = (&'v [(Index, &'v Effect)], Basis)>,
+        key: &Key,
+        out: &mut Vec<u8>,
+    ) {
+        out.extend_from_slice(&self.number.to_le_bytes());
+        out.extend_from_slice(&[OPINION, 0]);
+        let count_at = out.len() - 1;
+        for (changes, basis) in versions {
+            let start = out.len();
+            self.encode_reply(changes, out);
+            let fingerprint = key.fingerprint_encoded(&out[start..]);
+            out.truncate(start);
+            codec::encode_into(&(fingerprint, basis), out);
+            out[count_at] += 1;
         }
-        if let Some(value) = value {
-            codec::push_number(value.len(), out);
-            out.extend_from_slice(value);
+    }
+
+    #[inline(always)]
+    fn encode_reply(&self, changes: &[(Index, &Effect)], out: &mut Vec<u8>) {
+        match self.ops {
+            None => out.push(ONE),
+            Some(ops) => out.extend_from_slice(&[MANY, ops]),
+        }
+        for ((part, key), stored) in self.parts.iter().zip(self.keys).zip(self.at_hand) {
+            let newest = changes.iter().rfind(|(_, effect)| effect.key == key);
+            let value = newest.map_or(stored.flatten(), |(_, effect)| effect.value.as_deref());
+            match part {
+                Part::Alone => out.push(if value.is_some() { BYTES } else { NIL }),
+                Part::FirstOf(count) => out.extend_from_slice(&[LIST, *count, value.is_some().into()]),
+                Part::Later => out.push(value.is_some().into()),
+            }
+            if let Some(value) = value {
+                codec::push_number(value.len(), out);
+                out.extend_from_slice(value);
+            }
         }
     }
 }

@@ -72,7 +72,7 @@ impl Server {
         !self.light.calls.is_empty() || !self.heavy.calls.is_empty()
     }
 
-    /// Answers at once the reads that are quick, which is nearly all. Only the others become calls.
+    /// The batch ends at a request that cannot be read, or that passes a batch's bounds.
     pub fn handle(
         &mut self,
         executor: &mut Executor,
@@ -83,25 +83,24 @@ impl Server {
         let is_router = executor.env.role(from.id) == Some(Role::Router);
         let key = &executor.env.key_with(from.id).unwrap_or_default();
         let (mut rest, mut room) = (requests.bytes(), MAX_BATCH_MEMORY_BYTES);
-        let (mut plain, mut others) = (PlainReads::default(), Vec::new());
-        let mut serve = |server: &mut Self, executor: &mut Executor, rest: &mut &[u8]| {
-            let request = codec::take_within(rest, &mut room, MAX_REQUEST_MEMORY_BYTES)?;
-            server.read(executor, (from, session, floor), key, request);
-            Some(())
+        let mut plain = PlainReads::default();
+        let mut serve = |executor: &mut Executor, rest: &mut &[u8]| {
+            let request = codec::take_within(rest, &mut room, MAX_REQUEST_MEMORY_BYTES);
+            request.map(|request| self.read(executor, (from, session, floor), key, request)).is_some()
         };
-        for _ in 0..MAX_BATCH_ITEMS {
-            if !(is_router && plain.take(&mut rest)) && serve(self, executor, &mut rest).is_none() {
-                break;
+        for count in 1..=MAX_BATCH_ITEMS {
+            let is_over = !(is_router && plain.take(&mut rest) || serve(executor, &mut rest))
+                || count == MAX_BATCH_ITEMS;
+            if is_over || plain.is_full() {
+                plain.answer(executor, from, key).iter_mut().for_each(|other| _ = serve(executor, other));
             }
-            if plain.is_full() {
-                plain.answer(executor, from, key, &mut others);
-                others.drain(..).for_each(|mut other| _ = serve(self, executor, &mut other));
+            if is_over {
+                return;
             }
         }
-        plain.answer(executor, from, key, &mut others);
-        others.drain(..).for_each(|mut other| _ = serve(self, executor, &mut other));
     }
 
+    /// Answers a read at once if it is quick. Only the others become calls.
     fn read(
         &mut self,
         executor: &mut Executor,

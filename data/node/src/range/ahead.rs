@@ -28,6 +28,9 @@ const SEARCHED_PER_WORK: usize = 64;
 /// A follower is seldom more of its leader's messages ahead of what it has applied.
 const STOPS: usize = 6;
 
+/// Some of the effects, each with its entry, oldest first.
+pub type Changes<'a> = SmallVec<[(Index, &'a Effect); 4]>;
+
 /// What applying an entry comes to.
 pub enum Outcome {
     Nothing,
@@ -46,8 +49,6 @@ struct Place {
     hash: u64,
     index: Index,
     effect: u32,
-    /// No earlier write to the row was among them when this one came.
-    is_first: bool,
 }
 
 impl Place {
@@ -76,6 +77,8 @@ pub struct Ahead {
     outcomes: VecDeque<(Term, Outcome)>,
     newest: HashTable<Place>,
     hasher: RandomState,
+    /// Each effect that came while an earlier one on its row was among these, with that one. They ascend.
+    overwrites: VecDeque<[(Index, u32); 2]>,
     /// The spans of clients' keys that entries delete, oldest first.
     purges: Vec<(Index, Span)>,
     /// The highest number and floor of each session among the writes.
@@ -177,14 +180,17 @@ impl Ahead {
             }
         }
         self.outcomes.push_back((term, outcome));
-        let Self { outcomes, newest, hasher, .. } = self;
+        let Self { outcomes, newest, hasher, overwrites, .. } = self;
         for (effect, Effect { space, key, .. }) in effects_at(outcomes, index, index).iter().enumerate() {
-            let place = Place { hash: hasher.hash_one(key), index, effect: effect as u32, is_first: true };
+            let place = Place { hash: hasher.hash_one(key), index, effect: effect as u32 };
             let is_same = |older: &Place| {
                 older.is_of(place.hash, *space, key, effects_at(outcomes, index, older.index))
             };
             let entry = newest.entry(place.hash, is_same, |place| place.hash);
-            entry.and_modify(|older| *older = Place { is_first: false, ..place }).or_insert(place);
+            let overwrite = |older: &mut Place| {
+                overwrites.push_back([place, std::mem::replace(older, place)].map(|it| (it.index, it.effect)))
+            };
+            entry.and_modify(overwrite).or_insert(place);
         }
     }
 
@@ -198,6 +204,7 @@ impl Ahead {
             self.outcomes.clear();
             self.sessions.clear();
         }
+        while self.overwrites.pop_front_if(|[(newer, _), _]| *newer <= index).is_some() {}
         if let Outcome::Write(written) = &outcome {
             self.reply_bytes -= written.client.as_ref().map_or(0, |(_, reply)| sessions::cost(reply));
             for effect in &written.effects {
@@ -251,22 +258,32 @@ impl Ahead {
         self.stops.into_iter()
     }
 
+    /// The effects on these keys, oldest first, unless they are more than `most` or a span is being deleted.
+    #[inline]
+    pub fn writes_to<'k>(&self, keys: impl Iterator<Item = &'k [u8]>, most: usize) -> Option<Changes<'_>> {
+        let (applied, mut changes) = (self.through.index - self.outcomes.len() as Index, Changes::new());
+        for key in keys {
+            let mut next = self.find(Space::Data, key).map(|place| (place.index, place.effect));
+            while let Some((index, effect)) = next.filter(|(index, _)| *index > applied) {
+                let effects = effects_at(&self.outcomes, self.through.index, index);
+                (changes.len() < most).then(|| changes.insert(0, (index, &effects[effect as usize])))?;
+                let at = self.overwrites.binary_search_by_key(&(index, effect), |[newer, _]| *newer);
+                next = at.ok().map(|at| self.overwrites[at][1]);
+            }
+        }
+        changes.sort_by_key(|(index, _)| *index);
+        self.purges.is_empty().then_some(changes)
+    }
+
     /// The effects on which a read depends, oldest first, and the entry through which there are no others. The search
     /// ends before a purge, and once it has done `work_max`.
-    pub fn changes(
-        &self,
-        read: &Command,
-        work_max: usize,
-        budgets: &Budgets,
-    ) -> (Vec<(Index, Effect)>, Index) {
-        let (mut through, mut changes) = (self.through.index - self.outcomes.len() as Index, Vec::new());
+    pub fn changes(&self, read: &Command, work_max: usize, budgets: &Budgets) -> (Changes<'_>, Index) {
+        let (mut through, mut changes) = (self.through.index - self.outcomes.len() as Index, Changes::new());
         let last = self.purges.first().map_or(self.through.index, |(index, _)| index - 1);
         let (keys, mut searched) = (countersign_kv::command_keys(read).max(1), 0);
-        let places = || read.ops().iter().flat_map(Op::keys).filter_map(|key| self.find(Space::Data, key));
-        let is_small = !read.ops().is_empty() && keys * keys <= work_max * SEARCHED_PER_WORK;
-        if is_small && places().all(|place| place.is_first && place.index <= last) {
-            changes.extend(places().map(|place| (place.index, self.effect(place).clone())));
-            changes.sort_by_key(|(index, _)| *index);
+        let named = read.ops().iter().flat_map(Op::keys).map(|key| &key[..]);
+        let is_small = !read.ops().is_empty() && keys <= work_max;
+        if let Some(changes) = is_small.then(|| self.writes_to(named, work_max)).flatten() {
             return (changes, last);
         }
         while through < last {
@@ -277,23 +294,19 @@ impl Ahead {
             }
             through += 1;
             let found = effects.iter().filter(|it| countersign_kv::depends_on(read, it.space, &it.key));
-            changes.extend(found.map(|effect| (through, effect.clone())));
+            changes.extend(found.map(|effect| (through, effect)));
         }
         budgets.charge(Class::Light, work_max.min(searched / SEARCHED_PER_WORK));
         (changes, through)
     }
 
-    #[inline]
-    pub fn is_written(&self, key: &[u8]) -> bool {
-        self.get(Space::Data, key).is_some()
-    }
-
     /// Whether any of these writes may change the reply to a read.
     pub fn touches(&self, command: &Command) -> bool {
+        let is_written = |key: &Bytes| self.get(Space::Data, key).is_some();
         match command {
             _ if self.newest.is_empty() && self.purges.is_empty() => false,
             Command::One(_) | Command::Atomic { .. } => {
-                command.ops().iter().any(|op| op.keys().any(|key| self.is_written(key)))
+                command.ops().iter().any(|op| op.keys().any(is_written))
             }
             Command::At(_) => false,
             _ if !self.purges.is_empty() => true,

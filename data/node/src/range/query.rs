@@ -16,6 +16,7 @@ use countersign_types::wire::client::{Basis, Fingerprint, Opinion, Outcome, Want
 use countersign_types::wire::replica::LongRead;
 use countersign_types::{Bytes, Hash, Span, snapshot};
 
+use super::ahead::Changes;
 use super::call::{Call, needs_room};
 use super::check;
 use super::state::State;
@@ -87,7 +88,7 @@ pub fn may_judge(copy: &State) -> bool {
 pub fn query(
     copy: &State,
     read: &Read,
-    changes: &[(Index, Effect)],
+    changes: &[(Index, &Effect)],
     basis: Basis,
     store: &mut dyn Store,
     env: &Env,
@@ -102,8 +103,10 @@ pub fn query(
         None => Query::Done(read.testify(reply?, basis)),
         Some(Blocked::Cold) if matches!(read.command, Command::One(Op::Get { .. })) => Query::Cold,
         Some(_) => {
-            let (bounds, changes) = (bounds.clone(), changes.to_vec());
+            let bounds = bounds.clone();
+            let changes: Vec<_> = changes.iter().map(|&(index, effect)| (index, effect.clone())).collect();
             let slow = move |read: &Read, rows: &mut dyn Rows| {
+                let changes: Changes = changes.iter().map(|(index, effect)| (*index, effect)).collect();
                 let reply = kv::read(read.command, &bounds, tombstones_max, &mut Changed(&changes, rows))?;
                 Ok(read.testify(reply, basis))
             };
@@ -112,50 +115,53 @@ pub fn query(
     })
 }
 
-/// A follower's reply, as of the last entry that it has evaluated.
-pub fn opinion(copy: &State, read: &Read, store: &mut dyn Store, env: &Env) -> Result<Query, DiskError> {
-    let basis = basis(copy, copy.ahead.through.index);
-    match copy.ahead.touches(read.command) {
-        true => versions(copy, read, basis, store, env),
-        false => query(copy, read, &[], basis, store, env),
-    }
+/// The versions that a follower vouches for, newest first, each with the changes that go into it. `basis` is of the
+/// entry through which there are no others.
+#[inline]
+pub fn versions<'a, T>(
+    copy: &'a State,
+    changes: &'a [(Index, T)],
+    basis: Basis,
+) -> impl Iterator<Item = (&'a [(Index, T)], Basis)> {
+    let (mut stops, mut next) = (copy.ahead.stops().chain([copy.applied()]), Some(changes.len()));
+    std::iter::from_fn(move || {
+        let (taken, later) = changes.split_at(next?);
+        let rests_on = taken.last().map_or(0, |(index, _)| *index);
+        let stop = stops.find(|&stop| stop < rests_on);
+        next = stop.map(|stop| taken.partition_point(|(index, _)| *index <= stop));
+        Some((
+            taken,
+            Basis { rests_on, index: later.first().map_or(basis.index, |(index, _)| index - 1), ..basis },
+        ))
+    })
 }
 
-/// The newest is always among them, and older ones as far as they are quick.
-fn versions(
-    copy: &State,
-    read: &Read,
-    mut basis: Basis,
-    store: &mut dyn Store,
-    env: &Env,
-) -> Result<Query, DiskError> {
+/// A follower's replies. The newest is always among them, and older ones as far as they are quick.
+pub fn opinion(copy: &State, read: &Read, store: &mut dyn Store, env: &Env) -> Result<Query, DiskError> {
     let (work_max, began) = (env.budgets.step_work(Class::Light), env.budgets.total());
-    let (changes, through) = copy.ahead.changes(read.command, work_max, &env.budgets);
-    let stops = copy.ahead.stops().chain([copy.applied()]);
-    let mut counts: Vec<_> = stops.map(|stop| changes.partition_point(|(index, _)| *index <= stop)).collect();
-    counts.dedup();
-    let mut version = |count: usize| {
-        let (taken, later) = changes.split_at(count);
-        basis.rests_on = taken.last().map_or(0, |(index, _)| *index);
-        basis.index = later.first().map_or(through, |(index, _)| index - 1);
-        let bytes = taken.last().and_then(|(_, effect)| effect.value.as_ref()).map_or(0, Bytes::len);
-        env.budgets.charge(Class::Light, 1 + bytes_work(bytes));
-        query(copy, read, taken, basis, store, env)
+    let (changes, through) = match copy.ahead.touches(read.command) {
+        true => copy.ahead.changes(read.command, work_max, &env.budgets),
+        false => (Changes::new(), copy.ahead.through.index),
     };
-    let mut newest = version(changes.len())?;
-    if let Query::Done(Outcome::Opinion(versions)) = &mut newest {
-        let has_room = |_: &usize| env.budgets.total() - began < work_max as u64;
-        for count in counts.into_iter().filter(|&count| count < changes.len()).take_while(has_room) {
-            if let Query::Done(Outcome::Opinion(older)) = version(count)? {
-                versions.extend(older);
-            }
+    let mut versions = versions(copy, &changes, basis(copy, through)).map(|(taken, basis)| {
+        let bytes = taken.last().map(|(_, effect)| effect.value.as_ref().map_or(0, Bytes::len));
+        env.budgets.charge(Class::Light, bytes.map_or(0, |bytes| 1 + bytes_work(bytes)));
+        query(copy, read, taken, basis, store, env)
+    });
+    let mut newest = versions.next().expect("the newest is among them")?;
+    while let Query::Done(Outcome::Opinion(opinion)) = &mut newest
+        && env.budgets.total() - began < work_max as u64
+        && let Some(older) = versions.next()
+    {
+        if let Query::Done(Outcome::Opinion(older)) = older? {
+            opinion.extend(older);
         }
     }
     Ok(newest)
 }
 
 /// Rows with the effects of later entries laid over them, oldest first.
-struct Changed<'a, R: ?Sized>(&'a [(Index, Effect)], &'a mut R);
+struct Changed<'a, R: ?Sized>(&'a [(Index, &'a Effect)], &'a mut R);
 
 impl<R: Rows + ?Sized> Rows for Changed<'_, R> {
     fn get(&mut self, space: Space, key: &[u8]) -> Result<Option<Bytes>, DiskError> {

@@ -289,7 +289,7 @@ impl Replica {
         }
     }
 
-    /// The basis on which it gives the stored values of these keys of one group, if nothing stands in the way.
+    /// The basis on which it answers a read of these keys of one group, if nothing stands in the way.
     #[inline(always)]
     pub fn read_plainly(
         &mut self,
@@ -306,9 +306,7 @@ impl Replica {
                 leader.splits.count_request(route, work as u64, out);
                 leader.writes.changed_at(copy, keys.iter().copied())
             }
-            (Wanted::Opinion, None)
-                if query::may_judge(copy) && !keys.iter().any(|key| copy.ahead.is_written(key)) =>
-            {
+            (Wanted::Opinion, None) if query::may_judge(copy) => {
                 self.consents.note_request(env);
                 copy.ahead.through.index
             }
