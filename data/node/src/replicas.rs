@@ -42,10 +42,10 @@ impl Replicas {
         let found = ranges.filter_map(|(range, writes)| Some((self.get(range)?, writes)));
         let replicas: SmallVec<[_; PREFETCHED_ITEMS]> = found.collect();
         let written = || replicas.iter().filter(|(_, writes)| *writes).map(|(replica, _)| *replica);
-        replicas
-            .iter()
-            .for_each(|&(replica, writes)| if writes { prefetch::value(replica) } else { replica.touch() });
-        written().for_each(|replica| replica.prefetch(0));
+        replicas.iter().for_each(|(replica, _)| prefetch::value(*replica));
+        for (replica, writes) in &replicas {
+            if *writes { replica.prefetch(0) } else { replica.prefetch_for_read() }
+        }
         written().for_each(|replica| replica.prefetch(1));
         written().for_each(|replica| replica.prefetch(2));
     }

@@ -77,6 +77,8 @@ pub struct Ahead {
     outcomes: VecDeque<(Term, Outcome)>,
     newest: HashTable<Place>,
     hasher: RandomState,
+    /// A bit for each hash that has been among those since it was last empty. It spares most reads a wait for the table.
+    hashes: u64,
     /// Each effect that came while an earlier one on its row was among these, with that one. They ascend.
     overwrites: VecDeque<[(Index, u32); 2]>,
     /// The spans of clients' keys that entries delete, oldest first.
@@ -122,7 +124,8 @@ impl Ahead {
     }
 
     fn find(&self, space: Space, key: &[u8]) -> Option<&Place> {
-        let hash = (!self.newest.is_empty()).then(|| self.hasher.hash_one(key))?;
+        let hash = (!self.newest.is_empty()).then(|| self.hasher.hash_one(key));
+        let hash = hash.filter(|hash| self.hashes >> (hash % 64) & 1 == 1)?;
         let effects = |index| effects_at(&self.outcomes, self.through.index, index);
         self.newest.find(hash, |place| place.is_of(hash, space, key, effects(place.index)))
     }
@@ -180,9 +183,10 @@ impl Ahead {
             }
         }
         self.outcomes.push_back((term, outcome));
-        let Self { outcomes, newest, hasher, overwrites, .. } = self;
+        let Self { outcomes, newest, hasher, hashes, overwrites, .. } = self;
         for (effect, Effect { space, key, .. }) in effects_at(outcomes, index, index).iter().enumerate() {
             let place = Place { hash: hasher.hash_one(key), index, effect: effect as u32 };
+            *hashes |= 1 << (place.hash % 64);
             let is_same = |older: &Place| {
                 older.is_of(place.hash, *space, key, effects_at(outcomes, index, older.index))
             };
@@ -203,6 +207,7 @@ impl Ahead {
             // The queue starts from its first place again, which is likelier to be cached.
             self.outcomes.clear();
             self.sessions.clear();
+            self.hashes = 0;
         }
         while self.overwrites.pop_front_if(|[(newer, _), _]| *newer <= index).is_some() {}
         if let Outcome::Write(written) = &outcome {

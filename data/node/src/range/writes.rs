@@ -9,7 +9,8 @@ use countersign_types::sessions::Recall;
 use countersign_types::wire::client::{Fingerprint, Outcome};
 use countersign_types::wire::replica::{Action, Job, Run, Written};
 use countersign_types::wire::write::{Decision, Logged, SealedWrite};
-use countersign_types::{Bytes, Span, prefetch};
+use countersign_types::{Bytes, Span};
+use smallvec::SmallVec;
 
 use super::ahead;
 use super::answers::Answers;
@@ -37,7 +38,7 @@ pub enum Attempt {
 pub struct Writes {
     pub answers: Answers,
     /// For each group of keys, the last entry that may have written to it on any copy.
-    written_at: Vec<Index>,
+    written_at: SmallVec<[Index; KEY_GROUPS]>,
     /// The entry before a purge whose keys the followers must list.
     awaited: Option<Index>,
 }
@@ -51,18 +52,12 @@ impl Writes {
     /// For a copy that has just been elected.
     pub fn new(copy: &State) -> Self {
         let opening = copy.raft.log().last().index;
-        Self { answers: Answers::new(opening), written_at: vec![opening; KEY_GROUPS], awaited: None }
+        Self { answers: Answers::new(opening), written_at: [opening; KEY_GROUPS].into(), awaited: None }
     }
 
     #[inline]
     pub fn prefetch(&self) {
         self.answers.prefetch();
-        self.prefetch_groups();
-    }
-
-    #[inline]
-    pub fn prefetch_groups(&self) {
-        prefetch::value(&self.written_at[..KEY_GROUPS]);
     }
 
     /// The last applied entry that may have changed the reply to a read of these keys. None stands for any.
@@ -263,7 +258,7 @@ impl Writes {
     fn note_keys<'a>(&mut self, copy: &State, keys: Option<impl Iterator<Item = &'a Bytes>>) {
         let index = copy.raft.log().last().index + 1;
         if index - copy.applied() > KEY_GROUPS as Index && self.written_at.len() == KEY_GROUPS {
-            self.written_at = self.written_at.repeat(BUSY_KEY_GROUPS / KEY_GROUPS);
+            self.written_at = self.written_at.repeat(BUSY_KEY_GROUPS / KEY_GROUPS).into();
         }
         let groups = self.written_at.len();
         match keys {

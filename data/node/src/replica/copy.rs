@@ -1,7 +1,5 @@
 //! Hands each of a copy's inputs to the job that it concerns.
 
-use std::hint::black_box;
-
 use countersign_raft::{Index, NextTick, Output, Raft, RaftMessage, Slice, SliceView, Term};
 use countersign_types::charter::Endorsed;
 use countersign_types::command::Route;
@@ -203,23 +201,10 @@ impl Replica {
         index <= applied || index > self.state.raft.log().last().index
     }
 
-    /// Loads what a read is about to need into the processor's cache.
+    /// Asks for what a read needs outside the copy itself.
     #[inline]
-    pub fn touch(&self) {
-        let (copy, span) = (&self.state, &self.state.shape().span);
-        black_box((span.start.first().copied(), span.end.as_ref().and_then(|end| end.first().copied())));
-        black_box((
-            copy.serves(),
-            copy.latest().voters.last().copied(),
-            copy.ahead.through,
-            self.books.queued,
-        ));
-        black_box((copy.summary.closed.len(), copy.summary.disputes.len(), copy.latest().is_frozen));
-        match &self.leader {
-            Some(leader) => _ = black_box((leader.splits.requests, leader.disputes.is_any(copy))),
-            None => _ = black_box(self.consents.busy_until),
-        }
-        self.leader.iter().for_each(|leader| leader.writes.prefetch_groups());
+    pub fn prefetch_for_read(&self) {
+        self.leader.as_deref().into_iter().for_each(prefetch::value);
     }
 
     /// Asks for what a write needs outside the copy itself. Each `depth` reads what the one before it has asked for.
