@@ -10,7 +10,7 @@ const MOST_BYTES: usize = 5 << 10;
 #[inline(always)]
 fn lines(start: *const u8, bytes: usize) {
     for offset in (0..bytes.min(MOST_BYTES) + LINE_BYTES - 1).step_by(LINE_BYTES) {
-        branches::prefetch_read_data::<_, 1>(start.wrapping_add(offset));
+        branches::prefetch_read_data::<_, 0>(start.wrapping_add(offset));
     }
 }
 
