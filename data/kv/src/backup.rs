@@ -7,7 +7,7 @@ use countersign_types::{Bytes, Span, keys};
 
 use crate::limits::PIECE_BYTES;
 use crate::once::{self, Kept};
-use crate::{Clock, Source, item_bytes, span_in};
+use crate::{Clock, item_bytes, span_in};
 
 /// What an item counts for against the bounds on commands and replies.
 pub fn weight(Item { key, id, value }: &Item) -> usize {
@@ -69,7 +69,7 @@ pub(crate) fn import(
     items: &[Item],
     bounds: &Span,
     clock: Clock,
-    source: &mut dyn Source,
+    source: &mut dyn Rows,
     effects: &mut Vec<Effect>,
 ) -> Result<Value, DiskError> {
     let renew = |stored: Bytes| Some(Kept { since_ms: clock.now_ms, ..Kept::decode(&stored)? }.encode());
@@ -114,7 +114,6 @@ mod tests {
     use countersign_types::disk::Store;
 
     use super::*;
-    use crate::Stored;
 
     const CLOCK: Clock = Clock { now_ms: 900, once_ms: 10, slack_ms: 0 };
 
@@ -127,7 +126,7 @@ mod tests {
             item(Space::Data, "{b}".into(), "".into()).unwrap(),
         ];
         let (mut store, mut effects) = (MemoryDisk::new(usize::MAX).store(), Vec::new());
-        let taken = import(&items, &Span::prefixed(b"{a"), CLOCK, &mut Stored(&mut store), &mut effects);
+        let taken = import(&items, &Span::prefixed(b"{a"), CLOCK, &mut store, &mut effects);
 
         let value = Some(Kept { since_ms: 900, ..old }.encode());
         assert_eq!(
@@ -144,7 +143,7 @@ mod tests {
         store.put(Space::Data, "c".into(), Some("1".into()));
         let mut run = |command: &Command| {
             let mut effects = Vec::new();
-            let reply = crate::write(command, &Span::default(), CLOCK, &mut Stored(&mut store), &mut effects);
+            let reply = crate::write(command, &Span::default(), CLOCK, &mut store, &mut effects);
             (reply.unwrap(), effects)
         };
         let [b, c] = ["b", "c"].map(|key| item(Space::Data, key.into(), "1".into()).unwrap());
@@ -179,8 +178,7 @@ mod tests {
         let items = ["a", "b", "c", "d"].map(|key| item(Space::Data, key.into(), "old".into()).unwrap());
         let mut run = |items: &[Item]| {
             let mut effects = Vec::new();
-            let taken =
-                import(items, &Span::default(), CLOCK, &mut Stored(&mut store), &mut effects).unwrap();
+            let taken = import(items, &Span::default(), CLOCK, &mut store, &mut effects).unwrap();
             (taken, effects.into_iter().map(|effect| effect.key).collect::<Vec<_>>())
         };
         assert_eq!(run(&items), (Value::Integer(2), vec!["b".into()]));

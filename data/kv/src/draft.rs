@@ -2,13 +2,12 @@
 
 use std::hash::BuildHasher;
 
-use countersign_types::Bytes;
 use countersign_types::command::{Effect, Fault};
-use countersign_types::disk::{DiskError, Space};
+use countersign_types::disk::{DiskError, Rows, Space, Visit};
+use countersign_types::{Bytes, Span};
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
 
-use crate::Source;
 use crate::limits::MAX_READ_BYTES;
 
 /// Looking through this many writes is quicker than keeping an index of them.
@@ -19,7 +18,7 @@ const FEW_WRITES: usize = 8;
 ///
 /// Only the last write to each key is kept, so a batch of a thousand debits logs the balance once.
 pub(crate) struct Draft<'a> {
-    source: &'a mut dyn Source,
+    source: &'a mut dyn Rows,
     writes: &'a mut Vec<Effect>,
     /// Where each key is among those, once they are many.
     places: Option<(HashTable<usize>, RandomState)>,
@@ -28,7 +27,7 @@ pub(crate) struct Draft<'a> {
 }
 
 impl<'a> Draft<'a> {
-    pub(crate) fn new(source: &'a mut dyn Source, writes: &'a mut Vec<Effect>) -> Self {
+    pub(crate) fn new(source: &'a mut dyn Rows, writes: &'a mut Vec<Effect>) -> Self {
         debug_assert!(writes.is_empty());
         Self { source, writes, places: None, room: Some(MAX_READ_BYTES) }
     }
@@ -108,7 +107,11 @@ impl<'a> Draft<'a> {
     }
 }
 
-impl Source for Draft<'_> {
+impl Rows for Draft<'_> {
+    fn scan(&mut self, _: Space, _: &Span, _: bool, _: Visit<'_>) -> Result<(), DiskError> {
+        unreachable!("an operation names its keys")
+    }
+
     fn get(&mut self, space: Space, key: &[u8]) -> Result<Option<Bytes>, DiskError> {
         Draft::get(self, space, key)
     }

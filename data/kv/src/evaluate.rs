@@ -7,7 +7,7 @@ use countersign_types::command::{Command, Effect, Fault, Op, Reply, Value};
 use countersign_types::disk::{DiskError, Rows, Space};
 
 use crate::snapshot::{self, View};
-use crate::{Clock, Source, Stored, backup, execute, execute_all, page, purge, restore};
+use crate::{Clock, backup, execute, execute_all, page, purge, restore};
 
 /// Runs a command that [writes](Command::writes) in a range with these `bounds`, and puts what it changed in
 /// `effects`, which must be empty. The caller checks a transaction's watches, and what [`restore`] has closed.
@@ -15,7 +15,7 @@ pub fn write(
     command: &Command,
     bounds: &Span,
     clock: Clock,
-    source: &mut dyn Source,
+    source: &mut dyn Rows,
     effects: &mut Vec<Effect>,
 ) -> Result<Reply, DiskError> {
     match command {
@@ -49,10 +49,8 @@ pub fn read(
     // Only writes look at the time.
     let clock = Clock { now_ms: 0, once_ms: 0, slack_ms: 0 };
     match command {
-        Command::One(op) => execute(op, clock, &mut Stored(rows), &mut Vec::new()).map(Reply::One),
-        Command::Atomic { ops, .. } => {
-            execute_all(ops, clock, &mut Stored(rows), &mut Vec::new()).map(Reply::Each)
-        }
+        Command::One(op) => execute(op, clock, rows, &mut Vec::new()).map(Reply::One),
+        Command::Atomic { ops, .. } => execute_all(ops, clock, rows, &mut Vec::new()).map(Reply::Each),
         Command::Page { span, reverse, limit, values } => {
             page(rows, bounds, span, *reverse, *limit, *values, tombstones_max)
         }

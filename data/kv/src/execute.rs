@@ -4,18 +4,18 @@ use countersign_types::Bytes;
 use countersign_types::command::{
     AddOnly, Answer, Condition, Effect, Fault, Op, Step, StepFailed, StepKind, Value, Write,
 };
-use countersign_types::disk::{DiskError, Space};
+use countersign_types::disk::{DiskError, Rows, Space};
 
+use crate::Clock;
 use crate::draft::Draft;
 use crate::limits::{MAX_REPLY_BYTES, item_bytes, value_bytes};
 use crate::once::{self, Kept};
-use crate::{Clock, Source};
 
 /// Runs one operation and puts what it changed in `effects`, which must be empty.
 pub fn execute(
     op: &Op,
     clock: Clock,
-    source: &mut dyn Source,
+    source: &mut dyn Rows,
     effects: &mut Vec<Effect>,
 ) -> Result<Value, DiskError> {
     let mut draft = Draft::new(source, effects);
@@ -29,7 +29,7 @@ pub fn execute(
 pub fn execute_all(
     ops: &[Op],
     clock: Clock,
-    source: &mut dyn Source,
+    source: &mut dyn Rows,
     effects: &mut Vec<Effect>,
 ) -> Result<Vec<Value>, DiskError> {
     let mut draft = Draft::new(source, effects);

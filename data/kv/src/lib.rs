@@ -19,7 +19,7 @@ pub mod snapshot;
 mod store;
 
 use countersign_types::command::Effect;
-use countersign_types::disk::{DiskError, Rows, Space};
+use countersign_types::disk::Space;
 use countersign_types::{Bytes, Millis, Span};
 
 pub use changes::{Change, changes, only_deletes};
@@ -40,34 +40,6 @@ pub const MEANING: u8 = 1;
 
 /// The spaces in which a range keeps data.
 pub const SPACES: [Space; 3] = [Space::Data, Space::Once, Space::Past];
-
-/// The state that a command runs against.
-pub trait Source {
-    fn get(&mut self, space: Space, key: &[u8]) -> Result<Option<Bytes>, DiskError>;
-
-    /// As [`Rows::keys_at_hand`].
-    fn keys_at_hand(&mut self, _: Space, _: &Span, _most: usize) -> Result<Option<Vec<Bytes>>, DiskError> {
-        Ok(None)
-    }
-}
-
-/// The store alone, with no writes laid over it.
-pub struct Stored<'a>(pub &'a mut dyn Rows);
-
-impl Source for Stored<'_> {
-    fn get(&mut self, space: Space, key: &[u8]) -> Result<Option<Bytes>, DiskError> {
-        self.0.get(space, key)
-    }
-
-    fn keys_at_hand(
-        &mut self,
-        space: Space,
-        span: &Span,
-        most: usize,
-    ) -> Result<Option<Vec<Bytes>>, DiskError> {
-        self.0.keys_at_hand(space, span, most)
-    }
-}
 
 /// What decides when a kept `ONCE` id or a snapshot expires.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -10,7 +10,7 @@ use countersign_types::{Bytes, Span};
 
 use crate::limits::{MAX_COMMAND_KEYS, PIECE_BYTES};
 use crate::snapshot::{List, versions};
-use crate::{Clock, Source, Stored, item_bytes};
+use crate::{Clock, item_bytes};
 
 /// A part of a span, and those of its keys that had no old value when it was listed.
 #[derive(Debug)]
@@ -36,11 +36,11 @@ pub fn next_piece(
     rows_max: usize,
     rows: &mut dyn Rows,
 ) -> Result<Option<Piece>, DiskError> {
-    let list = List::load(bounds, &mut Stored(rows))?;
+    let list = List::load(bounds, rows)?;
     if !list.has_open() {
         return Ok(None);
     }
-    let mut piece = unkept(&span.intersection(bounds), list.epoch(), &mut Stored(rows))?;
+    let mut piece = unkept(&span.intersection(bounds), list.epoch(), rows)?;
     let (mut passed, mut bytes, mut edge) = (0, 0, None);
     if !piece.is_empty() {
         rows.scan(Space::Data, &piece, false, &mut |key, value| {
@@ -56,7 +56,7 @@ pub fn next_piece(
 
 /// Lists the piece that a leader chose, and brings its rows into the caches. `None` if it is more than one may be.
 pub fn list_piece(piece: &Span, bounds: &Span, rows: &mut dyn Rows) -> Result<Option<Piece>, DiskError> {
-    let (epoch, span) = (List::load(bounds, &mut Stored(rows))?.epoch(), piece.intersection(bounds));
+    let (epoch, span) = (List::load(bounds, rows)?.epoch(), piece.intersection(bounds));
     let (mut keys, mut bytes, mut unread) = (Vec::new(), 0, Some(span.clone()));
     while let Some(part) = unread.take().filter(|part| !part.is_empty()) {
         let mut found = Vec::new();
@@ -90,7 +90,7 @@ pub fn run(
     bounds: &Span,
     clock: Clock,
     piece: Option<&Piece>,
-    source: &mut dyn Source,
+    source: &mut dyn Rows,
     effects: &mut Vec<Effect>,
 ) -> Result<Option<Reply>, DiskError> {
     let (here, before) = (span.intersection(bounds), List::load(bounds, source)?);
@@ -135,7 +135,7 @@ pub fn deleted(span: &Span, bounds: &Span, reply: &Reply) -> Option<Span> {
 }
 
 /// The part of `span` that earlier commands have not been through in this epoch.
-fn unkept(span: &Span, epoch: u64, source: &mut dyn Source) -> Result<Span, DiskError> {
+fn unkept(span: &Span, epoch: u64, source: &mut dyn Rows) -> Result<Span, DiskError> {
     let reached = source.get(Space::Past, &versions::progress_key(&span.start, epoch))?;
     Ok(span.intersection(&Span { start: reached.unwrap_or_default(), end: None }))
 }

@@ -5,14 +5,14 @@
 //! stages: the restore names the ones that it expects, and the range compares and sets.
 
 use countersign_types::command::{Command, Effect, Item, Reply, Route, Value};
-use countersign_types::disk::{DiskError, Space, old_value};
+use countersign_types::disk::{DiskError, Rows, Space, old_value};
 use countersign_types::restore::{Closed, Restore, RestoreId, RestoreStep, Stage, Standing};
 use countersign_types::snapshot::Phase;
 use countersign_types::{Bytes, Span, codec, keys};
 
 use crate::limits::{MAX_CLOSED_BYTES, PIECE_BYTES};
 use crate::snapshot::{List, versions};
-use crate::{Clock, Source, backup, item_bytes, once};
+use crate::{Clock, backup, item_bytes, once};
 
 /// Whether the command could see or change a key that is closed.
 #[inline]
@@ -105,7 +105,7 @@ pub(crate) fn run(
     step: &RestoreStep,
     bounds: &Span,
     clock: Clock,
-    source: &mut dyn Source,
+    source: &mut dyn Rows,
     effects: &mut Vec<Effect>,
 ) -> Result<Value, DiskError> {
     match step {
@@ -119,7 +119,7 @@ pub(crate) fn run(
 fn erase(
     items: &[Item],
     bounds: &Span,
-    source: &mut dyn Source,
+    source: &mut dyn Rows,
     effects: &mut Vec<Effect>,
 ) -> Result<Value, DiskError> {
     let (epoch, mut taken, mut bytes) = (List::load(bounds, source)?.keeping(), 0, 0);

@@ -1,13 +1,18 @@
 //! Ids that earlier versions stored must still be recognised. The expected bytes are never regenerated.
 
-use countersign_kv::{Clock, Source, execute};
+use countersign_kv::{Clock, execute};
 use countersign_types::Bytes;
+use countersign_types::Span;
 use countersign_types::command::{Answer, Condition, Op, Write};
-use countersign_types::disk::{DiskError, Space};
+use countersign_types::disk::{DiskError, Rows, Space, Visit};
 
 struct Empty;
 
-impl Source for Empty {
+impl Rows for Empty {
+    fn scan(&mut self, _: Space, _: &Span, _: bool, _: Visit<'_>) -> Result<(), DiskError> {
+        unreachable!("an operation names its keys")
+    }
+
     fn get(&mut self, _: Space, _: &[u8]) -> Result<Option<Bytes>, DiskError> {
         Ok(None)
     }

@@ -2,10 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use countersign_kv::{Clock, MAX_ID_BYTES, Source, check, execute, execute_all, is_expired, only_deletes};
+use countersign_kv::{Clock, MAX_ID_BYTES, check, execute, execute_all, is_expired, only_deletes};
 use countersign_types::Bytes;
+use countersign_types::Span;
 use countersign_types::command::{Command, Effect, Fault, Op, Value, Write};
-use countersign_types::disk::{DiskError, Space};
+use countersign_types::disk::{DiskError, Rows, Space, Visit};
 use countersign_types::keys::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
 
 const CLOCK: Clock = Clock { now_ms: 5_000, once_ms: 1_000, slack_ms: 0 };
@@ -16,7 +17,11 @@ struct State {
     reads: usize,
 }
 
-impl Source for State {
+impl Rows for State {
+    fn scan(&mut self, _: Space, _: &Span, _: bool, _: Visit<'_>) -> Result<(), DiskError> {
+        unreachable!("an operation names its keys")
+    }
+
     fn get(&mut self, space: Space, key: &[u8]) -> Result<Option<Bytes>, DiskError> {
         self.reads += 1;
         Ok(self.keys.get(&(space, Bytes::copy_from_slice(key))).cloned())

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use countersign_kv::snapshot::{List, epoch_of, list_key, open};
-use countersign_kv::{Clock, Stored, owns, purge};
+use countersign_kv::{Clock, owns, purge};
 use countersign_memory::{MemoryDisk, MemoryStore};
 use countersign_types::command::{Command, Effect, Export, Fault, Op, Reply, Value, Write};
 use countersign_types::disk::{Rows, Space, Store};
@@ -41,8 +41,7 @@ impl Range {
 
     fn write(&mut self, command: Command) -> Reply {
         let (clock, mut effects) = (Clock { now_ms: self.now_ms, once_ms: 1, slack_ms: 0 }, Vec::new());
-        let reply =
-            countersign_kv::write(&command, &self.bounds, clock, &mut Stored(&mut self.store), &mut effects);
+        let reply = countersign_kv::write(&command, &self.bounds, clock, &mut self.store, &mut effects);
         self.apply(&effects);
         reply.unwrap()
     }
@@ -56,8 +55,7 @@ impl Range {
         let (clock, bounds, mut effects) =
             (Clock { now_ms: self.now_ms, once_ms: 1, slack_ms: 0 }, &self.bounds, Vec::new());
         let piece = purge::next_piece(span, bounds, 2, &mut self.store).unwrap();
-        let reply =
-            purge::run(span, bounds, clock, piece.as_ref(), &mut Stored(&mut self.store), &mut effects);
+        let reply = purge::run(span, bounds, clock, piece.as_ref(), &mut self.store, &mut effects);
         assert!(effects.iter().all(|effect| effect.space == Space::Past), "{effects:?}");
         self.apply(&effects);
         let deleted = purge::deleted(span, &self.bounds, &reply.unwrap().expect("the piece is fresh"));
@@ -76,7 +74,7 @@ impl Range {
 
     fn open_unkept(&mut self, id: u128) {
         let clock = Clock { now_ms: self.now_ms, once_ms: 1, slack_ms: 0 };
-        let effects = open(SnapshotId(id), &self.bounds, clock, &mut Stored(&mut self.store)).unwrap();
+        let effects = open(SnapshotId(id), &self.bounds, clock, &mut self.store).unwrap();
         self.apply(&effects);
     }
 
@@ -91,7 +89,7 @@ impl Range {
 
     /// What a node does once snapshots are dropped.
     fn sweep(&mut self) {
-        let horizon = List::load(&self.bounds, &mut Stored(&mut self.store)).unwrap().horizon();
+        let horizon = List::load(&self.bounds, &mut self.store).unwrap().horizon();
         for key in self.disk.contents(Space::Past).into_keys() {
             if epoch_of(&key).is_some_and(|epoch| epoch < horizon) {
                 self.store.put(Space::Past, key, None);
@@ -251,7 +249,7 @@ fn a_backup_that_renews_its_lease_outlasts_any_number_that_have_stopped() {
     }
     assert!(range.open(1), "backups leave clients their room");
     range.now_ms += 60_001;
-    let list = List::load(&range.bounds, &mut Stored(&mut range.store)).unwrap();
+    let list = List::load(&range.bounds, &mut range.store).unwrap();
     let clock = Clock { now_ms: range.now_ms, once_ms: 1, slack_ms: 0 };
     assert!(list.relieved(clock).listed(clock).iter().map(|it| it.id.0).eq([running]));
     range.now_ms += LEASE_MS;

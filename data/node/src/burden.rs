@@ -137,8 +137,7 @@ mod tests {
             Command::Atomic { watches: Vec::new(), ops: (0..kv::MAX_COMMAND_KEYS).map(op).collect() };
         let (clock, mut effects) = (kv::Clock { now_ms: 0, once_ms: 1, slack_ms: 0 }, Vec::new());
         let mut store = MemoryDisk::default().store();
-        let reply =
-            kv::write(&command, &Default::default(), clock, &mut kv::Stored(&mut store), &mut effects);
+        let reply = kv::write(&command, &Default::default(), clock, &mut store, &mut effects);
         assert_eq!((kv::check(&command), effects.len()), (Ok(()), kv::MAX_EFFECTS));
 
         let client = Some((Ticket { session: 0, number: 0, floor: 0 }, reply.unwrap()));

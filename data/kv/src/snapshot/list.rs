@@ -5,7 +5,7 @@
 use std::borrow::Cow;
 
 use countersign_types::command::Effect;
-use countersign_types::disk::{DiskError, Space};
+use countersign_types::disk::{DiskError, Rows, Space};
 use countersign_types::snapshot::{
     LEASE_MS, Listed, MAX_LIFE_MS, MAX_OPEN, Phase, RangeReply, RangeStep, SnapshotId, UNKEPT_LIFE_MS,
 };
@@ -13,7 +13,7 @@ use countersign_types::{Bytes, Millis, Span, codec};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{Clock, Source, once};
+use crate::{Clock, once};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct List {
@@ -43,7 +43,7 @@ pub fn list_key(bounds: &Span) -> Cow<'_, [u8]> {
 
 impl List {
     /// A row that does not decode was altered, and comparing the copies will show that. Until then nothing is open.
-    pub fn load(bounds: &Span, source: &mut dyn Source) -> Result<Self, DiskError> {
+    pub fn load(bounds: &Span, source: &mut dyn Rows) -> Result<Self, DiskError> {
         Ok(Self::decode(source.get(Space::Past, &list_key(bounds))?.as_deref()))
     }
 
@@ -151,7 +151,7 @@ pub fn open(
     id: SnapshotId,
     bounds: &Span,
     clock: Clock,
-    source: &mut dyn Source,
+    source: &mut dyn Rows,
 ) -> Result<Vec<Effect>, DiskError> {
     let mut list = List::load(bounds, source)?.unexpired(clock);
     if list.epoch_of(id).is_some() || (list.is_full(id) && !id.is_backups()) {
@@ -172,7 +172,7 @@ pub(crate) fn step(
     RangeStep { span, snapshot, phase }: &RangeStep,
     bounds: &Span,
     clock: Clock,
-    source: &mut dyn Source,
+    source: &mut dyn Rows,
     effects: &mut Vec<Effect>,
 ) -> Result<RangeReply, DiskError> {
     let before = List::load(bounds, source)?;

@@ -7,8 +7,8 @@ use countersign_types::snapshot::SnapshotId;
 use countersign_types::{Bytes, Span, keys};
 
 use super::{List, versions};
+use crate::item_bytes;
 use crate::limits::VERSIONS_AT_ONCE_BYTES;
-use crate::{Stored, item_bytes};
 
 pub(crate) struct View<'a> {
     present: &'a mut dyn Rows,
@@ -38,7 +38,7 @@ impl<'a> View<'a> {
         bounds: &Span,
         present: &'a mut dyn Rows,
     ) -> Result<Option<Self>, DiskError> {
-        let list = List::load(bounds, &mut Stored(present))?;
+        let list = List::load(bounds, present)?;
         Ok(list.epoch_of(id).map(|epoch| Self { present, epoch, is_newest: epoch == list.epoch() }))
     }
 

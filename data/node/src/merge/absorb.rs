@@ -1,7 +1,7 @@
 //! Applying the step that widens a range over its frozen partner.
 
+use countersign_kv::restore;
 use countersign_kv::snapshot::{List, list_key};
-use countersign_kv::{Stored, restore};
 use countersign_types::disk::{DiskError, Space, Store};
 use countersign_types::order::Step;
 use countersign_types::{RangeId, RulesVersion};
@@ -40,8 +40,7 @@ pub fn finish(copy: &mut State, store: &mut dyn Store, env: &Env) -> Result<Opti
     summary.written_bytes = summary.written_bytes.saturating_add(upper.written_bytes);
 
     let (bounds, upper_bounds) = (&summary.shape.span, &upper.shape.span);
-    let (own, other) =
-        (List::load(bounds, &mut Stored(store))?, List::load(upper_bounds, &mut Stored(store))?);
+    let (own, other) = (List::load(bounds, store)?, List::load(upper_bounds, store)?);
     // The two clocks can be days apart.
     let [own_lead, other_lead] =
         clocks.map(|clock_ms| if is_new { clock_ms - summary.clock.ms() } else { 0 });

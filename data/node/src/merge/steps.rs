@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use countersign_kv::Stored;
 use countersign_kv::snapshot::List;
 use countersign_raft::Environment;
 use countersign_rules::step::Stage;
@@ -121,6 +120,6 @@ pub fn keeps_snapshots(copy: &State, store: &mut dyn Store, env: &Env) -> Result
     let Some(other) = partner.and_then(|partner| env.chain.map().span(partner.range)) else {
         return Ok(false);
     };
-    let own = List::load(&copy.shape().span, &mut Stored(&mut Newest(&copy.ahead, store)))?;
-    Ok(own.is_like(&List::load(&other, &mut Stored(store))?))
+    let own = List::load(&copy.shape().span, &mut Newest(&copy.ahead, store))?;
+    Ok(own.is_like(&List::load(&other, store)?))
 }

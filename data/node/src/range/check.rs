@@ -275,7 +275,7 @@ pub fn work_out(
         Job::Purge(purge) if closed.iter().any(|it| it.span.overlaps(&purge.span)) => None,
         Job::Purge(purge) => {
             // If this copy's snapshots are not the leader's, it deletes nothing that they need, and so dissents.
-            let reply = kv::purge::run(&purge.span, bounds, clock, piece, &mut kv::Stored(newest), effects)?;
+            let reply = kv::purge::run(&purge.span, bounds, clock, piece, newest, effects)?;
             *deleted = purge::deleted(&work.job, bounds, reply.as_ref());
             Some(reply.unwrap_or_else(|| kv::purge::unfinished(&purge.span)))
         }
@@ -290,7 +290,7 @@ pub fn work_out(
             None
         }
         Job::Open(id) => {
-            *effects = kv::snapshot::open(*id, bounds, clock, &mut kv::Stored(newest))?;
+            *effects = kv::snapshot::open(*id, bounds, clock, newest)?;
             None
         }
         Job::Sweep => {

@@ -1,6 +1,6 @@
 //! Works out a job from a copy's own data. The leader and its followers run this same code.
 
-use countersign_kv::{self as kv, Clock, Stored};
+use countersign_kv::{self as kv, Clock};
 use countersign_types::Span;
 use countersign_types::command::{Command, Effect, Op, Reply};
 use countersign_types::disk::{DiskError, Rows, Space, Store};
@@ -23,7 +23,7 @@ pub fn command(
     {
         Ok(reply)
     } else if command.writes() {
-        kv::write(command, bounds, clock, &mut Stored(rows), effects)
+        kv::write(command, bounds, clock, rows, effects)
     } else {
         kv::read(command, bounds, 0, rows)
     }
@@ -61,7 +61,7 @@ pub fn rehearse(it: &Command, bounds: &Span, rows: &mut dyn Rows) -> Result<(), 
     let mut keys = ops.iter().filter(|op| !matches!(op, Op::Set { .. })).flat_map(|op| op.keys());
     keys.try_for_each(|key| rows.get(Space::Data, key).map(drop))?;
     match it.writes() {
-        true => kv::write(it, bounds, clock, &mut Stored(rows), effects).map(drop),
+        true => kv::write(it, bounds, clock, rows, effects).map(drop),
         false => kv::read(it, bounds, 0, rows).map(drop),
     }
 }

@@ -5,7 +5,7 @@
 //! copy since its node's hold. So every write before the opening entry was sent before the moment, and every write
 //! after it is acknowledged after the moment. That is so whichever copy led at the time, and no clock takes part.
 
-use countersign_kv::{self as kv, Stored};
+use countersign_kv::{self as kv};
 use countersign_raft::Environment;
 use countersign_types::disk::{DiskError, Store};
 use countersign_types::wire::replica::Job;
@@ -54,7 +54,7 @@ impl Opener {
                 continue;
             }
             let (clock, bounds) = (clock::now(copy, env), &copy.latest().span);
-            let open = |newest: &mut Newest| kv::snapshot::open(id, bounds, clock, &mut Stored(newest));
+            let open = |newest: &mut Newest| kv::snapshot::open(id, bounds, clock, newest);
             match evaluate::on_newest(&copy.ahead, store, (Class::Light, usize::MAX, may_wait), env, open)? {
                 Ok(effects) if effects.is_empty() => {}
                 Ok(effects) => writes.log_upkeep(copy, Job::Open(id), clock, effects, out),

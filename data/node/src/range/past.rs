@@ -3,7 +3,7 @@
 //! The leader also drops each one whose time is up, and when disks run short all but those of running backups.
 
 use countersign_kv::snapshot::{List, epoch_of, list_key};
-use countersign_kv::{self as kv, Clock, Stored};
+use countersign_kv::{self as kv, Clock};
 use countersign_raft::{Environment, Index};
 use countersign_types::command::Effect;
 use countersign_types::disk::{DiskError, Queue, Rows, Space, Store};
@@ -30,7 +30,7 @@ pub fn copy_list(lower: &Span, upper: &Span, store: &mut dyn Store) -> Result<()
 
 /// Ends the snapshots of a range that is rebuilt, since it may have lost writes.
 pub fn close(bounds: &Span, store: &mut dyn Store) -> Result<(), DiskError> {
-    let list = List::load(bounds, &mut Stored(store))?;
+    let list = List::load(bounds, store)?;
     if list.has_open() {
         kv::store(&[list.closed().effect(bounds)], (bounds, &mut None), store);
     }
@@ -50,7 +50,7 @@ pub fn confirm(
     clock: Clock,
     rows: &mut dyn Rows,
 ) -> Result<Vec<Effect>, DiskError> {
-    let (list, key) = (List::load(bounds, &mut Stored(rows))?, list_key(bounds));
+    let (list, key) = (List::load(bounds, rows)?, list_key(bounds));
     if let Some(claimed) = found.iter().find(|effect| *effect.key == *key) {
         let fewer = [list.closed(), list.relieved(clock)].map(|it| it.effect(bounds));
         let allowed = fewer.into_iter().find(|effect| effect == claimed);
@@ -133,7 +133,7 @@ impl Sweeper {
         let (bounds, rows_max) = (copy.shape().span.clone(), env.budgets.step_rows());
         let (progress, stepped_at) = (self.progress.clone(), self.stepped_at);
         Some(Task::new(Queue::Walk, move |rows| {
-            let list = List::load(&bounds, &mut Stored(rows))?;
+            let list = List::load(&bounds, rows)?;
             let kept = match is_short {
                 true if is_spent => list.closed(),
                 true => list.relieved(clock),

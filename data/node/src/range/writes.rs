@@ -183,9 +183,8 @@ impl Writes {
         let piece = call.listed.as_ref().and_then(|listed| listed.unchanged(copy.range(), &copy.ahead));
         let piece = piece.as_ref();
         let limits = (call.class, usize::MAX, call.is_fetched);
-        let run = |newest: &mut ahead::Newest| {
-            kv::purge::run(span, &bounds, clock, piece, &mut kv::Stored(newest), &mut effects)
-        };
+        let run =
+            |newest: &mut ahead::Newest| kv::purge::run(span, &bounds, clock, piece, newest, &mut effects);
         let Ok(Some(reply)) = evaluate::on_newest(&copy.ahead, store, limits, env, run)? else {
             return Ok(Attempt::Blocked(Blocked::Cold));
         };

@@ -4,13 +4,13 @@ use std::collections::{BTreeMap, VecDeque};
 use std::iter;
 use std::sync::{Arc, Mutex};
 
+use countersign_kv::Clock;
 use countersign_kv::snapshot::List;
-use countersign_kv::{Clock, Source, Stored};
 use countersign_memory::{MemoryDisk, MemoryStore};
 use countersign_resp::access::{AccessLog, Record, Sink};
 use countersign_resp::{Admission, Service, Session, Ticket, User};
 use countersign_types::command::{Command, Mark, Reply, Route};
-use countersign_types::disk::{DiskError, Rows, Space, Store};
+use countersign_types::disk::{DiskError, Rows, Space, Store, Visit};
 use countersign_types::snapshot::{Managed, SnapshotId};
 use countersign_types::{Bytes, Failure, Hash, Millis, RangeId, Span};
 
@@ -24,7 +24,11 @@ pub struct Cluster {
     pub commands_run: usize,
 }
 
-impl Source for Cluster {
+impl Rows for Cluster {
+    fn scan(&mut self, _: Space, _: &Span, _: bool, _: Visit<'_>) -> Result<(), DiskError> {
+        unreachable!("an operation names its keys")
+    }
+
     fn get(&mut self, space: Space, key: &[u8]) -> Result<Option<Bytes>, DiskError> {
         self.store.get(space, key)
     }
@@ -64,8 +68,7 @@ impl Cluster {
         for key in RANGE_STARTS {
             let (bounds, clock) =
                 (bounds(&Command::Watch { key: key.into() }), Clock { now_ms: 0, once_ms: 1, slack_ms: 0 });
-            let opened =
-                countersign_kv::snapshot::open(snapshot, &bounds, clock, &mut Stored(&mut self.store));
+            let opened = countersign_kv::snapshot::open(snapshot, &bounds, clock, &mut self.store);
             opened
                 .unwrap()
                 .into_iter()
