@@ -185,7 +185,8 @@ pub trait Store: Rows {
     /// What [`Rows::get`] would give, if that is at hand in memory.
     fn get_cached(&mut self, space: Space, key: &[u8]) -> Option<Option<Bytes>>;
 
-    /// The same for each of these keys of [`Space::Data`], where it lies. It waits for all their memory at once.
+    /// The same for each of these keys of [`Space::Data`], where it lies. It waits for all their rows at once, but
+    /// leaves the values for the caller to prefetch.
     fn lend<'a>(&'a mut self, keys: &[&[u8]], values: &mut [AtHand<'a>]);
 
     /// What [`Rows::get`] would give, unless that would wait for the disk. It seldom does just after a job has

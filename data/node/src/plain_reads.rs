@@ -12,7 +12,7 @@ use countersign_types::disk::AtHand;
 use countersign_types::keys::MAX_KEY_BYTES;
 use countersign_types::seal::Key;
 use countersign_types::wire::client::{Basis, Request, Wanted};
-use countersign_types::{Bytes, Peer, codec};
+use countersign_types::{Bytes, Peer, codec, prefetch};
 use smallvec::SmallVec;
 
 use crate::executor::Executor;
@@ -32,6 +32,8 @@ const CLAIM: u8 = 1;
 const OPINION: u8 = 2;
 /// Any count up to this is encoded as one byte.
 const MOST_KEYS: usize = PREFETCHED_KEYS / 2;
+/// So many values are on their way from memory while one is being used.
+const VALUES_AHEAD: usize = 4;
 
 /// What a key's value is in the reply.
 #[derive(Clone, Copy)]
@@ -107,7 +109,11 @@ impl<'a> PlainReads<'a> {
         replicas.prefetch(self.reads.iter().map(|read| (read.request.range, false)));
         let (mut at_hand, work_max) = ([None; PREFETCHED_KEYS], env.budgets.step_work(Class::Light));
         services.store.lend(&self.keys, &mut at_hand);
+        let mut unfetched = 0;
         let mut answer = |PlainRead { request, keys: at, .. }: &PlainRead| {
+            let end = self.keys.len().min(at.end + VALUES_AHEAD);
+            let next = &at_hand[std::mem::replace(&mut unfetched, end)..end];
+            next.iter().filter_map(|value| value.flatten()).for_each(prefetch::value);
             let &Request { wanted, number, range, reply_room, command: ops } = request;
             let (keys, at_hand) = (&self.keys[at.clone()], &at_hand[at.clone()]);
             let found = Found { number, ops, parts: &self.parts[at.clone()], keys, at_hand };

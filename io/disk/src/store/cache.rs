@@ -159,12 +159,12 @@ impl RowCache {
         &mut self.chunks[chunk][at..][..slot.size().bytes()]
     }
 
-    /// In these short loops the processor waits for many keys' memory at once.
+    /// Asks for the first `bytes` of each row. In these short loops the processor waits for many keys' memory at once.
     #[inline]
-    pub fn prefetch(&self, hashes: impl Iterator<Item = u64> + Clone) {
+    pub fn prefetch(&self, hashes: impl Iterator<Item = u64> + Clone, bytes: usize) {
         hashes.clone().for_each(|hash| prefetch::line(self.line(hash).1));
         let slots = hashes.filter_map(|hash| self.position(hash)).map(|at| Slot(self.slots[at]));
-        slots.filter_map(|slot| self.row(slot)).for_each(prefetch::value);
+        slots.filter_map(|slot| self.row(slot)).for_each(|row| prefetch::value(&row[..bytes.min(row.len())]));
     }
 
     /// The slot is good until the next write.

@@ -74,6 +74,8 @@ const MANY_DELETES: u64 = 4 * hollow::LEAST_TOMBSTONES;
 
 /// A node asks for about this many at once.
 const USUAL_KEYS: usize = 64;
+/// A cached row's header and key.
+const USUAL_HEAD_BYTES: usize = 64;
 
 /// The [`Store`] in `DIR/store`.
 pub struct DirStore {
@@ -197,7 +199,7 @@ impl DirStore {
 
     fn file_some_puts(&mut self) {
         let puts = self.buffer.rows.unfiled().filter(|(key, _)| RowCache::takes(key.space));
-        self.cache.prefetch(puts.clone().map(|(key, _)| key.hash));
+        self.cache.prefetch(puts.clone().map(|(key, _)| key.hash), usize::MAX);
         puts.for_each(|(key, value)| self.cache.update(key, value));
         self.buffer.rows.file();
     }
@@ -317,13 +319,13 @@ impl Store for DirStore {
 
     fn prefetch(&mut self, keys: &mut dyn Iterator<Item = &[u8]>) {
         let hashes: SmallVec<[_; USUAL_KEYS]> = keys.map(|key| Key::new(Space::Data, key).hash).collect();
-        self.cache.prefetch(hashes.iter().copied());
+        self.cache.prefetch(hashes.iter().copied(), usize::MAX);
     }
 
     fn lend<'a>(&'a mut self, keys: &[&[u8]], values: &mut [AtHand<'a>]) {
         self.file_puts();
         let keys: SmallVec<[_; USUAL_KEYS]> = keys.iter().map(|key| Key::new(Space::Data, key)).collect();
-        self.cache.prefetch(keys.iter().map(|key| key.hash));
+        self.cache.prefetch(keys.iter().map(|key| key.hash), USUAL_HEAD_BYTES);
         let slots: SmallVec<[_; USUAL_KEYS]> = keys.iter().map(|key| self.cache.find(*key)).collect();
         for (value, slot) in values.iter_mut().zip(&slots) {
             *value = slot.and_then(|slot| self.cache.value(slot));
