@@ -25,6 +25,9 @@ use crate::limits::*;
 use crate::work::background::Task;
 use crate::work::budget::{Blocked, Class, Metered, bytes_work};
 
+/// A listing of up to this many rows is not left to the threads that yield to all others.
+const SHORT_PAGE_ROWS: u32 = 32;
+
 /// A request for a claim or an opinion.
 pub struct Read<'a> {
     pub command: &'a Command,
@@ -206,7 +209,7 @@ fn queue(command: &Command) -> Queue {
         Command::Export(_) => Queue::Walk,
         Command::At(at) if matches!(at.read, snapshot::Read::Export(_)) => Queue::Walk,
         Command::At(at) if matches!(at.read, snapshot::Read::Page { .. }) => Queue::Listing,
-        Command::Page { .. } => Queue::Listing,
+        Command::Page { limit, .. } if *limit > SHORT_PAGE_ROWS => Queue::Listing,
         Command::One(Op::Get { .. }) => Queue::Lookup,
         _ if kv::command_bytes(command) < SHORT_COMMAND_BYTES => Queue::Lookup,
         _ => Queue::Listing,
