@@ -19,6 +19,7 @@ and is not kept up to date. [The manual](../README.md#documentation) describes t
 | [The hot path, rebuilt once](the-hot-path.md) | The budget, what each step gained, and what is left | |
 | [Checking time without service](checking-service.md) | Trials of second losses, restarts and restores, judged from clients' records | |
 | [The read's path](reads.md) | A follower vouches for each version that its leader may have applied, with one hash for each read | |
+| [Reads in place](reads-in-place.md) | A row cache of two visits, and a short path for plain reads | **Not met:** a read's budget |
 | [The floor and the claim](floor-and-claim.md) | Writes wait behind an unknown one, and a read is dated by the keys that writes name | |
 | [A range's clock](the-ranges-clock.md) | It moves only by ticks that two voters sign, so no one node ends an id early | |
 | [Lying nodes](lying-nodes.md) | Seals, receipts and followers that ask each other, and why no second is fixed | **In part.** Followers [no longer ask each other](agreed-image.md) |
