@@ -59,19 +59,10 @@ impl Buffer {
         ((power / HEADROOM_BYTES).trailing_zeros() as usize, power + HEADROOM_BYTES)
     }
 
-    #[inline]
-    fn push_number(&mut self, mut number: usize) {
-        while number >= 0x80 {
-            self.push(number as u8 | 0x80);
-            number >>= 7;
-        }
-        self.push(number as u8);
-    }
-
     /// Returns where the string lies.
     #[inline]
     fn push_string(&mut self, string: &[u8]) -> Range<u32> {
-        self.push_number(string.len());
+        codec::push_number(string.len(), self);
         self.extend_from_slice(string);
         (self.len() - string.len()) as u32..self.len() as u32
     }
@@ -184,7 +175,7 @@ impl EncodedCommand {
             Buffer::with_capacity(keys.clone().fold(6, |sum, key| sum + NUMBER_BYTES + key.len()));
         let count = keys.len() as u16;
         bytes.extend_from_slice(&GET_MANY);
-        bytes.push_number(keys.len());
+        codec::push_number(keys.len(), &mut bytes);
         let key = keys.map(|key| bytes.push_string(key)).reduce(|first, _| first).unwrap_or_default();
         let length = bytes.len() as u32;
         Self { bytes, length, key, ops: 1, keys: count, values: count, form: Form::Op, writes: false }
@@ -197,7 +188,7 @@ impl EncodedCommand {
         let key = commands.clone().next().map_or(&[][..], Self::key);
         let mut bytes = Buffer::with_capacity(commands.clone().fold(6 + key.len(), |sum, it| sum + it.len()));
         bytes.extend_from_slice(&ATOMIC);
-        bytes.push_number(ops.into());
+        codec::push_number(ops.into(), &mut bytes);
         for command in commands.clone() {
             let count_bytes = 1 + usize::from(command.ops >= 1 << 7) + usize::from(command.ops >= 1 << 14);
             let head_bytes = if command.form == Form::Transaction { ATOMIC.len() + count_bytes } else { 1 };
@@ -313,9 +304,7 @@ enum ValueHead<'a> {
 
 #[inline(always)]
 fn take<'a, T: Deserialize<'a>>(rest: &mut &'a [u8]) -> Option<T> {
-    let (value, taken) = codec::take_each(rest, MAX_BATCH_MEMORY_BYTES, usize::MAX).next()?;
-    *rest = &rest[taken.len()..];
-    Some(value)
+    codec::take_within(rest, &mut { MAX_BATCH_MEMORY_BYTES }, usize::MAX)
 }
 
 /// Takes the encodings of `count` [`Value`]s off `rest`.
@@ -407,7 +396,7 @@ impl EncodedReply {
         }
         let mut bytes = Buffer::with_capacity(1 + NUMBER_BYTES + values.len());
         bytes.push(EACH);
-        bytes.push_number(command.ops.into());
+        codec::push_number(command.ops.into(), &mut bytes);
         bytes.extend_from_slice(values);
         Self(bytes)
     }
