@@ -46,6 +46,8 @@ holder had given those up because its disk was full. So a second copy could have
 An emptied voter also used to pass over a learner that differed from the one holder. It now keeps only the log, as between two voters, and the row is disputed.
 
 What is left takes three faults in one range: a voter behind every kept entry, a second silent for `dead_after` or emptied, and an altered third. That range goes on, and reports `single-source`.
+`disks` 5013974 at `f88ea8c` is one in 98,400 seeds: the laggard lacked one entry, on nodes that keep none, and an altered id reached every copy. A real node can lose such an entry too. A checkpoint stores missed entries only if a voter
+is silent, some are stored already, or the copy is the sole holder. Storing them always would cost every busy range a row and a deletion in each checkpoint, and was not tried.
 
 ## A repair that writers cannot outrun
 
@@ -68,6 +70,6 @@ The simulator then got a check for one transfer. It passed 600 seeds, and failed
 | 5037116 at `f292430` | The check. A laggard came to an old entry of a parent, and that cleared a later alteration in the child |
 | 7128119 at `1ed9681` | The check. A removed copy was still altered when the next episode began |
 | 7478099 there | The check, as far as the trace shows. One entry put a session right after the next had been evaluated on it |
-| 8122086 at `6a27145` | **The product.** An altered reply and the real one had the same number. A comparison saw the real one until that was paged out, and then the altered one. The latest now counts everywhere |
+| 8122086 at `6a27145` | **The product.** An altered reply and the real one had the same number. A comparison saw the real one until that was paged out, and then the altered one. The latest now counts everywhere. With that change alone this seed passes, and so does 5003000 at `f88ea8c` |
 
 `disks` 5006865 at `f292430`, where a sound copy was given up, was a merge: the upper half had taken an image after consenting, and did not count as frozen until its next checkpoint.
