@@ -129,7 +129,7 @@ fn a_copy_stores_its_own_result_and_gives_a_confirmation_only_for_a_true_claim()
 }
 
 #[test]
-fn a_purge_is_not_logged_though_it_is_frozen_if_the_charter_does_not_let_that_router_purge() {
+fn a_purge_is_not_logged_though_it_is_sealed_if_the_charter_does_not_let_that_router_purge() {
     let (mut rig, span) = (Rig::with_data(), countersign_types::Span::prefixed(b"k"));
     let job =
         Job::Purge(Box::new(countersign_types::wire::replica::Purge { span: span.clone(), piece: None }));

@@ -142,8 +142,11 @@ fn a_late_verdict_does_not_make_a_rebuilt_copy_give_up_its_data_again() {
     cluster.run(3_000);
     let verdicts = Vec::from_iter(cluster.history.iter().filter(|sent| is_verdict(sent)).cloned());
     assert!(!verdicts.is_empty());
+    let imaged_at = cluster.copy(altered, FIRST).unwrap().imaged_at;
     cluster.deliver_again(&verdicts);
     assert!(cluster.copy(altered, FIRST).unwrap().consistent);
+    cluster.run(3_000);
+    assert!(cluster.copy(altered, FIRST).is_some_and(|it| it.consistent && it.imaged_at == imaged_at));
 }
 
 #[test]

@@ -33,8 +33,9 @@ pub const DEAD_AFTER_MS: Millis = 3_000;
 pub const DELETE_AFTER_MS: Millis = 5_000;
 /// In simulated time. Nothing that a test waits for takes half of this.
 const PATIENCE_MS: Millis = 30_000;
-/// Every turn checks this many of a node's copies for overlaps. Only a test of scale has more.
-const CHECKED_COPIES: usize = 500;
+/// Every turn checks all of a node's copies for overlaps, or only a sample in a map of more ranges than this.
+const CHECKED_RANGES: usize = 10_000;
+const SAMPLED_COPIES: usize = 500;
 /// Small enough that a few writes make a copy that missed them need a snapshot.
 pub const LOG_BYTES: usize = 4 << 10;
 
@@ -282,9 +283,10 @@ impl Cluster {
             }
         }
         if let Program::Node(node) = program {
+            let is_huge = node.chain().map().range_count() > CHECKED_RANGES;
             let mut spans: Vec<_> = node
                 .copies()
-                .take(CHECKED_COPIES)
+                .take(if is_huge { SAMPLED_COPIES } else { usize::MAX })
                 .filter(|copy| copy.consistent)
                 .map(|copy| &copy.shape.span)
                 .collect();

@@ -36,7 +36,7 @@ fn scans_and_large_values_count_for_their_work() {
     let splits = |value_bytes: usize, command: &dyn Fn(u64) -> Command| {
         let mut cluster = cluster();
         (0..200).for_each(|number| cluster.set(&format!("a{number:03}"), &"x".repeat(value_bytes)));
-        load(&mut cluster, (RANGE_OPS_PER_S / 2, 8_000), command);
+        load(&mut cluster, (RANGE_OPS_PER_S / 2, 6_000), command);
         cluster.map().range_count() > 1
     };
     assert_eq!([splits(8, &lookup), splits(8, &page), splits(64 << 10, &lookup)], [false, true, true]);

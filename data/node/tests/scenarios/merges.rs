@@ -202,6 +202,7 @@ fn a_frozen_copy_is_absorbed_while_it_saves_the_end_of_its_fence() {
     cluster.run_until("it has the merged range", |cluster| has_absorbed(cluster, restored));
     let asks = |note: Note| matches!(note.body, Body::Image(ImageNote::Hold(hold)) if !hold.is_check);
     assert!(!cluster.history.iter().any(|sent| has_note(sent, asks)));
+    assert_eq!(cluster.copy(restored, FIRST).unwrap().imaged_at, 0);
     assert_merged(&mut cluster);
 }
 

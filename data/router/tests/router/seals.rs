@@ -56,7 +56,7 @@ fn a_follower_whose_confirmation_does_not_fit_is_left_out_of_the_next_attempt() 
 }
 
 #[test]
-fn a_write_is_frozen_for_every_voter_and_for_a_copy_that_the_map_lacks() {
+fn a_write_is_sealed_for_every_voter_and_for_a_copy_that_the_map_lacks() {
     let mut rig = Rig::new();
     rig.submit(set("a"));
     let (leader, number) = rig.only_request();
