@@ -34,7 +34,7 @@ fn count(value: i64) -> Result<Reply, Failure> {
     Ok(Reply::One(Value::Integer(value)))
 }
 
-fn bodies(sent: &Sent) -> Vec<Body> {
+pub fn bodies(sent: &Sent) -> Vec<Body> {
     let Message::Replica(ReplicaMessage::Notes { notes, .. }) = &sent.message else { return Vec::new() };
     notes.iter().map(|note| note.body).collect()
 }

@@ -12,10 +12,10 @@ use countersign_types::snapshot::{
     CutReply, CutRequest, LEASE_MS, Manage, Managed, Owner, Phase, RangeStep, Refusal, SnapshotId,
 };
 use countersign_types::wire::client::ClientMessage;
-use countersign_types::wire::replica::ReplicaMessage;
+use countersign_types::wire::replica::{Body, ReplicaMessage};
 use countersign_types::{Failure, Message, ProcessId, Role, Span};
 
-use crate::altered::has_manifest;
+use crate::altered::{bodies, has_manifest};
 use crate::cluster::{Cluster, FIRST, Sent, bytes, found};
 use crate::disputes;
 
@@ -139,6 +139,8 @@ fn a_copy_gets_the_right_old_value_from_a_source_that_goes_back_between_two_piec
         let filler = vec![0; Options::default().piece_bytes].into();
         cluster.disk(node).store().put(Space::Data, bytes(key), Some(filler));
     }
+    // A tick of the range's clock would take the image past the third voter's view, and leave it one source.
+    let asks_time = |sent: &Sent| bodies(sent).iter().any(|body| matches!(body, Body::AskElapsed(_)));
     cluster.lose(move |sent| sent.touches(behind));
     cluster.outrun_the_logs("z");
     let is_piece = |sent: &Sent| matches!(sent.message, Message::Replica(ReplicaMessage::Piece(_)));
@@ -147,9 +149,11 @@ fn a_copy_gets_the_right_old_value_from_a_source_that_goes_back_between_two_piec
         let seen = cluster.history.len();
         // A copy may ask for two pieces at once.
         let given = std::cell::Cell::new(false);
-        cluster.lose(move |sent| is_lost(sent, voters) || (is_piece(sent) && given.replace(true)));
+        cluster.lose(move |sent| {
+            asks_time(sent) || is_lost(sent, voters) || (is_piece(sent) && given.replace(true))
+        });
         cluster.run_until("a piece was sent", |cluster| cluster.history[seen..].iter().any(is_piece));
-        cluster.lose(move |sent| is_copying(sent) || is_piece(sent));
+        cluster.lose(move |sent| asks_time(sent) || is_copying(sent) || is_piece(sent));
         cluster.run(100);
     };
     give_a_piece(&mut cluster, |_, _| false);
@@ -161,7 +165,7 @@ fn a_copy_gets_the_right_old_value_from_a_source_that_goes_back_between_two_piec
     cluster.start(source);
     give_a_piece(&mut cluster, |sent, [_, third, _]| sent.touches(third));
 
-    cluster.heal();
+    cluster.lose(asks_time);
     cluster.run_until("it had its image", |it| {
         it.copy(behind, FIRST).is_some_and(|it| it.ready && it.imaged_at > 0)
     });
@@ -170,12 +174,9 @@ fn a_copy_gets_the_right_old_value_from_a_source_that_goes_back_between_two_piec
     cluster.run_until("both had applied the write", |it| {
         [behind, third].iter().all(|&node| it.disk(node).contents(Space::Data)[&b"k"[..]] == "after")
     });
-    assert_eq!(cluster.copy(behind, FIRST).unwrap().imaged_at, imaged_at);
+    assert!(cluster.copy(behind, FIRST).is_some_and(|it| it.checked && it.imaged_at == imaged_at));
     assert_eq!(cluster.disk(behind).contents(Space::Past), cluster.disk(third).contents(Space::Past));
-    // A tick of the clock has taken the image past the third voter's view, so it had one source.
-    let seen = cluster.history.len();
-    cluster.run_until("it was checked", |it| it.copy(behind, FIRST).is_some_and(|it| it.checked));
-    assert!(!cluster.history[seen..].iter().any(is_piece));
+    cluster.heal();
     cluster.run(3_000);
     assert!(!cluster.reported.contains(&Kind::CopyDiverged));
 }
