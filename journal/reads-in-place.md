@@ -15,6 +15,15 @@ on a busy machine, one run each. Compare only within a table.
 | The new cache alone | 355, 339, 379 | 10.2, 10.9, 9.5 |
 | And the short path, the chain of writes and whole copies prefetched | 403, 443, 421 | 8.9, 8.0, 8.8 |
 
+| Later, with every change here | Before | After |
+|---|---|---|
+| `realistic` at peak, thousands | 285, 335, 301 | 473, 452, 396 |
+| Its user µs | 12.2, 10.4, 11.8 | 7.7, 8.3, 9.1 |
+| Plain values on 1,200 ranges, thousands | 493, 565, 482 | 571, 665, 688 |
+| `payments` at 45,000: reads' p99, ms | 7.7, 5.6, 6.1 | 5.5, 5.5, 6.5 |
+
+15,000 ranges were not run, and prefetching values ahead was timed alone only in the small loop below.
+
 | Change | Share before | After |
 |---|---|---|
 | The cache: finding and prefetching rows, for reads and writes | 6.3% | 5.0% |
@@ -78,4 +87,4 @@ write would void it, and a node has about as many of those calls as reads. Order
 ## Postings and listings
 
 On `payments`, working out postings takes 8% of all CPU and listings 13%. A new `ONCE` id costs a miss in each buffer's table and a filter in each run, 2% there and 1% on `realistic`. Neither was changed.
-A short listing that could not finish on the loop went to threads that yield to all others, and now goes to those for lookups. On the busy machine, reads' p99 at peak went from 124 and 212 ms to 108 and 92.
+A short listing that could not finish on the loop went to threads that yield to all others, and now goes to those for lookups. On the busy machine, reads' p99 at peak went from 124 and 212 ms to 108 and 92. Below the peak, on an idle one, it made no clear difference.
