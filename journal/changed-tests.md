@@ -59,3 +59,40 @@ The author of these changes wrote this list.
 | The simulator no longer names the stall of a new cluster, and counts the offer `OnlyLog` as it does `NoData` | The name only labelled a failure. Such a copy has no data |
 | Raft's model no longer tells a noticed old disk from an unnoticed one, and its scripts get the refusal from their environment | The fence has left Raft. `believe-old-disk` now breaks the node's guard, and `fence-for-good` replaces four planted bugs whose code has gone |
 | The test of a source that goes back between two pieces loses any second piece | A copy may now have two on their way, and the image ended before the fault |
+
+## Since `f292430`
+
+Someone who wrote none of these changes read them, and ran only the scenarios in the first table. The simulator and the planted bugs were read, not run.
+
+### Looser, and strict again
+
+| Change | Now |
+|---|---|
+| The test of a source that goes back no longer asked that the new copy be checked at once | It holds the clock's ticks back, and asks that again. With ticks the old assertion fails, since the image then has one source. Losing any second piece only keeps the fault where it was |
+| The harness looked for overlaps among only 500 copies of a node. That was for a new test, but loosened an older one of 6,000 ranges | It looks at all, except in the new test of 15,000 |
+| The test of a merge beside a fence allowed any note about images but a request for one | It also asserts that the copy took none. Comparisons now send such notes |
+| `late-verdict` was deleted, and its test looked only at the moment of delivery | The test runs 3 s more, and allows no image. The planted bug has no successor |
+
+### Looser, and left
+
+| Change | What is lost |
+|---|---|
+| `scans_and_large_values_count_for_their_work` went from 2 s to 8, and two tests of hot spots went | The product promises less: early splits and handover for load are gone. 2 s fails. It is now 6 s, for a rule of 5 |
+| The check for a second image is new, and was narrowed after 118 seeds failed it | Nine showed a bug that was fixed. It now skips the half of the draws that keep few missed entries, and every range once any key has been replaced. It also forgives late messages and holders that stop serving. **Those second images still happen,** and not every seed was read |
+| A voter that truly needs an image excuses a dispute as soon as it says so (`39810c7`) | Before, it had to have seen the holders differ. The excuse lasts for the whole episode, even after the voter has its image. Nobody tried the narrow form |
+| A copy that was altered must be seen right twice if it had evaluated later entries (seed 7478099) | It is compared strictly a little later. The cause is given only "as far as the trace shows", and the rule covers rows as well as sessions |
+| An altered node may give up its lower half at a merge, as a wounded one may (seed 7454132) | Little: it must lack a fit upper half |
+| A removed copy stays doubted into the next episode (seed 7128119) | Little: only where the node has no seat when that begins |
+| Raft's model never offers operators' word to an old disk, and four planted bugs of the fence became one | That refusal is no longer explored. Scripts and scenarios cover it, and the scenarios of the four remain |
+| The unit test of a copy that leaves during a comparison went with the poll | No unit test replaces it |
+
+### As strict, or stricter
+
+| Change | Verdict |
+|---|---|
+| A print from before a split clears no child (seed 5037116) | Right. It clears fewer copies, so they are compared later, but the old rule called an altered copy sound. A unit test has both cases |
+| A proposal that is late or out of turn | Stricter. Out of turn must be reported, and an honest late one must not |
+| The leader that gave back every repair | Stricter. The order must stay, both voters are named as before, and the repair must end |
+| The router's rewrite, and the short path for reads | No test went. Their harnesses decode, and two bounds on allocations fell |
+| Scenarios lose manifests in place of digests, and the model of a range judges by manifests | As strict. The verdict on one result is gone from the product too |
+| The liar's clock jumps four days, and no `leader-doubted` is excused | Stricter |
