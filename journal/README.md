@@ -17,6 +17,7 @@ and is not kept up to date. [The manual](../README.md#documentation) describes t
 | [Altered copies](altered-copies.md) | A copy remembers its ancestors until it has been compared | **Yes,** by [the agreed image](agreed-image.md). A [settlement](settling-disputes.md) ends a tie |
 | [Two copies](two-copies.md) | The router asks both at once, and what that costs | |
 | [The hot path, rebuilt once](the-hot-path.md) | The budget, what each step gained, and what is left | |
+| [Tuned builds](tuned-builds.md) | A script compiles the program with a profile of its own run | |
 | [Checking time without service](checking-service.md) | Trials of second losses, restarts and restores, judged from clients' records | |
 | [The read's path](reads.md) | A follower vouches for each version that its leader may have applied, with one hash for each read | |
 | [Reads in place](reads-in-place.md) | A row cache of two visits, and a short path for plain reads | **Not met:** a read's budget |

@@ -64,7 +64,7 @@ pub const GIVEN_UP_WITHIN: Duration = Duration::from_secs(20);
 /// A process that has just started has greeted the approvers by then.
 pub const GREETED_WITHIN: Duration = Duration::from_secs(5);
 /// One of this many approvers is honest, and that many can answer without the one that lies.
-pub const WITNESSES: usize = 2;
+pub const ENOUGH_APPROVERS: usize = 2;
 /// Room for every operator's signature.
 pub const SIGNATURES_BYTES: usize = 64 << 10;
 

@@ -117,7 +117,7 @@ impl View<'_> {
             ranges_failing: count_failing(&failing).min(map.range_count() as u64),
             failing,
             blocked: self.obstacles(now),
-            merges_held: merges_held(map),
+            merges_held: merges_held(map, map.merges_hindered().collect()),
             drift: map.drifting().iter().map(|&node| charter.name(node).to_owned()).collect(),
             nodes: self.node_statuses(now),
             others: others.map(|(id, member)| self.process_status(now, id, member)).collect(),
@@ -337,8 +337,7 @@ impl View<'_> {
     }
 }
 
-fn merges_held(map: &Map) -> Vec<String> {
-    let mut held: Vec<_> = map.merges_hindered().collect();
+fn merges_held(map: &Map, mut held: Vec<(RangeId, Hindrance)>) -> Vec<String> {
     held.sort_by_key(|&(_, why)| why);
     let start = |range| map.span(range).unwrap_or_default().start.escape_ascii().to_string();
     let explain = |ranges: &[(RangeId, Hindrance)]| {
@@ -355,4 +354,17 @@ fn merges_held(map: &Map) -> Vec<String> {
         )
     };
     held.chunk_by(|a, b| a.1 == b.1).map(explain).collect()
+}
+
+#[test]
+fn each_reason_for_not_merging_is_told_once_with_its_remedy() {
+    let held = [(1, Hindrance::OverCap), (2, Hindrance::NoDraw), (3, Hindrance::OverCap)];
+    let map = countersign_testbed::Testbed::new(6, 3, 8).map;
+    let [draws, caps] =
+        merges_held(&map, held.map(|(id, why)| (RangeId(id), why)).into()).try_into().unwrap();
+    assert!(draws.starts_with("1 small") && draws.contains("drawn all the windows"), "{draws}");
+    assert!(
+        caps.starts_with("2 small") && caps.ends_with("too many ranges; `draft merge` orders it"),
+        "{caps}"
+    );
 }

@@ -37,7 +37,11 @@ fn behind(panel: &mut Panel, rules: RulesVersion) -> Result<Vec<ProcessId>> {
         |answer| if let Answer::Members(ids) = answer { Some(BTreeSet::from_iter(ids)) } else { None };
     let lists: Vec<_> =
         panel.ask_all(Question::WithoutRules(rules))?.into_values().filter_map(listed).collect();
-    ensure!(lists.len() >= WITNESSES, "too few approvers said which programs run; see `countersign status`");
-    let is_behind = |id: &ProcessId| lists.iter().filter(|list| !list.contains(id)).count() < WITNESSES;
+    ensure!(
+        lists.len() >= ENOUGH_APPROVERS,
+        "too few approvers said which programs run; see `countersign status`"
+    );
+    let is_behind =
+        |id: &ProcessId| lists.iter().filter(|list| !list.contains(id)).count() < ENOUGH_APPROVERS;
     Ok(panel.charter().serving().map(|(id, _)| id).filter(is_behind).collect())
 }

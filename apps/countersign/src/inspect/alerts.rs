@@ -18,7 +18,7 @@ use super::advice::{Advice, Safety};
 use super::agreement::Needed;
 use super::{Access, Panel};
 use crate::export_file::ExportFile;
-use crate::limits::WITNESSES;
+use crate::limits::ENOUGH_APPROVERS;
 use crate::output::{date, say, say_json, say_table, word};
 
 const EXPORT_HEADING: &[u8] = b"countersign alerts 1\n";
@@ -158,7 +158,7 @@ pub fn check(panel: &mut Panel, alerts: &[Alert]) -> Result<Vec<Checked>> {
     }
     let second_latest = |(id, mut times): (_, Vec<Millis>)| {
         times.sort_unstable();
-        Some((id, times.into_iter().nth_back(WITNESSES - 1)?))
+        Some((id, times.into_iter().nth_back(ENOUGH_APPROVERS - 1)?))
     };
     let changes = dates.into_iter().filter_map(second_latest).collect();
     Ok(alerts.iter().map(|alert| Checked::new(&panel.charters().lineage, &changes, alert)).collect())

@@ -23,7 +23,7 @@ impl Panel {
         loop {
             let known = self.charter().number;
             let answers = self.ask_these(&self.approvers(), Question::Charters { known }, Duration::ZERO)?;
-            let is_checked_by_others = answers.len() > WITNESSES;
+            let is_checked_by_others = answers.len() > ENOUGH_APPROVERS;
             let shown: Vec<_> =
                 answers.into_iter().filter_map(|(id, answer)| self.read_charters(id, answer)).collect();
             let in_force = |lineage: &Lineage| {
@@ -36,7 +36,7 @@ impl Panel {
                 let numbers = lineage.revisions().into_iter().rev();
                 let proven = numbers
                     .map(|it| (it.number(), it.is_epoch()))
-                    .find(|(number, is_epoch)| *is_epoch || backers(number) >= WITNESSES);
+                    .find(|(number, is_epoch)| *is_epoch || backers(number) >= ENOUGH_APPROVERS);
                 proven.map_or(0, |(number, _)| number)
             };
             if let Some((_, best)) = shown.iter().max_by_key(|(_, lineage)| in_force(lineage)) {

@@ -20,8 +20,9 @@ impl Panel {
         let mut heights: Vec<_> = self.heights()?.into_iter().collect();
         heights.sort_by_key(|&(_, height)| Reverse(height));
         // The highest claim may be a lie, but an honest approver has reached the second.
-        let least =
-            heights.get(WITNESSES - 1).map_or(0, |(_, height)| height.saturating_sub(MAX_CHECKPOINT_LAG));
+        let least = heights
+            .get(ENOUGH_APPROVERS - 1)
+            .map_or(0, |(_, height)| height.saturating_sub(MAX_CHECKPOINT_LAG));
         let offers = heights.into_iter().filter(|&(_, height)| height >= least);
         let offers = offers.map(|(approver, height)| (approver, self.map_at(height, Wanted::Newest(least))));
         let mut ledger = self.first_map(offers.collect())?;

@@ -106,7 +106,7 @@ impl Panel {
     ) -> BTreeSet<ProcessId> {
         self.forget_earlier();
         // One that finishes at once may be the liar, so the others are hurried only when a second has too.
-        let mut to_finish = WITNESSES.min(first.len().saturating_sub(1)).max(1);
+        let mut to_finish = ENOUGH_APPROVERS.min(first.len().saturating_sub(1)).max(1);
         let mut open: BTreeMap<_, _> =
             first.into_iter().map(|(id, it)| (id, (self.query(id, it), Instant::now()))).collect();
         let (mut given_up, mut hurried) = (BTreeSet::new(), None::<Instant>);

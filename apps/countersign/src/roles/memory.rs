@@ -71,7 +71,7 @@ pub fn tune_allocator(memory_bytes: usize) -> io::Result<()> {
         option_set(sys::mi_option_arena_purge_min_size, SMALL_PURGE_KIB);
         option_set(sys::mi_option_purge_delay, SMALL_PURGE_DELAY_MS);
     }
-    thread::Builder::new().name("memory".into()).spawn(move || watch(memory_bytes)).map(drop)
+    thread::Builder::new().name("memory".into()).spawn(move || watch(memory_bytes, resident_pages)).map(drop)
 }
 
 /// For a router, whose buffers come and go with its load. By default they would go back to the kernel within seconds.
@@ -80,7 +80,7 @@ pub fn keep_freed_memory() {
     mimalloc::collect(true);
 }
 
-fn watch(memory_bytes: usize) {
+fn watch(memory_bytes: usize, resident_pages: impl Fn() -> Option<usize>) {
     let (page_bytes, most_bytes) =
         (rustix::param::page_size(), memory_bytes - MARGIN_BYTES.min(memory_bytes / 4));
     loop {
@@ -104,4 +104,11 @@ fn watch(memory_bytes: usize) {
 
 fn resident_pages() -> Option<usize> {
     fs::read_to_string("/proc/self/statm").ok()?.split(' ').nth(1)?.parse().ok()
+}
+
+#[test]
+fn the_watcher_goes_on_after_a_read_that_fails() {
+    let (read, reads) = std::sync::mpsc::channel();
+    thread::spawn(move || watch(128 << 20, || read.send(()).ok().and(None)));
+    assert_eq!(reads.iter().take(3).count(), 3);
 }

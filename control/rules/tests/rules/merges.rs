@@ -205,6 +205,25 @@ fn operators_can_order_a_merge_that_lacks_a_draw_and_a_replay_of_that_prolongs_n
 }
 
 #[test]
+fn operators_can_order_a_merge_that_a_cap_holds_up() {
+    let mut log = Testbed::new(24, 8, 2_400);
+    let mut keys = (0..200).map(|number| format!("b{number:03}"));
+    // Splits go on until one leaves a range on nodes that have too many in common.
+    let (lower, upper) = loop {
+        let upper = split(&mut log, &keys.next().expect("no cap was reached"));
+        let lower = log.map.route(Route::Below(Some(&log.map.span(upper).unwrap().start)));
+        let mut trial = log.clone();
+        if !pairs(&mut trial, lower, upper) && trial.map.merges_hindered().eq([(upper, Hindrance::OverCap)]) {
+            log = trial;
+            break (lower, upper);
+        }
+    };
+    let order = log.endorse(OperatorMerge { ranges: vec![upper], until_ms: log.time_ms + 60_000 });
+    log.block(&[Entry::Merge(order)]).unwrap();
+    merge(&mut log, lower, upper);
+}
+
+#[test]
 fn a_merge_wins_back_no_draw() {
     let mut log = cluster();
     let draws = |_: &u32| {
