@@ -6,6 +6,7 @@ use std::collections::HashMap;
 
 use countersign_raft::Index;
 use countersign_types::RangeId;
+use countersign_types::order::Task;
 use countersign_types::wire::health::{MAX_COPIES_LISTED, NodeStats};
 
 use crate::env::Env;
@@ -24,10 +25,14 @@ impl Survey {
     /// means the same whatever the size and rate of the entries. A copy that is new since then must lack none.
     pub fn add(&mut self, replica: &Replica, last: &Self, env: &Env, stats: &mut NodeStats) {
         let (raft, range) = (&replica.state.raft, replica.state.range());
+        // The map may show the child of a split before the next heartbeat does.
+        let child = env.chain.map().order(range).and_then(|order| match order.task {
+            Task::Split { child, .. } => Some(child),
+            _ => None,
+        });
         let mut list_behind = |node| {
-            if stats.behind.len() < MAX_COPIES_LISTED {
-                stats.behind.push((range, node));
-            }
+            let room = MAX_COPIES_LISTED - stats.behind.len();
+            stats.behind.extend([range].into_iter().chain(child).map(|range| (range, node)).take(room));
         };
         if !replica.state.shape().has_voter(env.me) {
             return;
@@ -52,8 +57,9 @@ impl Survey {
             if is_slow || replica.is_pulling() || raft.following(env).is_none() {
                 list_behind(env.me);
             }
-        } else if stats.unready.len() < MAX_COPIES_LISTED {
-            stats.unready.push(range);
+        } else {
+            let room = MAX_COPIES_LISTED - stats.unready.len();
+            stats.unready.extend([range].into_iter().chain(child).take(room));
         }
     }
 }
