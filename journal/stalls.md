@@ -138,7 +138,7 @@ At `f88ea8c`, each mode's seeds counted up from 5000000: 45,000 of `promises`, 1
 | An alteration reaches every copy | `disks` 5013974 | The same |
 | A range stops after its liar is retired | `liar` 5006856 | One voter had applied and trimmed an entry on the liar's word. The other two are behind, and each waits for the other, since a liar could arrange just that to hand out its data. Open |
 | A range waits for a lost voter | `promises` 5012665 and 5041498 | We had deleted, with the fence, the checkpoint after damage, so the next start found the damage again. Changed in `1fef90e` |
-| A whole range serves late | `outages` 5016134 | After a power cut a split was applied late, and its child had to recover first. `status` has shown that since `1fef90e` |
+| A whole range serves late | `outages` 5016134 | After a power cut a split was applied late, and its child had to recover first. Calling the parent behind did not help, since the map had the child before any heartbeat did. A node now lists the child with its parent, and the seed passes |
 | A false `false-answer` | `disks` 5014827 | Two followers confirmed a write and then got new keys, and the leader passed the old confirmations on. A router now accuses no one over a write that is older than its charter |
 | A long turn | `promises` 5009185 | It applied a settlement of 72 rows. The check allows that, but seems not to have seen this one. Open |
 | Copies that count as sound differ | `promises` 5003000 | Not traced |
