@@ -77,7 +77,8 @@ asker took the altered leader's image alone. A voter that has answered the round
 | `63d4959`, with the change of `0ad5abf` | 54,803 | 21 | **5, all from a change of ours** |
 | `1ed9681` | 58,467 | 14 | 0 |
 | `6a27145` | 36,920 | 2 | 0 |
-| `f88ea8c`, with a new check | 100,000 | [131](#the-last-run) | 1 |
+| `f88ea8c`, with a new check | 100,000 | [131](#the-first-full-run) | 1 |
+| `95e88e9`, with that check narrowed | The same 100,000 | [10](#the-last-run) | 1 |
 
 Each batch had other seeds and another mix of modes, and others' work on clocks, leadership, comparisons and the router came between them. So the counts below say what each cause had cost, and not what its change gained alone.
 
@@ -127,7 +128,7 @@ Now one index must stay contested for a learner's patience, the state is stored,
 
 Two pieces at once failed at first, with no condition: under a low rate they came in bursts, and the leader took the gaps for a learner that stood still.
 
-### The last run
+### The first full run
 
 At `f88ea8c`, each mode's seeds counted up from 5000000: 45,000 of `promises`, 15,000 each of `disks` and `liar`, and 25,000 of `outages`. A seed ends at its first failure, so the 122 of the first row may hide others.
 
@@ -142,5 +143,20 @@ At `f88ea8c`, each mode's seeds counted up from 5000000: 45,000 of `promises`, 1
 | A false `false-answer` | `disks` 5014827 | Two followers confirmed a write and then got new keys, and the leader passed the old confirmations on. A router now accuses no one over a write that is older than its charter |
 | A long turn | `promises` 5009185 | It applied a settlement of 72 rows. The check allows that, but seems not to have seen this one. Open |
 | Copies that count as sound differ | `promises` 5003000 | Not traced |
+
+Nine of the 122 had a cause in the product. Most of the others pass because [the check was narrowed](one-comparison.md).
+
+### The last run
+
+At `95e88e9`, with the new path for reads, 10 of the same 100,000 seeds failed.
+
+| Failure | Seeds | What we know |
+|---|---|---|
+| **A listing lacks a key,** and an alteration reaches every copy | `promises` 5015283, `disks` 5013974 | The single sources above |
+| A range stops after its liar is retired | `liar` 5006856 | As above |
+| A range stops after a move | `promises` 5030284 | Two laggards seem to await the manifest of a copy that has missed its own removal. It still hears its leader, so it never starts to catch up |
+| A repair takes a second image | `outages` 5019435, 5020021, 5021119 and 5023030 | Not traced |
+| A repair takes over 120 s | `outages` 5017572 | Not traced. The earlier ones made steady progress, with thousands of pieces of 128 bytes |
+| A long turn | `promises` 5009185 | As above |
 
 We had also meant to take 400 lines out of the node and Raft. Our changes deleted 470 and added 550.
