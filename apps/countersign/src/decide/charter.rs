@@ -1,6 +1,6 @@
 //! `countersign charter`.
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use countersign_credentials::CharterFile;
 use countersign_types::{Charter, Member, Role};
 use serde_json::json;
@@ -30,7 +30,7 @@ fn parse_role(word: &str) -> serde_json::Result<Role> {
 }
 
 pub fn run(Args { fetch, names, json, access }: Args) -> Result<()> {
-    let file = if fetch { update_file(&access, &mut access.connect()?)? } else { access.charters()? };
+    let file = if fetch { fetch_newest(&access)? } else { access.charters()? };
     let (cluster, charter) = (file.lineage.cluster(), file.lineage.newest());
     if !names.is_empty() {
         names.iter().flat_map(|&role| charter.with_role(role)).for_each(|id| say(charter.name(id)));
@@ -41,6 +41,19 @@ pub fn run(Args { fetch, names, json, access }: Args) -> Result<()> {
         show(charter);
     }
     Ok(())
+}
+
+fn fetch_newest(access: &Access) -> Result<CharterFile> {
+    let mut panel = access.connect()?;
+    let is_confirmed = panel.learn_charters()?;
+    panel.charters().save(&access.charter_path()?)?;
+    ensure!(
+        is_confirmed,
+        "only one approver of charter {} answered, and it may be hiding a newer one; \
+         start another, or copy the charter file from a host that is up to date",
+        panel.charter().number
+    );
+    Ok(panel.charters().clone())
 }
 
 pub(super) fn update_file(access: &Access, panel: &mut Panel) -> Result<CharterFile> {

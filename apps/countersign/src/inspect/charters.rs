@@ -18,12 +18,14 @@ use crate::limits::*;
 use crate::output::note;
 
 impl Panel {
-    /// Adopts newer charters, which may name other approvers, until no approver shows another.
-    pub fn learn_charters(&mut self) -> Result<()> {
+    /// Adopts newer charters, which may name other approvers, until no approver shows another. Returns whether enough
+    /// of them said so for one to be honest.
+    pub fn learn_charters(&mut self) -> Result<bool> {
         loop {
             let known = self.charter().number;
             let answers = self.ask_these(&self.approvers(), Question::Charters { known }, Duration::ZERO)?;
-            let is_checked_by_others = answers.len() > ENOUGH_APPROVERS;
+            let (is_confirmed, is_checked_by_others) =
+                (answers.len() >= ENOUGH_APPROVERS, answers.len() > ENOUGH_APPROVERS);
             let shown: Vec<_> =
                 answers.into_iter().filter_map(|(id, answer)| self.read_charters(id, answer)).collect();
             let in_force = |lineage: &Lineage| {
@@ -52,7 +54,7 @@ impl Panel {
                 }
             }
             if self.charter().number == known {
-                return Ok(());
+                return Ok(is_confirmed);
             }
         }
     }

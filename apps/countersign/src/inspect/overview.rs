@@ -176,15 +176,15 @@ impl Overview {
 }
 
 fn ask_accounts(panel: &mut Panel) -> Result<BTreeMap<ProcessId, Status>> {
-    let (mut accounts, mut any_listening) = (BTreeMap::new(), false);
+    let (mut accounts, mut listening) = (BTreeMap::new(), 0);
     for (id, answer) in panel.ask_all(Question::Status)? {
         match answer {
             Answer::Status(status) => drop(accounts.insert(id, *status)),
-            other => any_listening |= matches!(other, Answer::Listening),
+            other => listening += usize::from(matches!(other, Answer::Listening)),
         }
     }
-    // The first to finish listening would otherwise speak alone, and seem to lack a quorum.
-    ensure!(!any_listening || accounts.len() >= 2, NotYetKnown);
+    // The first to finish listening could not outvote a liar. But one that alone says that it listens may be that liar.
+    ensure!(listening == 0 || (listening < ENOUGH_APPROVERS && accounts.len() >= 2), NotYetKnown);
     Ok(accounts)
 }
 

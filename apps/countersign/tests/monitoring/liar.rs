@@ -302,3 +302,13 @@ fn status_shows_one_approvers_word_only_under_its_name() {
         json!(["a1", ["invented"]])
     );
 }
+
+#[test]
+fn one_approver_alone_cannot_say_that_a_charter_file_is_up_to_date() {
+    let cluster = small();
+    cluster.kill(&["a3", "a4"]);
+    assert_eq!(cluster.ask::<Value>(&["charter", "--fetch"]).unwrap()["charter"]["number"], 0);
+    cluster.kill(&["a2"]);
+    let refusal = cluster.ask::<Value>(&["charter", "--fetch"]).unwrap_err();
+    assert!(refusal.contains("only one approver"), "{refusal}");
+}

@@ -95,7 +95,14 @@ impl Summary {
 pub fn run(args: Args) -> Result<()> {
     let mut panel = args.verify.is_none().then(|| args.access.connect()).transpose()?;
     let charters = match &mut panel {
-        Some(panel) => panel.learn_charters().map(|()| panel.charters().clone())?,
+        Some(panel) => {
+            if !panel.learn_charters()? {
+                crate::output::note(
+                    "only one approver answered, so the charter file and the log may both be out of date",
+                );
+            }
+            panel.charters().clone()
+        }
         None => args.access.charters()?,
     };
     let mut watch = match args.exposure.is_empty() {
