@@ -158,4 +158,5 @@ and is not kept up to date. [The manual](../README.md#documentation) describes t
 | [Past performance](past-performance.md) | Every run of 0.3.0 and earlier that the page on performance once held | |
 | [Cutting the manual](the-manual.md) | A page keeps what a reader acts on or must believe, and the code keeps its own numbers | |
 | [A second attacker](second-attacker.md) | Test the defences with an attacker written from the documents alone, which must first beat 0.3.0 | |
+| [A third attacker](third-attacker.md) | The same test after the second round of fixes | **It still won:** seven kinds of message raise no alert |
 | [Stray messages](stray-messages.md) | Screen every message for its key, its head and its question, and agree each shown field by itself | |
