@@ -4,11 +4,12 @@
 //! the rest. So each figure must lie between honest ones, and each name or text must be given twice.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 
 use countersign_types::block::QUORUM;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use serde_json::Value;
+use serde_json::value::RawValue;
 
 /// How many approvers must say a thing. With fewer than three answers one is enough, so that a liar can hide nothing.
 #[derive(Clone, Copy)]
@@ -50,16 +51,25 @@ impl Needed {
 
     /// `chosen`, which is one of `said`, with each field that too few others give replaced by one that enough do.
     pub fn corroborate<T: Serialize + DeserializeOwned + Default>(self, chosen: &T, said: &[&T]) -> T {
-        let json = |record: &T| serde_json::to_value(record).expect("a record has only plain fields");
+        // Fields stay text, since a `Value` cannot hold a snapshot's id.
+        let fields = |record: &T| -> BTreeMap<String, Box<RawValue>> {
+            serde_json::to_string(record)
+                .and_then(|json| serde_json::from_str(&json))
+                .expect("it is a record")
+        };
         let (mut record, blank, said) =
-            (json(chosen), json(&T::default()), Vec::from_iter(said.iter().copied().map(json)));
-        for (name, field) in record.as_object_mut().into_iter().flatten() {
-            let given: Vec<&Value> = said.iter().map(|other| &other[name]).collect();
-            if given.iter().filter(|&&other| other == field).count() < self.0 {
-                let figure = self.worst(&given, Value::as_u64).filter(|it| it.is_u64());
-                *field = figure.or(self.commonest(given)).unwrap_or(&blank[name]).clone();
+            (fields(chosen), fields(&T::default()), Vec::from_iter(said.iter().copied().map(fields)));
+        for (name, field) in &mut record {
+            let given: Vec<String> =
+                said.iter().filter_map(|other| Some(other.get(name)?.get().into())).collect();
+            if given.iter().filter(|&other| other == field.get()).count() < self.0 {
+                let number = |text: &String| text.parse::<u64>().ok();
+                let figure = self.worst(&Vec::from_iter(&given), number).filter(|it| number(it).is_some());
+                let text = figure.or(self.commonest(&given)).map_or(blank[name].get(), |text| text);
+                *field = RawValue::from_string(text.into()).expect("it was a field");
             }
         }
-        serde_json::from_value(record).expect("each field is that of some record")
+        let json = serde_json::to_string(&record);
+        json.and_then(|json| serde_json::from_str(&json)).expect("each field is that of some record")
     }
 }
