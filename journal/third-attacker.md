@@ -4,7 +4,7 @@ The control plane was changed so that it trusts no old key, no old statement and
 someone who had read neither the drills nor the changes: only the threat model, the pages on the log and on alerts, the message types, and the control crates' public interfaces.
 
 **It won.** It had seven kinds of message pass with no alert, and it misled `charter --fetch` and `audit` when their charter file was old.
-It could not hold repair for more than 10.1 s, or mislead a process or a command whose charter file was current. No win moved a copy or stopped the log.
+Those two commands [have since changed](#a-second-run). It could not hold repair for more than 10.1 s, or mislead a process or a command whose charter file was current. No win moved a copy or stopped the log.
 
 ## Method
 
@@ -29,7 +29,7 @@ Most tactics ran once on each release, on a busy machine, so times are rough. Wi
 | A vote for round 2^32 - 1, once or four times a second | **No alert** | **No alert** |
 | A poll that names charter 99, once or four times a second | **No alert** | **No alert** |
 | Testimony that names process 999, a node's epoch 77, or the coordinator's term 77 | **No alert** | **No alert** |
-| Testimony that calls another healthy node silent, four times a second | **No alert**, 83 blocks in 21 s | **No alert**, 80 blocks in 21 s. A quiet log gets 4 |
+| Testimony that calls another healthy node silent, four times a second | **No alert**, 83 blocks in 21 s | **No alert**, 80 blocks in 21 s. A quiet log gets 4 or 5 |
 | `Noted` for notices that were never sent, with the greatest count | **No alert** | **No alert** |
 | A `HeartbeatAck` to a node, with a disk mark that the node did not sign | **No alert** | **No alert** |
 | One batch with no commands | **No alert** | **No alert.** Four a second raise `late-batch` |
@@ -47,8 +47,8 @@ Most tactics ran once on each release, on a busy machine, so times are rough. Wi
 | Other forged, double or ill-timed votes, proposals, heads, blocks, forks, charters and notices | Reported within 6.2 s | The same |
 | Batches that are illegal, replayed, misnumbered, on a false head, or another's | Reported within 1 s | The same |
 
-The test sees only alerts and the log's height, so it cannot always tell a message that was ignored from one that was accepted. After the odd testimony and the empty batch the log
-had two more blocks than a quiet one, so those were probably logged. The changing testimony stays within the documented 4 blocks a second, but no real event lies behind it, and no one is told.
+The test sees only alerts and the log's height, so it cannot always tell a message that was ignored from one that was accepted. After the odd testimony the log
+had a block or two more than a quiet one, so that was probably logged. The changing testimony stays within the documented 4 blocks a second, but no real event lies behind it, and no one is told.
 
 ## Lies to commands and to starting processes
 
@@ -56,11 +56,11 @@ had two more blocks than a quiet one, so those were probably logged. The changin
 |---|---|---|
 | A false status: a fork, dead nodes, invented text | **`status` and `health` show a fork** | Outvoted, with one honest approver down too. The text is marked "only a1 says" |
 | A status that hides a dead node; hidden or reworded alerts; a false location | Outvoted | Outvoted |
-| An invented alert | Listed | Listed, with its evidence marked false. The text does not say which approver to replace, though the JSON does |
+| An invented alert, and a false count on a true one | Listed as false evidence. **The false count is shown** | Listed as false evidence, and the count is outvoted. The text does not say which approver to replace, though the JSON does |
 | `Listening`, `Refused` or silence for every question; `Logged` or `Refused` for `submit` | No effect | No effect. Silence costs up to 1 s |
 | One block for `audit` each 0.9 s | 2.7 to 6.4 s, growing with the log | 1.5 s, and `slow-source` |
 | The rival log, or no blocks, for `audit` | Fails | Finds the true head, names a1, and exits with 1 although the log is sound |
-| The rival log and its map, for an empty router, node or standby | **The log halts** in one try of six | Refused, and a1 is named |
+| The rival log and its map, for an empty router, node or standby | **The log halts** in one try of five | Refused, and a1 is named |
 | A slow or damaged map, for an empty router or standby | No delay | No delay |
 | **With the first charter file:** "there is no newer charter", for `charter --fetch` | **Prints charter 0** | **Prints charter 0 while 3 is in force. It exits with 0, and gives no warning** |
 | **With that file:** the rival log, for `audit` | **Passes** | **"100 blocks, 0 commands, 0 violations". It exits with 0, and gives no warning** |
@@ -81,13 +81,18 @@ These are seconds from when the death was due until the dead node had no copies.
 | The standby restarts empty, and a1 gives it a slow, damaged or rival map | 6.0 to 9.0 | 6.4 to 8.4 |
 | Batches that are late, or a late death and then a trickle of repairs, at 13 paces | 7.1 to 9.2 | 8.4 to 10.1 |
 
+## A second run
+
+The wins were tried again on `d7ca1c6`, after the first results had been reported.
+
+- `charter --fetch` now fails, and says that only one approver answered.
+- `audit` now warns of that on standard error. It still prints "0 violations" for the rival log, and exits with 0, so a script is still misled.
+- All seven kinds of unreported message still raise no alert.
+- Old keys' fork is still refused as `replaced-key`. The slowest pace held repair for 8.3 s.
+
 ## What failed, and what was not tried
 
 - The first rival log came as one reply of 100 blocks, which both releases refuse for its length. It took effect on 0.3.0 only in replies of four.
 - A starting router never asked a1 for the map unless a1 also claimed a far head.
 - No tactic held repair on 0.3.0 either, so that table says little about what the changes gained. A map this small travels in one part, and a short part is refused at once. A slow source needs a larger cluster to be tested well.
 - Not tried: floods, client load, epochs, old keys of nodes, routers or operators, and proposals that hold replayed entries.
-
-## What changed afterwards
-
-`charter --fetch` now fails when only one approver answers, and `audit` says so. The unreported messages are not yet mended.
