@@ -70,3 +70,15 @@ Today `countersign alerts` showed `answers-differ` with the key 8 to 135 ms afte
 When the simulator began to check `writes-dropped`, 7 seeds of 1,500 raised it with no node lost. A copy that has stopped cleanly goes on without a silent
 voter at once, but its disk is proved current, so it now logs no doubt. The alert can still be a false alarm after a crash while another voter is lost:
 the same 1,500 seeds, none of which loses a write, send approvers 13 such notices.
+
+## A replaced copy that already knew the term
+
+`dropped::and_a_copy_that_has_been_replaced` failed in CI, and then in 4 of 54 runs on a busy machine. The returning copy was deleted without keeping or
+reporting its write. I first guessed that the doubt was logged too late, but a trace of a failure showed it logged at once, and no history reaching the copy.
+
+A voter sent its history only to an asker with a lower term. But a note that had waited for the node can raise its term and leave its log as it was. A member
+then finds the conflict in the leader's entries, but a removed copy gets none. 0.3.0 has the same condition.
+
+A voter now also sends its history to any asker that is no member, so it precedes each answer that confirms a removal. Sending it with every answer would
+do too, but would cost a note for each copy at each restart. With the fix, a trace of 89 runs showed the removed copy asking with the voters' own term in 4,
+and all passed. A scenario now delivers the late notes itself, and fails without the fix.

@@ -440,8 +440,12 @@ impl Replica {
     }
 
     fn step(&mut self, from: Seat, term: Term, message: RaftMessage, turn: &mut Turn) {
+        let raft = &self.state.raft;
         match &message {
-            RaftMessage::AskStatus { .. } if term < self.state.raft.term() => self.tell_history(from, turn),
+            // A removed copy gets no entries to compare its own with, though a late note may have told it the term.
+            RaftMessage::AskStatus { .. } if term < raft.term() || !raft.members().includes(from) => {
+                self.tell_history(from, turn)
+            }
             RaftMessage::Status { nonce, status } => {
                 self.removal.handle_status(self.state.raft.me().copy, from, *nonce, status)
             }

@@ -189,8 +189,8 @@ fn with_no_grace_time_a_snapshot_does_not_wait_for_a_checkpoint_after_every_few_
 }
 
 /// The leader logs a write that reaches no one, and crashes this much later. Its router never tries again.
-fn strand_a_write(outlives_followers_ms: u64) -> (Cluster, [ProcessId; 3]) {
-    let mut cluster = Cluster::new(3, 1);
+fn strand_a_write(nodes: usize, outlives_followers_ms: u64) -> (Cluster, [ProcessId; 3]) {
+    let mut cluster = Cluster::new(nodes, 1);
     let (voters @ [leader, ..], router) = (cluster.voters(), cluster.with_role(Role::Router)[1]);
     cluster.write("k");
     cluster.lose(move |sent| sent.touches(leader) && !sent.touches(router));
@@ -226,13 +226,32 @@ fn is_reported(mut cluster: Cluster, [leader, followers @ ..]: [ProcessId; 3]) -
 
 #[test]
 fn a_write_is_reported_if_only_a_voter_that_then_restarted_could_tell_whether_it_was_answered() {
-    let (cluster, voters) = strand_a_write(0);
+    let (cluster, voters) = strand_a_write(3, 0);
     assert!(is_reported(cluster, voters));
 }
 
 #[test]
+fn also_by_a_replaced_copy_that_late_notes_have_told_the_term() {
+    let (mut cluster, [leader, followers @ ..]) = strand_a_write(4, 0);
+    let sent_before = cluster.history.len();
+    followers.into_iter().for_each(|node| cluster.lose_power(node));
+    followers.into_iter().for_each(|node| cluster.start_on_operators_word(node));
+    cluster.run_until("it was replaced", |it| !it.map().shape(FIRST).unwrap().has_voter(leader));
+    cluster.run(1_000);
+    let late = Vec::from_iter(cluster.history[sent_before..].iter().filter(|it| it.to == leader).cloned());
+    cluster.start(leader);
+    cluster.deliver_again(&late);
+    let term = |node| cluster.copy(node, FIRST).unwrap().term;
+    assert_eq!(term(leader), term(followers[0]));
+    cluster.run_until("its copy was deleted", |it| it.copy(leader, FIRST).is_none());
+    cluster.run(1_000);
+    assert!(cluster.reported.contains(&Kind::WritesDropped));
+    assert!(cluster.disk(leader).contents(Space::Kept).values().any(|kept| kept.ends_with(b"stranded")));
+}
+
+#[test]
 fn but_not_if_its_leader_outlived_its_majority() {
-    let (cluster, voters) = strand_a_write(1_000);
+    let (cluster, voters) = strand_a_write(3, 1_000);
     assert!(!is_reported(cluster, voters));
 }
 
@@ -260,7 +279,7 @@ fn nor_if_its_leader_only_stood_still() {
 
 #[test]
 fn nor_if_the_range_had_gone_on_without_it_before_that_restart() {
-    let (mut cluster, voters) = strand_a_write(0);
+    let (mut cluster, voters) = strand_a_write(3, 0);
     cluster.write("k");
     cluster.write("k");
     assert!(!is_reported(cluster, voters));
