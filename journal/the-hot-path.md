@@ -46,3 +46,23 @@ The skeleton held 550,000 one by one with a p99 of 6.1, 7.5 and 7.9 ms. Pinning 
 
 The skeleton spends 1.6 µs in user space and 2.1 in the kernel. This path spends about 10 and 4 at peak, and 14 and 10 at 200,000 one by one. The nodes' loops have half of the samples, and the router a third.
 Each range still has its own record in the log, and its own notices of commits. Only one design of that stage has been tried.
+
+## The targets, at the end
+
+These come from [the manual's runs](../docs/performance.md#speed) of the release builds, which include the later work on reads and the router. The targets ask for trials of 30 s, and these took 8 s. Ratios are of medians unless each round's is given.
+
+| Case | Target | Measured | Verdict |
+|---|---|---|---|
+| `realistic`, one by one, within 10 ms | 3 times 0.3.0 | 150,000 held in two rounds of three, as 100,000 did on 0.3.0. No higher rate was tried on 0.3.0, so the gain may be under 1.5 times | Missed |
+| Plain values, one by one, within 10 ms | 0.65 of the skeleton | p99 was 10.0, 11.5 and 13.1 ms at 325,000. The skeleton's was 6.7, 5.2 and 33.8 at 500,000 | Missed |
+| `realistic` at peak | 2.5 times durable Valkey | 1.6 times, and 1.8 for the tuned build. The release build serves 1.7 times what 0.3.0 does | Missed |
+| Payments within 10 ms | 110,000, or twice 0.3.0 | 55,000 held in two rounds of three, and the peak is 92,000 | Missed |
+| Peak with 1,200 ranges, over that with 64 | 0.9, with the rows above met | 0.96, 0.87 and 0.90 | The ratio is borderline, and the rows above are missed |
+| With 15,000 ranges | 0.75 | 0.77, 0.64 and 0.64 | Missed |
+| One key, within 10 ms | 100,000 reads and 20,000 writes a second, with under 1% of reads logged | That rate held in two rounds of three. Logged reads were not counted | Met in part |
+| User time at peak | 5 µs | 6.6 to 10.5, against 12.3 to 18.5 for 0.3.0. The tuned build took 7.1 to 7.9, against 8.3 to 9.2 in its rounds | Missed |
+| Thirty nodes, a lost node under load, a bystander's p99, allocations | | Not measured in these runs | Open |
+
+On plain values the skeleton peaked at 1,007, 1,124 and 745 thousand in the same rounds, so the product reached 0.68, 0.79 and 0.84 of it.
+Tuning gained a tenth here, where [its first trial](tuned-builds.md) gained a quarter with thin LTO and the earlier read path. We did not find out which of the two explains that.
+A first attempt at the tuned build failed with "unsupported instrumentation profile format version", because an older `llvm-profdata` came first on `PATH`.
