@@ -26,7 +26,9 @@ Both builds are `f292430` with thin LTO, on three nodes and six cores of an idle
 | Its user time, µs | 12.0, 12.5, 10.6 | 10.4, 8.4, 8.8 |
 | Write p99 in ms, at 200,000 one by one | 18.4, 15.2, 12.3 | 14.5, 12.5, 13.0 |
 
-The training ran `realistic`, `values` and `payments` on a tenth of the keys. Those are the kinds of load that we measure, so traffic of another kind will gain less. [Performance](../docs/performance.md#speed) compares the release builds.
+The training ran `realistic`, `values` and `payments` on a tenth of the keys. Those are the kinds of load that we measure, so traffic of another kind will gain less.
+
+**That trial overstated the gain.** After the read path had been rebuilt, and against a release build with fat LTO, the tuned build peaked only [a tenth higher](../docs/performance.md#speed). We did not find out which of the two took the rest.
 
 ## How to ship it
 
