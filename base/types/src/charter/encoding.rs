@@ -3,7 +3,7 @@
 //! ```text
 //! rules 1     number, operators, operators needed, members, limits
 //! any later   the same, then operators' names, extensions
-//! rules 3     its extensions hold the purgers and the vouched starts, unless both are empty
+//! rules 3, 4  its extensions hold the purgers and the vouched starts, unless both are empty
 //! ```
 //!
 //! The first charters had no field for a version of the rules, so it travels in the upper half of the number,
@@ -82,7 +82,8 @@ impl<'de> Visitor<'de> for Parts {
             RulesVersion::V1 => Default::default(),
             _ => parts.next_element()?.ok_or_else(cut_short)?,
         };
-        let settings = (rules == RulesVersion::V3).then(|| read_third_settings(&extensions)).flatten();
+        let has_settings = (RulesVersion::V3..=RulesVersion::V4).contains(&rules);
+        let settings = has_settings.then(|| read_third_settings(&extensions)).flatten();
         let extensions = if settings.is_some() { Bytes::new() } else { extensions };
         let (purgers, vouched_starts) = settings.unwrap_or_default();
         Ok(Charter {

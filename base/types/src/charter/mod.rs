@@ -112,9 +112,11 @@ impl RulesVersion {
     pub const V1: Self = Self(1);
     /// Release 0.3.0.
     pub const V2: Self = Self(2);
-    /// The releases after 0.3.0.
+    /// The release of format 4.
     pub const V3: Self = Self(3);
-    pub const NEWEST: Self = Self::V3;
+    /// The releases from format 5 on.
+    pub const V4: Self = Self(4);
+    pub const NEWEST: Self = Self::V4;
 
     pub fn check_known(self) -> Result<(), UnknownRules> {
         if (Self::V1..=Self::NEWEST).contains(&self) { Ok(()) } else { Err(UnknownRules(self)) }
