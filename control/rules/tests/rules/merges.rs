@@ -25,7 +25,7 @@ fn pairs(log: &mut Testbed, lower: RangeId, upper: RangeId) -> bool {
 
 /// Makes the upper range's moves, and returns the orders to freeze and to absorb.
 fn bring_together(log: &mut Testbed, lower: RangeId, upper: RangeId) -> [Order; 2] {
-    assert!(pairs(log, lower, upper));
+    assert!(pairs(log, lower, upper), "{:?}", Vec::from_iter(log.map.merges_hindered()));
     while log.map.order(lower).is_none() {
         let request = due_move(log, upper);
         let order = order(log, request);
@@ -142,9 +142,11 @@ fn keys_join_a_window_that_never_had_them_only_by_a_draw_that_they_pay_for() {
     assert!((2..=DRAW_BURST).contains(&drawn), "{drawn} draws");
 }
 
+/// The cluster's id seeds its draws, and covers the version of the rules. Some other draws reach a cap.
 #[test]
 fn ranges_that_were_split_off_downward_merge_after_a_draw() {
-    let (mut log, elder) = with_child();
+    let mut log = under(RulesVersion::V3, 24, 8, 240);
+    let elder = split(&mut log, "b");
     let younger = split(&mut log, "a");
     assert!(!pairs(&mut log, younger, elder));
     assert_eq!(log.draw().touched, [younger]);
@@ -188,7 +190,7 @@ fn keys_with_no_draw_left_enter_no_new_window_through_the_child_of_a_neighbour_t
 
 #[test]
 fn operators_can_order_a_merge_that_lacks_a_draw_and_a_replay_of_that_prolongs_nothing() {
-    let mut log = Testbed::new(24, 8, 2_400);
+    let mut log = under(RulesVersion::V3, 24, 8, 2_400);
     let keys = without_draws(&mut log, "d");
     let below = split(&mut log, "a");
     assert!(!pairs(&mut log, below, keys));
