@@ -214,10 +214,13 @@ impl Leader {
     }
 
     /// The last index that may be committed by counting its copies, if that is not committed yet.
+    ///
+    /// The leader's own copy is always one of them. A follower that has forgotten an acknowledgement looks for the
+    /// entry on the leader's disk, and may go on without the other followers. See `recovery`.
     pub fn committable<C: Change>(&self, state: &State<C>) -> Option<Index> {
         let shape = state.members.latest();
         let held = |node| if node == state.me.node { self.durable } else { self.matched(node) };
-        let indexes = shape.voters.iter().map(|seat| held(seat.node));
+        let indexes = shape.voters.iter().map(|seat| held(seat.node).min(self.durable));
         let is_new = |&index: &Index| index > state.commit.index;
         let index =
             indexes.filter(is_new).filter(|&index| shape.is_quorum(|node| held(node) >= index)).max()?;
@@ -225,10 +228,10 @@ impl Leader {
         (state.log.term_at(index) == Some(state.term)).then_some(index)
     }
 
-    /// The last index that every other voter is known to hold.
+    /// The last index that every voter is known to have on its disk.
     pub fn held_by_all<C: Change>(&self, state: &State<C>) -> Index {
         let voters = self.followers.iter().filter(|it| state.members.latest().learner != Some(it.seat));
-        voters.map(|it| it.matched).fold(state.commit.index, Index::min)
+        voters.map(|it| it.matched).fold(state.commit.index.min(self.durable), Index::min)
     }
 
     /// Tells the followers the commit index now, rather than with the next entry.

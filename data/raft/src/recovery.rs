@@ -1,7 +1,8 @@
 //! How a copy makes up for any promise that its disk may have forgotten.
 //!
 //! A disk may be empty or restored from a backup, and its node cannot always tell. But every promise was made
-//! to another voter, so asking them all finds it. After each start a copy therefore:
+//! to another voter, which relies on none before its own disk has it too. So asking them all finds it. After each start
+//! a copy therefore:
 //!
 //! 1. Asks every other voter for its status. An answer may name newer voters, who are asked too.
 //! 2. Adopts the highest term among them, and never votes in it. That covers forgotten votes.

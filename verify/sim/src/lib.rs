@@ -68,6 +68,8 @@ pub enum Mode {
     Outages,
     /// As the first, but disks also lose writes while other copies are silent for long.
     Disks,
+    /// As the first, but a disk also loses writes after it has shut a voter out, beside a leader whose own disk lags.
+    Proofs,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -71,6 +71,11 @@ fn no_write_is_lost_with_a_disk_while_its_other_holder_is_silent() {
 }
 
 #[test]
+fn no_write_is_lost_with_a_disk_that_has_a_proof_beside_a_leader_that_died_before_its_own_sync() {
+    assert!(run_all(Mode::Proofs, 0..30).count("storms that outrun a leader") > 30);
+}
+
+#[test]
 fn no_garbled_message_makes_a_process_panic() {
     let total = run_all(Mode::Fuzz, 0..20);
     assert!(total.count("garbled messages") > 10_000, "{total}");

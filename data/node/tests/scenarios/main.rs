@@ -12,6 +12,7 @@ mod imports;
 mod merges;
 mod moves;
 mod outages;
+mod proofs;
 mod reads;
 mod rebuilds;
 mod repairs;

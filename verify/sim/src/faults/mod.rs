@@ -82,6 +82,8 @@ impl World<'_> {
         for _ in 0..self.random.random_range(3..=6) {
             if self.mode == Mode::Disks && self.may_wound() && self.random.random() {
                 self.hide_a_write()?;
+            } else if self.mode == Mode::Proofs && self.may_wound() && self.random.random_ratio(2, 3) {
+                self.outrun_a_leader()?;
             } else {
                 self.storm()?;
             }

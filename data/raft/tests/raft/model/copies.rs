@@ -59,6 +59,9 @@ pub enum Input {
     Votes(Term, Nodes),
     Acknowledgements(Term, Index, Nodes),
     Put,
+    /// The same, but the leader's own disk has yet to take the entry, until `Sync` or its next promise.
+    PutUnsynced,
+    Sync,
     /// Any step that the rules allow. Consents only ever hold one back, so only the learner's is asked for.
     Step {
         is_joint: bool,
@@ -144,6 +147,8 @@ const UNKNOWN: &View = &View { unaware: Nodes(!0), ..*CALM };
 #[derive(Clone, PartialEq, Eq, Hash)]
 struct Local {
     member: Member,
+    /// What a restart would find, if that is less than has been written.
+    synced: Option<Disk>,
     wants_image: bool,
     /// Such a disk is the range's one failure, so no voter is lost until the copy has recovered. If its node
     /// notices, it refuses operators' word as well.
@@ -176,10 +181,16 @@ impl Local {
         senders.flat_map(|node| self.receive(node, term, message.clone())).collect()
     }
 
+    fn restart(&mut self) {
+        let disk = self.synced.take().unwrap_or_else(|| self.member.disk.clone());
+        (self.member, self.wants_image) = (Member::start(self.member.raft.me(), disk), false);
+    }
+
     /// Returns the messages for other copies.
     fn carry_out(&mut self, outputs: Vec<Output>) -> Vec<Envelope> {
         let (from, mut sent) = (self.member.raft.me(), Vec::new());
         for output in outputs {
+            self.synced.take_if(|_| matches!(output, Output::Send { after_sync: true, .. }));
             match output {
                 Output::Send { to, term, message, .. } if to == from => {
                     sent.extend(self.receive(from.node.0, term, message))
@@ -275,8 +286,14 @@ impl Copies {
     /// A copy that has started on an empty disk. The destination is as if it had taken an image of that.
     pub fn empty(&mut self, node: Node) -> CopyId {
         let member = Member::start(seat(node), Disk::empty(first_shape(3), Data::Whole));
-        let mut copy =
-            Local { member, wants_image: false, is_old: false, is_unknown: false, is_provable: false };
+        let mut copy = Local {
+            member,
+            synced: None,
+            wants_image: false,
+            is_old: false,
+            is_unknown: false,
+            is_provable: false,
+        };
         copy.tick(CALM);
         self.number(copy)
     }
@@ -322,6 +339,15 @@ impl Copies {
                 copy.receive_twice(senders, term, RaftMessage::Appended { index, commit: 0, ready: false })
             }
             Input::Put if raft.serves() => copy.call(CALM, |raft, _| _ = raft.propose(b"x")),
+            Input::PutUnsynced if raft.serves() => {
+                copy.synced.get_or_insert_with(|| before.member.disk.clone());
+                copy.member.drive(CALM, |raft, _| _ = raft.propose(b"x"));
+                Vec::new()
+            }
+            Input::Sync if raft.leads() && copy.synced.take().is_some() => {
+                let index = raft.log().last().index;
+                copy.receive(me, term, RaftMessage::Appended { index, commit: 0, ready: true })
+            }
             Input::Step { is_joint, learner_consents } if raft.is_steady() => {
                 let take = |step| {
                     let mut copy = before.clone();
@@ -361,11 +387,11 @@ impl Copies {
                 copy.tick(&View { others_are_lost: true, silent: Nodes(!0), ..*CALM })
             }
             Input::Restart => {
-                (copy.member, copy.wants_image) = (Member::start(raft.me(), copy.member.disk), false);
+                copy.restart();
                 copy.tick(CALM)
             }
             Input::StartUnknown { has_stopped } => {
-                (copy.member, copy.wants_image) = (Member::start(raft.me(), copy.member.disk), false);
+                copy.restart();
                 (copy.is_unknown, copy.is_provable) =
                     (true, has_stopped && (raft.is_ready() || copy.is_provable));
                 copy.tick(UNKNOWN)
@@ -383,7 +409,9 @@ impl Copies {
                 copy.is_old = true;
                 copy.tick(CALM)
             }
-            Input::Put | Input::Step { .. } | Input::StopWaiting => return Vec::new(),
+            Input::Put | Input::PutUnsynced | Input::Sync | Input::Step { .. } | Input::StopWaiting => {
+                return Vec::new();
+            }
         };
         vec![(copy, sent)]
     }

@@ -18,6 +18,8 @@ pub const OUTLASTS_RACK: &str = "the others can elect a leader while both ends o
 
 /// The copy that has a backup. Without a move the copies are alike, so this loses no case.
 const FRAGILE: Node = 1;
+/// The voter that it shuts out.
+const SHUT_OUT: Node = 3;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub enum Move {
@@ -44,6 +46,9 @@ pub struct Bounds {
     pub restored_stop: bool,
     /// All the copies, or all but one, stop cleanly at once and start again. Any voter may be silent to each.
     pub whole_stop: bool,
+    /// The fragile copy shuts a voter out, later loses all that it has written since, and goes on without that voter.
+    /// A leader's own disk may be the last to take an entry.
+    pub shut_out: bool,
     pub moves: Move,
     pub outlasts_rack: bool,
 }
@@ -149,7 +154,11 @@ impl Group {
     fn senders(&self, state: &State, to: Node, term: Term, is_such: impl Fn(&RaftMessage) -> bool) -> Nodes {
         let sent = self.networks[state.network as usize].iter().map(|&id| self.copies.message(id));
         let such = sent.filter(|sent| (sent.to.node.0, sent.term) == (to, term) && is_such(&sent.message));
-        such.map(|sent| sent.from.node.0).collect()
+        such.map(|sent| sent.from.node.0).filter(|&from| self.listens(state, to, from)).collect()
+    }
+
+    fn listens(&self, state: &State, node: Node, from: Node) -> bool {
+        !(self.bounds.shut_out && state.backup.is_some() && (node, from) == (FRAGILE, SHUT_OUT))
     }
 }
 
@@ -244,7 +253,9 @@ impl Group {
     /// A whole election, in a term that is new to these voters. `None` unless all of them vote, and that wins it.
     fn elect(&mut self, mut state: State, node: Node, voters: Nodes, last_term: Term) -> Option<State> {
         let term = voters.iter().chain([node]).map(|voter| self.facts(&state, voter).term).max()?;
-        let is_asked = voters.iter().all(|voter| self.facts(&state, node).voters.has(voter));
+        let are_linked = |voter| self.listens(&state, node, voter) && self.listens(&state, voter, node);
+        let is_asked =
+            voters.iter().all(|voter| self.facts(&state, node).voters.has(voter) && are_linked(voter));
         (is_asked && term < last_term).then_some(())?;
         self.call(&mut state, node, Input::LearnTerm(term));
         let request = self.call(&mut state, node, Input::Stand)?;
@@ -282,6 +293,9 @@ impl Group {
         if self.bounds.whole_stop {
             self.stop_all(state, next);
         }
+        if self.bounds.shut_out {
+            self.shut_out_and_forget(state, next);
+        }
         next.retain(|next| self.all(next).all(|facts| facts.term <= self.bounds.terms));
         if !self.bounds.late_messages {
             next.iter_mut().for_each(|state| state.network = self.prune(state));
@@ -296,7 +310,8 @@ impl Group {
     fn receive(&mut self, state: &State, node: Node, next: &mut Vec<State>) {
         for &id in self.networks[state.network as usize].clone().iter() {
             let sent = self.copies.message(id);
-            if sent.to == sent.from && sent.from.node.0 != node {
+            if sent.to == sent.from && sent.from.node.0 != node && self.listens(state, node, sent.from.node.0)
+            {
                 self.give(state, node, Input::Receive(id), next);
             }
         }
@@ -319,7 +334,8 @@ impl Group {
             }
         }
         if state.puts < self.bounds.puts {
-            self.give(&State { puts: state.puts + 1, ..*state }, node, Input::Put, next);
+            let put = if self.bounds.shut_out { Input::PutUnsynced } else { Input::Put };
+            self.give(&State { puts: state.puts + 1, ..*state }, node, put, next);
         }
         if self.bounds.moves != Move::None && leads_with.is_some() {
             let (is_joint, learner_consents) =
@@ -329,13 +345,14 @@ impl Group {
         // A leader sends an entry while its own disk takes it, and may die in between.
         for at in first..next.len() {
             let facts = self.facts(state, node);
-            if state.restarts < self.bounds.restarts && self.facts(&next[at], node).term == facts.term {
+            if self.may_restart(state, node) && self.facts(&next[at], node).term == facts.term {
                 let mut crashed = State { restarts: state.restarts + 1, ..next[at] };
                 crashed.copies[usize::from(node - 1)] = state.copy(node);
                 self.call(&mut crashed, node, Input::Restart);
                 next.push(crashed);
             }
         }
+        self.give(state, node, Input::Sync, next);
         if self.bounds.late_messages && is_ready {
             self.give(state, node, Input::Stand, next);
         }
@@ -430,8 +447,33 @@ impl Group {
         }
     }
 
+    /// The disk goes back to its record of shutting the voter out, which is a proof against that voter alone.
+    fn shut_out_and_forget(&mut self, state: &State, next: &mut Vec<State>) {
+        if let Some(disk) = state.backup {
+            next.push(self.replace(State { backup: None, had_old_disk: true, ..*state }, FRAGILE, disk));
+        } else if !state.had_old_disk {
+            let disk =
+                self.copies.outcomes(state.copy(FRAGILE), Input::StartUnknown { has_stopped: true })[0].0;
+            next.push(State { backup: Some(disk), ..*state });
+        } else if self.facts(state, FRAGILE).is_unknown {
+            for silent in [Nodes::from_iter([SHUT_OUT]), Nodes(0)] {
+                self.give(
+                    state,
+                    FRAGILE,
+                    Input::Introduce { unaware: Nodes(0), vouching: Nodes(!0), silent },
+                    next,
+                );
+            }
+        }
+    }
+
+    /// Witnesses would know of a start that came after the shutting out.
+    fn may_restart(&self, state: &State, node: Node) -> bool {
+        state.restarts < self.bounds.restarts && !(self.bounds.shut_out && node == FRAGILE)
+    }
+
     fn fail(&mut self, state: &State, node: Node, next: &mut Vec<State>) {
-        if state.restarts < self.bounds.restarts {
+        if self.may_restart(state, node) {
             self.give(&State { restarts: state.restarts + 1, ..*state }, node, Input::Restart, next);
         }
         if !self.bounds.old_disk || state.had_old_disk || (self.bounds.late_messages && node != FRAGILE) {
@@ -470,8 +512,9 @@ impl Group {
             require(agrees(facts, facts.commit.index), ONE_HISTORY)?;
             require(facts.voters.iter().count() >= 3, THREE_VOTERS)?;
         }
-        // A copy that is recovering is the range's one failure.
+        // A copy that is recovering is the range's one failure, and so is one that is shut out.
         if self.all(state).any(|facts| !facts.is_ready || facts.wants_image)
+            || !self.listens(state, FRAGILE, SHUT_OUT)
             || !self.electable.insert(state.copies)
         {
             return Ok(());

@@ -59,6 +59,7 @@ const NOTHING: Bounds = Bounds {
     late_messages: false,
     restored_stop: false,
     whole_stop: false,
+    shut_out: false,
     moves: Move::None,
     outlasts_rack: false,
 };
@@ -84,6 +85,11 @@ fn a_stop_that_is_restored_after_a_later_start_never_passes_for_current() {
 #[test]
 fn a_clean_restart_of_the_whole_range_costs_no_commit_whichever_voter_is_silent() {
     check(Bounds { whole_stop: true, puts: 1, ..NOTHING });
+}
+
+#[test]
+fn a_disk_that_had_shut_a_voter_out_costs_no_commit_although_the_leader_dies_before_its_own_sync() {
+    check(Bounds { shut_out: true, puts: 1, restarts: 1, ..NOTHING });
 }
 
 #[test]
