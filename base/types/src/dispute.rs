@@ -135,9 +135,19 @@ pub enum Inquiry {
     Settle(Endorsed<Settlement>),
 }
 
+/// What one node knows of a dispute.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Shown {
+    pub dispute: Dispute,
+    /// The range whose copy on this node has it open. A node keeps its version after it has lost the copy.
+    pub range: Option<RangeId>,
+    /// `Some(None)` if its version is that there is no such row.
+    pub version: Option<Option<Bytes>>,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Disclosure {
-    Versions { versions: Vec<(RangeId, Dispute, Option<Bytes>)>, next: Option<Cursor> },
+    Versions { versions: Vec<Shown>, next: Option<Cursor> },
     Kept { kept: Vec<Kept>, next: Option<u64> },
     Taken,
     Refused(String),

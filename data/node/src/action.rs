@@ -5,7 +5,7 @@ use countersign_raft::Index;
 use countersign_types::acts::Act;
 use countersign_types::command::Effect;
 use countersign_types::disk::DiskError;
-use countersign_types::dispute::GivenUp;
+use countersign_types::dispute::{Dispute, GivenUp};
 use countersign_types::order::Seat;
 use countersign_types::report::Report;
 use countersign_types::wire::client::Outcome;
@@ -40,6 +40,10 @@ pub enum Action {
     Discard(Span),
     /// A sound copy of these keys has taken an image from past a split.
     NoteSkipped(Span),
+    /// The row, as it is now, is this node's version.
+    MarkVersion(Box<Dispute>),
+    /// The dispute is over, and the row is about to be replaced or has been.
+    UnmarkVersion(Box<Dispute>),
     /// It has taken in this many bytes of entries that it had missed.
     CaughtUp(usize),
     /// It wants a turn to take missed entries, an image or manifests.

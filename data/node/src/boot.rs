@@ -22,6 +22,7 @@ use crate::storage::kept::Keep;
 use crate::storage::record::{
     self, LogRecord, MISSED_KEY, NODE_KEY, PAGES_KEY, Record, START_KEY, STARTS_KEY, SavedCopy, SavedNode,
 };
+use crate::storage::versions::Versions;
 use crate::storage::wal::SharedWal;
 use crate::work::scheduler::Duty;
 
@@ -81,6 +82,7 @@ impl Node {
         let (genesis_ranges, seed) = (start.genesis.splits.len() + 1, start.seed);
         let mut env = Env::new(ChainClient::open(start, files)?, options, seed, now);
         env.starts.saved = starts;
+        env.local.versions = Versions::open(&mut *store, &damage)?;
         let (checkpoints, trash, intake, scheduler, background, outgoing) = Default::default();
         let (wal, missed) = (SharedWal::new(wal), missed.transpose()?.unwrap_or_default());
         let mut services = Services {
@@ -128,6 +130,10 @@ impl Node {
 
         let Executor { env, replicas, services, .. } = &mut node.executor;
         env.local.is_replaying = false;
+        for copy in replicas.all().map(|replica| &replica.state).filter(|copy| copy.is_whole()) {
+            let disputed = (&copy.summary.disputes[..], &copy.shape().span);
+            env.local.versions.mark_unmarked(disputed, &mut *services.store)?;
+        }
         // A map that is lost is this disk's fault, and not something that stolen keys could bring about on every node.
         if !node.age.start.had_long_chain
             && replicas.all().any(|replica| replica.state.raft.log().last().index > 0)

@@ -19,6 +19,7 @@ use crate::liveness::peers::Peers;
 use crate::liveness::starts::Starts;
 use crate::memory::{Memory, Room};
 use crate::partners::Partners;
+use crate::storage::versions::Versions;
 use crate::work::budget::Budgets;
 
 pub struct Env {
@@ -62,6 +63,7 @@ pub struct Local {
     /// The spans that copies here had before an image took them past a split, which left the child empty.
     pub skipped: Vec<Span>,
     pub partners: Partners,
+    pub versions: Versions,
 }
 
 impl Env {

@@ -2,9 +2,12 @@
 //!
 //! Any key that may read the data may ask, or bring a settlement: that counts only for its signatures.
 
+use std::collections::{BTreeMap, BTreeSet};
+
+use countersign_raft::Environment;
 use countersign_types::charter::Endorsed;
 use countersign_types::disk::Queue;
-use countersign_types::dispute::{Disclosure, Inquiry, Settlement};
+use countersign_types::dispute::{Disclosure, Inquiry, Settlement, Shown};
 use countersign_types::wire::client::ClientMessage;
 use countersign_types::wire::replica::Cursor;
 use countersign_types::{Peer, RangeId};
@@ -46,25 +49,23 @@ pub fn disclose(executor: &mut Executor, to: Peer, id: u64, disclosure: Disclosu
 }
 
 fn versions(executor: &Executor, from: &Cursor) -> Task<Disclosure> {
-    let copies = executor.replicas.all().map(|replica| &replica.state);
-    let able = copies.filter(|copy| copy.is_whole() && copy.applied() >= copy.consistent_at);
-    let disputes = able.flat_map(|copy| {
-        copy.summary.disputes.iter().map(move |it| (it.clone(), copy.range(), copy.consistent_at))
-    });
-    let mut disputes: Vec<_> = disputes.filter(|(dispute, ..)| dispute.row >= *from).collect();
-    disputes.sort_unstable();
+    let marked = &executor.env.local.versions;
+    let mut known = BTreeMap::from_iter(marked.all().map(|dispute| (dispute, None)));
+    for copy in executor.replicas.all().map(|replica| &replica.state).filter(|copy| copy.is_whole()) {
+        known.extend(copy.summary.disputes.iter().map(|dispute| (dispute, Some(copy.range()))));
+    }
+    let known = known.into_iter().filter(|(dispute, _)| dispute.row >= *from);
+    let known = Vec::from_iter(known.map(|(dispute, range)| (dispute.clone(), range, marked.has(dispute))));
     Task::new(Queue::Walk, move |rows| {
         let (mut versions, mut bytes) = (Vec::new(), 0);
-        for (dispute, range, imaged_at) in disputes {
+        for (dispute, range, is_marked) in known {
             if bytes >= WALK_BYTES {
                 return Ok(Disclosure::Versions { versions, next: Some(dispute.row) });
             }
-            let value = rows.get(dispute.row.space, &dispute.row.key)?;
-            bytes += walk::item_bytes(&dispute.row.key, value.as_deref().unwrap_or_default());
-            // An image leaves disputed rows out, so a copy that came in one may have no version.
-            if value.is_some() || imaged_at < dispute.since.index {
-                versions.push((range, dispute, value));
-            }
+            let version = is_marked.then(|| rows.get(dispute.row.space, &dispute.row.key)).transpose()?;
+            let value = version.as_ref().and_then(Option::as_deref);
+            bytes += walk::item_bytes(&dispute.row.key, value.unwrap_or_default());
+            versions.push(Shown { dispute, range, version });
         }
         Ok(Disclosure::Versions { versions, next: None })
     })
@@ -84,6 +85,14 @@ fn settle(executor: &mut Executor, settlement: &Endorsed<Settlement>) -> Result<
         copies.filter(|it| !it.summary.disputes.is_empty()).map(|it| it.range()).collect();
     for range in ranges {
         executor.call(range, |replica, turn| replica.settle_disputes(settlement, turn));
+    }
+    // No copy here will ever apply the settlement to a version that has outlasted its own.
+    let Executor { env, replicas, services, .. } = executor;
+    let listed = BTreeSet::from_iter(replicas.all().flat_map(|it| &it.state.summary.disputes));
+    for (dispute, _) in settlement.value.rulings.iter().filter(|(dispute, _)| !listed.contains(dispute)) {
+        if let Some(bounds) = env.local.versions.unmark(dispute, &mut *services.store) {
+            services.trash.add(bounds, env.now());
+        }
     }
     Ok(())
 }

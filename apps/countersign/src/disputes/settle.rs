@@ -48,7 +48,7 @@ impl Args {
     pub fn draft(&self, access: &Access, panel: &Panel, charter: &Charter) -> Result<Settlement> {
         let Versions { disputes, .. } = Versions::gather(&mut Nodes::connect(access, panel)?)?;
         let is_chosen = |(dispute, held): &(&Dispute, &Held)| {
-            self.ids.contains(&id(dispute)) || self.range.map(RangeId) == Some(held.range)
+            self.ids.contains(&id(dispute)) || self.range.map(RangeId) == held.range()
         };
         let chosen: Vec<_> = disputes.iter().filter(is_chosen).collect();
         for named in &self.ids {
@@ -114,10 +114,14 @@ pub fn submit(
     let (mut nodes, deadline) = (Nodes::connect(access, panel)?, Instant::now() + within);
     let (mut was_open, mut refusal) = (false, None);
     let unheard = loop {
-        let Versions { disputes, unheard } = Versions::gather(&mut nodes)?;
-        let open = settlement.value.rulings.iter().filter_map(|(dispute, _)| disputes.get(dispute));
-        let holders: BTreeSet<_> = open.flat_map(|held| held.by.keys().copied()).collect();
+        let Versions { disputes, leftovers, unheard } = Versions::gather(&mut nodes)?;
+        let decided = || settlement.value.rulings.iter().map(|(dispute, _)| dispute);
+        let open = decided().filter_map(|dispute| disputes.get(dispute));
+        let holders: BTreeSet<_> = open.flat_map(|held| held.open_at.keys().copied()).collect();
         if holders.is_empty() {
+            // Only now may the nodes whose versions have outlasted their copies let go of them.
+            let left = decided().filter_map(|dispute| leftovers.get(dispute)).flat_map(|held| held.by.keys());
+            nodes.ask(left.map(|&node| (node, Inquiry::Settle(settlement.clone()))).collect());
             break unheard;
         }
         let why = refusal.as_deref().unwrap_or("check that `countersign locate` shows a leader for its rows");

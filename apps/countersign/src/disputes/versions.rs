@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Result, ensure};
-use countersign_types::dispute::{Disclosure, Dispute, Inquiry};
+use countersign_types::dispute::{Disclosure, Dispute, Inquiry, Shown};
 use countersign_types::wire::replica::Cursor;
 use countersign_types::{Bytes, Hash, ProcessId, RangeId, Role};
 use serde_json::json;
@@ -26,13 +26,24 @@ pub struct Args {
 #[derive(Default)]
 pub struct Versions {
     pub disputes: BTreeMap<Dispute, Held>,
+    /// The nodes that still hold a version, for disputes that no copy has open.
+    pub leftovers: BTreeMap<Dispute, Held>,
     /// The nodes that did not answer, and why.
     pub unheard: BTreeMap<ProcessId, String>,
 }
 
+#[derive(Default)]
 pub struct Held {
-    pub range: RangeId,
+    /// The copies that have the dispute open, with a version or without.
+    pub open_at: BTreeMap<ProcessId, RangeId>,
     pub by: BTreeMap<ProcessId, Option<Bytes>>,
+}
+
+impl Held {
+    /// A child's number is higher than that of its parent, which a copy that is behind may still name.
+    pub fn range(&self) -> Option<RangeId> {
+        self.open_at.values().copied().max()
+    }
 }
 
 /// A short name for a dispute, since a row's own may be long and binary.
@@ -55,19 +66,17 @@ impl Versions {
                     gathered.unheard.insert(node, answer.err().unwrap_or("its answer made no sense".into()));
                     continue;
                 };
-                for (range, dispute, value) in versions {
-                    gathered
-                        .disputes
-                        .entry(dispute)
-                        .or_insert(Held { range, by: BTreeMap::new() })
-                        .by
-                        .insert(node, value);
+                for Shown { dispute, range, version } in versions {
+                    let held = gathered.disputes.entry(dispute).or_default();
+                    held.open_at.extend(range.map(|range| (node, range)));
+                    held.by.extend(version.map(|version| (node, version)));
                 }
                 pages.extend(next.filter(|next| *next > asked[&node]).map(|next| (node, next)));
             }
         }
         let why = gathered.unheard.values().next().map_or("", String::as_str);
         ensure!(gathered.unheard.len() < count, "no node answered; is the cluster running? The first: {why}");
+        gathered.leftovers = gathered.disputes.extract_if(.., |_, held| held.open_at.is_empty()).collect();
         Ok(gathered)
     }
 }
@@ -76,7 +85,7 @@ pub fn run(Args { json, access }: Args) -> Result<()> {
     let mut panel = access.connect()?;
     // The charter file will do if the approvers are down.
     _ = panel.learn_charters();
-    let Versions { disputes, unheard } = Versions::gather(&mut Nodes::connect(&access, &panel)?)?;
+    let Versions { disputes, unheard, .. } = Versions::gather(&mut Nodes::connect(&access, &panel)?)?;
     let name = |node: &ProcessId| panel.charter().name(*node);
     let spelled = |dispute: &Dispute, held: &Held| -> BTreeMap<_, _> {
         held.by
@@ -86,14 +95,18 @@ pub fn run(Args { json, access }: Args) -> Result<()> {
     };
     if json {
         let disputes = disputes.iter().map(|(dispute, held)| {
-            json!({ "id": id(dispute), "range": held.range, "row": describe(&dispute.row), "versions": spelled(dispute, held) })
+            json!({ "id": id(dispute), "range": held.range(), "row": describe(&dispute.row), "versions": spelled(dispute, held) })
         });
         let unheard: Vec<_> = unheard.keys().map(name).collect();
         say_json(&json!({ "disputes": disputes.collect::<Vec<_>>(), "unheard": unheard }));
         return Ok(());
     }
     for (dispute, held) in &disputes {
-        say(format_args!("{}  range {}, {}", id(dispute), held.range, describe(&dispute.row)));
+        let range = held.range().expect("a copy has it open");
+        say(format_args!("{}  range {range}, {}", id(dispute), describe(&dispute.row)));
+        if held.by.is_empty() {
+            say("    no node that answers has a version; settle it with --set or --delete");
+        }
         for (node, value) in spelled(dispute, held) {
             say(format_args!("    {node}  {}", abridge(value.as_deref())));
         }

@@ -80,7 +80,11 @@ impl Consents {
             }
             Step::Freeze | Step::Absorb => false,
             Step::AddLearner => true,
-            Step::Promote | Step::Join { .. } if waits_for_settlement(copy, order, env) => false,
+            Step::Promote | Step::Join { .. } | Step::Remove { failed: false, .. }
+                if waits_for_settlement(copy, order, step, env) =>
+            {
+                false
+            }
             Step::Join { leaving } if stage == Stage::Learning && Some(leaving) == remove => {
                 env.chain.map().charter().rules >= RulesVersion::V2
             }
@@ -157,13 +161,17 @@ impl Consents {
     }
 }
 
-/// Whether this is a learner whose move could take away a version of a disputed row. A repair does not wait, and
-/// neither does a move off a voter that has been given up.
-fn waits_for_settlement(copy: &State, order: &Order, env: &Env) -> bool {
-    !copy.summary.disputes.is_empty()
-        && copy.shape().learner == Some(copy.raft.me())
-        && !matches!(order.task, Task::Move { cause: Cause::Repair, .. })
-        && !copy.shape().voters.iter().any(|seat| env.is_dead(seat.node) || env.is_absent(seat.node))
+/// Whether the step of a move leads to the leaving of a voter that may hold a version of a disputed row. Its node could
+/// then be retired. A repair does not wait, and neither does the leaving of a voter that has been given up.
+fn waits_for_settlement(copy: &State, order: &Order, step: Step, env: &Env) -> bool {
+    let Task::Move { add: Some(add), remove, cause, .. } = order.task else { return false };
+    let (leaving, is_judge) = match step {
+        Step::Remove { seat, .. } => (Some(seat), true),
+        Step::Join { leaving } => (Some(leaving), copy.shape().learner == Some(copy.raft.me())),
+        _ => (remove, copy.shape().learner == Some(copy.raft.me())),
+    };
+    let is_holder = |seat: Seat| seat != add && !(env.is_dead(seat.node) || env.is_absent(seat.node));
+    is_judge && !copy.summary.disputes.is_empty() && cause != Cause::Repair && leaving.is_none_or(is_holder)
 }
 
 /// The step that seats an order's new copy, against the voter that this copy would have it replace.

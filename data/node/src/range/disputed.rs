@@ -14,6 +14,7 @@ use countersign_types::dispute::{
 use countersign_types::wire::replica::{Cursor, Summary};
 use countersign_types::{Bytes, Span};
 
+use crate::action::{Action, Actions};
 use crate::env::Env;
 use crate::work::background::Task;
 
@@ -55,11 +56,13 @@ pub fn check(settlement: &Endorsed<Settlement>, env: &Env) -> Result<(), &'stati
 pub fn apply(
     step: &DisputeStep,
     Summary { disputes, shape, sessions, history, .. }: &mut Summary,
+    out: &mut Actions,
 ) -> Vec<Ruling> {
     match step {
         DisputeStep::Open(opened) => {
             for dispute in within(&shape.span, &opened[..opened.len().min(2 * MAX_DISPUTES)]) {
                 if disputes.len() < MAX_DISPUTES && disputes.iter().all(|open| open.row != dispute.row) {
+                    out.push(Action::MarkVersion(Box::new(dispute.clone())));
                     disputes.push(dispute);
                 }
             }
@@ -72,7 +75,9 @@ pub fn apply(
         }
         DisputeStep::Settle(settlement) => {
             let decide = |(dispute, value): &(Dispute, Option<Bytes>)| {
-                Some((disputes.remove(disputes.iter().position(|open| open == dispute)?).row, value.clone()))
+                let ended = disputes.remove(disputes.iter().position(|open| open == dispute)?);
+                out.push(Action::UnmarkVersion(Box::new(dispute.clone())));
+                Some((ended.row, value.clone()))
             };
             settlement.value.rulings.iter().filter_map(decide).collect()
         }

@@ -72,7 +72,7 @@ impl Scrubbing<'_> {
     /// Carries out the entry just applied.
     pub fn follow_dispute(self, step: &DisputeStep, turn: &mut Turn) {
         let Self { copy, comparison, leader } = self;
-        let rulings = disputed::apply(step, &mut copy.summary);
+        let rulings = disputed::apply(step, &mut copy.summary, turn.out);
         if let (DisputeStep::Settle(settlement), [_, ..]) = (step, &rulings[..]) {
             turn.out.acts.push(crate::acts::settled(settlement, copy.range(), turn.env));
         }

@@ -7,5 +7,6 @@ pub mod missed;
 pub mod pages;
 pub mod record;
 pub mod trash;
+pub mod versions;
 pub mod wal;
 pub mod walk;

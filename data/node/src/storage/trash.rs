@@ -1,11 +1,12 @@
-//! Deletes the data of copies that are gone, once their grace time is over.
+//! Deletes the data of copies that are gone, once their grace time is over. Versions of disputed rows stay.
 
 use std::collections::VecDeque;
 
 use countersign_raft::Environment;
 use countersign_types::disk::Store;
+use countersign_types::dispute::Dispute;
 use countersign_types::wire::replica::Cursor;
-use countersign_types::{Bytes, Millis, Span};
+use countersign_types::{Bytes, Millis, Span, keys};
 
 use super::walk;
 use crate::env::Env;
@@ -37,8 +38,16 @@ impl Trash {
         match owned(&span) {
             // A copy that has since come here has replaced whatever lay in its bounds.
             Some(bounds) => minus(&span, &bounds).for_each(|part| self.spans.push_front((part, at))),
-            None => walk::spans(&span, &Cursor::START, None)
-                .for_each(|(space, span)| store.delete_span(space, &span)),
+            None => {
+                for (space, rows) in walk::spans(&span, &Cursor::START, None) {
+                    let versions = env.local.versions.within(&span).filter(|it| it.row.space == space);
+                    let parts = versions.fold(vec![rows], |parts, Dispute { row, .. }| {
+                        let hole = Span { start: row.key.clone(), end: Some(keys::successor(&row.key)) };
+                        parts.iter().flat_map(|part| minus(part, &hole)).collect()
+                    });
+                    parts.iter().for_each(|part| store.delete_span(space, part));
+                }
+            }
         }
     }
 }

@@ -30,11 +30,11 @@ pub fn dispute(cluster: &mut Cluster, space: Space, key: &'static [u8]) -> Dispu
     dispute
 }
 
-fn ruling(cluster: &Cluster, dispute: &Dispute, value: Option<&str>) -> Settlement {
+pub fn ruling(cluster: &Cluster, dispute: &Dispute, value: Option<&str>) -> Settlement {
     Settlement { charter: cluster.map().charter().number, rulings: vec![(dispute.clone(), value.map(bytes))] }
 }
 
-fn settle(cluster: &mut Cluster, settlement: Settlement) {
+pub fn settle(cluster: &mut Cluster, settlement: Settlement) {
     cluster.inquire(&Inquiry::Settle(cluster.keys.endorse(settlement)));
     cluster.run(100);
 }

@@ -22,3 +22,4 @@ mod splits;
 mod stalls;
 mod stops;
 mod tags;
+mod versions;

@@ -393,8 +393,10 @@ fn begin(copy: &mut State, summary: Summary, receiver: &mut Receiver, Turn { env
             out.push(Action::NoteSkipped(copy.shape().span.clone()));
         }
     }
-    let own = summary.disputes.iter().filter(|it| copy.owns_keys() && it.since.index <= copy.applied());
-    receiver.spared = own.map(|dispute| dispute.row.clone()).collect();
+    let (own, ended): (Vec<_>, Vec<_>) =
+        env.local.versions.within(&summary.shape.span).partition(|it| summary.disputes.contains(it));
+    receiver.spared = own.into_iter().map(|dispute| dispute.row.clone()).collect();
+    ended.into_iter().for_each(|dispute| out.push(Action::UnmarkVersion(Box::new(dispute.clone()))));
     // Without a version of a disputed row, it could side with a copy that has lost the row.
     let is_checked = receiver.manifest.is_checked && receiver.spared.len() == summary.disputes.len();
     copy.raft.begin_image(summary.applied, summary.shape.clone(), *env, &mut out.raft);
