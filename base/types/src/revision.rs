@@ -7,7 +7,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::block::{Epoch, Head, Succession};
-use crate::charter::Endorsed;
+use crate::charter::{Endorsed, Limits};
 use crate::{Charter, Member, PublicKey, Signature};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,6 +24,11 @@ pub struct Revision {
 }
 
 impl Revision {
+    /// Those of the new charter.
+    pub fn limits(&self) -> &Limits {
+        &self.outline.limits
+    }
+
     pub fn between(earlier: &Charter, step: &Succession) -> Self {
         let (parent, signatures) = match step {
             Succession::Amendment(amendment) => (None, amendment.signatures.clone()),

@@ -60,11 +60,17 @@ fn item(space: Space, key: Bytes, value: Bytes) -> Option<Item> {
     once::parts(&key).map(|(key, id)| Item { key, id: Some(id), value })
 }
 
+/// The item as a restore loads it.
+pub fn undated(item: Item) -> Item {
+    let Some(kept) = item.id.as_ref().and(item.value.as_deref()).and_then(Kept::decode) else { return item };
+    Item { value: Some(Kept { since_ms: once::UNDATED, ..kept }.encode()), ..item }
+}
+
 /// Adds the leading items that ascend within `bounds`, and returns their number. An item that is there already counts,
 /// so that an import can be repeated. Nothing is ever overwritten.
 ///
-/// A kept id's time was read from another range's clock, which means nothing here. So its time starts again,
-/// and it is kept too long rather than too briefly.
+/// A kept id's time was read from another range's clock, which means nothing here. A restore sends ids [`undated`].
+/// Earlier releases' restores did not, and the time of such an id starts now.
 pub(crate) fn import(
     items: &[Item],
     bounds: &Span,
@@ -73,12 +79,14 @@ pub(crate) fn import(
     effects: &mut Vec<Effect>,
 ) -> Result<Value, DiskError> {
     let renew = |stored: Bytes| Some(Kept { since_ms: clock.now_ms, ..Kept::decode(&stored)? }.encode());
+    let is_undated = |stored: &Bytes| Kept::decode(stored).is_some_and(|it| it.since_ms == once::UNDATED);
     let as_new =
         |space, value: Option<Bytes>| if space == Space::Once { value.and_then(renew) } else { value };
     let row = |Item { key, id, value }: &Item| {
         let (space, key) =
             id.as_ref().map_or((Space::Data, key.clone()), |id| (Space::Once, once::key(key, id)));
-        Effect { space, key, value: as_new(space, value.clone()) }
+        let waits = space == Space::Once && value.as_ref().is_some_and(is_undated);
+        Effect { space, key, value: if waits { value.clone() } else { as_new(space, value.clone()) } }
     };
     let mut rows: Vec<_> = items.iter().take_while(|item| bounds.contains(&item.key)).map(row).collect();
     // A backup's items ascend within each space, so one listing spares nearly every lookup.
@@ -93,7 +101,7 @@ pub(crate) fn import(
         let may_be_held = listed.as_ref().is_none_or(|keys| keys.binary_search(&row.key).is_ok());
         match if may_be_held { source.get(row.space, &row.key)? } else { None } {
             None => effects.push(row),
-            held if as_new(row.space, held.clone()) == row.value => {}
+            held if as_new(row.space, held.clone()) == as_new(row.space, row.value.clone()) => {}
             _ if taken == 0 => return Ok(Value::Fault(Fault::Present)),
             _ => break,
         }

@@ -52,6 +52,13 @@ pub struct Clock {
     pub slack_ms: Millis,
 }
 
+impl Clock {
+    /// Whether an id of that time has been kept for long enough.
+    pub fn has_outlived(self, since_ms: Millis) -> bool {
+        self.now_ms.saturating_sub(since_ms) > self.once_ms.saturating_add(self.slack_ms)
+    }
+}
+
 /// Where in `space` a range with these bounds keeps its keys.
 pub fn span_in(space: Space, bounds: &Span) -> Span {
     match space {
@@ -78,5 +85,5 @@ pub fn owns(bounds: &Span, effect: &Effect<impl AsRef<[u8]>>) -> bool {
 
 /// Whether a stored value has outlived its use and may be swept away. Only `ONCE` ids ever do.
 pub fn is_expired(space: Space, value: &[u8], clock: Clock) -> bool {
-    space == Space::Once && once::Kept::decode(value).is_some_and(|kept| kept.is_expired(clock))
+    space == Space::Once && once::Kept::decode(value).is_some_and(|kept| clock.has_outlived(kept.since_ms))
 }

@@ -1,6 +1,6 @@
 //! How `ONCE` ids are kept.
 //!
-//! An id is stored in [`Space::Once`](countersign_types::disk::Space::Once), apart from clients' keys, so
+//! An id is stored in [`Space::Once`], apart from clients' keys, so
 //! plain reads and scans never meet one. Its key is
 //!
 //! ```text
@@ -10,7 +10,9 @@
 //! which sorts as the groups do. A range's ids therefore lie in one span, and splits and moves carry them
 //! like any other data.
 
-use countersign_types::command::{Value, Write};
+use countersign_types::command::{Effect, Value, Write};
+use countersign_types::disk::Space;
+use countersign_types::restore::Closed;
 use countersign_types::{Bytes, Hash, Millis, Span, codec, keys};
 use serde::{Deserialize, Serialize};
 
@@ -19,10 +21,13 @@ use crate::Clock;
 const ESCAPED_ZERO: [u8; 2] = [0x00, 0xFF];
 pub(crate) const END_OF_GROUP: [u8; 2] = [0x00, 0x00];
 
+/// The time of an id that a restore has loaded. Its period begins only once clients can reach it, so [`upkeep`] dates it.
+pub const UNDATED: Millis = Millis::MAX;
+
 /// What is stored for one id.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Kept {
-    /// When the write ran, by its range's [`Clock`].
+    /// When the write ran, by its range's [`Clock`], or [`UNDATED`].
     pub since_ms: Millis,
     /// Tells a repeat from another write under the same id.
     pub fingerprint: u128,
@@ -37,10 +42,17 @@ impl Kept {
     pub fn decode(stored: &[u8]) -> Option<Self> {
         codec::decode(stored).ok()
     }
+}
 
-    pub fn is_expired(&self, clock: Clock) -> bool {
-        clock.now_ms.saturating_sub(self.since_ms) > clock.once_ms.saturating_add(clock.slack_ms)
+/// What is due for a stored id, in a range that has these keys `closed`: its deletion, its first date, or nothing.
+pub fn upkeep(id_key: &[u8], stored: &[u8], closed: &[Closed], clock: Clock) -> Option<Effect> {
+    let change = |value| Effect { space: Space::Once, key: Bytes::copy_from_slice(id_key), value };
+    if crate::is_expired(Space::Once, stored, clock) {
+        return Some(change(None));
     }
+    let kept = Kept::decode(stored).filter(|kept| kept.since_ms == UNDATED)?;
+    let is_open = !closed.iter().any(|it| is_within(id_key, &it.span));
+    is_open.then(|| change(Some(Kept { since_ms: clock.now_ms, ..kept }.encode())))
 }
 
 /// Where `id` is kept for the group of `data_key`.

@@ -93,8 +93,9 @@ impl<'a> Closure<'a> {
         self.advance(span, &[Some(Clearing)], Some(Writing)).await.map(drop)
     }
 
-    pub async fn load(&self, items: &[Item]) -> Result<()> {
-        self.send(items, RestoreStep::Load).await
+    pub async fn load(&self, items: Vec<Item>) -> Result<()> {
+        let items: Vec<_> = items.into_iter().map(countersign_kv::backup::undated).collect();
+        self.send(&items, RestoreStep::Load).await
     }
 
     pub async fn note_written(&self, span: &Span) -> Result<()> {

@@ -275,7 +275,7 @@ impl Job {
             let items = items.collect::<Result<Vec<_>>>()?;
             count.update(|count| items.iter().fold(count, Count::with));
             let Some(closure) = into else { return Ok(()) };
-            closure.load(&items).await
+            closure.load(items).await
         };
         let read = async |&number: &usize| {
             if let Some(closure) = into {

@@ -99,6 +99,11 @@ impl List {
         self.open.first().map_or(self.epoch.saturating_add(1), |oldest| oldest.epoch)
     }
 
+    /// When the oldest of the backups' snapshots was opened.
+    pub fn backed_up_at(&self) -> Option<Millis> {
+        self.open.iter().filter(|open| open.id.is_backups()).map(|open| open.since_ms).min()
+    }
+
     pub(crate) fn epoch(&self) -> u64 {
         self.epoch
     }

@@ -22,7 +22,8 @@ pub use versions::epoch_of;
 pub(crate) use versions::version_of;
 pub(crate) use view::View;
 
-/// Whether a snapshot that opens after this effect would differ from one that opens before. Ids expire in both.
+/// Whether a snapshot that opens after this effect would differ from one that opens before. Ids expire in both,
+/// so a leader deletes none that was still live at the moment of a backup that is under way.
 pub fn is_change(effect: &Effect<impl AsRef<[u8]>>) -> bool {
     effect.space == Space::Data || (effect.space == Space::Once && effect.value.is_some())
 }

@@ -6,7 +6,7 @@
 use countersign_kv as kv;
 use countersign_raft::{Entry, Index, Position};
 use countersign_types::command::{Command, Effect, Reply, Route};
-use countersign_types::disk::{DiskError, Queue, Rows, Space, Store};
+use countersign_types::disk::{DiskError, Queue, Space, Store};
 use countersign_types::order::{Seat, Step};
 use countersign_types::report::{Kind, Report};
 use countersign_types::sessions::Recall;
@@ -22,7 +22,7 @@ use super::ahead::{Ahead, Newest, Outcome};
 use super::payload::{Payload, Work};
 use super::purge::{self, Listed};
 use super::state::{State, altered};
-use super::{evaluate, past};
+use super::{evaluate, expiry, past};
 use crate::action::{Action, Actions};
 use crate::env::Env;
 use crate::limits::*;
@@ -281,12 +281,7 @@ pub fn work_out(
         }
         Job::Abort(_) => Some(Reply::Aborted),
         Job::Expire => {
-            let clock = if summary.clock.is_agreed() { clock::for_ids(clock) } else { clock };
-            for Effect { space, key, .. } in work.rows() {
-                if newest.get(*space, key)?.is_some_and(|kept| kv::is_expired(*space, &kept, clock)) {
-                    effects.push(Effect { space: *space, key: key.clone(), value: None });
-                }
-            }
+            *effects = expiry::confirm(work.rows(), summary, clock, newest)?;
             None
         }
         Job::Open(id) => {

@@ -1,24 +1,42 @@
-//! The leader deletes the `ONCE` ids that have been kept for long enough.
+//! The leader deletes the `ONCE` ids that have been kept for long enough, and dates those that a restore has brought.
 //!
 //! Ids lie in the order of their keys, so it makes passes over all of them. A pass always runs to the end,
 //! and outruns the writers: only the reading of ids that are older than the pass and still live is paced.
 
-use countersign_kv::once::Kept;
+use countersign_kv::once::{self, Kept};
+use countersign_kv::snapshot::List;
 use countersign_kv::{self as kv, Clock};
 use countersign_raft::Index;
 use countersign_types::command::Effect;
-use countersign_types::disk::{Queue, Space};
-use countersign_types::wire::replica::Cursor;
-use countersign_types::{Bytes, Millis};
+use countersign_types::disk::{DiskError, Queue, Rows, Space};
+use countersign_types::wire::replica::{Cursor, Summary};
+use countersign_types::{Bytes, Millis, Version};
 
 use super::state::State;
 use crate::action::{Action, Actions};
 use crate::env::Env;
 use crate::limits::*;
 use crate::storage::walk::{self, Size};
+use crate::trust::clock;
 use crate::work::background::Task;
 use crate::work::budget::{Class, WRITE_WORK};
 use crate::work::scheduler::Duty;
+
+/// What a copy's own rows and clock allow of the changes that a leader's pass has found.
+pub fn confirm(
+    found: &[Effect],
+    summary: &Summary,
+    clock: Clock,
+    rows: &mut dyn Rows,
+) -> Result<Vec<Effect>, DiskError> {
+    let clock = if summary.clock.is_agreed() { clock::for_ids(clock) } else { clock };
+    let mut effects = Vec::new();
+    for Effect { key, .. } in found.iter().filter(|it| it.space == Space::Once) {
+        let stored = rows.get(Space::Once, key)?;
+        effects.extend(stored.and_then(|stored| once::upkeep(key, &stored, &summary.closed, clock)));
+    }
+    Ok(effects)
+}
 
 /// All times are on the range's clock.
 #[derive(Default)]
@@ -26,27 +44,44 @@ pub struct Expiry {
     pass_began_ms: Option<Millis>,
     /// Where the pass goes on, if one is under way.
     next: Option<Cursor>,
-    /// The last entry that deleted ids. A piece is read after that entry is applied,
+    /// The last entry that changed ids. A piece is read after that entry is applied,
     /// and is void if there has been another since: an id that it found expired may be in use again.
     changed_at: Index,
+    /// Since when this leader has made every tick under one charter, and so knows their greatest size.
+    ticking: Option<(Era, Millis)>,
+}
+
+/// A charter's number and the range's version. A merge brings ids that another range's ticks have aged.
+type Era = (u32, Version);
+
+fn era(copy: &State, env: &Env) -> Era {
+    (env.chain.charter().number, copy.shape().version)
 }
 
 /// What one piece holds.
 pub struct Expired {
-    /// By which the ids had expired.
-    pub clock: Clock,
     ids: Vec<Effect>,
     next: Option<Cursor>,
     changed_at: Index,
-    /// The bytes that were neither expired nor new.
+    /// The bytes that were neither due nor new.
     paced_bytes: usize,
 }
 
+impl Expired {
+    pub fn is_empty(&self) -> bool {
+        self.ids.is_empty()
+    }
+}
+
 impl Expiry {
-    pub fn begin_if_due(&mut self, Clock { now_ms, once_ms, .. }: Clock, out: &mut Actions) {
+    pub fn begin_if_due(&mut self, copy: &State, env: &Env, out: &mut Actions) {
+        let (Clock { now_ms, once_ms, .. }, era) = (clock::now(copy, env), era(copy, env));
+        if self.ticking.is_none_or(|(seen, _)| seen != era) && copy.may_log_upkeep(env) {
+            self.ticking = Some((era, now_ms));
+        }
         let spacing_ms = (once_ms / EXPIRY_PASSES_PER_LIFE).max(LEAST_EXPIRY_SPACING_MS);
-        let has_rested = self.pass_began_ms.is_none_or(|began| now_ms.saturating_sub(began) >= spacing_ms);
-        if self.next.is_none() && has_rested && now_ms > once_ms {
+        let has_rested = now_ms.saturating_sub(self.pass_began_ms.unwrap_or(0)) >= spacing_ms;
+        if self.next.is_none() && has_rested {
             self.pass_began_ms = Some(now_ms);
             self.next = Some(Cursor { space: Space::Once, key: Bytes::new() });
             out.need(Duty::Expire);
@@ -55,7 +90,7 @@ impl Expiry {
     }
 
     /// Starts to look through the next piece, if it can.
-    pub fn read(&self, copy: &State, clock: Clock, env: &Env, out: &mut Actions) -> Option<Task<Expired>> {
+    pub fn read(&self, copy: &State, env: &Env, out: &mut Actions) -> Option<Task<Expired>> {
         let (began_ms, from, changed_at) = (self.pass_began_ms?, self.next.clone()?, self.changed_at);
         if !copy.may_log_upkeep(env) || copy.applied() < changed_at {
             out.push(Action::Refund(Duty::Expire, WALK_BYTES as u64));
@@ -63,33 +98,44 @@ impl Expiry {
             return None;
         }
         let (bounds, ids_max) = (copy.shape().span.clone(), env.budgets.step_rows());
+        let (closed, present) = (copy.summary.closed.clone(), clock::for_ids(clock::now(copy, env)));
+        let ticking_ms = self.ticking.filter(|(seen, _)| *seen == era(copy, env)).map(|(_, since)| since);
+        let wary = clock::for_older_ids(present, env);
         Some(Task::new(Queue::Walk, move |rows| {
+            // A backup reads the ids of its moment, and no old value is kept for one that expires.
+            let now_ms = List::load(&bounds, rows)?.backed_up_at().unwrap_or(Millis::MAX).min(present.now_ms);
+            // Once those ticks add up to a life, an id from before them has had its life whatever came earlier.
+            let is_settled = ticking_ms.is_some_and(|since| Clock { now_ms, ..present }.has_outlived(since));
+            let clock = Clock { now_ms, ..if is_settled { present } else { wary } };
+
             let (mut ids, mut free_bytes) = (Vec::new(), 0);
             let walked = walk::piece(rows, &bounds, &from, Size::Stored(WALK_BYTES), |space, key, value| {
-                let is_expired = kv::is_expired(space, value, clock);
-                if is_expired {
-                    ids.push(Effect { space, key: Bytes::copy_from_slice(key), value: None });
-                }
-                if is_expired || Kept::decode(value).is_some_and(|kept| kept.since_ms > began_ms) {
+                let due = once::upkeep(key, value, &closed, clock).filter(|_| space == Space::Once);
+                let is_new = |kept: Kept| kept.since_ms > began_ms && kept.since_ms != once::UNDATED;
+                if due.is_some() || Kept::decode(value).is_some_and(is_new) {
                     free_bytes += walk::item_bytes(key, value);
                 }
+                ids.extend(due);
                 space == Space::Once && ids.len() < ids_max
             })?;
+            // The leader looks them up again when it logs them, and must not wait for the disk then.
+            ids.iter().try_for_each(|id| rows.get(id.space, &id.key).map(drop))?;
             let next = walked.next.filter(|next| next.space == Space::Once);
-            Ok(Expired { clock, ids, next, changed_at, paced_bytes: walked.bytes - free_bytes })
+            Ok(Expired { ids, next, changed_at, paced_bytes: walked.bytes - free_bytes })
         }))
     }
 
-    /// Returns the deletions to log as the next entry, if there are any.
+    /// Returns what to [`confirm`] and log as the next entry, if anything. Unless it `may_log`, the piece is read again.
     pub fn finish(
         &mut self,
         copy: &State,
         mut expired: Expired,
+        may_log: bool,
         env: &Env,
         out: &mut Actions,
     ) -> Option<Vec<Effect>> {
         out.push(Action::Refund(Duty::Expire, WALK_BYTES.saturating_sub(expired.paced_bytes) as u64));
-        let is_valid = copy.may_log_upkeep(env) && self.changed_at == expired.changed_at;
+        let is_valid = may_log && copy.may_log_upkeep(env) && self.changed_at == expired.changed_at;
         if is_valid {
             self.next = expired.next;
         }

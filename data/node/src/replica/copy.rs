@@ -617,7 +617,7 @@ impl Replica {
             (Duty::CheckExpiry, Some(leader)) => {
                 leader.ticker.ask_if_due(copy, env, turn.out);
                 leader.sweeper.begin_if_due(env, turn.out);
-                leader.expiry.begin_if_due(clock::now(copy, env), turn.out)
+                leader.expiry.begin_if_due(copy, env, turn.out)
             }
             (Duty::SweepPast, Some(leader)) => {
                 let task = leader.sweeper.read(copy, clock::now(copy, env), turn.store, env, turn.out);
@@ -625,10 +625,7 @@ impl Replica {
                 turn.spawn(task, move |swept| Finished::Swept(tenure, swept));
             }
             (Duty::Expire, Some(leader)) => {
-                let (task, tenure) = (
-                    leader.expiry.read(copy, clock::for_ids(clock::now(copy, env)), env, turn.out),
-                    leader.tenure(),
-                );
+                let (task, tenure) = (leader.expiry.read(copy, env, turn.out), leader.tenure());
                 turn.spawn(task, move |expired| Finished::Expired(tenure, expired));
             }
             (Duty::HandOver, Some(leader)) => leader.give_way(copy, true, turn),

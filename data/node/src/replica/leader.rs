@@ -18,7 +18,7 @@ use crate::merge;
 use crate::range::ahead::Newest;
 use crate::range::call::Call;
 use crate::range::evaluate;
-use crate::range::expiry::{Expired, Expiry};
+use crate::range::expiry::{self, Expired, Expiry};
 use crate::range::opening::Opener;
 use crate::range::past::{self, Sweeper, Swept};
 use crate::range::query::{self, Query, Read};
@@ -279,12 +279,17 @@ impl Leader {
     }
 
     /// Nothing is swept while rows are in dispute, since it may be one of their versions.
-    pub fn delete_expired(&mut self, copy: &mut State, expired: Expired, Turn { env, out, .. }: &mut Turn) {
-        let clock = expired.clock;
-        if let Some(effects) =
-            self.expiry.finish(copy, expired, env, out).filter(|_| !self.disputes.is_any(copy))
-        {
-            self.writes.log_upkeep(copy, Job::Expire, clock, effects, out);
+    pub fn delete_expired(&mut self, copy: &mut State, expired: Expired, turn: &mut Turn) {
+        // Dating an id changes the range, so the snapshots that are due come first.
+        let may_log = expired.is_empty() || self.is_free_of_cuts(copy, turn);
+        let Turn { env, store, out, .. } = turn;
+        let found = self.expiry.finish(copy, expired, may_log, env, out);
+        let Some(found) = found.filter(|_| !self.disputes.is_any(copy)) else { return };
+        let clock = clock::now(copy, env);
+        let confirm = |newest: &mut Newest| expiry::confirm(&found, &copy.summary, clock, newest);
+        match evaluate::on_newest(&copy.ahead, *store, (Class::Upkeep, usize::MAX, true), env, confirm) {
+            Ok(effects) => self.writes.log_upkeep(copy, Job::Expire, clock, effects.unwrap_or_default(), out),
+            Err(error) => out.push(crate::action::Action::Halt(error)),
         }
     }
 

@@ -49,6 +49,14 @@ pub fn for_ids(clock: Clock) -> Clock {
     Clock { slack_ms: most_ms(clock.once_ms), ..clock }
 }
 
+/// The same, for ids that may be older than the present charter. A longer life allowed larger ticks.
+pub fn for_older_ids(clock: Clock, env: &Env) -> Clock {
+    let lineage = env.chain.ledger().lineage();
+    let lives = lineage.revisions().into_iter().map(|it| it.limits().once_ms);
+    let longest_ms = lives.fold(clock.once_ms.max(lineage.first().limits.once_ms), Millis::max);
+    Clock { slack_ms: most_ms(longest_ms), ..clock }
+}
+
 fn is_signed(shape: &Shape, value: Elapsed, (signer, signature): (ProcessId, Signature), env: &Env) -> bool {
     shape.voters.iter().any(|voter| voter.node == signer)
         && env.chain.ledger().lineage().was_signed(&Signed { signer, value, signature })

@@ -7,6 +7,7 @@ mod cuts;
 mod disks;
 mod disputes;
 mod hot_spots;
+mod ids;
 mod images;
 mod imports;
 mod merges;
