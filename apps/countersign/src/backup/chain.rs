@@ -78,28 +78,27 @@ impl Chain {
     }
 
     /// Gives `take` every item that one of the newest backup's parts stands for, once. An error may come after some
-    /// have been taken.
+    /// have been taken. A part's hash is known only at its end, so each item must first match a fingerprint that has
+    /// been read whole: `take` never gets one that the backup does not hold.
     pub async fn read(
         &self,
         part: &Part,
         progress: &Progress,
         mut take: impl AsyncFnMut(Vec<Item>) -> Result<()>,
     ) -> Result<()> {
-        let mut wanted = self.wanted(part, progress).await?;
+        let (key, mut wanted) = self.wanted(part, progress).await?;
         for (vault, manifest, parts) in self.ancestry(&part.span) {
             for stored in parts {
                 let mut reader = Reader::open(vault, &stored.items).await?;
                 while let Some(mut items) =
                     reader.next(|frame| self.items(manifest, stored, frame, progress)).await?
                 {
-                    if let Some((key, wanted)) = &mut wanted {
-                        items.retain(|item| part.span.contains(&item.key) && wanted.remove(&key.of(item)));
-                    }
+                    items.retain(|item| part.span.contains(&item.key) && wanted.remove(&key.of(item)));
                     take(items).await?;
                 }
             }
         }
-        let missing = wanted.map_or(0, |(_, wanted)| wanted.len());
+        let missing = wanted.len();
         ensure!(
             missing == 0,
             "{} is damaged: no backup of its chain holds {missing} of its items",
@@ -110,13 +109,11 @@ impl Chain {
 
     /// Checks all that a restore of the part, or a backup that builds on it, would read.
     pub async fn check(&self, part: &Part, progress: &Progress) -> Result<()> {
-        let is_readable = self.check_identities().is_ok();
-        if is_readable {
-            self.read(part, progress, async |_| Ok(())).await?;
+        if self.check_identities().is_ok() {
+            return self.read(part, progress, async |_| Ok(())).await;
         }
         for (vault, _, parts) in self.ancestry(&part.span) {
-            let items = parts.iter().filter(|_| !is_readable).map(|part| &part.items);
-            for object in parts.iter().flat_map(|part| &part.fingerprints).chain(items) {
+            for object in parts.iter().flat_map(Part::objects) {
                 let mut reader = Reader::open(vault, object).await?;
                 while let Some(bytes) = reader.next(|frame| Ok(frame.len())).await? {
                     progress.add_bytes(bytes as u64);
@@ -139,18 +136,13 @@ impl Chain {
         ancestry
     }
 
-    /// Which of the stored items count, unless all do.
-    async fn wanted(
-        &self,
-        part: &Part,
-        progress: &Progress,
-    ) -> Result<Option<(FingerprintKey, Fingerprints)>> {
+    /// Which of the stored items count.
+    async fn wanted(&self, part: &Part, progress: &Progress) -> Result<(FingerprintKey, Fingerprints)> {
         let (vault, Loaded { manifest, .. }) = &self.backups[0];
         match &manifest.terms {
-            Some(terms) if terms.base.is_none() => Ok(None),
             Some(terms) => {
                 let key = self.identities.decrypt(&terms.recipients, terms.fingerprint_key.to_vec())?;
-                Ok(Some((FingerprintKey::decode(&key)?, self.fingerprints(&part.span).await?)))
+                Ok((FingerprintKey::decode(&key)?, self.fingerprints(&part.span).await?))
             }
             // In the first format, the last word on each key counts.
             None => {
@@ -164,7 +156,7 @@ impl Chain {
                         last.insert(key.of(&Item { value: None, ..item }), fingerprint);
                     }
                 }
-                Ok(Some((key, last.into_values().flatten().collect())))
+                Ok((key, last.into_values().flatten().collect()))
             }
         }
     }

@@ -18,13 +18,16 @@ use super::cluster::{Cluster, DataAccess, SnapshotGone};
 use super::fingerprints::{Change, Fingerprint, FingerprintKey, Fingerprints};
 use super::frames::Writer;
 use super::limits::*;
-use super::manifest::{Loaded, Part, Terms};
-use super::plan::Plan;
+use super::manifest::{Loaded, Manifest, Part, Terms};
+use super::plan::{Deleted, Plan};
 use super::progress::Progress;
 use super::share::Sharing;
 use super::vault::Vault;
-use super::{Common, origin};
+use super::{Common, agreement, origin};
 use crate::output::note;
+
+const PARTS: &str = "parts";
+const FINGERPRINTS: &str = "fingerprints";
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -71,7 +74,7 @@ pub async fn run(Args { to, base, encrypt_to, sharing, common, access }: Args) -
     };
     let snapshot = plan.terms.snapshot;
     let outcome = async { Job::new(plan, vault, cluster).await?.run(&sharing, &common).await };
-    outcome.await.map_err(|error| match error.is::<SnapshotGone>() {
+    outcome.await.map_err(|error| match error.is::<SnapshotGone>() || error.is::<Deleted>() {
         true => error.context("the backup cannot be finished; take a new one, to another place"),
         false => error.context(format!(
             "the backup stopped; go on with --resume within an hour, after which its snapshot {snapshot} ends by itself"
@@ -183,31 +186,47 @@ impl Job {
 
     async fn run(&self, sharing: &Sharing, common: &Common) -> Result<()> {
         let Self { plan, vault, cluster, .. } = self;
-        let (mut own, unfinished) =
-            (sharing.own((0..plan.spans.len()).collect()), plan.unfinished(vault).await?);
-        own.retain(|number| unfinished.binary_search(number).is_ok());
+        let share = sharing.own((0..plan.spans.len()).collect());
+        let outcome = match self.copy_all(&share, common).await {
+            Ok(()) => self.finish(&share).await,
+            Err(error) if error.is::<SnapshotGone>() => Err(error),
+            Err(error) => return Err(error),
+        };
+        // Another run may have finished the backup, and then dropped the snapshot and deleted the completions.
+        let Some(finished) = Loaded::read(vault).await? else {
+            let left = outcome?;
+            ensure!(left > 0, Deleted);
+            sharing.show_unfinished(left, common.json);
+            return Ok(());
+        };
+        ensure!(plan.led_to(&finished.manifest), Deleted);
+        origin::check_signature(vault, &finished, cluster.key.public()).await?;
+        cluster.drop_snapshot(plan.terms.snapshot).await;
+        plan.remove(vault).await;
+        finished.show("backed up", common.json);
+        Ok(())
+    }
+
+    /// Gives each span of the share a completion.
+    async fn copy_all(&self, share: &[usize], common: &Common) -> Result<()> {
+        let Self { plan, vault, cluster, .. } = self;
+        let mut own = plan.unfinished(vault).await?;
+        own.retain(|number| share.binary_search(number).is_ok());
         let progress = Progress::new("backing up", own.len() as u64);
         let unread = RefCell::new(BTreeSet::from_iter(own.iter().copied()));
         let copy = async |number: usize| {
-            plan.add_completion(vault, number, self.copy(number, &progress).await?, cluster).await?;
+            match self.copy(number, &progress).await {
+                // Another run has copied the span, and released it.
+                Err(error) if error.is::<SnapshotGone>() && plan.is_complete(vault, number).await? => {}
+                part => plan.add_completion(vault, number, part?, cluster).await?,
+            }
             unread.borrow_mut().remove(&number);
             cluster.tend(plan.terms.snapshot, Phase::Release, plan.spans[number].clone()).await;
             progress.add_range();
             anyhow::Ok(())
         };
         let copying = stream::iter(own).map(Ok).try_for_each_concurrent(usize::from(common.parallel), copy);
-        future::select(pin!(copying), pin!(self.keep_lease(&unread))).await.factor_first().0?;
-
-        let outcome = self.finish().await;
-        // Another machine may have finished just now, and deleted the completions.
-        match Loaded::read(vault).await? {
-            Some(finished) => {
-                origin::check_signature(vault, &finished, cluster.key.public()).await?;
-                finished.show("backed up", common.json);
-            }
-            None => sharing.show_unfinished(outcome?, common.json),
-        }
-        Ok(())
+        future::select(pin!(copying), pin!(self.keep_lease(&unread))).await.factor_first().0
     }
 
     /// Renews the snapshot in the spans that are still to be read. It never ends.
@@ -225,19 +244,39 @@ impl Job {
         }
     }
 
-    /// Writes the manifest if every span has its completion, or else returns how many have none.
-    async fn finish(&self) -> Result<usize> {
+    /// Writes the manifest if every span has its completion, or else returns how many are left to other shares.
+    async fn finish(&self, share: &[usize]) -> Result<usize> {
         let Self { plan, vault, cluster, .. } = self;
-        let left = plan.unfinished(vault).await?.len();
-        if left == 0 {
-            let manifest = plan.manifest(vault, cluster).await?;
-            origin::sign(vault, &manifest, &cluster.key).await?;
-            // Only now is there a backup: a crash before this line leaves parts that nothing will take for one.
-            manifest.save(vault).await?;
-            cluster.drop_snapshot(plan.terms.snapshot).await;
-            plan.remove(vault).await;
+        let (own, mut left): (Vec<_>, Vec<_>) =
+            plan.unfinished(vault).await?.into_iter().partition(|number| share.binary_search(number).is_ok());
+        for number in own {
+            ensure!(plan.is_complete(vault, number).await?, Deleted);
         }
-        Ok(left)
+        // By a listing that lags, two shares that end together would each leave the manifest to the other.
+        while let Some(&number) = left.last() {
+            if !plan.is_complete(vault, number).await? {
+                return plan.check_under_way(vault, cluster).await.map(|()| left.len());
+            }
+            left.pop();
+        }
+        let own = plan.manifest(vault, cluster).await?;
+        self.check_stored(&own).await?;
+        let manifest = agreement::choose(own, plan, vault, cluster).await?;
+        origin::sign(vault, &manifest, &cluster.key).await?;
+        // Only now is there a backup: a crash before this line leaves parts that nothing will take for one.
+        manifest.save(vault).await.map(|()| 0)
+    }
+
+    /// A job that clears old files may have deleted some since their completions were written.
+    async fn check_stored(&self, manifest: &Manifest) -> Result<()> {
+        let (parts, fingerprints) = (self.vault.list(PARTS).await?, self.vault.list(FINGERPRINTS).await?);
+        for name in manifest.parts.iter().flat_map(Part::objects).map(|object| &object.name) {
+            ensure!(
+                parts.contains(name) || fingerprints.contains(name) || self.vault.has(name).await?,
+                Deleted
+            );
+        }
+        Ok(())
     }
 
     async fn copy(&self, number: usize, progress: &Progress) -> Result<Part> {
@@ -247,7 +286,7 @@ impl Job {
             None => Fingerprints::default(),
         };
         let writer = |folder: &str| Writer::new(&self.vault, format!("{folder}/{number:08}-{}", self.run));
-        let (mut items, mut fingerprints) = (writer("parts"), writer("fingerprints"));
+        let (mut items, mut fingerprints) = (writer(PARTS), writer(FINGERPRINTS));
         let mut pieces = pin!(self.cluster.export(span.clone(), Some(self.plan.terms.snapshot)));
         while let Some(mut piece) = pieces.try_next().await? {
             progress.add_bytes(codec::size(&piece.items) as u64);

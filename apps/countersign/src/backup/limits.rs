@@ -31,6 +31,8 @@ pub const RETRY_AT_LEAST_EVERY: Duration = Duration::from_secs(5);
 /// When claims meet, all but the lowest are withdrawn. One that stays this long had won before they met.
 pub const WITHDRAWN_WITHIN: Duration = Duration::from_secs(5);
 pub const LOOK_AT_CLAIMS_EVERY: Duration = Duration::from_millis(50);
+/// While a store has yet to list what has just been written.
+pub const LOOK_AT_DRAFTS_EVERY: Duration = Duration::from_millis(250);
 /// A place that is taken may hold very many objects, and any of them shows that.
 pub const MAX_LISTED: usize = 100;
 /// The first machine may have its share of a large backup to verify before it begins.

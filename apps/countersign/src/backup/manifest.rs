@@ -69,9 +69,23 @@ fn text(digest: Hash) -> String {
     hex::encode(digest.0)
 }
 
+impl Part {
+    pub fn objects(&self) -> impl Iterator<Item = &Object> {
+        self.fingerprints.iter().chain([&self.items])
+    }
+}
+
 impl Manifest {
     fn digest(&self) -> Hash {
         Hash::of("backup 2", self)
+    }
+
+    pub fn digest_text(&self) -> String {
+        text(self.digest())
+    }
+
+    pub async fn is_in(vault: &Vault) -> Result<bool> {
+        vault.has(NAME).await
     }
 
     pub fn recipients(&self) -> &[String] {
@@ -92,7 +106,7 @@ impl Manifest {
     pub async fn save(&self, vault: &Vault) -> Result<()> {
         self.check_coverage()?;
         let mut bytes = HEADING.to_vec();
-        codec::encode_into(&(self, text(self.digest())), &mut bytes);
+        codec::encode_into(&(self, self.digest_text()), &mut bytes);
         vault.write(NAME, bytes).await
     }
 
@@ -146,7 +160,7 @@ impl Loaded {
     /// Prints the result of a command, which `done` names.
     pub fn show(&self, done: &str, json: bool) {
         let parts = &self.manifest.parts;
-        let objects = parts.iter().flat_map(|part| part.fingerprints.iter().chain([&part.items]));
+        let objects = parts.iter().flat_map(Part::objects);
         let bytes = objects.fold(0, |sum: u64, object| sum.saturating_add(object.bytes));
         let figures = serde_json::json!({ "ranges": parts.len(), "bytes": bytes });
         self.show_as(&format!("{done} {} ranges, {}", parts.len(), ByteSize(bytes)), figures, json);

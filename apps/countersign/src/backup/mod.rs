@@ -5,10 +5,11 @@
 //! | Job | Modules |
 //! |---|---|
 //! | The commands | `create`, `verify`, `restore` |
-//! | Work that is under way | `claim`, `plan`, `closure`, `share`, `selection`, `progress`, `overview` |
+//! | Work that is under way | `claim`, `plan`, `agreement`, `closure`, `share`, `selection`, `progress`, `overview` |
 //! | What a backup is | `chain`, `manifest`, `first_format`, `origin`, `fingerprints`, `frames`, `cipher` |
 //! | The two ends | `cluster`, `vault` |
 
+mod agreement;
 mod chain;
 mod cipher;
 mod claim;

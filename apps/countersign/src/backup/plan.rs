@@ -3,8 +3,6 @@
 //! The plan fixes the snapshot and the spans. A completion says that one span's part is stored. Both are signed, since
 //! the manifest is made from them, and both are deleted once it is.
 
-use std::collections::BTreeSet;
-
 use anyhow::{Context, Result, ensure};
 use countersign_types::snapshot::SnapshotId;
 use countersign_types::{ClusterId, Millis, Signable, Signature, Span, codec};
@@ -19,7 +17,12 @@ use super::vault::Vault;
 
 const PLAN: &str = "plan";
 const COMPLETIONS: &str = "receipts";
+const DRAFTS: &str = "drafts";
 const HEADING: &[u8] = b"countersign backup in progress 1\n";
+
+#[derive(Debug, thiserror::Error)]
+#[error("some or all of what the backup had stored has been deleted")]
+pub struct Deleted;
 
 #[derive(Serialize, Deserialize)]
 pub struct Plan {
@@ -57,11 +60,36 @@ impl Plan {
         load(vault, PLAN, cluster).await
     }
 
-    /// The numbers of the spans that have no completion.
+    /// The numbers of the spans for which no completion is listed.
     pub async fn unfinished(&self, vault: &Vault) -> Result<Vec<usize>> {
-        let names = vault.store.list(Some(&COMPLETIONS.into())).map_ok(|object| object.location.to_string());
-        let names: BTreeSet<_> = names.try_collect().await.with_context(|| format!("cannot list {vault}"))?;
+        let names = vault.list(COMPLETIONS).await?;
         Ok((0..self.spans.len()).filter(|&number| !names.contains(&completion_name(number))).collect())
+    }
+
+    /// Whether the span has a completion, even one that is not yet listed.
+    pub async fn is_complete(&self, vault: &Vault, number: usize) -> Result<bool> {
+        vault.has(&completion_name(number)).await
+    }
+
+    /// Operators give a backup up by deleting its place, and may then begin another there.
+    pub async fn check_under_way(&self, vault: &Vault, cluster: &Cluster) -> Result<()> {
+        ensure!(!Manifest::is_in(vault).await?, "{vault} holds a finished backup");
+        let found = Self::load(vault, cluster).await?;
+        ensure!(found.is_some_and(|found| found.terms.snapshot == self.terms.snapshot), Deleted);
+        Ok(())
+    }
+
+    pub fn led_to(&self, manifest: &Manifest) -> bool {
+        manifest.terms.as_ref().is_some_and(|terms| terms.snapshot == self.terms.snapshot)
+    }
+
+    pub fn draft_name(&self, ending: &str) -> String {
+        format!("{DRAFTS}/{}-{ending}", self.terms.snapshot)
+    }
+
+    pub async fn drafts(&self, vault: &Vault) -> Result<Vec<String>> {
+        let own = self.draft_name("");
+        Ok(vault.list(DRAFTS).await?.into_iter().filter(|name| name.starts_with(&own)).collect())
     }
 
     /// The part's objects must be durable. A crash before this leaves them unused, and the span is read again.
@@ -77,7 +105,7 @@ impl Plan {
         save(vault, &completion_name(number), &completion, cluster).await
     }
 
-    /// Every machine that finds all the completions makes the same manifest.
+    /// Two runs may have copied one span, so another machine may make another manifest. See [`agreement`](super::agreement).
     pub async fn manifest(&self, vault: &Vault, cluster: &Cluster) -> Result<Manifest> {
         let read = async |number: usize| {
             let completion = load::<Completion>(vault, &completion_name(number), cluster).await?;
@@ -102,19 +130,20 @@ impl Plan {
 
     /// Nothing reads them once there is a manifest, so a store that refuses to delete does no harm.
     pub async fn remove(&self, vault: &Vault) {
-        let names = (0..self.spans.len()).map(completion_name).chain([PLAN.to_owned()]);
+        let drafts = self.drafts(vault).await.unwrap_or_default();
+        let names = (0..self.spans.len()).map(completion_name).chain(drafts).chain([PLAN.to_owned()]);
         let names: Vec<_> = names.map(|name| Ok(name.into())).collect();
         vault.store.delete_stream(stream::iter(names).boxed()).count().await;
     }
 }
 
-async fn save<T: Signable>(vault: &Vault, name: &str, value: &T, cluster: &Cluster) -> Result<()> {
+pub async fn save<T: Signable>(vault: &Vault, name: &str, value: &T, cluster: &Cluster) -> Result<()> {
     let mut bytes = HEADING.to_vec();
     codec::encode_into(&(value, cluster.key.sign(&cluster.id, value)), &mut bytes);
     vault.write(name, bytes).await
 }
 
-async fn load<T: Signable + DeserializeOwned>(
+pub async fn load<T: Signable + DeserializeOwned>(
     vault: &Vault,
     name: &str,
     cluster: &Cluster,

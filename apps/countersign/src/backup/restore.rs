@@ -22,8 +22,10 @@ use super::share::Sharing;
 use super::vault::Vault;
 use crate::output::{SpanText, note, say, say_json};
 
-/// Restores noted their progress under this prefix up to 0.3.0, and a backup of that time may hold such keys.
-const OLD_NOTES: &[u8] = b"countersign:unfinished-restore";
+/// Up to 0.3.0, a restore kept this key while it wrote. Any client may write it too, so it is restored like any other.
+fn is_old_claim(Item { key, value, .. }: &Item) -> bool {
+    key == "countersign:unfinished-restore" && value.as_ref().is_some_and(|value| value.ends_with(b" ready"))
+}
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -254,10 +256,15 @@ impl Job {
             None => bail!(Overtaken),
         }
         let count = self.read(own, "restoring", Some(closure)).await?;
-        let left = self.unwritten(closure, self.parts().collect()).await?.len();
+        let left = self.unwritten(closure, self.parts().collect()).await?;
         // Another machine may be opening the keys, so that fewer seem written, or may have opened them all.
         match closure.stage().await? {
-            Some(Stage::Writing | Stage::Written) if left > 0 => Ok((count, Some(left))),
+            Some(Stage::Writing | Stage::Written) if !left.is_empty() => {
+                let share = self.sharing.own(self.parts().collect());
+                let lost = left.iter().filter(|number| share.binary_search(number).is_ok()).count();
+                ensure!(lost == 0, "the cluster has no note of {lost} of the ranges that were written");
+                Ok((count, Some(left.len())))
+            }
             None if !self.sharing.is_alone() => Ok((count, Some(0))),
             _ => closure.finish().await.map(|()| (count, None)),
         }
@@ -267,11 +274,10 @@ impl Job {
     async fn read(&self, parts: &[usize], doing: &'static str, into: Option<&Closure<'_>>) -> Result<Count> {
         let (progress, count) = (Progress::new(doing, parts.len() as u64), Cell::new(Count::default()));
         let take = async |items: Vec<Item>| {
-            if into.is_none() && items.iter().any(|item| item.key == OLD_NOTES) {
+            if into.is_none() && items.iter().any(is_old_claim) {
                 note("this backup was taken during a restore that had not finished, so it may lack keys");
             }
-            let items = items.into_iter().filter(|item| !item.key.starts_with(OLD_NOTES));
-            let items = items.filter_map(|item| self.selection.apply(item).transpose());
+            let items = items.into_iter().filter_map(|item| self.selection.apply(item).transpose());
             let items = items.collect::<Result<Vec<_>>>()?;
             count.update(|count| items.iter().fold(count, Count::with));
             let Some(closure) = into else { return Ok(()) };

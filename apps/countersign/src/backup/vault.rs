@@ -1,5 +1,6 @@
 //! Where a backup is kept: a folder, or a prefix in an S3-compatible store.
 
+use std::collections::BTreeSet;
 use std::fmt::{self, Display};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -111,6 +112,17 @@ impl Vault {
             offset: 0,
             body: object.into_stream(),
         }))
+    }
+
+    /// The names of the objects in a folder. Some stores list a new object only after a while.
+    pub async fn list(&self, folder: &str) -> Result<BTreeSet<String>> {
+        let names = self.store.list(Some(&folder.into())).map_ok(|object| object.location.to_string());
+        names.try_collect().await.with_context(|| format!("cannot list {self}"))
+    }
+
+    /// Asks for the object by its name, and so knows of one that is not yet listed.
+    pub async fn has(&self, name: &str) -> Result<bool> {
+        Ok(self.download(name).await?.is_some())
     }
 
     fn unreadable(&self, name: &str) -> String {

@@ -154,7 +154,7 @@ fn every_file_that_a_command_writes_is_for_its_owner_only() {
     assert_refused(verify(&[text(&place), "--split-keys", text(&key)]), "choose a new name");
 }
 
-/// Serves a folder, but breaks off each body after `most` bytes. It names no ETag, so the library does not mend that,
+/// Serves a folder, but breaks off each part after `most` bytes. It names no ETag, so the library does not mend that,
 /// just as it does not once a request is two minutes old.
 fn serve_with_breaks(folder: PathBuf, most: usize) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
@@ -173,7 +173,7 @@ fn serve_with_breaks(folder: PathBuf, most: usize) -> String {
             };
             let head =
                 format!("HTTP/1.1 {status}\r\ncontent-length: {}\r\nconnection: close\r\n\r\n", size - from);
-            let body = &whole[from..size.min(from + if name == "manifest" { size } else { most })];
+            let body = &whole[from..size.min(from + if name.starts_with("parts/") { most } else { size })];
             _ = stream.write_all(&[head.as_bytes(), body].concat());
         }
     });

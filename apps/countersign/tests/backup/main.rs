@@ -1,6 +1,8 @@
 //! Backups of running clusters, and what a restore brings back.
 
+mod bucket;
 mod destinations;
+mod exactness;
 mod ledger;
 mod obstacles;
 mod one_moment;

@@ -1,0 +1,199 @@
+//! A backup or a restore that succeeds is exact, whatever its store did meanwhile.
+
+use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, Mutex, OnceLock};
+use std::thread;
+
+use countersign_kv::once::{Kept, UNDATED};
+use countersign_testkit::{Cluster, Reply, eventually};
+use countersign_types::Span;
+use countersign_types::command::{self, Command, Export};
+use countersign_types::wire::replica::Cursor;
+
+use crate::bucket::{Bucket, Link};
+use crate::options::{contents, create, restore, set_all};
+use crate::restores::call;
+use crate::{assert_refused, cluster, pay};
+
+fn filled(ranges: usize) -> Cluster {
+    let cluster = cluster(ranges, &[]);
+    set_all(&cluster, (0..2_000).step_by(100), "kept");
+    cluster
+}
+
+/// Holds back the requests that `is_held` picks, until the second value is set. The first counts them.
+fn stalling(
+    bucket: &Bucket,
+    is_held: impl Fn(&crate::bucket::Request) -> bool + Send + Sync + 'static,
+) -> (Link, Arc<(AtomicUsize, OnceLock<()>)>) {
+    let stall = Arc::new((AtomicUsize::new(0), OnceLock::new()));
+    let shared = stall.clone();
+    let link = bucket.link(move |bucket, request| {
+        if is_held(request) {
+            shared.0.fetch_add(1, Ordering::SeqCst);
+            shared.1.wait();
+        }
+        bucket.answer(request)
+    });
+    (link, stall)
+}
+
+/// Runs `meanwhile` while a backup to `name` is stalled at its first write to an object that has `step` in its name.
+fn stalled_at<T>(
+    step: &'static str,
+    (source, bucket, name): (&Cluster, &Bucket, &str),
+    meanwhile: impl FnOnce() -> T,
+) -> (std::process::Output, T) {
+    let (link, stall) = stalling(bucket, move |request| request.is("PUT", step));
+    thread::scope(|scope| {
+        let late = scope.spawn(|| link.run(source, &format!("backup create --to s3://bucket/{name}")));
+        let result = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| {
+            eventually("it stalls", || (stall.0.load(Ordering::SeqCst) > 0).then_some(()).ok_or(step.into()));
+            meanwhile()
+        }));
+        stall.1.set(()).unwrap();
+        (late.join().unwrap(), result.unwrap())
+    })
+}
+
+#[test]
+fn a_restore_loads_nothing_from_a_download_that_goes_wrong_after_its_check() {
+    for (sound, damaged) in [("{b}key", "{c}key"), ("second", "s3cond")] {
+        let (source, target, bucket) = (cluster(1, &[]), cluster(1, &[]), Bucket::default());
+        for pair in ["{a}key first", "{b}key second", "{d}key third"] {
+            assert_eq!(call(&mut source.client(), &format!("SET {pair}")), Reply::ok());
+        }
+        let made = bucket.sound_link().ask(&source, "backup create --to s3://bucket/a");
+        let readings = AtomicUsize::new(0);
+        let link = bucket.link(move |bucket, request| {
+            let mut response = bucket.answer(request);
+            if request.is("GET", "parts/") && readings.fetch_add(1, Ordering::SeqCst) == 1 {
+                let at = response.body.windows(sound.len()).position(|it| it == sound.as_bytes()).unwrap();
+                response.body[at..][..sound.len()].copy_from_slice(damaged.as_bytes());
+            }
+            response
+        });
+        let restore = format!("restore --from s3://bucket/a --digest {}", made["digest"].as_str().unwrap());
+        assert_refused(link.run(&target, &restore), "checksum is wrong");
+        link.ask(&target, &format!("{restore} --resume"));
+        assert_eq!(contents(&target), contents(&source));
+    }
+}
+
+#[test]
+fn a_run_that_wakes_after_another_has_finished_changes_nothing_wherever_it_stalled() {
+    let (source, bucket) = (filled(2), Bucket::default());
+    let link = bucket.sound_link();
+    let steps = ["parts/", "receipts/", "drafts/", "-offer-", "-firm-", "signature", "manifest"];
+    for (number, step) in steps.into_iter().enumerate() {
+        let place = format!("s3://bucket/{number}");
+        let (late, finished) = stalled_at(step, (&source, &bucket, &number.to_string()), || {
+            link.ask(&source, &format!("backup create --to {place} --resume"))
+        });
+        assert_eq!(link.ask(&source, &format!("backup verify {place}")), finished, "{step}");
+        assert_eq!(serde_json::from_slice(&late.stdout).ok(), Some(finished), "{step}: {late:?}");
+    }
+}
+
+#[test]
+fn two_runs_that_made_different_manifests_write_the_same_one() {
+    let (source, bucket) = (filled(1), Bucket::default());
+    for (number, step) in ["-offer-", "-firm-", "signature", "manifest"].into_iter().enumerate() {
+        // The first run has its own part stored, but its completion replaces the second's only after that was read.
+        let (name, place) = (number.to_string(), format!("s3://bucket/{number}"));
+        let (link, stall) = stalling(&bucket, move |request| request.is("PUT", step));
+        thread::scope(|scope| {
+            let (first, second) = stalled_at("receipts/", (&source, &bucket, &name), || {
+                let second =
+                    scope.spawn(|| link.ask(&source, &format!("backup create --to {place} --resume")));
+                eventually("it stalls", || {
+                    (stall.0.load(Ordering::SeqCst) > 0).then_some(()).ok_or(step.into())
+                });
+                second
+            });
+            stall.1.set(()).unwrap();
+            let second = second.join().unwrap();
+            assert_eq!(bucket.sound_link().ask(&source, &format!("backup verify {place}")), second, "{step}");
+            assert_eq!(serde_json::from_slice(&first.stdout).ok(), Some(second), "{step}: {first:?}");
+        });
+    }
+}
+
+#[test]
+fn a_backup_fails_if_what_it_stored_is_deleted_and_never_takes_another_for_its_own() {
+    let (source, bucket) = (filled(1), Bucket::default());
+    let link = bucket.sound_link();
+    for (name, deleted) in [("all", ""), ("some", "parts/"), ("reused", "")] {
+        let (late, other) = stalled_at("receipts/", (&source, &bucket, name), || {
+            bucket.objects().retain(|object, _| !object.starts_with(&format!("{name}/{deleted}")));
+            (name == "reused").then(|| link.ask(&source, "backup create --to s3://bucket/reused"))
+        });
+        assert_refused(late, "has been deleted");
+        let verified = link.run(&source, &format!("backup verify s3://bucket/{name}"));
+        assert_eq!(serde_json::from_slice(&verified.stdout).ok(), other);
+    }
+}
+
+#[test]
+fn a_backup_is_finished_although_its_completions_are_never_listed() {
+    let (source, bucket) = (filled(4), Bucket::default());
+    // Drafts are left out of the first listing after they were written.
+    let seen = Mutex::new(BTreeSet::new());
+    let link = bucket.link(move |bucket, request| {
+        let is_new = |name: &str| name.contains("drafts/") && seen.lock().unwrap().insert(name.to_owned());
+        bucket.answer_listing(request, |name| !name.contains("receipts/") && !is_new(name))
+    });
+    assert_eq!(link.ask(&source, "backup create --to s3://bucket/alone")["finished"], true);
+    assert_eq!(link.ask(&source, "backup create --to s3://bucket/shared --share 1/2")["finished"], false);
+    assert_eq!(link.ask(&source, "backup create --to s3://bucket/shared --share 2/2")["finished"], true);
+    link.ask(&source, "backup create --to s3://bucket/resumed --share 1/2");
+    assert_eq!(link.ask(&source, "backup create --to s3://bucket/resumed --resume")["finished"], true);
+}
+
+#[test]
+fn no_key_is_set_aside_for_the_restores_own_use() {
+    let (source, target) = (cluster(1, &[]), cluster(1, &[]));
+    for ending in ["", ":00000001", "s:count"] {
+        let set = format!("ONCE id SET countersign:unfinished-restore{ending} 7");
+        assert_eq!(call(&mut source.client(), &set), Reply::ok());
+    }
+    let place = source.scratch().join("backup");
+    create(&source, &place, &[]).unwrap();
+    assert_eq!(restore(&target, &place, &[]).unwrap()["ids"], 3);
+    assert_eq!(contents(&target), contents(&source));
+}
+
+#[test]
+fn a_restore_leaves_the_dating_of_ids_to_their_range() {
+    let (source, target) = (cluster(1, &[]), cluster(1, &[]));
+    pay(&mut source.client(), "{ann}", 0..1);
+    let place = source.scratch().join("backup");
+    create(&source, &place, &[]).unwrap();
+    restore(&target, &place, &[]).unwrap();
+
+    let (charter, key) = target.credentials("backup");
+    let options = countersign_client::Options::new(charter, &key, target.scratch().join("map"));
+    let reader = countersign_client::Client::connect(options).unwrap();
+    let export = Command::Export(Export { span: Span::default(), from: Cursor::START }.into());
+    let read =
+        eventually("it is read", || reader.execute(export.clone()).wait().map_err(|it| it.to_string()));
+    let command::Reply::Piece(piece) = read else { panic!("{read:?}") };
+    let dates = piece.items.iter().filter(|it| it.id.is_some()).map(|it| Kept::decode(it.value.as_ref()?));
+    assert_eq!(dates.map(|kept| kept.unwrap().since_ms).collect::<Vec<_>>(), [UNDATED]);
+}
+
+#[test]
+#[should_panic(expected = "is another backup")]
+fn known_issue_a_manifest_that_is_held_up_replaces_that_of_a_new_backup_in_the_same_place() {
+    let (source, bucket) = (filled(1), Bucket::default());
+    let link = bucket.sound_link();
+    let (_, new) = stalled_at("manifest", (&source, &bucket, "a"), || {
+        bucket.objects().clear();
+        link.ask(&source, "backup create --to s3://bucket/a")
+    });
+    let verified = link
+        .run(&source, &format!("backup verify s3://bucket/a --digest {}", new["digest"].as_str().unwrap()));
+    drop(source);
+    crate::assert_done(verified);
+}
