@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use countersign_chain::Start;
-use countersign_types::Identity;
+use countersign_types::{Identity, Standing};
 
 pub use charter_file::CharterFile;
 pub use key_file::{generate_key, load_key, save_key};
@@ -54,6 +54,19 @@ impl Credentials {
             FileError::new(key_path, format!("its public key {public} is not in charter {number}; {next}"))
         })?;
         Ok(Self { identity: Identity { cluster: charters.lineage.cluster(), id, key }, charters })
+    }
+
+    /// For a key whose owner the newest charter has retired: what it had while it was last a member.
+    pub fn of_retired(key_path: &Path, charter: &Path) -> Result<Option<Self>, FileError> {
+        let (mut charters, key) = (CharterFile::load(charter)?, load_key(key_path)?.public());
+        let (lineage, newest) = (&charters.lineage, charters.lineage.newest());
+        let is_retired = newest.members.iter().any(|it| it.key == key && it.standing == Standing::Retired);
+        let served = |number: &u32| lineage.as_of(*number).by_key(&key).is_some();
+        let Some(last) = is_retired.then(|| (0..newest.number).rfind(served)).flatten() else {
+            return Ok(None);
+        };
+        charters.lineage = lineage.through(last);
+        Self::with_charters(key_path, charters).map(Some)
     }
 
     /// What a role is opened with. Each call draws a new seed.

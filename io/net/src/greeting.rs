@@ -43,12 +43,16 @@ pub enum Refusal {
     OtherVersion,
     #[error("the two ends belong to different clusters")]
     OtherCluster,
-    #[error("the dialling key is not in the charter: it was never admitted, or was rotated or retired")]
+    #[error("the dialling key is not in the charter: it was never admitted, or not yet")]
     UnknownKey,
     #[error("a coordinator's key opens no link to a storage node")]
     Coordinator,
     #[error("too many connections use the dialling key")]
     TooManyGuests,
+    #[error("the dialling key is not in the charter: its owner was retired")]
+    RetiredKey,
+    #[error("the dialling key is not in the charter: it was rotated")]
+    ReplacedKey,
 }
 
 impl Greeting {
@@ -74,8 +78,20 @@ impl Greeting {
 
 /// The member that `key` lets into a link with a process of the role `own`.
 pub(crate) fn admit(charter: &Charter, own: Role, key: &PublicKey) -> Result<(ProcessId, Role), Refusal> {
-    let (id, member) = charter.serving().find(|(_, member)| member.key == *key).ok_or(Refusal::UnknownKey)?;
+    let Some((id, member)) = charter.serving().find(|(_, member)| member.key == *key) else {
+        return Err(former_owner(charter, key).map_or(Refusal::UnknownKey, |owner| {
+            match charter.role(owner) {
+                Some(_) => Refusal::ReplacedKey,
+                None => Refusal::RetiredKey,
+            }
+        }));
+    };
     if policy::may_link(member.role, own) { Ok((id, member.role)) } else { Err(Refusal::Coordinator) }
+}
+
+pub(crate) fn former_owner(charter: &Charter, key: &PublicKey) -> Option<ProcessId> {
+    let mut members = (0..).map(ProcessId).zip(&charter.members);
+    members.find(|(_, it)| it.key == *key || it.former_keys.contains(key)).map(|(id, _)| id)
 }
 
 /// Whether a member in this role has an address to dial.

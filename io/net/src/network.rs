@@ -83,9 +83,9 @@ impl Network {
         self.links.max_held_bytes = bytes.clamp(*HELD_BYTES.start(), *HELD_BYTES.end());
     }
 
-    /// The members that did not know this process's key when it last dialled them.
-    pub fn disowned_by(&self) -> impl Iterator<Item = countersign_types::ProcessId> {
-        self.links.disowned_by.iter().copied()
+    /// The members that refused this process when they last answered its dial, and why.
+    pub fn refusals(&self) -> impl Iterator<Item = (countersign_types::ProcessId, crate::Refusal)> {
+        self.links.refusals.iter().map(|(&id, &refusal)| (id, refusal))
     }
 
     /// Finds host names some other way than through the system's resolver.

@@ -7,6 +7,7 @@ mod log;
 mod memory;
 pub mod node;
 pub mod ownership;
+mod retirement;
 pub mod router;
 pub mod stop;
 
@@ -85,7 +86,11 @@ impl ProcessArgs {
 
     /// Loads the key and the charter, checks that the key is for `role`, and claims the data folder.
     fn start(&self, role: Role) -> Result<Start> {
-        let start = Credentials::load(&self.key, &self.charter)?.start();
+        self.start_with(&Credentials::load(&self.key, &self.charter)?, role)
+    }
+
+    fn start_with(&self, credentials: &Credentials, role: Role) -> Result<Start> {
+        let start = credentials.start();
         let (Member { name, role: listed, .. }, key) = (own_entry(&start), self.key.display());
         ensure!(*listed == role, "{key} is the key of {name}, whose role is {listed:?} and not {role:?}");
         tracing::info!(name, ?role, cluster = %start.identity.cluster, version = env!("CARGO_PKG_VERSION"), "starting");

@@ -7,15 +7,16 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use countersign_chain::Start;
-use countersign_disk::FilePage;
+use countersign_credentials::Credentials;
+use countersign_disk::{FilePage, Wake};
 use countersign_net::{Network, now};
 use countersign_node::{Disks, Node, OpenError};
-use countersign_types::block::QUORUM;
+use countersign_types::Role;
 use countersign_types::disk::{DiskError, RunPage};
-use countersign_types::{Role, Standing};
 
 use super::ListenerArgs;
 use super::memory::{self, Shares};
+use super::retirement::{self, Gate};
 use super::stop::{Stop, StopWatcher};
 use crate::limits::*;
 
@@ -61,32 +62,41 @@ pub fn run(args: &Args) -> Result<()> {
 
 /// One life of the node. Its links end with it, so that peers and routers see a salvage as a restart.
 fn run_until_stopped(args: &Args, stop: &mut StopWatcher) -> Result<()> {
-    let start = args.listener.process.start(Role::Node)?;
+    let process = &args.listener.process;
+    if let Some(credentials) = Credentials::of_retired(&process.key, &process.charter)? {
+        let node = open(args, process.start_with(&credentials, Role::Node)?, Arc::new(|| {}), stop)?;
+        ensure!(
+            retirement::is_drained(&node),
+            "it has been retired, and erases nothing: its own map does not show it drained, so it may hold the last \
+             copy of some writes"
+        );
+        return erase(args, node, stop);
+    }
+    let start = process.start(Role::Node)?;
     let mut network = args.listener.network(&start, stop)?;
     network.limit_memory(args.memory / memory::LINK_SHARE);
-    let mut node = open(args, start, &network, stop)?;
+    let waker = network.waker();
+    // If a wake-up is ever lost, the next tick does its work.
+    let mut gate = Gate::new(open(args, start, Arc::new(move || drop(waker.wake())), stop)?);
     tracing::info!("opened its disk");
-    let mut retirement = Retirement::default();
-    while stop.requested().is_none() && !retirement.has_come(&node, &network) {
-        turn(&mut network, &mut node)?;
+    while stop.requested().is_none() && !retirement::may_erase(&gate.node, &network) {
+        turn(&mut network, &mut gate)?;
     }
 
-    node.begin_shutdown();
+    gate.node.begin_shutdown();
     let began = Instant::now();
-    while stop.requested() == Some(Stop::Gracefully) && !retirement.has_come(&node, &network) {
-        let may_be_retired = retirement.is_drained && began.elapsed() < HEAR_OF_RETIREMENT_WITHIN;
-        if !may_be_retired && (node.can_stop() || began.elapsed() >= HAND_OVER_WITHIN) {
+    while stop.requested() == Some(Stop::Gracefully) && !retirement::may_erase(&gate.node, &network) {
+        let may_be_retired =
+            began.elapsed() < HEAR_OF_RETIREMENT_WITHIN && retirement::is_drained(&gate.node);
+        if !may_be_retired && (gate.node.can_stop() || began.elapsed() >= HAND_OVER_WITHIN) {
             break;
         }
-        turn(&mut network, &mut node)?;
+        turn(&mut network, &mut gate)?;
     }
-    if retirement.has_come(&node, &network) {
-        drop((network, node));
-        countersign_disk::erase_node(&args.listener.process.data_dir)?;
-        tracing::info!("it has been drained and retired, and has erased its log and its store");
-        // A supervisor would only start it again.
-        while !stop.is_requested_within(Duration::from_secs(1)) {}
-        return Ok(());
+    let node = gate.node;
+    if retirement::may_erase(&node, &network) {
+        drop(network);
+        return erase(args, node, stop);
     }
 
     drop(network);
@@ -97,37 +107,25 @@ fn run_until_stopped(args: &Args, stop: &mut StopWatcher) -> Result<()> {
     Ok(())
 }
 
-/// Watches for a retirement that follows a drain. Any other retired node may hold the last copy of some writes.
-#[derive(Default)]
-struct Retirement {
-    /// Operators had ordered it emptied, and the certified map had no copy left on it, while it was last a member.
-    is_drained: bool,
+fn erase(args: &Args, node: Node, stop: &mut StopWatcher) -> Result<()> {
+    drop(node);
+    countersign_disk::erase_node(&args.listener.process.data_dir)?;
+    tracing::info!("it has been drained and retired, and has erased its log and its store");
+    // A supervisor would only start it again.
+    while !stop.is_requested_within(Duration::from_secs(1)) {}
+    Ok(())
 }
 
-impl Retirement {
-    /// The amendment closes the node's links, and so may not reach it. Then the approvers' refusal of its key shows it.
-    fn has_come(&mut self, node: &Node, network: &Network) -> bool {
-        let (map, me) = (node.chain().map(), node.chain().identity().id);
-        let standing = map.charter().member(me).map(|member| member.standing);
-        if standing != Some(Standing::Retired) {
-            self.is_drained = standing == Some(Standing::Draining) && map.copies_on(me) == 0;
-        }
-        let refusals = network.disowned_by().filter(|&id| map.charter().role(id) == Some(Role::Approver));
-        self.is_drained && (standing == Some(Standing::Retired) || refusals.count() >= QUORUM)
-    }
+fn turn(network: &mut Network, gate: &mut Gate) -> Result<(), DiskError> {
+    gate.heed(network);
+    let wait = if gate.node.has_backlog() { Duration::ZERO } else { Duration::MAX };
+    network.turn(gate, wait, &mut |_, _| {})
 }
 
-fn turn(network: &mut Network, node: &mut Node) -> Result<(), DiskError> {
-    let wait = if node.has_backlog() { Duration::ZERO } else { Duration::MAX };
-    network.turn(node, wait, &mut |_, _| {})
-}
-
-fn open(args: &Args, start: Start, network: &Network, stop: &StopWatcher) -> Result<Node> {
-    let (process, waker) = (&args.listener.process, network.waker());
+fn open(args: &Args, start: Start, wake: Wake, stop: &StopWatcher) -> Result<Node> {
+    let process = &args.listener.process;
     let Shares { store_bytes, node: node_options } = Shares::of(args.memory);
     let options = countersign_disk::Options { memory_bytes: store_bytes };
-    // If a wake-up is ever lost, the next tick does its work.
-    let wake = Arc::new(move || drop(waker.wake()));
     let (wal, store) = countersign_disk::open_node(&process.data_dir, options, wake)?;
     let page = FilePage::open(&args.run_dir, &format!("{}-{}", start.identity.cluster, start.identity.id.0))
         .inspect_err(|error| tracing::warn!(%error, dir = ?args.run_dir, "cannot keep a page in --run-dir"));

@@ -82,8 +82,8 @@ pub(crate) struct Links {
     stopwatch: Stopwatch,
     /// What all links together may hold.
     pub max_held_bytes: usize,
-    /// The members that did not know this process's key when it last dialled them.
-    pub disowned_by: std::collections::BTreeSet<ProcessId>,
+    /// The members that refused this process when they last answered its dial, and why.
+    pub refusals: std::collections::BTreeMap<ProcessId, crate::Refusal>,
     needed_descriptors: usize,
     /// For strangers, and for guests beyond the few that are kept for each key.
     spare_descriptors: usize,
@@ -136,7 +136,7 @@ impl Links {
             readers: Vec::new(),
             stopwatch: Stopwatch::default(),
             max_held_bytes: *HELD_BYTES.end(),
-            disowned_by: Default::default(),
+            refusals: Default::default(),
             needed_descriptors,
             spare_descriptors: descriptors::spare_beyond(needed_descriptors),
             to_set_up: VecDeque::new(),

@@ -158,7 +158,10 @@ impl Links {
                 let (peer, role) = match self.identify(slot, cluster, listens) {
                     Ok(identified) => identified,
                     Err(refusal) => {
-                        let owner = self.former_owner(slot).filter(|_| refusal == Refusal::UnknownKey);
+                        let is_former = matches!(refusal, Refusal::RetiredKey | Refusal::ReplacedKey);
+                        let key =
+                            self.table[slot].stream().and_then(Stream::proven_key).filter(|_| is_former);
+                        let owner = key.and_then(|key| greeting::former_owner(&self.charter, &key));
                         return self
                             .refuse(slot, refusal)
                             .map(|()| owner.map(|id| (id.into(), LinkEvent::ReplacedKey)));
@@ -181,11 +184,11 @@ impl Links {
                 {
                     self.resolver.prefer(&member.address, connection.address);
                 }
-                self.disowned_by.remove(&peer.id);
+                self.refusals.remove(&peer.id);
                 self.open(slot, peer, stamp, protocol).map(|()| Some((peer, LinkEvent::Opened(build))))
             }
             (Stage::AwaitingWelcome, peer, Ok((Greeting::Refused(refusal), _))) => {
-                self.disowned_by.extend(peer.filter(|_| refusal == Refusal::UnknownKey).map(|peer| peer.id));
+                self.refusals.extend(peer.map(|peer| (peer.id, refusal)));
                 Err(LinkError::Refused(refusal))
             }
             (_, _, Ok(_)) => Err(LinkError::Protocol("a greeting out of turn")),
@@ -213,12 +216,6 @@ impl Links {
                 return Ok((guest, role));
             }
         }
-    }
-
-    fn former_owner(&self, slot: Slot) -> Option<ProcessId> {
-        let key = self.table[slot].stream()?.proven_key()?;
-        let mut members = (0..).map(ProcessId).zip(&self.charter.members);
-        members.find(|(_, it)| it.key == key || it.former_keys.contains(&key)).map(|(id, _)| id)
     }
 
     /// A few descriptors are kept for each key. Further guests share those that strangers leave, and no key gets
