@@ -55,6 +55,13 @@ impl Span {
         Span { start: (&self.start).max(&other.start).clone(), end }
     }
 
+    /// The parts of it below and above `hole`.
+    pub fn minus(&self, hole: &Span) -> impl Iterator<Item = Span> + use<> {
+        let below = self.intersection(&Span { start: Bytes::new(), end: Some(hole.start.clone()) });
+        let above = hole.end.clone().map(|start| self.intersection(&Span { start, end: None }));
+        [Some(below), above].into_iter().flatten().filter(|part| !part.is_empty())
+    }
+
     pub fn covers(&self, other: &Span) -> bool {
         self.intersection(other) == *other
     }

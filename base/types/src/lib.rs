@@ -19,6 +19,7 @@ pub mod dispute;
 pub mod encoded;
 pub mod failure;
 pub mod folder;
+pub mod holding;
 pub mod ids;
 pub mod keys;
 pub mod machine;

@@ -22,6 +22,7 @@ use crate::fitness::Survey;
 use crate::limits::*;
 use crate::liveness::heartbeats::{Heard, Heartbeats};
 use crate::liveness::starts::SavedStarts;
+use crate::rebuild::{holdings, leftovers, others};
 use crate::replica::copy::Replica;
 use crate::replica::turn::Done;
 use crate::serve::Server;
@@ -83,6 +84,16 @@ impl Machine for Node {
             }
             (Role::Node, Message::Replica(message)) => self.handle_replica(from, message),
             (Role::Coordinator, _) => self.refuse_role(from, "a message to a node"),
+            (Role::Observer | Role::Reader, Message::Health(HealthMessage::AskHoldings { below })) => {
+                let page = holdings::page(&self.executor.replicas, below);
+                self.executor.services.outgoing.out.send(from, page);
+            }
+            (Role::Node, Message::Health(HealthMessage::AskOrigin(range))) => {
+                others::tell_origin(&mut self.executor, from, range)
+            }
+            (Role::Node, Message::Health(HealthMessage::Origin(range, origin))) => {
+                others::handle_origin(&mut self.executor, from.id, range, origin)
+            }
             (_, Message::Health(message)) => self.handle_health(from, message),
             (_, Message::Chain(message)) => {
                 env.chain.handle_message(now, from, message, &mut services.outgoing.out);
@@ -231,6 +242,7 @@ impl Node {
                 }
                 Done::Fetched(range, call) => self.server.handle_fetched(executor, range, call),
                 Done::Disclosed(to, id, disclosure) => inquiries::disclose(executor, to, id, disclosure),
+                Done::SetAside(piece) => leftovers::handle_piece(executor, piece),
                 Done::Read(call, response) => self.server.handle_read(executor, call, &response),
             }
         }

@@ -4,27 +4,24 @@ use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::os::unix::ffi::OsStrExt;
 use std::path::PathBuf;
-use std::time::Instant;
 
 use anyhow::{Result, ensure};
 use countersign_chain::Ledger;
 use countersign_rules::bounds::DRAW_INTERVAL_MS;
-use countersign_rules::{Entry, Map, OperatorMerge, OperatorSplit, Rebuild, Unpin, Waiver};
+use countersign_rules::{Entry, Map, OperatorMerge, OperatorSplit, Unpin, Waiver};
 use countersign_types::block::Epoch;
 use countersign_types::command::Route;
-use countersign_types::order::{Order, Seat, Task};
-use countersign_types::{Bytes, Charter, ProcessId, PublicKey, RangeId, RulesVersion, Standing};
+use countersign_types::{Bytes, Charter, PublicKey, RulesVersion, Standing};
 
 use super::amend::{Amendment, admit, set_standing};
 use super::proposal::{Proposal, unsigned};
 use super::review::Review;
-use super::{rotation, upgrade};
+use super::{rebuild, rotation, upgrade};
 use crate::disputes::settle;
 use crate::export_file::write_new;
-use crate::inspect::{Access, Overview, Panel};
-use crate::limits::*;
+use crate::inspect::{Access, Overview};
 use crate::output::note;
-use crate::setup::slips::Allowed;
+use crate::setup::slips::{Allowed, Assessment};
 use crate::upkeep::selection::{Selection, serving};
 
 #[derive(Debug, clap::Args)]
@@ -79,7 +76,7 @@ enum Change {
     Vouch,
     /// Let these nodes be declared dead, although too many are dead already
     Waiver(Selection),
-    /// Retire these dead nodes, and rebuild each range that lost its majority from a surviving copy
+    /// Retire these dead nodes, and rebuild each range that lost its majority from its best surviving copy
     Rebuild(Selection),
     /// Go on with other approvers after a fork, or when two or more are lost
     Epoch {
@@ -102,12 +99,13 @@ pub fn run(Args { change, out, json, allowed, access }: Args) -> Result<()> {
         Change::Epoch { branch: Some(name), .. } => panel.branch_of(serving(panel.charter(), name)?)?,
         _ => panel.ledger()?,
     };
-    if let Change::Rebuild(nodes) = &change {
-        let lost = nodes.nodes_ever(base.map().charter())?;
-        await_doubtful_moves(&mut panel, &mut base, &lost)?;
-    }
+    let mut findings = Assessment::default();
     let decisions = match change {
         Change::Vouch => vec![vouch(&Overview::ask_now(&mut panel)?, base.map().charter())?],
+        Change::Rebuild(ref nodes) => {
+            let lost = nodes.nodes_ever(base.map().charter())?;
+            rebuild::draft(&access, &mut panel, &mut base, &lost, &mut findings)?
+        }
         _ => change.decisions(&base, panel.charter())?,
     };
     upgrade::check(&mut panel, base.map().charter(), &decisions)?;
@@ -115,7 +113,9 @@ pub fn run(Args { change, out, json, allowed, access }: Args) -> Result<()> {
     if let Change::Settle(args) = &change {
         proposal.settlement = Some(unsigned(args.draft(&access, &panel, base.map().charter())?));
     }
-    let review = Review::of(&mut proposal, &mut base)?;
+    let mut review = Review::of(&mut proposal, &mut base)?;
+    review.assessment.warnings.extend(findings.warnings);
+    review.assessment.slips.extend(findings.slips);
     review.show(json);
     allowed.check(&review.assessment.slips)?;
     match out {
@@ -148,7 +148,7 @@ impl Change {
                 steps.into_iter().map(|step| Entry::Amendment(unsigned(step))).collect()
             }
             Self::Split { keys } => splits(map, keys)?,
-            Self::Settle(_) | Self::Vouch => Vec::new(),
+            Self::Settle(_) | Self::Vouch | Self::Rebuild(_) => Vec::new(),
             Self::Merge { key, through } => vec![merge(map, key, through.as_ref().unwrap_or(key))?],
             Self::Waiver(nodes) => {
                 let living = nodes.nodes(charter)?.into_iter().filter(|&node| !map.is_dead(node));
@@ -156,7 +156,6 @@ impl Change {
                 ensure!(!nodes.is_empty(), "those nodes are dead already, and need no waiver");
                 vec![Entry::Waiver(unsigned(Waiver { nodes }))]
             }
-            Self::Rebuild(nodes) => rebuild(map, &nodes.nodes_ever(charter)?)?,
             Self::Epoch { retire, add, .. } => {
                 let mut next =
                     Charter { number: newest.number.max(charter.number) + 1, ..(**charter).clone() };
@@ -218,49 +217,4 @@ fn merge(map: &Map, first: &OsString, last: &OsString) -> Result<Entry> {
         "operators have put no boundary there; to order any other merge, `draft upgrade` first"
     );
     Ok(Entry::Unpin(unsigned(Unpin { ranges })))
-}
-
-/// A range whose move had not made its lost destination a voter gives the move up, and needs no rebuild. Only
-/// time tells it from one that had.
-fn await_doubtful_moves(panel: &mut Panel, ledger: &mut Ledger, lost: &[ProcessId]) -> Result<()> {
-    let is_doubtful = |map: &Map, range| {
-        let is_lost = |node| lost.contains(&node) || map.charter().role(node).is_none();
-        let voters = map.voters(range);
-        map.may_lack_majority(range, is_lost)
-            && 2 * voters.iter().filter(|seat| is_lost(seat.node)).count() < voters.len()
-    };
-    let has_doubtful = |map: &Map| map.orders().any(|order| is_doubtful(map, order.range));
-    if has_doubtful(ledger.map()) {
-        note("some ranges were moving a copy to a lost node; waiting for them to give that up");
-    }
-    let deadline = Instant::now() + GIVEN_UP_WITHIN;
-    while has_doubtful(ledger.map()) && Instant::now() < deadline {
-        std::thread::sleep(ASK_EVERY);
-        panel.catch_up(ledger)?;
-    }
-    Ok(())
-}
-
-/// The retirement comes first: it is what keeps an old range from serving beside its successor.
-fn rebuild(map: &Map, lost: &[ProcessId]) -> Result<Vec<Entry>> {
-    let mut next = Charter { number: map.charter().number + 1, ..(**map.charter()).clone() };
-    set_standing(&mut next, lost, Standing::Retired);
-    let survivor = |range: RangeId| {
-        let is_retired = |node| next.role(node).is_none();
-        let left =
-            map.voters(range).into_iter().filter(|seat| !is_retired(seat.node) && !map.is_dead(seat.node));
-        // The source of an open move may have been removed, and then lacks the latest writes.
-        let is_source = |seat: &Seat| matches!(map.order(range), Some(Order { task: Task::Move { remove: Some(source), .. }, .. }) if source == seat);
-        let best = left.min_by_key(is_source).filter(|_| map.may_lack_majority(range, is_retired));
-        best.map(|seat| (range, seat.node))
-    };
-    let mut ranges: Vec<_> = map.ranges().filter_map(survivor).collect();
-    ranges.sort_unstable();
-    ensure!(
-        !ranges.is_empty(),
-        "without those nodes no range both lacks a majority and has a live copy; name every lost node, \
-         or use `draft retire`"
-    );
-    let retirement = (next.members != map.charter().members).then(|| Entry::Amendment(unsigned(next)));
-    Ok(retirement.into_iter().chain([Entry::Rebuild(unsigned(Rebuild { ranges }))]).collect())
 }

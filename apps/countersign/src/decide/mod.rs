@@ -9,6 +9,7 @@ pub mod charter;
 pub mod diff;
 pub mod draft;
 mod proposal;
+mod rebuild;
 mod review;
 mod rotation;
 pub mod sign;

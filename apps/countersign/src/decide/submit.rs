@@ -17,11 +17,12 @@ use serde_json::json;
 use super::charter::update_file;
 use super::proposal::{Proposal, charter_in};
 use super::rotation::cut_off;
-use super::upgrade;
+use super::{rebuild, upgrade};
 use crate::disputes::settle;
 use crate::inspect::{Access, Panel};
 use crate::limits::*;
 use crate::output::{note, plain, say, say_json};
+use crate::setup::slips::Allowed;
 use crate::upkeep::can_stop::await_safety;
 
 #[derive(Debug, clap::Args)]
@@ -38,10 +39,12 @@ pub struct Args {
     #[arg(long)]
     json: bool,
     #[command(flatten)]
+    allowed: Allowed,
+    #[command(flatten)]
     access: Access,
 }
 
-pub fn run(Args { proposal: path, within, step, json, access }: Args) -> Result<()> {
+pub fn run(Args { proposal: path, within, step, json, allowed, access }: Args) -> Result<()> {
     let mut panel = access.connect()?;
     let (mut proposal, base) = Proposal::load(&path, panel.charters())?;
     let charter = base.map().charter();
@@ -67,6 +70,7 @@ pub fn run(Args { proposal: path, within, step, json, access }: Args) -> Result<
     let mut ledger = panel.ledger()?;
     // A process may have gone back to an older program while operators signed.
     upgrade::check(&mut panel, ledger.map().charter(), &proposal.decisions)?;
+    allowed.check(&rebuild::recheck(&access, &panel, ledger.map(), &proposal.decisions)?)?;
     let started = Instant::now();
     let pending = proposal.decisions.iter().take_while(|decision| is_in_force(&ledger, decision)).count();
     if pending == last {

@@ -2,7 +2,7 @@
 //! commands ask the nodes themselves, with a reader's key.
 
 pub mod kept;
-mod nodes;
+pub mod nodes;
 pub mod settle;
 pub mod versions;
 

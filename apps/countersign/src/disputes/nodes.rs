@@ -1,6 +1,7 @@
 //! Puts inquiries to nodes.
 
 use std::collections::BTreeMap;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -23,8 +24,11 @@ pub struct Nodes {
 
 impl Nodes {
     pub fn connect(access: &Access, panel: &Panel) -> Result<Self> {
-        let key = DataAccess::from(access.clone()).key_path(panel, &[Role::Reader])?;
-        let Credentials { identity, .. } = Credentials::with_charters(&key, panel.charters().clone())?;
+        Self::with_key(&DataAccess::from(access.clone()).key_path(panel, &[Role::Reader])?, panel)
+    }
+
+    pub fn with_key(key: &Path, panel: &Panel) -> Result<Self> {
+        let Credentials { identity, .. } = Credentials::with_charters(key, panel.charters().clone())?;
         let observer =
             Observer::new(identity, panel.charter().clone()).context("cannot start the event loop")?;
         Ok(Self { observer, last_id: 0 })
@@ -39,26 +43,41 @@ impl Nodes {
         &mut self,
         inquiries: BTreeMap<ProcessId, Inquiry>,
     ) -> BTreeMap<ProcessId, Result<Disclosure, String>> {
-        self.observer.forget_earlier();
         self.last_id += 1;
         let id = self.last_id;
-        let message = |node| ClientMessage::Inquiry { id, inquiry: Box::new(inquiries[&node].clone()) };
-        inquiries.keys().for_each(|&node| self.observer.send(node, message(node)));
+        let message =
+            |(node, inquiry)| (node, ClientMessage::Inquiry { id, inquiry: Box::new(inquiry) }.into());
+        self.exchange(inquiries.into_iter().map(message).collect(), |_, message| match message {
+            Message::Client(ClientMessage::Disclosure { id: of, disclosure }) if of == id => {
+                match *disclosure {
+                    Disclosure::Refused(why) => Some(Err(plain(&why))),
+                    disclosure => Some(Ok(disclosure)),
+                }
+            }
+            _ => None,
+        })
+    }
+
+    /// The same for any questions. `read` gives `None` for a message that is no answer.
+    pub fn exchange<T>(
+        &mut self,
+        questions: BTreeMap<ProcessId, Message>,
+        read: impl Fn(ProcessId, Message) -> Option<Result<T, String>>,
+    ) -> BTreeMap<ProcessId, Result<T, String>> {
+        self.observer.forget_earlier();
+        let message = |node| questions[&node].clone();
+        questions.keys().for_each(|&node| self.observer.send(node, message(node)));
         let mut awaited: BTreeMap<_, _> =
-            inquiries.keys().map(|&node| (node, "it did not answer in time".to_owned())).collect();
+            questions.keys().map(|&node| (node, "it did not answer in time".to_owned())).collect();
         let (mut answers, deadline) = (BTreeMap::new(), Instant::now() + ANSWER_WITHIN);
         while !awaited.is_empty()
             && let Some(heard) = self.observer.hear(deadline)
         {
             let (node, answer) = match heard {
-                Heard::Message(node, Message::Client(ClientMessage::Disclosure { id: of, disclosure }))
-                    if of == id =>
-                {
-                    match *disclosure {
-                        Disclosure::Refused(why) => (node, Err(plain(&why))),
-                        disclosure => (node, Ok(disclosure)),
-                    }
-                }
+                Heard::Message(node, message) => match read(node, message) {
+                    Some(answer) => (node, answer),
+                    None => continue,
+                },
                 // Until some node has answered there is nothing to show, and this one may be starting.
                 Heard::LinkDown(node, error) if answers.is_empty() && awaited.contains_key(&node) => {
                     awaited.insert(node, error.to_string());
@@ -66,7 +85,6 @@ impl Nodes {
                     continue;
                 }
                 Heard::LinkDown(node, error) => (node, Err(error.to_string())),
-                Heard::Message(..) => continue,
             };
             if awaited.remove(&node).is_some() {
                 answers.insert(node, answer);

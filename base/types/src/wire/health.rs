@@ -5,9 +5,10 @@ use serde::{Deserialize, Serialize};
 use super::routers::RouterReport;
 use crate::block::Head;
 use crate::disk::Lsn;
+use crate::holding::Holding;
 use crate::snapshot::Listed;
 use crate::starts::{NewStart, StartId, Witnessed};
-use crate::{Millis, ProcessId, RangeId, Signable, Signed};
+use crate::{Bytes, Millis, ProcessId, RangeId, Signable, Signed};
 
 /// How often a node sends each approver a [`Heartbeat`].
 pub const HEARTBEAT_MS: Millis = 500;
@@ -67,6 +68,19 @@ pub enum HealthMessage {
     /// To a node, from a peer or an approver. The nonce of a node's pings and heartbeats is the id of its start.
     Witnessed(Witnessed),
     NewStart(NewStart),
+    /// From an operator's program to a node: which of its copies begin below this key.
+    AskHoldings {
+        below: Option<Bytes>,
+    },
+    /// A page of those, last first. The last page is empty.
+    Holdings {
+        below: Option<Bytes>,
+        holdings: Vec<Holding>,
+    },
+    /// To the survivor that a rebuild names for this new range.
+    AskOrigin(RangeId),
+    /// The copies that it made the range from.
+    Origin(RangeId, Vec<Holding>),
 }
 
 /// Whom a running node is cut off from, by its own account. Ranges prefer the leader that is least so.

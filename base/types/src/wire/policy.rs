@@ -139,6 +139,11 @@ kinds! {
     Chain::Confirm:       ANYONE      => APPROVER,    SMALL;
     Chain::Confirmed:     APPROVER    => ANYONE,      SMALL;
     Control::DatedStatements: NODE    => APPROVER,    LONG;
+
+    Health::AskHoldings:  OBSERVERS   => NODE,        MEDIUM;
+    Health::Holdings:     NODE        => OBSERVERS,   LONG;
+    Health::AskOrigin:    NODE        => NODE,        SMALL;
+    Health::Origin:       NODE        => NODE,        LONG;
 }
 
 impl MessageKind {

@@ -28,15 +28,6 @@ pub fn copy_list(lower: &Span, upper: &Span, store: &mut dyn Store) -> Result<()
     Ok(())
 }
 
-/// Ends the snapshots of a range that is rebuilt, since it may have lost writes.
-pub fn close(bounds: &Span, store: &mut dyn Store) -> Result<(), DiskError> {
-    let list = List::load(bounds, store)?;
-    if list.has_open() {
-        kv::store(&[list.closed().effect(bounds)], (bounds, &mut None), store);
-    }
-    Ok(())
-}
-
 /// Writes a row as operators have decided it. That corrects the row in the snapshots that share it, too.
 pub fn settle(row: Effect, summary: &mut Summary, store: &mut dyn Store) {
     let keeping = if row.space == Space::Past { &mut summary.keeping } else { &mut None };

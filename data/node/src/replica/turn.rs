@@ -19,6 +19,7 @@ use crate::range::past::Swept;
 use crate::range::query::Queried;
 use crate::range::state::State;
 use crate::split::Surveyed;
+use crate::storage::aside;
 use crate::transfer::receiver::Compared;
 use crate::transfer::source;
 use crate::work::background::{Background, Task};
@@ -69,6 +70,7 @@ pub enum Done {
     Read(Call, Vec<u8>),
     /// For whom, and the inquiry's id.
     Disclosed(Peer, u64, Disclosure),
+    SetAside(aside::Piece),
 }
 
 /// A leader's term, and the entry at which it last absorbed a range. What it read before that is void.

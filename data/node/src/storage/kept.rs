@@ -10,6 +10,7 @@ use countersign_types::disk::{DiskError, Queue, Space, Store};
 use countersign_types::dispute::{Disclosure, Kept, Series};
 use countersign_types::{Bytes, Millis, RangeId, Span, codec};
 
+use super::aside::Aside;
 use crate::env::Env;
 use crate::limits::*;
 use crate::work::background::Task;
@@ -21,6 +22,7 @@ const SERIES: [Series; 2] = [Series::Writes, Series::Rows];
 pub struct Keep {
     runs: [Run; 2],
     reported: BTreeSet<RangeId>,
+    pub aside: Aside,
 }
 
 #[derive(Default)]

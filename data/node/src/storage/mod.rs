@@ -1,6 +1,7 @@
 //! What the node keeps on disk, and what it knows of the disk itself.
 
 pub mod age;
+pub mod aside;
 pub mod checkpoints;
 pub mod kept;
 pub mod missed;

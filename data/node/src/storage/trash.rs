@@ -6,7 +6,7 @@ use countersign_raft::Environment;
 use countersign_types::disk::Store;
 use countersign_types::dispute::Dispute;
 use countersign_types::wire::replica::Cursor;
-use countersign_types::{Bytes, Millis, Span, keys};
+use countersign_types::{Millis, Span, keys};
 
 use super::walk;
 use crate::env::Env;
@@ -22,7 +22,7 @@ impl Trash {
         // The new data gets its whole grace time, even where an older entry covers it.
         if self.spans.iter().any(|(old, _)| old.overlaps(&span)) {
             self.spans =
-                self.spans.iter().flat_map(|(old, at)| minus(old, &span).map(|s| (s, *at))).collect();
+                self.spans.iter().flat_map(|(old, at)| old.minus(&span).map(|s| (s, *at))).collect();
         }
         self.spans.push_back((span, now));
     }
@@ -37,24 +37,17 @@ impl Trash {
         let Some((span, at)) = self.spans.pop_front_if(is_due) else { return };
         match owned(&span) {
             // A copy that has since come here has replaced whatever lay in its bounds.
-            Some(bounds) => minus(&span, &bounds).for_each(|part| self.spans.push_front((part, at))),
+            Some(bounds) => span.minus(&bounds).for_each(|part| self.spans.push_front((part, at))),
             None => {
                 for (space, rows) in walk::spans(&span, &Cursor::START, None) {
                     let versions = env.local.versions.within(&span).filter(|it| it.row.space == space);
                     let parts = versions.fold(vec![rows], |parts, Dispute { row, .. }| {
                         let hole = Span { start: row.key.clone(), end: Some(keys::successor(&row.key)) };
-                        parts.iter().flat_map(|part| minus(part, &hole)).collect()
+                        parts.iter().flat_map(|part| part.minus(&hole)).collect()
                     });
                     parts.iter().for_each(|part| store.delete_span(space, part));
                 }
             }
         }
     }
-}
-
-/// The parts of `span` below and above `hole`.
-fn minus(span: &Span, hole: &Span) -> impl Iterator<Item = Span> + use<> {
-    let below = span.intersection(&Span { start: Bytes::new(), end: Some(hole.start.clone()) });
-    let above = hole.end.clone().map(|start| span.intersection(&Span { start, end: None }));
-    [Some(below), above].into_iter().flatten().filter(|part| !part.is_empty())
 }

@@ -90,8 +90,9 @@ pub struct Cluster {
     pub slow_reads: BTreeSet<ProcessId>,
     /// Processes that take no turns, and lose what is sent to them.
     pub paused: BTreeSet<ProcessId>,
-    /// How far processes' steady clocks are ahead.
+    /// How far processes' steady clocks are ahead, or behind.
     pub ahead_ms: BTreeMap<ProcessId, Millis>,
+    pub behind_ms: BTreeMap<ProcessId, Millis>,
     /// The range whose receipts reach no approver.
     pub lost_receipts: Option<RangeId>,
     pub reported: BTreeSet<Kind>,
@@ -131,6 +132,7 @@ impl Cluster {
             slow_reads: BTreeSet::new(),
             paused: BTreeSet::new(),
             ahead_ms: BTreeMap::new(),
+            behind_ms: BTreeMap::new(),
             lost_receipts: None,
             reported: BTreeSet::new(),
         };
@@ -266,7 +268,8 @@ impl Cluster {
     fn turn(&mut self, id: ProcessId, input: impl FnOnce(&mut dyn Machine, Now, &mut Outbox)) {
         let Some(program) = self.running.get_mut(&id).filter(|_| !self.paused.contains(&id)) else { return };
         let (disk, mut out) = (&self.disks[usize::from(id.0)], Outbox::default());
-        let now = Now { steady_ms: self.now.steady_ms + self.ahead_ms.get(&id).unwrap_or(&0), ..self.now };
+        let [ahead, behind] = [&self.ahead_ms, &self.behind_ms].map(|by| *by.get(&id).unwrap_or(&0));
+        let now = Now { steady_ms: self.now.steady_ms + ahead - behind, ..self.now };
         input(program.machine(), now, &mut out);
         loop {
             program.machine().flush(now, &mut out).unwrap();

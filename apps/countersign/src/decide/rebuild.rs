@@ -1,0 +1,309 @@
+//! Chooses the copy that each lost range is rebuilt from, by asking every node that may have one.
+//!
+//! Only nodes know what they hold, so signers cannot check the choice offline. `submit` therefore asks again.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Instant;
+
+use anyhow::{Result, ensure};
+use countersign_chain::Ledger;
+use countersign_rules::{Entry, Map, Rebuild};
+use countersign_types::holding::{self, Holding};
+use countersign_types::order::Task;
+use countersign_types::wire::health::HealthMessage;
+use countersign_types::wire::raft::Position;
+use countersign_types::{Charter, Message, ProcessId, RangeId, Span, Standing};
+
+use super::amend::set_standing;
+use super::proposal::{charter_in, unsigned};
+use crate::disputes::nodes::Nodes;
+use crate::inspect::{Access, Panel};
+use crate::limits::*;
+use crate::output::{SpanText, note};
+use crate::setup::slips::{Assessment, Slip};
+
+/// The retirement comes first: it is what keeps an old range from serving beside its successor.
+pub fn draft(
+    access: &Access,
+    panel: &mut Panel,
+    ledger: &mut Ledger,
+    lost: &[ProcessId],
+    findings: &mut Assessment,
+) -> Result<Vec<Entry>> {
+    await_doubtful_moves(panel, ledger, lost)?;
+    let map = ledger.map();
+    let mut next = Charter { number: map.charter().number + 1, ..(**map.charter()).clone() };
+    set_standing(&mut next, lost, Standing::Retired);
+    let ranges = map.ranges().filter(|&range| map.may_lack_majority(range, |node| next.role(node).is_none()));
+    let ranges: Vec<_> = ranges.collect();
+    let survey = Survey::take(access, panel, (map, &next), &ranges)?;
+    let mut ranges: Vec<_> =
+        ranges.into_iter().filter_map(|range| Some((range, survey.best(range)?))).collect();
+    ranges.sort_unstable();
+    ensure!(
+        !ranges.is_empty(),
+        "without those nodes no range both lacks a majority and has a live copy; name every lost node, \
+         or use `draft retire`"
+    );
+    *findings = survey.assess(&ranges);
+    let retirement = (next.members != map.charter().members).then(|| Entry::Amendment(unsigned(next)));
+    Ok(retirement.into_iter().chain([Entry::Rebuild(unsigned(Rebuild { ranges }))]).collect())
+}
+
+/// What is wrong now with the survivors that these decisions name, if they hold a rebuild that is still to come.
+pub fn recheck(access: &Access, panel: &Panel, map: &Map, decisions: &[Entry]) -> Result<Vec<Slip>> {
+    let next = decisions.iter().rev().find_map(charter_in).unwrap_or(map.charter());
+    let named = decisions.iter().flat_map(|decision| match decision {
+        Entry::Rebuild(rebuild) => &rebuild.value.ranges[..],
+        _ => &[],
+    });
+    let named: Vec<_> = named.copied().filter(|&(range, _)| map.version(range).is_some()).collect();
+    if named.is_empty() {
+        return Ok(Vec::new());
+    }
+    let ranges: Vec<_> = named.iter().map(|&(range, _)| range).collect();
+    Ok(Survey::take(access, panel, (map, next), &ranges)?.assess(&named).slips)
+}
+
+/// A range whose move had not made its lost destination a voter gives the move up, and needs no rebuild. Only
+/// time tells it from one that had.
+fn await_doubtful_moves(panel: &mut Panel, ledger: &mut Ledger, lost: &[ProcessId]) -> Result<()> {
+    let is_doubtful = |map: &Map, range| {
+        let is_lost = |node| lost.contains(&node) || map.charter().role(node).is_none();
+        let voters = map.voters(range);
+        map.may_lack_majority(range, is_lost)
+            && 2 * voters.iter().filter(|seat| is_lost(seat.node)).count() < voters.len()
+    };
+    let has_doubtful = |map: &Map| map.orders().any(|order| is_doubtful(map, order.range));
+    if has_doubtful(ledger.map()) {
+        note("some ranges were moving a copy to a lost node; waiting for them to give that up");
+    }
+    let deadline = Instant::now() + GIVEN_UP_WITHIN;
+    while has_doubtful(ledger.map()) && Instant::now() < deadline {
+        std::thread::sleep(ASK_EVERY);
+        panel.catch_up(ledger)?;
+    }
+    Ok(())
+}
+
+/// The range's voters and the destination of its move, apart from those that `next` retires.
+fn holders(map: &Map, next: &Charter, range: RangeId) -> Vec<ProcessId> {
+    let arriving = map.order(range).and_then(|order| match order.task {
+        Task::Move { add, .. } => add,
+        _ => None,
+    });
+    let seats = map.voters(range).into_iter().chain(arriving);
+    seats.map(|seat| seat.node).filter(|&node| next.role(node).is_some()).collect()
+}
+
+/// What a node has of a range, worst first.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Worth {
+    /// Whole copies of only some of its keys, if any.
+    Part(Progress),
+    Silent,
+    Whole(Progress),
+}
+
+/// For each whole copy, in the order of their keys: whether it has got past the splits that made the map's ranges, and
+/// the end of its log. A later term beats a longer log, whose end may have been overruled.
+type Progress = Vec<(bool, Position)>;
+
+struct Survey<'a> {
+    map: &'a Map,
+    next: &'a Charter,
+    /// Each holder's copies in the order of their keys, or why it gave no answer.
+    answers: BTreeMap<ProcessId, Result<Vec<Holding>, String>>,
+}
+
+impl<'a> Survey<'a> {
+    fn take(
+        access: &Access,
+        panel: &Panel,
+        (map, next): (&'a Map, &'a Charter),
+        ranges: &[RangeId],
+    ) -> Result<Self> {
+        let mut nodes = Nodes::with_key(&access.key_path()?, panel)?;
+        let asked = ranges.iter().flat_map(|&range| holders(map, next, range));
+        let mut pages: BTreeMap<_, _> = asked.map(|node| (node, None)).collect();
+        let mut answers = BTreeMap::<_, Result<Vec<Holding>, _>>::new();
+        while !pages.is_empty() {
+            let asked = std::mem::take(&mut pages);
+            let questions = asked
+                .iter()
+                .map(|(&node, below)| (node, HealthMessage::AskHoldings { below: below.clone() }.into()));
+            let read = |node, message| match message {
+                Message::Health(HealthMessage::Holdings { below, holdings })
+                    if asked.get(&node) == Some(&below) =>
+                {
+                    Some(Ok(holdings))
+                }
+                _ => None,
+            };
+            for (node, page) in nodes.exchange(questions.collect(), read) {
+                match (answers.entry(node).or_insert(Ok(Vec::new())), page) {
+                    // A liar could go on for ever.
+                    (Ok(all), Ok(page)) if all.len() <= 2 * map.next_range_id().0 as usize => {
+                        pages.extend(page.last().map(|lowest| (node, Some(lowest.span.start.clone()))));
+                        all.extend(page);
+                    }
+                    (answer, page) => *answer = page.and(Err("its answer has no end".into())),
+                }
+            }
+        }
+        answers
+            .values_mut()
+            .flatten()
+            .for_each(|all| all.sort_by(|one, other| one.span.start.cmp(&other.span.start)));
+        Ok(Self { map, next, answers })
+    }
+
+    /// The range's keys, with those of its partner in an open merge: one copy may hold both, so both have one survivor.
+    fn span(&self, range: RangeId) -> Span {
+        let own = self.map.span(range).unwrap_or_default();
+        let partner = self.map.order(range).and_then(|order| self.map.partner_of(order));
+        match partner.and_then(|order| self.map.span(order.range)) {
+            Some(other) if other.start < own.start => Span { start: other.start, end: own.end },
+            Some(other) => Span { start: own.start, end: other.end },
+            None => own,
+        }
+    }
+
+    fn whole_copies(&self, node: ProcessId, span: &Span) -> Option<Vec<Holding>> {
+        let all = self.answers.get(&node)?.as_ref().ok()?;
+        let from = all.partition_point(|it| !it.span.ends_after(&span.start));
+        Some(
+            all[from..]
+                .iter()
+                .take_while(|it| it.span.overlaps(span))
+                .filter(|it| it.is_whole)
+                .cloned()
+                .collect(),
+        )
+    }
+
+    fn worth(&self, node: ProcessId, range: RangeId) -> Worth {
+        let span = self.span(range);
+        let Some(copies) = self.whole_copies(node, &span) else { return Worth::Silent };
+        let is_current = |it: &Holding| self.map.version(it.range).is_some() && it.span.start >= span.start;
+        let progress = copies.iter().map(|it| (is_current(it), it.last)).collect();
+        if holding::gaps(&span, &copies).is_empty() { Worth::Whole(progress) } else { Worth::Part(progress) }
+    }
+
+    fn best(&self, range: RangeId) -> Option<ProcessId> {
+        let span = self.span(range);
+        let is_trusted = |node| self.whole_copies(node, &span).into_iter().flatten().all(|it| !it.is_doubted);
+        let live = holders(self.map, self.next, range).into_iter().filter(|&node| !self.map.is_dead(node));
+        live.max_by_key(|&node| (self.worth(node, range), is_trusted(node), std::cmp::Reverse(node)))
+    }
+
+    fn assess(&self, named: &[(RangeId, ProcessId)]) -> Assessment {
+        let (mut found, mut silent) = (Assessment::default(), BTreeSet::new());
+        let name = |node| self.map.charter().name(node);
+        for &(range, survivor) in named {
+            let (holders, worth) = (holders(self.map, self.next, range), self.worth(survivor, range));
+            let (span, survivor_name) = (self.map.span(range).unwrap_or_default(), name(survivor));
+            let keys = SpanText::from(&span);
+            silent.extend(holders.iter().copied().filter(|&node| self.worth(node, range) == Worth::Silent));
+            let is_better = |&node: &ProcessId| {
+                let other = self.worth(node, range);
+                other != Worth::Silent && other > worth
+            };
+            if let Some(better) = holders.into_iter().find(is_better) {
+                let reason = format!(
+                    "{} has more of range {range} than {survivor_name}, its survivor; draft it again once \
+                     `countersign status` shows both alive",
+                    name(better)
+                );
+                found.slips.push(Slip::new("behind", reason));
+            } else if matches!(worth, Worth::Part(_)) {
+                let reason = format!(
+                    "no whole copy of range {range} survives, so keys {keys} would begin EMPTY wherever \
+                     {survivor_name} has none; bring a lost node back if you can"
+                );
+                found.slips.push(Slip::new("empty", reason));
+            }
+            if self.whole_copies(survivor, &span).into_iter().flatten().any(|it| it.disputes > 0) {
+                found.warnings.push(format!(
+                    "range {range} has open disputes, which stay open with only {survivor_name}'s versions"
+                ));
+            }
+        }
+        for node in silent {
+            let why = self.answers.get(&node).and_then(|it| it.as_ref().err()).map_or("", String::as_str);
+            let reason = format!(
+                "{} may have the best copy of some ranges, but gave no answer ({why}); start it, or name it as lost too",
+                name(node)
+            );
+            found.slips.push(Slip::new("silent", reason));
+        }
+        found
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use countersign_testbed::Testbed;
+    use countersign_types::Bytes;
+
+    use super::*;
+
+    const RANGE: RangeId = RangeId(1);
+
+    fn copy(map: &Map, term: u64, index: u64) -> Holding {
+        let (span, last) = (map.span(RANGE).unwrap(), Position { term, index });
+        Holding { range: RANGE, span, last, is_whole: true, is_doubted: false, disputes: 0 }
+    }
+
+    /// Which of the range's holders is chosen if they answer so, and the slips in naming `named`, or else that one.
+    fn judge(map: &Map, answers: &[Option<Vec<Holding>>], named: Option<usize>) -> (usize, Vec<String>) {
+        let holders = holders(map, map.charter(), RANGE);
+        assert_eq!(holders.len(), answers.len());
+        let answers = holders.iter().copied().zip(answers.iter().map(|it| it.clone().ok_or(String::new())));
+        let survey = Survey { map, next: map.charter(), answers: answers.collect() };
+        let best = holders.iter().position(|&node| Some(node) == survey.best(RANGE)).unwrap();
+        let slips = survey.assess(&[(RANGE, holders[named.unwrap_or(best)])]).slips;
+        (best, slips.into_iter().map(|slip| slip.name).collect())
+    }
+
+    #[test]
+    fn the_latest_term_wins_and_then_the_longest_log() {
+        let map = &Testbed::new(6, 6, 3).map;
+        let answers = [(2, 90), (3, 20), (3, 21)].map(|(term, index)| Some(vec![copy(map, term, index)]));
+        assert_eq!(judge(map, &answers, None), (2, vec![]));
+        assert_eq!(judge(map, &answers, Some(1)).1, ["behind"]);
+    }
+
+    #[test]
+    fn a_moves_destination_can_be_the_survivor() {
+        let mut log = Testbed::new(6, 6, 3);
+        let source = log.map.voters(RANGE)[0].node;
+        log.amend(|charter| set_standing(charter, &[source], Standing::Draining));
+        let due = log.map.due(RANGE).unwrap().unwrap();
+        let request = due.command(RANGE, due.destinations.first().copied());
+        log.propose(vec![countersign_rules::Command::Move(request)]);
+        let answers = [5, 5, 5, 6].map(|index| Some(vec![copy(&log.map, 1, index)]));
+        assert_eq!(judge(&log.map, &answers, None), (3, vec![]));
+    }
+
+    #[test]
+    fn only_whole_copies_of_every_key_count() {
+        let map = &Testbed::new(6, 6, 3).map;
+        let half_an_image = Some(vec![Holding { is_whole: false, ..copy(map, 9, 99) }]);
+        let mut lower_half = copy(map, 9, 99);
+        lower_half.span.end = Some(Bytes::from([&lower_half.span.start[..], b"m"].concat()));
+        let parent = Some(vec![Holding { range: RangeId(0), span: Span::default(), ..copy(map, 1, 1) }]);
+        let lower_half = Some(vec![lower_half]);
+        assert_eq!(judge(map, &[half_an_image.clone(), lower_half.clone(), parent], None), (2, vec![]));
+        assert_eq!(judge(map, &[half_an_image, lower_half, Some(vec![])], None), (1, vec!["empty".into()]));
+    }
+
+    #[test]
+    fn a_silent_holder_stops_the_rebuild() {
+        let map = &Testbed::new(6, 6, 3).map;
+        assert_eq!(
+            judge(map, &[None, Some(vec![copy(map, 1, 1)]), Some(vec![])], None),
+            (1, vec!["silent".into()])
+        );
+    }
+}

@@ -1,0 +1,151 @@
+//! Makes new ranges out of this node's copies, where operators have named it the survivor.
+//!
+//! The old copies may hold writes that the lost ones had committed. So they first apply all of their logs, and until
+//! then they stay. The new range inherits their disputes and doubts, and the replies that routers may ask for again.
+//! Only a whole copy counts. Where there is none, the new range begins empty, and whatever rows lay there are kept.
+
+use countersign_kv::{self as kv, restore};
+use countersign_raft::{Data, Position};
+use countersign_types::clock::RangeClock;
+use countersign_types::disk::{DiskError, Space};
+use countersign_types::holding::{self, Holding};
+use countersign_types::order::Shape;
+use countersign_types::wire::replica::{Cursor, Summary};
+use countersign_types::{RangeId, Span};
+
+use super::holdings;
+use super::leftovers::{self, Leftovers};
+use crate::executor::Executor;
+use crate::range::disputed;
+use crate::range::state::State;
+use crate::replica::copy::Replica;
+use crate::replica::saved;
+use crate::replicas::Replicas;
+use crate::storage::walk;
+
+/// The new copies, and the old ones that can go.
+#[derive(Default)]
+pub struct Rebuilt {
+    pub copies: Vec<Replica>,
+    pub sources: Vec<RangeId>,
+}
+
+pub fn advance(executor: &mut Executor, ranges: &[RangeId], leftovers: &mut Leftovers) -> Rebuilt {
+    let mut due: Vec<_> = ranges.iter().filter_map(|&range| due_shape(executor, range)).collect();
+    due.sort_unstable_by(|one, other| one.span.start.cmp(&other.span.start));
+    due.dedup();
+    // A copy that has missed a split, or is ahead of the map in a merge, is the source of several ranges.
+    let share_a_source = |lower: &Shape, upper: &Shape| {
+        executor.replicas.owned(&lower.span).is_some_and(|span| span.overlaps(&upper.span))
+    };
+    let groups: Vec<_> = due.chunk_by(share_a_source).collect();
+
+    let mut rebuilt = Rebuilt::default();
+    for shapes in groups {
+        let is_ready = prepare(executor, shapes, leftovers);
+        // Only now, since a log may end in a split.
+        let sources = sources(&executor.replicas, shapes);
+        if !is_ready {
+            executor.rebuilding.extend(sources.into_iter().chain(shapes.iter().map(|shape| shape.range)));
+            continue;
+        }
+        for shape in shapes {
+            match create(executor, shape.clone()) {
+                Ok(copy) => rebuilt.copies.extend(copy),
+                Err(error) => _ = executor.fault.get_or_insert(error),
+            }
+        }
+        // A range that lives on must not count on what such a copy had promised.
+        let living = sources.iter().filter(|&&source| executor.env.chain.map().version(source).is_some());
+        living.for_each(|&source| executor.env.starts.fence(source));
+        rebuilt.sources.extend(sources);
+    }
+    rebuilt
+}
+
+/// The range, if this node has yet to make it. One that has lost it since takes an image like any other voter.
+fn due_shape(
+    Executor { env, replicas, services, fault, .. }: &mut Executor,
+    range: RangeId,
+) -> Option<Shape> {
+    let map = env.chain.map();
+    let shape =
+        map.rebuilt_from(range).filter(|&(_, survivor)| survivor == env.me).and_then(|_| map.shape(range))?;
+    let origin =
+        holdings::origin(range, &mut *services.store).map_err(|error| fault.get_or_insert(error)).ok()?;
+    (origin.is_none() && replicas.overlapping(&shape.span).all(|copy| copy.range() < range)).then_some(shape)
+}
+
+/// Last first, so that the upper range of a merge is frozen before the lower one absorbs it.
+fn sources(replicas: &Replicas, shapes: &[Shape]) -> Vec<RangeId> {
+    let overlapping = shapes.iter().rev().flat_map(|shape| replicas.overlapping(&shape.span));
+    let mut sources: Vec<_> = overlapping.map(State::range).collect();
+    sources.dedup();
+    sources
+}
+
+/// As far as they are applied.
+fn whole_copies(replicas: &Replicas, span: &Span) -> Vec<Holding> {
+    let applied = |copy: &State| Some(Holding { last: copy.summary.applied, ..holdings::of(copy)? });
+    replicas.overlapping(span).filter_map(applied).filter(|it| it.is_whole).collect()
+}
+
+/// Returns whether the ranges can be made now.
+fn prepare(executor: &mut Executor, shapes: &[Shape], leftovers: &mut Leftovers) -> bool {
+    if !sources(&executor.replicas, shapes).into_iter().all(|source| leftovers::apply_tail(executor, source))
+    {
+        return false;
+    }
+    let mut is_ready = true;
+    for Shape { range, span, .. } in shapes {
+        for gap in holding::gaps(span, &whole_copies(&executor.replicas, span)) {
+            // An empty disk meets rebuilds that ended long ago as it replays the command log.
+            is_ready &=
+                executor.env.chain.is_fresh(executor.env.clock) && leftovers.keep(executor, *range, &gap);
+        }
+    }
+    is_ready
+}
+
+fn create(executor: &mut Executor, shape: Shape) -> Result<Option<Replica>, DiskError> {
+    let Executor { env, replicas, services, .. } = executor;
+    let (store, span) = (&mut *services.store, shape.span.clone());
+    let Some(seat) = shape.seat_of(env.me) else { return Ok(None) };
+    let origin = whole_copies(replicas, &span);
+    holdings::save_origin(shape.range, &origin, store);
+    for gap in holding::gaps(&span, &origin) {
+        tracing::warn!(range = shape.range.0, "rebuilt with keys of which it has no whole copy");
+        walk::spans(&gap, &Cursor::START, None).for_each(|(space, span)| store.delete_span(space, &span));
+    }
+    // Snapshots end, since writes may be lost. Their old values go too, or a new snapshot could take them for its own.
+    store.delete_span(Space::Past, &kv::span_in(Space::Past, &span));
+
+    let sources: Vec<_> = origin.iter().rev().filter_map(|it| replicas.state(it.range)).collect();
+    let last = origin.iter().map(|it| it.last.index).max().unwrap_or(0);
+    let mut summary = Summary {
+        // Its log starts beyond the survivor's, so the other voters take an image, and do not serve before.
+        applied: Position { term: 1, index: last + 1 },
+        shape,
+        clock: replicas
+            .overlapping(&span)
+            .map(|it| it.summary.clock)
+            .reduce(RangeClock::joined)
+            .unwrap_or_default(),
+        closed: restore::within(&span, sources.iter().flat_map(|it| &it.summary.closed)),
+        ..Summary::default()
+    };
+    for source in &sources {
+        summary.sessions.absorb(&source.summary.sessions.whole(store)?);
+        summary.history.forgot_below = summary.history.forgot_below.max(source.summary.history.forgot_below);
+        summary.disputes.extend(disputed::within(&span, &source.summary.disputes));
+        summary.written_bytes = summary.written_bytes.saturating_add(source.estimated_bytes());
+    }
+    summary.disputes.retain(|dispute| dispute.row.space != Space::Past);
+
+    let mut replica = saved::create(seat.copy, summary, Data::Whole, env);
+    // It tells a disputed row that was deleted here from one that an image left out.
+    let disputed = sources.iter().filter(|it| !it.summary.disputes.is_empty());
+    replica.state.consistent_at = disputed.map(|it| it.consistent_at).max().unwrap_or(0);
+    replica.state.is_unchecked = origin.iter().any(|it| it.is_doubted);
+    Ok(Some(replica))
+}
