@@ -18,7 +18,7 @@ pub const HAND_OVER_WITHIN: Duration = Duration::from_secs(5);
 pub const RECORD_STOP_WITHIN: Duration = Duration::from_secs(1);
 /// A drained node that is told to stop waits this long to hear whether it has just been retired.
 pub const HEAR_OF_RETIREMENT_WITHIN: Duration = Duration::from_secs(2);
-/// A node that wakes from a long pause serves no router for this long, unless approvers answer it first. That is time to
+/// A node that wakes from a long pause waits at least this long for approvers' answers. That is time to
 /// dial them several times, and be refused if it has been retired.
 pub const HEAR_AFTER_PAUSE_MS: Millis = 3_000;
 /// A disk that salvage does not mend is left to an operator.

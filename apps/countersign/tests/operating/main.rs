@@ -5,6 +5,7 @@ mod awkward;
 mod deployment;
 mod guide;
 mod mistakes;
+mod retiring;
 mod slips;
 
 use std::collections::{BTreeMap, BTreeSet};
