@@ -463,6 +463,11 @@ impl Node {
         self.executor.env.starts.saved.history.first_id()
     }
 
+    /// Whether it has a version of a disputed row, which may have outlasted its copy.
+    pub fn has_disputed_version(&self) -> bool {
+        self.executor.env.local.versions.all().next().is_some()
+    }
+
     pub fn isolation(&self) -> &Isolation {
         &self.executor.env.local.isolation
     }

@@ -225,7 +225,7 @@ impl<'a> Survey<'a> {
             }
             if self.whole_copies(survivor, &span).into_iter().flatten().any(|it| it.disputes > 0) {
                 found.warnings.push(format!(
-                    "range {range} has open disputes, which stay open with only {survivor_name}'s versions"
+                    "range {range} has open disputes, which stay open; the lost nodes' versions are gone"
                 ));
             }
         }

@@ -38,6 +38,7 @@ pub fn is_drained(node: &Node) -> bool {
         (0..=map.charter().number).rev().filter_map(|it| Some(lineage.as_of(it).member(me)?.standing));
     map.load(me).held == 0
         && node.copies().all(|copy| has_left(&copy, map))
+        && !node.has_disputed_version()
         && standings.find(|&standing| standing != Standing::Retired) == Some(Standing::Draining)
 }
 

@@ -1,8 +1,8 @@
 //! Gives up the copies that a rebuild has replaced without using them.
 //!
 //! Operators name the best whole copy that they can reach, but another may have been silent, or ahead in an image that
-//! it never finished. So each such copy asks the survivor what the new range began with. Unless that matches it, or if
-//! it has a version of a disputed row, its rows are kept for good and reported.
+//! it never finished. So each such copy asks the survivor what the new range began with. Unless that matches it,
+//! its rows are kept for good and reported.
 
 use countersign_raft::Environment;
 use countersign_rules::Map;
@@ -82,7 +82,7 @@ fn is_matched(Executor { env, services, .. }: &mut Executor, holding: &Holding) 
         Some(map.route(Route::At(&end)))
     };
     // Once a new range has moved or split, the map no longer says who began it.
-    let mut is_matched = holding.disputes == 0 && map.rebuilt_from(first).is_some();
+    let mut is_matched = map.rebuilt_from(first).is_some();
     for range in std::iter::successors(Some(first), next) {
         let Some((_, survivor)) = map.rebuilt_from(range).filter(|_| is_matched) else { continue };
         let (ask_at, origin) = services.keep.aside.origins.entry(range).or_default();

@@ -113,9 +113,10 @@ fn create(executor: &mut Executor, shape: Shape) -> Result<Option<Replica>, Disk
     let Some(seat) = shape.seat_of(env.me) else { return Ok(None) };
     let origin = whole_copies(replicas, &span);
     holdings::save_origin(shape.range, &origin, store);
-    for gap in holding::gaps(&span, &origin) {
+    let gaps = holding::gaps(&span, &origin);
+    for gap in &gaps {
         tracing::warn!(range = shape.range.0, "rebuilt with keys of which it has no whole copy");
-        walk::spans(&gap, &Cursor::START, None).for_each(|(space, span)| store.delete_span(space, &span));
+        walk::spans(gap, &Cursor::START, None).for_each(|(space, span)| store.delete_span(space, &span));
     }
     // Snapshots end, since writes may be lost. Their old values go too, or a new snapshot could take them for its own.
     store.delete_span(Space::Past, &kv::span_in(Space::Past, &span));
@@ -141,11 +142,13 @@ fn create(executor: &mut Executor, shape: Shape) -> Result<Option<Replica>, Disk
         summary.written_bytes = summary.written_bytes.saturating_add(source.estimated_bytes());
     }
     summary.disputes.retain(|dispute| dispute.row.space != Space::Past);
+    let deleted =
+        env.local.versions.within(&span).filter(|it| {
+            it.row.space == Space::Past || gaps.iter().any(|gap| disputed::is_within(gap, &it.row))
+        });
+    Vec::from_iter(deleted.cloned()).iter().for_each(|it| _ = env.local.versions.unmark(it, store));
 
     let mut replica = saved::create(seat.copy, summary, Data::Whole, env);
-    // It tells a disputed row that was deleted here from one that an image left out.
-    let disputed = sources.iter().filter(|it| !it.summary.disputes.is_empty());
-    replica.state.consistent_at = disputed.map(|it| it.consistent_at).max().unwrap_or(0);
     replica.state.is_unchecked = origin.iter().any(|it| it.is_doubted);
     Ok(Some(replica))
 }

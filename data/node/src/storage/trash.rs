@@ -21,8 +21,7 @@ impl Trash {
     pub fn add(&mut self, span: Span, now: Millis) {
         // The new data gets its whole grace time, even where an older entry covers it.
         if self.spans.iter().any(|(old, _)| old.overlaps(&span)) {
-            self.spans =
-                self.spans.iter().flat_map(|(old, at)| old.minus(&span).map(|s| (s, *at))).collect();
+            self.spans = self.spans.iter().flat_map(|(old, at)| old.minus(&span).map(|s| (s, *at))).collect();
         }
         self.spans.push_back((span, now));
     }
