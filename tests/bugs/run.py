@@ -1,0 +1,65 @@
+"""Runs scripts that each show one bug on real processes. docs/testing.md says what they need.
+
+A script that open.txt lists is expected to fail, and no outcome of it fails the run, since timing decides some.
+"""
+
+import argparse
+import os
+import subprocess
+import sys
+import time
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+HERE = Path(__file__).resolve().parent
+ROOT = HERE.parent.parent
+LOGS = ROOT / "target" / "bugs"
+OPEN = {line for line in (HERE / "open.txt").read_text().splitlines() if line and not line.startswith("#")}
+MOST_SECONDS = 400
+
+
+def run(name: str) -> str:
+    """Prints the script's outcome and last line, and returns how it counts."""
+    started, log = time.monotonic(), LOGS / f"{name}.log"
+    # SIGTERM lets the script end its cluster.
+    command = [
+        "timeout",
+        "--kill-after=20",
+        str(MOST_SECONDS),
+        sys.executable,
+        "-B",
+        str(HERE / f"{name}.py"),
+    ]
+    with log.open("w") as output:
+        status = subprocess.run(command, cwd=ROOT, stdout=output, stderr=output, check=False).returncode
+    outcome = {0: "held", 1: "showed"}.get(status, "set-up failed")
+    is_expected = name in OPEN and "CONTROL" not in os.environ
+    last = log.read_text(errors="replace").strip().rpartition("\n")[2]
+    known = " (known issue)" if is_expected else ""
+    print(f"{name}: {outcome}{known} in {time.monotonic() - started:.0f} s: {last[:200]}", flush=True)
+    return "skipped" if is_expected else "failed" if status else "passed"
+
+
+def main() -> None:
+    scripts = {path.stem for path in HERE.glob("*-*.py")}
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("names", nargs="*", metavar="NAME", help="the scripts to run; by default, all")
+    group = parser.add_mutually_exclusive_group()
+    group.add_argument("--open", action="store_true", help="only those of known issues")
+    group.add_argument("--fixed", action="store_true", help="only those of bugs that are fixed")
+    parser.add_argument("--jobs", type=int, default=4, help="how many run at once")
+    options = parser.parse_args()
+    if unknown := {*options.names, *OPEN} - scripts:
+        sys.exit(f"error: there is no script called {' or '.join(sorted(unknown))}")
+    names = set(options.names) or scripts
+    names = names & OPEN if options.open else names - OPEN if options.fixed else names
+    LOGS.mkdir(parents=True, exist_ok=True)
+    with ThreadPoolExecutor(options.jobs) as pool:
+        counts = Counter(pool.map(run, sorted(names)))
+    print(f"bugs: {counts['passed']} passed, {counts['failed']} failed, {counts['skipped']} skipped")
+    sys.exit(counts["failed"] > 0)
+
+
+if __name__ == "__main__":
+    main()
