@@ -255,6 +255,38 @@ pub enum Statement {
     Small { range: RangeId, version: Version, is_small: bool },
     /// The range may now join the one below it.
     WantMerge { range: RangeId, version: Version },
+    /// After an epoch: a range has come further than the map shows.
+    Knows(Box<Outline>),
+    /// This voter's range has gone no further than this version. So `ended`, which a node outlines among its keys, is
+    /// a range of the past.
+    Outlives { range: RangeId, version: Version, ended: RangeId },
+    /// On the discarded branch, a range with these voters absorbed this one. They know where its keys have gone since.
+    Absorbed { range: RangeId, by: Voters },
+}
+
+/// All that the map needs in order to list a range that it has lost track of.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Outline {
+    pub range: RangeId,
+    pub version: Version,
+    pub span: Span,
+    pub voters: Voters,
+    /// The order for this version, if the range is partway through it.
+    pub begun: Option<Order>,
+}
+
+impl Outline {
+    /// Of two that begin at one key, the later has the higher rank.
+    pub fn rank(&self) -> (RangeId, Version, bool) {
+        (self.range, self.version, self.begun.is_some())
+    }
+}
+
+/// For a shape between two orders.
+impl From<Shape> for Outline {
+    fn from(Shape { range, version, span, voters, .. }: Shape) -> Self {
+        Self { range, version, span, voters, begun: None }
+    }
 }
 
 /// Under the first two versions of the rules, where nothing shows when they were signed.

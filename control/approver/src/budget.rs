@@ -145,7 +145,11 @@ impl Budget {
             }
         }
         for event in &applied.events {
-            let (Event::Finished { range, .. } | Event::Stalled { range, .. }) = event else { continue };
+            let (Event::Finished { range, .. } | Event::Stalled { range, .. } | Event::Adopted(range)) =
+                event
+            else {
+                continue;
+            };
             let is_abandoned = matches!(event, Event::Finished { ending: Ending::Abandoned { .. }, .. });
             let wisher = self.wishers.remove(range).filter(|_| is_abandoned);
             for Seat { node, .. } in map.voters(*range) {

@@ -69,10 +69,15 @@ fn open<Step: DeserializeOwned>(
 impl Ledger {
     /// `None` at the genesis, which everyone has.
     pub fn checkpoint(&self) -> Option<Vec<u8>> {
+        self.checkpoint_with(&self.lineage)
+    }
+
+    /// The same, for a file that also holds the charters which a longer branch has added to its own.
+    pub fn checkpoint_with(&self, charters: &Lineage) -> Option<Vec<u8>> {
         let issues =
             self.warrants.issues().map(|issue| (Cow::Borrowed(&issue.certified), issue.orders[..].into()));
         let checkpoint = Checkpoint {
-            charters: self.lineage.revisions(),
+            charters: charters.revisions(),
             certified: Cow::Borrowed(self.certified.as_ref()?),
             issues: issues.collect(),
             map: Cow::Borrowed(&self.map),
@@ -98,6 +103,11 @@ impl Ledger {
         let mut ledger = Self::open(known, bytes)?;
         ledger.lineage = ledger.lineage.through(ledger.newest_in_force());
         Ok(ledger)
+    }
+
+    /// Every charter in such a file. Operators have signed each, but the file need not show that it came into force.
+    pub fn saved_charters(known: &Lineage, bytes: &[u8]) -> Result<Lineage, CheckpointError> {
+        Ok(Self::open(known, bytes)?.lineage)
     }
 
     /// An epoch takes effect on operators' word, and an amendment only through a block.

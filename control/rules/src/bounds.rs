@@ -36,8 +36,13 @@ pub const TESTIMONY_LIFETIME_MS: Millis = 10_000;
 pub const TESTIMONY_REFRESH_MS: Millis = 3_000;
 /// A statement waits this long for the rest of its majority.
 pub const VOTE_LIFETIME_MS: Millis = 60_000;
-/// After an epoch block, the map adopts memberships from the other branch for this long.
+/// After an epoch block, copies take the other branch's steps on replaced keys for this long. Before version 4 of the
+/// rules, the map also adopts memberships only for this long.
 pub const ADOPTION_MS: Millis = 3_600_000;
+/// An epoch leaves this many range ids to the other branch, for each number by which it raises the charter's.
+pub const IDS_SKIPPED_PER_NUMBER: u32 = 4_096;
+/// Each id takes about 100 bytes in every process, whether or not a range has it.
+pub const MAX_IDS_SKIPPED: u32 = 1 << 18;
 
 /// R6: a node's cap, in percent of its fair share.
 pub const CAP_PERCENT: u64 = 110;

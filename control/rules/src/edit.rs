@@ -82,6 +82,12 @@ impl<'a> Edit<'a> {
         id
     }
 
+    pub fn reserve_ids_below(&mut self, next: RangeId) {
+        while self.map.next_range_id() < next {
+            self.reserve_range_id();
+        }
+    }
+
     pub fn note(&mut self, event: Event) {
         self.applied.events.push(event);
     }

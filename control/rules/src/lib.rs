@@ -46,7 +46,7 @@ pub use blame::{reconsider, verdict_at_head};
 pub use charter::{CharterError, check_charter, check_genesis, check_name, check_succession, is_boundary};
 pub use edit::UndoLog;
 pub use entries::merges::{Hindrance, check_operator_merge, check_unpin};
-pub use entries::operators::{check_rebuild, check_waiver};
+pub use entries::operators::{check_rebuild, check_waiver, first_id_after_epoch};
 pub use entries::splits::check_operator_split;
 pub use entry::{
     Batch, Command, Entry, Incarnation, Move, OperatorMerge, OperatorSplit, Rebuild, Testimony, Unpin, Waiver,

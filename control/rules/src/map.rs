@@ -210,6 +210,19 @@ impl Map {
         self.ranges.slot(id).is_some_and(|slot| !slot.exists() && *slot != Range::default())
     }
 
+    /// Whether the map knows the id as that of a range with another first key. Only a discarded branch of the log can
+    /// leave such a namesake, and nothing that the map says of the id is about it.
+    pub fn is_namesake(&self, id: RangeId, start: &[u8]) -> bool {
+        self.ranges.slot(id).is_some_and(|slot| slot.began_elsewhere(start))
+    }
+
+    /// The ranges that have any of these keys, in order.
+    pub fn overlapping(&self, span: &Span) -> impl Iterator<Item = RangeId> {
+        let first = self.route(Route::At(&span.start));
+        std::iter::successors(Some(first), |&id| self.ranges.neighbours(id)[1])
+            .take_while(|&id| self.ranges.get(id).is_some_and(|range| span.ends_after(&range.start)))
+    }
+
     /// The order that the range has yet to give a receipt for.
     pub fn order(&self, id: RangeId) -> Option<&Order> {
         self.ranges.get(id)?.order()
@@ -360,6 +373,11 @@ impl Map {
     /// Whether the log has lately begun an epoch, so that ranges may still be ending orders of a void branch.
     pub fn is_adopting(&self) -> bool {
         self.state.time_ms < self.state.adopting_until_ms
+    }
+
+    /// Whether nodes' [outlines](countersign_types::order::Outline) count: an epoch has been, however long ago.
+    pub fn takes_outlines(&self) -> bool {
+        self.state.adopting_until_ms > 0 && self.charter.rules >= RulesVersion::V4
     }
 
     /// Whether the range may be unable to decide anything without these nodes. The destination of an open move

@@ -5,14 +5,14 @@
 
 use std::ops::Deref;
 
-use countersign_types::order::{DatedStatements, Statement};
+use countersign_types::order::{DatedStatements, Outline, Statement};
 use countersign_types::{Charter, Hash, Height, Millis, ProcessId, RangeId, Signed};
 
 use crate::blame;
 use crate::edit::{Edit, UndoLog};
-use crate::entries::{batches, merges, operators, splits, statements, testimony};
+use crate::entries::{adoption, batches, merges, operators, splits, statements, testimony};
 use crate::refusal::{Refusal, require};
-use crate::{Applied, Batch, Entry, Incarnation, Map, Move, SplitReason};
+use crate::{Applied, Batch, Entry, Incarnation, Map, Move, SplitReason, check_succession};
 
 /// What the rules need from a block's header.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -83,6 +83,21 @@ impl Map {
         statements::counts(self, self.time_ms(), node, statement)
     }
 
+    /// Whether the map has yet to reach this state of a range, or to learn that the range has ended.
+    pub fn is_behind(&self, outline: &Outline) -> bool {
+        adoption::is_news(self, outline)
+    }
+
+    /// The ranges that are further on in a map of another branch, as they are there.
+    pub fn lacks(&self, other: &Map) -> impl Iterator<Item = Outline> {
+        other.ranges().filter_map(|id| other.shape(id)).map(Outline::from).filter(|it| self.is_behind(it))
+    }
+
+    /// The ranges that nodes have outlined and the map does not list, each after the range that has its first key.
+    pub fn unlisted(&self) -> impl Iterator<Item = (RangeId, RangeId)> {
+        adoption::unlisted(self)
+    }
+
     /// The ranges that would merge into the one below them but for a limit that operators can lift, in the order of
     /// their keys. This scans all ranges.
     pub fn merges_hindered(&self) -> impl Iterator<Item = (RangeId, merges::Hindrance)> {
@@ -138,6 +153,7 @@ impl PendingBlock<'_> {
     /// Ends the block, so that its outcome can be compared with a header before it is committed.
     pub fn finish(&mut self) -> &Applied {
         if !self.0.is_hashed() {
+            adoption::catch_up(&mut self.0);
             let Map { state, charter, ranges, .. } = self.0.map;
             state.liveness.end_block(charter, state.height);
             if !ranges.index().unseeded.is_empty() {
@@ -172,6 +188,12 @@ impl DryRun<'_> {
     /// Puts a charter in force that operators have yet to sign.
     pub fn try_amendment(&mut self, next: &Charter) -> Result<(), Refusal> {
         operators::check_amendment(self, next)?;
+        self.try_epoch(next)
+    }
+
+    /// The same for an epoch's charter. That may retire nodes which have lost their copies on the discarded branch.
+    pub fn try_epoch(&mut self, next: &Charter) -> Result<(), Refusal> {
+        check_succession(self.charter(), next).map_err(Refusal::BadCharter)?;
         operators::amend(&mut self.0, next);
         self.0.find_degraded();
         Ok(())

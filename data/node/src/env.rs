@@ -171,7 +171,9 @@ impl Env {
     /// Whether the certified map gives the range this seat, as a voter or as an open move's destination.
     pub fn map_seats(&self, range: RangeId, seat: Seat) -> bool {
         let is_arriving = |task: &Task| matches!(task, Task::Move { add, .. } if *add == Some(seat));
-        self.chain.map().order(range).is_some_and(|order| is_arriving(&order.task))
+        let map = self.chain.map();
+        (map.order(range).is_some_and(|order| is_arriving(&order.task))
+            && !self.local.partners.is_namesake(range, map))
             || self.recorded_voters(range).is_some_and(|(_, voters)| voters.contains(&seat))
     }
 }
@@ -205,7 +207,8 @@ impl Environment for Env {
 
     fn recorded_voters(&self, range: RangeId) -> Option<(Version, Voters)> {
         let map = self.chain.map();
-        map.version(range).map(|version| (version, map.voters(range)))
+        let version = map.version(range).filter(|_| !self.local.partners.is_namesake(range, map))?;
+        Some((version, map.voters(range)))
     }
 
     fn timeout(&self, timer: Timer) -> Millis {

@@ -179,6 +179,7 @@ impl Executor {
     /// A copy that `awaits_save` has a state that the write-ahead log cannot explain.
     pub fn insert(&mut self, replica: Replica, awaits_save: bool) {
         let range = replica.state.range();
+        self.env.local.partners.first_keys.insert(range, replica.state.shape().span.start.clone());
         self.replicas.insert(replica);
         self.call(range, |replica, turn| {
             if awaits_save {
@@ -194,6 +195,7 @@ impl Executor {
         self.call(range, Replica::close)?;
         let mut replica = self.replicas.remove(range)?;
         self.env.local.partners.set(range, None);
+        self.env.local.partners.first_keys.remove(&range);
         self.env.local.memory.recount(self.env.me, &mut replica.books.counted, Footprint::default());
         if replica.state.owns_keys() {
             self.services.trash.add(replica.state.shape().span.clone(), self.env.now());
@@ -214,7 +216,15 @@ impl Executor {
 
     fn adopt(&mut self, Child { mut state, awaits_save }: Child) {
         let (range, me) = (state.range(), state.raft.me());
-        if self.replicas.gone.contains_key(&range)
+        if self.replicas.state(range).is_some_and(State::owns_keys) {
+            // The parent had the child's keys until now, so this is another range. The child's rows stay too.
+            return tracing::error!(%range, "a split has made a range whose id another copy here has");
+        }
+        let is_it = |shape: &Shape| shape.span.start == state.shape().span.start;
+        if self.replicas.state(range).is_some_and(|it| !is_it(it.shape())) {
+            self.remove(range);
+        }
+        if self.replicas.gone.get(&range).is_some_and(|it| is_it(&it.shape))
             || self.replicas.state(range).is_some_and(|it| it.raft.me() != me)
         {
             // The child has left this node in the time that its parent took to catch up.

@@ -120,7 +120,9 @@ fn handle_note(executor: &mut Executor, node: ProcessId, height: Height, note: N
         return answer_for_the_gone(executor, sender, &note);
     };
     let env = &mut executor.env;
-    if !is_admitted(env, copy, node) {
+    if !is_admitted(env, copy, node)
+        || (env.local.partners.is_namesake(range, env.chain.map()) && !is_member(copy, sender))
+    {
         return;
     }
     // Questions and answers pass between copies that may no longer know each other.
@@ -142,6 +144,7 @@ fn handle_note(executor: &mut Executor, node: ProcessId, height: Height, note: N
     let is_up_to_date = copy.raft.is_ready()
         && height <= env.chain.head().height
         && env.chain.is_fresh(env.clock)
+        && !env.chain.map().is_adopting()
         && env.chain.map().version(range).is_some_and(|version| version <= copy.shape().version);
     if claims_new_term && is_up_to_date {
         env.chain.report(

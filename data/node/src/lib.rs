@@ -5,7 +5,7 @@
 //! | Layer | Modules |
 //! |---|---|
 //! | The turn of the event loop | `boot`, `node`, `alterations` |
-//! | Taking inputs to copies | `serve`, `inbox`, `inquiries`, `placement`, `rebuild`, `merged`, `statements`, `upkeep`, `fitness` |
+//! | Taking inputs to copies | `serve`, `inbox`, `inquiries`, `placement`, `rebuild`, `merged`, `statements`, `outlines`, `upkeep`, `fitness` |
 //! | Calling a copy, and doing what it returns | `executor`, `replicas` |
 //! | One copy | `replica` |
 //! | A copy's jobs, which each own their state | `range`, `membership`, `leadership`, `transfer`, `scrub`, `split`, `merge`, `gauge`, `trust` |
@@ -36,6 +36,7 @@ mod merge;
 mod merged;
 mod node;
 mod outgoing;
+mod outlines;
 mod partners;
 mod placement;
 mod plain_reads;

@@ -233,6 +233,10 @@ pub const GATHER_MS_PER_MEMBER: Millis = 8;
 /// What the map still does not show is repeated after this many spacings, or up to twice that.
 pub const SPACINGS_PER_REPEAT: Millis = 4;
 pub const STATEMENTS_PER_BATCH: usize = 256;
+/// After an epoch, every node outlines the ranges that the map lacks once their voters have got no further for this long.
+pub const VOTERS_OUTLINE_MS: Millis = 8_000;
+/// How often a node looks through its copies for such ranges, from an hour after the epoch on.
+pub const LATE_OUTLINES_MS: Millis = 10_000;
 /// A node that cannot confirm its head still dates statements by it while the head is this young by the node's clock.
 pub const DATABLE_HEAD_MS: Millis = 7_000;
 /// A repair that takes no step for this long is reported. Each step takes well under a second.

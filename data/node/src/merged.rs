@@ -30,6 +30,7 @@ pub fn make_way(executor: &mut Executor, source: countersign_types::ProcessId, s
     });
     let absorbed = unrecorded.and_then(|change| change.warrant.order.partner()).map(|upper| upper.range);
     let overlapping = executor.replicas.overlapping(&summary.shape.span).map(State::range);
+    let overlapping = overlapping.filter(|&other| !env.local.partners.is_namesake(other, env.chain.map()));
     let merged = overlapping.filter(|&other| env.chain.map().is_merged(other) || Some(other) == absorbed);
     merged.collect::<Vec<_>>().into_iter().for_each(|other| executor.bury(other));
 }

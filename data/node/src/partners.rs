@@ -7,9 +7,10 @@ use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use countersign_types::RangeId;
+use countersign_rules::Map;
 use countersign_types::order::Order;
 use countersign_types::wire::replica::Summary;
+use countersign_types::{Bytes, RangeId};
 
 #[derive(Clone)]
 pub enum Stand {
@@ -29,9 +30,16 @@ pub struct Partners {
     stands: RefCell<BTreeMap<RangeId, (Order, Stand)>>,
     /// Copies that are still here, although the map has replaced their ranges.
     pub replaced: RefCell<BTreeSet<RangeId>>,
+    /// Of every copy on this node.
+    pub first_keys: BTreeMap<RangeId, Bytes>,
 }
 
 impl Partners {
+    /// Whether the copy of this id here is of another range than the map's.
+    pub fn is_namesake(&self, range: RangeId, map: &Map) -> bool {
+        self.first_keys.get(&range).is_some_and(|start| map.is_namesake(range, start))
+    }
+
     pub fn set(&self, range: RangeId, stand: Option<(Order, Stand)>) {
         match stand {
             Some(stand) => self.stands.borrow_mut().insert(range, stand),

@@ -1,7 +1,8 @@
 //! Keeps the node's set of copies in step with the certified map.
 //!
 //! The map can make a copy appear, empty, and can make one ask whether it has been removed. Only the range's
-//! own members can make one disappear.
+//! own members can make one disappear. The map names a range by its id, so it is believed only of a copy that also has
+//! the same first key.
 
 use countersign_raft::{Data, Environment};
 use countersign_types::order::{Seat, Shape};
@@ -28,18 +29,33 @@ pub fn all_ranges(executor: &Executor) -> Vec<RangeId> {
 pub fn reconcile(executor: &mut Executor, ranges: &[RangeId]) {
     let waiting = executor.rebuilding.iter().filter(|range| !ranges.contains(range));
     let ranges: Vec<_> = ranges.iter().chain(waiting).copied().collect();
+    ranges.iter().for_each(|&range| set_namesake_apart(executor, range));
     take_up_rebuilds(executor, &ranges);
     for range in ranges {
         if executor.rebuilding.contains(&range) {
             continue;
         }
-        if executor.env.chain.map().is_replaced(range) && !merged::is_awaited(executor, range) {
+        let is_its_own = !executor.env.local.partners.is_namesake(range, executor.env.chain.map());
+        if is_its_own && executor.env.chain.map().is_replaced(range) && !merged::is_awaited(executor, range) {
             drop_copy(executor, range);
             // No map that knows this could bring the copy back.
             executor.dropped.extend(executor.replicas.gone.remove(&range).map(|_| range));
         } else if executor.call(range, Replica::follow_map).is_none() {
             create_if_voter(executor, range);
         }
+    }
+}
+
+/// Where the map has given an id to another range, only a copy with data is worth keeping under it.
+fn set_namesake_apart(executor: &mut Executor, range: RangeId) {
+    let Executor { env, replicas, dropped, .. } = executor;
+    if replicas.gone.get(&range).is_some_and(|it| env.chain.map().is_namesake(range, &it.shape.span.start)) {
+        dropped.extend(replicas.gone.remove(&range).map(|_| range));
+    }
+    if env.local.partners.is_namesake(range, env.chain.map())
+        && replicas.state(range).is_some_and(|copy| !copy.owns_keys())
+    {
+        drop_copy(executor, range);
     }
 }
 

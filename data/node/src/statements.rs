@@ -13,11 +13,13 @@ use crate::acts::Acts;
 use crate::env::Env;
 use crate::limits::*;
 use crate::membership::held::HeldRepairs;
+use crate::outlines::Outlines;
 use crate::replicas::Replicas;
 
 pub struct Teller {
     pub acts: Acts,
     held: HeldRepairs,
+    outlines: Outlines,
     /// How many batches it has signed.
     signed: u32,
     /// Ranges that may have something new to say.
@@ -32,7 +34,8 @@ pub struct Teller {
 impl Teller {
     pub fn open(files: &mut dyn Files) -> Self {
         let (held, signed, news, unheard, send_at, gather_until, repeat_at) = Default::default();
-        Self { acts: Acts::open(files), held, signed, news, unheard, send_at, gather_until, repeat_at }
+        let (acts, outlines) = (Acts::open(files), Outlines::open(files));
+        Self { acts, held, outlines, signed, news, unheard, send_at, gather_until, repeat_at }
     }
 
     pub fn tick(
@@ -43,6 +46,7 @@ impl Teller {
         out: &mut Outbox,
     ) {
         self.acts.save_if_due(env);
+        self.outlines.remember_discarded_map(env);
         let now = env.now();
         // The log would take what is dated by an old head for a replay.
         let is_datable = || {
@@ -69,10 +73,12 @@ impl Teller {
                 .for_each(|report| env.chain.report(env.clock, report));
             self.repeat_at = env.after_about(SPACINGS_PER_REPEAT * spacing_ms);
             due.append(&mut self.unheard);
+            statements = self.outlines.statements(replicas, env);
             let silent = env.peers.silent().filter(|&node| approvers_hear(node));
             silent.for_each(|node| attest_stalled(node, replicas, env, &mut statements));
         }
-        for range in due {
+        for range in due.into_iter().filter(|&range| !env.local.partners.is_namesake(range, env.chain.map()))
+        {
             if let Some(statement) = replicas.get(range).and_then(|replica| replica.statement(env)) {
                 self.unheard.insert(range);
                 statements.push(statement);
@@ -109,7 +115,11 @@ fn attest_stalled(node: ProcessId, replicas: &Replicas, env: &Env, statements: &
     if env.silent_for(node) < 2 * env.limits().dead_after_ms || env.is_dead(node) {
         return;
     }
-    for copy in replicas.all().map(|replica| &replica.state).filter(|copy| copy.raft.is_ready()) {
+    for copy in replicas
+        .all()
+        .map(|replica| &replica.state)
+        .filter(|copy| copy.raft.is_ready() && !env.local.partners.is_namesake(copy.range(), env.chain.map()))
+    {
         let Shape { range, version, .. } = *copy.shape();
         let is_moving =
             env.chain.map().order(range).is_some_and(|order| matches!(order.task, Task::Move { .. }));

@@ -207,6 +207,11 @@ impl ChainClient {
         touched
     }
 
+    /// For a node: the map of the branch that it has left for an epoch's, once.
+    pub fn take_discarded_map(&mut self) -> Option<Map> {
+        self.store.discarded.take()
+    }
+
     /// The blocks added since the last call. They are kept only for approvers and coordinators, which must
     /// take them. Blocks that a checkpoint skipped are not among them.
     pub fn take_replayed(&mut self) -> Vec<Replayed> {

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use countersign_rules::CharterError;
+use countersign_rules::{CharterError, Map};
 use countersign_types::block::{CertifiedBlock, CertifiedHeader, Head};
 use countersign_types::disk::{DiskError, Files};
 use countersign_types::revision::Revision;
@@ -57,6 +57,8 @@ pub(super) struct Store {
     pub skipped_to: Height,
     /// The latest draws' rounds, each with the last head at which it was due.
     pub draws: BTreeMap<u64, Height>,
+    /// A node's void map, from when a checkpoint has replaced it until the node takes it.
+    pub discarded: Option<Map>,
     pub touched: Touched,
     pub changes: Changes,
     is_unsaved: bool,
@@ -80,6 +82,7 @@ impl Store {
             stranded: false,
             skipped_to: 0,
             draws: BTreeMap::new(),
+            discarded: None,
             touched: Touched::All,
             changes: Changes::default(),
             is_unsaved: false,
@@ -179,7 +182,11 @@ impl Store {
 
     /// Takes a checkpoint's ledger in place of its own.
     pub fn install(&mut self, ledger: Ledger) {
-        (self.ledger, self.stranded, self.touched, self.is_unsaved) = (ledger, false, Touched::All, true);
+        let former = std::mem::replace(&mut self.ledger, ledger);
+        if self.stranded && self.role == Role::Node {
+            self.discarded = Some(former.map);
+        }
+        (self.stranded, self.touched, self.is_unsaved) = (false, Touched::All, true);
         if self.history.is_on_disk() {
             self.ledger.remember();
         }

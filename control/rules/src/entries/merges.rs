@@ -217,9 +217,10 @@ pub fn absorb(edit: &mut Edit<'_>, lower: RangeId, upper: RangeId) {
         let older = eldest(upper, above);
         (edit.map.charter.rules >= RulesVersion::V3 && older < eldest(lower, below)).then_some(older)
     });
+    let rules = edit.map.charter.rules;
     edit.change(upper, |range| {
         draws_repaid = range.draws_repaid;
-        *range = Range::merged(range.changed_at);
+        *range = Range::merged(range.changed_at, &range.start, rules);
     });
     edit.change(lower, |range| {
         (range.draws_repaid, range.merged_until) = (range.draws_repaid.max(draws_repaid), merged_until);

@@ -9,7 +9,7 @@ use countersign_types::{Charter, ProcessId, RangeId, Role, RulesVersion, Signabl
 use smallvec::{SmallVec, smallvec};
 
 use super::merges;
-use crate::bounds::{ADOPTION_MS, MIN_VOTERS};
+use crate::bounds::{ADOPTION_MS, IDS_SKIPPED_PER_NUMBER, MAX_IDS_SKIPPED, MIN_VOTERS};
 use crate::edit::Edit;
 use crate::layout::Condition;
 use crate::placement::first_seats;
@@ -110,7 +110,16 @@ pub fn amend(edit: &mut Edit<'_>, next: &Charter) {
     }
 }
 
+/// The first range id that the log would give out after an epoch with this charter. The discarded branch may have given
+/// out those before it. Each further epoch on the same block has a higher number, and so passes the last one's ids too.
+pub fn first_id_after_epoch(map: &Map, next: &Charter) -> RangeId {
+    let numbers =
+        if next.rules >= RulesVersion::V4 { next.number.saturating_sub(map.charter.number) } else { 0 };
+    RangeId(map.next_range_id().0 + numbers.saturating_mul(IDS_SKIPPED_PER_NUMBER).min(MAX_IDS_SKIPPED))
+}
+
 pub fn begin_epoch(edit: &mut Edit<'_>, epoch: &Epoch) {
+    edit.reserve_ids_below(first_id_after_epoch(edit.map, &epoch.charter));
     let state = &mut edit.map.state;
     state.liveness.keep_testimony(|_, _| false);
     state.adopting_until_ms = state.time_ms.saturating_add(ADOPTION_MS);

@@ -81,9 +81,7 @@ pub fn order(edit: &mut Edit<'_>, id: RangeId, at: &[u8], reason: SplitReason) {
 /// Only the child's keys get a new window, so only the child's lineage pays for the draw.
 pub fn create_child(edit: &mut Edit<'_>, parent: RangeId, at: &[u8], child: RangeId, reason: SplitReason) {
     let Some(parent) = edit.map.ranges.get(parent).cloned() else { return };
-    while edit.map.next_range_id() <= child {
-        edit.reserve_range_id();
-    }
+    edit.reserve_ids_below(RangeId(child.0 + 1));
     let (height, time_ms) = (edit.map.state.height, edit.map.state.time_ms);
     let repaid = parent.repaid_after_draw(time_ms);
     let is_loose = reason != SplitReason::Operators && edit.map.charter.rules >= RulesVersion::V2;

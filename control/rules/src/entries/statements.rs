@@ -11,8 +11,8 @@ use std::mem::discriminant;
 use countersign_types::order::{DatedStatements, Ending, Order, Seat, Statement, Statements, Task, Voters};
 use countersign_types::{Millis, ProcessId, RangeId, Role, RulesVersion, Signed, Version};
 
-use super::{merges, splits};
-use crate::bounds::{MAX_SKIPS, MAX_STEPS, MAX_VOTERS, MIN_VOTERS, VOTE_LIFETIME_MS};
+use super::{adoption, merges, splits};
+use crate::bounds::{MAX_SKIPS, MAX_STEPS, VOTE_LIFETIME_MS};
 use crate::edit::Edit;
 use crate::layout::Nodes;
 use crate::ranges::{Range, SplitReason, Tie, Vote, seconds};
@@ -30,14 +30,18 @@ struct Receipt<'a> {
     ending: &'a Ending,
 }
 
-fn range_of(statement: &Statement) -> RangeId {
-    let (Statement::Finished { range, .. }
-    | Statement::WantSplit { range, .. }
-    | Statement::Outgrown { range, .. }
-    | Statement::Small { range, .. }
-    | Statement::WantMerge { range, .. }
-    | Statement::Stalled { range, .. }) = statement;
-    *range
+fn range_of(map: &Map, statement: &Statement) -> RangeId {
+    match statement {
+        Statement::Finished { range, .. }
+        | Statement::WantSplit { range, .. }
+        | Statement::Outgrown { range, .. }
+        | Statement::Small { range, .. }
+        | Statement::WantMerge { range, .. }
+        | Statement::Outlives { range, .. }
+        | Statement::Absorbed { range, .. }
+        | Statement::Stalled { range, .. } => *range,
+        Statement::Knows(outline) => adoption::host(map, outline),
+    }
 }
 
 fn receipt_of(statement: &Statement) -> Option<Receipt<'_>> {
@@ -80,13 +84,16 @@ pub fn admit_dated(map: &Map, time_ms: Millis, signed: &Signed<DatedStatements>)
 fn is_barred_by(map: &Map, standing: &Statement, new: &Statement) -> bool {
     match receipt_of(standing).zip(receipt_of(new)) {
         Some((standing, new)) if map.charter.rules >= RulesVersion::V3 => new.version <= standing.version,
-        _ => standing == new,
+        _ => {
+            standing == new
+                || matches!((standing, new), (Statement::Absorbed { .. }, Statement::Absorbed { .. }))
+        }
     }
 }
 
 /// Whether logging this statement would change anything.
 pub fn counts(map: &Map, time_ms: Millis, signer: ProcessId, statement: &Statement) -> bool {
-    let id = range_of(statement);
+    let id = range_of(map, statement);
     let Some(range) = map.ranges.get(id) else { return false };
     if range.votes().iter().any(|vote| vote.signer == signer && is_barred_by(map, &vote.statement, statement))
     {
@@ -111,6 +118,11 @@ pub fn counts(map: &Map, time_ms: Millis, signer: ProcessId, statement: &Stateme
             let accusable =
                 range.voters.contains(seat) && range.healthy(&map.layout).any(|node| node == seat.node);
             from_voter && *version == range.version && accusable
+        }
+        Statement::Knows(outline) => adoption::counts(map, range, signer, outline),
+        Statement::Absorbed { by, .. } => map.takes_outlines() && adoption::are_possible(map, by),
+        Statement::Outlives { version, ended, .. } => {
+            from_voter && *version == range.version && adoption::is_outlined_in(map, range, *ended)
         }
         Statement::Finished { .. } => receipt_of(statement).is_some_and(|receipt| {
             receipt.voters.iter().any(|seat| seat.node == signer)
@@ -172,9 +184,9 @@ fn is_majority(map: &Map, range: &Range, receipt: &Receipt<'_>, signers: &[Proce
     signers.len() - usize::from(count_as_one) > receipt.voters.len() / 2
 }
 
-/// Whether, soon after an epoch block, this could be what an order on the discarded branch led to.
+/// Whether, soon after an epoch block, this could be what an order on the discarded branch led to. A receipt shows only
+/// the last of several orders, so since version 4 of the rules [`adoption`] does this job.
 fn may_adopt(map: &Map, time_ms: Millis, id: RangeId, range: &Range, receipt: &Receipt<'_>) -> bool {
-    let is_node = |seat: &Seat| map.charter.member(seat.node).is_some_and(|member| member.role == Role::Node);
     let child_fits = match receipt.ending {
         Ending::Split { at, child } => {
             let unused = map.ranges.slot(*child).is_none_or(|slot| *slot == Range::default());
@@ -192,10 +204,9 @@ fn may_adopt(map: &Map, time_ms: Millis, id: RangeId, range: &Range, receipt: &R
         _ => true,
     };
     time_ms < map.state.adopting_until_ms
+        && map.charter.rules < RulesVersion::V4
         && receipt.version > range.version
-        && (MIN_VOTERS..=MAX_VOTERS).contains(&receipt.voters.len())
-        && receipt.voters.is_sorted_by(|a, b| a.node < b.node)
-        && receipt.voters.iter().all(is_node)
+        && adoption::are_possible(map, receipt.voters)
         && child_fits
 }
 
@@ -210,6 +221,7 @@ pub fn tally_dated(edit: &mut Edit<'_>, Signed { signer, value, .. }: &Signed<Da
 }
 
 pub fn tally(edit: &mut Edit<'_>, signer: ProcessId, statements: &[Statement]) {
+    let mut outlines = Vec::new();
     for statement in statements {
         if !counts(edit.map, edit.map.state.time_ms, signer, statement) {
             continue;
@@ -218,13 +230,15 @@ pub fn tally(edit: &mut Edit<'_>, signer: ProcessId, statements: &[Statement]) {
             Statement::WantSplit { range, at, .. } => splits::order(edit, *range, at, SplitReason::Wish),
             Statement::Outgrown { range, at, .. } => splits::order(edit, *range, at, SplitReason::Size),
             Statement::WantMerge { range, .. } => merges::pair(edit, *range),
+            Statement::Knows(outline) => outlines.push(&**outline),
             _ => vote(edit, signer, statement),
         }
     }
+    adoption::note(edit, signer, outlines);
 }
 
 fn vote(edit: &mut Edit<'_>, signer: ProcessId, statement: &Statement) {
-    let id = range_of(statement);
+    let id = range_of(edit.map, statement);
     let Some(range) = edit.map.ranges.get(id) else { return };
     let agreeing = range.votes().iter().filter(|vote| vote.statement == *statement);
     let signers: Nodes = agreeing.map(|vote| vote.signer).chain([signer]).collect();

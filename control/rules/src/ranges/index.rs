@@ -31,6 +31,8 @@ pub(crate) struct Index {
     pub unseeded: BTreeSet<RangeId>,
     /// The upper range of each merge that is under way.
     pub joining: BTreeSet<RangeId>,
+    /// Ranges among whose keys nodes have outlined others.
+    pub outlined: BTreeSet<RangeId>,
     pub merged: u64,
     pub expiries: BTreeSet<(Millis, RangeId)>,
 }
@@ -98,6 +100,7 @@ impl Index {
         swap(&mut self.ordered, both.map(|range| range.order().map(|_| id)));
         swap(&mut self.unseeded, both.map(|range| range.unseeded_since().map(|_| id)));
         swap(&mut self.joining, both.map(|range| matches!(range.tie(), Tie::Joining(..)).then_some(id)));
+        swap(&mut self.outlined, both.map(|range| range.outlines().next().map(|_| id)));
         self.merged = self.merged + u64::from(new.is_merged()) - u64::from(old.is_merged());
         swap(&mut self.expiries, both.map(|range| range.expiry_ms().map(|time_ms| (time_ms, id))));
         // After a change of layout these two are wrong either way, until `find_degraded` makes them anew.

@@ -1,18 +1,22 @@
 //! What the map knows about one range.
 
-use countersign_types::order::{Order, Seat, Statement, Task};
-use countersign_types::{Height, Millis, ProcessId, RangeId, Version};
+use countersign_types::order::{Order, Outline, Seat, Statement, Task};
+use countersign_types::{Hash, Height, Millis, ProcessId, RangeId, RulesVersion, Version};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::bounds::{DRAW_BURST, DRAW_INTERVAL_MS};
-use crate::layout::{Layout, Nodes};
+use crate::layout::{Layout, Nodes, seed_from};
 
 /// A Unix time, in the coarser unit that keeps [`Range`] small.
 pub(crate) type Seconds = u32;
 
 pub(crate) fn seconds(time_ms: Millis) -> Seconds {
     Seconds::try_from(time_ms / 1_000).unwrap_or(Seconds::MAX)
+}
+
+fn mark_of(start: &[u8]) -> u64 {
+    seed_from(Hash::of("first-key", start))
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -176,9 +180,27 @@ impl Range {
         if let Tie::Joining(partner, _) | Tie::Awaiting(partner) = self.tie() { Some(*partner) } else { None }
     }
 
-    /// All that a merge leaves of a range.
-    pub fn merged(changed_at: Height) -> Self {
-        Self { is_loose: true, changed_at, ..Self::default() }
+    /// All that a merge leaves of a range. Since version 4 of the rules, its seed stands for the first key that it had.
+    pub fn merged(changed_at: Height, start: &[u8], rules: RulesVersion) -> Self {
+        let seed = if rules >= RulesVersion::V4 { mark_of(start) } else { 0 };
+        Self { is_loose: true, changed_at, seed, ..Self::default() }
+    }
+
+    /// Whether the id is, or was, given to a range with another first key.
+    pub fn began_elsewhere(&self, start: &[u8]) -> bool {
+        if self.is_merged() {
+            self.seed != 0 && self.seed != mark_of(start)
+        } else {
+            *self.start != *start && *self != Self::default()
+        }
+    }
+
+    /// What nodes have said of the ranges that begin among its keys.
+    pub fn outlines(&self) -> impl Iterator<Item = (ProcessId, &Outline)> + Clone {
+        self.votes().iter().filter_map(|vote| match &vote.statement {
+            Statement::Knows(outline) => Some((vote.signer, &**outline)),
+            _ => None,
+        })
     }
 
     pub fn is_merged(&self) -> bool {

@@ -1,5 +1,6 @@
 //! The rules, tried through signed entries as the log would carry them.
 
+mod adoption;
 mod batches;
 mod blame;
 mod charters;

@@ -130,7 +130,7 @@ fn a_rebuild_needs_three_live_nodes() {
 
 #[test]
 fn after_an_epoch_the_map_adopts_what_ranges_did_on_the_other_branch() {
-    let mut log = cluster();
+    let mut log = under(RulesVersion::V3, 24, 8, 240);
     let mut branch = log.clone();
     let moved = order(&mut branch, balance(&log, RANGE));
     let split = Statement::Finished {
@@ -154,7 +154,7 @@ fn after_an_epoch_the_map_adopts_what_ranges_did_on_the_other_branch() {
 
 #[test]
 fn strangers_cannot_claim_a_range_after_an_epoch() {
-    let mut log = cluster();
+    let mut log = under(RulesVersion::V3, 24, 8, 240);
     begin_epoch(&mut log);
     let old = log.map.voters(RANGE);
     let strangers = log.with_role(Role::Node).into_iter().filter(|node| !voters(&log, RANGE).contains(node));

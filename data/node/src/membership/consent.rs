@@ -76,7 +76,7 @@ impl Consents {
         }
         match step {
             _ if order.partner().is_some() => {
-                merge::steps::agrees((order, stage), step, self.is_fit_to_merge, env)
+                merge::steps::agrees(copy, (order, stage), step, self.is_fit_to_merge, env)
             }
             Step::Freeze | Step::Absorb => false,
             Step::AddLearner => true,
@@ -100,8 +100,10 @@ impl Consents {
             }
             Step::Remove { seat, failed: false } => Some(seat) != add,
             Step::Split => {
-                let Task::Split { at, .. } = &order.task else { return false };
-                copy.raft.leads() || self.sees_need_to_split(copy, at, env, out)
+                let Task::Split { at, child } = &order.task else { return false };
+                // A branch of the log that an epoch has discarded may have given out the same id.
+                env.local.partners.first_keys.get(child).is_none_or(|start| start == at)
+                    && (copy.raft.leads() || self.sees_need_to_split(copy, at, env, out))
             }
             Step::Abandon { stalled: false } => {
                 is_overtaken(copy, order, env)

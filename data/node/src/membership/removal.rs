@@ -6,7 +6,7 @@
 use countersign_raft::{Environment, RaftMessage, Status};
 use countersign_types::order::{Seat, Voters};
 use countersign_types::wire::replica::Body;
-use countersign_types::{CopyId, Millis, Version};
+use countersign_types::{CopyId, Millis, ProcessId, Version};
 
 use crate::action::Actions;
 use crate::env::Env;
@@ -18,6 +18,7 @@ use crate::work::scheduler::Duty;
 pub struct Removal(Option<Box<Question>>);
 
 struct Question {
+    asker: ProcessId,
     nonce: u64,
     /// The map's version and voters.
     version: Version,
@@ -31,17 +32,25 @@ impl Removal {
     /// Takes note of what the map now says about the range. Returns whether it says that the copy is removed.
     pub fn follow_map(&mut self, copy: &State, env: &Env) -> bool {
         if let Some((version, voters)) = env.recorded_voters(copy.range()) {
-            let me = copy.raft.me().copy;
+            // A move that an epoch has discarded may have given the same copy id to another node.
+            let me = copy.raft.me();
             // A map from before this copy was added cannot speak of its removal.
-            let is_later = CopyId::added_at(version) > me && version >= copy.shape().version;
-            if !is_later || voters.iter().any(|seat| seat.copy == me) {
+            let is_later = CopyId::added_at(version) > me.copy && version >= copy.shape().version;
+            if !is_later || voters.contains(&me) {
                 self.0 = None;
             } else if self.0.as_ref().is_none_or(|question| question.version != version) {
                 let (nonce, confirmed) = (env.random(), Voters::new());
                 let is_in_the_way =
                     copy.raft.log().last().index == 0 && voters.iter().any(|seat| seat.node == env.me);
-                self.0 =
-                    Some(Box::new(Question { nonce, version, voters, confirmed, is_in_the_way, ask_at: 0 }));
+                self.0 = Some(Box::new(Question {
+                    asker: me.node,
+                    nonce,
+                    version,
+                    voters,
+                    confirmed,
+                    is_in_the_way,
+                    ask_at: 0,
+                }));
             }
         }
         self.0.is_some()
@@ -61,8 +70,8 @@ impl Removal {
 
     pub fn handle_status(&mut self, me: CopyId, from: Seat, nonce: u64, status: &Status) {
         let Some(question) = self.0.as_mut().filter(|question| question.nonce == nonce) else { return };
-        let is_removed =
-            status.version >= question.version && status.voters.iter().all(|seat| seat.copy != me);
+        let me = Seat { node: question.asker, copy: me };
+        let is_removed = status.version >= question.version && !status.voters.contains(&me);
         // A copy without data knows only what its own map says.
         if is_removed
             && status.whole

@@ -236,7 +236,11 @@ pub fn is_genuine_image(from: ProcessId, summary: &Summary, env: &Env, out: &mut
 }
 
 fn derive_shape(summary: &Summary, from: ProcessId, env: &Env) -> Result<(), Objection> {
-    let ahead = |version| Objection::Ahead(Claim::Version(summary.shape.range, version));
+    // After an epoch, the sender may have it from a branch that the map has yet to catch up with.
+    let ahead = |version| match env.chain.map().is_adopting() {
+        true => Objection::Outdated,
+        false => Objection::Ahead(Claim::Version(summary.shape.range, version)),
+    };
     let unknown =
         if env.chain.map().is_replaced(summary.shape.range) { Objection::Outdated } else { ahead(0) };
     let mut shape = env.chain.map().shape(summary.shape.range).ok_or(unknown)?;

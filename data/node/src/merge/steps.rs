@@ -5,9 +5,9 @@ use std::sync::Arc;
 use countersign_kv::snapshot::List;
 use countersign_raft::Environment;
 use countersign_rules::step::Stage;
-use countersign_types::Millis;
 use countersign_types::disk::{DiskError, Store};
 use countersign_types::order::{Change, Order, Step, Task};
+use countersign_types::{Millis, Span};
 
 use crate::env::Env;
 use crate::limits::*;
@@ -61,12 +61,20 @@ impl Poster {
 }
 
 /// `is_fit` says that the copy is checked, and has not found itself large or busy.
-pub fn agrees((order, stage): (&Order, Stage), step: Step, is_fit: bool, env: &Env) -> bool {
+pub fn agrees(copy: &State, (order, stage): (&Order, Stage), step: Step, is_fit: bool, env: &Env) -> bool {
     let partner = env.local.partners.of(order);
+    // The order's keys are the map's, which after an epoch may lack a range between the two, or above them.
+    let is_rest_of_span = |upper: &Span| {
+        copy.shape().span.end.as_ref() == Some(&upper.start)
+            && matches!(&order.task, Task::Absorb { end, .. } if *end == upper.end)
+    };
     match step {
         Step::Freeze => is_fit && matches!(partner, Some(Stand::Ready)),
         // A replay must find it frozen too.
-        Step::Absorb => is_fit && matches!(partner, Some(Stand::Frozen { is_saved: true, .. })),
+        Step::Absorb => {
+            is_fit
+                && matches!(partner, Some(Stand::Frozen { is_saved: true, summary }) if is_rest_of_span(&summary.shape.span))
+        }
         Step::Abandon { stalled: false } => stage == Stage::Waiting || has_partner_given_up(order, env),
         _ => false,
     }

@@ -175,7 +175,11 @@ impl State {
 
     /// The open order in this node's own map, if it applies to the applied shape.
     pub fn open_order<'a>(&self, env: &'a Env) -> Option<(&'a Order, Stage)> {
-        let order = env.chain.map().order(self.range())?;
+        let order = env
+            .chain
+            .map()
+            .order(self.range())
+            .filter(|_| !env.local.partners.is_namesake(self.range(), env.chain.map()))?;
         Some((order, step::stage(self.shape(), order)?))
     }
 

@@ -1,0 +1,142 @@
+//! Tells the command log, after an epoch, of the ranges that are further on than its map shows.
+//!
+//! A node knows of them from its own copies, from the tombstones of those that have left it, and from the map of the
+//! discarded branch, of which it keeps what the new one lacks. `countersign_rules` says whose word it takes.
+
+use std::collections::BTreeMap;
+
+use countersign_chain::read_saved;
+use countersign_rules::Map;
+use countersign_types::disk::Files;
+use countersign_types::order::{Outline, Shape, Statement, Task};
+use countersign_types::{Bytes, Millis, RangeId, codec};
+use serde::{Deserialize, Serialize};
+
+use crate::env::Env;
+use crate::limits::*;
+use crate::range::state::State;
+use crate::replicas::Replicas;
+
+const DISCARDED: &str = "discarded";
+
+/// A range of a discarded map.
+#[derive(Serialize, Deserialize)]
+struct Remembered {
+    outline: Outline,
+    /// Ranges from this id on are younger than that map.
+    next_id: RangeId,
+    /// So is the child of its open split.
+    child: Option<RangeId>,
+}
+
+impl Remembered {
+    fn is_news(&self, map: &Map) -> bool {
+        map.is_behind(&self.outline) && map.overlapping(&self.outline.span).all(|range| range < self.next_id)
+    }
+
+    /// The ranges that it had absorbed, and that the map still lists.
+    fn absorbed(&self, map: &Map) -> impl Iterator<Item = RangeId> {
+        let Outline { range: own, span, .. } = &self.outline;
+        let is_older = move |range| range < self.next_id && range != *own && Some(range) != self.child;
+        let begins_inside = |range| map.span(range).is_some_and(|other| span.contains(&other.start));
+        map.overlapping(span).filter(move |&range| is_older(range) && begins_inside(range))
+    }
+}
+
+pub struct Outlines {
+    remembered: Vec<Remembered>,
+    /// How many of those the map lacked at the last look, and since when.
+    lacking: (usize, Millis),
+    look_at: Millis,
+}
+
+impl Outlines {
+    pub fn open(files: &mut dyn Files) -> Self {
+        Self { remembered: read_saved(files, DISCARDED).unwrap_or_default(), lacking: (0, 0), look_at: 0 }
+    }
+
+    pub fn remember_discarded_map(&mut self, env: &mut Env) {
+        let Some(discarded) = env.chain.take_discarded_map() else { return };
+        let next_id = discarded.next_range_id();
+        let ahead = env.chain.map().lacks(&discarded);
+        let child = |range| match discarded.order(range)?.task {
+            Task::Split { child, .. } => Some(child),
+            _ => None,
+        };
+        self.remembered.extend(ahead.map(|outline| Remembered {
+            child: child(outline.range),
+            outline,
+            next_id,
+        }));
+        self.save(env);
+    }
+
+    fn save(&self, env: &mut Env) {
+        env.chain.files().replace_later(DISCARDED, codec::encode(&self.remembered));
+    }
+
+    /// Those that would count.
+    pub fn statements(&mut self, replicas: &Replicas, env: &mut Env) -> Vec<Statement> {
+        let now = env.clock.steady_ms;
+        if !env.chain.map().takes_outlines() || env.chain.forked() || now < self.look_at {
+            return Vec::new();
+        }
+        let count = self.remembered.len();
+        self.remembered
+            .retain(|it| it.is_news(env.chain.map()) || it.absorbed(env.chain.map()).next().is_some());
+        if self.remembered.len() < count {
+            self.save(env);
+        }
+        if self.lacking.0 != self.remembered.len() {
+            self.lacking = (self.remembered.len(), now);
+        }
+        let (map, me) = (env.chain.map(), env.me);
+        self.look_at = if map.is_adopting() { now } else { now + LATE_OUTLINES_MS };
+
+        // The word of a range's voters nearly always does, and every node remembers every range.
+        let is_stuck = now - self.lacking.1 >= VOTERS_OUTLINE_MS;
+        let is_voter = |range| map.voters(range).iter().any(|seat| seat.node == me);
+        let is_asked = |it: &&Remembered| is_stuck || map.overlapping(&it.outline.span).any(is_voter);
+        let (news, passed): (Vec<_>, Vec<_>) =
+            self.remembered.iter().filter(is_asked).partition(|it| it.is_news(map));
+        let remembered = news.into_iter().map(|it| &it.outline);
+        let absorbed = passed.into_iter().rev().flat_map(|it| {
+            it.absorbed(map).map(|range| Statement::Absorbed { range, by: it.outline.voters.clone() })
+        });
+        let left = replicas.gone.values().filter(|it| !it.shape.is_frozen).map(|it| it.shape.clone().into());
+        let own = replicas.all().filter_map(|replica| outline(&replica.state, map));
+
+        let mut known: Vec<Outline> =
+            own.chain(left).filter(|it| map.is_behind(it)).chain(remembered.cloned()).collect();
+        known.sort_by_key(Outline::rank);
+        let latest: BTreeMap<Bytes, Outline> =
+            known.into_iter().map(|it| (it.span.start.clone(), it)).collect();
+        let outlived = map.unlisted().filter_map(|(range, ended)| {
+            let copy = replicas.state(range).filter(|copy| copy.raft.is_ready() && copy.is_settled())?;
+            let version = copy.shape().version;
+            (map.shape(range).as_ref() == Some(copy.shape())).then_some(Statement::Outlives {
+                range,
+                version,
+                ended,
+            })
+        });
+        let statements =
+            latest.into_values().map(|it| Statement::Knows(Box::new(it))).chain(absorbed).chain(outlived);
+        statements.filter(|statement| map.would_count(me, statement)).collect()
+    }
+}
+
+/// `None` if its last order is open in the map, which then needs only the receipt.
+fn outline(copy: &State, map: &Map) -> Option<Outline> {
+    let last = copy.summary.steps.last().map(|change| &change.warrant.order);
+    if last.is_some() && last == map.order(copy.range()) {
+        return None;
+    }
+    let mut shape: Shape = copy.shape().clone();
+    let begun = last.filter(|_| copy.summary.ending.is_none());
+    if let Some(order) = begun {
+        shape.version = order.version;
+        shape.voters.retain(|seat| !matches!(order.task, Task::Move { add, .. } if add == Some(*seat)));
+    }
+    Some(Outline { begun: begun.cloned(), ..shape.into() })
+}
