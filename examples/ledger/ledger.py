@@ -19,6 +19,7 @@ was declined holds for good.
 
 import ast
 import contextlib
+import hashlib
 import json
 import re
 import sys
@@ -34,6 +35,10 @@ PAGE_PAIRS = 1000
 RETRY_PAUSE_S = 0.05
 GIVE_UP_AFTER_S = 120.0
 SNAPSHOT_LIFE_S = 600
+MAX_ONCE_ID_BYTES = 256
+# With these, every key that a posting may come to need fits in 4 KiB, even that of a reversal's credit.
+MAX_ACCOUNT_BYTES = 512
+MAX_ID_BYTES = 2048
 
 Word = str | bytes | int
 
@@ -114,7 +119,7 @@ class Ledger:
 
     def debit(self, posting_id: str, account: str, cents: int, payee: str) -> int:
         """Takes money out and writes its settlement record in one step. Returns the new balance."""
-        _check_positive(cents)
+        _check_posting(posting_id, cents)
         return self._post(account, f"debit:{posting_id}", Record(-cents, payee))
 
     def reverse_debit(self, posting_id: str, account: str) -> int:
@@ -124,7 +129,7 @@ class Ledger:
 
     def hold(self, hold_id: str, account: str, cents: int, payee: str) -> int:
         """Sets money aside for a payment whose amount is not final. Returns what is left to spend."""
-        _check_positive(cents)
+        _check_posting(hold_id, cents)
         return self._post(
             account, f"hold:{hold_id}", Record(-cents, payee), "ADJUST", _key(account, "held"), cents
         )
@@ -149,9 +154,10 @@ class Ledger:
 
     def begin_transfer(self, transfer_id: str, source: str, target: str, cents: int) -> None:
         """The first leg. Two accounts cannot change in one step, so the debit also notes what is owed."""
-        _check_positive(cents)
+        _check_posting(transfer_id, cents)
         if transfer_id.startswith("{"):
             raise ValueError("ids that begin with a brace are kept for reversals")
+        _check_account(target)
         if not self._routers.call("EXISTS", f"account:{target}"):
             raise KeyError(f"there is no account {target!r}")
         self._send(transfer_id, source, Record(-cents, target))
@@ -167,13 +173,18 @@ class Ledger:
     def recover(self) -> int:
         """Finishes the transfers that a crash left between their legs, and returns how many there were.
 
-        It is safe beside live traffic, and however late it runs.
+        It is safe beside live traffic, and however late it runs. A note that is refused, as by a payee whose
+        tag is full, stays for the next run. Its error is raised once all the others have been tried.
         """
-        finished = 0
+        finished, refusals = 0, list[Exception]()
         for account in self.accounts():
-            for transfer_id, stored in self._routers.pairs(_key(account, "outbox:")):
-                self._deliver(transfer_id, account, Record.decode(stored))
-                finished += 1
+            with _noting_refusal(refusals):
+                for transfer_id, stored in self._routers.pairs(_key(account, "outbox:")):
+                    with _noting_refusal(refusals):
+                        self._deliver(transfer_id, account, Record.decode(stored))
+                        finished += 1
+        if refusals:
+            raise refusals[0]
         return finished
 
     def accounts(self) -> list[str]:
@@ -263,7 +274,7 @@ class Ledger:
         changes = ("ADJUST", _key(account, "balance"), record.cents, "MIN", 0, "SET", key, record.encode())
         try:
             try:
-                return int(self._routers.call("ONCE", once_id, *undecided, *changes, *more)[0])
+                return int(self._routers.call("ONCE", _short(once_id), *undecided, *changes, *more)[0])
             except redis.ResponseError as error:
                 if not str(error).startswith("BELOWFLOOR"):
                     raise
@@ -292,10 +303,36 @@ def _is_passing(error: redis.RedisError) -> bool:
     return isinstance(error, passing) or str(error).startswith(("TRYAGAIN", "UNKNOWN", "NOLOG"))
 
 
+@contextlib.contextmanager
+def _noting_refusal(refusals: list[Exception]) -> Iterator[None]:
+    try:
+        yield
+    except (redis.ResponseError, IdReusedError, InsufficientFundsError, ValueError) as error:
+        refusals.append(error)
+
+
+def _short(once_id: str) -> str:
+    """What ends a posting has a longer name than what began it, and must not be refused for that."""
+    encoded = once_id.encode()
+    return once_id if len(encoded) <= MAX_ONCE_ID_BYTES else "#" + hashlib.sha256(encoded).hexdigest()
+
+
 def _key(account: str, name: str) -> str:
+    _check_account(account)
+    return f"{{{account}}}:{name}"
+
+
+def _check_account(account: str) -> None:
     if "}" in account:
         raise ValueError(f"an account's name cannot hold a closing brace, as {account!r} does")
-    return f"{{{account}}}:{name}"
+    if len(account.encode()) > MAX_ACCOUNT_BYTES:
+        raise ValueError(f"an account's name may have {MAX_ACCOUNT_BYTES} bytes at most")
+
+
+def _check_posting(posting_id: str, cents: int) -> None:
+    _check_positive(cents)
+    if len(posting_id.encode()) > MAX_ID_BYTES:
+        raise ValueError(f"an id may have {MAX_ID_BYTES} bytes at most")
 
 
 def _check_positive(cents: int) -> None:

@@ -135,3 +135,36 @@ def test_a_posting_is_reversed_at_most_once(cluster: Cluster) -> None:
         ledger.reverse_transfer("oops", "fay", attempt)
     assert (ledger.balance("fay"), ledger.balance("gus")) == (100, 100)
     ledger.reconcile()
+
+
+@pytest.mark.parametrize(("name_bytes", "id_bytes"), [(8, 250), (512, 2048)])
+def test_whatever_a_long_id_begins_can_be_ended(cluster: Cluster, name_bytes: int, id_bytes: int) -> None:
+    jo, kit, shop = accounts = [name.ljust(name_bytes, "-") for name in ("jo", "kit", "inn")]
+    ledger, long_id = open_accounts(cluster, *accounts), "i" * id_bytes
+    ledger.transfer(long_id, jo, shop, 10)
+    ledger.transfer(long_id, kit, shop, 20)
+    ledger.reverse_transfer(long_id, kit)
+    ledger.hold(long_id, jo, 30, "hotel")
+    ledger.settle(long_id, jo, 5)
+    ledger.debit(long_id, jo, 7, "cafe")
+    ledger.reverse_debit(long_id, jo)
+    with pytest.raises(ValueError, match="at most"):
+        ledger.transfer("i" * 2049, jo, shop, 1)
+    assert [ledger.balance(account) for account in accounts] == [85, 100, 110]
+    ledger.reconcile()
+
+
+def test_a_note_that_is_refused_holds_up_no_other(cluster: Cluster) -> None:
+    ledger = open_accounts(cluster, "lee", "max", "ned", "oz")
+    ledger.begin_transfer("1", "lee", "ned", 1)
+    ledger.begin_transfer("2", "lee", "oz", 2)
+    ledger.begin_transfer("3", "max", "oz", 3)
+    connect(cluster).set("{ned}:balance", 2**63 - 1)
+    with pytest.raises(redis.ResponseError, match="overflow"):
+        ledger.recover()
+    assert ledger.balance("oz") == 105
+
+    connect(cluster).set("{ned}:balance", 100)
+    wait_until_ids_expire(cluster, "ned")
+    ledger.reconcile()
+    assert ledger.balance("ned") == 101
