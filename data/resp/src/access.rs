@@ -32,7 +32,7 @@ pub enum Event {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Record {
     pub event: Event,
-    /// After a wrong password this is the client's own text.
+    /// After a wrong password this is the name that the client gave, if a user has it.
     pub user: Option<Bytes>,
     /// As `CLIENT ID` gives it.
     pub client: i64,

@@ -8,7 +8,6 @@ use countersign_types::Bytes;
 use crate::access::{Event, Record};
 use crate::frame::{Frame, Protocol};
 use crate::info::COMPATIBLE_VERSION;
-use crate::limits::MAX_QUOTED_BYTES;
 use crate::request::{Credentials, LoginRequest};
 use crate::service::Service;
 use crate::user::User;
@@ -89,7 +88,8 @@ impl Login {
     fn authenticate(&mut self, service: &mut Service, credentials: &Credentials) -> Result<(), Frame> {
         let Credentials { user: name, password } = credentials;
         let Some(user) = service.authenticate(name, password) else {
-            let user = Some(Bytes::copy_from_slice(&name[..name.len().min(MAX_QUOTED_BYTES)]));
+            // A name that no user has is often a password in the wrong place.
+            let user = service.has_name(name).then(|| name.clone());
             service.log(Record { user, ..self.record(Event::WrongPassword) });
             return Err(Frame::error("WRONGPASS", "invalid username-password pair or user is disabled."));
         };

@@ -80,6 +80,10 @@ impl Service {
         self.users.iter().any(|known| **known == *user)
     }
 
+    pub(crate) fn has_name(&self, name: &[u8]) -> bool {
+        self.users.iter().any(|user| user.name.as_bytes() == name)
+    }
+
     pub(crate) fn authenticate(&self, name: &[u8], password: &[u8]) -> Option<Arc<User>> {
         self.users.iter().find(|user| user.name.as_bytes() == name && user.has_password(password)).cloned()
     }

@@ -17,10 +17,8 @@ pub struct User {
     pub name: String,
     pub salt: Hash,
     pub password_hash: Hash,
-    #[serde(default)]
     pub read_only: bool,
     /// The user may touch only keys that begin with one of these. An empty list allows every key. See [`ANY_TAG`].
-    #[serde(default)]
     pub prefixes: Vec<String>,
     /// The user may create keys, but never change or delete one.
     #[serde(default)]

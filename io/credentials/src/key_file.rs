@@ -10,7 +10,7 @@ use crate::FileError;
 use crate::publish::publish;
 
 /// The label keeps a public key or a password from being mistaken for a secret key.
-const LABEL: &str = "countersign-secret-key-1:";
+pub(crate) const LABEL: &str = "countersign-secret-key-1:";
 
 pub fn generate_key() -> SecretKey {
     SecretKey::from_seed(crate::random())
@@ -26,14 +26,20 @@ pub fn load_key(path: &Path) -> Result<SecretKey, FileError> {
     let text = crate::read_text(path)?;
     let seed: Option<Hash> = text.trim_start().strip_prefix(LABEL).and_then(|digits| digits.parse().ok());
     let seed = seed.ok_or_else(|| FileError::new(path, "it is not a Countersign secret key file"))?;
-    let mode = fs::metadata(path).map_err(|error| FileError::new(path, error))?.permissions().mode();
-    if mode & 0o077 != 0 {
+    check_private(path)?;
+    Ok(SecretKey::from_seed(seed.0))
+}
+
+/// Refuses a file with a secret key of any kind, if anyone but its owner has access to it.
+pub fn check_private(path: &Path) -> Result<(), FileError> {
+    let metadata = fs::metadata(path).map_err(|error| FileError::new(path, error))?;
+    if metadata.is_file() && metadata.permissions().mode() & 0o077 != 0 {
         return Err(FileError::new(
             path,
             "other users have access to this secret key; run `chmod 600` on it",
         ));
     }
-    Ok(SecretKey::from_seed(seed.0))
+    Ok(())
 }
 
 #[cfg(test)]

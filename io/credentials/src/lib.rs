@@ -5,6 +5,7 @@ mod charter_file;
 mod key_file;
 mod manifest;
 mod publish;
+mod redact;
 mod text;
 pub mod units;
 
@@ -15,10 +16,10 @@ use countersign_chain::Start;
 use countersign_types::{Identity, Standing};
 
 pub use charter_file::CharterFile;
-pub use key_file::{generate_key, load_key, save_key};
+pub use key_file::{check_private, generate_key, load_key, save_key};
 pub use manifest::{Manifest, Process};
 pub use publish::write_private;
-pub use text::{decode_text, password_in, read_password, read_text, read_toml};
+pub use text::{decode_text, parse_toml, password_in, read_password, read_text, read_toml};
 
 #[derive(Debug, thiserror::Error)]
 #[error("cannot use {}: {reason}", path.display())]
@@ -29,7 +30,7 @@ pub struct FileError {
 
 impl FileError {
     pub fn new(path: &Path, reason: impl ToString) -> Self {
-        Self { path: path.to_owned(), reason: reason.to_string() }
+        Self { path: redact::path(path).to_owned(), reason: reason.to_string() }
     }
 }
 

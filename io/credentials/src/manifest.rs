@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use countersign_types::Role;
 use serde::{Deserialize, Serialize};
 
-use crate::{FileError, read_text, write_private};
+use crate::{FileError, read_text, redact, write_private};
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Manifest {
@@ -37,7 +37,8 @@ impl Manifest {
 
     pub fn load(folder: &Path) -> Result<Self, FileError> {
         let path = Self::path(folder);
-        serde_json::from_str(&read_text(&path)?).map_err(|error| FileError::new(&path, error))
+        serde_json::from_str(&read_text(&path)?)
+            .map_err(|error| FileError::new(&path, redact::complaint(&error.to_string())))
     }
 
     pub fn save(&self, folder: &Path) -> Result<(), FileError> {

@@ -5,7 +5,7 @@ use std::path::Path;
 
 use serde::de::DeserializeOwned;
 
-use crate::FileError;
+use crate::{FileError, redact};
 
 /// What comes along from a web page or a word processor, and looks like the character that it replaces.
 const PASTED: [(&[char], &str); 2] = [
@@ -37,8 +37,12 @@ pub fn read_password(path: &Path) -> Result<String, FileError> {
 }
 
 pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, FileError> {
-    let text = read_text(path)?;
-    toml::from_str(&text).map_err(|error| {
+    parse_toml(path, &read_text(path)?)
+}
+
+/// For the `text` of the file at `path`.
+pub fn parse_toml<T: DeserializeOwned>(path: &Path, text: &str) -> Result<T, FileError> {
+    toml::from_str(text).map_err(|error| {
         // The error's own display quotes the line, which may hold a secret that was put there by mistake.
         let before = error.span().and_then(|span| text.get(..span.start)).unwrap_or_default();
         let number = before.split('\n').count();
@@ -46,7 +50,7 @@ pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, FileError> {
         let pasted = PASTED.iter().find(|(letters, _)| line.contains(*letters));
         let hint =
             pasted.map(|(_, what)| format!("; the line has {what}, so type it again")).unwrap_or_default();
-        FileError::new(path, format!("line {number}: {}{hint}", error.message()))
+        FileError::new(path, format!("line {number}: {}{hint}", redact::complaint(error.message())))
     })
 }
 
@@ -62,6 +66,30 @@ mod tests {
             assert_eq!(read_password(file.path()).unwrap(), "a b");
         }
         assert!(password_in("# the password\na b").is_err());
+    }
+
+    #[test]
+    fn no_error_repeats_a_value() {
+        #[derive(Debug, serde::Deserialize)]
+        #[serde(deny_unknown_fields)]
+        struct Settings {
+            _flag: Option<bool>,
+            _role: Option<countersign_types::Role>,
+            _hash: Option<countersign_types::Hash>,
+            _key: Option<countersign_types::PublicKey>,
+        }
+        const SECRET: &str = "7215830946172839";
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let values = ["S", "'S'", "'a, expected S'", "'a`S'", "['S']"];
+        let fields =
+            ["_flag", "_role", "_hash", "_key"].map(|name| values.map(|it| format!("{name} = {it}")));
+        for line in fields.concat().into_iter().chain(["S", "S = 1", "[S]", "[S]\n[S]"].map(String::from)) {
+            fs::write(&file, line.replace('S', SECRET)).unwrap();
+            let reason = read_toml::<Settings>(file.path()).unwrap_err().reason;
+            assert!(reason.starts_with("line ") && !reason.contains(SECRET), "{reason}");
+        }
+        let error = read_text(Path::new(&format!("AGE-SECRET-KEY-{SECRET}"))).unwrap_err();
+        assert!(!error.to_string().contains(SECRET), "{error}");
     }
 
     #[test]

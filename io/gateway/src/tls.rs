@@ -3,17 +3,20 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use countersign_credentials::{FileError, read_text};
+use countersign_credentials::{FileError, check_private, read_text};
 use countersign_types::Millis;
-use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::pem::{self, PemObject};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::sign::{CertifiedKey, SingleCertAndKey};
 use rustls::{Error, InconsistentKeys, ServerConfig};
 use x509_parser::certificate::X509Certificate;
+use x509_parser::error::X509Error;
 use x509_parser::time::ASN1Time;
 use x509_parser::x509::X509Version;
 
 use crate::limits::CERTIFICATE_SKEW_MS;
+
+const BEGIN: &str = "-----BEGIN ";
 
 /// Files in PEM format.
 #[derive(Clone, Debug)]
@@ -37,7 +40,7 @@ impl TlsFiles {
         let bad_key = |reason: String| FileError::new(&self.key, reason);
         let chain: Vec<_> = CertificateDer::pem_slice_iter(read_pem(&self.certificate)?.as_bytes())
             .collect::<Result<_, _>>()
-            .map_err(|error| bad_certificate(format!("it is damaged or cut short: {error}")))?;
+            .map_err(|error| bad_certificate(pem_fault(&error).into()))?;
         let expires_unix_ms = check_chain(&chain, countersign_net::now().unix_ms).map_err(bad_certificate)?;
 
         #[allow(deprecated, reason = "rustls warns that ring has no post-quantum key exchange")]
@@ -46,6 +49,7 @@ impl TlsFiles {
         let key = provider.key_provider.load_private_key(key).map_err(|_| {
             bad_key("it is not RSA of 2,048 to 4,096 bits, ECDSA on P-256 or P-384, or Ed25519".into())
         })?;
+        check_private(&self.key)?;
         let pair = CertifiedKey::new(chain, key);
         pair.keys_match().map_err(|error| match error {
             Error::InconsistentKeys(InconsistentKeys::KeyMismatch) => bad_key(format!(
@@ -65,7 +69,7 @@ impl TlsFiles {
     }
 }
 
-/// Without the indents and trailing spaces that pasting adds.
+/// Without the indents and trailing spaces that pasting adds, and with the line break that `cat` leaves out between files.
 fn read_pem(path: &Path) -> Result<String, FileError> {
     let text = read_text(path).map_err(|error| match std::fs::read(path) {
         Ok(_) => {
@@ -73,6 +77,7 @@ fn read_pem(path: &Path) -> Result<String, FileError> {
         }
         Err(_) => error,
     })?;
+    let text = text.replace(BEGIN, &format!("\n{BEGIN}"));
     Ok(text.lines().flat_map(|line| [line.trim(), "\n"]).collect())
 }
 
@@ -80,21 +85,72 @@ fn parse_key(pem: &str) -> Result<PrivateKeyDer<'static>, String> {
     if pem.contains("BEGIN ENCRYPTED") || pem.contains("Proc-Type: 4,ENCRYPTED") {
         return Err("it is locked with a passphrase; `openssl pkey` writes it without one".into());
     }
-    PrivateKeyDer::from_pem_slice(pem.as_bytes()).map_err(|error| format!("no private key was read: {error}"))
+    PrivateKeyDer::from_pem_slice(pem.as_bytes()).map_err(|error| pem_fault(&error).into())
+}
+
+/// The library's own words quote the file, which may hold the key.
+fn pem_fault(error: &pem::Error) -> &'static str {
+    match error {
+        pem::Error::NoItemsFound => "it holds no private key in PEM format",
+        _ => {
+            "it is damaged or cut short, or has lost its line breaks: each BEGIN and END needs a line of its own"
+        }
+    }
 }
 
 /// Returns when the chain expires.
 fn check_chain(chain: &[CertificateDer], now_unix_ms: Millis) -> Result<Millis, String> {
-    let check = |(position, der): (usize, &CertificateDer)| {
-        let (_, certificate) = x509_parser::parse_x509_certificate(der)
-            .map_err(|error| format!("its certificate {} is damaged: {error}", position + 1))?;
-        let for_serving = if position == 0 { check_purpose(&certificate) } else { Ok(()) };
-        let checked = for_serving.and_then(|()| check_dates(&certificate, now_unix_ms));
-        checked
-            .map_err(|fault| format!("its certificate {} ({}) {fault}", position + 1, certificate.subject()))
+    let parsed = chain.iter().zip(1..).map(|(der, number)| {
+        let parsed = x509_parser::parse_x509_certificate(der).map(|(_, certificate)| certificate);
+        parsed.map_err(|error| format!("its certificate {number} is damaged: {error}"))
+    });
+    let chain: Vec<_> = parsed.collect::<Result<_, _>>()?;
+    let name = |position: usize| format!("its certificate {} ({})", position + 1, chain[position].subject());
+    let check = |(position, certificate)| {
+        let for_serving = if position == 0 { check_purpose(certificate) } else { Ok(()) };
+        let checked = for_serving.and_then(|()| check_dates(certificate, now_unix_ms));
+        checked.map_err(|fault| format!("{} {fault}", name(position)))
     };
     let ends: Vec<_> = chain.iter().enumerate().map(check).collect::<Result<_, _>>()?;
-    ends.into_iter().min().ok_or_else(|| "it holds no certificate in PEM format".into())
+    let end = ends.into_iter().min().ok_or("it holds no certificate in PEM format")?;
+    match broken_link(&chain) {
+        Some(position) => Err(format!(
+            "{} was issued by none of the others; follow it with the certificate of its issuer, {}",
+            name(position),
+            chain[position].issuer()
+        )),
+        None => Ok(end),
+    }
+}
+
+/// Where the path from the first certificate stops short of a root, while the file holds others that are no part of it.
+fn broken_link(chain: &[X509Certificate]) -> Option<usize> {
+    let mut path = vec![0];
+    let is_on = |path: &[usize], other: usize| {
+        path.iter().any(|&it| {
+            chain[it].subject() == chain[other].subject()
+                && chain[it].public_key() == chain[other].public_key()
+        })
+    };
+    loop {
+        let last = path[path.len() - 1];
+        let mut others = (0..chain.len()).filter(|&other| !is_on(&path, other)).peekable();
+        if others.peek().is_none() || has_issued(&chain[last], &chain[last]) {
+            return None;
+        }
+        match others.find(|&other| has_issued(&chain[other], &chain[last])) {
+            Some(issuer) => path.push(issuer),
+            None => return Some(last),
+        }
+    }
+}
+
+/// A renewed issuer may keep its name and change its key. Clients may know kinds of signature that are not known here.
+fn has_issued(issuer: &X509Certificate, certificate: &X509Certificate) -> bool {
+    match certificate.verify_signature(Some(issuer.public_key())) {
+        Err(X509Error::SignatureUnsupportedAlgorithm) => issuer.subject() == certificate.issuer(),
+        verified => verified.is_ok(),
+    }
 }
 
 fn check_purpose(certificate: &X509Certificate) -> Result<(), String> {

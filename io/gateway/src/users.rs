@@ -1,27 +1,70 @@
 //! The users file: TOML, with one `[[user]]` table each. It holds salted hashes and no passwords.
+//!
+//! A right that is left out would be granted, so a file must show that it is whole: each user states every right, and a
+//! file that begins with [`HEADING`] must also hold [`ENDING`].
 
 use std::collections::BTreeSet;
 use std::path::Path;
 
-use countersign_credentials::{FileError, random, read_toml, write_private};
-use countersign_resp::{ANY_TAG, User};
+use countersign_credentials::{FileError, parse_toml, random, read_text, write_private};
+use countersign_resp::{ANY_TAG, DEFAULT_USER, User};
 use countersign_types::Hash;
 use serde::{Deserialize, Serialize};
 
+const HEADING: &str =
+    "# Countersign's users. The file is refused without its last line, which shows that it is whole.";
+const ENDING: &str = "# End of the users.";
+/// Files of release 0.2 and earlier have none of these.
+const LATER_RIGHTS: [&str; 3] = ["add_only", "write_once", "delete_spans"];
+
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-struct UsersFile {
+struct UsersFile<T = User> {
     /// Not optional, so that a file that was emptied by mistake does not lock everyone out.
-    user: Vec<User>,
+    user: Vec<T>,
 }
 
 pub fn load(path: &Path) -> Result<Vec<User>, FileError> {
-    let UsersFile { user: users } = read_toml(path)?;
+    let text = read_text(path)?;
+    let UsersFile::<User> { user: users } = parse_toml(path, &text)?;
+    let UsersFile { user: tables } = parse_toml(path, &text)?;
+    check_whole(&text, &tables).map_err(|reason| FileError::new(path, reason))?;
     users.iter().try_for_each(check).map_err(|reason| FileError::new(path, reason))?;
     let mut names = BTreeSet::new();
     match users.iter().find(|user| !names.insert(&user.name)) {
         Some(user) => Err(FileError::new(path, format!("the user {:?} is defined twice", user.name))),
         None => Ok(users),
+    }
+}
+
+fn check_whole(text: &str, users: &[toml::Table]) -> Result<(), String> {
+    let has_line = |wanted| text.lines().any(|line| line.trim() == wanted);
+    if has_line(HEADING) && !has_line(ENDING) {
+        return Err(format!("it is cut short, since it lacks its last line, {ENDING:?}; copy it again"));
+    }
+    // Only the last user of a newer file can have lost them all, so one user alone proves nothing.
+    let lacks_all = |user: &toml::Table| LATER_RIGHTS.iter().all(|right| !user.contains_key(*right));
+    if !has_line(HEADING) && users.len() > 1 && users.iter().all(lacks_all) {
+        return Ok(());
+    }
+    let lacking = |user: &toml::Table| LATER_RIGHTS.into_iter().find(|right| !user.contains_key(*right));
+    match users.iter().find_map(|user| Some((user.get("name")?, lacking(user)?))) {
+        Some((name, right)) => Err(format!(
+            "the user {name} lacks {right}, so the file may be cut short; copy it again, or if it is whole, state \
+             each of add_only = false, write_once = [] and delete_spans = false that is missing"
+        )),
+        None => Ok(()),
+    }
+}
+
+/// Brings up to date a file that holds only the user that `dev` made with this password, and so is known to be whole.
+pub fn renew_first(path: &Path, password: &str) -> Result<(), FileError> {
+    let UsersFile::<User> { user: users } = parse_toml(path, &read_text(path)?)?;
+    match &users[..] {
+        [only] if load(path).is_err() && *only == User::new(DEFAULT_USER, password.as_bytes(), only.salt) => {
+            save(path, &users)
+        }
+        _ => Ok(()),
     }
 }
 
@@ -46,7 +89,7 @@ pub fn check(User { name, prefixes, write_once, .. }: &User) -> Result<(), Strin
 /// Replaces the file atomically. A new one is for its owner only.
 pub fn save(path: &Path, users: &[User]) -> Result<(), FileError> {
     let text = toml::to_string(&UsersFile { user: users.to_vec() }).expect("TOML can hold every user");
-    write_private(path, text.as_bytes())
+    write_private(path, format!("{HEADING}\n\n{text}\n{ENDING}\n").as_bytes())
 }
 
 /// The same for two files that give the same users the same passwords' hashes and rights, in whatever order.

@@ -1,9 +1,10 @@
 //! Which certificates and keys are fit to serve, and what is said of the others.
 
 use std::fs;
+use std::os::unix::fs::PermissionsExt;
 
 use countersign_gateway::{Tls, TlsFiles};
-use rcgen::{CertificateParams, ExtendedKeyUsagePurpose, KeyPair, date_time_ymd};
+use rcgen::{CertificateParams, ExtendedKeyUsagePurpose, Issuer, KeyPair, date_time_ymd};
 
 /// As `openssl x509 -req` made it without `-extfile`.
 const VERSION_1: &str = "\
@@ -25,10 +26,15 @@ fn certificate(key: &KeyPair, change: impl FnOnce(&mut CertificateParams)) -> St
 }
 
 fn load(certificate: impl AsRef<[u8]>, key: impl AsRef<[u8]>) -> Result<Tls, String> {
+    load_with_mode(certificate, key, 0o600)
+}
+
+fn load_with_mode(certificate: impl AsRef<[u8]>, key: impl AsRef<[u8]>, mode: u32) -> Result<Tls, String> {
     let folder = tempfile::tempdir().unwrap();
     let files = TlsFiles { certificate: folder.path().join("crt"), key: folder.path().join("key") };
     fs::write(&files.certificate, certificate).unwrap();
     fs::write(&files.key, key).unwrap();
+    fs::set_permissions(&files.key, fs::Permissions::from_mode(mode)).unwrap();
     files.load().map_err(|error| format!("{}: {}", error.path.file_name().unwrap().display(), error.reason))
 }
 
@@ -59,6 +65,7 @@ fn an_unfit_pair_is_refused_with_the_file_and_the_cause() {
         (load(good.clone() + &good[..200], &key), "crt", "cut short"),
         (load(&key, &good), "crt", "no certificate"),
         (load(&good, pair.serialize_der()), "key", "not PEM"),
+        (load_with_mode(&good, &key, 0o644), "key", "chmod 600"),
         (load(&good, &good), "key", "no private key"),
         (load(&good, key.replace("PRIVATE", "ENCRYPTED PRIVATE")), "key", "passphrase"),
         (
@@ -72,5 +79,55 @@ fn an_unfit_pair_is_refused_with_the_file_and_the_cause() {
             error.starts_with(file) && error.contains(cause),
             "{error:?} does not blame {file} for {cause}"
         );
+    }
+}
+
+#[test]
+fn a_key_that_has_lost_its_line_breaks_is_not_quoted() {
+    let pair = KeyPair::generate().unwrap();
+    let (good, key) = (certificate(&pair, |_| {}), pair.serialize_pem());
+    for joint in [" ", "\\n", ""] {
+        let line = key.trim().replace('\n', joint);
+        for error in [load(&good, &line), load(good.clone() + &line, &key)].map(Result::unwrap_err) {
+            assert!(
+                error.contains("line breaks") && !error.contains(|it: char| it.is_ascii_digit()),
+                "{error}"
+            );
+        }
+    }
+}
+
+/// A certificate for `key` that has this name, and what issues others in that name.
+fn issue<'a>(
+    name: &str,
+    key: &'a KeyPair,
+    by: Option<&Issuer<&KeyPair>>,
+) -> (String, Issuer<'static, &'a KeyPair>) {
+    let mut params = CertificateParams::new(["localhost".to_owned()]).unwrap();
+    params.distinguished_name.push(rcgen::DnType::CommonName, name);
+    if name == "intermediate" {
+        params.not_after = date_time_ymd(2100, 1, 1);
+    }
+    let made = by.map_or_else(|| params.self_signed(key), |issuer| params.signed_by(key, issuer));
+    (made.unwrap().pem(), Issuer::new(params, key))
+}
+
+#[test]
+fn a_chain_loads_whole_however_it_was_joined_and_only_if_its_links_hold() {
+    let keys = [(); 4].map(|()| KeyPair::generate().unwrap());
+    let (root, as_root) = issue("root", &keys[0], None);
+    let (intermediate, as_intermediate) = issue("intermediate", &keys[1], Some(&as_root));
+    let (namesake, _) = issue("intermediate", &keys[2], Some(&as_root));
+    let (leaf, key) = (issue("router", &keys[3], Some(&as_intermediate)).0, keys[3].serialize_pem());
+
+    for chain in
+        [&[leaf.trim(), &intermediate][..], &[&leaf, &root, &intermediate], &[&leaf, &leaf, &intermediate]]
+    {
+        assert_eq!(load(chain.concat(), &key).unwrap().expires_unix_ms, 4_102_444_800_000);
+    }
+    load(&leaf, &key).unwrap();
+    for other in [namesake, root] {
+        let error = load(leaf.clone() + &other, &key).unwrap_err();
+        assert!(error.contains("certificate 1 (CN=router) was issued by none"), "{error}");
     }
 }

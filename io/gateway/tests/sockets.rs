@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{self, JoinHandle};
 
-use countersign_credentials::Credentials;
+use countersign_credentials::{Credentials, write_private};
 use countersign_gateway::{Config, Gateway, GatewayError, TlsFiles, User, users};
 use countersign_memory::MemoryDisk;
 use countersign_net::Network;
@@ -269,7 +269,7 @@ fn tls_serves_users_within_their_rights_and_is_required_beyond_loopback() {
     let files =
         TlsFiles { certificate: cluster.scratch().join("tls.crt"), key: cluster.scratch().join("tls.key") };
     std::fs::write(&files.certificate, made.cert.pem()).unwrap();
-    std::fs::write(&files.key, rcgen::KeyPair::generate().unwrap().serialize_pem()).unwrap();
+    write_private(&files.key, rcgen::KeyPair::generate().unwrap().serialize_pem().as_bytes()).unwrap();
     let mismatched = bind(&cluster, Config { tls: Some(files.clone()), ..plain_config() });
     assert!(matches!(mismatched, Err(GatewayError::File(error)) if error.path == files.key));
 

@@ -50,3 +50,56 @@ fn a_file_that_was_edited_by_hand_is_held_to_the_rules_of_the_command() {
         assert!(users::load(file.path()).unwrap_err().reason.contains(cause));
     }
 }
+
+fn restricted_users() -> [User; 2] {
+    let user = |name| users::create(name, b"sesame");
+    [
+        User { add_only: true, write_once: vec!["log".into()], ..user("default") },
+        User { read_only: true, prefixes: vec!["report:".into()], ..user("reports") },
+    ]
+}
+
+/// The file's text, without the lines that begin so.
+fn text_without(saved: &[User], starts: &[&str]) -> String {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    users::save(file.path(), saved).unwrap();
+    let text = fs::read_to_string(&file).unwrap();
+    text.split_inclusive('\n').filter(|line| !starts.iter().any(|it| line.starts_with(it))).collect()
+}
+
+fn load_text(text: &str) -> Option<Vec<User>> {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    fs::write(&file, text).unwrap();
+    users::load(file.path()).ok()
+}
+
+#[test]
+fn a_file_that_is_cut_short_or_has_lost_a_line_gives_no_user_other_rights() {
+    let saved = restricted_users();
+    let (whole, unmarked) = (text_without(&saved, &[]), text_without(&saved, &["#"]));
+    for length in 0..whole.trim_end().len() {
+        assert_eq!(load_text(&whole[..length]), None, "{}", &whole[..length]);
+    }
+    for length in 0..unmarked.len() {
+        assert!(saved.starts_with(&load_text(&unmarked[..length]).unwrap_or_default()));
+    }
+    for right in ["read_only", "prefixes", "add_only", "write_once"] {
+        assert_eq!(load_text(&text_without(&saved, &[right])), None, "{right}");
+    }
+}
+
+#[test]
+fn files_of_earlier_releases_load() {
+    let saved = restricted_users();
+    assert_eq!(load_text(&text_without(&saved, &["#"])).unwrap(), saved);
+
+    let (saved, later) =
+        ([users::create("default", b"sesame"), saved[1].clone()], ["#", "add_", "write_", "delete_"]);
+    assert_eq!(load_text(&text_without(&saved, &later)).unwrap(), saved);
+    let file = tempfile::NamedTempFile::new().unwrap();
+    fs::write(&file, text_without(&saved[..1], &later)).unwrap();
+    for (password, is_known) in [("another", false), ("sesame", true)] {
+        users::renew_first(file.path(), password).unwrap();
+        assert_eq!(users::load(file.path()).is_ok(), is_known);
+    }
+}

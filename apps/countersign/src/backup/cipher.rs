@@ -8,7 +8,7 @@ use std::str::FromStr;
 
 use age::{Identity, Recipient, pq, x25519};
 use anyhow::{Context, Result};
-use countersign_credentials::read_text;
+use countersign_credentials::{check_private, read_text};
 
 /// Each key under its own text. With none, nothing is encrypted.
 pub struct Recipients(BTreeMap<String, Box<dyn Recipient>>);
@@ -77,6 +77,7 @@ impl IdentityFiles {
             let keys = lines.map(identity).collect::<Option<Vec<_>>>().filter(|keys| !keys.is_empty());
             let wrong = || format!("{} is not a plain identity file from `age-keygen`", path.display());
             identities.extend(keys.with_context(wrong)?);
+            check_private(path)?;
         }
         Ok(Identities(identities))
     }

@@ -56,6 +56,9 @@ fn run_in(folder: &Folder, args: &Args) -> Result<()> {
     let mut supervisor = Supervisor::claim(folder, folder)?;
     let charters = if folder.charter().exists() {
         args.blueprint.check_resumable(folder)?;
+        if let Ok(password) = countersign_credentials::read_password(&folder.password()) {
+            countersign_gateway::users::renew_first(&folder.users(), &password)?;
+        }
         CharterFile::load(&folder.charter())?
     } else {
         args.blueprint.create(folder, drafts(&args.blueprint, args.port)?)?

@@ -22,7 +22,8 @@ pub fn read(path: &Path) -> Result<Vec<Bytes>> {
     let is_hex = lines.next_if(|(_, line)| line.trim() == HEX_HEADING).is_some();
     let mut keys: Vec<Bytes> = Vec::new();
     for (number, line) in lines {
-        let place = format!("{}: line {number}: split key {} ({line:?})", path.display(), keys.len() + 1);
+        // The line is not quoted, since the file may be a secret one that was named by mistake.
+        let place = format!("{}: line {number}: split key {}", path.display(), keys.len() + 1);
         ensure!(
             is_bare(line),
             "{place} has a control character or a space at an end; write one bare key to a line"

@@ -6,6 +6,7 @@ use std::process::Command;
 use std::thread;
 
 use age::secrecy::ExposeSecret;
+use countersign_credentials::write_private;
 use countersign_testkit::{Cluster, Group, Reply, eventually, program, spread_key};
 use serde_json::Value;
 
@@ -54,11 +55,12 @@ fn an_encrypted_chain_holds_only_what_changed_and_opens_only_for_its_operators()
     let [for_ann, for_bob] = [&ann, &bob].map(|path| {
         #[expect(deprecated, reason = "these are the keys that `age-keygen` makes by default")]
         let key = age::x25519::Identity::generate();
-        fs::write(path, format!("\u{feff}# made today\r\n{} \r\n", key.to_string().expose_secret())).unwrap();
+        let text = format!("\u{feff}# made today\r\n{} \r\n", key.to_string().expose_secret());
+        write_private(path, text.as_bytes()).unwrap();
         format!("--encrypt-to={}", key.to_public())
     });
     let post_quantum = age::pq::Identity::generate();
-    fs::write(&eve, post_quantum.to_string().expose_secret()).unwrap();
+    write_private(&eve, post_quantum.to_string().expose_secret().as_bytes()).unwrap();
 
     set_all(&source, 0..KEYS, &SECRET.repeat(8));
     let first = create(&source, &full, &[&for_ann, &for_bob]).unwrap();
@@ -83,6 +85,8 @@ fn an_encrypted_chain_holds_only_what_changed_and_opens_only_for_its_operators()
     assert_refused(verify(&[text(&full), "--identity", text(&eve)]), "is encrypted");
     assert_refused(verify(&[text(&full), "--identity", text(&full.join("claim"))]), "claim");
     assert_done(verify(&[text(&full), "--identity", text(&ann)]));
+    fs::set_permissions(&ann, std::os::unix::fs::PermissionsExt::from_mode(0o644)).unwrap();
+    assert_refused(verify(&[text(&full), "--identity", text(&ann)]), "chmod 600");
     restore(&target, &next, &["--identity", text(&bob)]).unwrap();
     assert!(contents(&target) == expected);
 

@@ -5,6 +5,7 @@ use std::io::Write;
 use std::net::TcpStream;
 use std::sync::Arc;
 
+use countersign_credentials::write_private;
 use countersign_testkit::{Cluster, Spec, eventually};
 use rustix::process::Signal;
 use rustls::version::{TLS12, TLS13};
@@ -51,7 +52,7 @@ fn the_console_needs_its_password_changes_nothing_and_keeps_to_loopback_without_
 
     let made = rcgen::generate_simple_self_signed(["localhost".to_owned()]).unwrap();
     fs::write(cluster.scratch().join("tls.crt"), made.cert.pem()).unwrap();
-    fs::write(cluster.scratch().join("tls.key"), made.signing_key.serialize_pem()).unwrap();
+    write_private(&cluster.scratch().join("tls.key"), made.signing_key.serialize_pem().as_bytes()).unwrap();
     fs::remove_file(cluster.scratch().join("console.out")).unwrap();
     let console = Console::start(&cluster, &["--tls-certificate=tls.crt", "--tls-key=tls.key"]);
     let mut roots = RootCertStore::empty();

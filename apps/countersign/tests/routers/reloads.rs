@@ -6,6 +6,7 @@ use std::net::TcpStream;
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
+use countersign_credentials::write_private;
 use countersign_testkit::{Cluster, PATIENCE, Spec, eventually};
 use rcgen::{CertificateParams, CertifiedKey, KeyPair, date_time_ymd};
 use rustls::{ClientConfig, ClientConnection, RootCertStore, StreamOwned};
@@ -85,7 +86,7 @@ impl Secured {
 
     fn install(&self, pair: &CertifiedKey<KeyPair>) {
         fs::write(&self.files[0], pair.cert.pem()).unwrap();
-        fs::write(&self.files[1], pair.signing_key.serialize_pem()).unwrap();
+        write_private(&self.files[1], pair.signing_key.serialize_pem().as_bytes()).unwrap();
     }
 
     fn log_in(&self, name: &str, password: &str) -> std::io::Result<String> {

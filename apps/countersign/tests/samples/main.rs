@@ -203,6 +203,8 @@ fn a_backup_restores() {
 fn a_backup_of_one_moment_restores_whether_plain_or_an_encrypted_chain() {
     let scratch = tempfile::tempdir().unwrap();
     unpack(BACKUPS, scratch.path());
+    let private = std::os::unix::fs::PermissionsExt::from_mode(0o600);
+    std::fs::set_permissions(scratch.path().join("identity"), private).unwrap();
     let digests: Value =
         serde_json::from_slice(&std::fs::read(scratch.path().join("digests.json")).unwrap()).unwrap();
     for name in ["plain", "incremental"] {

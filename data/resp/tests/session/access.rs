@@ -21,11 +21,11 @@ fn logins_and_refusals_name_their_user() {
     assert_eq!(
         logged(
             &mut world,
-            "GET a; AUTH eve guess; HELLO 3 AUTH tenant secret; SET {a}1 x; GET b; WATCH c; RANGE d e"
+            "GET a; AUTH reader guess; HELLO 3 AUTH tenant secret; SET {a}1 x; GET b; WATCH c; RANGE d e"
         ),
         [
             "- NotLoggedIn -",
-            "eve WrongPassword -",
+            "reader WrongPassword -",
             "tenant LoggedIn -",
             "tenant Denied b",
             "tenant Denied c",
@@ -81,4 +81,13 @@ fn commands_are_counted_by_name() {
     let incr = CommandCount { calls: 2, total_ms: 14, failed: 1, rejected: 1 };
     let counts = world.service.command_counts();
     assert_eq!((counts.len(), counts[1]), (3, ("incr", incr)));
+}
+
+#[test]
+fn a_password_that_is_sent_as_a_name_is_not_logged() {
+    let mut world = World::unauthenticated(1);
+    world.call("AUTH secret default; HELLO 3 AUTH secret x; AUTH reader wrong");
+    let records = world.records.0.lock().unwrap();
+    let names: Vec<_> = records.iter().map(|record| record.user.clone()).collect();
+    assert_eq!(names, [None, None, Some("reader".into())]);
 }
