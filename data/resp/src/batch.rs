@@ -85,8 +85,10 @@ pub(crate) fn split<'a>(
 ) -> Split {
     let members: Few<_> = members.collect();
     let Some(values) = divide(&members, reply) else { return Split::Failed(Failure::Unknown) };
-    // A repeat of a value counts toward the size of the reply, since each is written out.
-    let is_too_large = values.iter().map(|it| it.len()).sum::<usize>() > MAX_REPLY_BYTES;
+    // A repeat of a value counts toward the size of the reply, since each is written out. But writes have taken effect
+    // by now, and their repeats were bounded when the batch was made.
+    let only_reads = members.iter().all(|(command, _)| !command.writes);
+    let is_too_large = only_reads && values.iter().map(|it| it.len()).sum::<usize>() > MAX_REPLY_BYTES;
     match reply
         .fault()
         .and_then(|it| Value::Fault(it).aborts_command())

@@ -70,6 +70,14 @@ impl Frame {
         Frame::error(kind, format_args!("{cause}; go on from \"{}\"", from.escape_ascii()))
     }
 
+    /// Whether it tells the client to send the request again, or what is left of it.
+    pub(crate) fn asks_for_repeat(&self) -> bool {
+        match self {
+            Frame::Error(text) => ["TRYAGAIN ", "UNKNOWN ", "PARTIAL "].iter().any(|it| text.starts_with(it)),
+            other => matches!(other, Frame::Overloaded(_)),
+        }
+    }
+
     /// Roughly the memory that it holds.
     pub(crate) fn bytes(&self) -> usize {
         size_of::<Frame>()

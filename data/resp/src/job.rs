@@ -10,7 +10,7 @@ use crate::frame::Frame;
 use crate::key_count::KeyCount;
 use crate::lanes::Outcome;
 use crate::limits::{ANSWER_WITHIN_MS, INFO_WITHIN_MS};
-use crate::listing::{Range, Scan};
+use crate::listing::{FIRST_FOUND_BYTES, Range, Scan};
 use crate::purge::Purge;
 use crate::transaction::Transaction;
 
@@ -77,6 +77,18 @@ impl Task {
             (Task::Count(count), Err(_)) if count.is_for_info() => count.reply(None),
             (_, result) => return Err(result.err().unwrap_or(Failure::Unknown)),
         }))
+    }
+
+    /// The memory that it holds at its start, for a request of `request_bytes`.
+    pub(crate) fn bytes(&self, request_bytes: usize) -> usize {
+        match self {
+            Task::Exec { replies } => {
+                replies.iter().map(|reply| reply.as_ref().map_or(size_of::<Frame>(), Frame::bytes)).sum()
+            }
+            Task::Range(_) | Task::Scan(_) => request_bytes + FIRST_FOUND_BYTES,
+            Task::Count(_) | Task::Purge(_) => request_bytes,
+            Task::One | Task::Watch | Task::Snapshots { .. } => 0,
+        }
     }
 
     /// How long after its request arrived it must be answered.

@@ -6,6 +6,9 @@
 //!
 //! When a command fails, those queued behind it fail too, unsent. They may have relied on it, and sending them
 //! to a range in trouble would turn a certain `TRYAGAIN` into an `UNKNOWN`.
+//!
+//! A write may still be in flight after its client has been told that time ran out, and its lane waits for it. A purge
+//! has keys in every lane, so it is never in flight beside another write.
 
 use std::collections::VecDeque;
 use std::iter::successors;
@@ -18,7 +21,7 @@ use countersign_types::{Failure, Millis, prefetch};
 
 use crate::batch::{self, Source, Split};
 use crate::frame::{Frame, Protocol};
-use crate::job::Job;
+use crate::job::{Job, Task};
 use crate::limits::{FIRST_VALUES_IN_FLIGHT, IN_FLIGHT_BYTES, MAX_BATCH_COMMANDS, MAX_IN_FLIGHT};
 use crate::request::CommandId;
 use crate::scatter::Part;
@@ -31,6 +34,20 @@ const MARKS: usize = 32;
 pub struct Ticket(pub u32);
 
 pub type Outcome = Result<EncodedReply, Failure>;
+
+/// Compares the numbers of two entries, which wrap.
+pub(crate) fn is_before(one: u32, other: u32) -> bool {
+    (one.wrapping_sub(other) as i32) < 0
+}
+
+/// What the commands that are queued behind a failure get, unless they may still run.
+pub(crate) fn passed_on(failure: &Failure) -> Option<Failure> {
+    match failure {
+        Failure::Unavailable | Failure::Unknown => Some(Failure::Unavailable),
+        Failure::Overloaded | Failure::Restoring | Failure::Unproved => Some(failure.clone()),
+        Failure::DiskFull | Failure::TagFull | Failure::Disputed(_) | Failure::Invalid(_) => None,
+    }
+}
 
 #[derive(Debug, Default)]
 pub(crate) enum State {
@@ -62,6 +79,8 @@ pub(crate) struct Entry {
     pub(crate) has_left: bool,
     /// Whether one was answered in the second half of its time, which shows that no one range has used that up.
     pub(crate) is_advancing: bool,
+    /// Whether a write before it has failed, so that its command must not leave.
+    pub(crate) is_barred: bool,
     /// The hash of its group. Groups that collide merely take turns.
     pub(crate) lane: u32,
     /// How far on the next entry of its lane lies, or 0.
@@ -102,6 +121,11 @@ impl Entry {
         self.writing_bytes > 0
     }
 
+    #[inline]
+    pub(crate) fn is_purge(&self) -> bool {
+        self.job.as_ref().is_some_and(|job| matches!(job.task, Task::Purge(_)))
+    }
+
     fn command(&self) -> Option<&EncodedCommand> {
         if let State::Command(command) = &self.state { Some(command) } else { None }
     }
@@ -120,6 +144,10 @@ pub(crate) struct Lanes {
     marks: VecDeque<[u16; MARKS]>,
     /// The numbers of the fronts of the lanes that have nothing in flight, in order, since all replies wait for the oldest.
     ready: VecDeque<u32>,
+    /// The numbers of the entries from which on nothing leaves until all before them are answered.
+    gates: VecDeque<u32>,
+    /// Whether a purge is in flight.
+    is_purging: bool,
     /// Over all flights: their values, the same with at least 1 for each, and the size of their writes.
     values: usize,
     weight: usize,
@@ -172,9 +200,17 @@ impl Lanes {
         }
     }
 
+    /// Holds the next entry, and all after it, until those that are here now have been answered.
+    pub(crate) fn close_gate(&mut self) {
+        self.gates.push_back(self.number(self.len()));
+    }
+
     /// Drops the entries that have no further use.
     #[inline]
     pub(crate) fn trim(&mut self) {
+        while self.gates.front().is_some_and(|&gate| self.place(gate) <= self.answered) {
+            self.gates.pop_front();
+        }
         while self.answered > 0 && !self.entries[0].is_open() {
             self.entries.pop_front();
             (self.first, self.answered) = (self.first.wrapping_add(1), self.answered - 1);
@@ -191,33 +227,50 @@ impl Lanes {
 
     pub(crate) fn shrink(&mut self) {
         if self.entries.is_empty() {
-            (self.entries, self.marks, self.ready) = Default::default();
+            (self.entries, self.marks, self.ready, self.gates) = Default::default();
         }
     }
 
     /// Whether a command may leave that lies less than `reach` beyond the entries that are answered.
     #[inline]
     pub(crate) fn is_ready(&self, reach: impl FnOnce() -> usize) -> bool {
-        self.ready.front().is_some_and(|&number| self.place(number) < self.answered + reach())
+        let may_leave = |place| place < self.end(reach()) && !self.meets_purge(place);
+        self.ready.front().map(|&number| self.place(number)).is_some_and(may_leave)
             && self.weight < MAX_IN_FLIGHT
             && self.written_bytes + self.weight * self.usual_reply_bytes < IN_FLIGHT_BYTES
             && self.values < FIRST_VALUES_IN_FLIGHT + self.read
     }
 
-    /// Takes the next such command. Those of answered entries are dropped, since their client has been told that time ran out.
+    /// The place from which on no command may leave.
+    #[inline]
+    fn end(&self, reach: usize) -> usize {
+        (self.answered + reach).min(self.gates.front().map_or(usize::MAX, |&gate| self.place(gate)))
+    }
+
+    /// Whether this entry's command would be in flight beside another write, with one of the two a purge.
+    #[inline]
+    fn meets_purge(&self, place: usize) -> bool {
+        self.written_bytes > 0
+            && place >= self.answered
+            && (self[place].is_purge() || (self.is_purging && self[place].writes()))
+    }
+
+    /// Takes the next such command. Those of answered entries are dropped, since their client has been told that time ran
+    /// out, and barred ones fail.
     #[inline]
     pub(crate) fn poll(&mut self, reach: usize, now_us: u32) -> Option<(Ticket, EncodedCommand)> {
         let (number, front) = loop {
             let number = self.is_ready(|| reach).then(|| self.ready.pop_front())??;
             let front = self.place(number);
-            if front >= self.answered {
+            if front >= self.answered && !self[front].is_barred {
                 break (number, front);
             }
-            let next = self.settle_one(front, Err(Failure::Unavailable), &mut |_, _| {});
+            let fail = &mut |_, entry: &mut Entry, result| entry.state = State::Settled(result);
+            let next = self.settle_one(front, Err(Failure::Unavailable), fail);
             self.list(next);
             self.trim();
         };
-        let batch = if self[front].next == 0 { None } else { self.batch(front, self.answered + reach) };
+        let batch = if self[front].next == 0 { None } else { self.batch(front, self.end(reach)) };
         let entry = &mut self.entries[front];
         let (commands, command) =
             batch.or_else(|| match std::mem::replace(&mut entry.state, State::Sent) {
@@ -227,6 +280,7 @@ impl Lanes {
         let values = usize::from(command.values).min(MAX_REPLY_BYTES / MAX_VALUE_BYTES) as u8;
         let written_bytes = if command.writes { command.weight() as u32 } else { 0 };
         entry.has_left = true;
+        self.is_purging |= entry.is_purge();
         entry.flight = Flight { since_us: now_us, written_bytes, values, commands, ..entry.flight };
         self.values += usize::from(values);
         self.weight += usize::from(values.max(1));
@@ -234,20 +288,21 @@ impl Lanes {
         Some((Ticket(number), command))
     }
 
-    /// Has `absorb` take in the result for each unanswered entry that this one settles. It may give the entry a further
+    /// Has `absorb` take in the number and result of each unanswered entry that this settles. It may give the entry a further
     /// command. That must be for the same lane, unless no entry follows.
     #[inline]
     pub(crate) fn settle(
         &mut self,
         Ticket(number): Ticket,
         result: Outcome,
-        absorb: &mut impl FnMut(&mut Entry, Outcome),
+        absorb: &mut impl FnMut(u32, &mut Entry, Outcome),
     ) -> Flight {
         let front = self.place(number);
         let flight = self[front].flight;
         self.values -= usize::from(flight.values);
         self.weight -= usize::from(flight.values.max(1));
         self.written_bytes -= flight.written_bytes as usize;
+        self.is_purging &= self.written_bytes > 0;
         self.read = MAX_IN_FLIGHT.min(self.read + usize::from(flight.values));
         let next = match result {
             Ok(_) if flight.commands == 1 => self.settle_one(front, result, absorb),
@@ -263,14 +318,14 @@ impl Lanes {
         &mut self,
         place: usize,
         result: Outcome,
-        absorb: &mut impl FnMut(&mut Entry, Outcome),
+        absorb: &mut impl FnMut(u32, &mut Entry, Outcome),
     ) -> Option<usize> {
-        let entry = &mut self.entries[place];
+        let (number, entry) = (self.number(place), &mut self.entries[place]);
         let lane = entry.lane;
         if place < self.answered {
             entry.state = State::Answered
         } else {
-            absorb(entry, result)
+            absorb(number, entry, result)
         }
         let (is_open, max_commands) = (entry.is_open(), entry.flight.max_commands);
         if is_open && entry.lane == lane {
@@ -288,7 +343,7 @@ impl Lanes {
         &mut self,
         front: usize,
         result: Outcome,
-        absorb: &mut impl FnMut(&mut Entry, Outcome),
+        absorb: &mut impl FnMut(u32, &mut Entry, Outcome),
     ) -> Option<usize> {
         let count = self[front].flight.commands;
         let members = || self.lane(front).take(count.into()).map(|place| &self[place]);
@@ -310,11 +365,7 @@ impl Lanes {
             Split::Divide(parts) => self[front].flight.max_commands = (count / parts).max(1),
             Split::Failed(failure) => {
                 (0..count).for_each(|_| _ = answer(Err(failure.clone())));
-                let behind = match failure {
-                    Failure::Unavailable | Failure::Unknown => Some(Failure::Unavailable),
-                    Failure::Overloaded | Failure::Restoring | Failure::Unproved => Some(failure),
-                    Failure::DiskFull | Failure::TagFull | Failure::Disputed(_) | Failure::Invalid(_) => None,
-                };
+                let behind = passed_on(&failure);
                 while behind.clone().and_then(|behind| answer(Err(behind))).is_some() {}
             }
         }
@@ -325,7 +376,7 @@ impl Lanes {
     fn batch(&mut self, front: usize, end: usize) -> Option<(u16, EncodedCommand)> {
         let most =
             Some(self[front].flight.max_commands.into()).filter(|&it| it > 0).unwrap_or(MAX_BATCH_COMMANDS);
-        let due = self.lane(front).take(most).take_while(|&place| place < end);
+        let due = self.lane(front).take(most).take_while(|&place| place < end && !self[place].is_barred);
         let (sources, command) =
             batch::of(due.map_while(|place| self[place].command()), self.usual_reply_bytes)?;
         sources.iter().fold(front, |place, &source| {
@@ -356,7 +407,7 @@ impl Lanes {
     #[inline]
     fn list(&mut self, front: Option<usize>) {
         let Some(front) = front else { return };
-        let number = self.first.wrapping_add(front as u32);
+        let number = self.number(front);
         if self.ready.back().is_none_or(|&last| self.place(last) < front) {
             self.ready.push_back(number);
         } else {
@@ -364,13 +415,19 @@ impl Lanes {
         }
     }
 
-    fn lane(&self, front: usize) -> impl Iterator<Item = usize> + Clone {
+    /// The places of an entry and of those behind it in its lane.
+    pub(crate) fn lane(&self, front: usize) -> impl Iterator<Item = usize> + Clone {
         successors(Some(front), |&place| self.after(place))
     }
 
     #[inline]
     fn after(&self, place: usize) -> Option<usize> {
         Some(place + self[place].next as usize).filter(|&next| next > place)
+    }
+
+    #[inline]
+    pub(crate) fn number(&self, place: usize) -> u32 {
+        self.first.wrapping_add(place as u32)
     }
 
     #[inline]

@@ -20,6 +20,10 @@ pub(crate) const KEPT_REQUESTS: usize = 32;
 pub(crate) const MAX_WRITING_BYTES: usize = 4 << 20;
 /// Reading stops with this many requests, or parts of them, unanswered. No more than twice as many are started.
 pub(crate) const MAX_REQUESTS: usize = 4096;
+/// Failed writes bar this many tags one by one, and beyond that everything.
+pub(crate) const MAX_BARS: usize = 2 * MAX_REQUESTS;
+/// A tag that stays barred for this long, only because each refused write bars the next, has everything refused.
+pub(crate) const RENEWED_BAR_MS: Millis = 1_000;
 /// All that a client without a login can make the router hold for one request.
 pub(crate) const MAX_UNAUTHENTICATED_BYTES: usize = 16 << 10;
 /// About how many requests a connection gets to send before the next has its turn.
@@ -34,6 +38,11 @@ pub(crate) const MAX_ANNOUNCED_ARGUMENTS: i64 = i32::MAX as i64;
 pub(crate) const MAX_ANNOUNCED_BYTES: i64 = 512 << 20;
 /// No command has a longer name.
 pub(crate) const MAX_COMMAND_NAME_BYTES: usize = 16;
+
+/// Each is compiled, and there are only four settings to ask for.
+pub(crate) const MAX_CONFIG_PATTERNS: usize = 64;
+/// What a request for `INFO` counts for until it has its reply.
+pub(crate) const INFO_BYTES: usize = 8 << 10;
 
 /// How much of a client's word an error repeats.
 pub(crate) const MAX_QUOTED_BYTES: usize = 128;

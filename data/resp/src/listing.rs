@@ -12,6 +12,9 @@ use crate::job::Step;
 use crate::limits::{LARGE_REPLY_BYTES, MAX_SCAN_KEYS, MAX_SCAN_PAGES};
 use crate::user::Keys;
 
+/// The room that a listing takes before it has found anything.
+pub(crate) const FIRST_FOUND_BYTES: usize = LARGE_REPLY_BYTES / 4;
+
 /// The strings that have been found, as they will be written.
 #[derive(Debug)]
 struct Found {
@@ -22,7 +25,7 @@ struct Found {
 
 impl Found {
     fn new() -> Self {
-        Self { count: 0, text: Buffer::with_capacity(LARGE_REPLY_BYTES / 4), bytes: 0 }
+        Self { count: 0, text: Buffer::with_capacity(FIRST_FOUND_BYTES), bytes: 0 }
     }
 
     fn push(&mut self, string: &[u8]) {

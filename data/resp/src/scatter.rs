@@ -50,6 +50,10 @@ impl Scatter {
         Self { keys: keys.into_iter(), on_one_key }
     }
 
+    pub(crate) fn keys(&self) -> &[Bytes] {
+        self.keys.as_slice()
+    }
+
     pub(crate) fn next_part(&mut self) -> Option<(Part, Command)> {
         let (values, op) = match (self.on_one_key, run(self.keys.as_slice().iter().map(|key| &key[..]))) {
             (Some(op), _) => (0, op(self.keys.next()?)),

@@ -3,13 +3,18 @@
 //! Nodes keep nothing for a transaction. `WATCH` fetches a [`Mark`], the router queues the commands, and `EXEC`
 //! sends marks and commands as one [`Command::Atomic`]. So any leader can judge it, and a client that vanishes
 //! leaves nothing behind.
+//!
+//! A `WATCH` that gets no mark aborts the next transaction on its tag. One on another tag could never have been
+//! its own: a pool has lent the connection again, and stock clients send no `UNWATCH` after a `WATCH` that failed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::hash::BuildHasher;
 
 use countersign_kv::{MAX_COMMAND_BYTES, check_key_count, item_bytes, op_bytes};
 use countersign_types::Bytes;
 use countersign_types::command::{Command, Mark, Op};
 use countersign_types::keys::group;
+use foldhash::fast::FixedState;
 
 use crate::frame::Frame;
 use crate::limits::MAX_WATCHED_KEYS;
@@ -27,8 +32,12 @@ struct Queue {
 
 #[derive(Debug, Default)]
 pub(crate) struct Transaction {
-    /// A key has no mark until its `WATCH` succeeds.
-    watches: BTreeMap<Bytes, Option<Mark>>,
+    watches: BTreeMap<Bytes, Mark>,
+    /// The new keys of the last `WATCH`, until it has its mark. It runs alone, so at any later request it has failed.
+    unmarked: BTreeSet<Bytes>,
+    /// Hashes of the tags of such failures.
+    failed_tags: BTreeSet<u64>,
+    /// Whether the next `EXEC` aborts, whatever its tag.
     watch_refused: bool,
     queue: Option<Queue>,
     bytes: usize,
@@ -51,21 +60,25 @@ impl Transaction {
 
     /// Notes the keys, and returns one that needs a mark, if any does. They share a range, so one mark serves all.
     pub(crate) fn watch(&mut self, keys: Vec<Bytes>) -> Result<Option<Bytes>, Frame> {
+        self.drop_unmarked();
         keys.into_iter().try_for_each(|key| self.add_watch(key))?;
-        Ok(self.watches.iter().find(|(_, mark)| mark.is_none()).map(|(key, _)| key.clone()))
+        Ok(self.unmarked.first().cloned())
     }
 
-    /// A client that pipelines has sent `EXEC` before it hears that `WATCH` failed. So after any failure,
-    /// here or in fetching a mark, `EXEC` aborts rather than run unguarded.
+    /// A client that pipelines has sent `EXEC` before it hears that `WATCH` was refused, so `EXEC` aborts rather than
+    /// run unguarded.
     pub(crate) fn refuse_watch(&mut self) {
         self.watch_refused = true;
     }
 
     pub(crate) fn mark(&mut self, mark: Mark) {
-        self.watches.values_mut().for_each(|own| _ = own.get_or_insert(mark));
+        self.watches.extend(std::mem::take(&mut self.unmarked).into_iter().map(|key| (key, mark)));
     }
 
-    pub(crate) fn begin(&mut self) {
+    /// It `is_pipelined` if its client cannot yet have heard that a `WATCH` failed, which is then surely its own.
+    pub(crate) fn begin(&mut self, is_pipelined: bool) {
+        self.drop_unmarked();
+        self.watch_refused |= is_pipelined && !self.failed_tags.is_empty();
         self.queue = Some(Queue::default());
     }
 
@@ -76,6 +89,7 @@ impl Transaction {
 
     /// Forgets the queue, but leaves the watches to guard the client's next try.
     pub(crate) fn discard_queue(&mut self) {
+        self.drop_unmarked();
         self.queue = None;
         self.bytes = self.watches.keys().map(|key| item_bytes(key)).sum();
     }
@@ -102,7 +116,10 @@ impl Transaction {
     }
 
     pub(crate) fn execute(&mut self) -> Execution {
-        let Self { watches, watch_refused, queue, .. } = std::mem::take(self);
+        let is_unguarded = self.watch_refused
+            || (!self.failed_tags.is_empty()
+                && self.first_key().is_none_or(|key| self.failed_tags.contains(&tag_hash(key))));
+        let Self { watches, queue, .. } = std::mem::take(self);
         let Queue { ops, replies, doomed, .. } = queue.unwrap_or_default();
         if doomed {
             return Execution::Reply(Frame::error(
@@ -110,26 +127,37 @@ impl Transaction {
                 "Transaction discarded because of previous errors.",
             ));
         }
-        let watches: Option<Vec<_>> = watches.into_iter().map(|(key, mark)| Some((key, mark?))).collect();
-        match watches.filter(|_| !watch_refused) {
-            None => Execution::Reply(Frame::NullArray),
-            Some(watches) if watches.is_empty() && ops.is_empty() => {
-                Execution::Reply(Frame::Array(replies.into_iter().flatten().collect()))
+        if is_unguarded {
+            Execution::Reply(Frame::NullArray)
+        } else if watches.is_empty() && ops.is_empty() {
+            Execution::Reply(Frame::Array(replies.into_iter().flatten().collect()))
+        } else {
+            Execution::Send {
+                command: Command::Atomic { watches: watches.into_iter().collect(), ops },
+                replies,
             }
-            Some(watches) => Execution::Send { command: Command::Atomic { watches, ops }, replies },
+        }
+    }
+
+    fn drop_unmarked(&mut self) {
+        let keys = std::mem::take(&mut self.unmarked);
+        self.bytes -= keys.iter().map(|key| item_bytes(key)).sum::<usize>();
+        match keys.first() {
+            Some(_) if self.failed_tags.len() == MAX_WATCHED_KEYS => self.refuse_watch(),
+            first => self.failed_tags.extend(first.map(|key| tag_hash(key))),
         }
     }
 
     fn add_watch(&mut self, key: Bytes) -> Result<(), Frame> {
         check_same_group(self.first_key().unwrap_or(&key), &key)?;
-        if self.watches.contains_key(&key) {
+        if self.watches.contains_key(&key) || self.unmarked.contains(&key) {
             return Ok(());
         }
-        if self.watches.len() == MAX_WATCHED_KEYS {
+        if self.watches.len() + self.unmarked.len() == MAX_WATCHED_KEYS {
             return Err(Frame::error("ERR", format_args!("at most {MAX_WATCHED_KEYS} keys can be watched")));
         }
         self.reserve(item_bytes(&key))?;
-        self.watches.insert(key, None);
+        self.unmarked.insert(key);
         Ok(())
     }
 
@@ -141,7 +169,7 @@ impl Transaction {
     }
 
     fn first_key(&self) -> Option<&[u8]> {
-        let watched = self.watches.keys().next().map(|key| &key[..]);
+        let watched = self.watches.keys().next().or(self.unmarked.first()).map(|key| &key[..]);
         watched.or_else(|| self.queue.as_ref()?.ops.first().map(Op::key))
     }
 
@@ -154,6 +182,10 @@ impl Transaction {
         self.bytes += bytes;
         Ok(())
     }
+}
+
+fn tag_hash(key: &[u8]) -> u64 {
+    FixedState::default().hash_one(group(key))
 }
 
 fn check_same_group(first: &[u8], other: &[u8]) -> Result<(), Frame> {

@@ -86,7 +86,8 @@ pub struct Router {
     /// Each approver's latest estimate.
     key_counts: BTreeMap<ProcessId, u64>,
     pub(crate) ticks: u32,
-    done: VecDeque<(u64, Result<EncodedReply, Failure>)>,
+    /// A tag without a result shares the next one, which is copied only as it is collected.
+    done: VecDeque<(u64, Option<Result<EncodedReply, Failure>>)>,
     pub(crate) cut_mail: CutMail,
     pub(crate) counters: Counters,
 }
@@ -172,7 +173,8 @@ impl Router {
 
     #[inline]
     pub fn poll_encoded(&mut self) -> Option<(u64, Result<EncodedReply, Failure>)> {
-        self.done.pop_front()
+        let (tag, result) = self.done.pop_front()?;
+        Some((tag, result.or_else(|| self.done.iter().find_map(|(_, shared)| shared.clone()))?))
     }
 
     /// The tag of the result that has so many `ahead` of it.
@@ -256,8 +258,8 @@ impl Router {
         if pending.trouble().former.is_some() {
             self.floor.renumbered.remove(&number);
         }
-        pending.sharers.iter().for_each(|&tag| self.done.push_back((tag, Ok(reply.clone()))));
-        self.done.push_back((pending.tag, Ok(reply)));
+        pending.sharers.iter().for_each(|&tag| self.done.push_back((tag, None)));
+        self.done.push_back((pending.tag, Some(Ok(reply))));
         let range = pending.range;
         *place = None;
         self.outages.note_success(range);
@@ -286,8 +288,8 @@ impl Router {
             Failure::Unknown => self.counters.unknown += 1,
             _ => {}
         }
-        self.done
-            .extend(pending.sharers.iter().chain([&pending.tag]).map(|&tag| (tag, Err(failure.clone()))));
+        self.done.extend(pending.sharers.iter().map(|&tag| (tag, None)));
+        self.done.push_back((pending.tag, Some(Err(failure))));
     }
 
     /// Their requests have mostly left the processor's caches, so several are fetched together.

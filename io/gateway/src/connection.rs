@@ -1,9 +1,10 @@
 //! One client's socket and RESP session, from the first byte to a clean close.
 
+use std::collections::VecDeque;
 use std::io::Write;
 
 use countersign_net::{LinkError, Stream};
-use countersign_resp::{Admission, Service, Session};
+use countersign_resp::{Admission, Replied, Service, Session};
 use countersign_types::Millis;
 
 use crate::gauges::Counts;
@@ -34,6 +35,11 @@ pub struct Connection {
     pub stream: Stream,
     pub session: Session,
     phase: Phase,
+    /// Input that the session had no room for, and whether the stream ended after it.
+    left_over: Vec<u8>,
+    has_ended: bool,
+    /// Replies that have left while failures barred later requests, and how many bytes had come by then.
+    horizons: VecDeque<(Replied, u64)>,
     /// When it was accepted, or last seen logged in.
     trusted_ms: Millis,
     written_ms: Millis,
@@ -41,16 +47,31 @@ pub struct Connection {
 
 impl Connection {
     pub fn new(stream: Stream, session: Session, now_ms: Millis) -> Self {
-        Self { stream, session, phase: Phase::Open, trusted_ms: now_ms, written_ms: now_ms }
+        let (left_over, has_ended, horizons) = Default::default();
+        Self {
+            stream,
+            session,
+            phase: Phase::Open,
+            left_over,
+            has_ended,
+            horizons,
+            trusted_ms: now_ms,
+            written_ms: now_ms,
+        }
     }
 
     pub fn can_read(&self) -> bool {
-        self.stream.is_readable()
-            && match self.phase {
-                Phase::Open => self.session.wanted_bytes() > 0,
-                Phase::Lingering { .. } => true,
-                Phase::Finishing | Phase::Closed => false,
+        match self.phase {
+            Phase::Open => {
+                (self.stream.is_readable() || !self.left_over.is_empty()) && self.session.wanted_bytes() > 0
             }
+            Phase::Lingering { .. } => self.stream.is_readable(),
+            Phase::Finishing | Phase::Closed => false,
+        }
+    }
+
+    pub fn buffered_bytes(&self) -> usize {
+        self.session.buffered_bytes() + self.left_over.len()
     }
 
     pub fn can_write(&self) -> bool {
@@ -93,18 +114,42 @@ impl Connection {
         let share = if open { self.session.wanted_bytes().min(most_bytes) } else { most_bytes };
         let mut count = 0;
         self.session.prefetch(None);
-        let more = self.stream.read(share, |bytes| {
+        let earlier = std::mem::take(&mut self.left_over);
+        let mut deliver = |bytes: &[u8]| {
             count += bytes.len();
             if open {
-                self.session.handle_bytes(service, admission, sent_ms, bytes);
+                let rest = match self.left_over.is_empty() {
+                    true => self.session.handle_bytes(service, admission, sent_ms, bytes),
+                    false => bytes,
+                };
+                count -= rest.len();
+                self.left_over.extend_from_slice(rest);
             }
-        });
+        };
+        let more = if earlier.is_empty() {
+            self.stream.read(share, deliver)
+        } else {
+            deliver(&earlier);
+            Ok(!self.has_ended)
+        };
         match more {
             Ok(true) => {}
+            Ok(false) if !self.left_over.is_empty() => self.has_ended = true,
             Ok(false) if open => self.phase = Phase::Finishing,
             Ok(false) | Err(_) => self.phase = Phase::Closed,
         }
+        self.pass_horizons(service);
         count
+    }
+
+    /// Tells the session once it has had all that came before the replies to its failures left.
+    fn pass_horizons(&mut self, service: &mut Service) {
+        while self.left_over.is_empty()
+            && let Some((replied, _)) =
+                self.horizons.pop_front_if(|(_, arrived)| *arrived <= self.stream.delivered_bytes())
+        {
+            self.session.lift_bars(service, replied);
+        }
     }
 
     pub fn write(&mut self, service: &mut Service, counts: &mut Counts, now_ms: Millis) {
@@ -148,15 +193,24 @@ impl Connection {
         counts: &mut Counts,
         now_ms: Millis,
     ) -> Result<(), LinkError> {
+        let mut horizon = None;
         for _ in 0..WRITES_PER_VISIT {
             if !self.stream.is_writable() || (!self.stream.has_unsent() && self.session.output().is_empty()) {
                 break;
+            }
+            // Just after the write, the client's answer to it could already be there.
+            if let Some(replied) = self.session.replied() {
+                horizon = Some((replied, self.stream.arrived_bytes()?));
             }
             let count = self.stream.write(self.session.output())?;
             self.session.advance_output(service, count);
             self.written_ms = now_ms;
             counts.socket_writes += 1;
             counts.output_bytes += count as u64;
+        }
+        if horizon.is_some() && self.session.output().is_empty() && !self.stream.has_unsent() {
+            self.horizons.extend(horizon);
+            self.pass_horizons(service);
         }
         let done = self.session.is_closed() || (self.phase == Phase::Finishing && self.session.is_idle());
         if done && !self.stream.has_unsent() {
@@ -169,7 +223,95 @@ impl Connection {
 
 #[cfg(test)]
 mod tests {
+    use std::io::Read;
+
+    use countersign_testkit::eventually;
+    use countersign_types::Failure;
+
     use super::*;
+    use crate::limits::READ_BYTES;
+
+    /// A connection that is logged in, and its client's end.
+    struct Pair {
+        service: Service,
+        connection: Connection,
+        client: std::net::TcpStream,
+    }
+
+    impl Pair {
+        fn new() -> Self {
+            let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+            let socket = mio::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+            let mut service = Service::new(vec![crate::users::create("default", b"sesame")], 0);
+            let connection =
+                Connection::new(Stream::accepted(socket, None).unwrap(), Session::new(&mut service), 0);
+            let mut pair = Self { service, connection, client: listener.accept().unwrap().0 };
+            pair.send("AUTH sesame\r\n");
+            pair.read();
+            pair
+        }
+
+        /// Returns once the bytes lie in the router's socket.
+        fn send(&mut self, text: &str) {
+            let expected = self.connection.stream.arrived_bytes().unwrap() + text.len() as u64;
+            self.client.write_all(text.as_bytes()).unwrap();
+            eventually("the input arrives", || match self.connection.stream.arrived_bytes().unwrap() {
+                arrived if arrived == expected => Ok(()),
+                arrived => Err(arrived.to_string()),
+            });
+        }
+
+        fn read(&mut self) {
+            self.connection.read(&mut self.service, Admission::Admit, 0, READ_BYTES);
+        }
+
+        fn write(&mut self) {
+            self.connection.write(&mut self.service, &mut Counts::default(), 0);
+        }
+
+        fn take_keys(&mut self) -> Vec<Vec<u8>> {
+            let commands = std::iter::from_fn(|| self.connection.session.poll_command(0));
+            commands.map(|(_, command)| command.key().to_vec()).collect()
+        }
+    }
+
+    #[test]
+    fn a_write_that_lay_unread_when_a_failures_reply_left_fails_too() {
+        let mut pair = Pair::new();
+        pair.send("SET a older\r\n");
+        pair.read();
+        let (ticket, _) = pair.connection.session.poll_command(0).unwrap();
+        pair.connection.session.handle_result(&mut pair.service, ticket, Err(Failure::Unavailable));
+        pair.send("SET a newer\r\nSET b other\r\n");
+        pair.write();
+        pair.read();
+        assert_eq!(pair.take_keys(), [b"b"]);
+
+        pair.write();
+        pair.send("SET a older\r\n");
+        pair.read();
+        assert_eq!(pair.take_keys(), [b"a"]);
+    }
+
+    #[test]
+    fn input_that_finds_the_session_full_is_handled_once_it_has_room() {
+        const COUNT: usize = 3_500;
+        let mut pair = Pair::new();
+        pair.send(&format!("GET a\r\n{}GET b\r\n", "COMMAND\r\n".repeat(COUNT)));
+        pair.read();
+        let (ticket, _) = pair.connection.session.poll_command(0).unwrap();
+        assert!(pair.take_keys().is_empty() && !pair.connection.can_read());
+
+        pair.connection.session.handle_result(&mut pair.service, ticket, Err(Failure::Unavailable));
+        pair.connection.session.advance(&mut pair.service);
+        assert!(pair.connection.can_read());
+        pair.read();
+        assert_eq!(pair.take_keys(), [b"b"]);
+        pair.write();
+        let mut first = [0; 14];
+        pair.client.read_exact(&mut first).unwrap();
+        assert_eq!(&first, b"+OK\r\n-TRYAGAIN");
+    }
 
     #[test]
     fn only_a_client_that_does_not_log_in_is_closed_for_idling() {

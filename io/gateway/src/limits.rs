@@ -40,6 +40,10 @@ pub(crate) const VISITS_PER_TURN: usize = 512;
 pub(crate) const ADMITTED_BYTES_PER_TURN: usize = 512 << 10;
 /// Enough to keep up with ten times the load. Past that the excess stays in its sockets, and serving goes on.
 pub(crate) const REFUSED_BYTES_PER_TURN: usize = 6 << 20;
+/// Some commands cost a thousand times more than others of their length, so each kind of reading also stops by the clock.
+pub(crate) const READING_TIME_PER_TURN: Duration = Duration::from_millis(50);
+/// Memory is counted at once after a result this large, and otherwise at the end of the turn.
+pub(crate) const COUNTED_RESULT_BYTES: usize = 1 << 10;
 pub(crate) const SWEEP_EVERY_MS: Millis = 100;
 
 /// It leaves a command the time to outlast a failover and still be answered within 4 s.

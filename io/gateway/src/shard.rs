@@ -21,9 +21,9 @@ use crate::admission::{AdmissionQueue, Waiter};
 use crate::connection::{Connection, say_full};
 use crate::gauges::{Counts, Gauges};
 use crate::limits::{
-    ADMITTED_BYTES_PER_TURN, ANONYMOUS_TIME_PER_TURN, FAST_PATH_BYTES, MAX_ANONYMOUS_BYTES,
-    MAX_BUFFERED_BYTES, MAX_CONNECTIONS, MAX_QUEUE_WAIT_MS, READ_BYTES, REFUSED_BYTES_PER_TURN,
-    VISITS_PER_TURN,
+    ADMITTED_BYTES_PER_TURN, ANONYMOUS_TIME_PER_TURN, COUNTED_RESULT_BYTES, FAST_PATH_BYTES,
+    MAX_ANONYMOUS_BYTES, MAX_BUFFERED_BYTES, MAX_CONNECTIONS, MAX_QUEUE_WAIT_MS, READ_BYTES,
+    READING_TIME_PER_TURN, REFUSED_BYTES_PER_TURN, VISITS_PER_TURN,
 };
 use crate::slots::{Slot, Slots};
 use crate::stats::Latencies;
@@ -135,14 +135,16 @@ impl Shard {
     /// A command's tag is its slot, and then its ticket.
     #[inline]
     pub fn handle_result(&mut self, tag: u64, result: Outcome) {
-        let slot = self
-            .slots
-            .wake((tag >> u32::BITS) as usize)
-            .expect("a slot is kept while it has commands in flight");
+        let index = (tag >> u32::BITS) as usize;
+        let is_large = result.as_ref().is_ok_and(|reply| reply.len() >= COUNTED_RESULT_BYTES);
+        let slot = self.slots.wake(index).expect("a slot is kept while it has commands in flight");
         slot.in_flight -= 1;
         if let Some(connection) = &mut slot.connection {
             let flight = connection.session.handle_result(&mut self.service, Ticket(tag as u32), result);
             self.latencies.record(flight.writes(), self.now_us.wrapping_sub(flight.since_us).into());
+        }
+        if is_large {
+            self.keep_within_memory(index);
         }
     }
 
@@ -182,8 +184,9 @@ impl Shard {
     ) {
         let is_contended = is_saturated || !self.admission.is_empty();
         let visits = self.slots.to_visit.len().min(VISITS_PER_TURN);
+        let until = is_contended.then(|| Instant::now() + READING_TIME_PER_TURN);
         for visit in 0..visits {
-            self.begin_visit(self.slots.to_visit[visit], is_contended, now_ms, submit);
+            self.begin_visit(self.slots.to_visit[visit], until, now_ms, submit);
         }
         self.visits = visits;
         self.read_logins(now_ms, submit);
@@ -194,8 +197,10 @@ impl Shard {
     }
 
     pub fn give_output(&mut self, now_ms: Millis) {
+        let mut until = None;
         for _ in 0..std::mem::take(&mut self.visits) {
             if let Some(index) = self.slots.to_visit.pop_front() {
+                self.drain(index, &mut until, now_ms);
                 self.write(index, now_ms);
             }
         }
@@ -217,17 +222,21 @@ impl Shard {
     }
 
     /// A connection with input joins a queue. But a user who is owed nothing first gets a short read, so that
-    /// a lone command or a health check does not wait behind other clients' floods.
+    /// a lone command or a health check does not wait behind other clients' floods. Such reads go on `until` then.
     fn begin_visit(
         &mut self,
         index: usize,
-        is_contended: bool,
+        until: Option<Instant>,
         now_ms: Millis,
         submit: &mut impl FnMut(u64, EncodedCommand),
     ) {
         let slot = &self.slots.all[index];
         let is_idle_user = |c: &Connection| c.session.is_authenticated() && c.session.is_idle();
-        if is_contended && !slot.queued && slot.connection.as_ref().is_some_and(is_idle_user) {
+        if let Some(until) = until
+            && !slot.queued
+            && slot.connection.as_ref().is_some_and(is_idle_user)
+            && Instant::now() < until
+        {
             self.read(index, Admission::Admit, now_ms, FAST_PATH_BYTES);
         }
         let slot = &mut self.slots.all[index];
@@ -249,7 +258,6 @@ impl Shard {
             let began = *began.get_or_insert_with(Instant::now);
             self.slots.wake(index).expect("a slot is kept while it is queued").queued = false;
             self.read(index, Admission::Admit, now_ms, FAST_PATH_BYTES);
-            self.slots.recount(index);
             self.gather(index, submit);
             if began.elapsed() >= ANONYMOUS_TIME_PER_TURN {
                 return;
@@ -259,25 +267,53 @@ impl Shard {
 
     /// All that a connection has sent is refused together, so that no pipeline runs with a gap in it.
     fn refuse_overdue(&mut self, now_ms: Millis) {
-        let mut bytes = 0;
+        let (mut bytes, mut until) = (0, None);
         for _ in 0..VISITS_PER_TURN {
-            if bytes >= REFUSED_BYTES_PER_TURN || !self.admission.is_overdue(now_ms) {
+            if bytes >= REFUSED_BYTES_PER_TURN || !self.admission.is_overdue(now_ms) || is_over(&mut until) {
                 return;
             }
             let Some(Waiter { slot, .. }) = self.dequeue() else { return };
-            let end = bytes + REFUSED_BYTES_PER_TURN;
-            while bytes < end
-                && let count @ 1.. = self.read(slot, Admission::Refuse, now_ms, READ_BYTES)
-            {
-                bytes += count;
-            }
+            bytes += self.read_all(slot, Admission::Refuse, &mut until, now_ms);
         }
     }
 
-    fn admit_waiting(&mut self, now_ms: Millis, submit: &mut impl FnMut(u64, EncodedCommand)) {
+    /// A connection that refuses everything does so until its replies leave with no write left in its socket. So that is
+    /// emptied just before they do.
+    fn drain(&mut self, index: usize, until: &mut Option<Instant>, now_ms: Millis) {
+        let refuses = |c: &&mut Connection| c.session.refuses_everything() && c.session.is_authenticated();
+        if let Some(connection) = self.slots.all[index].connection.as_mut().filter(refuses)
+            && !is_over(until)
+            && connection.stream.arrived_bytes().is_ok()
+        {
+            self.read_all(index, Admission::Admit, until, now_ms);
+        }
+    }
+
+    /// Reads a connection for as long as its input is refused, and returns how many bytes came.
+    fn read_all(
+        &mut self,
+        index: usize,
+        admission: Admission,
+        until: &mut Option<Instant>,
+        now_ms: Millis,
+    ) -> usize {
+        let refuses = |c: &Connection| admission == Admission::Refuse || c.session.refuses_everything();
         let mut bytes = 0;
+        while self.slots.all[index].connection.as_ref().is_some_and(refuses)
+            && let count @ 1.. = self.read(index, admission, now_ms, READ_BYTES)
+        {
+            bytes += count;
+            if bytes >= REFUSED_BYTES_PER_TURN || is_over(until) {
+                break;
+            }
+        }
+        bytes
+    }
+
+    fn admit_waiting(&mut self, now_ms: Millis, submit: &mut impl FnMut(u64, EncodedCommand)) {
+        let (mut bytes, mut until) = (0, None);
         for _ in 0..VISITS_PER_TURN {
-            if bytes >= ADMITTED_BYTES_PER_TURN {
+            if bytes >= ADMITTED_BYTES_PER_TURN || self.admission.is_empty() || is_over(&mut until) {
                 return;
             }
             let Some(Waiter { slot, since_ms }) = self.dequeue() else { return };
@@ -300,13 +336,24 @@ impl Shard {
             return 0;
         };
         self.unprompted_reads += u32::from(connection.sends_unprompted(self.service.now_ms));
+        let outcome = connection.session.admission(admission);
         let bytes = connection.read(&mut self.service, admission, sent_ms, max_bytes);
         if connection.session.is_authenticated() {
-            self.admission.note(admission, bytes);
+            self.admission.note(outcome, bytes);
         }
         self.counts.socket_reads += 1;
         self.counts.input_bytes += bytes as u64;
+        self.keep_within_memory(index);
         bytes
+    }
+
+    /// One turn's reads or results can take far more memory than all connections may hold, so it is counted after each.
+    fn keep_within_memory(&mut self, index: usize) {
+        self.slots.recount(index);
+        if self.slots.buffered_bytes > MAX_BUFFERED_BYTES / self.gauges.shards() {
+            self.post(self.service.now_ms);
+            self.evict(self.service.now_ms);
+        }
     }
 
     fn gather(&mut self, index: usize, submit: &mut impl FnMut(u64, EncodedCommand)) {
@@ -369,4 +416,10 @@ impl Shard {
             self.post(now_ms);
         }
     }
+}
+
+/// Whether a turn's time for one kind of reading is up. It begins at the first call.
+fn is_over(until: &mut Option<Instant>) -> bool {
+    let now = Instant::now();
+    now >= *until.get_or_insert(now + READING_TIME_PER_TURN)
 }

@@ -69,7 +69,7 @@ impl Slots {
     /// Brings the totals up to date with one slot.
     pub fn recount(&mut self, index: usize) {
         let slot = &mut self.all[index];
-        let buffered = slot.connection.as_ref().map_or(0, |connection| connection.session.buffered_bytes());
+        let buffered = slot.connection.as_ref().map_or(0, Connection::buffered_bytes);
         self.buffered_bytes += buffered;
         self.buffered_bytes -= std::mem::replace(&mut slot.buffered_bytes, buffered);
 

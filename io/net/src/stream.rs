@@ -30,6 +30,7 @@ pub struct Stream {
     pub socket: TcpStream,
     /// All that has been read from the socket or given to it. Its owner may start the count again.
     pub traffic_bytes: usize,
+    received_bytes: u64,
     tls: Option<Box<Session>>,
     unread: Vec<u8>,
     unsent: Vec<u8>,
@@ -57,6 +58,7 @@ impl Stream {
         Self {
             socket,
             traffic_bytes: 0,
+            received_bytes: 0,
             tls,
             unread,
             unsent,
@@ -93,6 +95,18 @@ impl Stream {
         !self.unsent.is_empty()
     }
 
+    /// How many bytes have reached the socket so far, read or not. It notices input that no event has announced yet.
+    pub fn arrived_bytes(&mut self) -> io::Result<u64> {
+        let waiting = rustix::io::ioctl_fionread(&self.socket)?;
+        self.readable |= waiting > 0;
+        Ok(self.received_bytes + waiting)
+    }
+
+    /// How many of those have had their plain text passed on.
+    pub fn delivered_bytes(&self) -> u64 {
+        self.received_bytes - self.unread.len() as u64
+    }
+
     pub(crate) fn has_hung_up(&self) -> bool {
         self.hung_up
     }
@@ -117,6 +131,7 @@ impl Stream {
             };
             self.readable = count == room || (self.hung_up && count > 0);
             self.traffic_bytes += count;
+            self.received_bytes += count as u64;
             let received = &mut wire[..kept + count];
             let Some(tls) = &mut self.tls else {
                 deliver(received);

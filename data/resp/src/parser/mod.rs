@@ -140,6 +140,11 @@ impl Parser {
         }
     }
 
+    /// Whether a request has begun to come, and has not been given out.
+    pub(crate) fn is_midway(&self) -> bool {
+        self.wants.is_some()
+    }
+
     pub(crate) fn buffered_bytes(&self) -> usize {
         self.held.len() + size_of_val(&self.scan.places[..])
     }

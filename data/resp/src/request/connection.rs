@@ -5,7 +5,7 @@ use countersign_types::Bytes;
 use super::table::{COMMANDS, CommandId, Entry};
 use super::{Credentials, LoginRequest, Mistake, Parsed, Request, data, quoted};
 use crate::frame::{Frame, Protocol};
-use crate::limits::MAX_NAME_BYTES;
+use crate::limits::{MAX_CONFIG_PATTERNS, MAX_NAME_BYTES};
 use crate::parser::Arguments;
 use crate::user::DEFAULT_USER;
 
@@ -89,6 +89,9 @@ pub(super) fn no_effect(_: Arguments) -> Parsed {
 pub(super) fn config(mut arguments: Arguments) -> Parsed {
     match (&arguments.keyword().unwrap_or_default()[..], arguments.len()) {
         (b"get", 0) => Err(Mistake::arity("config|get")),
+        (b"get", patterns) if patterns > MAX_CONFIG_PATTERNS => {
+            Err(Mistake::refusal(format_args!("CONFIG GET takes at most {MAX_CONFIG_PATTERNS} patterns")))
+        }
         (b"get", _) => {
             let mut asked = [false; SETTINGS.len()];
             while let Some(pattern) = arguments.keyword() {

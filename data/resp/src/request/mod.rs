@@ -15,7 +15,7 @@ use smallvec::SmallVec;
 use crate::frame::{Frame, Protocol};
 use crate::glob::Glob;
 use crate::info::Info;
-use crate::limits::MAX_QUOTED_BYTES;
+use crate::limits::{INFO_BYTES, MAX_QUOTED_BYTES};
 use crate::parser::Arguments;
 pub(crate) use table::CommandId;
 
@@ -137,10 +137,11 @@ impl Request {
         if let Request::At(_, read) = self { read } else { self }
     }
 
-    /// The memory that it holds beyond that of its arguments.
+    /// The memory that it holds beyond that of its arguments, or will as soon as it starts.
     pub(crate) fn extra_bytes(&self) -> usize {
         match self.without_snapshot() {
-            Request::Constant(frame) => frame.bytes(),
+            Request::Constant(frame) | Request::Refused(frame) => frame.bytes(),
+            Request::Info(_) => INFO_BYTES,
             Request::Scan { pattern: Some(pattern), .. } => pattern.bytes(),
             _ => 0,
         }

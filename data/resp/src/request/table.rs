@@ -119,6 +119,10 @@ impl CommandId {
             || matches!(self.entry().flag, "readonly" | "write")
     }
 
+    pub(crate) fn writes(self) -> bool {
+        self.entry().flag == "write"
+    }
+
     pub(super) fn entry(self) -> &'static Entry {
         &COMMANDS[self.index()]
     }

@@ -123,15 +123,21 @@ impl Session {
     fn answer(&mut self, service: &mut Service, frame: Frame) {
         let entry = &self.lanes[self.lanes.answered];
         service.counts.record(entry.name, Some(&frame), service.now_ms.saturating_sub(entry.arrived_ms));
+        let has_failed = frame.asks_for_repeat();
         self.output.open(&mut service.spare_buffers).push(frame, entry.protocol);
+        let deleted = (entry.part.is_some() && entry.writes()).then(|| self.deletes.pop());
         if entry.part.is_none() {
-            return self.pass();
+            self.pass();
+        } else {
+            if self.scattering.is_some() && self.is_oldest_scattering() {
+                self.stop_scattering();
+            }
+            self.joined = Joined::default();
+            (0..self.oldest_entries()).for_each(|_| self.pass());
         }
-        if self.scattering.is_some() && self.is_oldest_scattering() {
-            self.stop_scattering();
+        if has_failed {
+            self.bar_after_answer(self.lanes.answered - 1, deleted);
         }
-        self.joined = Joined::default();
-        (0..self.oldest_entries()).for_each(|_| self.pass());
     }
 
     #[inline]

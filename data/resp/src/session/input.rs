@@ -2,8 +2,8 @@
 //!
 //! A refused request goes the usual way, and its commands fail as if the cluster had refused them. So a refused
 //! `WATCH` aborts its transaction, a refused `EXEC` ends its own, and what needs no cluster is still answered.
-//! But plain reads and writes are nearly all of a flood, and refusing them leaves no trace on a connection.
-//! Of those only the name is read, and a run of them is only a count.
+//! But plain reads and writes are nearly all of a flood. Of those only the name is read, and a run of them is only a
+//! count. So the tag of a refused write is not known, and it [bars](crate::bars) everything.
 
 use countersign_kv::MAX_COMMAND_BYTES;
 use countersign_types::Millis;
@@ -32,15 +32,16 @@ pub enum Admission {
 }
 
 impl Session {
-    /// Consumes all of `input`, which may end anywhere, and which the client had begun to send at `arrived_ms`. Give
-    /// it no more than [`Session::wanted_bytes`].
-    pub fn handle_bytes(
+    /// Consumes `input`, which may end anywhere, and which the client had begun to send at `arrived_ms`. Give it no
+    /// more than [`Session::wanted_bytes`]. A few bytes can ask for a long reply, so it stops if the session fills up,
+    /// and returns what is left. That is the next input.
+    pub fn handle_bytes<'a>(
         &mut self,
         service: &mut Service,
         admission: Admission,
         arrived_ms: Millis,
-        mut input: &[u8],
-    ) {
+        mut input: &'a [u8],
+    ) -> &'a [u8] {
         let mut parser = std::mem::take(&mut self.parser);
         while !self.ending {
             let is_authenticated = self.is_authenticated();
@@ -53,13 +54,14 @@ impl Session {
                 Ok(Some(arguments)) => {
                     let command = arguments.command();
                     let is_plain = is_settled && is_authenticated && command.is_some_and(CommandId::is_data);
-                    if is_plain && admission == Admission::Refuse {
+                    if is_plain && self.admission(admission) == Admission::Refuse {
                         self.refuse_unread(service, command);
                         continue;
                     }
                     self.usual_bytes = (7 * self.usual_bytes + arguments.sent_bytes()) / 8;
                     if is_plain
                         && self.may_start(false)
+                        && self.bars.is_empty()
                         && self.begin_plain(service, command, arguments.clone(), arrived_ms)
                     {
                         continue;
@@ -84,7 +86,7 @@ impl Session {
                 }
             };
             self.ending = matches!(request, Request::Quit | Request::Fatal(_));
-            let bytes = bytes + request.extra_bytes();
+            let bytes = size_of::<Waiting>() + bytes + request.extra_bytes();
             self.pending_bytes += bytes;
             let request = Waiting { command, request, admission, arrived_ms, bytes };
             if self.waiting.is_empty() && self.may_start(request.request.runs_alone()) {
@@ -93,8 +95,12 @@ impl Session {
                 self.waiting.push_back(request);
             }
             self.advance(service);
+            if self.held_bytes() >= MAX_HELD_BYTES {
+                break;
+            }
         }
         self.parser = parser;
+        if self.ending { &[] } else { input }
     }
 
     /// How much to read next: none while the session is full, or else the connection's fair share.
@@ -127,7 +133,8 @@ impl Session {
         match (name, words.next().map(|_| words.len())) {
             (Some(CommandId::GET), Some(1)) | (Some(CommandId::SET), Some(2))
                 if let (Some(key), value) = (words.next(), words.next())
-                    && allows(key, value.is_some()) =>
+                    && allows(key, value.is_some())
+                    && self.deletes.is_empty() =>
             {
                 self.push_command(service, entry(None), EncodedCommand::plain(key, value), value.is_some());
             }
@@ -160,5 +167,10 @@ impl Session {
         } else {
             self.push_done(service, Entry::default(), frame);
         }
+        if command.is_some_and(CommandId::writes) {
+            self.bar_after_refusal(Admission::Refuse, []);
+        }
+        self.bars.count_start();
+        self.bars.lift(service.now_ms);
     }
 }

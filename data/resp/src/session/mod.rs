@@ -7,6 +7,7 @@
 //! 3. `output`, until the caller has written its reply.
 
 mod answer;
+mod failures;
 mod input;
 mod output;
 mod rights;
@@ -22,9 +23,11 @@ use countersign_types::snapshot::SnapshotId;
 use countersign_types::{Failure, Millis, keys};
 
 use crate::access::Record;
+use crate::bars::{Bars, Scope};
+use crate::deletes::Deletes;
 use crate::frame::Frame;
 use crate::job::{Job, Step, Task};
-use crate::lanes::{Entry, Flight, Lanes, Outcome, State, Ticket};
+use crate::lanes::{Entry, Flight, Lanes, Outcome, State, Ticket, passed_on};
 use crate::limits::{
     ANSWER_WITHIN_MS, KEPT_REQUESTS, LARGE_REPLY_BYTES, MAX_HELD_BYTES, MAX_PARTS, MAX_REQUESTS,
 };
@@ -85,6 +88,8 @@ pub struct Session {
     scattering: Option<Box<Scattering>>,
     lanes: Lanes,
     joined: Joined,
+    bars: Bars,
+    deletes: Deletes,
     /// Whether the last request started must finish before another may.
     running_alone: bool,
     starting: Starting,
@@ -109,6 +114,8 @@ impl Session {
             scattering: None,
             lanes: Lanes::default(),
             joined: Joined::default(),
+            bars: Bars::default(),
+            deletes: Deletes::default(),
             running_alone: false,
             starting: Starting::default(),
             pending_bytes: 0,
@@ -156,7 +163,10 @@ impl Session {
     #[inline]
     pub fn handle_result(&mut self, service: &mut Service, ticket: Ticket, result: Outcome) -> Flight {
         let mut usual_bytes = self.lanes.usual_reply_bytes;
-        let flight = self.lanes.settle(ticket, result, &mut |entry, result| {
+        let flight = self.lanes.settle(ticket, result, &mut |number, entry, result| {
+            if entry.writes() && result.as_ref().is_err_and(|failure| passed_on(failure).is_some()) {
+                self.bars.raise(Scope::Lane(entry.lane), number);
+            }
             let bytes = result.as_ref().map_or(0, |reply| reply.weight());
             usual_bytes = (7 * usual_bytes + bytes) / 8;
             self.had_large_reply |= bytes >= LARGE_REPLY_BYTES;
@@ -176,6 +186,9 @@ impl Session {
         loop {
             self.answer_settled(service);
             self.scatter(service);
+            if !self.bars.is_empty() && self.scattering.is_none() {
+                self.bars.lift(service.now_ms);
+            }
             if !self.waiting.front().is_some_and(|next| self.may_start(next.request.runs_alone())) {
                 return;
             }
@@ -199,10 +212,10 @@ impl Session {
         self.lanes.unanswered().len() == 0 && self.output.len() == 0
     }
 
-    /// Gives back the room that a deep pipeline or a large value left in an idle session, which no bound on
-    /// buffered bytes counts.
+    /// Gives back the room that a deep pipeline left once it is answered, which no bound on buffered bytes counts.
     pub fn shrink(&mut self) {
-        if self.is_idle() && self.lanes.capacity().max(self.waiting.capacity()) > KEPT_REQUESTS {
+        let is_answered = self.lanes.unanswered().len() == 0;
+        if is_answered && self.lanes.capacity().max(self.waiting.capacity()) > KEPT_REQUESTS {
             self.waiting = VecDeque::new();
             self.lanes.shrink();
         }
@@ -219,7 +232,8 @@ impl Session {
 
     /// Roughly the memory that the connection holds.
     pub fn buffered_bytes(&self) -> usize {
-        self.held_bytes() + self.parser.buffered_bytes() + self.transaction.buffered_bytes()
+        let for_failures = self.bars.bytes() + self.deletes.bytes();
+        self.held_bytes() + self.parser.buffered_bytes() + self.transaction.buffered_bytes() + for_failures
     }
 
     /// What will be freed without further input.
@@ -237,35 +251,81 @@ impl Session {
 
     fn begin(&mut self, service: &mut Service, next: Waiting) {
         let Waiting { command: name, request, admission, arrived_ms, bytes } = next;
+        let admission = self.admission(admission);
+        self.bars.count_start();
         self.running_alone = request.runs_alone();
         self.starting = Starting { command: name, admission, denial: None, snapshot: None };
         let start = self.start(service, request);
         let (denial, snapshot) = (self.starting.denial.take(), self.starting.snapshot);
-        let mut entry = Entry { name, arrived_ms, protocol: self.login.protocol, ..Entry::default() };
+        let entry = Entry { name, arrived_ms, protocol: self.login.protocol, ..Entry::default() };
         let is_refused = admission == Admission::Refuse && !matches!(start, Start::Done(_));
         service.refused += u64::from(is_refused);
         self.pending_bytes -= bytes;
         match start {
             Start::Done(frame) => self.push_done(service, entry, frame),
-            Start::Scatter(..) if is_refused => self.push_done(service, entry, Frame::Overloaded(1)),
             Start::Scatter(scatter, writes) => {
-                self.pending_bytes += bytes;
-                self.scattering =
-                    Some(Box::new(Scattering { scatter, name, arrived_ms, snapshot, writes, bytes }));
-                self.scatter(service);
+                let scattering = Scattering { scatter, name, arrived_ms, snapshot, writes, bytes };
+                self.begin_scattering(service, entry, scattering);
             }
             Start::Send(command, task, writes) => {
-                if !matches!(task, Task::One) || denial.is_some() {
-                    entry.job = Some(Box::new(Job { task, denial, snapshot }));
-                }
-                if is_refused {
-                    absorb(service, &mut self.transaction, &mut entry, Err(Failure::Overloaded));
-                    return self.push(entry, 0);
-                }
-                let (lane, command) = encode(service, command, snapshot);
-                self.push_in_lane(Entry { lane, ..entry }, command, writes);
+                let entry = Entry { bytes: task.bytes(bytes) as u32, ..entry };
+                self.begin_command(service, entry, command, Job { task, denial, snapshot }, writes);
             }
         }
+    }
+
+    fn begin_command(
+        &mut self,
+        service: &mut Service,
+        mut entry: Entry,
+        command: Command,
+        job: Job,
+        writes: bool,
+    ) {
+        let (lane, command) = encode(service, command, job.snapshot);
+        let (admission, is_barred) = (self.starting.admission, self.is_barred(&job.task, lane));
+        if !matches!(job.task, Task::One) || job.denial.is_some() {
+            entry.job = Some(Box::new(job));
+        }
+        if admission == Admission::Admit && !is_barred {
+            if writes && !self.deletes.is_empty() && self.deletes.touch(lane) {
+                self.lanes.close_gate();
+            }
+            return self.push_in_lane(Entry { lane, ..entry }, command, writes);
+        }
+        let scope = if entry.is_purge() { Scope::Everything } else { Scope::Lane(lane) };
+        match admission {
+            Admission::Admit => entry.state = State::Done(Self::barred()),
+            Admission::Refuse => absorb(service, &mut self.transaction, &mut entry, Err(Failure::Overloaded)),
+        }
+        self.push(entry, 0);
+        if writes {
+            self.bar_after_refusal(admission, [scope]);
+        }
+    }
+
+    /// A delete is refused whole, since one that ran in part would get `UNKNOWN`.
+    fn begin_scattering(&mut self, service: &mut Service, entry: Entry, scattering: Scattering) {
+        let (admission, writes) = (self.starting.admission, scattering.writes);
+        let keys = if writes || !self.bars.is_empty() { scattering.scatter.keys() } else { &[] };
+        let lanes: Vec<_> = keys.iter().map(|key| lane_of(service, key)).collect();
+        if admission == Admission::Refuse || lanes.iter().any(|&lane| self.bars.covers(lane)) {
+            let frame = if admission == Admission::Refuse { Frame::Overloaded(1) } else { Self::barred() };
+            self.push_done(service, entry, frame);
+            if writes {
+                self.bar_after_refusal(admission, lanes.into_iter().map(Scope::Lane));
+            }
+            return;
+        }
+        if writes {
+            if lanes.iter().any(|&lane| self.deletes.touch(lane)) {
+                self.lanes.close_gate();
+            }
+            self.deletes.push(lanes);
+        }
+        self.pending_bytes += scattering.bytes;
+        self.scattering = Some(Box::new(scattering));
+        self.scatter(service);
     }
 
     /// Makes more parts, if there is room for them.
@@ -278,7 +338,9 @@ impl Session {
         {
             let ((lane, command), writes) = (encode(service, command, *snapshot), *writes);
             let (name, arrived_ms, protocol) = (*name, *arrived_ms, self.login.protocol);
-            let entry = Entry { name, arrived_ms, protocol, lane, part: Some(part), ..Entry::default() };
+            let is_barred = self.bars.covers(lane);
+            let entry =
+                Entry { name, arrived_ms, protocol, lane, is_barred, part: Some(part), ..Entry::default() };
             self.push_in_lane(entry, command, writes);
             if part.is_last {
                 self.stop_scattering();
@@ -317,10 +379,12 @@ impl Session {
         self.answer_settled(service);
     }
 
+    /// It holds `bytes` more than it says so far.
     #[inline(always)]
     fn push(&mut self, entry: Entry, bytes: usize) {
-        self.pending_bytes += ENTRY_BYTES + bytes;
-        self.lanes.push(Entry { bytes: (ENTRY_BYTES + bytes) as u32, ..entry });
+        let bytes = ENTRY_BYTES + entry.bytes as usize + bytes;
+        self.pending_bytes += bytes;
+        self.lanes.push(Entry { bytes: bytes as u32, ..entry });
     }
 }
 

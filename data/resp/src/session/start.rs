@@ -8,6 +8,7 @@ use countersign_types::{Bytes, Span};
 
 use super::Session;
 use crate::access::Event;
+use crate::bars::Scope;
 use crate::frame::Frame;
 use crate::glob::Glob;
 use crate::job::{Step, Task};
@@ -97,7 +98,7 @@ impl Session {
             }
             Request::Multi => {
                 self.login.user()?;
-                self.transaction.begin();
+                self.transaction.begin(self.bars.has(Scope::Transactions));
                 Ok(Start::Done(Frame::OK))
             }
             Request::Exec => {

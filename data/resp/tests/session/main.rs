@@ -3,6 +3,8 @@
 mod access;
 mod commands;
 mod connecting;
+mod failures;
+mod greed;
 mod listing;
 mod pipelines;
 mod purges;

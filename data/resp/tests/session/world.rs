@@ -162,7 +162,7 @@ impl World {
     }
 
     pub fn send_bytes(&mut self, bytes: &[u8]) {
-        self.session.handle_bytes(&mut self.service, self.admission, self.now_ms, bytes);
+        assert!(self.session.handle_bytes(&mut self.service, self.admission, self.now_ms, bytes).is_empty());
     }
 
     pub fn take_commands(&mut self) -> Vec<(Ticket, Command)> {
@@ -223,6 +223,9 @@ impl World {
             bytes.extend_from_slice(piece);
             self.session.advance_output(&mut self.service, piece.len());
         }
+        if let Some(replied) = self.session.replied() {
+            self.session.lift_bars(&mut self.service, replied);
+        }
         String::from_utf8_lossy(&bytes).into_owned()
     }
 
@@ -235,6 +238,7 @@ impl World {
         while let Some(command) = self.poll_command() {
             self.complete(command);
         }
+        self.session.advance(&mut self.service);
     }
 
     pub fn call(&mut self, requests: &str) -> String {

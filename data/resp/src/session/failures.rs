@@ -1,0 +1,98 @@
+//! Keeps later requests from overtaking a write that has failed: those in its lane, and by [bars](crate::bars) the rest.
+
+use super::{Admission, Session};
+use crate::bars::{Replied, Scope};
+use crate::frame::Frame;
+use crate::job::Task;
+use crate::request::CommandId;
+use crate::service::Service;
+
+const BARRED: &str = "it came behind a write of this connection that failed; nothing was written";
+
+impl Session {
+    /// Some while failures hold later requests back. Once all [output](Session::output) has left, and all input that had
+    /// reached the socket before the last of it left has been handled, give this to [`Session::lift_bars`].
+    #[inline]
+    pub fn replied(&self) -> Option<Replied> {
+        (!self.bars.is_empty()).then(|| Replied(self.lanes.number(self.lanes.answered)))
+    }
+
+    /// Lets later input run, as far as the failures among these replies go.
+    pub fn lift_bars(&mut self, service: &mut Service, replied: Replied) {
+        self.bars.end_after(self.waiting.len() + usize::from(self.parser.is_midway()), replied);
+        self.advance(service);
+    }
+
+    /// Whether no request can go to the cluster now. That lasts until replies leave with no write left in the socket.
+    #[inline]
+    pub fn refuses_everything(&self) -> bool {
+        self.bars.has(Scope::Everything)
+    }
+
+    /// What becomes of input that is `offered` so.
+    #[inline]
+    pub fn admission(&self, offered: Admission) -> Admission {
+        if self.bars.is_for_overload { Admission::Refuse } else { offered }
+    }
+
+    /// Whether a failure bars a request whose first command is for `lane`.
+    pub(super) fn is_barred(&self, task: &Task, lane: u32) -> bool {
+        match task {
+            Task::Purge(_) => self.bars.covers_any_lane(),
+            Task::One | Task::Watch | Task::Exec { .. } => self.bars.covers(lane),
+            Task::Range(_) if !self.running_alone => self.bars.covers(lane),
+            Task::Count(count) if count.is_for_info() => false,
+            _ => self.refuses_everything(),
+        }
+    }
+
+    pub(super) fn barred() -> Frame {
+        Frame::error("TRYAGAIN", BARRED)
+    }
+
+    /// The last entry is that of a write that was refused, and whose keys lie in these scopes.
+    pub(super) fn bar_after_refusal(
+        &mut self,
+        admission: Admission,
+        scopes: impl IntoIterator<Item = Scope>,
+    ) {
+        let number = self.lanes.number(self.lanes.len()).wrapping_sub(1);
+        self.bars.is_for_overload |= admission == Admission::Refuse;
+        if self.bars.is_for_overload || self.refuses_everything() {
+            return self.bars.raise(Scope::Everything, number);
+        }
+        scopes.into_iter().for_each(|scope| self.bars.raise(scope, number));
+    }
+
+    /// The request that ends with the entry at `place` has been told to try again. If it deleted across tags, those have
+    /// the lanes `deleted`.
+    #[cold]
+    pub(super) fn bar_after_answer(&mut self, place: usize, deleted: Option<Vec<u32>>) {
+        let (entry, number) = (&self.lanes[place], self.lanes.number(place));
+        let behind: Vec<_> = match deleted {
+            Some(lanes) => {
+                lanes.iter().for_each(|&lane| self.bars.raise(Scope::Lane(lane), number));
+                let shares_lane = |&later: &usize| lanes.binary_search(&self.lanes[later].lane).is_ok();
+                (place + 1..self.lanes.len())
+                    .filter(|&it| self.lanes[it].is_open())
+                    .filter(shares_lane)
+                    .collect()
+            }
+            None if entry.is_purge() => return self.bars.raise(Scope::Everything, number),
+            None if entry.writes() => {
+                self.bars.raise(Scope::Lane(entry.lane), number);
+                self.lanes.lane(place).skip(1).take_while(|&later| !self.lanes[later].is_barred).collect()
+            }
+            None if entry.name.is_some_and(|name| CommandId::name(name) == "watch") => {
+                return self.bars.raise(Scope::Transactions, number);
+            }
+            None => return,
+        };
+        for later in behind {
+            self.lanes[later].is_barred = true;
+            if self.lanes[later].writes() {
+                self.bars.raise(Scope::Lane(self.lanes[later].lane), self.lanes.number(later));
+            }
+        }
+    }
+}

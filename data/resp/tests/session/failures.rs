@@ -1,0 +1,227 @@
+//! A reply is final: what ran is not sent again, and nothing overtakes a write that failed.
+
+use countersign_resp::{ANSWER_WITHIN_MS, Admission};
+use countersign_types::Failure;
+use countersign_types::keys::MAX_VALUE_BYTES;
+
+use crate::world::World;
+
+fn purger() -> World {
+    let mut world = World::new();
+    world.script("AUTH purger secret => +OK");
+    world
+}
+
+#[track_caller]
+fn assert_replies(world: &mut World, expected: &str) {
+    world.run_commands();
+    assert_eq!(world.take_first_words().join(" "), expected);
+}
+
+#[test]
+fn a_batch_of_writes_runs_once_however_large_its_replies_are() {
+    let mut world = World::new();
+    for at in 0..8 {
+        world.call(&format!("SET {{a}}{at} {}", "v".repeat(MAX_VALUE_BYTES - 70)));
+    }
+    let takes: String = (0..8).map(|at| format!("GETDEL {{a}}{at};")).collect();
+    let replies = world.call(&format!("INCR {{a}}n; {takes} SET {{a}}s 1{}", "; GET {a}s".repeat(900)));
+    assert_eq!((&replies[..2], replies.matches(" v").count()), (":1", 8));
+    world.script("GET {a}n => $1 1");
+}
+
+#[test]
+fn no_write_leaves_while_a_purge_that_was_answered_may_still_run() {
+    let mut world = purger();
+    world.send("DELRANGE c d");
+    let purge = world.take_only_command();
+    world.wait_until(ANSWER_WITHIN_MS);
+    assert_replies(&mut world, "-UNKNOWN");
+
+    world.send("SET c1 kept");
+    assert_eq!(world.take_commands(), []);
+    world.complete(purge);
+    world.script("GET c1 => +OK $4 kept");
+}
+
+#[test]
+fn no_purge_leaves_while_a_write_that_was_answered_may_still_run() {
+    let mut world = purger();
+    world.send("SET c1 purged");
+    let write = world.take_only_command();
+    world.wait_until(ANSWER_WITHIN_MS);
+    assert_replies(&mut world, "-UNKNOWN");
+
+    world.send("DELRANGE c d");
+    assert_eq!(world.take_commands(), []);
+    world.wait_until(2 * ANSWER_WITHIN_MS);
+    assert_replies(&mut world, "-TRYAGAIN");
+    world.send("DELRANGE c d");
+    world.complete(write);
+    world.script("GET c1 => +OK $-1");
+}
+
+#[test]
+fn a_write_that_runs_out_of_time_takes_its_tags_younger_ones_with_it() {
+    let mut world = World::new();
+    world.send("GET {a}1; SET {a}1 older");
+    let read = world.take_only_command();
+    world.wait_until(2_000);
+    world.send("SET {a}1 newer; INCR b");
+    world.wait_until(ANSWER_WITHIN_MS);
+    world.complete(read);
+    assert_replies(&mut world, "-TRYAGAIN -TRYAGAIN -TRYAGAIN :1");
+    world.script("GET {a}1; SET {a}1 older => $-1 +OK");
+}
+
+#[test]
+fn a_failed_write_fails_those_of_its_tag_that_have_not_started() {
+    for failure in [Failure::Unavailable, Failure::Unknown, Failure::Overloaded] {
+        for later in [
+            "SET {a}1 x",
+            "INCR {a}1",
+            "ONCE id INCR {a}1",
+            "MULTI; INCR {a}1; EXEC",
+            "WATCH {a}1; MULTI; INCR {a}1; EXEC",
+            "DEL kept {a}kept",
+            "DELRANGE k l",
+        ] {
+            let mut world = purger();
+            world.call("SET kept 1; SET {a}kept 1");
+            world.send(&format!("SET {{a}}0 x; DBSIZE; INCR b; {later}"));
+            let first = world.take_only_command();
+            world.fail(first, failure.clone());
+            world.run_commands();
+            assert_eq!(world.take_first_words()[1..3], [":2", ":1"]);
+            world.script("EXISTS {a}0 {a}1; EXISTS kept {a}kept => :0 :2");
+            assert!(!world.call(later).contains('-'), "{later} fails when it is sent again");
+        }
+    }
+}
+
+#[test]
+fn a_write_that_comes_while_the_failures_reply_waits_fails_too() {
+    let mut world = World::new();
+    world.send("INCR b; INCR {a}1");
+    let [slow, failing] = world.take_commands().try_into().unwrap();
+    world.fail(failing, Failure::Unavailable);
+    world.send("SET {a}1 x; INCR c");
+    world.run_commands();
+    world.complete(slow);
+    world.send("SET {a}1 x");
+    assert_replies(&mut world, ":1 -TRYAGAIN -TRYAGAIN :1 -TRYAGAIN");
+    world.script("INCR {a}1 => :1");
+}
+
+#[test]
+fn a_write_that_had_begun_to_come_fails_too() {
+    let mut world = World::new();
+    world.send("INCR a");
+    let first = world.take_only_command();
+    world.send_bytes(b"INCR");
+    world.fail(first, Failure::Unavailable);
+    assert_replies(&mut world, "-TRYAGAIN");
+    world.send_bytes(b" a\r\n");
+    assert_replies(&mut world, "-TRYAGAIN");
+    world.script("INCR a => :1");
+}
+
+#[test]
+fn writes_that_follow_one_refused_for_overload_fail_too() {
+    for refused in ["SET a 1", "MULTI; SET a 1; EXEC", "DEL a b", "DELRANGE a b"] {
+        let mut world = purger();
+        world.admission = Admission::Refuse;
+        world.send(refused);
+        world.admission = Admission::Admit;
+        assert!(world.call("SET a 2").ends_with("nothing was written"), "{refused}");
+        world.script("GET a; SET a 1 => $-1 +OK");
+    }
+}
+
+#[test]
+fn writes_behind_an_unfinished_purge_fail() {
+    for (ranges_done, expected) in [(0, "-TRYAGAIN -TRYAGAIN"), (1, "-PARTIAL -TRYAGAIN")] {
+        let mut world = purger();
+        world.send("DELRANGE a z; SET k4 x");
+        for _ in 0..ranges_done {
+            let command = world.take_only_command();
+            world.complete(command);
+        }
+        let command = world.take_only_command();
+        world.fail(command, Failure::Unavailable);
+        assert_replies(&mut world, expected);
+        world.script("DELRANGE a z; SET k4 x => +OK +OK");
+    }
+}
+
+#[test]
+fn a_delete_across_tags_that_fails_in_one_is_overtaken_in_none() {
+    let mut world = World::new();
+    world.send("DEL a b; SET a x; INCR c");
+    let mut commands = world.take_commands();
+    let b = commands.remove(commands.iter().position(|(_, it)| it.ops()[0].key() == b"b").unwrap());
+    commands.into_iter().for_each(|command| world.complete(command));
+    world.run_commands();
+    world.fail(b, Failure::Unavailable);
+    assert_replies(&mut world, "-TRYAGAIN -TRYAGAIN :1");
+    world.script("GET a; DEL a b; SET a x => $-1 :0 +OK");
+}
+
+#[test]
+fn a_tag_is_served_again_though_its_connection_never_pauses() {
+    let mut world = World::new();
+    world.send("INCR hot");
+    let mut in_flight = world.take_commands();
+    world.send("INCR other; INCR hot");
+    world.fail(in_flight.remove(0), Failure::Unavailable);
+    for step in 1..=30 {
+        world.service.now_ms = 100 * step;
+        world.wait_until(100 * step);
+        world.send(&format!("INCR other{step}; INCR hot"));
+        let earlier = std::mem::replace(&mut in_flight, world.take_commands());
+        earlier.into_iter().for_each(|command| world.complete(command));
+        world.take_output();
+    }
+    assert_eq!(world.call_elsewhere("EXISTS hot"), ":1");
+}
+
+fn fail_watch(world: &mut World, key: &str, is_late: bool) {
+    world.send(&format!("WATCH {key}"));
+    let watch = world.take_only_command();
+    if is_late {
+        world.wait_until(world.now_ms + ANSWER_WITHIN_MS);
+    }
+    world.fail(watch, Failure::Unavailable);
+    assert_replies(world, "-TRYAGAIN");
+}
+
+#[test]
+fn no_later_watch_hides_one_that_failed() {
+    for (later, is_late) in [("{a}2", false), ("{a}2", true), ("{a}1", false)] {
+        let mut world = World::new();
+        fail_watch(&mut world, "{a}1", is_late);
+        world.script(&format!("WATCH {later}; MULTI; SET {{a}}1 x; EXEC => +OK +OK +QUEUED *-1"));
+        world.script("WATCH {a}1; MULTI; SET {a}1 x; EXEC => +OK +OK +QUEUED *1 +OK");
+    }
+    let mut world = World::new();
+    ["{a}1", "{b}1"].into_iter().for_each(|key| fail_watch(&mut world, key, false));
+    world.script("MULTI; SET {a}1 x; EXEC => +OK +QUEUED *-1");
+}
+
+#[test]
+fn a_failed_watch_spoils_no_transaction_on_another_tag() {
+    for (later, replies) in [("WATCH c; MULTI", "+OK +OK"), ("MULTI", "+OK")] {
+        let mut world = World::new();
+        ["{a}1", "{b}1"].into_iter().for_each(|key| fail_watch(&mut world, key, false));
+        world.script(&format!("{later}; INCR c; EXEC => {replies} +QUEUED *1 :1"));
+    }
+}
+
+#[test]
+fn a_transaction_that_was_sent_with_a_failed_watch_aborts_whatever_its_tag() {
+    let mut world = World::new();
+    world.send("WATCH a; MULTI; INCR c; EXEC");
+    let watch = world.take_only_command();
+    world.fail(watch, Failure::Unavailable);
+    assert_replies(&mut world, "-TRYAGAIN +OK +QUEUED *-1");
+}
