@@ -161,3 +161,33 @@ and is not kept up to date. [The manual](../README.md#documentation) describes t
 | [A second attacker](second-attacker.md) | Test the defences with an attacker written from the documents alone, which must first beat 0.3.0 | |
 | [A third attacker](third-attacker.md) | The same test after the second round of fixes | **It still won:** seven kinds of message raise no alert |
 | [Stray messages](stray-messages.md) | Screen every message for its key, its head and its question, and agree each shown field by itself | |
+
+## Bugs
+
+Each page tells who found one bug, how it showed, its cause, its fix, its test and what the fix cost. Most are named after a script in [`tests/bugs`](../tests/bugs).
+
+- [`backup create` exited 0 with no backup](backup-exits-0-unfinished.md)
+- [A batch of writes ran twice](batch-applied-twice.md)
+- [A reader could stall a router, or fill its memory](config-get-stalls-router.md)
+- [An image past a split deleted a version of a disputed row](disputed-version-lost-in-split.md)
+- [A drain took the only right version of a disputed row](drain-takes-disputed-version.md)
+- [After an epoch, the map lacked ranges for good](epoch-forgets-split-ranges.md)
+- [An epoch gave out range ids again, and nodes erased saved keys](epoch-reuses-range-ids.md)
+- [After an epoch, a merge took the keys of a range that the map had forgotten](epoch-voids-splits-wrong-answers.md)
+- [Restored ids expired before their keys were served](ids-expire-in-unfinished-restore.md)
+- [A chain that no client could use replaced a good one](joined-chain-loses-intermediate.md)
+- [Ids ended early after `keep_once` was cut](known-a7.md)
+- [A run that woke late rewrote a finished backup](late-run-rewrites-finished-backup.md)
+- [A leader said that all held entries which its own disk lacked](leader-tail-not-kept.md)
+- [The example ledger made a debit whose credit it could never post](ledger-long-id-strands-credit.md)
+- [A failed WATCH was forgotten, or never let go](refused-watch-forgotten.md)
+- [A restore dropped keys that begin `countersign:unfinished-restore`](reserved-prefix-dropped.md)
+- [A resumed restore kept rows from a damaged download](resumed-restore-keeps-damaged-rows.md)
+- [A dispute could not be settled through a copy with no version](settle-misses-leader.md)
+- [A users file that was cut short widened rights](short-users-file-widens-rights.md)
+- [A leader committed before its own sync](shut-out-proof.md)
+- [A slow backup lacked the ids of its moment](slow-backup-lacks-ids.md)
+- [After a split, `disputes` invented the version "absent"](split-shows-absent-version.md)
+- [Errors quoted secrets](tls-key-in-log.md)
+- [Writes overtook one that had failed](tryagain-leaves-a-gap.md)
+- [A purge that got UNKNOWN deleted later writes](unknown-delrange-lands-late.md)
