@@ -6,13 +6,14 @@ use anyhow::{Context, Result};
 use countersign_credentials::random;
 use countersign_types::block::Head;
 use countersign_types::order::{Seat, Shape};
+use countersign_types::starts::{Between, NewStart, StartId};
 use countersign_types::wire::health::{HEARTBEAT_MS, HealthMessage, Heartbeat};
 use countersign_types::wire::raft::{RaftMessage, Status, Term};
 use countersign_types::wire::replica::{Body, Note, ReplicaMessage};
 use countersign_types::{Message, ProcessId, RangeId};
 
 use crate::coordinator::idle_ranges;
-use crate::rig::{Habit, Rig};
+use crate::rig::{ANSWER_WITHIN, Habit, Rig};
 use crate::voice::Voice;
 
 /// The real node takes its link back well within this time, so an answer that has not come never will.
@@ -89,9 +90,31 @@ impl Rig<'_> {
         self.impostor.as_mut().context("the drill stands in for no node")
     }
 
-    pub fn note(&self, range: RangeId, from: Seat, to: Seat, term: Term, body: Body) -> ReplicaMessage {
+    pub fn note(
+        &self,
+        range: RangeId,
+        from: Seat,
+        to: Seat,
+        term: Term,
+        body: Body,
+    ) -> Result<ReplicaMessage> {
+        let starts = Between { from: self.start_of(from.node)?, to: None };
         let note = Note { range, from: from.copy, to: to.copy, term, body };
-        ReplicaMessage::Notes { head: self.head(), notes: vec![note].into() }
+        Ok(ReplicaMessage::Notes { head: self.head(), starts, notes: vec![note].into() })
+    }
+
+    /// Nodes listen only to the start that they have on record, but an approver tells its id to anyone with the key.
+    fn start_of(&self, node: ProcessId) -> Result<StartId> {
+        let (mut voice, start) = (Voice::new(self.identity(node)?, self.charter())?, Instant::now());
+        let question = HealthMessage::NewStart(NewStart { id: 0, replaces: 0, since: None });
+        self.view.approvers().into_iter().for_each(|approver| voice.send(approver, question.clone()));
+        let id = |(_, message)| match message {
+            Message::Health(HealthMessage::Witnessed(held)) => held.id(),
+            _ => None,
+        };
+        let turns =
+            std::iter::repeat_with(|| voice.turn(POSE_FOR)).take_while(|_| start.elapsed() < ANSWER_WITHIN);
+        turns.flatten().find_map(id).context("no approver has the node's start on record")
     }
 
     /// Sends `opening` as the node `from` itself, and waits a moment for a note that `answer` takes. Replies go
@@ -124,9 +147,11 @@ impl Rig<'_> {
     pub fn interview(&mut self, shape: &Shape, copy: Seat) -> Result<(Term, Status)> {
         let asker = Seat { node: self.stranger_to(shape)?, ..copy };
         self.until("a copy answers", |rig| {
+            // This has the copy's node record the asker's start, if the two have never met.
+            rig.send(asker.node, &[copy.node], HealthMessage::Ping { nonce: 0, head: rig.head() })?;
             let asked = u64::from_le_bytes(random());
             let question =
-                rig.note(shape.range, asker, copy, 0, Body::Raft(RaftMessage::AskStatus { nonce: asked }));
+                rig.note(shape.range, asker, copy, 0, Body::Raft(RaftMessage::AskStatus { nonce: asked }))?;
             rig.pose(asker.node, copy.node, question, |note, _| match note.body {
                 Body::Raft(RaftMessage::Status { nonce, status }) if nonce == asked => {
                     Some((note.term, *status))

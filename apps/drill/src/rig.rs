@@ -26,7 +26,7 @@ use crate::voice::Voice;
 
 /// The longest that one turn waits for the network.
 const TURN: Duration = Duration::from_millis(1);
-const ANSWER_WITHIN: Duration = Duration::from_secs(4);
+pub const ANSWER_WITHIN: Duration = Duration::from_secs(4);
 /// How long the last approver gets once a quorum has answered.
 const STRAGGLER_GRACE: Duration = Duration::from_millis(100);
 /// Even a quiet log would have grown twice in this time.

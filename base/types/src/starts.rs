@@ -11,6 +11,9 @@
 //!
 //! A disk that was blank at its first start holds all that was promised before that, if the witnesses had no record
 //! of the node. That tells a new node from one whose disk was emptied.
+//!
+//! The same records keep two processes with one key apart. A node takes notes only from the start that it has on
+//! record, and each batch says whom it is [`Between`]. A start that finds another's id at a peer recovers anew.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -25,7 +28,10 @@ pub type StartId = u64;
 pub type StartNumber = u32;
 
 /// A witness that has missed more of a node's starts than this does not vouch for the earlier ones.
-const KNOWN_STARTS: usize = 32;
+const KNOWN_STARTS: usize = 1024;
+
+/// No start takes this many ids, and two starts draw theirs further apart.
+const IDS_PER_START: u64 = 1 << 24;
 
 /// The oldest id on a disk that began blank. It stands for start 0, and no witness ever holds it.
 const BLANK: (StartId, u64) = (StartId::MAX, 0);
@@ -36,6 +42,29 @@ pub struct Witnessed {
     pub latest: StartId,
     /// From this start on, the node's disk has known every id that the witness held.
     pub since: StartNumber,
+}
+
+impl Witnessed {
+    /// `None` if the witness has no record of the node.
+    pub fn id(self) -> Option<StartId> {
+        (self.since != StartNumber::MAX).then_some(self.latest)
+    }
+}
+
+/// The starts that a batch of notes passes between.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Between {
+    /// The sender's first id.
+    pub from: StartId,
+    /// What the sender has on record for the receiver.
+    pub to: Option<StartId>,
+}
+
+impl Between {
+    /// Whether this is one of the sender's ids.
+    pub fn is_from(self, id: StartId) -> bool {
+        id.wrapping_sub(self.from) < IDS_PER_START
+    }
 }
 
 /// A node's request to be recorded. It names the id that it `replaces`, so a late request changes nothing.
@@ -64,6 +93,10 @@ impl Register {
     /// The witness's `own` start stands for that of a node that it has no record of. No disk knows that id.
     pub fn of(&self, node: ProcessId, own: StartId) -> Witnessed {
         self.0.get(&node).copied().unwrap_or(Witnessed { latest: own, since: StartNumber::MAX })
+    }
+
+    pub fn ids(&self) -> impl Iterator<Item = (ProcessId, StartId)> {
+        self.0.iter().filter_map(|(&node, held)| Some((node, held.id()?)))
     }
 
     /// Returns whether that changed anything.
@@ -129,11 +162,19 @@ impl History {
         self.ids.front().and_then(|&(first, more)| Some(id.wrapping_sub(first)).filter(|&rank| rank <= more))
     }
 
+    pub fn knows(&self, id: StartId) -> bool {
+        self.ids.iter().any(|&(first, more)| id.wrapping_sub(first) <= more)
+    }
+
+    /// Whether an id that it does not know may be one of its own that it has had no room for.
+    pub fn is_cut_short(&self) -> bool {
+        self.ids.len() >= KNOWN_STARTS
+    }
+
     /// What to ask of a witness that holds this.
     pub fn request(&self, Witnessed { latest: replaces, since }: Witnessed) -> NewStart {
-        let is_known = self.ids.iter().any(|&(first, more)| replaces.wrapping_sub(first) <= more);
         let since = if since == StartNumber::MAX && self.began_blank() { 0 } else { self.number };
-        NewStart { id: self.id(), replaces, since: (!is_known).then_some(since) }
+        NewStart { id: self.id(), replaces, since: (!self.knows(replaces)).then_some(since) }
     }
 
     /// Whether a witness that holds this has seen no start since that one which the disk does not know.
@@ -158,6 +199,11 @@ impl History {
     /// Returns the rank of the id that witnesses must record before anything is taken from the peer.
     pub fn let_back(&mut self, peer: ProcessId) -> u64 {
         self.shut_out.remove(&peer);
+        self.renew()
+    }
+
+    /// Takes the start's next id, and returns its rank.
+    pub fn renew(&mut self) -> u64 {
         self.ids[0].1 += 1;
         self.ids[0].1
     }

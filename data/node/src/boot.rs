@@ -79,6 +79,14 @@ impl Node {
             (starts, _) => starts.unwrap_or_else(SavedStarts::of_blank_disk),
         };
 
+        // What follows a checkpoint that the store lacks cannot be replayed. No copy takes entries before its first.
+        let shows_later_store = |record: &Result<Record, _>| match record {
+            Ok(Record::Checkpointed(replay_from)) => *replay_from > saved.replay_from,
+            Ok(Record::Log(LogRecord { entries, .. })) => is_new && !entries.is_empty(),
+            _ => false,
+        };
+        let store_ends_at = records.iter().position(shows_later_store);
+
         let (genesis_ranges, seed) = (start.genesis.splits.len() + 1, start.seed);
         let mut env = Env::new(ChainClient::open(start, files)?, options, seed, now);
         env.starts.saved = starts;
@@ -104,11 +112,11 @@ impl Node {
         (node.age.state, node.age.start) = (saved.disk, saved_start.transpose()?.unwrap_or_default());
 
         // The ranges whose logs end at an entry that has been altered.
-        let mut broken = BTreeSet::new();
+        let (mut broken, mut skipped) = (BTreeSet::new(), BTreeSet::new());
         for bytes in saved_copies {
             broken.extend(restore(&mut node.executor, codec::decode(&bytes)?)?);
         }
-        if is_new && damage.is_empty() {
+        if is_new && damage.is_empty() && store_ends_at.is_none() {
             placement::create_first_copies(&mut node.executor, genesis_ranges);
         }
         // Before the replay, which must not apply entries on top of a hole.
@@ -125,7 +133,12 @@ impl Node {
                 hit.push(replica.state.range());
             }
         });
-        records.into_iter().try_for_each(|record| node.replay(record?, &mut broken))?;
+        for (at, record) in records.into_iter().enumerate() {
+            match record? {
+                Record::Log(_) | Record::Checked { .. } if store_ends_at.is_some_and(|end| at >= end) => {}
+                record => node.replay(record, &mut broken, &mut skipped)?,
+            }
+        }
         let is_intact = is_intact && broken.is_empty();
 
         let Executor { env, replicas, services, .. } = &mut node.executor;
@@ -141,10 +154,12 @@ impl Node {
             env.chain.insist_on_replay();
         }
         // Damage to data alone spares the other copies, but the replay may have missed a split's child.
-        let is_damaged = !is_intact || !damage.is_empty();
-        hit.into_iter().for_each(|range| env.starts.fence(range));
+        skipped.retain(|&range| !replicas.gone.contains_key(&range) && !env.chain.map().is_replaced(range));
+        let is_damaged = !is_intact || !damage.is_empty() || store_ends_at.is_some() || !skipped.is_empty();
+        hit.into_iter().chain(skipped).for_each(|range| env.starts.fence(range));
         if is_damaged {
-            env.starts.disown_all_but(replicas.ranges());
+            let copies = replicas.all().map(|replica| &replica.state);
+            env.starts.disown_all_but(copies.filter(|it| it.owns_keys()).map(|it| it.range()).collect());
         }
         let (end, last) = (services.wal.end(), page.as_ref().and_then(|page| page.read()));
         let longer = last.filter(|last| last.synced > end);
@@ -152,7 +167,8 @@ impl Node {
             let detail = format!("its log ends at {end}, but had reached {synced} when its process ended");
             env.chain.report(now, Report::observed(Kind::DiskOld, env.me, None, detail));
         }
-        let lacks_copies = !is_intact || damage.iter().any(|(space, _)| *space == Space::Meta);
+        let lacks_copies =
+            !is_intact || store_ends_at.is_some() || damage.iter().any(|(space, _)| *space == Space::Meta);
         if std::mem::take(&mut node.age.state.is_fenced) || longer.is_some() || lacks_copies {
             env.starts.disown();
         }
@@ -168,7 +184,11 @@ impl Node {
             page.map(|mut page| page.write(progress).map(|()| (page, progress))).transpose()?;
         if is_damaged {
             let log = if is_intact { "is whole" } else { "has a gap" };
-            let detail = format!("its log {log}, and {} spans of its store were unreadable", damage.len());
+            let detail = match damage.len() {
+                0 if is_intact => "its store is missing, or older than its log".into(),
+                spans => format!("its log {log}, and {spans} spans of its store were unreadable"),
+            };
+            services.checkpoints.request();
             env.chain.report(now, Report::observed(Kind::DiskDamaged, env.me, None, detail));
             // No copy recovers before a checkpoint, since until then each start would find the damage again.
             node.executor.call_all(|replica, turn| replica.state.raft.request_save(&mut turn.out.raft));
@@ -178,7 +198,13 @@ impl Node {
         node.executor.fault.clone().map_or(Ok(node), |fault| Err(fault.into()))
     }
 
-    fn replay(&mut self, record: Record, broken: &mut BTreeSet<RangeId>) -> Result<(), OpenError> {
+    /// Adds the record's range to `skipped` if it has to leave entries out.
+    fn replay(
+        &mut self,
+        record: Record,
+        broken: &mut BTreeSet<RangeId>,
+        skipped: &mut BTreeSet<RangeId>,
+    ) -> Result<(), OpenError> {
         let (range, copy, log) = match record {
             Record::Disk(state) => {
                 self.age.state = state;
@@ -193,7 +219,7 @@ impl Node {
                 self.age.start = start;
                 return Ok(());
             }
-            Record::Format3Stop { .. } | Record::Starts(_) => return Ok(()),
+            Record::Format3Stop { .. } | Record::Starts(_) | Record::Checkpointed(_) => return Ok(()),
             Record::Checked { range, copy } => (range, copy, None),
             Record::Log(LogRecord { range, copy, term, commit, first, entries }) => {
                 (range, copy, Some(((term, commit, first.saturating_sub(1)), entries)))
@@ -204,7 +230,14 @@ impl Node {
             }
         };
         let is_its = |it: &&mut Replica| it.state.raft.me().copy == copy && !broken.contains(&range);
-        let Some(replica) = self.executor.replicas.get_mut(range).filter(is_its) else { return Ok(()) };
+        let replica = self.executor.replicas.get_mut(range).filter(is_its);
+        if let Some(((.., after), entries)) = &log
+            && !entries.is_empty()
+            && !replica.as_ref().is_some_and(|it| it.state.raft.can_replay_after(*after))
+        {
+            skipped.insert(range);
+        }
+        let Some(replica) = replica else { return Ok(()) };
         match log {
             Some((head, entries)) => {
                 broken.extend((!saved::replay(&mut replica.state, head, &entries)?).then_some(range))

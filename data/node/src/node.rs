@@ -14,14 +14,15 @@ use countersign_types::wire::client::ClientMessage;
 use countersign_types::wire::health::{HealthMessage, Isolation, NodeStats};
 use countersign_types::wire::replica::ReplicaMessage;
 use countersign_types::{
-    Charter, CopyId, Height, LinkEvent, Machine, Message, Millis, Now, Outbox, Peer, RangeId, Role,
+    Charter, CopyId, Height, LinkEvent, Machine, Message, Millis, Now, Outbox, Peer, ProcessId, RangeId, Role,
 };
 
 use crate::executor::Executor;
 use crate::fitness::Survey;
 use crate::limits::*;
 use crate::liveness::heartbeats::{Heard, Heartbeats};
-use crate::liveness::starts::SavedStarts;
+use crate::liveness::starts::{Admission, SavedStarts};
+use crate::liveness::unrecorded::{Batch, Unrecorded};
 use crate::rebuild::{holdings, leftovers, others};
 use crate::replica::copy::Replica;
 use crate::replica::turn::Done;
@@ -40,6 +41,7 @@ pub struct Node {
     pub(crate) age: DiskAge,
     server: Server,
     unread: Unread,
+    unrecorded: Unrecorded,
     heartbeats: Heartbeats,
     survey: Survey,
     teller: Teller,
@@ -165,6 +167,11 @@ impl Machine for Node {
         if let Some(took_ms) = executor.services.wal.poll(now.steady_ms)? {
             self.heartbeats.cost.note_sync(now.steady_ms, took_ms);
         }
+        restart::flush_starts(executor);
+        for (from, batch) in self.unrecorded.release(&executor.env.starts) {
+            self.take_notes(from, batch);
+        }
+        let executor = &mut self.executor;
         executor.env.local.unsynced_bytes = executor.services.wal.end() - executor.services.wal.synced;
         executor.release_promises();
         executor.run(Duty::Apply, |env| env.budgets.allows(Class::Apply) || env.budgets.allows(Class::Check));
@@ -180,15 +187,14 @@ impl Machine for Node {
         executor.trim_logs();
         upkeep::checkpoint(executor, &self.age)?;
 
+        restart::flush_starts(executor);
         let Executor { env, services, fault, .. } = executor;
-        let (wal, sent) = (&mut services.wal, &mut services.outgoing.out);
-        env.starts.flush(wal.synced, |saved| wal.append(&Record::Starts(saved.clone())), sent);
         services.wal.submit(now.steady_ms);
         env.local.sync_waiting_since = services.wal.waiting_since;
         services.store.start_reads();
         env.budgets.end_turn();
         fault.clone().map_or(Ok(()), Err)?;
-        services.outgoing.drain_into(out);
+        services.outgoing.drain_into(|peer| env.starts.between(peer), out);
         Ok(())
     }
 
@@ -206,6 +212,7 @@ impl Node {
             age,
             server,
             unread: Unread::default(),
+            unrecorded: Unrecorded::default(),
             heartbeats,
             survey: Survey::default(),
             teller,
@@ -251,24 +258,41 @@ impl Node {
 
     fn handle_replica(&mut self, from: Peer, message: ReplicaMessage) {
         match message {
-            ReplicaMessage::Notes { head, notes } => {
+            ReplicaMessage::Notes { head, starts, notes } => {
                 self.note_head(from, head);
-                let env = &mut self.executor.env;
-                if !env.hears(from.id) {
-                    env.starts.noted_at.insert(from.id, env.clock.steady_ms);
-                }
-                self.unread.take(from.id, head.height, notes, |notes, room| {
-                    inbox::handle_notes(&mut self.executor, (from.id, head.height), notes, room)
-                });
+                self.take_notes(from.id, Batch { starts, height: head.height, notes });
             }
             ReplicaMessage::Piece(piece) => inbox::handle_piece(&mut self.executor, from.id, *piece),
+        }
+    }
+
+    fn take_notes(&mut self, from: ProcessId, batch: Batch) {
+        let env = &mut self.executor.env;
+        match env.starts.admission(from, batch.starts) {
+            // The answer to a ping says what the sender has on record.
+            Admission::Drop => env.peers.probe(from),
+            Admission::Hold => {
+                env.starts.answer(from);
+                self.unrecorded.hold(from, batch);
+            }
+            Admission::Read => {
+                if !env.hears(from) {
+                    env.starts.noted_at.insert(from, env.clock.steady_ms);
+                }
+                self.unread.take(from, batch.height, batch.notes, |notes, room| {
+                    inbox::handle_notes(&mut self.executor, (from, batch.height), notes, room)
+                });
+            }
         }
     }
 
     fn handle_health(&mut self, from: Peer, message: HealthMessage) {
         let Executor { env, services, .. } = &mut self.executor;
         let is_witness = matches!(env.role(from.id), Some(Role::Node | Role::Approver));
-        if is_witness && env.starts.handle(from.id, &message, env.chain.charter()) {
+        if is_witness && let Some(finding) = env.starts.handle(from.id, &message, env.chain.charter()) {
+            return restart::heed(&mut self.executor, from.id, finding);
+        }
+        if is_witness && matches!(message, HealthMessage::NewStart(_) | HealthMessage::Witnessed(_)) {
             return;
         }
         let Some(Heard { head, remembered }) =
@@ -385,6 +409,8 @@ pub struct CopyView<'a> {
     pub leads: bool,
     /// It has recovered, and holds all its data.
     pub ready: bool,
+    /// It is at the first step of its recovery.
+    pub is_asking: bool,
     /// It is behind its leader's log, and asks for missed entries or an image.
     pub is_pulling: bool,
     /// It waits for a silent voter, or for operators to vouch for the node's start.
@@ -409,6 +435,7 @@ fn view(replica @ Replica { state, .. }: &Replica) -> CopyView<'_> {
         last: state.raft.log().last(),
         leads: state.raft.leads(),
         ready: state.raft.is_ready(),
+        is_asking: state.raft.is_asking(),
         is_unproved: state.raft.is_unproved(),
         is_pulling: replica.is_pulling(),
         consistent: state.is_whole() && state.applied() >= state.consistent_at,

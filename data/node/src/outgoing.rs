@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use countersign_types::block::Head;
+use countersign_types::starts::Between;
 use countersign_types::wire::client::{ClientMessage, Outcome, Response};
 use countersign_types::wire::image::Piece;
 use countersign_types::wire::replica::{Note, ReplicaMessage};
@@ -45,6 +46,7 @@ impl<To: Ord, T> Batches<To, T> {
 #[derive(Default)]
 pub struct Outgoing {
     notes: Batches<ProcessId, Note>,
+    full: Vec<(ProcessId, Packed<Note>)>,
     responses: Batches<Peer, Response>,
     /// The bytes of this turn's pieces of images and closed batches of notes, by receiver.
     bulk_bytes: BTreeMap<ProcessId, usize>,
@@ -63,7 +65,7 @@ impl Outgoing {
     pub fn add_note(&mut self, to: ProcessId, add: impl FnOnce(&mut Vec<u8>)) {
         if let Some(notes) = self.notes.add(to, add) {
             *self.bulk_bytes.entry(to).or_default() += notes.bytes().len();
-            self.out.send(to, ReplicaMessage::Notes { head: self.head, notes });
+            self.full.push((to, notes));
         }
     }
 
@@ -93,11 +95,11 @@ impl Outgoing {
         }
     }
 
-    pub fn drain_into(&mut self, out: &mut Outbox) {
+    pub fn drain_into(&mut self, between: impl Fn(ProcessId) -> Between, out: &mut Outbox) {
         self.bulk_bytes.clear();
         out.messages.append(&mut self.out.messages);
-        while let Some((to, notes)) = self.notes.pop() {
-            out.send(to, ReplicaMessage::Notes { head: self.head, notes });
+        for (to, notes) in self.full.drain(..).chain(std::iter::from_fn(|| self.notes.pop())) {
+            out.send(to, ReplicaMessage::Notes { head: self.head, starts: between(to), notes });
         }
         while let Some((to, responses)) = self.responses.pop() {
             out.send(to, ClientMessage::Responses { head: self.head, responses });

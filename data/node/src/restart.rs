@@ -1,14 +1,66 @@
-//! Keeps on disk what the next start needs for its proof: which copies have recovered, and which peers are shut out.
+//! Keeps on disk what the next start needs for its proof: which copies have recovered, which are fenced, and which
+//! peers are shut out.
 
 use std::collections::BTreeMap;
 
 use countersign_raft::Environment;
-use countersign_types::Millis;
-use countersign_types::order::Task;
+use countersign_types::order::{Seat, Task};
+use countersign_types::report::{Kind, Report};
+use countersign_types::{Millis, ProcessId, RangeId, Role};
 
 use crate::executor::Executor;
 use crate::limits::*;
-use crate::liveness::starts::SavedStarts;
+use crate::liveness::starts::{Finding, SavedStarts};
+use crate::storage::record::Record;
+
+pub fn flush_starts(Executor { env, services, .. }: &mut Executor) {
+    let (wal, sent) = (&mut services.wal, &mut services.outgoing.out);
+    env.starts.flush(wal.synced, |saved| wal.append(&Record::Starts(saved.clone())), sent);
+}
+
+/// Acts on a witness's word that there has been another start: on a disk that has since been put back or emptied, or
+/// on another host that may still be running. A witness may lie, so a peer's word fences only the ranges that it votes in.
+///
+/// Their copies recover anew, and once more when the peer has this start on record. Of two processes that take their
+/// peers from each other, only one can then hear from all of them.
+pub fn heed(executor: &mut Executor, witness: ProcessId, finding: Finding) {
+    let Executor { env, replicas, .. } = executor;
+    let (map, charter) = (env.chain.map(), env.chain.charter());
+    let is_stranger = finding == Finding::Stranger;
+    let is_old = if env.role(witness) == Some(Role::Approver) {
+        let is_old =
+            is_stranger && env.starts.count_strangers(charter.with_role(Role::Approver)) == ENOUGH_APPROVERS;
+        if is_old {
+            env.starts.disown();
+            executor.call_all(|replica, _| replica.state.raft.doubt_disk());
+        }
+        is_old
+    } else {
+        let is_shared = |&range: &RangeId| {
+            let copy = replicas.state(range).expect("it is listed");
+            let recorded = map.version(range).map(|_| map.voters(range)).unwrap_or_default();
+            let voters = || copy.shape().voters.iter().chain(&copy.latest().voters).chain(&recorded);
+            [env.me, witness].iter().all(|&node| voters().any(|seat| seat.node == node))
+        };
+        let (shared, others): (Vec<_>, Vec<_>) = replicas.ranges().into_iter().partition(is_shared);
+        let is_listed = env.starts.saved.others_recovered_in == env.starts.saved.history.number;
+        let is_old = is_stranger && !(shared.is_empty() && is_listed);
+        if is_old {
+            env.starts.disown_all_but(others);
+            env.starts.objectors.insert(witness);
+        }
+        for range in shared {
+            executor
+                .call(range, |replica, turn| replica.state.raft.recover_anew(turn.env, &mut turn.out.raft));
+        }
+        is_old
+    };
+    if is_old {
+        let env = &mut executor.env;
+        let detail = "a witness holds a start of this node that its disk does not know".into();
+        env.chain.report(env.clock, Report::observed(Kind::DiskOld, env.me, None, detail));
+    }
+}
 
 /// Each copy that the node may have had is listed, by a map that is newer than this start, until it has recovered.
 /// Any other is new, and has promised nothing.
@@ -24,8 +76,11 @@ pub fn note_recoveries(Executor { env, replicas, .. }: &mut Executor, is_heartbe
                 _ => {}
             }
         }
-        let listed: BTreeMap<_, _> =
-            ranges.into_iter().map(|range| (range, starts.recovered_in(range))).collect();
+        let objectors = std::mem::take(&mut starts.objectors);
+        let objects = |seat: &Seat| objectors.contains(&seat.node);
+        let is_doubted = |range| map.version(range).is_some() && map.voters(range).iter().any(objects);
+        let since = |range| if is_doubted(range) { 0 } else { starts.recovered_in(range) };
+        let listed: BTreeMap<_, _> = ranges.into_iter().map(|range| (range, since(range))).collect();
         (starts.saved.recovered_in, starts.saved.others_recovered_in, starts.is_changed) =
             (listed, number, true);
     }

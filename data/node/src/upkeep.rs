@@ -18,7 +18,9 @@ use crate::range::state::State;
 use crate::replica::copy::Replica;
 use crate::replica::saved;
 use crate::storage::age::DiskAge;
-use crate::storage::record::{MISSED_KEY, NODE_KEY, START_KEY, STARTS_KEY, SavedCopy, SavedNode, copy_key};
+use crate::storage::record::{
+    MISSED_KEY, NODE_KEY, Record, START_KEY, STARTS_KEY, SavedCopy, SavedNode, copy_key,
+};
 use crate::transfer::intake::Lane;
 use crate::work::scheduler::Duty;
 
@@ -169,8 +171,8 @@ pub fn checkpoint(executor: &mut Executor, age: &DiskAge) -> Result<(), DiskErro
     let services = &mut executor.services;
     if services.checkpoints.poll(&mut *services.store)? {
         services.wal.release(services.checkpoints.replay_from);
-        // Moves the disk's mark, so that a rollback to before this checkpoint shows.
-        age.log(&mut services.wal);
+        // A store that goes back to before this checkpoint shows by this record, and a whole disk by its mark.
+        services.wal.append(&Record::Checkpointed(services.checkpoints.replay_from));
         let durable = services.checkpoints.durable;
         for range in std::iter::from_fn(|| executor.next(Duty::AwaitSave)).collect::<Vec<_>>() {
             executor.call(range, |replica, turn| {

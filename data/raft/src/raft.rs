@@ -63,10 +63,10 @@ impl<C: Change> Raft<C> {
         entries: impl Iterator<Item = Entry<&'a [u8]>>,
         mut change: impl FnMut(&Shape, &[u8]) -> Option<C>,
     ) {
+        let fits = self.can_replay_after(after);
         let state = &mut self.state;
         state.term = state.term.max(term);
-        let fits = (state.commit.index..=state.log.last().index).contains(&after);
-        if after < through && fits && state.data != Data::Absent {
+        if after < through && fits {
             state.truncate(after);
             for entry in entries {
                 let change = change(state.members.latest(), entry.payload);
@@ -76,6 +76,12 @@ impl<C: Change> Raft<C> {
         }
         state.commit_through(commit);
         (state.written, state.must_write) = (state.log.last().index, false);
+    }
+
+    /// If not, a replay leaves out the entries that follow this index.
+    pub fn can_replay_after(&self, index: Index) -> bool {
+        let State { commit, log, data, .. } = &self.state;
+        (commit.index..=log.last().index).contains(&index) && *data != Data::Absent
     }
 
     /// The group that the committed split at `at` creates, with this copy's seat in it.
@@ -709,6 +715,12 @@ impl<C: Change> Raft<C> {
         if !self.recovery.is_done() {
             self.recovery.restart();
         }
+    }
+
+    /// Another process may have made promises in this copy's name, so it begins again as after a start.
+    pub fn recover_anew(&mut self, env: &dyn Environment, out: &mut Vec<Output>) {
+        self.stand_down(env, out);
+        self.recovery.restart();
     }
 }
 

@@ -1,7 +1,7 @@
 //! The first frame in each direction, and the rule of who may open a link to whom.
 
 use countersign_types::wire::{Protocol, policy};
-use countersign_types::{Build, Charter, ClusterId, ProcessId, PublicKey, Role, codec};
+use countersign_types::{Build, Charter, ClusterId, Hash, ProcessId, PublicKey, Role, codec};
 use serde::{Deserialize, Serialize};
 
 use crate::{LinkError, frame};
@@ -9,12 +9,14 @@ use crate::{LinkError, frame};
 /// It is sent before the two ends have agreed on a protocol, so a release may only add bytes after it.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Greeting {
-    /// From the end that dialled. `listens` says that it is the process at its charter address.
+    /// From the end that dialled. `listens` says that it is the process at its charter address, and `place`
+    /// which address that was in the charter that it started with.
     Hello {
         cluster: ClusterId,
         listens: bool,
         stamp: Stamp,
         build: Build,
+        place: Hash,
     },
     Welcome {
         stamp: Stamp,
@@ -53,6 +55,8 @@ pub enum Refusal {
     RetiredKey,
     #[error("the dialling key is not in the charter: it was rotated")]
     ReplacedKey,
+    #[error("another process may be at this member's address in the charter; if so, stop this one")]
+    Elsewhere,
 }
 
 impl Greeting {
@@ -92,6 +96,11 @@ pub(crate) fn admit(charter: &Charter, own: Role, key: &PublicKey) -> Result<(Pr
 pub(crate) fn former_owner(charter: &Charter, key: &PublicKey) -> Option<ProcessId> {
     let mut members = (0..).map(ProcessId).zip(&charter.members);
     members.find(|(_, it)| it.key == *key || it.former_keys.contains(key)).map(|(id, _)| id)
+}
+
+/// Stands for a member's address.
+pub(crate) fn place(charter: &Charter, id: ProcessId) -> Hash {
+    Hash::of("address", &charter.member(id).map(|member| &member.address))
 }
 
 /// Whether a member in this role has an address to dial.

@@ -58,6 +58,8 @@ pub(crate) struct Link {
     pub listed_to_read: bool,
     pub listed_to_write: bool,
     pub owes_answer: bool,
+    /// Its process may have been succeeded.
+    pub wants_probe: bool,
     /// What its key's account shows it as holding.
     pub counted_bytes: usize,
     /// When it was first made to wait, since all that it had sent was last read.
@@ -86,6 +88,7 @@ impl Link {
             listed_to_read: false,
             listed_to_write: false,
             owes_answer: false,
+            wants_probe: false,
             counted_bytes: 0,
             behind_since: None,
             unanswered_since: None,
@@ -145,7 +148,7 @@ impl Link {
         let mut signals = Vec::new();
         let has_messages = self.outgoing.held_bytes() > 0;
         let ignored = has_messages && now >= *self.unanswered_since.get_or_insert(now) + PROBE_AFTER_MS;
-        if (ignored || idle) && self.deadline.is_none() {
+        if (std::mem::take(&mut self.wants_probe) || ignored || idle) && self.deadline.is_none() {
             self.deadline = Some(now + ANSWER_WITHIN_MS);
             frame::put(&mut signals, frame::PROBE, &[]);
         }

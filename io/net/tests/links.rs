@@ -64,8 +64,12 @@ impl Cluster {
     }
 
     fn start_as(&self, identity: Identity) -> Process {
-        let charter = Arc::new(self.charter.clone());
         let listen = (identity.id <= APPROVER).then(|| self.address(identity.id));
+        self.start_at(identity, listen)
+    }
+
+    fn start_at(&self, identity: Identity, listen: Option<SocketAddr>) -> Process {
+        let charter = Arc::new(self.charter.clone());
         let network = Network::new(identity, charter.clone(), listen).unwrap();
         let (messages, events, downs) = Default::default();
         Process { network, seen: Recorder { charter, messages, events, downs, work: Duration::ZERO } }
@@ -135,7 +139,8 @@ impl Process {
     fn send_data(&mut self, to: impl Into<Peer>, number: u8, bytes: usize) {
         let (to, head) = (to.into(), Default::default());
         let message: Message = match to.guest {
-            0 => ReplicaMessage::Notes { head, notes: filled(number, bytes) }.into(),
+            0 => ReplicaMessage::Notes { head, starts: Default::default(), notes: filled(number, bytes) }
+                .into(),
             _ => ClientMessage::Responses { head, responses: filled(number, bytes) }.into(),
         };
         self.network.outbox().send(to, message);
@@ -244,14 +249,37 @@ fn a_dead_peer_is_reported_and_reached_again_after_its_restart() {
 
 #[test]
 fn a_restarted_peer_replaces_its_half_open_link() {
-    let mut cluster = Cluster::new();
+    let cluster = Cluster::new();
     let (mut low, _vanished) = connected(&cluster, LOW, HIGH);
-    cluster.charter.members[1].address = "127.0.0.1:0".into();
-    let mut restarted = cluster.start(HIGH);
+    let mut restarted = cluster.start_at(identity(HIGH), Some(([127, 0, 0, 1], 0).into()));
     restarted.ping(LOW, 1);
     run(&mut low, &mut restarted, |low, _| low.numbers() == [1]);
     low.ping(HIGH, 2);
     run(&mut low, &mut restarted, |_, restarted| restarted.numbers() == [2]);
+}
+
+#[test]
+fn a_host_that_the_charter_has_moved_away_from_does_not_displace_the_present_one() {
+    for is_its_charter_old in [false, true] {
+        let (before, mut after) = (Cluster::new(), Cluster::new());
+        let moved = usize::from(HIGH.0);
+        let mut charter = before.charter.clone();
+        charter.members[moved].address = after.address(HIGH).to_string();
+        after.charter = charter;
+        let (mut old, mut node) = (before.start(HIGH), after.start(LOW));
+        let given = if is_its_charter_old { &before } else { &after };
+        let mut new = given.start_at(identity(HIGH), Some(after.address(HIGH)));
+        run(&mut new, &mut node, |new, node| {
+            new.fetch(LOW, 1);
+            !node.numbers().is_empty()
+        });
+        run(&mut old, &mut node, |old, node| {
+            old.fetch(LOW, 2);
+            new.turn();
+            assert!(!node.numbers().contains(&2) && node.seen.downs.is_empty());
+            old.seen.downs.len() >= 3
+        });
+    }
 }
 
 #[test]

@@ -47,6 +47,7 @@ struct State {
     hung: bool,
     full: bool,
     cold: bool,
+    keeps_log: bool,
     fail_next_sync: bool,
     failed: bool,
 }
@@ -192,6 +193,20 @@ impl MemoryDisk {
     pub fn restore(&self, image: &Image) {
         self.state().image = image.clone();
         self.crash(0);
+    }
+
+    /// The same, for the store alone.
+    pub fn restore_store(&self, image: &Image) {
+        self.restore(&Image { store: image.store.clone(), ..self.image() });
+    }
+
+    /// The log keeps what it is told to release, as a real one does until a segment is full.
+    pub fn keep_released_log(&self) {
+        self.state().keeps_log = true;
+    }
+
+    pub fn set_checkpoint_bytes(&self, bytes: usize) {
+        self.state().checkpoint_bytes = bytes;
     }
 
     /// Swaps in an empty disk. The process must be down.

@@ -118,7 +118,8 @@ impl Wal for MemoryWal {
     }
 
     fn release(&mut self, through: Lsn) {
-        let log = &mut self.0.state().image.wal;
+        let mut state = self.0.state();
+        let (through, log) = (if state.keeps_log { 0 } else { through }, &mut state.image.wal);
         log.records.drain(..log.count_through(through));
     }
 }

@@ -103,7 +103,7 @@ impl Leader {
     ) -> Result<Vec<(ProcessId, T)>> {
         let Self { ref shape, own, term, .. } = *self;
         for &follower in shape.voters.iter().filter(|&&seat| seat != own) {
-            let note = rig.note(shape.range, own, follower, term, body.clone());
+            let note = rig.note(shape.range, own, follower, term, body.clone())?;
             rig.impostor()?.voice.send(follower.node, note);
         }
         let (mut replies, start) = (Vec::<(ProcessId, T)>::new(), Instant::now());

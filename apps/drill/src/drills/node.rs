@@ -112,7 +112,7 @@ fn send_snapshot(rig: &mut Rig, what: &str, versions_ahead: Version) -> Result<(
         let watch = rig.watch(Kind::ForgedSnapshot, Some(leader.node))?;
         let after = Position { term, index: status.last.index + REPEATS as u64 };
         let gap = Slice { after, entries: Vec::new().into(), commit: 0, held: 0, oldest: true };
-        let opening = rig.note(shape.range, leader, victim, term, Body::Raft(RaftMessage::Append(gap)));
+        let opening = rig.note(shape.range, leader, victim, term, Body::Raft(RaftMessage::Append(gap)))?;
         let (version, step) = (shape.version + versions_ahead, Step::Remove { seat: victim, failed: true });
         let warrant = rig.warrant(forge::removal(shape), &[])?.into();
         let change = Change { warrant, version, step, consents: Vec::new() };
@@ -120,7 +120,7 @@ fn send_snapshot(rig: &mut Rig, what: &str, versions_ahead: Version) -> Result<(
         // The real node may take its link back at any moment, so a question follows the piece to show that it came.
         let proof = u64::from_le_bytes(random());
         let question =
-            rig.note(shape.range, leader, victim, 0, Body::Raft(RaftMessage::AskStatus { nonce: proof }));
+            rig.note(shape.range, leader, victim, 0, Body::Raft(RaftMessage::AskStatus { nonce: proof }))?;
         let mut losses = None;
         let asked = rig.pose(leader.node, victim.node, opening, |note, voice| match note.body {
             Body::Raft(RaftMessage::Busy) if note.range == shape.range => {
@@ -176,7 +176,7 @@ pub fn trespass(rig: &mut Rig) -> Result<()> {
     rig.send(
         stranger.node,
         &[victim.node],
-        rig.note(shape.range, stranger, victim, term, Body::Raft(RaftMessage::Append(slice))),
+        rig.note(shape.range, stranger, victim, term, Body::Raft(RaftMessage::Append(slice)))?,
     )?;
     judge_entries(rig, "lead a range that the node does not hold, and write to it", &watch, |rig| {
         rig.linger()?;
@@ -271,7 +271,7 @@ fn append_as_leader(
         held: 0,
         oldest: false,
     }));
-    rig.send(leader.node, &[victim.node], rig.note(shape.range, leader, victim, term, append))?;
+    rig.send(leader.node, &[victim.node], rig.note(shape.range, leader, victim, term, append)?)?;
     judge_entries(rig, what, &watch, |rig| rig.has_strayed(target))
 }
 

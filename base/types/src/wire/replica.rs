@@ -19,6 +19,7 @@ use crate::order::{Change, Ending, Shape, Step};
 use crate::restore::Closed;
 use crate::seal::{Seal, Tag};
 use crate::sessions::{Sessions, Ticket};
+use crate::starts::Between;
 use crate::{Bytes, CopyId, Hash, Millis, ProcessId, RangeId, Signature, Version, codec};
 
 /// The payload of an entry. `W` is how a write is held, and all the ways share one encoding.
@@ -228,7 +229,7 @@ impl From<ShortSummary> for Summary {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ReplicaMessage {
-    Notes { head: Head, notes: Packed<Note> },
+    Notes { head: Head, starts: Between, notes: Packed<Note> },
     Piece(Box<Piece>),
 }
 

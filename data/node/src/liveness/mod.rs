@@ -4,3 +4,4 @@ pub mod cost;
 pub mod heartbeats;
 pub mod peers;
 pub mod starts;
+pub mod unrecorded;

@@ -1,13 +1,15 @@
 //! This node's part in proving disks current: as the subject of its own starts, and as a witness of its peers'.
 //! `countersign_types::starts` explains the proof.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use countersign_raft::Trust;
 use countersign_types::block::QUORUM;
 use countersign_types::disk::{Lsn, Progress};
 use countersign_types::order::Seat;
-use countersign_types::starts::{Format3Register, History, Register, StartId, StartNumber, Witnessed};
+use countersign_types::starts::{
+    Between, Format3Register, History, Register, StartId, StartNumber, Witnessed,
+};
 use countersign_types::wire::health::HealthMessage;
 use countersign_types::{Charter, Millis, Outbox, ProcessId, RangeId, Role};
 use serde::{Deserialize, Serialize};
@@ -34,12 +36,39 @@ pub struct Starts {
     announced: Option<u64>,
     /// The rank at which each peer was last let back.
     let_back: BTreeMap<ProcessId, u64>,
+    /// The id that the disk is known to hold for each peer. Only that start's notes count.
+    counted: BTreeMap<ProcessId, StartId>,
+    /// The last id of another start that each witness has named.
+    strangers: BTreeMap<ProcessId, StartId>,
+    /// The rank that each such witness has yet to record in its place.
+    displaced: BTreeMap<ProcessId, u64>,
+    /// The peers that have shown the disk old, until a fresh map has said which ranges that concerns.
+    pub objectors: BTreeSet<ProcessId>,
     /// When each peer that is silent or shut out last sent notes all the same.
     pub noted_at: BTreeMap<ProcessId, Millis>,
     /// Messages that wait for the next record of `saved`, and for the last one to be durable. A request is kept apart
     /// from an answer to the same process.
     queued: BTreeMap<(ProcessId, bool), HealthMessage>,
     held: (Lsn, BTreeMap<(ProcessId, bool), HealthMessage>),
+}
+
+/// What a witness's answer shows of other starts under this node's key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Finding {
+    /// It holds a start that this disk does not know, and whose promises the disk lacks.
+    Stranger,
+    /// It holds an id that the disk may have forgotten, or has put this start's in place of another.
+    Change,
+}
+
+/// What to do with a batch of notes.
+#[derive(PartialEq, Eq)]
+pub enum Admission {
+    Read,
+    /// Until its sender's start is on record here.
+    Hold,
+    /// It may answer what another process has said.
+    Drop,
 }
 
 impl SavedStarts {
@@ -58,12 +87,19 @@ impl SavedStarts {
         }
         saved
     }
+
+    /// Release 0.3.0 kept no ids, so witnesses may hold any until every copy has recovered under a later one.
+    fn may_have_forgotten_ids(&self) -> bool {
+        let mut recoveries = self.recovered_in.values().chain([&self.others_recovered_in]);
+        self.history.is_cut_short() || (self.history.knows(0) && recoveries.any(|&start| start == 1))
+    }
 }
 
 impl Starts {
     /// Begins a start on a log that reaches `end`. Takes what the page holds, and returns what to put there.
     pub fn begin(&mut self, id: StartId, page: Option<Progress>, end: Lsn) -> Progress {
-        let SavedStarts { history, has_stopped, .. } = &mut self.saved;
+        let SavedStarts { history, has_stopped, register, .. } = &mut self.saved;
+        self.counted = register.ids().collect();
         let last = history.first_id();
         let is_about_last =
             |page: Progress| page.synced <= end && [Some(page.start), page.follows].contains(&Some(last));
@@ -158,20 +194,64 @@ impl Starts {
         }
     }
 
-    /// Looks at a message from a node or an approver. Returns whether it concerns nothing else.
-    pub fn handle(&mut self, from: ProcessId, message: &HealthMessage, charter: &Charter) -> bool {
-        let (SavedStarts { history, register, .. }, own) = (&mut self.saved, &mut self.queued);
-        let mut answer = |held| own.insert((from, false), HealthMessage::Witnessed(held));
+    /// Tells a peer what is on record for it, so that it can ask to be recorded.
+    pub fn answer(&mut self, peer: ProcessId) {
+        let held = self.saved.register.of(peer, self.saved.history.first_id());
+        self.queued.insert((peer, false), HealthMessage::Witnessed(held));
+    }
+
+    pub fn between(&self, peer: ProcessId) -> Between {
+        Between { from: self.saved.history.first_id(), to: self.counted.get(&peer).copied() }
+    }
+
+    pub fn admission(&self, peer: ProcessId, starts: Between) -> Admission {
+        if self.displaced.contains_key(&peer) || starts.to.is_some_and(|id| !self.saved.history.knows(id)) {
+            Admission::Drop
+        } else if self.counted.get(&peer).is_some_and(|&id| starts.is_from(id)) {
+            Admission::Read
+        } else {
+            Admission::Hold
+        }
+    }
+
+    /// How many of these have named a start that the disk does not know.
+    pub fn count_strangers(&self, witnesses: impl Iterator<Item = ProcessId>) -> usize {
+        witnesses.filter(|witness| self.strangers.contains_key(witness)).count()
+    }
+
+    /// A start takes a new id to displace another. So a late answer cannot pass for news, to either of them.
+    fn examine(&mut self, witness: ProcessId, held: Witnessed) -> Option<Finding> {
+        let history = &mut self.saved.history;
+        let Some(stranger) = held.id().filter(|&id| !history.knows(id)) else {
+            let is_recorded = history.rank(held.latest) >= Some(*self.displaced.get(&witness)?);
+            return is_recorded.then(|| self.displaced.remove(&witness)).map(|_| Finding::Change);
+        };
+        (self.strangers.insert(witness, stranger) != Some(stranger)).then_some(())?;
+        self.displaced.insert(witness, history.renew());
+        self.is_changed = true;
+        let had_recorded = self.heard.get(&witness).is_some_and(|(_, recorded)| recorded.is_some());
+        Some(if had_recorded || !self.saved.may_have_forgotten_ids() {
+            Finding::Stranger
+        } else {
+            Finding::Change
+        })
+    }
+
+    /// Looks at a message from a node or an approver. What is done about a finding reaches the disk before the witness
+    /// is asked to forget its cause.
+    pub fn handle(&mut self, from: ProcessId, message: &HealthMessage, charter: &Charter) -> Option<Finding> {
+        let SavedStarts { history, register, .. } = &mut self.saved;
         match *message {
             HealthMessage::Ping { nonce, .. } if register.of(from, history.first_id()).latest != nonce => {
-                answer(register.of(from, history.first_id()));
+                self.answer(from)
             }
             HealthMessage::NewStart(start) => {
                 self.is_changed |= register.record(from, start, history.first_id());
-                answer(register.of(from, history.first_id()));
+                self.answer(from);
             }
             HealthMessage::Pong { .. } | HealthMessage::HeartbeatAck { .. } => self.ask(from),
             HealthMessage::Witnessed(held) => {
+                let (finding, history) = (self.examine(from, held), &self.saved.history);
                 let recorded = self.heard.get(&from).and_then(|&(_, recorded)| recorded);
                 self.heard.insert(from, (held, recorded.max(history.rank(held.latest))));
                 let ranks = charter.with_role(Role::Approver).filter_map(|id| self.heard.get(&id)?.1);
@@ -180,10 +260,11 @@ impl Starts {
                 self.announced = self.announced.max(ranks.into_iter().nth_back(QUORUM - 1));
                 self.let_back.retain(|_, &mut rank| Some(rank) > self.announced);
                 self.ask(from);
+                return finding;
             }
             _ => {}
         }
-        matches!(message, HealthMessage::NewStart(_) | HealthMessage::Witnessed(_))
+        None
     }
 
     /// Sends what rests only on durable records. `log` appends the next one.
@@ -191,7 +272,13 @@ impl Starts {
         while synced >= self.held.0 && (self.is_changed || self.queued.len() + self.held.1.len() > 0) {
             let logged_at = if std::mem::take(&mut self.is_changed) { log(&self.saved) } else { 0 };
             let (_, ready) = std::mem::replace(&mut self.held, (logged_at, std::mem::take(&mut self.queued)));
-            ready.into_iter().for_each(|((to, _), message)| out.send(to, message));
+            for ((to, _), message) in ready {
+                if let HealthMessage::Witnessed(held) = message {
+                    self.counted.remove(&to);
+                    self.counted.extend(held.id().map(|id| (to, id)));
+                }
+                out.send(to, message);
+            }
         }
     }
 }

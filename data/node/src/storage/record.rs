@@ -75,6 +75,8 @@ pub enum Record<E = Vec<Entry>> {
         witnessed: Format3Register,
     },
     Starts(SavedStarts),
+    /// The store has durably taken the checkpoint from which a replay starts here.
+    Checkpointed(Lsn),
 }
 
 /// What is known about the age of this disk.

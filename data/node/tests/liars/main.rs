@@ -22,7 +22,7 @@ use countersign_types::order::{Change, Order, Seat, Shape, Step, Task};
 use countersign_types::report::Kind;
 use countersign_types::seal::{Key, Seal, Subject};
 use countersign_types::sessions::Ticket;
-use countersign_types::starts::Witnessed;
+use countersign_types::starts::{Between, NewStart, StartNumber, Witnessed};
 use countersign_types::wire::chain::ChainMessage;
 use countersign_types::wire::health::HealthMessage;
 use countersign_types::wire::image::{Hold, ImageNote};
@@ -86,7 +86,15 @@ impl Rig {
         genesis.charter.members.push(testbed::member("r0".into(), Role::Router, String::new()));
         let (genesis, disk, now) = (Arc::new(genesis), MemoryDisk::default(), Now::default());
         let shape = Testbed::from_genesis(&genesis).map.shape(RANGE).unwrap();
-        Self { node: open(&genesis, shape.voters[0].node, &disk, now), genesis, disk, shape, now }
+        let mut rig =
+            Self { node: open(&genesis, shape.voters[0].node, &disk, now), genesis, disk, shape, now };
+        // Every other node is in its start 0.
+        let start = NewStart { id: 0, replaces: rig.node.start_id(), since: Some(0) };
+        for node in rig.genesis.clone().charter.with_role(Role::Node) {
+            rig.send(node, HealthMessage::NewStart(start));
+        }
+        (0..3).for_each(|_| drop(rig.turn(|_, _, _| {})));
+        rig
     }
 
     /// It follows the second voter, and has applied one write.
@@ -155,7 +163,10 @@ impl Rig {
     fn tell(&mut self, from: Seat, term: Term, bodies: impl IntoIterator<Item = Body>) -> Vec<Message> {
         let note = |body| Note { range: RANGE, from: from.copy, to: self.shape.voters[0].copy, term, body };
         let notes = bodies.into_iter().map(note).collect();
-        self.send(from.node, ReplicaMessage::Notes { head: self.node.chain().head(), notes })
+        self.send(
+            from.node,
+            ReplicaMessage::Notes { head: self.node.chain().head(), starts: Between::default(), notes },
+        )
     }
 
     fn hear(&mut self, node: ProcessId, nonce: u64) {
@@ -166,7 +177,8 @@ impl Rig {
     }
 
     fn record_start(&mut self, witness: ProcessId) {
-        let answer = self.send(witness, HealthMessage::Witnessed(Witnessed { latest: 0, since: 0 }));
+        let answer =
+            self.send(witness, HealthMessage::Witnessed(Witnessed { latest: 0, since: StartNumber::MAX }));
         let [Message::Health(HealthMessage::NewStart(start))] = answer[..] else { panic!("{answer:?}") };
         self.send(witness, HealthMessage::Witnessed(Witnessed { latest: start.id, since: 1 }));
     }

@@ -70,6 +70,13 @@ impl Program {
     }
 }
 
+/// A second machine with a node's key. It stands still while the other has the node's place.
+#[derive(Default)]
+pub struct Host {
+    program: Option<Program>,
+    pub disk: MemoryDisk,
+}
+
 pub struct Cluster {
     genesis: Arc<Genesis>,
     pub keys: Testbed,
@@ -199,6 +206,13 @@ impl Cluster {
             _ => panic!("it is no running node or approver"),
         }
         self.disk(id).crash(0);
+    }
+
+    /// From now on the node's messages come from this host and reach it. The one that had them takes its place.
+    pub fn swap_host(&mut self, node: ProcessId, host: &mut Host) {
+        let parked = std::mem::replace(&mut host.program, self.running.remove(&node));
+        self.running.extend(parked.map(|program| (node, program)));
+        std::mem::swap(&mut host.disk, &mut self.disks[usize::from(node.0)]);
     }
 
     pub fn now_ms(&self) -> Millis {

@@ -1,5 +1,7 @@
 //! Rows on which copies differ with nothing to show which is right, and what copies give up.
 
+use std::collections::BTreeMap;
+
 use countersign_router::Failure;
 use countersign_types::command::Op;
 use countersign_types::disk::{Space, Store};
@@ -8,6 +10,7 @@ use countersign_types::report::Kind;
 use countersign_types::{Bytes, ProcessId, Role};
 
 use crate::cluster::{Cluster, DEAD_AFTER_MS, DELETE_AFTER_MS, FIRST, bytes, found};
+use crate::proofs::deliver_from_start;
 
 fn disputes(cluster: &Cluster, node: ProcessId) -> Vec<Dispute> {
     cluster.node(node).unwrap().copies().flat_map(|copy| copy.disputes.to_vec()).collect()
@@ -234,13 +237,14 @@ fn a_write_is_reported_if_only_a_voter_that_then_restarted_could_tell_whether_it
 fn also_by_a_replaced_copy_that_late_notes_have_told_the_term() {
     let (mut cluster, [leader, followers @ ..]) = strand_a_write(4, 0);
     let sent_before = cluster.history.len();
+    let on_record = BTreeMap::from(followers.map(|node| (node, cluster.start_id(node))));
     followers.into_iter().for_each(|node| cluster.lose_power(node));
     followers.into_iter().for_each(|node| cluster.start_on_operators_word(node));
     cluster.run_until("it was replaced", |it| !it.map().shape(FIRST).unwrap().has_voter(leader));
     cluster.run(1_000);
     let late = Vec::from_iter(cluster.history[sent_before..].iter().filter(|it| it.to == leader).cloned());
     cluster.start(leader);
-    cluster.deliver_again(&late);
+    deliver_from_start(&mut cluster, late, |node| on_record.get(&node).copied().unwrap_or_default());
     let term = |node| cluster.copy(node, FIRST).unwrap().term;
     assert_eq!(term(leader), term(followers[0]));
     cluster.run_until("its copy was deleted", |it| it.copy(leader, FIRST).is_none());

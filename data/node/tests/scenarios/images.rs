@@ -7,6 +7,7 @@ use countersign_types::order::Step;
 use countersign_types::report::Kind;
 use countersign_types::restore::{Closed, Stage};
 use countersign_types::sessions::Ticket;
+use countersign_types::starts::Between;
 use countersign_types::wire::image::Piece;
 use countersign_types::wire::replica::{Body, Note, ReplicaMessage, Summary};
 use countersign_types::{Bytes, Message, ProcessId, Role, Span};
@@ -177,7 +178,8 @@ fn an_unchecked_copy_gets_over_a_false_verdict_without_the_third_voter() {
     let [source, own] = [leader, laggard].map(|node| cluster.copy(node, FIRST).unwrap());
     let (from, to, term, index) = (source.copy, own.copy, own.term, own.last.index);
     let notes = vec![Note { range: FIRST, from, to, term, body: Body::Diverged { index } }].into();
-    let message = ReplicaMessage::Notes { head: Default::default(), notes }.into();
+    let starts = Between { from: cluster.start_id(leader), to: None };
+    let message = ReplicaMessage::Notes { head: Default::default(), starts, notes }.into();
     cluster.deliver_again(&[Sent { from: leader.into(), to: laggard, message }]);
     cluster.run_until("it had compared itself", |it| it.copy(laggard, FIRST).unwrap().imaged_at >= index);
     assert!(cluster.copy(laggard, FIRST).is_some_and(|copy| copy.consistent && !copy.checked));

@@ -9,6 +9,7 @@ use countersign_types::wire::replica::{Body, Note, ReplicaMessage};
 use countersign_types::{Message, ProcessId, RangeId, Role, Span};
 
 use crate::cluster::{Cluster, FIRST, Sent, bytes, found};
+use crate::proofs::deliver_from_start;
 
 const UPPER: RangeId = RangeId(1);
 
@@ -194,7 +195,9 @@ fn a_frozen_copy_is_absorbed_while_it_saves_the_end_of_its_fence() {
     cluster.lose(move |sent| sent.to == restored && has_note(sent, |note| note.range == FIRST));
     cluster.restart(restored);
     cluster.run(400);
-    cluster.deliver_again(&consent);
+    // As if it had been read before its sender's restart, and only acted on now.
+    let start = cluster.start_id(restored);
+    deliver_from_start(&mut cluster, consent, |_| start);
     cluster.run_until("the leader absorbed", |cluster| has_absorbed(cluster, leader));
     cluster.heal();
     cluster.run(1_000);
@@ -247,7 +250,9 @@ fn a_copy_absorbs_a_partner_whose_image_is_not_saved_yet() {
     cluster.run_until("its image was sent", |cluster| cluster.history.iter().any(is_piece));
     cluster.slow_checkpoints.insert(late);
     cluster.run_until("it had the image", |cluster| cluster.copy(late, UPPER).unwrap().consistent);
-    cluster.deliver_again(&consent);
+    // As if it had been read before its sender's restart, and only acted on now.
+    let start = cluster.start_id(late);
+    deliver_from_start(&mut cluster, consent, |_| start);
     cluster.run_until("the leader absorbed", |cluster| has_absorbed(cluster, leader));
     cluster.run(200);
     assert!(has_absorbed(&cluster, late) && cluster.copy(late, FIRST).unwrap().imaged_at == 0);

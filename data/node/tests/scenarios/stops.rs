@@ -6,19 +6,19 @@ use countersign_types::{Message, ProcessId, Role};
 
 use crate::cluster::{Cluster, DEAD_AFTER_MS, FIRST, Sent};
 
-fn is_ready(cluster: &Cluster, node: ProcessId) -> bool {
+pub fn is_ready(cluster: &Cluster, node: ProcessId) -> bool {
     cluster.copy(node, FIRST).unwrap().ready
 }
 
 /// Runs until well after the silent voter's death.
 #[track_caller]
-fn assert_waits(cluster: &mut Cluster, node: ProcessId) {
+pub fn assert_waits(cluster: &mut Cluster, node: ProcessId) {
     cluster.run(3 * DEAD_AFTER_MS);
     assert!(!is_ready(cluster, node));
 }
 
 /// With no health messages, no one remembers how far a disk has come, and no approver records a start.
-fn is_health_with(sent: &Sent, node: ProcessId, others: &[ProcessId]) -> bool {
+pub fn is_health_with(sent: &Sent, node: ProcessId, others: &[ProcessId]) -> bool {
     matches!(sent.message, Message::Health(_))
         && sent.touches(node)
         && others.iter().any(|&id| sent.touches(id))
@@ -147,7 +147,7 @@ fn a_disk_that_has_forgotten_letting_a_node_back_is_not_believed() {
     cluster.heal();
     cluster.start(node);
     assert_waits(&mut cluster, node);
-    assert!(!cluster.reported.contains(&Kind::DiskOld));
+    assert!(cluster.reported.contains(&Kind::DiskOld));
     cluster.start(back);
     cluster.settle();
     cluster.assert_holds("b");
@@ -245,7 +245,7 @@ fn and_after_one_that_the_remaining_voter_never_saw() {
     cluster.assert_holds("a");
 }
 
-fn carries_mark(sent: &Sent) -> bool {
+pub fn carries_mark(sent: &Sent) -> bool {
     matches!(&sent.message, Message::Health(Heartbeat(heartbeat)) if heartbeat.mark.is_some())
 }
 

@@ -20,6 +20,10 @@ pub(super) struct Account {
     pub guests: usize,
     /// The last two processes to have opened the link of a node or an approver, the later one second.
     pub users: [Option<super::rivals::User>; 2],
+    /// The process that is believed to be at the member's address, and that address.
+    pub resident: Option<(u64, countersign_types::Hash)>,
+    /// Two hosts have used the key at once.
+    pub is_contested: bool,
 }
 
 impl Account {
@@ -31,7 +35,16 @@ impl Account {
             (Role::Approver, Role::Approver) => HALF_SHARE,
             _ => QUARTER_SHARE,
         };
-        Self { share, time_us: Bucket::default(), read_bytes: 0, held_bytes: 0, guests: 0, users: [None; 2] }
+        Self {
+            share,
+            time_us: Bucket::default(),
+            read_bytes: 0,
+            held_bytes: 0,
+            guests: 0,
+            users: [None; 2],
+            resident: None,
+            is_contested: false,
+        }
     }
 
     /// Whether the key may be kept waiting while the process has nothing else to do.

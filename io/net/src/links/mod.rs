@@ -57,6 +57,8 @@ pub(crate) struct Links {
     role: Role,
     charter: Arc<Charter>,
     listens: bool,
+    /// As of its start.
+    place: countersign_types::Hash,
     tls: Tls,
     registry: Registry,
     pub resolver: Resolver,
@@ -115,6 +117,7 @@ impl Links {
         let needed_descriptors = descriptors::needed(&charter, role);
         descriptors::raise_limit(needed_descriptors);
         Ok(Self {
+            place: greeting::place(&charter, identity.id),
             tls: Tls::new(&identity.key).map_err(io::Error::other)?,
             identity,
             role,

@@ -7,6 +7,8 @@
 //! - Both have said hello and neither has been answered. The dial from the lower id wins.
 //! - The hello is older than the greeting that opened the present link, so its sender has given it up.
 //!
+//! Nor does a hello displace the process at the member's address. See `rivals`.
+//!
 //! The losing connection is left for its dialler to close, so that it never looks like a failure, and
 //! messages that waited for it move to the winner.
 
@@ -143,7 +145,7 @@ impl Links {
         self.stamp.serial += 1;
         link.enter(Stage::AwaitingWelcome, self.now + SET_UP_WITHIN_MS);
         let (cluster, listens, stamp) = (self.identity.cluster, self.listens, self.stamp);
-        link.greet(&Greeting::Hello { cluster, listens, stamp, build: Build::THIS })
+        link.greet(&Greeting::Hello { cluster, listens, stamp, build: Build::THIS, place: self.place })
     }
 
     /// Returns who is at the other end, if the greeting opens the link or comes under a key that has been replaced.
@@ -154,7 +156,11 @@ impl Links {
     ) -> Result<Option<(Peer, LinkEvent)>, LinkError> {
         let link = &self.table[slot];
         match (link.stage, link.peer, Greeting::parse(payload)) {
-            (Stage::AwaitingHello, _, Ok((Greeting::Hello { cluster, listens, stamp, build }, protocol))) => {
+            (
+                Stage::AwaitingHello,
+                _,
+                Ok((Greeting::Hello { cluster, listens, stamp, build, place }, protocol)),
+            ) => {
                 let (peer, role) = match self.identify(slot, cluster, listens) {
                     Ok(identified) => identified,
                     Err(refusal) => {
@@ -167,10 +173,14 @@ impl Links {
                             .map(|()| owner.map(|id| (id.into(), LinkEvent::ReplacedKey)));
                     }
                 };
+                if peer.guest == 0 && !self.may_move_in(peer, (stamp.boot, place)) {
+                    return self.refuse(slot, Refusal::Elsewhere).map(|()| None);
+                }
                 if !self.take_route(slot, peer, role, stamp) {
                     self.table[slot].stage = Stage::Parked;
                     return Ok(None);
                 }
+                self.believe(peer, (stamp.boot, place));
                 self.stamp.serial += 1;
                 let welcome = Greeting::Welcome { stamp: self.stamp, build: Build::THIS };
                 self.table[slot].greet(&welcome)?;
@@ -185,6 +195,7 @@ impl Links {
                     self.resolver.prefer(&member.address, connection.address);
                 }
                 self.refusals.remove(&peer.id);
+                self.account(peer.id).resident = Some((stamp.boot, greeting::place(&self.charter, peer.id)));
                 self.open(slot, peer, stamp, protocol).map(|()| Some((peer, LinkEvent::Opened(build))))
             }
             (Stage::AwaitingWelcome, peer, Ok((Greeting::Refused(refusal), _))) => {

@@ -11,6 +11,8 @@ use countersign_types::block::Head;
 use countersign_types::command::Effect;
 use countersign_types::disk::Space;
 use countersign_types::order::Step;
+use countersign_types::starts::Between;
+use countersign_types::wire::health::HealthMessage;
 use countersign_types::wire::raft::{Entry, Position, RaftMessage, Slice, Term};
 use countersign_types::wire::replica::{Action, Body, Job, Note, ReplicaMessage, Run, Written};
 use countersign_types::{Bytes, Charter, Machine, Message, Now, Outbox, Peer, RangeId};
@@ -20,11 +22,14 @@ use crate::arguments;
 const MEMORY_BYTES: u64 = 256 << 20;
 const EACH_TACTIC_FOR: Duration = Duration::from_secs(5);
 
-/// Learns the victim's term, and where its log ends.
-struct Listener(Arc<Charter>, Option<(Term, Position)>);
+/// Learns the victim's term, where its log ends, and which start it takes notes from.
+struct Listener(Arc<Charter>, Option<(Term, Position)>, Between);
 
 impl Machine for Listener {
     fn handle_message(&mut self, _: Now, _: Peer, message: Message, _: &mut Outbox) {
+        if let Message::Health(HealthMessage::Witnessed(held)) = message {
+            self.2.from = held.latest;
+        }
         let Message::Replica(ReplicaMessage::Notes { notes, .. }) = message else { return };
         for note in notes.iter() {
             if let Body::Raft(RaftMessage::Status { status, .. }) = note.body {
@@ -82,13 +87,18 @@ fn endure(tactic: impl Fn((Term, Position)) -> Vec<Body>) -> (Vec<String>, u64) 
         Network::new(start.identity.clone(), start.charter.clone(), Some(([127, 0, 0, 1], 0).into()))
             .unwrap();
     let (mut listener, started, mut bodies, mut term) =
-        (Listener(start.charter, None), Instant::now(), Vec::new(), 0);
+        (Listener(start.charter, None, Between::default()), Instant::now(), Vec::new(), 0);
     let mut volleys = 0;
+    link.outbox().send(victim.node, HealthMessage::Ping { nonce: 0, head: Head::default() });
+    while listener.2.from == 0 && started.elapsed() < EACH_TACTIC_FOR {
+        link.turn(&mut listener, Duration::from_millis(1), &mut |_, _| {}).unwrap();
+    }
     while started.elapsed() < EACH_TACTIC_FOR {
         bodies.push(Body::Raft(RaftMessage::AskStatus { nonce: 0 }));
         let note = |body| Note { range: shape.range, from: own.copy, to: victim.copy, term, body };
         let notes = bodies.drain(..).map(note).collect();
-        link.outbox().send(victim.node, ReplicaMessage::Notes { head: Head::default(), notes });
+        link.outbox()
+            .send(victim.node, ReplicaMessage::Notes { head: Head::default(), starts: listener.2, notes });
         let sent = Instant::now();
         while listener.1.is_none() && sent.elapsed() < Duration::from_secs(1) {
             link.turn(&mut listener, Duration::from_millis(1), &mut |_, _| {}).unwrap();

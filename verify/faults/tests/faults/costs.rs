@@ -78,7 +78,7 @@ fn volley(cluster: Hash) -> Vec<Message> {
         block(vec![Bytes::new(); 1_000_000]).into(),
         ControlMessage::Query { id: 0, question: Question::Submit(tiny_commands) }.into(),
         ClientMessage::Requests { head, session: 0, floor: 0, requests: zeros(4 << 20) }.into(),
-        ReplicaMessage::Notes { head, notes: zeros(4 << 20) }.into(),
+        ReplicaMessage::Notes { head, starts: Default::default(), notes: zeros(4 << 20) }.into(),
         rebuild,
         unpin,
     ];

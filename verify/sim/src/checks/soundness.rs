@@ -628,6 +628,7 @@ mod tests {
             leads: false,
             ready: true,
             is_pulling: false,
+            is_asking: false,
             is_unproved: false,
             consistent: true,
             checked: true,

@@ -178,9 +178,9 @@ impl World<'_> {
                     responses.iter().map(|response| self.twist_response(liar, response)).collect();
                 ClientMessage::Responses { head, responses }.into()
             }
-            Message::Replica(ReplicaMessage::Notes { head, notes }) => {
+            Message::Replica(ReplicaMessage::Notes { head, starts, notes }) => {
                 let notes = notes.iter().flat_map(|note| self.twist_note(note)).collect();
-                ReplicaMessage::Notes { head, notes }.into()
+                ReplicaMessage::Notes { head, starts, notes }.into()
             }
             Message::Replica(ReplicaMessage::Piece(mut piece))
                 if self.tells(Lie::Usurpation, "lie: false piece") =>
