@@ -165,6 +165,7 @@ impl Heartbeats {
         if self.complaints.is_empty() {
             self.cost.judge(env.peers.usual_cost_ms);
         }
+        env.peers.note_the_gone(|node| env.chain.map().is_dead(node), |node| charter.role(node).is_none());
         let cut_off =
             env.peers.find_cut_off(now, |node| charter.role(node).is_some() && self.approvers_hear(node));
         self.set_isolation(cut_off, env);

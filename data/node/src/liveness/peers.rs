@@ -28,6 +28,9 @@ struct State {
     /// Its last answer was that it is both full and unhealthy.
     has_no_room_to_log: bool,
     isolation: Isolation,
+    /// By the map. Neither one's silence is a sign of congestion, and a retired node never answers again.
+    is_dead: bool,
+    is_retired: bool,
 }
 
 #[derive(Default)]
@@ -141,6 +144,20 @@ impl Peers {
         cut_off
     }
 
+    /// To be called regularly.
+    pub fn note_the_gone(
+        &mut self,
+        is_dead: impl Fn(ProcessId) -> bool,
+        is_retired: impl Fn(ProcessId) -> bool,
+    ) {
+        for (node, state) in (0..=u16::MAX).map(ProcessId).zip(&mut self.states) {
+            (state.is_dead, state.is_retired) = (is_dead(node), is_retired(node));
+            if state.is_retired && state.silent_since.is_some() {
+                self.partners.remove(&(state.pinged_at, node));
+            }
+        }
+    }
+
     pub fn is_long_cut_off(&self, node: ProcessId, now: Millis) -> bool {
         let since = self.get(node).and_then(|state| state.cut_off_since);
         since.is_some_and(|since| now - since >= CUT_OFF_AFTER_MS * self.thinning())
@@ -250,6 +267,7 @@ impl Peers {
                 }
             }
             let interval = match state.silent_since {
+                Some(_) if state.is_retired => return true,
                 Some(since) if thinning > 1 || now - since > 4 * LONG_SILENT_PROBE_MS => {
                     LONG_SILENT_PROBE_MS * thinning
                 }
@@ -269,7 +287,8 @@ impl Peers {
         let routine = overdue.filter(|(_, node)| !self.watched.contains(node));
         let routine = routine.take_while(|(at, _)| at.is_none() || self.routine_pings.take(now, pace, 1));
         due.extend(routine.map(|&(at, node)| (true, at, node)));
-        self.silent_count = self.silent().count() as u64;
+        let is_expected = |node: &ProcessId| self.get(*node).is_some_and(|it| !it.is_dead && !it.is_retired);
+        self.silent_count = self.silent().filter(is_expected).count() as u64;
         // A failover waits for a first probe. The rest take turns.
         due.sort_unstable();
         due.truncate(self.pings.available(now, PINGS) as usize);
@@ -320,6 +339,19 @@ mod tests {
             peers.patience(200)
         };
         assert_eq!([0, 30, 232].map(&mut delay_with), [200, 200, 4_200]);
+    }
+
+    #[test]
+    fn nodes_that_are_dead_or_retired_stretch_no_timeout_and_the_retired_are_not_pinged() {
+        let mut peers = Peers::new(ProcessId(0));
+        for node in (1..=300).map(ProcessId) {
+            peers.add_partner(node);
+            peers.lose(node, 0);
+        }
+        peers.note_the_gone(|node| node.0 <= 40, |node| node.0 > 40);
+        let pinged: BTreeSet<_> = (0..10_000).step_by(20).flat_map(|now| peers.tick(now)).collect();
+        assert_eq!(pinged, (1..=40).map(ProcessId).collect());
+        assert_eq!((peers.patience(200), peers.thinning(), peers.hears(ProcessId(300))), (200, 1, false));
     }
 
     #[test]
