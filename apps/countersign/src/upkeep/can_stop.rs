@@ -101,7 +101,7 @@ fn objections(map: &Map, overview: &Overview, listened: Duration, stopping: &[Pr
             let works = process.live && (role != Role::Approver || answered(&process.name));
             process.role == role && works && staying(&process.name).is_some()
         });
-        if stopping.iter().any(|&id| charter.role(id) == Some(role)) && left.count() < needed {
+        if charter.with_role(role).next().is_some() && left.count() < needed {
             reasons.push(reason.to_owned());
         }
     }
