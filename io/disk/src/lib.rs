@@ -53,9 +53,16 @@ impl Default for Options {
     }
 }
 
-/// Deletes a node's log and store, which must be closed, and their damaged files.
+const DATA_FOLDERS: [&str; 3] = [wal::FOLDER, store::FOLDER, "damaged"];
+
+pub fn has_node_data(dir: &Path) -> bool {
+    DATA_FOLDERS.iter().any(|name| dir.join(name).exists())
+}
+
+/// Deletes all that a node has stored, which must be closed. Its map goes last, since that shows whether an erasure
+/// that was cut short may go on.
 pub fn erase_node(dir: &Path) -> std::io::Result<()> {
-    for name in [wal::FOLDER, store::FOLDER, "damaged"] {
+    for name in DATA_FOLDERS.into_iter().chain([files::FOLDER]) {
         folder::if_found(std::fs::remove_dir_all(dir.join(name)))?;
     }
     std::fs::File::open(dir)?.sync_all()

@@ -64,13 +64,14 @@ pub fn run(args: &Args) -> Result<()> {
 fn run_until_stopped(args: &Args, stop: &mut StopWatcher) -> Result<()> {
     let process = &args.listener.process;
     if let Some(credentials) = Credentials::of_retired(&process.key, &process.charter)? {
-        let node = open(args, process.start_with(&credentials, Role::Node)?, Arc::new(|| {}), stop)?;
+        let start = process.start_with(&credentials, Role::Node)?;
         ensure!(
-            retirement::is_drained(&node),
-            "it has been retired, and erases nothing: its own map does not show it drained, so it may hold the last \
+            !countersign_disk::has_node_data(&process.data_dir)
+                || retirement::is_drained(&open(args, start, Arc::new(|| {}), stop)?),
+            "it has been retired, and erases nothing: its own disk does not show it drained, so it may hold the last \
              copy of some writes"
         );
-        return erase(args, node, stop);
+        return erase(args, stop);
     }
     let start = process.start(Role::Node)?;
     let mut network = args.listener.network(&start, stop)?;
@@ -95,8 +96,8 @@ fn run_until_stopped(args: &Args, stop: &mut StopWatcher) -> Result<()> {
     }
     let node = gate.node;
     if retirement::may_erase(&node, &network) {
-        drop(network);
-        return erase(args, node, stop);
+        drop((network, node));
+        return erase(args, stop);
     }
 
     drop(network);
@@ -107,10 +108,9 @@ fn run_until_stopped(args: &Args, stop: &mut StopWatcher) -> Result<()> {
     Ok(())
 }
 
-fn erase(args: &Args, node: Node, stop: &mut StopWatcher) -> Result<()> {
-    drop(node);
+fn erase(args: &Args, stop: &mut StopWatcher) -> Result<()> {
     countersign_disk::erase_node(&args.listener.process.data_dir)?;
-    tracing::info!("it has been drained and retired, and has erased its log and its store");
+    tracing::info!("it has been drained and retired, and has erased its log, its store and its map");
     // A supervisor would only start it again.
     while !stop.is_requested_within(Duration::from_secs(1)) {}
     Ok(())

@@ -17,7 +17,7 @@ fn with_n1_drained() -> Reader {
 
 fn await_in_log(reader: &Reader, name: &str, words: &[&str]) -> String {
     eventually("the node has heard", || {
-        let log = reader.run(&format!("cat hosts/{name}/log"));
+        let log = reader.run(&format!("cat hosts/{name}/log || true"));
         if words.iter().any(|it| log.contains(it)) { Ok(log) } else { Err(log) }
     })
 }
@@ -27,7 +27,12 @@ fn a_drained_node_that_was_down_at_its_retirement_erases_its_data_with_the_new_c
     let reader = with_n1_drained();
     reader.run("stop n1; countersign draft retire n1 --out retire; enact retire; start node n1");
     assert!(await_in_log(&reader, "n1", &[ERASED, "stopped by an error"]).contains(ERASED));
-    assert!(!reader.path("hosts/n1/data/store").exists());
+    let is_bare =
+        || ["wal", "store", "files"].iter().all(|it| !reader.path("hosts/n1/data").join(it).exists());
+    assert!(is_bare());
+
+    reader.run("stop n1; rm hosts/n1/log; start node n1");
+    assert!(await_in_log(&reader, "n1", &[ERASED, "stopped by an error"]).contains(ERASED) && is_bare());
 }
 
 #[test]
