@@ -1,7 +1,7 @@
 //! Holds back a new version of the rules, which would stop every process that does not know it.
 
 use std::collections::BTreeSet;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use countersign_rules::Entry;
@@ -9,7 +9,7 @@ use countersign_types::wire::control::{Answer, Question};
 use countersign_types::{Charter, ProcessId, RulesVersion};
 
 use super::proposal::charter_in;
-use crate::inspect::Panel;
+use crate::inspect::{Overview, Panel};
 use crate::limits::*;
 
 /// Fails if the decisions raise the version of the rules beyond what some process has reported that it knows.
@@ -43,5 +43,9 @@ fn behind(panel: &mut Panel, rules: RulesVersion) -> Result<Vec<ProcessId>> {
     );
     let is_behind =
         |id: &ProcessId| lists.iter().filter(|list| !list.contains(id)).count() < ENOUGH_APPROVERS;
-    Ok(panel.charter().serving().map(|(id, _)| id).filter(is_behind).collect())
+    // A node that is down is stopped already, and its ranges may be waiting for what the new rules allow.
+    let overview = Overview::ask_now(panel)?;
+    let down = overview.nodes.iter().filter(|node| Duration::from_millis(node.silent_ms) >= GREETED_WITHIN);
+    let down: BTreeSet<_> = down.filter_map(|node| panel.charter().by_name(&node.name)).collect();
+    Ok(panel.charter().serving().map(|(id, _)| id).filter(|id| !down.contains(id) && is_behind(id)).collect())
 }
