@@ -5,6 +5,7 @@
 //! near the voter's own date, or else has advanced at a plausible pace by the voter's steady clock. So a liar
 //! cannot hurry the log, and the approver with the earliest date can always get a block accepted.
 
+use countersign_rules::bounds::APPROVERS;
 use countersign_types::report::{Kind, Report};
 use countersign_types::{Millis, Now, ProcessId};
 
@@ -54,8 +55,11 @@ impl LogClock {
         now.unix_ms.max(self.head_ms.saturating_add(self.elapsed_ms(now) / 2))
     }
 
-    pub fn accepts(self, now: Now, time_ms: Millis) -> bool {
-        let slowest_ms = self.head_ms.saturating_add(self.elapsed_ms(now) / 4);
+    /// An approver that has restarted cannot know how long the log has stood. So once each has had its turn to propose, a
+    /// block need no longer make up for that time.
+    pub fn accepts(self, now: Now, time_ms: Millis, round: u32) -> bool {
+        let owed_ms = if (round as usize) < APPROVERS { self.elapsed_ms(now) / 4 } else { 0 };
+        let slowest_ms = self.head_ms.saturating_add(owed_ms);
         let earliest_ms = now.unix_ms.min(slowest_ms).saturating_sub(SKEW_MS);
         let latest_ms = (now.unix_ms + SKEW_MS).max(self.estimate(now).saturating_add(JITTER_MS));
         (earliest_ms..=latest_ms).contains(&time_ms)
@@ -75,21 +79,21 @@ mod tests {
     #[test]
     fn a_time_far_ahead_is_refused() {
         let (clock, now) = after(100, 10 * DAY_MS + 100);
-        assert!(clock.accepts(now, now.unix_ms + SKEW_MS));
-        assert!(!clock.accepts(now, now.unix_ms + SKEW_MS + 1));
+        assert!(clock.accepts(now, now.unix_ms + SKEW_MS, 0));
+        assert!(!clock.accepts(now, now.unix_ms + SKEW_MS + 1, 0));
     }
 
     #[test]
     fn after_a_long_halt_the_time_must_move_on() {
         let (clock, now) = after(DAY_MS, 11 * DAY_MS);
-        assert!(!clock.accepts(now, 10 * DAY_MS + 60_000));
+        assert!(!clock.accepts(now, 10 * DAY_MS + 60_000, 0));
     }
 
     #[test]
     fn the_earliest_date_is_accepted_by_all() {
         let (clock, slow) = after(400, 9 * DAY_MS);
         for unix_ms in [9 * DAY_MS, 10 * DAY_MS, 12 * DAY_MS] {
-            assert!(clock.accepts(Now { unix_ms, ..slow }, clock.to_propose(slow)));
+            assert!(clock.accepts(Now { unix_ms, ..slow }, clock.to_propose(slow), 0));
         }
     }
 }

@@ -14,8 +14,8 @@ use crate::limits::RESEND_MS;
 
 #[derive(Default)]
 pub struct Draw {
-    /// Each approver's latest share, with its round.
-    shares: BTreeMap<ProcessId, (u64, Share)>,
+    /// Each approver's latest share, with its round and the key that made it.
+    shares: BTreeMap<ProcessId, (u64, PublicKey, Share)>,
     shared_ms: Millis,
 }
 
@@ -23,14 +23,14 @@ impl Draw {
     /// The round is named by a committed block, so a share is never revealed before the split is in the log.
     pub fn share_if_due(&mut self, now: Now, chain: &ChainClient, out: &mut Outbox) -> Option<Entry> {
         let (round, me) = (chain.map().draw_due()?, chain.identity().id);
-        let is_drawn = self.shares.get(&me).is_some_and(|(drawn, _)| *drawn == round);
+        let is_drawn = self.shares.get(&me).is_some_and(|(drawn, ..)| *drawn == round);
         if is_drawn && now.steady_ms < self.shared_ms + RESEND_MS {
             return None;
         }
         let share = Share::draw(chain.identity(), round);
         self.shared_ms = now.steady_ms;
         chain.tell_approvers(ControlMessage::Share { round, share: share.clone() }, out);
-        self.add(chain.map(), round, share)
+        self.add(chain.map(), (round, chain.identity().key.public(), share))
     }
 
     /// Returns the draw, once three shares of it are here.
@@ -48,7 +48,8 @@ impl Draw {
             let is_by = |key: &PublicKey| share.signer == from && share.is_by(&cluster, key, round);
             chain.screen_key(from, from, "share of a draw", is_by)?;
         }
-        let draw = is_counted.then(|| self.add(map, round, share)).flatten();
+        let key = map.charter().member(from).map(|member| member.key).filter(|_| is_counted);
+        let draw = key.and_then(|key| self.add(map, (round, key, share)));
         if map.draw_due() != Some(round) {
             let claim = Claim::Draw { round, since: map.oldest_recent_head() };
             let report = Report::observed(
@@ -62,11 +63,16 @@ impl Draw {
         Ok(draw)
     }
 
-    fn add(&mut self, map: &Map, round: u64, share: Share) -> Option<Entry> {
-        self.shares.insert(share.signer, (round, share));
-        self.shares.retain(|&id, _| map.charter().role(id) == Some(Role::Approver));
-        let shares = self.shares.values().filter(|(drawn, _)| Some(*drawn) == map.draw_due());
-        let shares: Vec<_> = shares.map(|(_, share)| share.clone()).take(QUORUM).collect();
-        map.draw_due().filter(|_| shares.len() == QUORUM).map(|round| Entry::Draw { round, shares })
+    /// Only the keys in force count in a draw, and an amendment may have replaced one since its share came.
+    fn add(&mut self, map: &Map, share: (u64, PublicKey, Share)) -> Option<Entry> {
+        let (charter, round) = (map.charter(), map.draw_due());
+        self.shares.insert(share.2.signer, share);
+        self.shares.retain(|&id, _| charter.role(id) == Some(Role::Approver));
+        let counts = |(drawn, key, share): &&(u64, PublicKey, Share)| {
+            Some(*drawn) == round && charter.member(share.signer).is_some_and(|member| member.key == *key)
+        };
+        let shares: Vec<_> =
+            self.shares.values().filter(counts).map(|it| it.2.clone()).take(QUORUM).collect();
+        round.filter(|_| shares.len() == QUORUM).map(|round| Entry::Draw { round, shares })
     }
 }

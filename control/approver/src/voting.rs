@@ -370,7 +370,8 @@ impl Contest {
                 .or_else(|| {
                     self.propose_if_due(cx, messages);
                     let Proposal { block, objection } = self.ballots.proposal()??;
-                    let is_timely = objection.is_none() && cx.clock.accepts(cx.now, block.header.time_ms);
+                    let is_timely =
+                        objection.is_none() && cx.clock.accepts(cx.now, block.header.time_ms, step.0);
                     self.ballots.consensus.handle_proposal(block.header.hash(), is_timely)
                 })
                 .or_else(|| self.has_timed_out(cx).then(|| self.ballots.consensus.handle_timeout())?);
@@ -427,7 +428,7 @@ impl Contest {
             }
             Some(Some(Proposal { block, .. })) => {
                 let (time_ms, own_ms) = (block.header.time_ms, now.unix_ms);
-                if is_over && !cx.clock.accepts(now, time_ms) {
+                if is_over && !cx.clock.accepts(now, time_ms, round) {
                     let detail =
                         format!("proposed a block dated {time_ms}, at {own_ms} by the reporter's clock");
                     complain(Kind::ClockSkew, detail);

@@ -51,7 +51,11 @@ pub struct Watch {
     heard_ms: BTreeMap<Peer, Millis>,
     heights: BTreeMap<ProcessId, Height>,
     suspects: Vec<ProcessId>,
+    has_reviewed: bool,
     marks: Saved<BTreeMap<ProcessId, Signed<DiskMark>>>,
+    /// When each running hold ends by the charter, and how much of it was left by the steady clock. A date may be wrong
+    /// just after a start.
+    holds: Saved<BTreeMap<ProcessId, (Millis, Millis)>>,
 }
 
 impl Watch {
@@ -62,7 +66,9 @@ impl Watch {
             heard_ms: BTreeMap::new(),
             heights: BTreeMap::new(),
             suspects: Vec::new(),
+            has_reviewed: false,
             marks: Saved::open(files, "marks"),
+            holds: Saved::open(files, "holds"),
         }
     }
 
@@ -140,6 +146,9 @@ impl Watch {
 
     pub fn review(&mut self, now: Now, map: &Map) {
         let charter = map.charter();
+        // A hold that is there at the start, and was not running at the last stop, has most likely ended.
+        let is_first = !std::mem::replace(&mut self.has_reviewed, true);
+        let date_ms = if is_first { now.unix_ms.max(map.time_ms()) } else { now.unix_ms };
         self.nodes.retain(|&id, _| charter.member(id).is_none() || charter.role(id).is_some());
         for id in charter.with_role(Role::Node) {
             let new = || NodeWatch { listened_ms: now.steady_ms, ..NodeWatch::default() };
@@ -148,11 +157,15 @@ impl Watch {
             if hold.0 != until_ms {
                 // Operators end a hold as they start the node, which then gets the usual time to be heard.
                 let grace_ms = hold.1.min(now.steady_ms + charter.limits.dead_after_ms);
-                *hold = (
-                    until_ms,
-                    now.steady_ms.saturating_add(until_ms.saturating_sub(now.unix_ms)).max(grace_ms),
-                );
+                let saved = self.holds.get(&id).filter(|saved| saved.0 == until_ms).map(|saved| saved.1);
+                let left_ms = saved.unwrap_or(until_ms.saturating_sub(date_ms));
+                *hold = (until_ms, now.steady_ms.saturating_add(left_ms).max(grace_ms));
             }
+        }
+        let running = self.nodes.iter().filter(|(_, node)| node.hold.0 > 0 && now.steady_ms < node.hold.1);
+        let running = running.map(|(&id, node)| (id, (node.hold.0, node.hold.1 - now.steady_ms))).collect();
+        if *self.holds != running {
+            *self.holds.change() = running;
         }
         let suspects =
             self.nodes.iter().filter(|&(&id, node)| node.silent_ms(now) >= SUSPECT_MS || map.is_dead(id));
@@ -161,6 +174,7 @@ impl Watch {
 
     pub fn save_if_due(&mut self, now: Now, files: &mut dyn Files) {
         self.marks.save_if_due(now.steady_ms, files);
+        self.holds.save_if_due(now.steady_ms, files);
     }
 
     /// Nodes that have gone quiet, and dead ones, as of the last review.

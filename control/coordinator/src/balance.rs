@@ -37,7 +37,7 @@ fn is_uneven(map: &Map) -> bool {
 }
 
 impl Balancer {
-    pub fn plan(&mut self, dry_run: &mut DryRun<'_>) -> Vec<Move> {
+    pub fn plan(&mut self, dry_run: &mut DryRun<'_>, most: usize) -> Vec<Move> {
         let mut moves = Vec::new();
         let Ok(allowed) = dry_run.balance_moves_left() else { return moves };
         if !is_uneven(dry_run) {
@@ -48,7 +48,7 @@ impl Balancer {
             self.next = (self.next + 1) % ids;
             let request = best_move(dry_run, RangeId(self.next));
             moves.extend(request.filter(|request| dry_run.try_move(request).is_ok()));
-            if moves.len() as u64 >= allowed {
+            if moves.len() as u64 >= allowed.min(most as u64) {
                 break;
             }
         }

@@ -44,12 +44,13 @@ impl Planner {
             self.backlog.due().map(|(range, cause)| (cause, range)).collect();
         due.sort_unstable();
         let is_large = dry_run.charter().members.len() > MANY_MEMBERS;
+        let most = if is_large { MOVES_PER_BATCH_FOR_MANY } else { MOVES_PER_BATCH };
         let moves = due.iter().filter_map(|&(_, range)| plan_due_move(&mut dry_run, range, outlook));
-        commands.extend(moves.take(if is_large { MOVES_PER_BATCH_FOR_MANY } else { MOVES_PER_BATCH }));
+        commands.extend(moves.take(most));
 
         // A suspect may be about to die, and its ranges should then be free to repair.
         if due.is_empty() && outlook.balance && outlook.suspects.iter().all(|&node| dry_run.is_dead(node)) {
-            commands.extend(self.balancer.plan(&mut dry_run).into_iter().map(Command::Move));
+            commands.extend(self.balancer.plan(&mut dry_run, most).into_iter().map(Command::Move));
         }
         commands
     }

@@ -72,6 +72,16 @@ fn a_lost_rack_is_repaired_in_one_batch_and_refilled_when_it_returns() {
 }
 
 #[test]
+fn a_large_budget_for_balance_is_spent_in_batches_that_the_log_takes() {
+    let mut log = Testbed::new(3, 3, 9_000);
+    log.amend(|charter| {
+        charter.limits.balance_moves_per_minute = 60_000;
+        charter.members.push(member("new".into(), Role::Node, "r3".into()));
+    });
+    assert!(settle(&mut log) > 6_000);
+}
+
+#[test]
 fn a_new_rack_is_filled_and_a_drained_one_emptied() {
     let mut log = Testbed::new(20, 10, 2_200);
     let rack = ["new1", "new2"].map(|name| member(name.into(), Role::Node, "new".into()));

@@ -4,6 +4,9 @@ use std::sync::Arc;
 
 use countersign_chain::{Ledger, Lineage};
 use countersign_rules::Entry;
+use countersign_rules::OperatorSplit;
+use countersign_types::RangeId;
+use countersign_types::beacon::Share;
 use countersign_types::block::{
     Block, Certificate, CertifiedBlock, CertifiedHeader, Fork, Head, Phase, Succession, Vote,
 };
@@ -11,6 +14,7 @@ use countersign_types::charter::Endorsed;
 use countersign_types::report::{Evidence, Kind, Notice, Report};
 use countersign_types::revision::Revision;
 use countersign_types::wire::chain::ChainMessage;
+use countersign_types::wire::control::ControlMessage;
 use countersign_types::{Bytes, Charter, Identity, ProcessId, RulesVersion, codec};
 
 use crate::harness::Cluster;
@@ -178,4 +182,25 @@ fn replaced_keys_prove_no_fork_and_get_no_approver_blamed() {
     cluster.within(10_000, "repair", |cluster| cluster.is_repaired(N0));
     cluster.assert_no_accusation();
     cluster.expect_alert(Kind::ReplacedKey, "c0");
+}
+
+#[test]
+fn the_share_of_a_key_that_has_been_replaced_holds_up_no_draw() {
+    let mut cluster = Cluster::running(1);
+    let revoked = cluster.approvers[0];
+    cluster.crash(revoked);
+    let (old, rotation) = (cluster.keys.identity(revoked), cluster.keys.rotation(revoked));
+    // Its share is for whichever round comes next, and arrives while its key is good.
+    let split = OperatorSplit { range: RangeId(0), version: 0, at: "c".into() };
+    cluster.carries_out_orders = false;
+    cluster.submit(&Entry::Split(cluster.keys.endorse(split)));
+    cluster.within(3_000, "order", |cluster| cluster.map().orders().len() == 1);
+    let round = cluster.map().height() + 2;
+    cluster.tell_approvers(revoked, ControlMessage::Share { round, share: Share::draw(&old, round) });
+    cluster.run(10);
+    amend(&mut cluster, rotation);
+    cluster.carries_out_orders = true;
+    cluster.within(3_000, "child", |cluster| cluster.map().draw_due().is_some());
+    assert_eq!(cluster.map().draw_due(), Some(round));
+    cluster.within(5_000, "draw", |cluster| cluster.map().draw_due().is_none());
 }

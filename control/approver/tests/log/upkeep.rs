@@ -112,3 +112,48 @@ fn a_hold_that_is_over_by_the_approvers_dates_is_refused() {
     let answer = cluster.ask(cluster.approvers[0], question);
     assert!(matches!(&answer, Answer::Refused(why) if why.contains("the hold of n0 ended")), "{answer:?}");
 }
+
+fn restart_approvers(cluster: &mut Cluster) {
+    for approver in cluster.approvers.clone() {
+        cluster.crash(approver);
+        cluster.start(approver);
+        cluster.run(1_000);
+    }
+}
+
+#[test]
+fn a_hold_outlasts_restarts_with_dates_that_are_ahead() {
+    let mut cluster = Cluster::running(1);
+    cluster.submit(&hold(&cluster, 60_000));
+    cluster.run(3_000);
+    cluster.lose_node(N0);
+    set_dates(&mut cluster, 8 * HOUR_MS);
+    restart_approvers(&mut cluster);
+    cluster.run(40_000);
+    assert!(!cluster.map().is_dead(N0));
+    cluster.within(20_000, "repair", |cluster| cluster.is_repaired(N0));
+}
+
+#[test]
+fn a_hold_that_is_over_stays_so_after_restarts_with_dates_that_are_behind() {
+    let mut cluster = Cluster::running(1);
+    cluster.submit(&hold(&cluster, 3_000));
+    cluster.run(12_000);
+    cluster.skews_ms = cluster.approvers.iter().map(|&id| (id, -24 * (HOUR_MS as i64))).collect();
+    restart_approvers(&mut cluster);
+    set_dates(&mut cluster, 0);
+    cluster.lose_node(N0);
+    cluster.within(10_000, "repair", |cluster| cluster.is_repaired(N0));
+}
+
+#[test]
+fn the_log_goes_on_when_two_approvers_return_from_an_outage_with_dates_that_are_behind() {
+    let mut cluster = Cluster::running(1);
+    let away = [2, 3].map(|seat| cluster.approvers[seat]);
+    away.into_iter().for_each(|approver| cluster.crash(approver));
+    cluster.run(600_000);
+    cluster.skews_ms = away.into_iter().map(|id| (id, -(HOUR_MS as i64))).collect();
+    away.into_iter().for_each(|approver| cluster.start(approver));
+    cluster.lose_node(N0);
+    cluster.within(30_000, "repair", |cluster| cluster.is_repaired(N0));
+}
