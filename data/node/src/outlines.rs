@@ -7,8 +7,9 @@ use std::collections::BTreeMap;
 
 use countersign_chain::read_saved;
 use countersign_rules::Map;
+use countersign_types::command::Route;
 use countersign_types::disk::Files;
-use countersign_types::order::{Outline, Shape, Statement, Task};
+use countersign_types::order::{Order, Outline, Shape, Statement, Task};
 use countersign_types::{Bytes, Millis, RangeId, codec};
 use serde::{Deserialize, Serialize};
 
@@ -104,7 +105,11 @@ impl Outlines {
             it.absorbed(map).map(|range| Statement::Absorbed { range, by: it.outline.voters.clone() })
         });
         let left = replicas.gone.values().filter(|it| !it.shape.is_frozen).map(|it| it.shape.clone().into());
-        let own = replicas.all().filter_map(|replica| outline(&replica.state, map));
+        let own = replicas
+            .all()
+            .map(|it| &it.state)
+            .filter(|copy| !awaits_receipt(copy, replicas, map))
+            .map(outline);
 
         let mut known: Vec<Outline> =
             own.chain(left).filter(|it| map.is_behind(it)).chain(remembered.cloned()).collect();
@@ -126,17 +131,25 @@ impl Outlines {
     }
 }
 
-/// `None` if its last order is open in the map, which then needs only the receipt.
-fn outline(copy: &State, map: &Map) -> Option<Outline> {
-    let last = copy.summary.steps.last().map(|change| &change.warrant.order);
-    if last.is_some() && last == map.order(copy.range()) {
-        return None;
-    }
+fn last_order(copy: &State) -> Option<&Order> {
+    copy.summary.steps.last().map(|change| &change.warrant.order)
+}
+
+/// Whether the map lacks only the receipt of an open order: the copy's last, or the split that has made it.
+fn awaits_receipt(copy: &State, replicas: &Replicas, map: &Map) -> bool {
+    let open = |copy| last_order(copy).filter(|&order| map.order(order.range) == Some(order));
+    let parent = || replicas.state(map.route(Route::At(&copy.shape().span.start))).and_then(open);
+    open(copy).is_some()
+        || parent()
+            .is_some_and(|order| matches!(order.task, Task::Split { child, .. } if child == copy.range()))
+}
+
+fn outline(copy: &State) -> Outline {
     let mut shape: Shape = copy.shape().clone();
-    let begun = last.filter(|_| copy.summary.ending.is_none());
+    let begun = last_order(copy).filter(|_| copy.summary.ending.is_none());
     if let Some(order) = begun {
         shape.version = order.version;
         shape.voters.retain(|seat| !matches!(order.task, Task::Move { add, .. } if add == Some(*seat)));
     }
-    Some(Outline { begun: begun.cloned(), ..shape.into() })
+    Outline { begun: begun.cloned(), ..shape.into() }
 }

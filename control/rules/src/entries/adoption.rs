@@ -77,22 +77,14 @@ fn supersedes(map: &Map, id: RangeId, range: &Range, outline: &Outline) -> bool 
     *range.start == *outline.span.start && outline.range >= id && is_news(map, outline)
 }
 
-fn is_child_of_open_split(range: &Range, id: RangeId) -> bool {
-    range.order().is_some_and(|order| matches!(order.task, Task::Split { child, .. } if child == id))
-}
-
 /// Whether logging the outline would change anything. `range` is its [`host`].
 pub fn counts(map: &Map, range: &Range, signer: ProcessId, outline: &Outline) -> bool {
     let outranks = |(other, standing): (ProcessId, &Outline)| {
         other == signer && standing.span.start == outline.span.start && standing.rank() >= outline.rank()
     };
-    // The receipt will bring it, unless its parent has gone further.
-    let is_expected = is_child_of_open_split(range, outline.range)
-        && range.outlines().all(|(_, standing)| *standing.span.start != *range.start);
     map.takes_outlines()
         && is_possible(map, outline)
         && is_news(map, outline)
-        && !is_expected
         && !range.outlines().any(outranks)
 }
 
@@ -326,7 +318,9 @@ pub fn unlisted(map: &Map) -> impl Iterator<Item = (RangeId, RangeId)> {
 }
 
 fn is_unused(map: &Map, host: &Range, id: RangeId) -> bool {
-    map.ranges.slot(id) == Some(&Range::default()) && !is_child_of_open_split(host, id)
+    let is_promised =
+        host.order().is_some_and(|order| matches!(order.task, Task::Split { child, .. } if child == id));
+    map.ranges.slot(id) == Some(&Range::default()) && !is_promised
 }
 
 pub fn is_outlined_in(map: &Map, range: &Range, id: RangeId) -> bool {

@@ -24,8 +24,8 @@ use countersign_types::wire::chain::ChainMessage;
 use countersign_types::wire::client::ClientMessage;
 use countersign_types::wire::control::{ControlMessage, Question};
 use countersign_types::{
-    Bytes, Charter, Genesis, Machine, Message, Millis, Now, Outbox, Peer, ProcessId, RangeId, Role, Standing,
-    codec,
+    Bytes, Charter, Genesis, Machine, Message, Millis, Now, Outbox, Peer, ProcessId, RangeId, Role,
+    RulesVersion, Standing, codec,
 };
 
 pub const FIRST: RangeId = RangeId(0);
@@ -114,7 +114,17 @@ impl Cluster {
 
     /// The same, but each range stores this much of what a voter misses.
     pub fn storing_missed(nodes: usize, ranges: usize, missed_bytes: u64) -> Self {
+        Self::found(testbed::genesis(nodes, nodes, ranges), missed_bytes)
+    }
+
+    /// The same as a new one, but under earlier rules.
+    pub fn under(rules: RulesVersion, nodes: usize, ranges: usize) -> Self {
         let mut genesis = testbed::genesis(nodes, nodes, ranges);
+        genesis.charter.rules = rules;
+        Self::found(genesis, 0)
+    }
+
+    fn found(mut genesis: Genesis, missed_bytes: u64) -> Self {
         let others = [("r0", Role::Router), ("r1", Role::Router), ("observer", Role::Observer)];
         let charter = &mut genesis.charter;
         charter.members.extend(others.map(|(name, role)| testbed::member(name.into(), role, String::new())));
@@ -401,7 +411,7 @@ impl Cluster {
         }) && voters.windows(2).all(|pair| rows(pair[0]).eq(rows(pair[1])))
     }
 
-    fn describe(&self) -> String {
+    pub fn describe(&self) -> String {
         let nodes = self.running.keys().filter_map(|&id| Some((id.0, self.node(id)?)));
         let copies = nodes.flat_map(|(id, node)| node.copies().map(move |copy| (id, copy)));
         let copies = copies.map(|(id, CopyView { shape, copy, term, last, leads, ready, .. })| {

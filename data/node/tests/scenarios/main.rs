@@ -4,8 +4,10 @@
 mod altered;
 mod cluster;
 mod cuts;
+mod decisions;
 mod disks;
 mod disputes;
+mod epochs;
 mod hot_spots;
 mod ids;
 mod images;

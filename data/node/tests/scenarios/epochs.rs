@@ -1,0 +1,195 @@
+//! Epochs that discard blocks whose orders the ranges have carried out.
+
+use countersign_rules::{Entry, Map, Unpin};
+use countersign_types::block::{Epoch, Head};
+use countersign_types::order::Shape;
+use countersign_types::{Charter, ProcessId, RangeId, Role, RulesVersion, Standing};
+
+use crate::cluster::{Cluster, DELETE_AFTER_MS, FIRST};
+
+const KEYS: [&str; 6] = ["a", "c", "e", "g", "m", "z"];
+
+impl Cluster {
+    /// The latest block that a running node has.
+    pub fn head(&self) -> Head {
+        let heads = self.running_nodes().map(|node| self.node(node).unwrap().chain().head());
+        heads.max_by_key(|head| head.height).unwrap()
+    }
+
+    pub fn running_nodes(&self) -> impl Iterator<Item = ProcessId> {
+        self.with_role(Role::Node).into_iter().filter(|&node| self.node(node).is_some())
+    }
+
+    /// Discards the blocks after `parent`, but keeps their amendments.
+    #[track_caller]
+    pub fn begin_epoch(&mut self, parent: Head) {
+        let charter = Charter { number: self.map().charter().number + 1, ..(**self.map().charter()).clone() };
+        let number = charter.number;
+        self.decide(&Entry::Epoch(self.keys.endorse(Epoch { parent, charter })));
+        self.run_until("the epoch began", |cluster| cluster.map().charter().number == number);
+    }
+
+    /// Whether the running nodes that are members hold just the map's copies, each ready and as the map has it.
+    pub fn is_as_mapped(&self) -> bool {
+        let map = self.map();
+        let is_as_mapped = |node| {
+            let copies: Vec<_> = self.node(node).unwrap().copies().collect();
+            copies.len() == map.ranges_on(node).len()
+                && copies.iter().all(|it| it.ready && map.shape(it.shape.range).as_ref() == Some(it.shape))
+        };
+        map.orders().len() == 0
+            && self.running_nodes().filter(|&it| map.charter().role(it).is_some()).all(is_as_mapped)
+    }
+
+    #[track_caller]
+    pub fn assert_no_accusation(&self) {
+        assert!(!self.reported.iter().any(|kind| kind.is_accusation()), "{:?}", self.reported);
+    }
+
+    fn split_and_settle(&mut self, at: &str) -> RangeId {
+        let child = self.split(at);
+        self.run_until("the split ended", |it| it.map().version(child).is_some() && it.is_as_mapped());
+        child
+    }
+
+    #[track_caller]
+    fn catch_up_and_check(&mut self) {
+        self.run_until("the map caught up", Self::is_as_mapped);
+        self.run(2 * DELETE_AFTER_MS);
+        KEYS.iter().for_each(|key| self.assert_holds(key));
+        self.assert_no_accusation();
+    }
+}
+
+/// Also returns a block from before anything has happened to its one range.
+fn filled(nodes: usize) -> (Cluster, Head) {
+    with_keys(Cluster::new(nodes, 1))
+}
+
+fn with_keys(mut cluster: Cluster) -> (Cluster, Head) {
+    KEYS.iter().for_each(|key| cluster.write(key));
+    cluster.run_until("a block was made", |it| it.head().height > 0);
+    let head = cluster.head();
+    (cluster, head)
+}
+
+fn shapes(map: &Map) -> Vec<Shape> {
+    map.ranges().filter_map(|range| map.shape(range)).collect()
+}
+
+fn merge_all(cluster: &mut Cluster) {
+    cluster.decide(&Entry::Unpin(cluster.keys.endorse(Unpin { ranges: cluster.map().ranges().collect() })));
+}
+
+#[test]
+fn the_map_regains_every_discarded_split_and_gives_out_none_of_their_ids() {
+    let (mut cluster, parent) = filled(3);
+    let children = ["d", "b", "f"].map(|at| cluster.split_and_settle(at));
+    let before = shapes(cluster.map());
+    cluster.begin_epoch(parent);
+    assert!(children.iter().all(|&child| child < cluster.map().next_range_id()));
+    cluster.run_until("the map caught up", Cluster::is_as_mapped);
+    assert_eq!(shapes(cluster.map()), before);
+    cluster.split_and_settle("n");
+    cluster.catch_up_and_check();
+}
+
+/// Their rules give the ids out again, and adopt only a range's last receipt.
+#[test]
+fn under_the_third_rules_nodes_keep_a_forgotten_range_whose_id_is_given_out_again() {
+    let (mut cluster, parent) = with_keys(Cluster::under(RulesVersion::V3, 3, 2));
+    for at in ["f", "d", "b"] {
+        cluster.split_and_settle(at);
+    }
+    cluster.begin_epoch(parent);
+    cluster.run_until("the last receipt was adopted", |it| it.map().range_count() == 3);
+    // The map takes the last child for all the keys from "b" up, and so would merge the other two away with it.
+    cluster.run(20_000);
+    KEYS.iter().for_each(|key| cluster.assert_holds(key));
+
+    cluster.amend(|charter| charter.rules = RulesVersion::V4);
+    cluster.catch_up_and_check();
+}
+
+#[test]
+fn under_the_third_rules_no_split_takes_the_id_of_a_copy_that_holds_data() {
+    let (mut cluster, parent) = with_keys(Cluster::under(RulesVersion::V3, 3, 2));
+    let child = cluster.split_and_settle("b");
+    cluster.split_and_settle("d");
+    cluster.lost_receipts = Some(FIRST);
+    cluster.begin_epoch(parent);
+    assert_eq!(cluster.map().next_range_id(), child);
+    cluster.order_split("n");
+    cluster.run(20_000);
+    KEYS.iter().for_each(|key| cluster.assert_holds(key));
+}
+
+#[test]
+fn the_map_follows_a_range_that_has_left_all_its_nodes() {
+    for stays in [Standing::Draining, Standing::Retired] {
+        let (mut cluster, parent) = filled(7);
+        let first = cluster.voters();
+        let set = |standing| {
+            move |charter: &mut Charter| {
+                first.iter().for_each(|node| charter.members[usize::from(node.0)].standing = standing)
+            }
+        };
+        cluster.amend(set(Standing::Draining));
+        cluster.run_until("it moved", |it| {
+            it.voters().iter().all(|node| !first.contains(node)) && it.is_as_mapped()
+        });
+        cluster.amend(set(stays));
+        if stays == Standing::Retired {
+            first.into_iter().for_each(|node| cluster.crash(node));
+        }
+        cluster.begin_epoch(parent);
+        cluster.catch_up_and_check();
+    }
+}
+
+#[test]
+fn the_map_follows_merges_and_drops_a_range_that_began_and_ended_on_the_discarded_branch() {
+    let (mut cluster, parent) = with_keys(Cluster::new(4, 2));
+    let child = cluster.split_and_settle("b");
+    let away = cluster.map().voters(child)[0].node;
+    cluster.run(2_000);
+    cluster.crash(away);
+    cluster
+        .run_until("it was repaired around", |it| it.map().ranges_on(away).is_empty() && it.is_as_mapped());
+    merge_all(&mut cluster);
+    cluster.run_until("one pair merged", |it| it.map().range_count() < 3);
+    cluster.run_until("all merged", |it| it.map().range_count() == 1 && it.is_as_mapped());
+    cluster.begin_epoch(parent);
+    cluster.start(away);
+    assert!(cluster.copy(away, child).is_some());
+    cluster.catch_up_and_check();
+    assert_eq!(cluster.map().range_count(), 1);
+}
+
+#[test]
+fn a_move_that_the_epoch_interrupts_is_ended() {
+    let (mut cluster, parent) = filled(4);
+    let ([leader, _, source], spare) = (cluster.voters(), cluster.spare());
+    cluster.slow_checkpoints.insert(spare);
+    cluster.drain(source);
+    cluster.run_until("the move began", |it| it.copy(leader, FIRST).unwrap().shape.learner.is_some());
+    cluster.amend(|charter| charter.members[usize::from(source.0)].standing = Standing::Active);
+    cluster.begin_epoch(parent);
+    cluster.slow_checkpoints.clear();
+    cluster.catch_up_and_check();
+}
+
+#[test]
+fn a_range_that_is_frozen_at_the_epoch_serves_again() {
+    let (mut cluster, parent) = filled(3);
+    let upper = cluster.split_and_settle("d");
+    cluster.order_merge();
+    let is_frozen = |it: &Cluster, node| it.copy(node, upper).is_some_and(|copy| copy.shape.is_frozen);
+    cluster.run_until("it froze", |it| it.running_nodes().any(|node| is_frozen(it, node)));
+    let nodes = cluster.voters();
+    cluster.lose(move |sent| nodes.contains(&sent.from.id) && nodes.contains(&sent.to));
+    cluster.begin_epoch(parent);
+    cluster.run(1_000);
+    cluster.heal();
+    cluster.catch_up_and_check();
+}
