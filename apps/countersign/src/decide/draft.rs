@@ -9,14 +9,13 @@ use anyhow::{Result, ensure};
 use countersign_chain::Ledger;
 use countersign_rules::bounds::DRAW_INTERVAL_MS;
 use countersign_rules::{Entry, Map, OperatorMerge, OperatorSplit, Unpin, Waiver};
-use countersign_types::block::Epoch;
 use countersign_types::command::Route;
-use countersign_types::{Bytes, Charter, PublicKey, RulesVersion, Standing};
+use countersign_types::{Bytes, Charter, PublicKey, RulesVersion};
 
-use super::amend::{Amendment, admit, set_standing};
+use super::amend::Amendment;
 use super::proposal::{Proposal, unsigned};
 use super::review::Review;
-use super::{rebuild, rotation, upgrade};
+use super::{epoch, rebuild, rotation, upgrade};
 use crate::disputes::settle;
 use crate::export_file::write_new;
 use crate::inspect::{Access, Overview};
@@ -79,24 +78,16 @@ enum Change {
     /// Retire these dead nodes, and rebuild each range that lost its majority from its best surviving copy
     Rebuild(Selection),
     /// Go on with other approvers after a fork, or when two or more are lost
-    Epoch {
-        /// The approvers to retire
-        #[arg(long, value_name = "NAME", num_args = 1..)]
-        retire: Vec<String>,
-        /// The entries that `enrol` printed for their successors
-        #[arg(long, value_name = "FILE", num_args = 1..)]
-        add: Vec<PathBuf>,
-        /// Keep this approver's branch of the log [default: the longest]
-        #[arg(long, value_name = "NAME")]
-        branch: Option<String>,
-    },
+    Epoch(epoch::Args),
 }
 
 pub fn run(Args { change, out, json, allowed, access }: Args) -> Result<()> {
     let mut panel = access.connect()?;
     panel.learn_charters()?;
     let mut base = match &change {
-        Change::Epoch { branch: Some(name), .. } => panel.branch_of(serving(panel.charter(), name)?)?,
+        Change::Epoch(epoch::Args { branch: Some(name), .. }) => {
+            panel.branch_of(serving(panel.charter(), name)?)?
+        }
         _ => panel.ledger()?,
     };
     let mut findings = Assessment::default();
@@ -106,10 +97,13 @@ pub fn run(Args { change, out, json, allowed, access }: Args) -> Result<()> {
             let lost = nodes.nodes_ever(base.map().charter())?;
             rebuild::draft(&access, &mut panel, &mut base, &lost, &mut findings)?
         }
-        _ => change.decisions(&base, panel.charter())?,
+        _ => change.decisions(&base)?,
     };
     upgrade::check(&mut panel, base.map().charter(), &decisions)?;
     let mut proposal = Proposal::new(&base, decisions);
+    if let Change::Epoch(args) = &change {
+        (proposal, findings.slips) = epoch::draft(args, &mut panel, &base)?;
+    }
     if let Change::Settle(args) = &change {
         proposal.settlement = Some(unsigned(args.draft(&access, &panel, base.map().charter())?));
     }
@@ -129,8 +123,7 @@ pub fn run(Args { change, out, json, allowed, access }: Args) -> Result<()> {
 }
 
 impl Change {
-    /// `newest` may be from another branch than `base`.
-    fn decisions(&self, base: &Ledger, newest: &Charter) -> Result<Vec<Entry>> {
+    fn decisions(&self, base: &Ledger) -> Result<Vec<Entry>> {
         let (map, charter) = (base.map(), base.map().charter());
         Ok(match self {
             Self::Amend(amendment) => vec![Entry::Amendment(unsigned(amendment.applied_to(charter)?))],
@@ -148,23 +141,13 @@ impl Change {
                 steps.into_iter().map(|step| Entry::Amendment(unsigned(step))).collect()
             }
             Self::Split { keys } => splits(map, keys)?,
-            Self::Settle(_) | Self::Vouch | Self::Rebuild(_) => Vec::new(),
+            Self::Settle(_) | Self::Vouch | Self::Rebuild(_) | Self::Epoch(_) => Vec::new(),
             Self::Merge { key, through } => vec![merge(map, key, through.as_ref().unwrap_or(key))?],
             Self::Waiver(nodes) => {
                 let living = nodes.nodes(charter)?.into_iter().filter(|&node| !map.is_dead(node));
                 let nodes: Vec<_> = living.map(|node| map.incarnation(node)).collect();
                 ensure!(!nodes.is_empty(), "those nodes are dead already, and need no waiver");
                 vec![Entry::Waiver(unsigned(Waiver { nodes }))]
-            }
-            Self::Epoch { retire, add, .. } => {
-                let mut next =
-                    Charter { number: newest.number.max(charter.number) + 1, ..(**charter).clone() };
-                next.rules = next.rules.max(newest.rules);
-                let retired: Vec<_> =
-                    retire.iter().map(|name| serving(charter, name)).collect::<Result<_>>()?;
-                set_standing(&mut next, &retired, Standing::Retired);
-                admit(&mut next, add)?;
-                vec![Entry::Epoch(unsigned(Epoch { parent: base.head(), charter: next }))]
             }
         })
     }

@@ -8,6 +8,7 @@ mod amend;
 pub mod charter;
 pub mod diff;
 pub mod draft;
+mod epoch;
 mod proposal;
 mod rebuild;
 mod review;

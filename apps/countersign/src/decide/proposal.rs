@@ -2,9 +2,10 @@
 
 use std::fs;
 use std::path::Path;
+use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
-use countersign_chain::Ledger;
+use countersign_chain::{Ledger, Lineage};
 use countersign_credentials::{CharterFile, write_private};
 use countersign_rules::Entry;
 use countersign_types::block::Epoch;
@@ -26,6 +27,9 @@ pub struct Proposal {
     pub decisions: Vec<Entry>,
     /// In place of decisions for the command log.
     pub settlement: Option<Endorsed<Settlement>>,
+    /// For an epoch: the newest charter before it that is known, which may be from the branch that it discards.
+    #[serde(skip)]
+    pub last_charter: Option<Arc<Charter>>,
 }
 
 pub fn unsigned<T>(value: T) -> Endorsed<T> {
@@ -48,7 +52,24 @@ impl Proposal {
             snapshot: base.checkpoint().map(Bytes::from),
             decisions,
             settlement: None,
+            last_charter: None,
         }
+    }
+
+    /// `charters` go on from those of `base`.
+    pub fn of_epoch(base: &Ledger, charters: &Lineage, epoch: Epoch) -> Self {
+        Self {
+            cluster: base.map().cluster(),
+            snapshot: base.checkpoint_with(charters).map(Bytes::from),
+            decisions: vec![Entry::Epoch(unsigned(epoch))],
+            settlement: None,
+            last_charter: Some(Arc::new(charters.newest().clone())),
+        }
+    }
+
+    /// The charter that it would replace, and whose operators must sign.
+    pub fn charter(&self, base: &Ledger) -> Arc<Charter> {
+        self.last_charter.as_ref().unwrap_or(base.map().charter()).clone()
     }
 
     /// Returns the proposal and its ledger, which is checked against the reader's own charter file.
@@ -64,7 +85,7 @@ impl Proposal {
                 bytes.strip_prefix(HEADING).context("it was not written by this version's `draft`")?.to_vec()
             }
         };
-        let proposal: Self = codec::decode(&body).context("it is damaged; copy it again")?;
+        let mut proposal: Self = codec::decode(&body).context("it is damaged; copy it again")?;
         let (theirs, ours) = (proposal.cluster, charters.lineage.cluster());
         ensure!(theirs == ours, "it is for cluster {theirs:?}, and the charter file is for {ours:?}");
         ensure!(
@@ -75,6 +96,14 @@ impl Proposal {
             Some(bytes) => Ledger::from_saved(&charters.lineage, bytes).context("its map is not genuine")?,
             None => Ledger::genesis(&charters.genesis)?,
         };
+        if let [Entry::Epoch(Endorsed { value: Epoch { charter: next, .. }, .. })] = &proposal.decisions[..] {
+            let given =
+                proposal.snapshot.as_ref().map(|bytes| Ledger::saved_charters(&charters.lineage, bytes));
+            let given = given.transpose()?;
+            let known =
+                given.iter().chain([&charters.lineage]).map(|it| it.as_of(next.number.saturating_sub(1)));
+            proposal.last_charter = known.max_by_key(|charter| charter.number).map(Arc::new);
+        }
         Ok((proposal, base))
     }
 

@@ -6,15 +6,15 @@ use anyhow::{Result, bail, ensure};
 use countersign_chain::Ledger;
 use countersign_rules::{
     DryRun, Entry, Map, Obstacle, OperatorMerge, OperatorSplit, Rebuild, Refusal, Unpin, Waiver,
-    check_operator_merge, check_operator_split, check_rebuild, check_unpin, check_waiver,
+    check_operator_merge, check_operator_split, check_rebuild, check_succession, check_unpin, check_waiver,
 };
 use countersign_types::block::{Epoch, Head, QUORUM};
 use countersign_types::{Charter, ClusterId, Height, Millis, ProcessId, PublicKey, RangeId, Role};
 use serde::Serialize;
 
-use super::diff;
 use super::proposal::{Proposal, charter_in};
 use super::rotation::cut_off;
+use super::{diff, epoch};
 use crate::disputes::settle;
 use crate::output::{SpanText, date, say, say_json, say_table, word};
 use crate::setup::inventory::check_entries;
@@ -51,27 +51,28 @@ struct Rebuilt {
 impl Review {
     /// Fails if the rules would refuse the proposal even with every signature.
     pub fn of(proposal: &mut Proposal, base: &mut Ledger) -> Result<Self> {
-        let (map, head) = (base.map(), base.head());
+        let (map, head, charter) = (base.map(), base.head(), proposal.charter(base));
         let mut review = Self {
             cluster: map.cluster(),
             height: head.height,
             time_ms: map.time_ms(),
-            signers: proposal.signers(map.charter())?,
-            signers_needed: map.charter().operators_needed.into(),
+            signers: proposal.signers(&charter)?,
+            signers_needed: charter.operators_needed.into(),
             ..Self::default()
         };
-        review.signer_names = review.signers.iter().map(|key| diff::operator(map.charter(), key)).collect();
+        review.signer_names = review.signers.iter().map(|key| diff::operator(&charter, key)).collect();
         review.changes.extend(proposal.settlement.iter().flat_map(|it| settle::changes(&it.value)));
+        let is_current = charter.number == map.charter().number;
         let mut dry_run = base.dry_run();
         for decision in &proposal.decisions {
-            let was = dry_run.charter().clone();
+            let was = if let Entry::Epoch(_) = decision { &charter } else { dry_run.charter() }.clone();
             match decision {
                 Entry::Amendment(amendment) => {
                     review.amend(&mut dry_run, &amendment.value)?;
                     review.assessment.slips.extend(lost_quorum(&was, &dry_run));
                     review.assessment.slips.extend(lost_majorities(&was, &dry_run));
                 }
-                Entry::Epoch(epoch) => review.begin_epoch(&mut dry_run, head, &epoch.value)?,
+                Entry::Epoch(epoch) => review.begin_epoch(&mut dry_run, head, &charter, &epoch.value)?,
                 Entry::Waiver(waiver) => review.waive(&dry_run, &waiver.value)?,
                 Entry::Rebuild(rebuild) => review.rebuild(&dry_run, &rebuild.value)?,
                 Entry::Split(split) => review.split(&dry_run, &split.value)?,
@@ -83,7 +84,8 @@ impl Review {
                 .steps
                 .push(cut_off(&was, dry_run.charter()).iter().map(|&id| was.name(id).to_owned()).collect());
         }
-        if proposal.decisions.iter().any(|decision| charter_in(decision).is_some()) {
+        // A map that lacks amendments also lacks the moves that they caused.
+        if is_current && proposal.decisions.iter().any(|decision| charter_in(decision).is_some()) {
             review.foresee_moves(&dry_run);
         }
         Ok(review)
@@ -91,19 +93,30 @@ impl Review {
 
     fn amend(&mut self, dry_run: &mut DryRun<'_>, next: &Charter) -> Result<()> {
         let was = dry_run.charter().clone();
-        ensure!(next.number > was.number, "charter {} cannot follow charter {}", next.number, was.number);
         try_amendment(dry_run, next)?;
-        check_entries(Some(&was), next)?;
+        self.compare(&was, next)
+    }
+
+    fn compare(&mut self, was: &Charter, next: &Charter) -> Result<()> {
+        ensure!(next.number > was.number, "charter {} cannot follow charter {}", next.number, was.number);
+        check_entries(Some(was), next)?;
         ensure!(
             next.with_role(Role::Observer).next().is_some(),
             "no observer would be left to submit anything; add the new one first"
         );
-        self.changes.extend(diff::between(&was, next));
-        self.assessment.add(Some(&was), next, countersign_net::now().unix_ms);
+        self.changes.extend(diff::between(was, next));
+        self.assessment.add(Some(was), next, countersign_net::now().unix_ms);
         Ok(())
     }
 
-    fn begin_epoch(&mut self, dry_run: &mut DryRun<'_>, head: Head, epoch: &Epoch) -> Result<()> {
+    /// `last` is the newest charter before it, on any branch.
+    fn begin_epoch(
+        &mut self,
+        dry_run: &mut DryRun<'_>,
+        head: Head,
+        last: &Charter,
+        epoch: &Epoch,
+    ) -> Result<()> {
         ensure!(epoch.parent == head, "the epoch does not follow the block that it was drafted on");
         self.changes.push(format!("new epoch after block {}, whose hash is {}", head.height, head.hash));
         self.assessment
@@ -112,7 +125,19 @@ impl Review {
         self.assessment
             .warnings
             .push("no move is approved until three of the new charter's approvers run".into());
-        self.amend(dry_run, &epoch.charter)
+        let (logged, next) = (dry_run.charter().clone(), &epoch.charter);
+        dry_run.try_epoch(next)?;
+        if last.number > logged.number {
+            let kept = diff::between(&logged, last).into_iter();
+            self.changes.extend(kept.map(|line| format!("from the discarded blocks: {line}")));
+        }
+        self.assessment.slips.extend(epoch::undone(last, next));
+        // No rule makes it follow a charter that its own branch never had.
+        if check_succession(last, next).is_ok() {
+            self.compare(last, next)
+        } else {
+            self.compare(&logged, next)
+        }
     }
 
     fn waive(&mut self, map: &Map, waiver: &Waiver) -> Result<()> {

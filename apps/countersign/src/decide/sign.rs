@@ -62,7 +62,7 @@ pub fn run_review(ReviewArgs { source, steps }: ReviewArgs) -> Result<()> {
 
 pub fn run(Args { source: args, key: key_path }: Args) -> Result<()> {
     let ((mut proposal, mut base), key) = (args.open()?, load_key(&key_path)?);
-    let charter = base.map().charter();
+    let charter = proposal.charter(&base);
     ensure!(
         charter.operators.contains(&key.public()),
         "the key in {} is not an operator's under charter {}; `countersign charter` lists them",

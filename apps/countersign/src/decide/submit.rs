@@ -15,6 +15,7 @@ use countersign_types::wire::control::{Answer, Question};
 use serde_json::json;
 
 use super::charter::update_file;
+use super::epoch::Beyond;
 use super::proposal::{Proposal, charter_in};
 use super::rotation::cut_off;
 use super::{rebuild, upgrade};
@@ -47,8 +48,8 @@ pub struct Args {
 pub fn run(Args { proposal: path, within, step, json, allowed, access }: Args) -> Result<()> {
     let mut panel = access.connect()?;
     let (mut proposal, base) = Proposal::load(&path, panel.charters())?;
-    let charter = base.map().charter();
-    let (signed, needed) = (proposal.signers(charter)?.len(), charter.operators_needed.into());
+    let charter = proposal.charter(&base);
+    let (signed, needed) = (proposal.signers(&charter)?.len(), charter.operators_needed.into());
     ensure!(signed >= needed, "it has {signed} of {needed} signatures; another operator must `sign` it");
     if let Some(settlement) = &proposal.settlement {
         return settle::submit(settlement, &access, &mut panel, within, json);
@@ -95,7 +96,12 @@ pub fn run(Args { proposal: path, within, step, json, allowed, access }: Args) -
         }
         match decision {
             _ if is_in_force(&ledger, decision) => {}
-            Entry::Epoch(_) => announce(&mut panel, decision)?,
+            Entry::Epoch(epoch) => {
+                let beyond = Beyond::survey(&mut panel, &base, vec![ledger.clone()]);
+                allowed.check(&beyond.check_again(&mut panel, &base, epoch)?)?;
+                beyond.hand_over_charters(&mut panel, &base, epoch)?;
+                announce(&mut panel, decision)?
+            }
             _ => log(&mut panel, &mut ledger, decision, || started.elapsed() > within)?,
         }
     }

@@ -13,8 +13,11 @@ use crate::inspect::{Overview, Panel};
 use crate::limits::*;
 
 /// Fails if the decisions raise the version of the rules beyond what some process has reported that it knows.
+///
+/// An epoch is not held back. It may have only one approver to ask, and any program that can link to this one knows its rules.
 pub fn check(panel: &mut Panel, was: &Charter, decisions: &[Entry]) -> Result<()> {
-    let highest = decisions.iter().filter_map(charter_in).map(|next| next.rules).max();
+    let amendments = decisions.iter().filter(|decision| !matches!(decision, Entry::Epoch(_)));
+    let highest = amendments.filter_map(charter_in).map(|next| next.rules).max();
     let Some(rules) = highest.filter(|&rules| rules > was.rules) else { return Ok(()) };
     let started = Instant::now();
     loop {

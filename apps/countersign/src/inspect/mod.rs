@@ -5,6 +5,7 @@ pub mod advice;
 mod agreement;
 pub mod alerts;
 pub mod audit;
+mod branches;
 mod charters;
 mod failures;
 mod ledger;

@@ -28,6 +28,8 @@ pub enum Wanted {
     Newest(Height),
     /// Its newest, even if no other approver can confirm it. Operators have chosen whom to believe.
     Branch,
+    /// A node's newest, from whichever branch of the log. It is only compared with another.
+    Unconfirmed,
     Checkpoint(Checkpoint),
 }
 
@@ -60,7 +62,7 @@ impl Transfer {
                 (it.bytes, CHECKPOINT_PART_BYTES, it.part + 1 >= it.parts)
             }
             (
-                Wanted::Newest(_) | Wanted::Branch,
+                Wanted::Newest(_) | Wanted::Branch | Wanted::Unconfirmed,
                 ChainMessage::MapPart { height, total_bytes, offset, part },
             ) if offset == if height == self.height { held as u64 } else { 0 } => {
                 // A newer checkpoint starts again from its first byte.
@@ -174,6 +176,9 @@ impl Panel {
                 return Err(error.into());
             }
         };
+        if matches!(wanted, Wanted::Unconfirmed) {
+            return Ok(ledger);
+        }
         ledger.learn_epoch(&self.charters().lineage.revisions())?;
         match *wanted {
             Wanted::Checkpoint(it) => ensure!(
@@ -185,7 +190,7 @@ impl Panel {
                 self.report(Kind::SlowSource, source, detail.clone());
                 bail!("it {detail}");
             }
-            Wanted::Newest(_) | Wanted::Branch => {}
+            _ => {}
         }
         let (own, newest) = (ledger.lineage(), ledger.lineage().newest().number);
         let all_charters = self.charters().lineage.digest(newest) != own.digest(newest);

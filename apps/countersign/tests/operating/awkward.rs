@@ -133,11 +133,13 @@ fn an_epoch_settles_a_fork_on_the_branch_that_operators_choose() {
     });
     let load = reader.load("forked");
 
-    reader.run(
-        "{ enrol_approver 6; enrol_approver 7; } >approvers.toml
-        countersign draft epoch --retire a2 a3 --add approvers.toml --branch a1 --out epoch; enact epoch
-        start approver a6; start approver a7; countersign wait --within 2m",
-    );
+    reader.run("{ enrol_approver 6; enrol_approver 7; } >approvers.toml");
+    let draft = "countersign draft epoch --retire a2 a3 --add approvers.toml --branch a1 --out epoch";
+    reader.is_refused(draft, "--allow undo");
+    reader.run(&format!(
+        "{draft} --allow undo --allow discard; enact epoch --allow undo --allow discard
+        start approver a6; start approver a7; countersign wait --within 2m"
+    ));
     assert_eq!(reader.ask("charter --fetch")["charter"]["limits"]["copies"], 3);
     assert_eq!(reader.node("n1")["state"], "draining");
     reader.run(

@@ -3,6 +3,7 @@
 mod auditing;
 mod awkward;
 mod deployment;
+mod epochs;
 mod guide;
 mod mistakes;
 mod retiring;

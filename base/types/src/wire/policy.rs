@@ -116,7 +116,7 @@ kinds! {
     Chain::MapPart:      FOLLOWERS   => ANYONE,      LONG;
     Chain::Compare:       FOLLOWERS   => ANYONE,      SMALL;
     Chain::Fork:          FOLLOWERS   => ANYONE,      SMALL;
-    Chain::Charters:      FOLLOWERS   => ANYONE,      LONG;
+    Chain::Charters:      ANYONE      => ANYONE,      LONG;
     Chain::Notices:       ANYONE      => LISTENERS,   LONG;
     Chain::Noted:         APPROVER    => ANYONE,      SMALL;
     Chain::FetchCheckpoint: AUDITORS  => APPROVER,    SMALL;

@@ -1,0 +1,200 @@
+//! Drafting, checking and announcing an epoch.
+//!
+//! The block that it goes on from may be far behind the nodes: its approver was down, or the log went on while operators
+//! signed. So `draft` and `submit` both ask the nodes. The epoch keeps the amendments that they hold, and leaves room for
+//! the range ids that they know. The cluster bears the loss of their orders, but operators must mean it.
+
+use std::path::PathBuf;
+
+use anyhow::{Result, ensure};
+use countersign_chain::{Ledger, Lineage};
+use countersign_rules::bounds::{IDS_SKIPPED_PER_NUMBER, MAX_IDS_SKIPPED};
+use countersign_rules::{check_succession, first_id_after_epoch};
+use countersign_types::block::{Epoch, Succession};
+use countersign_types::charter::Endorsed;
+use countersign_types::{Charter, Role, RulesVersion, Standing};
+
+use super::amend::{admit, set_standing};
+use super::diff;
+use super::proposal::Proposal;
+use crate::inspect::Panel;
+use crate::output::note;
+use crate::setup::slips::Slip;
+use crate::upkeep::selection::serving;
+
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    /// The approvers to retire
+    #[arg(long, value_name = "NAME", num_args = 1..)]
+    retire: Vec<String>,
+    /// The entries that `enrol` printed for their successors
+    #[arg(long, value_name = "FILE", num_args = 1..)]
+    add: Vec<PathBuf>,
+    /// Keep this approver's branch of the log [default: the longest]
+    #[arg(long, value_name = "NAME")]
+    pub branch: Option<String>,
+}
+
+/// Also returns what operators must confirm.
+pub fn draft(args: &Args, panel: &mut Panel, base: &Ledger) -> Result<(Proposal, Vec<Slip>)> {
+    let longest = args.branch.as_ref().and_then(|_| panel.ledger().ok());
+    let beyond = Beyond::survey(panel, base, Vec::from_iter(longest));
+    let epoch = beyond.draft(args, base)?;
+    let slips = beyond.check(panel, base, &epoch.charter)?;
+    Ok((Proposal::of_epoch(base, &beyond.charters, epoch), slips))
+}
+
+/// What is known of the log beyond the block that an epoch goes on from.
+pub struct Beyond {
+    ledgers: Vec<Ledger>,
+    /// The charters up to that block, and the most that follow from them.
+    charters: Lineage,
+    /// The newest charters of other branches.
+    rivals: Vec<Charter>,
+}
+
+impl Beyond {
+    /// `ledgers` are any that approvers have given.
+    pub fn survey(panel: &mut Panel, base: &Ledger, mut ledgers: Vec<Ledger>) -> Self {
+        let (of_nodes, answers) = panel.nodes_ledgers(base.head());
+        let nodes = panel.charter().with_role(Role::Node).count();
+        if answers < nodes {
+            note(format_args!("only {answers} of {nodes} nodes said how far their logs go"));
+        }
+        ledgers.extend(of_nodes);
+        let mut lineages: Vec<_> =
+            ledgers.iter().map(Ledger::lineage).chain([&panel.charters().lineage]).collect();
+        lineages.sort_by_key(|lineage| std::cmp::Reverse(lineage.newest().number));
+        let mut charters = base.lineage().clone();
+        for lineage in &lineages {
+            if lineage.holds(charters.newest()) {
+                // It stops at any that does not follow, which then counts as a rival.
+                _ = charters.admit_newer(&lineage.revisions());
+            }
+        }
+        let is_rival = |it: &&Charter| !charters.holds(it) && !charters.is_superseded(it.number);
+        let rivals = lineages.iter().map(|lineage| lineage.newest()).filter(is_rival).cloned().collect();
+        Self { ledgers, charters, rivals }
+    }
+
+    fn highest_number(&self) -> u32 {
+        self.rivals.iter().map(|it| it.number).fold(self.charters.newest().number, u32::max)
+    }
+
+    fn next_range_id(&self) -> u32 {
+        self.ledgers.iter().map(|ledger| ledger.map().next_range_id().0).max().unwrap_or(0)
+    }
+
+    fn draft(&self, Args { retire, add, .. }: &Args, base: &Ledger) -> Result<Epoch> {
+        let (was, logged) = (self.charters.newest(), base.map().charter());
+        // Only the newest rules catch up with a discarded branch, and every program that can link to this one has them.
+        let mut next =
+            Charter { number: self.highest_number() + 1, rules: RulesVersion::NEWEST, ..was.clone() };
+        next.purgers =
+            was.serving().map(|(id, _)| id).filter(|&id| was.may_purge(id)).chain(next.purgers).collect();
+        let named = |name: &String| serving(was, name).or_else(|_| serving(logged, name));
+        set_standing(&mut next, &retire.iter().map(named).collect::<Result<Vec<_>>>()?, Standing::Retired);
+        admit(&mut next, add)?;
+        // The other branch may go on while operators sign.
+        let wanted =
+            self.next_range_id().saturating_sub(base.map().next_range_id().0) + IDS_SKIPPED_PER_NUMBER / 2;
+        next.number =
+            next.number.max(logged.number + wanted.min(MAX_IDS_SKIPPED).div_ceil(IDS_SKIPPED_PER_NUMBER));
+        Ok(Epoch { parent: base.head(), charter: next })
+    }
+
+    /// As [`Self::check`], for an epoch that has been signed since.
+    pub fn check_again(
+        &self,
+        panel: &mut Panel,
+        base: &Ledger,
+        epoch: &Endorsed<Epoch>,
+    ) -> Result<Vec<Slip>> {
+        let mut slips = self.check(panel, base, &epoch.value.charter)?;
+        slips.extend(undone(self.charters.newest(), &epoch.value.charter));
+        Ok(slips)
+    }
+
+    /// What operators must confirm, beyond what each signer's review finds. Fails if the log could not go on.
+    fn check(&self, panel: &mut Panel, base: &Ledger, next: &Charter) -> Result<Vec<Slip>> {
+        let (map, highest) = (base.map(), self.highest_number());
+        let has_the_log = |(id, height): (_, u64)| next.role(id).is_some() && height >= base.head().height;
+        ensure!(
+            panel.heights()?.into_iter().any(has_the_log),
+            "the new approvers need the log, and no approver that stays has answered with it; keep one, even if its key \
+             is stolen, and `draft replace` it once the others run"
+        );
+        ensure!(
+            next.number > highest,
+            "a charter {highest} has come into force since this epoch was drafted as charter {}; draft it again",
+            next.number
+        );
+        ensure!(
+            next.rules >= RulesVersion::V4,
+            "an earlier release drafted this epoch, under rules that cannot make up for the blocks that it discards; \
+             draft it again"
+        );
+        let mut slips = Vec::from_iter(self.rivals.iter().filter_map(|rival| undone(rival, next)));
+        let changes = |ledger: &Ledger| {
+            let is_new = |order: &&_| {
+                map.orders().all(|own| own != *order) && ledger.head().height > base.head().height
+            };
+            (
+                map.lacks(ledger.map()).count() + ledger.map().orders().filter(is_new).count(),
+                ledger.head().height,
+            )
+        };
+        if let Some((count @ 1.., height)) = self.ledgers.iter().map(changes).max() {
+            let reason = format!(
+                "the epoch goes on from block {}, but the log has reached block {height}, and {count} ranges have split, \
+                 merged, moved or been ordered to since. The map will catch up with them, and until then their keys may \
+                 not be served. If an approver has those blocks, draft the epoch on its log instead",
+                base.head().height
+            );
+            slips.push(Slip::new("discard", reason));
+        }
+        if self.next_range_id() > first_id_after_epoch(map, next).0 {
+            let reason =
+                "the discarded blocks give out more range ids than the epoch leaves them; draft it again";
+            slips.push(Slip::new("range-ids", reason));
+        }
+        Ok(slips)
+    }
+
+    /// Has approvers take the epoch together with the amendments that they lack, whose operators have signed it, and which
+    /// the nodes' logs still name.
+    pub fn hand_over_charters(
+        &self,
+        panel: &mut Panel,
+        base: &Ledger,
+        epoch: &Endorsed<Epoch>,
+    ) -> Result<()> {
+        if self.charters.newest().number > base.map().charter().number {
+            let mut charters = self.charters.clone();
+            charters.admit(Succession::Epoch(epoch.clone()))?;
+            panel.show_charters(&charters);
+        }
+        Ok(())
+    }
+}
+
+/// What an epoch would undo of a charter that has been in force. It should only replace approvers, add members and raise
+/// the rules.
+pub fn undone(was: &Charter, next: &Charter) -> Option<Slip> {
+    let mut kept = Charter { number: was.number, rules: was.rules, ..next.clone() };
+    if was.rules < RulesVersion::V3 {
+        kept.purgers.clear();
+    }
+    kept.members.truncate(was.members.len());
+    for (member, before) in
+        kept.members.iter_mut().zip(&was.members).filter(|(it, _)| it.role == Role::Approver)
+    {
+        member.standing = before.standing;
+    }
+    let changes = match check_succession(was, next) {
+        Err(error) => error.to_string(),
+        Ok(()) if kept != *was => diff::between(was, &kept)[1..].join("; "),
+        Ok(()) => return None,
+    };
+    Some(Slip::new("undo", format!("the epoch does not keep all of charter {}: {changes}", was.number)))
+}

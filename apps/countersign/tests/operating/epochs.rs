@@ -1,0 +1,77 @@
+//! Epochs on a log that is behind the nodes'.
+
+use countersign_testkit::eventually;
+
+use crate::guide::Reader;
+use crate::{assert_records_are_whole, write_records};
+
+const NEW_APPROVERS: &str = "each enrol_approver 6 7 8 >approvers.toml";
+
+/// The one approver that is left has missed two amendments and a split, and so have the operators' charter files.
+#[test]
+fn an_epoch_keeps_the_amendments_and_splits_that_only_nodes_know() {
+    let reader = Reader::new();
+    reader.set_up();
+    write_records(&reader);
+    reader.run(
+        "cp desk/charter first; stop a1
+        countersign draft revoke router2 --out revoke; enact revoke
+        countersign draft limits --repair-bytes-per-s 50MiB --out limits; enact limits
+        countersign draft split key:05 --out split; enact split; countersign wait --within 2m",
+    );
+    let amended = reader.ask("charter")["charter"].take();
+    reader.run(&format!(
+        "for a in a2 a3 a4; do stop $a KILL; done; stop c1; stop c2; {NEW_APPROVERS}; cp first desk/charter"
+    ));
+    // Until they restart, the others have the later blocks in memory, and would pass them on.
+    reader.run("each stop n{1..10} router1; stop router2 || true; start approver a1");
+    let draft = "countersign draft epoch --retire a2 a3 a4 --add approvers.toml";
+    let says = |commands: &str, words: &str| {
+        let notes = String::from_utf8(reader.attempt(commands).stderr).unwrap();
+        if notes.contains(words) { Ok(()) } else { Err(notes) }
+    };
+    eventually("a1 answers", || says(&format!("{draft} --out early"), "only 0 of 10 nodes"));
+    reader.run("sign early; each 'start node' n{1..10}; start_router 1");
+    eventually("the nodes answer", || says(draft, "--allow discard"));
+    reader.is_refused("countersign submit early", "draft it again");
+
+    reader.run(&format!("{draft} --out epoch --allow discard; enact epoch --allow discard"));
+    reader.run("each 'start approver' a6 a7 a8; start coordinator c1; countersign wait --within 2m");
+    let charter = reader.ask("charter --fetch")["charter"].take();
+    assert_eq!(charter["limits"], amended["limits"]);
+    let key = |charter: &serde_json::Value| {
+        let members = charter["members"].as_array().unwrap();
+        members.iter().find(|member| member["name"] == "router2").unwrap()["key"].clone()
+    };
+    assert_eq!(key(&charter), key(&amended));
+    eventually("the map has the split", || {
+        (reader.ask("locate key:05")["span"]["start"] == "key:05").then_some(()).ok_or(String::new())
+    });
+    assert_records_are_whole(&reader);
+    reader.run("countersign audit");
+}
+
+#[test]
+fn submit_stops_at_orders_that_were_given_while_operators_signed() {
+    let reader = Reader::new();
+    reader.set_up();
+    write_records(&reader);
+    reader.run(&format!(
+        "{NEW_APPROVERS}; countersign draft epoch --retire a2 a3 a4 --add approvers.toml --out epoch --allow discard; sign epoch
+        countersign draft split key:05 --out split; enact split"
+    ));
+    reader.is_refused("countersign submit epoch", "--allow discard");
+    reader.run("countersign submit epoch --allow discard; each 'start approver' a6 a7 a8; countersign wait --within 2m");
+    eventually("the map has the split", || {
+        (reader.ask("locate key:05")["span"]["start"] == "key:05").then_some(()).ok_or(String::new())
+    });
+    assert_records_are_whole(&reader);
+}
+
+#[test]
+fn an_epoch_must_keep_an_approver_that_has_the_log() {
+    let reader = Reader::new();
+    reader.set_up();
+    reader.run(&format!("{NEW_APPROVERS}; enrol_approver 9 >>approvers.toml"));
+    reader.is_refused("countersign draft epoch --retire a1 a2 a3 a4 --add approvers.toml", "keep one");
+}
