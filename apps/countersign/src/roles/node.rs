@@ -64,10 +64,11 @@ pub fn run(args: &Args) -> Result<()> {
 fn run_until_stopped(args: &Args, stop: &mut StopWatcher) -> Result<()> {
     let process = &args.listener.process;
     if let Some(credentials) = Credentials::of_retired(&process.key, &process.charter)? {
+        // Claiming the folder makes its parts again.
+        let is_erased = !countersign_disk::has_node_data(&process.data_dir);
         let start = process.start_with(&credentials, Role::Node)?;
         ensure!(
-            !countersign_disk::has_node_data(&process.data_dir)
-                || retirement::is_drained(&open(args, start, Arc::new(|| {}), stop)?),
+            is_erased || retirement::is_drained(&open(args, start, Arc::new(|| {}), stop)?),
             "it has been retired, and erases nothing: its own disk does not show it drained, so it may hold the last \
              copy of some writes"
         );
