@@ -11,7 +11,8 @@ loss.
 What happens: the map adopts only the last split of the range, with wrong bounds. `status` and `wait` call
 everything whole. The repair's images are refused as `forged-snapshot`, an accusation, and the other new
 ranges are in no map, so nothing repairs them.
-CONTROL=1: operators draft the epoch again before they submit it.
+CONTROL=1: operators draft the epoch again before they submit it. Operators confirm with `--allow discard`
+that the epoch discards orders, so that it takes effect as it was signed.
 """
 
 import os
@@ -45,8 +46,9 @@ with Cluster(
     before = c.ask("status")
     c.stop(["a3"])
 
-    if os.environ.get("CONTROL") or (done := c.cli("submit", proposal)).returncode:
-        done = c.cli("submit", draft(c, *epoch)[0])
+    if os.environ.get("CONTROL"):
+        proposal, _ = draft(c, *epoch)
+    done = c.cli("submit", proposal, "--allow", "discard")
     must(done)
     c.start("a5")
     c.start("a6")

@@ -6,7 +6,7 @@ Trigger: a1 is down while an amendment is enacted. A power cut takes the other t
 the rest start again. Operators draft the epoch with a charter file from before that amendment, which a1
 cannot correct.
 
-Expected: every process follows the new log, and nobody is accused (or the epoch is refused).
+Expected: every process follows the new log, and nobody is accused.
 What happens: the epoch is charter 1, like the amendment. No node, router or coordinator ever takes it, so
 nothing is repaired, and each of them is accused with `false-report`.
 
@@ -34,10 +34,7 @@ with Cluster(nodes=3, racks=3, ranges=4, memory="256MiB") as c:
     for name in [*left, "a1"]:
         c.start(name)
     time.sleep(5)
-    try:
-        c.enact("epoch", "--retire", *lost, "--add", *[enrol_approver(c, name) for name in new])
-    except RuntimeError as refusal:
-        verdict(True, f"the epoch was refused: {refusal}")
+    c.enact("epoch", "--retire", *lost, "--add", *[enrol_approver(c, name) for name in new])
     for name in new:
         c.start(name)
     time.sleep(12)

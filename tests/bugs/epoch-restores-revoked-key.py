@@ -6,7 +6,7 @@ Trigger: a1 is down while operators revoke router2's key. A power cut then takes
 good. The rest start again, and operators enact an epoch as the guide says. Their charter file holds the
 revocation.
 
-Expected: router2's key stays void, or the draft is refused, or at least its review names router2.
+Expected: router2's key stays void.
 What happens: the review lists only the approvers ("charter 0 -> 2"), and router2's old key reads and writes
 again.
 
@@ -39,8 +39,6 @@ with Cluster(nodes=3, racks=3, ranges=4, memory="256MiB", routers=2) as c:
     change = ["epoch", "--retire", *lost, "--add", *[enrol_approver(c, name) for name in new]]
     draft = c.cli("draft", *change)
     print(draft.stdout, draft.stderr)
-    if draft.returncode or "router2" in draft.stdout + draft.stderr:
-        verdict(True, "the draft was refused, or names router2")
     c.enact(*change)
     for name in new:
         c.start(name)

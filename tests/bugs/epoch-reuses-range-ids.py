@@ -9,12 +9,13 @@ splits by size do the same). Operators submit the epoch, which is taken without 
 splits. With STALE=1 nothing comes back: a1 is down while the ranges split, a power cut then takes the other
 three approvers for good, and operators sign the epoch on a1's log, the only one left.
 
-Expected: every key still has its value (or the outdated epoch is refused).
+Expected: every key still has its value.
 What happens: the new split gets the id of a range from the void branch. Every node drops that range and,
 after `delete_after` (here 1 s), erases its rows. Its keys read as nil, RANGE and DBSIZE leave them out, and
 `status` calls every range whole.
 
-CONTROL=1 drafts the epoch after the splits (with STALE=1: lets a1 catch up before the power cut).
+CONTROL=1 drafts the epoch after the splits (with STALE=1: lets a1 catch up before the power cut). Operators
+confirm with `--allow discard` that the epoch discards orders, so that it takes effect as it was signed.
 """
 
 import os
@@ -24,7 +25,7 @@ from pathlib import Path
 from typing import Any
 
 from kit import Cluster, isolate, until, verdict
-from kit_log import CONTROL, enrol_approver, holds_within, log, prepare, status
+from kit_log import CONTROL, enrol_approver, holds_within, log, must, prepare, status
 
 isolate()
 
@@ -48,7 +49,13 @@ with tempfile.NamedTemporaryFile("w") as splits:
         def epoch(lost: list[str]) -> tuple[list[str], Path]:
             new = [f"a{5 + i}" for i in range(len(lost))]
             return new, prepare(
-                c, "epoch", "--retire", *lost, "--add", *[enrol_approver(c, name) for name in new]
+                c,
+                "epoch",
+                "--retire",
+                *lost,
+                "--add",
+                *[enrol_approver(c, name) for name in new],
+                allow=["discard"],
             )
 
         def unread() -> Any:
@@ -83,15 +90,13 @@ with tempfile.NamedTemporaryFile("w") as splits:
                 time.sleep(1)
                 new, proposal = epoch(["a3", "a4"])
         assert not unread()
-        submitted = c.cli("submit", proposal)
+        submitted = c.cli("submit", proposal, "--allow", "discard")
         log("submit:", submitted.returncode, (submitted.stdout + submitted.stderr).splitlines()[0])
-        if submitted.returncode == 0:
-            c.stop([name for name in ("a3", "a4") if c.runs(name)])
-            for name in new:
-                c.start(name)
-            until(lambda: status(c).get("charter") == 1 and status(c).get("fresh"), 30, "the epoch's block")
-        elif STALE:
-            verdict(not unread(), "the epoch was refused")
+        must(submitted)
+        c.stop([name for name in ("a3", "a4") if c.runs(name)])
+        for name in new:
+            c.start(name)
+        until(lambda: status(c).get("charter") == 1 and status(c).get("fresh"), 30, "the epoch's block")
         time.sleep(8)
         log("keys without their value after the epoch:", unread())
         split("q")

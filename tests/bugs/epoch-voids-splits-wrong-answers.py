@@ -11,13 +11,14 @@ Expected: every key has its last acknowledged value, or gets an error.
 What happens: the map adopts only the second split, and gives its child every key above, the first child's
 too. That child then merges back, so the first range serves the forgotten range's keys from the rows that its
 nodes had before the move.
-CONTROL=1: operators draft the epoch again before they submit it.
+CONTROL=1: operators draft the epoch again before they submit it. Operators confirm with `--allow discard`
+that the epoch discards orders, so that it takes effect as it was signed.
 """
 
 import os
 import time
 
-from kit import Cluster, Err, isolate, now, until, verdict
+from kit import Cluster, isolate, now, until, verdict
 from kit_operators import draft, enrol, fill, must, waits
 
 isolate()
@@ -54,8 +55,9 @@ with Cluster(nodes=9, racks=9, ranges=1, dead_after="3s", balance_moves_per_minu
     time.sleep(2)
     c.stop(["a3"])
 
-    if os.environ.get("CONTROL") or (done := c.cli("submit", proposal)).returncode:
-        done = c.cli("submit", draft(c, *epoch)[0])
+    if os.environ.get("CONTROL"):
+        proposal, _ = draft(c, *epoch)
+    done = c.cli("submit", proposal, "--allow", "discard")
     print("submit:", must(done).strip())
     c.start("a5")
     c.start("a6")
@@ -66,9 +68,7 @@ with Cluster(nodes=9, racks=9, ranges=1, dead_after="3s", balance_moves_per_minu
         time.sleep(1)
     time.sleep(1)
     replies = c.conn().pipe([("GET", key) for key in keys])
-    wrong = {
-        key: reply for key, reply in zip(keys, replies) if reply != b"new" and not isinstance(reply, Err)
-    }
+    wrong = {key: reply for key, reply in zip(keys, replies) if reply != b"new"}
     print(c.cli("status").stdout.split("coordinator")[0])
     verdict(
         not wrong,

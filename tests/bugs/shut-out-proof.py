@@ -5,7 +5,8 @@ for a few milliseconds, acknowledges a write that A and C have synced. Then L's 
 and A's machine reboots with its disk's last write lost (the drive cache of docs/outages.md). Only that one
 disk is at fault.
 Expected: GET gives the new value, or TRYAGAIN until C returns. CONTROL=1 leaves L's disk fast, and gives the
-new value. Happens: A takes its record of shutting C out for a proof, though what it forgot was promised to L,
+new value. A leader that waits for its own sync does not acknowledge the write at all. Then either value is
+right. Happens: A takes its record of shutting C out for a proof, though what it forgot was promised to L,
 which never had it on disk. L's page proves L. They serve the old value at once, with no operator, and the
 write is lost with no alert.
 """
@@ -14,12 +15,14 @@ import os
 import shutil
 import signal
 import subprocess
+import threading
 import time
 from pathlib import Path
 
 from kit import Cluster, Err, isolate, now, until, verdict
 
 isolate()
+
 with Cluster(nodes=3, racks=3, ranges=1, dead_after="60s") as c:
     shim, flag, backup = c.scratch / "slow.so", c.scratch / "slow", c.scratch / "wal-before"
     subprocess.run(
@@ -42,15 +45,22 @@ with Cluster(nodes=3, racks=3, ranges=1, dead_after="60s") as c:
     time.sleep(3)
     assert leads(leader) and r("GET", "balance") == b"old"
 
+    written = []
     wal = Path(c.processes[a]["data_dir"]) / "wal"
     shutil.copytree(wal, backup)
     if os.environ.get("CONTROL"):
-        assert r("SET", "balance", "new") == b"OK"
+        written.append(r("SET", "balance", "new"))
+        assert written == [b"OK"]
         time.sleep(0.02)
     else:
         flag.touch()
-        reply = r("SET", "balance", "new")
-        assert reply == b"OK", reply
+        # The leader's disk must stall for less than the 700 ms after which the range would fail over.
+        writer = threading.Thread(
+            target=lambda: written.append(c.conn()("SET", "balance", "new")), daemon=True
+        )
+        writer.start()
+        writer.join(0.3)
+    is_acknowledged = written == [b"OK"]
     c.stop([a, leader, dark])
     flag.unlink(missing_ok=True)
     c.cut()
@@ -70,6 +80,9 @@ with Cluster(nodes=3, racks=3, ranges=1, dead_after="60s") as c:
     until(lambda: not isinstance(r("GET", "balance"), Err) and whole(), 60, "whole again")
     final = r("GET", "balance")
     print(f"with every node back: GET -> {final!r}; alerts: {kinds()}")
+    is_kept = reply != b"old" and final == b"new"
+    is_steady = final in (b"old", b"new") and (reply, final) != (b"new", b"old")
     verdict(
-        reply != b"old" and final == b"new", f"acknowledged 'new'; read {reply!r}, and at the end {final!r}"
+        is_kept if is_acknowledged else is_steady and (is_kept or written != [b"OK"] or final == b"new"),
+        f"acknowledged before the crash: {is_acknowledged}; read {reply!r}, and at the end {final!r}",
     )
