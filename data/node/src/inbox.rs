@@ -113,6 +113,13 @@ fn handle_note(executor: &mut Executor, node: ProcessId, height: Height, note: N
         return;
     }
     let (range, sender) = (note.range, Seat { node, copy: note.from });
+    match note.body {
+        Body::AskAbsorbed(absorbed, version) => {
+            return merged::tell(executor, range, sender, absorbed, version);
+        }
+        Body::Absorbed(history) => return merged::handle_answer(executor, range, sender, &history),
+        _ => {}
+    }
     if executor.replicas.get(range).is_none() {
         placement::create_if_seated(executor, range, note.to);
     }

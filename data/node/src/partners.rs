@@ -10,7 +10,7 @@ use std::sync::Arc;
 use countersign_rules::Map;
 use countersign_types::order::Order;
 use countersign_types::wire::replica::Summary;
-use countersign_types::{Bytes, RangeId};
+use countersign_types::{Bytes, Millis, RangeId};
 
 #[derive(Clone)]
 pub enum Stand {
@@ -30,6 +30,8 @@ pub struct Partners {
     stands: RefCell<BTreeMap<RangeId, (Order, Stand)>>,
     /// Copies that are still here, although the map has replaced their ranges.
     pub replaced: RefCell<BTreeSet<RangeId>>,
+    /// When each of those that were merged may next ask what became of its entries.
+    pub ask_at: BTreeMap<RangeId, Millis>,
     /// Of every copy on this node.
     pub first_keys: BTreeMap<RangeId, Bytes>,
 }

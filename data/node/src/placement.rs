@@ -37,6 +37,9 @@ pub fn reconcile(executor: &mut Executor, ranges: &[RangeId]) {
         }
         let is_its_own = !executor.env.local.partners.is_namesake(range, executor.env.chain.map());
         if is_its_own && executor.env.chain.map().is_replaced(range) && !merged::is_awaited(executor, range) {
+            if merged::ask_heir(executor, range) {
+                continue;
+            }
             drop_copy(executor, range);
             // No map that knows this could bring the copy back.
             executor.dropped.extend(executor.replicas.gone.remove(&range).map(|_| range));

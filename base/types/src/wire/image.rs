@@ -97,6 +97,7 @@ impl Piece {
             written_bytes: 0,
             // Copies that came from formats 1 and 2 began to record these at different entries.
             history: History { starts: Vec::new(), ..summary.history.clone() },
+            absorbed: Vec::new(),
             // It repeats a row, which may be in dispute.
             keeping: summary
                 .keeping

@@ -179,6 +179,18 @@ pub struct Summary {
     pub keeping: Option<u64>,
     /// The keys that unfinished restores have closed to clients, in order.
     pub closed: Vec<Closed>,
+    /// The histories of the latest ranges with doubts that were merged into it, for their copies that are still away.
+    pub absorbed: Vec<(RangeId, History)>,
+}
+
+/// A [`Summary`] as format 4 kept it.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Format4Summary(Format3Summary, Vec<Closed>);
+
+impl From<Format4Summary> for Summary {
+    fn from(Format4Summary(earlier, closed): Format4Summary) -> Self {
+        Self { closed, ..earlier.into() }
+    }
 }
 
 /// A [`Summary`] as format 3 kept it.
@@ -350,6 +362,10 @@ pub enum Body {
     /// The leader has counted this much time. A voter answers with as much of it as it has counted too.
     AskElapsed(Box<Elapsed>),
     Elapsed(Box<(Elapsed, Signature)>),
+    /// From a copy of a range that was merged away, to a copy that holds its first key and has reached this version.
+    AskAbsorbed(RangeId, Version),
+    /// That range's history. It is empty if the range had no doubts.
+    Absorbed(Box<History>),
 }
 
 /// What one copy made of a logged read.

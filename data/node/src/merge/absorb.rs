@@ -10,6 +10,9 @@ use crate::env::Env;
 use crate::partners::Stand;
 use crate::range::state::State;
 
+/// The most entries of [`countersign_types::wire::replica::Summary::absorbed`].
+const REMEMBERED_MERGES: usize = 64;
+
 /// Whether the next entry to apply absorbs a range of which this node has no frozen copy.
 pub fn lacks_partner(copy: &State, env: &Env) -> bool {
     let change = copy.raft.members().change_at(copy.applied() + 1).map(|verified| verified.0.change());
@@ -32,6 +35,10 @@ pub fn finish(copy: &mut State, store: &mut dyn Store, env: &Env) -> Result<Opti
     summary.sessions.absorb(&upper.sessions);
     summary.sessions.fit(store)?;
     summary.history.forgot_below = summary.history.forgot_below.max(upper.history.forgot_below);
+    let doubted = (!upper.history.doubted.is_empty()).then(|| (upper.shape.range, upper.history.clone()));
+    summary.absorbed.retain(|own| !upper.absorbed.contains(own));
+    summary.absorbed.extend(upper.absorbed.iter().cloned().chain(doubted));
+    summary.absorbed.drain(..summary.absorbed.len().saturating_sub(REMEMBERED_MERGES));
     summary.disputes.extend_from_slice(&upper.disputes);
     summary.closed = restore::within(&summary.shape.span, summary.closed.iter().chain(&upper.closed));
     let clocks = [summary.clock.ms(), upper.clock.ms()];

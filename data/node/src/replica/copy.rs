@@ -4,7 +4,7 @@ use countersign_raft::{Index, NextTick, Output, Raft, RaftMessage, Slice, SliceV
 use countersign_types::charter::Endorsed;
 use countersign_types::command::Route;
 use countersign_types::disk::{DiskError, Lsn, Store};
-use countersign_types::dispute::Settlement;
+use countersign_types::dispute::{History, Settlement};
 use countersign_types::order::{Seat, Shape, Statement, Step};
 use countersign_types::wire::client::{Basis, Outcome, Wanted};
 use countersign_types::wire::image::{ImageNote, Offer, Piece};
@@ -547,6 +547,11 @@ impl Replica {
     /// Gives up its turn to take an image. It asks again in due course.
     pub fn postpone_pull(&mut self, turn: &mut Turn) {
         self.images.abandon(&mut self.state, turn);
+    }
+
+    /// Sets aside the entries that the range went on without. Returns false if some are left to keep.
+    pub fn handle_history(&mut self, history: &History, turn: &mut Turn) -> bool {
+        self.tail.handle_history(&self.state, history, turn.out)
     }
 
     fn tell_history(&self, to: Seat, turn: &mut Turn) {

@@ -7,7 +7,7 @@ use countersign_types::starts::{Between, StartId};
 use countersign_types::wire::health::HealthMessage;
 use countersign_types::wire::raft::RaftMessage;
 use countersign_types::wire::replica::{Body, Note, ReplicaMessage};
-use countersign_types::{Message, ProcessId, Role, Span};
+use countersign_types::{Message, ProcessId, RangeId, Role, Span};
 use rand::{RngExt, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
@@ -290,4 +290,40 @@ fn damage_that_keeps_a_replay_from_a_split_fences_the_upper_half() {
         assert!(cluster.copy(node, child).unwrap().is_asking);
     }
     assert_awaits(&mut cluster, leader, "z");
+}
+
+#[test]
+fn writes_that_a_range_went_on_without_are_reported_and_kept_after_it_has_merged_and_split_again() {
+    for (is_split_again, restarts) in [(false, false), (true, true)] {
+        let mut cluster = Cluster::new(4, 2);
+        let upper = RangeId(1);
+        let voters = Vec::from_iter(cluster.map().shape(upper).unwrap().succession());
+        let (dark, forgetful, behind) = (voters[0], voters[1], voters[2]);
+        cluster.write("z");
+        cluster.run(1_000);
+        let backup = cluster.disk(forgetful).image();
+        cluster.lose(move |sent| sent.touches(behind) || carries_mark(sent));
+        cluster.set("z", "dropped");
+        [dark, forgetful].into_iter().for_each(|id| cluster.lose_power(id));
+        cluster.disk(forgetful).restore(&backup);
+        cluster.heal();
+        cluster.start_on_operators_word(forgetful);
+        cluster.run_until("it was replaced", |it| it.map().ranges_on(dark).is_empty());
+        cluster.order_merge();
+        cluster.run_until("the ranges merged", |it| it.map().is_merged(upper));
+        if is_split_again {
+            cluster.split("c");
+        }
+        cluster.settle();
+        for node in cluster.voters().into_iter().filter(|_| restarts) {
+            take_checkpoint(&mut cluster, node);
+            cluster.restart(node);
+        }
+
+        cluster.start(dark);
+        cluster.run_until("its copy was deleted", |it| it.copy(dark, upper).is_none());
+        cluster.run(1_000);
+        assert!(cluster.reported.contains(&Kind::WritesDropped));
+        assert!(cluster.disk(dark).contents(Space::Kept).values().any(|kept| kept.ends_with(b"dropped")));
+    }
 }
