@@ -104,6 +104,9 @@ pub const OUTAGE_FORGOTTEN_MS: Millis = 15_000;
 /// router's clock, which allows for any wrong date, but not so far that they overflow.
 pub const NUMBER_LEAD_US: u64 = 100 * 365 * 86_400 * 1_000_000;
 
+/// How often they catch up with the clock. Each time costs the requests in flight a timer.
+pub const NUMBER_TICKS: u32 = ticks(1_000);
+
 /// One thread's part of the bounds on a process's requests.
 #[derive(Clone, Copy, Default)]
 pub struct Share {

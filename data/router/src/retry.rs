@@ -263,7 +263,7 @@ impl Router {
         if through < number || through > now.unix_ms.saturating_mul(1_000).saturating_add(NUMBER_LEAD_US) {
             return self.handle_refusal(now, from, number, Outcome::Interrupted);
         }
-        self.table.skip_past(through);
+        self.skip_past(now, through);
         if self.withdraw(number).is_some_and(|pending| pending.in_doubt()) {
             return self.give_up(now, number, Failure::Unknown);
         }

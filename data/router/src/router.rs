@@ -19,7 +19,7 @@ use countersign_types::{
 use crate::cuts::CutMail;
 use crate::floor::Floor;
 use crate::leaders::Leaders;
-use crate::limits::{DEADLINE_MS, HINT_TICKS, OVERLOAD_WAIT_MS, Share};
+use crate::limits::{DEADLINE_MS, HINT_TICKS, NUMBER_TICKS, OVERLOAD_WAIT_MS, Share};
 use crate::link::{Check, Links};
 use crate::log::Log;
 use crate::outages::Outages;
@@ -58,6 +58,8 @@ pub struct Router {
     pub(crate) share: Share,
     pub(crate) patience_ms: Millis,
     pub(crate) table: Table,
+    /// How far its numbers are ahead of the steady clock. It only grows, by the date or by a range's word.
+    number_lead_us: u64,
     pub(crate) links: Links,
     pub(crate) leaders: Leaders,
     pub(crate) keys: Keys,
@@ -113,6 +115,7 @@ impl Router {
             session: u64::from_le_bytes([a, b, c, d, e, f, g, 0]),
             patience_ms: DEADLINE_MS,
             table: Table::starting_at(now.unix_ms * 1_000),
+            number_lead_us: 0,
             links: Links::default(),
             leaders: Leaders::default(),
             keys: Keys::default(),
@@ -336,6 +339,13 @@ impl Router {
         }
     }
 
+    /// Makes later numbers greater than this, and has them go on from there at the clock's pace.
+    pub(crate) fn skip_past(&mut self, now: Now, number: u64) {
+        let steady_us = now.steady_ms * 1_000;
+        self.number_lead_us = self.number_lead_us.max(number.saturating_sub(steady_us));
+        self.table.skip_past(steady_us + self.number_lead_us);
+    }
+
     pub(crate) fn is_node(&self, id: ProcessId) -> bool {
         self.chain.charter().role(id) == Some(Role::Node)
     }
@@ -408,6 +418,10 @@ impl Machine for Router {
         self.ticks = self.ticks.wrapping_add(1);
         if self.ticks.is_multiple_of(HINT_TICKS) {
             self.hints.clear();
+        }
+        // A range that is short of room forgets the session with the lowest numbers, which must be one that has ended.
+        if self.ticks.is_multiple_of(NUMBER_TICKS) {
+            self.skip_past(now, now.unix_ms.saturating_mul(1_000));
         }
         for node in self.links.nodes() {
             match self.links.tick(node, self.ticks) {

@@ -121,3 +121,36 @@ fn a_node_cannot_use_up_the_numbers() {
     rig.submit(set("a"));
     assert_eq!(rig.only_request().1, number + 1);
 }
+
+#[test]
+fn numbers_keep_up_with_the_clock_so_that_no_ended_session_seems_newer() {
+    const LEAD_US: u64 = 3_600_000_000;
+    let mut rig = Rig::new();
+    let write = |rig: &mut Rig| {
+        rig.submit(set("k"));
+        rig.only_request()
+    };
+    let (node, first) = write(&mut rig);
+    rig.respond(node, first, done(OK));
+    rig.wait(10_000);
+    let (node, second) = write(&mut rig);
+    assert!(second >= first + 9_000_000);
+
+    // A range knows of routers whose date is an hour later.
+    rig.respond(node, second, Outcome::Forgotten(second + LEAD_US));
+    rig.sent().iter().for_each(|batch| rig.answer(batch, &done(OK)));
+    rig.wait(10_000);
+    assert!(write(&mut rig).1 >= second + LEAD_US + 8_000_000);
+}
+
+/// A leader that lies may have run the write, and copies that have had to forget its session cannot tell.
+#[test]
+#[should_panic(expected = "a write that has left keeps its number")]
+fn known_issue_a_write_gets_a_new_number_on_its_leaders_word() {
+    let mut rig = Rig::new();
+    rig.submit(set("k"));
+    let (node, number) = rig.only_request();
+    rig.respond(node, number, Outcome::Forgotten(number));
+    let sent = rig.sent().into_iter().flat_map(|batch| batch.requests);
+    assert!(sent.into_iter().all(|it| it.number == number), "a write that has left keeps its number");
+}
