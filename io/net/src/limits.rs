@@ -121,6 +121,8 @@ pub const REDIALS: Rate = Rate { per_s: 8, burst: 64 };
 pub const REDIALS_PER_OPENED_LINK: u64 = 2;
 /// A dial uses the addresses last found, and has the name looked up again if they are older than this.
 pub const LOOKUP_LIFETIME_MS: Millis = 1_000;
+/// A name that has never been found is looked up this often, though no dial needs it yet.
+pub const LEARN_AGAIN_MS: Millis = 10_000;
 
 // An open link's health.
 

@@ -11,7 +11,7 @@ use crossbeam_channel::{Receiver, Sender};
 use foldhash::HashMap;
 use mio::Waker;
 
-use crate::limits::{LOOKUP_LIFETIME_MS, LOOKUP_STACK_BYTES};
+use crate::limits::{LEARN_AGAIN_MS, LOOKUP_LIFETIME_MS, LOOKUP_STACK_BYTES};
 
 /// Turns `host:port` into addresses, and may block.
 pub type Lookup = fn(&str) -> io::Result<Vec<SocketAddr>>;
@@ -38,13 +38,20 @@ pub(crate) struct Resolver {
     pub lookup: Lookup,
     /// Only names from charters come here, which bounds the threads too.
     names: HashMap<String, Name>,
+    learn_at: Millis,
     answers: (Sender<Answer>, Receiver<Answer>),
     waker: Arc<Waker>,
 }
 
 impl Resolver {
     pub fn new(waker: Arc<Waker>) -> Self {
-        Self { lookup: resolve, names: HashMap::default(), answers: crossbeam_channel::unbounded(), waker }
+        Self {
+            lookup: resolve,
+            names: HashMap::default(),
+            learn_at: 0,
+            answers: crossbeam_channel::unbounded(),
+            waker,
+        }
     }
 
     /// The addresses to try now. If there are none yet, [`Self::answer`] will bring them or an error.
@@ -66,6 +73,21 @@ impl Resolver {
             (known.asked_at, known.is_pending) = (now, true);
         }
         Ok(known.addresses.clone())
+    }
+
+    /// Looks up those of the names that have never been found, so that a first dial outlasts an outage of the servers.
+    pub fn learn<'a>(&mut self, names: impl Iterator<Item = &'a str>, now: Millis) {
+        if now < self.learn_at {
+            return;
+        }
+        self.learn_at = now + LOOKUP_LIFETIME_MS;
+        for name in names {
+            let is_due = |known: &Name| known.addresses.is_empty() && now >= known.asked_at + LEARN_AGAIN_MS;
+            if self.names.get(name).is_none_or(is_due) {
+                // If no thread can be had, a dial will say so.
+                let _ = self.addresses(name, now);
+            }
+        }
     }
 
     /// A look-up that has ended.

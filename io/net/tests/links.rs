@@ -498,6 +498,24 @@ fn a_name_that_hangs_delays_only_its_own_link() {
 }
 
 #[test]
+fn a_first_dial_outlasts_an_outage_of_the_name_servers() {
+    static IS_ASKED: std::sync::atomic::AtomicBool = std::sync::atomic::AtomicBool::new(false);
+    let mut cluster = Cluster::new();
+    let mut high = cluster.start(HIGH);
+    let mut named =
+        Cluster { charter: cluster.charter.clone(), _reserved: std::mem::take(&mut cluster._reserved) };
+    named.charter.members[1].address = format!("ports:{}", cluster.address(HIGH).port());
+    let mut router = named.start(ROUTER);
+    router.network.look_up_with(|name| match IS_ASKED.swap(true, std::sync::atomic::Ordering::SeqCst) {
+        false => look_up(name),
+        true => Err(std::io::Error::other("no server answers")),
+    });
+    run(&mut router, &mut high, |_, _| IS_ASKED.load(std::sync::atomic::Ordering::SeqCst));
+    router.ping(HIGH, 1);
+    run(&mut router, &mut high, |_, high| high.numbers() == [1]);
+}
+
+#[test]
 fn every_address_of_a_name_is_tried_and_the_one_that_worked_comes_first_next_time() {
     let mut cluster = Cluster::new();
     let (mut high, mut other_member) = (cluster.start(HIGH), cluster.start(LOW));

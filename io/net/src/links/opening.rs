@@ -57,6 +57,8 @@ impl Links {
     }
 
     pub fn connect_resolved(&mut self) {
+        let names = self.charter.serving().map(|(_, member)| member.address.as_str());
+        self.resolver.learn(names.filter(|name| !name.is_empty()), self.now);
         while let Some((name, found)) = self.resolver.answer() {
             let named = self.charter.serving().filter(|(_, member)| member.address == name);
             let mut slots = named.filter_map(|(id, _)| self.routes.get(&id.into()).copied());
