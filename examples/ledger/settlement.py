@@ -34,20 +34,18 @@ class PurgedError(Exception):
 class SettlementAccount:
     """Use one for each thread. Dates are in Unix seconds."""
 
-    def __init__(self, routers: Routers, name: str, opened_s: int) -> None:
+    def __init__(self, routers: Routers, name: str, opened_s: float) -> None:
         """Opens the account as of `opened_s`, unless it is open already."""
         if "}" in name or "@" in name:
             raise ValueError(f"a settlement account's name cannot hold a closing brace or an @: {name!r}")
         self._routers, self._name, self._tag = routers, name, f"{{{name}}}:"
-        routers.call(
-            "MSETNX", self._tag + "opened", opened_s // BOOK_S, self._tag + "next", opened_s // BOOK_S
-        )
+        routers.call("MSETNX", self._tag + "opened", _minute(opened_s), self._tag + "next", _minute(opened_s))
         self._first = int(routers.call("GET", self._tag + "opened"))
 
-    def post(self, posting_id: str, dated_s: int, record: Record) -> None:
-        if dated_s // BOOK_S < self._first:
+    def post(self, posting_id: str, dated_s: float, record: Record) -> None:
+        if _minute(dated_s) < self._first:
             raise ValueError(f"{posting_id!r} is dated before {self._name} was opened")
-        book = self._book(dated_s // BOOK_S)
+        book = self._book(_minute(dated_s))
         key, state = f"{book}record:{posting_id}", book + "state"
         changes = ("ADJUST", book + "balance", record.cents, "SET", key, record.encode())
         with _unless_decided():
@@ -59,16 +57,16 @@ class SettlementAccount:
         if stored is None or Record.decode(stored) != record:
             raise IdReusedError(f"{self._name} has another posting named {posting_id!r}")
 
-    def balance(self, through_s: int) -> int:
+    def balance(self, through_s: float) -> int:
         """The sum of the closed books, and of the open ones up to that of `through_s`."""
         minute, carried = self._carried()
-        keys = [self._book(it) + "balance" for it in range(minute, through_s // BOOK_S + 1)]
+        keys = [self._book(it) + "balance" for it in range(minute, _minute(through_s) + 1)]
         pages = (self._routers.call("MGET", *keys[at : at + 1000]) for at in range(0, len(keys), 1000))
         return carried + sum(int(cents or 0) for page in pages for cents in page)
 
-    def close_books(self, before_s: int) -> None:
+    def close_books(self, before_s: float) -> None:
         """Closes every book that ends by then, and carries its balance forward, exactly once."""
-        while (minute := self._carried()[0]) < before_s // BOOK_S:
+        while (minute := self._carried()[0]) < _minute(before_s):
             book, next_key = self._book(minute), self._tag + "next"
             self._routers.call("SET", book + "state", "closed", "NX")
             cents = int(self._routers.call("GET", book + "balance") or 0)
@@ -76,16 +74,16 @@ class SettlementAccount:
             with _unless_decided():
                 self._routers.call("ATOMIC", "EQUALS", next_key, minute, *carry)
 
-    def records(self, dated_s: int) -> dict[str, Record]:
+    def records(self, dated_s: float) -> dict[str, Record]:
         """All of one book's. Those of a closed book are final, and can be archived."""
-        pairs = self._routers.pairs(self._book(dated_s // BOOK_S) + "record:")
+        pairs = self._routers.pairs(self._book(_minute(dated_s)) + "record:")
         return {posting_id: Record.decode(stored) for posting_id, stored in pairs}
 
-    def purge_book(self, dated_s: int) -> None:
+    def purge_book(self, dated_s: float) -> None:
         """Deletes a closed book's records, once you have archived them. The user needs --delete-spans."""
-        if not self._first <= dated_s // BOOK_S < self._carried()[0]:
+        if not self._first <= _minute(dated_s) < self._carried()[0]:
             raise ValueError("only a book that has been carried forward can be purged")
-        book = self._book(dated_s // BOOK_S)
+        book = self._book(_minute(dated_s))
         # This comes first, or a repeat that finds no record would be told that it was never posted.
         self._routers.call("SET", book + "state", "purged")
         self._routers.call("DELRANGE", book + "record:", book + "record;")
@@ -95,7 +93,11 @@ class SettlementAccount:
         return int(minute), int(cents or 0)
 
     def _book(self, minute: int) -> str:
-        return f"{{{self._name}@{minute:010}}}:"
+        return f"{{{self._name}@{minute:010d}}}:"
+
+
+def _minute(date_s: float) -> int:
+    return int(date_s // BOOK_S)
 
 
 @contextlib.contextmanager

@@ -111,3 +111,11 @@ def test_a_late_repeat_moves_no_money_after_expiry_closing_or_purging(cluster: C
     with pytest.raises(PurgedError):
         account.post("a", OPENED_S, payment)
     assert (account.balance(OPENED_S + BOOK_S), account.records(OPENED_S)) == (7, {})
+
+
+def test_a_date_with_a_fraction_goes_to_the_same_book(cluster: Cluster) -> None:
+    account = SettlementAccount(Routers(cluster.routers, cluster.password), "fractions", 600.5)
+    account.post("first", 661.25, Record(3_000, "alice"))
+    account.post("first", 661, Record(3_000, "alice"))
+    account.close_books(780.5)
+    assert (account.balance(800), account.balance(800.5)) == (3_000, 3_000)
