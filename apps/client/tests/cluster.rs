@@ -244,3 +244,17 @@ fn purges(client: &Client) {
     let backwards = client.delete_span(Span { start: "b".into(), end: Some("a".into()) });
     assert!(matches!(backwards.unwrap_err().error, Error::Failed(Failure::Invalid(_))));
 }
+
+/// Nodes trust a router's key for all data, and only purges reach the command log.
+#[test]
+#[should_panic(expected = "the audit names the key that was deleted")]
+fn known_issue_a_routers_key_changes_data_without_a_trace() {
+    let cluster = Cluster::start(Spec { nodes: 3, racks: 3, ranges: 1, ..Spec::default() });
+    let client = connect(&cluster);
+    client.set("settled", "yes").wait().unwrap();
+    client.delete("settled").wait().unwrap();
+    let audit = cluster.run(&["audit", "--json"]);
+    assert!(audit.status.success());
+    let names_it = String::from_utf8_lossy(&audit.stdout).contains("settled");
+    assert!(names_it, "the audit names the key that was deleted");
+}

@@ -8,10 +8,12 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 pub use countersign_kv::Change;
+use countersign_types::command::Fault;
 use countersign_types::rate::Bucket;
 use countersign_types::{Bytes, Millis};
 
 use crate::limits::{ANONYMOUS_RECORDS, USER_RECORDS};
+use crate::{Outcome, Service, Ticket};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Event {
@@ -41,12 +43,33 @@ pub struct Record {
     pub key: Option<Bytes>,
 }
 
+/// What is to be logged if a closed connection's commands turn out to change write-once keys.
+#[derive(Debug, Default)]
+pub struct Denials(pub(crate) Vec<(Ticket, Record)>);
+
+impl Denials {
+    pub fn handle_result(&mut self, service: &mut Service, ticket: Ticket, result: &Outcome) {
+        if changes_write_once_key(result) {
+            self.0.extract_if(.., |(own, _)| *own == ticket).for_each(|(_, record)| service.log(record));
+        }
+    }
+}
+
+pub(crate) fn changes_write_once_key(result: &Outcome) -> bool {
+    result.as_ref().is_ok_and(|reply| reply.fault() == Some(Fault::WriteOnce))
+}
+
 /// Where records go. All of a router's threads share one.
 pub trait Sink: Debug + Send + Sync {
     fn write(&self, record: Record);
 
     /// Succeeds if every record so far has left the process, and otherwise says why not.
     fn flush(&self) -> Result<(), String>;
+
+    /// Why records cannot be written just now, if that is known without waiting.
+    fn failure(&self) -> Option<String> {
+        self.flush().err()
+    }
 }
 
 #[derive(Clone, Debug, Default)]
@@ -82,7 +105,11 @@ impl AccessLog {
         }
     }
 
-    pub fn flush(&self) -> Result<(), String> {
+    pub fn failure(&self) -> Option<String> {
+        self.sink.as_ref()?.failure()
+    }
+
+    pub(crate) fn flush(&self) -> Result<(), String> {
         self.sink.as_ref().map_or(Ok(()), |sink| sink.flush())
     }
 }

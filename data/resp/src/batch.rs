@@ -72,6 +72,16 @@ pub(crate) fn of<'a>(
     Some((sources, command))
 }
 
+/// Whether the second of two neighbours in a lane will, as a rule, leave in a later batch than the first.
+#[inline]
+pub(crate) fn needs_own_trip((first, second): (&EncodedCommand, &EncodedCommand)) -> bool {
+    match (first.form, second.form) {
+        (Form::Get | Form::Set, Form::Get | Form::Set) if first.key() == second.key() => false,
+        (_, Form::Get | Form::Set | Form::Op | Form::Transaction) => first.writes != second.writes,
+        _ => true,
+    }
+}
+
 /// The member that last read or may have written the key of `new`, or the one that it takes its reply from.
 fn earlier(members: &[&EncodedCommand], sources: &[Source], new: &EncodedCommand) -> Option<usize> {
     let names_key = |it: &EncodedCommand| (it.writes && it.keys > 1) || it.key() == new.key();

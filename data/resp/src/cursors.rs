@@ -3,12 +3,15 @@
 //! A scan resumes at a key of up to 4 KiB, but clients want a 64-bit integer, and a pool may send it on any
 //! connection. So the router keeps the keys and hands out their numbers. Numbers start at a random point: a
 //! cursor from another router, or from before a restart, is refused and not mistaken for one of ours.
+//!
+//! When room runs out, the user who holds the most loses its oldest, so that no user can end another's scans.
 
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use countersign_kv::item_bytes;
 use countersign_types::Bytes;
+use foldhash::HashMap;
 
 use crate::limits::MAX_CURSOR_BYTES;
 
@@ -21,29 +24,40 @@ pub(crate) struct Cursors(Arc<Mutex<Kept>>);
 
 #[derive(Debug)]
 struct Kept {
-    first_number: u64,
-    keys: VecDeque<Bytes>,
+    next_number: u64,
+    users: HashMap<String, Share>,
+    bytes: usize,
+}
+
+/// One user's cursors, in the order of their numbers.
+#[derive(Debug, Default)]
+struct Share {
+    keys: VecDeque<(u64, Bytes)>,
     bytes: usize,
 }
 
 impl Cursors {
     pub(crate) fn new(random: u64) -> Self {
-        let kept = Kept { first_number: 1 + random % MAX_FIRST_NUMBER, keys: VecDeque::new(), bytes: 0 };
+        let kept = Kept { next_number: 1 + random % MAX_FIRST_NUMBER, users: HashMap::default(), bytes: 0 };
         Self(Arc::new(Mutex::new(kept)))
     }
 
     /// Returns a cursor, never 0, that resumes at `key`.
-    pub(crate) fn save(&self, key: Bytes) -> u64 {
-        let mut kept = self.lock();
+    pub(crate) fn save(&self, user: &str, key: Bytes) -> u64 {
+        let kept = &mut *self.lock();
+        let (number, own) = (kept.next_number, kept.users.entry(user.to_owned()).or_default());
+        kept.next_number += 1;
         kept.bytes += item_bytes(&key);
+        own.bytes += item_bytes(&key);
+        own.keys.push_back((number, key));
         while kept.bytes > MAX_CURSOR_BYTES
-            && let Some(oldest) = kept.keys.pop_front()
+            && let Some(largest) = kept.users.values_mut().max_by_key(|share| share.bytes)
+            && let Some((_, oldest)) = largest.keys.pop_front()
         {
+            largest.bytes -= item_bytes(&oldest);
             kept.bytes -= item_bytes(&oldest);
-            kept.first_number += 1;
         }
-        kept.keys.push_back(key);
-        kept.first_number + kept.keys.len() as u64 - 1
+        number
     }
 
     /// A cursor may be used any number of times, since a client resends a request whose reply it lost.
@@ -51,8 +65,9 @@ impl Cursors {
         if cursor == 0 {
             return Some(Bytes::new());
         }
-        let kept = self.lock();
-        kept.keys.get(usize::try_from(cursor.checked_sub(kept.first_number)?).ok()?).cloned()
+        self.lock().users.values().find_map(|Share { keys, .. }| {
+            keys.binary_search_by_key(&cursor, |(number, _)| *number).ok().map(|at| keys[at].1.clone())
+        })
     }
 
     fn lock(&self) -> MutexGuard<'_, Kept> {
@@ -68,13 +83,15 @@ mod tests {
     fn the_oldest_cursors_are_forgotten_and_their_numbers_never_reused() {
         let cursors = Cursors::new(7);
         let key = Bytes::from(vec![b'k'; 4096]);
-        let oldest = cursors.save(key.clone());
+        let anothers = cursors.save("bob", "his".into());
+        let oldest = cursors.save("ann", key.clone());
         for _ in 0..MAX_CURSOR_BYTES / key.len() {
-            cursors.save(key.clone());
+            cursors.save("ann", key.clone());
         }
-        let newest = cursors.save("last".into());
+        let newest = cursors.save("ann", "last".into());
 
         assert_eq!(cursors.resume_at(oldest), None);
+        assert_eq!(cursors.resume_at(anothers), Some("his".into()));
         assert_eq!(cursors.resume_at(newest), Some("last".into()));
         assert_eq!(cursors.resume_at(newest + 1), None);
         assert!(cursors.lock().bytes <= MAX_CURSOR_BYTES);

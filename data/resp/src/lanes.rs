@@ -19,10 +19,13 @@ use countersign_types::encoded::{EncodedCommand, EncodedReply};
 use countersign_types::keys::MAX_VALUE_BYTES;
 use countersign_types::{Failure, Millis, prefetch};
 
+use crate::access::Record;
 use crate::batch::{self, Source, Split};
 use crate::frame::{Frame, Protocol};
 use crate::job::{Job, Task};
-use crate::limits::{FIRST_VALUES_IN_FLIGHT, IN_FLIGHT_BYTES, MAX_BATCH_COMMANDS, MAX_IN_FLIGHT};
+use crate::limits::{
+    FIRST_VALUES_IN_FLIGHT, IN_FLIGHT_BYTES, MAX_BATCH_COMMANDS, MAX_IN_FLIGHT, MAX_QUEUED_TRIPS,
+};
 use crate::request::CommandId;
 use crate::scatter::Part;
 
@@ -85,6 +88,8 @@ pub(crate) struct Entry {
     pub(crate) lane: u32,
     /// How far on the next entry of its lane lies, or 0.
     pub(crate) next: u32,
+    /// How many round trips its lane has had before its own, since it was empty or [deep](Lanes::is_deep).
+    pub(crate) trips: u8,
     pub(crate) source: Source,
     pub(crate) flight: Flight,
 }
@@ -146,6 +151,8 @@ pub(crate) struct Lanes {
     ready: VecDeque<u32>,
     /// The numbers of the entries from which on nothing leaves until all before them are answered.
     gates: VecDeque<u32>,
+    /// The number of an unanswered entry that has many round trips ahead of it in its lane.
+    deep: Option<u32>,
     /// Whether a purge is in flight.
     is_purging: bool,
     /// Over all flights: their values, the same with at least 1 for each, and the size of their writes.
@@ -205,9 +212,16 @@ impl Lanes {
         self.gates.push_back(self.number(self.len()));
     }
 
+    /// Whether a further command might have to wait for very many round trips.
+    #[inline]
+    pub(crate) fn is_deep(&self) -> bool {
+        self.deep.is_some() || self.gates.len() >= MAX_QUEUED_TRIPS
+    }
+
     /// Drops the entries that have no further use.
     #[inline]
     pub(crate) fn trim(&mut self) {
+        self.deep = self.deep.filter(|&number| self.place(number) >= self.answered);
         while self.gates.front().is_some_and(|&gate| self.place(gate) <= self.answered) {
             self.gates.pop_front();
         }
@@ -399,7 +413,15 @@ impl Lanes {
         });
         *self.mark(place) = mark;
         match last {
-            Some(last) => (self[last].next, *self.mark(last)) = ((place - last) as u32, 0),
+            Some(last) => {
+                (self[last].next, *self.mark(last)) = ((place - last) as u32, 0);
+                let commands = self[last].command().zip(self[place].command());
+                let trips = self[last].trips + u8::from(commands.is_some_and(batch::needs_own_trip));
+                self[place].trips = trips % MAX_QUEUED_TRIPS as u8;
+                if usize::from(trips) == MAX_QUEUED_TRIPS {
+                    self.deep = Some(self.number(place));
+                }
+            }
             None => self.list(Some(place)),
         }
     }
@@ -413,6 +435,18 @@ impl Lanes {
         } else {
             self.ready.insert(self.ready.partition_point(|&other| self.place(other) < front), number);
         }
+    }
+
+    /// For each flight with write-once keys, what the access log gets if it turns out to change one.
+    pub(crate) fn denials(&self) -> impl Iterator<Item = (Ticket, Record)> {
+        (0..self.len()).filter(|&front| self[front].has_left && self[front].is_open()).filter_map(|front| {
+            let members = self.lane(front).take(self[front].flight.commands.into());
+            let mut denials = members.filter_map(|place| self[place].job.as_ref()?.denial.as_deref());
+            let first = denials.next()?.clone();
+            // The reply does not say which of several it was.
+            let key = first.key.clone().filter(|_| denials.next().is_none());
+            Some((Ticket(self.number(front)), Record { key, ..first }))
+        })
     }
 
     /// The places of an entry and of those behind it in its lane.

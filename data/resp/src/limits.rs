@@ -20,6 +20,11 @@ pub(crate) const KEPT_REQUESTS: usize = 32;
 pub(crate) const MAX_WRITING_BYTES: usize = 4 << 20;
 /// Reading stops with this many requests, or parts of them, unanswered. No more than twice as many are started.
 pub(crate) const MAX_REQUESTS: usize = 4096;
+/// Reading pauses with this many round trips queued one behind another, or twice as many requests waiting to start. A
+/// request's time begins when it is read, so more would run out of it in a healthy cluster.
+pub(crate) const MAX_QUEUED_TRIPS: usize = 128;
+/// With no result for this long it goes on, so that in an outage a pipeline's requests run out of time together.
+pub(crate) const STALLED_MS: Millis = 1_000;
 /// Failed writes bar this many tags one by one, and beyond that everything.
 pub(crate) const MAX_BARS: usize = 2 * MAX_REQUESTS;
 /// A tag that stays barred for this long, only because each refused write bars the next, has everything refused.

@@ -10,7 +10,7 @@ use crate::frame::{Frame, blob};
 use crate::glob::Glob;
 use crate::job::Step;
 use crate::limits::{LARGE_REPLY_BYTES, MAX_SCAN_KEYS, MAX_SCAN_PAGES};
-use crate::user::Keys;
+use crate::user::{Keys, User};
 
 /// The room that a listing takes before it has found anything.
 pub(crate) const FIRST_FOUND_BYTES: usize = LARGE_REPLY_BYTES / 4;
@@ -92,6 +92,7 @@ impl Range {
 pub(crate) struct Scan {
     /// The last is the next to read.
     unread: Vec<Span>,
+    user_name: String,
     allowed: Keys,
     pattern: Option<Glob>,
     keys_left: u64,
@@ -101,13 +102,15 @@ pub(crate) struct Scan {
 }
 
 impl Scan {
-    /// Reads only from `start` on, within the `allowed` keys and under the pattern's literal prefix.
-    pub(crate) fn new(start: Bytes, allowed: Keys, pattern: Option<Glob>, count: u64) -> Self {
+    /// Reads only from `start` on, within the user's keys and under the pattern's literal prefix.
+    pub(crate) fn new(start: Bytes, user: &User, pattern: Option<Glob>, count: u64) -> Self {
+        let allowed = user.keys();
         let prefixed = Span::prefixed(pattern.as_ref().map_or(&[], Glob::prefix));
         let wanted = prefixed.intersection(&Span { start, end: None });
         let unread = allowed.spans().into_iter().rev().map(|span| span.intersection(&wanted));
         Self {
             unread: unread.filter(|span| !span.is_empty()).collect(),
+            user_name: user.name.clone(),
             allowed,
             pattern,
             keys_left: count.min(MAX_SCAN_KEYS),
@@ -127,7 +130,7 @@ impl Scan {
 
     /// What it has found so far, and a cursor for the rest.
     pub(crate) fn reply(&mut self, cursors: &Cursors) -> Frame {
-        let cursor = self.unread.pop().map_or(0, |span| cursors.save(span.start));
+        let cursor = self.unread.pop().map_or(0, |span| cursors.save(&self.user_name, span.start));
         Frame::Array(vec![Frame::text(&cursor.to_string()), self.matches.take()])
     }
 

@@ -15,7 +15,8 @@ use crate::limits::{
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Phase {
     Open,
-    /// No more input is taken, and the replies that are owed go out.
+    /// The replies that are owed go out. Input is read and dropped, since a client may read nothing until it has
+    /// written all.
     Finishing,
     Lingering {
         until_ms: Millis,
@@ -35,7 +36,7 @@ pub struct Connection {
     pub stream: Stream,
     pub session: Session,
     phase: Phase,
-    /// Input that the session had no room for, and whether the stream ended after it.
+    /// Input that the session had no room for, and whether the stream has ended.
     left_over: Vec<u8>,
     has_ended: bool,
     /// Replies that have left while failures barred later requests, and how many bytes had come by then.
@@ -66,7 +67,8 @@ impl Connection {
                 (self.stream.is_readable() || !self.left_over.is_empty()) && self.session.wanted_bytes() > 0
             }
             Phase::Lingering { .. } => self.stream.is_readable(),
-            Phase::Finishing | Phase::Closed => false,
+            Phase::Finishing => self.stream.is_readable() && !self.has_ended,
+            Phase::Closed => false,
         }
     }
 
@@ -132,11 +134,15 @@ impl Connection {
             deliver(&earlier);
             Ok(!self.has_ended)
         };
-        match more {
-            Ok(true) => {}
-            Ok(false) if !self.left_over.is_empty() => self.has_ended = true,
-            Ok(false) if open => self.phase = Phase::Finishing,
-            Ok(false) | Err(_) => self.phase = Phase::Closed,
+        self.has_ended |= matches!(more, Ok(false));
+        match (more, self.phase) {
+            (Err(_), _) | (Ok(false), Phase::Lingering { .. }) => self.phase = Phase::Closed,
+            // A user who is still writing has not read the last replies yet.
+            (Ok(true), Phase::Lingering { .. }) if count > 0 && self.session.is_authenticated() => {
+                self.phase = Phase::Lingering { until_ms: service.now_ms + LINGER_MS };
+            }
+            _ if self.session.is_ending() || (self.has_ended && self.left_over.is_empty()) => self.finish(),
+            _ => {}
         }
         self.pass_horizons(service);
         count
@@ -291,6 +297,23 @@ mod tests {
         pair.send("SET a older\r\n");
         pair.read();
         assert_eq!(pair.take_keys(), [b"a"]);
+    }
+
+    #[test]
+    fn input_is_still_taken_from_the_socket_while_the_last_replies_wait() {
+        for (input, stops) in [("GET a\r\n", true), ("GET a\r\nQUIT\r\n", false)] {
+            let mut pair = Pair::new();
+            pair.send(input);
+            pair.read();
+            if stops {
+                pair.connection.finish();
+            }
+            pair.send("GET b\r\n");
+            assert!(pair.connection.can_read());
+            pair.read();
+            assert!(!pair.connection.can_read() && !pair.connection.is_closed());
+            assert_eq!(pair.take_keys(), [b"a"]);
+        }
     }
 
     #[test]

@@ -169,7 +169,7 @@ impl Gateway {
         let serving = Serving {
             reload_failures: self.reload_failures.clone(),
             users_digest: self.users_digest,
-            log_failure: self.service.access.flush().err(),
+            log_failure: self.service.access.failure(),
             certificate_expires_unix_ms: self.tls.as_ref().map(|tls| tls.expires_unix_ms),
             clients: total.connected as u32,
             max_clients: self.max_clients as u32,

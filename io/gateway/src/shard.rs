@@ -142,6 +142,8 @@ impl Shard {
         if let Some(connection) = &mut slot.connection {
             let flight = connection.session.handle_result(&mut self.service, Ticket(tag as u32), result);
             self.latencies.record(flight.writes(), self.now_us.wrapping_sub(flight.since_us).into());
+        } else {
+            slot.denials.handle_result(&mut self.service, Ticket(tag as u32), &result);
         }
         if is_large {
             self.keep_within_memory(index);

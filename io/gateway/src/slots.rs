@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
+use countersign_resp::access::Denials;
 use slab::Slab;
 
 use crate::connection::Connection;
@@ -10,6 +11,8 @@ use crate::connection::Connection;
 #[derive(Default)]
 pub struct Slot {
     pub connection: Option<Connection>,
+    /// All that is left of a closed one.
+    pub denials: Denials,
     pub in_flight: usize,
     /// Whether it is in [`Slots::to_visit`], or being visited.
     pub listed: bool,
@@ -61,7 +64,10 @@ impl Slots {
 
     /// Closes a connection at once. Its slot is freed at a later visit.
     pub fn close(&mut self, index: usize) {
-        self.connected -= usize::from(self.all[index].connection.take().is_some());
+        if let Some(connection) = self.all[index].connection.take() {
+            self.all[index].denials = connection.session.close();
+            self.connected -= 1;
+        }
         self.recount(index);
         self.wake(index);
     }

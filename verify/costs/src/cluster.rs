@@ -183,12 +183,15 @@ impl Cluster {
     /// Sends one pipeline in each turn, and returns when all are answered. No reply may be an error.
     pub fn serve(&mut self, pipelines: &[Pipeline]) {
         for pipeline in pipelines {
-            while self.session.wanted_bytes() == 0 {
-                self.wait();
+            let mut unread = &pipeline.bytes[..];
+            while !unread.is_empty() {
+                while self.session.wanted_bytes() == 0 {
+                    self.wait();
+                }
+                let now_ms = self.now().steady_ms;
+                unread = self.session.handle_bytes(&mut self.service, Admission::Admit, now_ms, unread);
+                self.turn();
             }
-            let now_ms = self.now().steady_ms;
-            self.session.handle_bytes(&mut self.service, Admission::Admit, now_ms, &pipeline.bytes);
-            self.turn();
         }
         while !self.session.is_idle() {
             self.wait();

@@ -27,6 +27,10 @@ impl Sink for Log {
     }
 
     fn flush(&self) -> Result<(), String> {
-        self.append(&[])
+        self.wait_until_written()
+    }
+
+    fn failure(&self) -> Option<String> {
+        self.known_failure()
     }
 }

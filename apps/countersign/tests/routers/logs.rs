@@ -37,7 +37,7 @@ fn nothing_takes_effect_unlogged_and_logins_are_logged_once_the_file_is_mended()
     let mut ann = reload_and_log_in(&cluster, "ann", &password);
     assert_eq!(
         replies(&mut ann, "SET a new; DEL a b; DELRANGE a b; MULTI; DEL a; EXEC; GET a"),
-        r#"-NOLOG -NOLOG -NOLOG +OK +QUEUED -EXECABORT "old""#
+        r#"-NOLOG -NOLOG -NOLOG +OK +QUEUED -NOLOG "old""#
     );
     wait_for_health(&cluster, "the log", |health| {
         health.contains("log-failing") && health.contains("No space")

@@ -6,7 +6,7 @@ use countersign_types::{Failure, Millis, encoded, prefetch};
 use super::Session;
 use crate::frame::Frame;
 use crate::lanes::{Entry, State};
-use crate::limits::ANSWER_WITHIN_MS;
+use crate::limits::{ANSWER_WITHIN_MS, STALLED_MS};
 use crate::scatter::Joined;
 use crate::service::Service;
 
@@ -21,6 +21,10 @@ impl Session {
         if std::mem::take(&mut self.had_large_reply) {
             self.flowing_until_ms = now_ms + ANSWER_WITHIN_MS;
         }
+        if std::mem::take(&mut self.had_result) || self.lanes.unanswered().len() == 0 {
+            self.moved_ms = now_ms;
+        }
+        self.is_stalled = now_ms >= self.moved_ms + STALLED_MS;
         self.advance(service);
         while self.must_give_up(now_ms) {
             let (mut has_left, mut is_advancing) = (self.joined.has_left, self.joined.is_advancing);

@@ -14,8 +14,8 @@ use super::{Session, Waiting};
 use crate::frame::{Frame, OVERLOADED};
 use crate::lanes::{Entry, State};
 use crate::limits::{
-    LEAST_REQUEST_BYTES, MAX_HELD_BYTES, MAX_PARTS, MAX_REQUESTS, MAX_UNAUTHENTICATED_BYTES,
-    MAX_WRITING_BYTES, SHARE_REQUESTS,
+    LEAST_REQUEST_BYTES, MAX_HELD_BYTES, MAX_PARTS, MAX_QUEUED_TRIPS, MAX_REQUESTS,
+    MAX_UNAUTHENTICATED_BYTES, MAX_WRITING_BYTES, SHARE_REQUESTS,
 };
 use crate::parser::{Arguments, ParseError};
 use crate::request::{CommandId, Request};
@@ -33,7 +33,7 @@ pub enum Admission {
 
 impl Session {
     /// Consumes `input`, which may end anywhere, and which the client had begun to send at `arrived_ms`. Give it no
-    /// more than [`Session::wanted_bytes`]. A few bytes can ask for a long reply, so it stops if the session fills up,
+    /// more than [`Session::wanted_bytes`]. A few bytes can ask for a long reply, or many round trips, so it stops if the session fills up,
     /// and returns what is left. That is the next input.
     pub fn handle_bytes<'a>(
         &mut self,
@@ -64,6 +64,9 @@ impl Session {
                         && self.bars.is_empty()
                         && self.begin_plain(service, command, arguments.clone(), arrived_ms)
                     {
+                        if self.is_paced() {
+                            break;
+                        }
                         continue;
                     }
                     let bytes = arguments.size_bytes();
@@ -95,7 +98,7 @@ impl Session {
                 self.waiting.push_back(request);
             }
             self.advance(service);
-            if self.held_bytes() >= MAX_HELD_BYTES {
+            if self.held_bytes() >= MAX_HELD_BYTES || self.is_paced() {
                 break;
             }
         }
@@ -105,8 +108,11 @@ impl Session {
 
     /// How much to read next: none while the session is full, or else the connection's fair share.
     pub fn wanted_bytes(&self) -> usize {
-        let max_bytes = if self.is_authenticated() { MAX_HELD_BYTES } else { MAX_UNAUTHENTICATED_BYTES };
+        // A client that writes a whole pipeline before it reads is owed its replies, though its login lapses meanwhile.
+        let is_trusted = self.is_authenticated() || self.has_lapsed;
+        let max_bytes = if is_trusted { MAX_HELD_BYTES } else { MAX_UNAUTHENTICATED_BYTES };
         if self.ending
+            || self.is_paced()
             || self.waiting.len() + self.lanes.len() >= MAX_REQUESTS
             || self.held_bytes() >= max_bytes
             || self.writing_bytes >= MAX_WRITING_BYTES
@@ -114,6 +120,17 @@ impl Session {
             return 0;
         }
         max_bytes.min(SHARE_REQUESTS * self.usual_bytes.max(LEAST_REQUEST_BYTES))
+    }
+
+    /// Whether further requests would use up their time behind those that it has.
+    #[inline]
+    fn is_paced(&self) -> bool {
+        (self.lanes.is_deep() || self.waiting.len() >= 2 * MAX_QUEUED_TRIPS) && !self.is_stalled
+    }
+
+    /// Whether it takes no more input, after `QUIT` or a protocol error.
+    pub fn is_ending(&self) -> bool {
+        self.ending
     }
 
     /// Starts a `GET`, a `SET` without options or an `MGET` straight from its words, unless it needs a closer look.

@@ -17,12 +17,12 @@ use std::collections::VecDeque;
 use std::hash::BuildHasher;
 use std::net::SocketAddr;
 
-use countersign_types::command::{Command, Fault};
+use countersign_types::command::Command;
 use countersign_types::encoded::EncodedCommand;
 use countersign_types::snapshot::SnapshotId;
 use countersign_types::{Failure, Millis, keys};
 
-use crate::access::Record;
+use crate::access::{Record, changes_write_once_key};
 use crate::bars::{Bars, Scope};
 use crate::deletes::Deletes;
 use crate::frame::Frame;
@@ -82,7 +82,13 @@ pub struct Session {
     /// Whether a large result has come since the last tick, and until when the latest excuses late reads.
     had_large_reply: bool,
     flowing_until_ms: Millis,
+    /// The last tick that had no request waiting or followed a result, and whether that was long ago.
+    had_result: bool,
+    moved_ms: Millis,
+    is_stalled: bool,
     login: Login,
+    /// Whether it has had a user who was then changed or removed.
+    has_lapsed: bool,
     transaction: Transaction,
     waiting: VecDeque<Waiting>,
     scattering: Option<Box<Scattering>>,
@@ -108,7 +114,11 @@ impl Session {
             usual_bytes: 0,
             had_large_reply: false,
             flowing_until_ms: 0,
+            had_result: true,
+            moved_ms: 0,
+            is_stalled: false,
             login: Login::new(service.next_connection_id()),
+            has_lapsed: false,
             transaction: Transaction::default(),
             waiting: VecDeque::new(),
             scattering: None,
@@ -163,18 +173,22 @@ impl Session {
     #[inline]
     pub fn handle_result(&mut self, service: &mut Service, ticket: Ticket, result: Outcome) -> Flight {
         let mut usual_bytes = self.lanes.usual_reply_bytes;
+        self.had_result |= result.is_ok();
         let flight = self.lanes.settle(ticket, result, &mut |number, entry, result| {
             if entry.writes() && result.as_ref().is_err_and(|failure| passed_on(failure).is_some()) {
                 self.bars.raise(Scope::Lane(entry.lane), number);
             }
-            let bytes = result.as_ref().map_or(0, |reply| reply.weight());
+            // A count drops each page as it comes.
+            let is_kept = !entry.job.as_ref().is_some_and(|job| matches!(job.task, Task::Count(_)));
+            let bytes = result.as_ref().ok().filter(|_| is_kept).map_or(0, |reply| reply.weight());
             usual_bytes = (7 * usual_bytes + bytes) / 8;
-            self.had_large_reply |= bytes >= LARGE_REPLY_BYTES;
             entry.is_advancing |= result.is_ok() && service.now_ms > entry.arrived_ms + ANSWER_WITHIN_MS / 2;
             let before = entry.bytes;
             entry.bytes = before.saturating_add(bytes as u32);
             self.pending_bytes += (entry.bytes - before) as usize;
             absorb(service, &mut self.transaction, entry, result);
+            // A listing's pages do not excuse its own lateness.
+            self.had_large_reply |= bytes >= LARGE_REPLY_BYTES && !entry.is_open();
         });
         self.lanes.usual_reply_bytes = usual_bytes;
         flight
@@ -392,9 +406,7 @@ impl Session {
 fn absorb(service: &mut Service, transaction: &mut Transaction, entry: &mut Entry, result: Outcome) {
     let writes = entry.writes();
     let Some(job) = &mut entry.job else { return entry.state = State::Settled(result) };
-    if let Some(denial) =
-        job.denial.take_if(|_| result.as_ref().is_ok_and(|it| it.fault() == Some(Fault::WriteOnce)))
-    {
+    if let Some(denial) = job.denial.take_if(|_| changes_write_once_key(&result)) {
         service.log(*denial);
     }
     let age_ms = service.now_ms.saturating_sub(entry.arrived_ms);

@@ -4,7 +4,7 @@ use countersign_types::Bytes;
 use countersign_types::command::Op;
 
 use super::{Admission, Session};
-use crate::access::{Event, Record};
+use crate::access::{Denials, Event, Record};
 use crate::frame::Frame;
 use crate::request::CommandId;
 use crate::service::Service;
@@ -17,7 +17,13 @@ impl Session {
     pub(super) fn check_login(&mut self, service: &mut Service) {
         if self.login.lapses(service) {
             self.transaction.doom();
+            self.has_lapsed = true;
         }
+    }
+
+    /// Ends the session. Its commands in flight may still be refused, and that must be logged.
+    pub fn close(self) -> Denials {
+        Denials(self.lanes.denials().collect())
     }
 
     /// Asks the user's rights about the request that is being started.

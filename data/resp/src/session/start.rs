@@ -44,6 +44,10 @@ impl Session {
                 self.transaction.discard_queue();
                 error
             }
+            (Some("exec"), Frame::Error(error)) if error.starts_with("NOLOG ") => {
+                self.transaction.discard();
+                Frame::Error(error)
+            }
             (Some("exec"), Frame::Error(error)) => {
                 self.transaction.discard();
                 let cause = error.trim_start_matches("ERR ");
@@ -191,11 +195,11 @@ impl Session {
         pattern: Option<Glob>,
         count: u64,
     ) -> Result<Start, Frame> {
-        let allowed = self.login.user()?.keys();
+        let user = self.login.user()?;
         let start = service.cursors.resume_at(cursor).ok_or_else(|| {
             Frame::error("ERR", "invalid cursor: it is too old, or from another router; scan again from 0")
         })?;
-        let mut scan = Box::new(Scan::new(start, allowed, pattern, count));
+        let mut scan = Box::new(Scan::new(start, user, pattern, count));
         let first = scan.step(&service.cursors);
         start_listing(first, Task::Scan(scan))
     }

@@ -114,6 +114,8 @@ pub struct World {
     pub now_ms: Millis,
     pub admission: Admission,
     pub records: Arc<Records>,
+    /// What the session has left for later.
+    pub unread: Vec<u8>,
 }
 
 impl World {
@@ -131,7 +133,15 @@ impl World {
         let records = Arc::<Records>::default();
         service.access = AccessLog::new(records.clone(), false);
         let session = Session::new(&mut service);
-        Self { session, service, cluster, now_ms: 0, admission: Admission::Admit, records }
+        Self {
+            session,
+            service,
+            cluster,
+            now_ms: 0,
+            admission: Admission::Admit,
+            records,
+            unread: Vec::new(),
+        }
     }
 
     pub fn new() -> Self {
@@ -162,7 +172,9 @@ impl World {
     }
 
     pub fn send_bytes(&mut self, bytes: &[u8]) {
-        assert!(self.session.handle_bytes(&mut self.service, self.admission, self.now_ms, bytes).is_empty());
+        let input = [&self.unread, bytes].concat();
+        self.unread =
+            self.session.handle_bytes(&mut self.service, self.admission, self.now_ms, &input).to_vec();
     }
 
     pub fn take_commands(&mut self) -> Vec<(Ticket, Command)> {
@@ -170,6 +182,9 @@ impl World {
     }
 
     pub fn poll_command(&mut self) -> Option<(Ticket, Command)> {
+        if !self.unread.is_empty() && self.session.wanted_bytes() > 0 {
+            self.send_bytes(&[]);
+        }
         self.session.poll_command(0).map(|(ticket, command)| (ticket, command.decode()))
     }
 
