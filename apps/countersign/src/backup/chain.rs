@@ -41,6 +41,11 @@ impl Chain {
         &self.backups[0].1
     }
 
+    /// Newest first.
+    pub fn backups(&self) -> &[(Vault, Loaded)] {
+        &self.backups
+    }
+
     pub fn len(&self) -> usize {
         self.backups.len()
     }

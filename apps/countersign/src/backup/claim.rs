@@ -7,7 +7,6 @@
 use std::time::Instant;
 
 use anyhow::{Context, Result, bail, ensure};
-use futures_util::{StreamExt, TryStreamExt};
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
 
@@ -19,26 +18,21 @@ const PREFIX: &str = "claim-";
 /// The claim stays with the backup, so that a listing can never fall between it and the parts.
 pub async fn claim(vault: &Vault) -> Result<Path> {
     let taken = || format!("{vault} is not empty; give each backup a folder or prefix of its own");
-    ensure!(list(vault).await?.is_empty(), taken());
-    let own = Path::from(format!("{PREFIX}{}", hex::encode(countersign_credentials::random::<16>())));
-    vault.write(own.as_ref(), Vec::new()).await?;
+    ensure!(vault.list_some("", MAX_LISTED).await?.is_empty(), taken());
+    let own = format!("{PREFIX}{}", hex::encode(countersign_credentials::random::<16>()));
+    vault.write(&own, Vec::new()).await?;
 
     let started = Instant::now();
     loop {
-        let found = list(vault).await?;
-        if found == [own.clone()] {
-            return Ok(own);
+        let found = vault.list_some("", MAX_LISTED).await?;
+        if found.iter().eq([&own]) {
+            return Ok(own.into());
         }
-        let is_lowest = found.iter().all(|name| name.as_ref().starts_with(PREFIX) && *name >= own);
+        let is_lowest = found.iter().all(|name| name.starts_with(PREFIX) && *name >= own);
         if !is_lowest || started.elapsed() > WITHDRAWN_WITHIN {
-            vault.store.delete(&own).await.with_context(taken)?;
+            vault.store.delete(&own.into()).await.with_context(taken)?;
             bail!("another backup has just begun: {}", taken());
         }
         tokio::time::sleep(LOOK_AT_CLAIMS_EVERY).await;
     }
-}
-
-async fn list(vault: &Vault) -> Result<Vec<Path>> {
-    let names = vault.store.list(None).take(MAX_LISTED).map_ok(|object| object.location);
-    names.try_collect().await.with_context(|| format!("cannot list {vault}"))
 }

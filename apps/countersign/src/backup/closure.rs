@@ -9,12 +9,15 @@
 //! The ranges keep the stages, so any machine can go on after a crash at any point. The first of the keys, the *head*,
 //! decides: it is closed first, takes each turn before the others do, and opens last. One range compares and sets its
 //! stage, so a restore cannot be both finished and given up.
+//!
+//! Operators may rebuild a range from a copy that was behind, which sets that range's stage back. Some keys are then
+//! open and others closed out of turn. Those that are closed are the restore's *remains*.
 
 use anyhow::{Context, Result, bail, ensure};
 use countersign_client::Error;
 use countersign_types::command::{Command, Item, Reply, Value};
 use countersign_types::restore::Stage::{self, Checking, Clearing, Erasing, Finishing, Writing, Written};
-use countersign_types::restore::{Closed, Restore, RestoreId, RestoreStep};
+use countersign_types::restore::{Closed, Restore, RestoreId, RestoreStep, Standing};
 use countersign_types::{Span, keys};
 use futures_util::{StreamExt, TryStreamExt, stream};
 
@@ -26,6 +29,22 @@ use crate::output::SpanText;
 #[derive(Debug, thiserror::Error)]
 #[error("another process has finished this restore, or given it up")]
 pub struct Overtaken;
+
+/// The stages at which the keys have been found empty, and the restore has been neither finished nor given up.
+const CHANGED: [Stage; 3] = [Clearing, Writing, Written];
+
+/// What came of giving a restore up.
+pub enum Ending {
+    Unchanged,
+    /// It was too late.
+    Finished,
+    Erased,
+    /// Only some of its keys were closed.
+    Remains {
+        erased: Vec<Span>,
+    },
+    Overtaken,
+}
 
 pub struct Closure<'a> {
     cluster: &'a Cluster,
@@ -41,6 +60,15 @@ pub fn describe(restore: &Restore) -> String {
         SpanText::from(&Selection::of(restore).target()),
         hex::encode(restore.backup.0)
     )
+}
+
+/// The first few of the spans, for a message.
+pub fn spell(spans: &[Span]) -> String {
+    let named: Vec<_> = spans.iter().take(SPANS_NAMED).map(|span| SpanText::from(span).to_string()).collect();
+    match spans.len() - named.len() {
+        0 => named.join(", and "),
+        more => format!("{}, and {more} more spans", named.join(", ")),
+    }
 }
 
 impl<'a> Closure<'a> {
@@ -104,17 +132,28 @@ impl<'a> Closure<'a> {
 
     /// The spans that need no more writing, in order, with neighbours joined.
     pub async fn written(&self) -> Result<Vec<Span>> {
-        let closed = self.advance(&self.selection.closed(), &[], None).await?;
-        let mut spans: Vec<_> = self.own(closed, Written).collect();
-        spans.sort_by(|one, other| one.start.cmp(&other.start));
-        spans.dedup_by(|upper, lower| {
-            let joins = lower.end.as_ref() == Some(&upper.start);
-            if joins {
-                lower.end = upper.end.take();
-            }
-            joins
-        });
-        Ok(spans)
+        Ok(self.joined(&self.look().await?, &[Written]))
+    }
+
+    /// The restore's remains, in order, if it has any and no process is closing or opening its keys.
+    pub async fn remains(&self) -> Result<Option<Vec<Span>>> {
+        let (before, closed, after) = (self.stage().await?, self.look().await?, self.stage().await?);
+        let is_at_rest = before == after && matches!(after, None | Some(Clearing | Writing | Written));
+        let spans = self.joined(&closed, &[Checking, Clearing, Writing, Written]);
+        let is_part = !spans.is_empty() && spans != [self.selection.closed()];
+        Ok((is_at_rest && is_part).then_some(spans))
+    }
+
+    /// Makes the remains ready to be written, and returns those that can be. Keys that were never found empty cannot.
+    pub async fn clear_remains(&self) -> Result<Vec<Span>> {
+        let closed = self.advance(&self.selection.closed(), &[Some(Checking)], None).await?;
+        let spans = self.joined(&closed, &CHANGED);
+        self.erase(closed, Clearing).await.map(|()| spans)
+    }
+
+    /// Opens the remains to clients. All of them must be written.
+    pub async fn open_remains(&self) -> Result<()> {
+        self.open(&[Some(Written)]).await
     }
 
     /// Opens the keys to clients. All of them must be written.
@@ -123,35 +162,69 @@ impl<'a> Closure<'a> {
         self.open(&[Some(Written), Some(Finishing)]).await
     }
 
-    /// Opens the keys again if nothing has been changed yet, and says whether that was so.
+    /// Opens the keys again if nothing has been changed yet, and says whether this call opened the head. A process
+    /// that was still closing keys when its restore ended opens those by it.
     pub async fn withdraw(&self) -> Result<bool> {
-        if self.turn(&[Some(Checking)], None).await?.is_some() {
-            return Ok(false);
+        let head = self.step(&self.head(), &[Some(Checking)], None).await?;
+        if !head.closed.iter().any(|it| it.restore.id == self.restore.id) {
+            self.advance(&self.selection.closed(), &[Some(Checking)], None).await?;
         }
-        let closed = self.advance(&self.selection.closed(), &[Some(Checking)], None).await?;
-        Ok(closed.iter().all(|it| it.restore.id != self.restore.id))
+        Ok(head.has_changed)
     }
 
-    /// Returns the stage that it was at in the end: `Checking` if it had changed nothing, `Erasing` if its keys are
-    /// now empty, and `Finishing` if it was too late, and the restore has been finished.
-    pub async fn give_up(&self) -> Result<Stage> {
-        const UNDER_WAY: [Option<Stage>; 4] = [Some(Checking), Some(Clearing), Some(Writing), Some(Written)];
-        if self.withdraw().await? {
-            return Ok(Checking);
+    pub async fn give_up(&self) -> Result<Ending> {
+        let had_remains = self.remains().await?.is_some();
+        // A head that a rebuild has set back does not speak for the rest.
+        if self.withdraw().await? && self.joined(&self.look().await?, &CHANGED).is_empty() {
+            return Ok(Ending::Unchanged);
         }
-        if self.turn(&UNDER_WAY, Some(Erasing)).await? == Some(Finishing) {
-            return self.open(&[Some(Written), Some(Finishing)]).await.map(|()| Finishing);
+        // Only at this stage are the keys that are still `Checking` known to be empty. Others may be clients'.
+        if self.stage().await? == Some(Clearing) {
+            self.advance(&self.selection.closed(), &[Some(Checking)], Some(Clearing)).await?;
         }
-        let closed = self.advance(&self.selection.closed(), &UNDER_WAY, Some(Erasing)).await?;
+        if self.turn(&CHANGED.map(Some), Some(Erasing)).await? == Some(Finishing) {
+            return self.open(&[Some(Written), Some(Finishing)]).await.map(|()| Ending::Finished);
+        }
+        let closed = self.advance(&self.selection.closed(), &CHANGED.map(Some), Some(Erasing)).await?;
+        let erased = self.joined(&closed, &[Erasing]);
         self.erase(closed, Erasing).await?;
-        self.open(&[Some(Erasing)]).await.map(|()| Erasing)
+        self.open(&[Some(Checking), Some(Erasing)]).await?;
+        let target = self.selection.target();
+        Ok(match &erased[..] {
+            [] if !had_remains => Ending::Overtaken,
+            [all] if all.covers(&target) => Ending::Erased,
+            _ => Ending::Remains { erased: erased.iter().map(|span| span.intersection(&target)).collect() },
+        })
     }
 
     async fn open(&self, from: &[Option<Stage>]) -> Result<()> {
+        let mut closed = Vec::new();
         for span in self.rest().into_iter().chain([self.head()]) {
-            self.advance(&span, from, None).await?;
+            closed.extend(self.advance(&span, from, None).await?);
         }
+        let left = self.joined(&closed, &CHANGED);
+        ensure!(left.is_empty(), "the keys {} are at an earlier stage than the others", spell(&left));
         Ok(())
+    }
+
+    /// All that is closed among the restore's keys.
+    async fn look(&self) -> Result<Vec<Closed>> {
+        self.advance(&self.selection.closed(), &[], None).await
+    }
+
+    /// Its own spans that are at any of these stages, in order, with neighbours joined.
+    fn joined(&self, closed: &[Closed], stages: &[Stage]) -> Vec<Span> {
+        let own = closed.iter().filter(|it| it.restore.id == self.restore.id && stages.contains(&it.stage));
+        let mut spans: Vec<_> = own.map(|it| it.span.clone()).collect();
+        spans.sort_by(|one, other| one.start.cmp(&other.start));
+        spans.dedup_by(|upper, lower| {
+            let joins = lower.end.as_ref() == Some(&upper.start);
+            if joins {
+                lower.end = upper.end.take();
+            }
+            joins
+        });
+        spans
     }
 
     /// Deletes the ids, and the restore's keys, in the spans that are at `stage`.
@@ -199,14 +272,8 @@ impl<'a> Closure<'a> {
         let advance = async |mut span: Span| {
             let mut found = Vec::new();
             loop {
-                let (restore, from) = (Box::new(self.restore.clone()), from.to_vec());
-                let step = RestoreStep::Advance { restore, span: span.clone(), from, to };
-                let reply = self.cluster.insist(Command::Restore(Box::new(step))).await;
-                let failed = || format!("cannot reach the keys {}", SpanText::from(&span));
-                let Reply::Restore(standing) = reply.with_context(failed)? else {
-                    bail!(Error::Unintelligible)
-                };
-                found.extend(countersign_kv::restore::within(&span, &standing.closed));
+                let standing = self.step(&span, from, to).await?;
+                found.extend(standing.closed);
                 let Some(start) = standing.end.filter(|end| span.ends_after(end)) else { return Ok(found) };
                 ensure!(start > span.start, Error::Unintelligible);
                 span.start = start;
@@ -217,6 +284,16 @@ impl<'a> Closure<'a> {
             .buffer_unordered(CHECKS_AT_ONCE)
             .try_concat()
             .await
+    }
+
+    /// Takes one step in the range at the start of `span`, and tells of what is closed within that.
+    async fn step(&self, span: &Span, from: &[Option<Stage>], to: Option<Stage>) -> Result<Standing> {
+        let (restore, from) = (Box::new(self.restore.clone()), from.to_vec());
+        let step = RestoreStep::Advance { restore, span: span.clone(), from, to };
+        let reply = self.cluster.insist(Command::Restore(Box::new(step))).await;
+        let failed = || format!("cannot reach the keys {}", SpanText::from(span));
+        let Reply::Restore(standing) = reply.with_context(failed)? else { bail!(Error::Unintelligible) };
+        Ok(Standing { closed: countersign_kv::restore::within(span, &standing.closed), ..*standing })
     }
 
     /// Sends the items in batches, whatever ranges they fall in.

@@ -22,7 +22,7 @@ use super::manifest::{Loaded, Manifest, Part, Terms};
 use super::plan::{Deleted, Plan};
 use super::progress::Progress;
 use super::share::Sharing;
-use super::vault::Vault;
+use super::vault::{Vault, persist};
 use super::{Common, agreement, origin};
 use crate::output::note;
 
@@ -72,6 +72,11 @@ pub async fn run(Args { to, base, encrypt_to, sharing, common, access }: Args) -
             }
         }
     };
+    ensure!(
+        FingerprintKey::derive(&cluster.key, &plan.terms.recipients).name()
+            == plan.terms.fingerprint_key_name,
+        "an earlier release began this encrypted backup; take a new one, to another place"
+    );
     let snapshot = plan.terms.snapshot;
     let outcome = async { Job::new(plan, vault, cluster).await?.run(&sharing, &common).await };
     outcome.await.map_err(|error| match error.is::<SnapshotGone>() || error.is::<Deleted>() {
@@ -88,13 +93,19 @@ async fn begin(
     recipients: &Recipients,
     cluster: &Cluster,
 ) -> Result<Plan> {
-    let key = FingerprintKey::derive(&cluster.key, !recipients.names().is_empty());
+    let key = FingerprintKey::derive(&cluster.key, &recipients.names());
     let base = match base {
         Some(name) => {
-            let chain = load_base(vault, &name, key, cluster).await?;
+            let chain = load_base(vault, &name, recipients, cluster).await?;
             if let Some((key, base)) = chain.shuts_out(&recipients.names()) {
                 bail!(
                     "{key} could not restore this backup, because it cannot open {base}; leave that key out, or take a full backup"
+                );
+            }
+            if chain.newest().manifest.terms.as_ref().is_some_and(|it| it.fingerprint_key_name != key.name())
+            {
+                note(
+                    "this stores every item again, since the base has other recipients or is of an earlier release",
                 );
             }
             Some((name, chain.newest().digest))
@@ -139,7 +150,7 @@ fn check_agreement(plan: Plan, base: Option<String>, recipients: &Recipients) ->
     Ok(plan)
 }
 
-async fn load_base(vault: &Vault, name: &str, key: FingerprintKey, cluster: &Cluster) -> Result<Chain> {
+async fn load_base(vault: &Vault, name: &str, recipients: &Recipients, cluster: &Cluster) -> Result<Chain> {
     let vault = vault.beside(name)?;
     let base = Loaded::require(&vault).await?;
     let unfit = |why: &str| format!("nothing can build on {vault}, because {why}; take a full backup");
@@ -149,7 +160,7 @@ async fn load_base(vault: &Vault, name: &str, key: FingerprintKey, cluster: &Clu
         .await
         .with_context(|| unfit("it is not this key's"))?;
     ensure!(
-        terms.fingerprint_key_name == key.name(),
+        terms.recipients.is_empty() == recipients.names().is_empty(),
         "give --encrypt-to for all of a chain's backups, or for none"
     );
     let too_long = unfit("its chain is as long as one may be");
@@ -165,23 +176,20 @@ struct Job {
     base: Option<Chain>,
     recipients: Recipients,
     key: FingerprintKey,
-    /// Part of the name of each object, so that two runs that copy one span cannot mix their objects.
-    run: String,
 }
 
 impl Job {
     async fn new(plan: Plan, vault: Vault, cluster: Cluster) -> Result<Self> {
         let recipients = Recipients::parse(&plan.terms.recipients)?;
-        let (key, mut base) = (FingerprintKey::derive(&cluster.key, !plan.terms.recipients.is_empty()), None);
+        let (key, mut base) = (FingerprintKey::derive(&cluster.key, &plan.terms.recipients), None);
         if let Some((name, digest)) = &plan.terms.base {
-            let chain = base.insert(load_base(&vault, name, key, &cluster).await?);
+            let chain = base.insert(load_base(&vault, name, &recipients, &cluster).await?);
             ensure!(
                 chain.newest().digest == *digest,
                 "the base {name:?} has been replaced since this backup began"
             );
         }
-        let run = hex::encode(countersign_credentials::random::<8>());
-        Ok(Self { plan, vault, cluster, base, recipients, key, run })
+        Ok(Self { plan, vault, cluster, base, recipients, key })
     }
 
     async fn run(&self, sharing: &Sharing, common: &Common) -> Result<()> {
@@ -215,7 +223,7 @@ impl Job {
         let progress = Progress::new("backing up", own.len() as u64);
         let unread = RefCell::new(BTreeSet::from_iter(own.iter().copied()));
         let copy = async |number: usize| {
-            match self.copy(number, &progress).await {
+            match persist(|| self.copy(number, &progress)).await {
                 // Another run has copied the span, and released it.
                 Err(error) if error.is::<SnapshotGone>() && plan.is_complete(vault, number).await? => {}
                 part => plan.add_completion(vault, number, part?, cluster).await?,
@@ -285,7 +293,9 @@ impl Job {
             Some(base) => base.fingerprints(span).await?,
             None => Fingerprints::default(),
         };
-        let writer = |folder: &str| Writer::new(&self.vault, format!("{folder}/{number:08}-{}", self.run));
+        // Two attempts to copy one span must not mix their objects.
+        let attempt = hex::encode(countersign_credentials::random::<8>());
+        let writer = |folder: &str| Writer::new(&self.vault, format!("{folder}/{number:08}-{attempt}"));
         let (mut items, mut fingerprints) = (writer(PARTS), writer(FINGERPRINTS));
         let mut pieces = pin!(self.cluster.export(span.clone(), Some(self.plan.terms.snapshot)));
         while let Some(mut piece) = pieces.try_next().await? {

@@ -5,7 +5,7 @@
 //! items in the newest set, in any order, so nothing is ever overwritten or deleted.
 //!
 //! Fingerprints are not encrypted, so that a backup can build on one that its taker cannot read. They are keyed,
-//! or anyone could find a balance by guessing.
+//! or anyone could find a balance by guessing. Under another key than its base's, every item counts as new.
 
 use std::collections::{HashSet, VecDeque};
 
@@ -66,9 +66,13 @@ impl Sets {
 pub struct FingerprintKey(Hash);
 
 impl FingerprintKey {
-    /// A backup holds this key, so one that is not encrypted must not give away that of one that is.
-    pub fn derive(taker: &SecretKey, is_encrypted: bool) -> Self {
-        Self(Hash::of("backup fingerprints", &(taker.seed(), is_encrypted)))
+    /// A backup gives this key to its recipients, or to anyone if it has none. So only backups that the same people can
+    /// open share one.
+    pub fn derive(taker: &SecretKey, recipients: &[String]) -> Self {
+        Self(match recipients {
+            [] => Hash::of("backup fingerprints", &(taker.seed(), false)),
+            _ => Hash::of("backup fingerprints for", &(taker.seed(), recipients)),
+        })
     }
 
     pub fn encode(self) -> Vec<u8> {

@@ -58,3 +58,5 @@ pub const BATCH_BYTES: usize = 512 << 10;
 pub const CHECKS_AT_ONCE: usize = 128;
 /// Each holds a piece of a range in memory.
 pub const ERASURES_AT_ONCE: usize = 16;
+/// A message names no more spans than this.
+pub const SPANS_NAMED: usize = 8;

@@ -4,7 +4,7 @@
 //!
 //! | Job | Modules |
 //! |---|---|
-//! | The commands | `create`, `verify`, `restore` |
+//! | The commands | `create`, `verify`, `restore`, `give_up` |
 //! | Work that is under way | `claim`, `plan`, `agreement`, `closure`, `share`, `selection`, `progress`, `overview` |
 //! | What a backup is | `chain`, `manifest`, `first_format`, `origin`, `fingerprints`, `frames`, `cipher` |
 //! | The two ends | `cluster`, `vault` |
@@ -19,6 +19,7 @@ mod create;
 mod fingerprints;
 mod first_format;
 mod frames;
+mod give_up;
 mod limits;
 mod manifest;
 mod origin;

@@ -1,7 +1,7 @@
 //! Shows that a backup is the one that was taken. Whoever can edit a backup can mend its hashes, so the proof must
 //! come from elsewhere: the digest that was noted, or the public key of whoever took it.
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use countersign_types::{PublicKey, SecretKey, Signature, codec};
 
 use super::limits::*;
@@ -9,7 +9,9 @@ use super::manifest::{Loaded, Manifest};
 use super::vault::Vault;
 
 const NAME: &str = "signature";
-const HEADING: &[u8] = b"countersign backup signature 1\n";
+const HEADING: &[u8] = b"countersign backup signature 2\n";
+/// Such a signature does not name its key, so damage to it shows only to someone who has that.
+const FIRST_HEADING: &[u8] = b"countersign backup signature 1\n";
 
 #[derive(Debug, clap::Args)]
 pub struct Origin {
@@ -23,13 +25,17 @@ pub struct Origin {
 
 pub async fn sign(vault: &Vault, manifest: &Manifest, key: &SecretKey) -> Result<()> {
     let mut bytes = HEADING.to_vec();
-    codec::encode_into(&key.sign(&manifest.cluster, manifest), &mut bytes);
+    codec::encode_into(&(key.public(), key.sign(&manifest.cluster, manifest)), &mut bytes);
     vault.write(NAME, bytes).await
 }
 
 impl Origin {
     pub fn is_given(&self) -> bool {
         self.digest.is_some() || self.signed_by.is_some()
+    }
+
+    pub fn names_signer(&self) -> bool {
+        self.signed_by.is_some()
     }
 
     /// Reads the manifest, and checks it against whatever was given.
@@ -48,13 +54,39 @@ impl Origin {
     }
 }
 
+/// The signature, with its key if it names that. The inner `None` stands for bytes that are neither.
+async fn read(vault: &Vault) -> Result<Option<Option<(Option<PublicKey>, Signature)>>> {
+    let decode = |bytes: &[u8]| match bytes.strip_prefix(FIRST_HEADING) {
+        Some(body) => Some((None, codec::decode(body).ok()?)),
+        None => {
+            codec::decode(bytes.strip_prefix(HEADING)?).ok().map(|(key, signature)| (Some(key), signature))
+        }
+    };
+    Ok(vault.read(NAME, MAX_SIGNATURE_BYTES).await?.as_deref().map(decode))
+}
+
 pub async fn check_signature(vault: &Vault, loaded: &Loaded, signer: PublicKey) -> Result<()> {
-    let bytes = vault.read(NAME, MAX_SIGNATURE_BYTES).await?;
-    let bytes = bytes.with_context(|| format!("{vault} has no signature; give its --digest"))?;
-    let signature = bytes.strip_prefix(HEADING).and_then(|body| codec::decode::<Signature>(body).ok());
+    let found = read(vault).await?.with_context(|| format!("{vault} has no signature; give its --digest"))?;
     ensure!(
-        signature.is_some_and(|signature| loaded.is_signed(signer, &signature)),
+        found.is_some_and(|(_, signature)| loaded.is_signed(signer, &signature)),
         "{vault} was not signed by that key: someone else took it, or it was altered"
     );
     Ok(())
+}
+
+/// Finds damage to the signature, whoever made it. Returns whether it could check all of it.
+pub async fn check_for_damage(vault: &Vault, loaded: &Loaded) -> Result<bool> {
+    let damaged = |how| {
+        format!(
+            "the signature of {vault} is {how}, so it restores only by --digest, and nothing can build on it"
+        )
+    };
+    match read(vault).await? {
+        // The earliest backups had none.
+        None if loaded.manifest.terms.is_none() => Ok(true),
+        None => bail!(damaged("missing")),
+        Some(Some((None, _))) => Ok(false),
+        Some(Some((Some(signer), signature))) if loaded.is_signed(signer, &signature) => Ok(true),
+        Some(_) => bail!(damaged("damaged")),
+    }
 }

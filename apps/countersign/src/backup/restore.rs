@@ -2,14 +2,13 @@
 
 use std::cell::Cell;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytesize::ByteSize;
 use countersign_types::command::Item;
 use countersign_types::restore::{Restore, RestoreId, Stage};
 use countersign_types::{Role, Span, keys};
 use futures_util::{StreamExt, TryStreamExt, stream};
 
-use super::Common;
 use super::chain::Chain;
 use super::cipher::IdentityFiles;
 use super::closure::{self, Closure, Overtaken};
@@ -20,7 +19,8 @@ use super::progress::Progress;
 use super::selection::{Selection, SelectionArgs};
 use super::share::Sharing;
 use super::vault::Vault;
-use crate::output::{SpanText, note, say, say_json};
+use super::{Common, give_up};
+use crate::output::{SpanText, note};
 
 /// Up to 0.3.0, a restore kept this key while it wrote. Any client may write it too, so it is restored like any other.
 fn is_old_claim(Item { key, value, .. }: &Item) -> bool {
@@ -58,7 +58,7 @@ async fn restore(args: Args) -> Result<()> {
     let Args { from, give_up, origin, identities, sharing, common, selection, access } = args;
     let selection = selection.parse()?;
     let Some(from) = from.filter(|_| !give_up) else {
-        return give_up_all(&access.connect(&[Role::Router]).await?, &selection, common.json).await;
+        return give_up::run(&access.connect(&[Role::Router]).await?, &selection, common.json).await;
     };
     ensure!(
         origin.is_given(),
@@ -77,7 +77,11 @@ async fn restore(args: Args) -> Result<()> {
         return Ok(());
     }
     let (closure, own) = job.prepare().await?;
-    let (count, left) = job.write(&closure, &own).await.map_err(|error| match error.is::<Overtaken>() {
+    let written = job.write(&closure, &own).await;
+    if written.as_ref().is_err_and(|error| error.is::<Overtaken>()) {
+        closure.withdraw().await?;
+    }
+    let (count, left) = written.map_err(|error| match error.is::<Overtaken>() {
         true => error,
         false => error.context(
             "the restore stopped part way, and clients are refused its keys; go on with --resume, \
@@ -96,32 +100,6 @@ async fn restore(args: Args) -> Result<()> {
             let headline = format!("restored; this run wrote {written}, and other runs the rest");
             job.chain.newest().show_as(&headline, figures, common.json)
         }
-    }
-    Ok(())
-}
-
-async fn give_up_all(cluster: &Cluster, selection: &Selection, json: bool) -> Result<()> {
-    let (found, mut results) = (Closure::find(cluster, &selection.closed()).await?, Vec::new());
-    ensure!(
-        !found.is_empty(),
-        "no restore of the keys {} is unfinished",
-        SpanText::from(&selection.target())
-    );
-    for closure in found {
-        let stage = closure.give_up().await.context("some keys are still closed; run this again")?;
-        let (outcome, words) = match stage {
-            Stage::Checking => ("unchanged", "given up before it had changed anything"),
-            Stage::Finishing => ("restored", "already written whole, so it was finished instead"),
-            _ => ("erased", "given up; those keys are empty, and have no ONCE ids"),
-        };
-        let keys = SpanText::from(&closure.selection.target());
-        if !json {
-            say(format_args!("the restore of the keys {keys} was {words}"));
-        }
-        results.push(serde_json::json!({ "keys": keys, "outcome": outcome }));
-    }
-    if json {
-        say_json(&serde_json::json!({ "restores": results }));
     }
     Ok(())
 }
@@ -196,6 +174,9 @@ impl Job {
             self.check_empty().await?;
         } else if self.sharing.resume {
             let closure = closure.as_ref().context("this cluster has no unfinished restore to resume")?;
+            if let Some(remains) = closure.remains().await? {
+                return Err(self.finish_remains(closure, &remains).await.unwrap_or_else(|error| error));
+            }
             let is_finishing = closure.stage().await? == Some(Stage::Finishing);
             own = if is_finishing { Vec::new() } else { self.unwritten(closure, own).await? };
         }
@@ -223,6 +204,23 @@ impl Job {
             }
         }
         Ok((closure, own))
+    }
+
+    /// Writes and opens the keys that are still closed. It cannot answer for the others, so even then it has only a
+    /// complaint to return.
+    async fn finish_remains(&self, closure: &Closure<'_>, remains: &[Span]) -> Result<anyhow::Error> {
+        let overlaps = |&number: &usize| remains.iter().any(|span| span.overlaps(&self.span_of(number)));
+        let parts = self.unwritten(closure, self.parts().filter(overlaps).collect()).await?;
+        self.verify(&parts).await.context("nothing was restored")?;
+        let spans = closure.clear_remains().await?;
+        ensure!(!spans.is_empty(), Overtaken);
+        self.read(&parts, "restoring", Some((closure, &spans))).await?;
+        closure.open_remains().await?;
+        Ok(anyhow!(
+            "only the keys {} were still closed, as after a rebuild, and they are now restored and served; the others \
+             were left as they are, so check that none is missing, and restore any that are with --start and --end",
+            closure::spell(&spans)
+        ))
     }
 
     /// Reads what this machine is to write. The one that begins also makes sure that there is something to restore.
@@ -255,7 +253,7 @@ impl Job {
             Some(_) => bail!("this restore is being given up; end that with `countersign restore --give-up`"),
             None => bail!(Overtaken),
         }
-        let count = self.read(own, "restoring", Some(closure)).await?;
+        let count = self.read(own, "restoring", Some((closure, &[self.selection.closed()]))).await?;
         let left = self.unwritten(closure, self.parts().collect()).await?;
         // Another machine may be opening the keys, so that fewer seem written, or may have opened them all.
         match closure.stage().await? {
@@ -270,26 +268,32 @@ impl Job {
         }
     }
 
-    /// Counts the selected items of these parts, and loads them if it is given where to.
-    async fn read(&self, parts: &[usize], doing: &'static str, into: Option<&Closure<'_>>) -> Result<Count> {
+    /// Counts the selected items of these parts, and loads those within the spans if it is given where to.
+    async fn read(
+        &self,
+        parts: &[usize],
+        doing: &'static str,
+        into: Option<(&Closure<'_>, &[Span])>,
+    ) -> Result<Count> {
         let (progress, count) = (Progress::new(doing, parts.len() as u64), Cell::new(Count::default()));
         let take = async |items: Vec<Item>| {
             if into.is_none() && items.iter().any(is_old_claim) {
                 note("this backup was taken during a restore that had not finished, so it may lack keys");
             }
             let items = items.into_iter().filter_map(|item| self.selection.apply(item).transpose());
-            let items = items.collect::<Result<Vec<_>>>()?;
+            let mut items = items.collect::<Result<Vec<_>>>()?;
             count.update(|count| items.iter().fold(count, Count::with));
-            let Some(closure) = into else { return Ok(()) };
+            let Some((closure, spans)) = into else { return Ok(()) };
+            items.retain(|item| spans.iter().any(|span| span.contains(&item.key)));
             closure.load(items).await
         };
         let read = async |&number: &usize| {
-            if let Some(closure) = into {
+            if let Some((closure, _)) = into {
                 closure.begin_writing(&self.span_of(number)).await?;
             }
             self.chain.read(&self.chain.newest().manifest.parts[number], &progress, &take).await?;
             progress.add_range();
-            let Some(closure) = into else { return Ok(()) };
+            let Some((closure, _)) = into else { return Ok(()) };
             closure.note_written(&self.span_of(number)).await
         };
         stream::iter(parts).map(Ok).try_for_each_concurrent(self.parallel, read).await?;

@@ -4,13 +4,14 @@ use std::collections::BTreeSet;
 use std::fmt::{self, Display};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use futures_util::TryStreamExt;
 use futures_util::stream::BoxStream;
+use futures_util::{StreamExt, TryStreamExt};
 use object_store::aws::{AmazonS3Builder, AwsCredential};
-use object_store::client::{HttpClient, HttpConnector};
+use object_store::client::{HttpClient, HttpConnector, HttpError, HttpErrorKind};
 use object_store::local::LocalFileSystem;
 use object_store::prefix::PrefixStore;
 use object_store::{
@@ -101,9 +102,12 @@ impl Vault {
 
     /// Begins to read an object, if there is one of this name.
     pub async fn download<'a>(&'a self, name: &'a str) -> Result<Option<Download<'a>>> {
-        let object = match self.store.get(&name.into()).await {
-            Err(object_store::Error::NotFound { .. }) => return Ok(None),
-            found => found.with_context(|| self.unreadable(name))?,
+        let get = async || match self.store.get(&name.into()).await {
+            Err(object_store::Error::NotFound { .. }) => Ok(None),
+            found => Ok(Some(found?)),
+        };
+        let Some(object) = persist(get).await.with_context(|| self.unreadable(name))? else {
+            return Ok(None);
         };
         Ok(Some(Download {
             vault: self,
@@ -116,8 +120,16 @@ impl Vault {
 
     /// The names of the objects in a folder. Some stores list a new object only after a while.
     pub async fn list(&self, folder: &str) -> Result<BTreeSet<String>> {
-        let names = self.store.list(Some(&folder.into())).map_ok(|object| object.location.to_string());
-        names.try_collect().await.with_context(|| format!("cannot list {self}"))
+        self.list_some(folder, usize::MAX).await
+    }
+
+    /// The same, but no more than `most`. The whole place is the folder with no name.
+    pub async fn list_some(&self, folder: &str, most: usize) -> Result<BTreeSet<String>> {
+        let list = async || {
+            let names = self.store.list(Some(&folder.into())).take(most);
+            Ok(names.map_ok(|object| object.location.to_string()).try_collect().await?)
+        };
+        persist(list).await.with_context(|| format!("cannot list {self}"))
     }
 
     /// Asks for the object by its name, and so knows of one that is not yet listed.
@@ -130,8 +142,31 @@ impl Vault {
     }
 
     pub async fn write(&self, name: &str, bytes: Vec<u8>) -> Result<()> {
-        let written = self.store.put(&name.into(), bytes.into()).await;
+        let bytes = Bytes::from(bytes);
+        let written = persist(async || Ok(self.store.put(&name.into(), bytes.clone().into()).await?)).await;
         written.map(drop).with_context(|| format!("cannot write to {self}"))
+    }
+}
+
+/// Repeats what fails in ways that the library does not mend: a reply that breaks off, a request that stays silent for
+/// as long as the library would go on repeating it, and an upload that the store no longer knows when it is asked again.
+pub async fn persist<T, F: Future<Output = Result<T>>>(attempt: impl Fn() -> F) -> Result<T> {
+    let is_passing = |cause: &(dyn std::error::Error + 'static)| {
+        cause.downcast_ref::<HttpError>().is_some_and(|it| it.kind() != HttpErrorKind::Connect)
+            || cause
+                .downcast_ref::<std::io::Error>()
+                .is_some_and(|it| it.kind() == std::io::ErrorKind::NotFound && it.get_ref().is_some())
+    };
+    let (mut first_failure, mut rest) = (None, REST);
+    loop {
+        match attempt().await {
+            Err(error)
+                if error.chain().any(is_passing)
+                    && first_failure.get_or_insert_with(Instant::now).elapsed() < RETRY_FOR => {}
+            outcome => return outcome,
+        }
+        tokio::time::sleep(rest).await;
+        rest = (2 * rest).min(RETRY_AT_LEAST_EVERY);
     }
 }
 
@@ -155,7 +190,7 @@ impl Download<'_> {
         let mut chunk = self.body.try_next().await;
         if !matches!(chunk, Ok(Some(_))) {
             let rest = GetOptions { range: Some((self.offset..self.bytes).into()), ..GetOptions::default() };
-            let found = vault.store.get_opts(&name.into(), rest).await;
+            let found = persist(async || Ok(vault.store.get_opts(&name.into(), rest.clone()).await?)).await;
             self.body = found.with_context(|| vault.unreadable(name))?.into_stream();
             chunk = self.body.try_next().await;
         }

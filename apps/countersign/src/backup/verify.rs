@@ -8,7 +8,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use super::Common;
 use super::chain::Chain;
 use super::cipher::IdentityFiles;
-use super::origin::Origin;
+use super::origin::{self, Origin};
 use super::progress::Progress;
 use super::vault::Vault;
 use crate::output::{note, plain};
@@ -40,6 +40,12 @@ pub async fn run(Args { place, origin, identities, split_keys, common }: Args) -
     let progress = Progress::new("verifying", parts.len() as u64);
     let check = async |part| chain.check(part, &progress).await.map(|()| progress.add_range());
     stream::iter(parts).map(Ok).try_for_each_concurrent(usize::from(common.parallel), check).await?;
+    let mut unchecked = Vec::new();
+    for (vault, backup) in chain.backups() {
+        let is_checked = origin::check_for_damage(vault, backup).await?;
+        let is_named = origin.names_signer() && backup.digest == chain.newest().digest;
+        unchecked.extend((!is_checked && !is_named).then_some(vault));
+    }
     if let Some(path) = split_keys {
         let starts: Vec<_> = parts.iter().skip(1).map(|part| part.span.start.clone()).collect();
         crate::setup::split_keys::write(&path, &starts)?;
@@ -48,6 +54,11 @@ pub async fn run(Args { place, origin, identities, split_keys, common }: Args) -
     // Version 0.3.0 made such chains.
     if let Some((key, base)) = chain.shuts_out(chain.newest().manifest.recipients()) {
         note(format_args!("{} cannot restore this alone, because it cannot open {base}", plain(key)));
+    }
+    for vault in unchecked {
+        note(format_args!(
+            "the signature of {vault} does not name its key; to check it, verify that with --signed-by"
+        ));
     }
     if readable.is_err() {
         note("this checked the encrypted bytes; to show that they can be read, give --identity");

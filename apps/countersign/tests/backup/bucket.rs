@@ -22,11 +22,21 @@ pub struct Request {
     pub name: String,
     query: BTreeMap<String, String>,
     body: Vec<u8>,
+    /// The first byte, if it asks only for the rest of an object.
+    from: Option<usize>,
 }
 
 pub struct Response {
     pub status: u16,
     pub body: Vec<u8>,
+    /// The connection breaks after so many bytes of the whole response.
+    pub breaks_after: usize,
+}
+
+impl Response {
+    fn new(status: u16, body: impl Into<Vec<u8>>) -> Self {
+        Self { status, body: body.into(), breaks_after: usize::MAX }
+    }
 }
 
 impl Request {
@@ -38,6 +48,12 @@ impl Request {
         self.method == method && self.name.contains(within_name)
     }
 
+    /// The same for requests that ask alike of one object, or of one folder's.
+    pub fn kind(&self) -> String {
+        let (folder, parameters) = (self.name.split('/').nth(1), self.query.keys().collect::<Vec<_>>());
+        format!("{} {folder:?} {parameters:?} {:?}", self.method, self.query.get("prefix"))
+    }
+
     fn read(stream: &TcpStream) -> io::Result<Self> {
         let mut stream = BufReader::new(stream);
         let lines = stream.by_ref().lines().map_while(Result::ok);
@@ -46,9 +62,17 @@ impl Request {
         let length = head.iter().find_map(|line| line.strip_prefix("content-length: ")?.parse().ok());
         let mut body = vec![0; length.unwrap_or(0)];
         stream.read_exact(&mut body)?;
+        let from =
+            head.iter().find_map(|line| line.strip_prefix("range: bytes=")?.split_once('-')?.0.parse().ok());
         let url = reqwest::Url::parse(&format!("http://store{}", words[1])).unwrap();
         let name = url.path().trim_start_matches("/bucket").trim_start_matches('/').to_owned();
-        Ok(Self { method: words[0].to_owned(), name, query: url.query_pairs().into_owned().collect(), body })
+        Ok(Self {
+            method: words[0].to_owned(),
+            name,
+            query: url.query_pairs().into_owned().collect(),
+            body,
+            from,
+        })
     }
 }
 
@@ -59,8 +83,8 @@ impl Bucket {
 
     /// Lists only what `is_listed`.
     pub fn answer_listing(&self, request: &Request, is_listed: impl Fn(&str) -> bool) -> Response {
-        let (Request { method, name, query, body }, mut objects) = (request, self.objects());
-        let found = |body: String| Response { status: 200, body: body.into() };
+        let (Request { method, name, query, body, .. }, mut objects) = (request, self.objects());
+        let found = |body: String| Response::new(200, body);
         match &method[..] {
             "GET" if request.asks("list-type") => {
                 let prefix = query.get("prefix").cloned().unwrap_or_default();
@@ -71,7 +95,22 @@ impl Bucket {
                 };
                 found(format!("<ListBucketResult>{}</ListBucketResult>", rows.map(row).collect::<String>()))
             }
-            "GET" if let Some(object) = objects.get(name) => Response { status: 200, body: object.clone() },
+            "GET" if let Some(object) = objects.get(name) => Response::new(200, object.clone()),
+            // An upload's chunks are objects of their own, which it numbers from 1.
+            "POST" if request.asks("uploads") => found(
+                "<InitiateMultipartUploadResult><UploadId>1</UploadId></InitiateMultipartUploadResult>"
+                    .into(),
+            ),
+            "PUT" if let Some(number) = query.get("partNumber") => {
+                objects.insert(format!("chunks/{name}/{number}"), body.clone());
+                found(String::new())
+            }
+            "POST" if request.asks("uploadId") && objects.contains_key(&format!("chunks/{name}/1")) => {
+                let chunks = (1..).map_while(|number| objects.remove(&format!("chunks/{name}/{number}")));
+                let whole = chunks.flatten().collect();
+                objects.insert(name.clone(), whole);
+                found("<CompleteMultipartUploadResult><ETag>1</ETag></CompleteMultipartUploadResult>".into())
+            }
             "PUT" => {
                 objects.insert(name.clone(), body.clone());
                 found(String::new())
@@ -85,7 +124,7 @@ impl Bucket {
                 };
                 found(format!("<DeleteResult>{}</DeleteResult>", names.map(delete).collect::<String>()))
             }
-            _ => Response { status: 404, body: Vec::new() },
+            _ => Response::new(404, ""),
         }
     }
 
@@ -102,11 +141,16 @@ impl Bucket {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let (endpoint, bucket) = (format!("http://{}", listener.local_addr().unwrap()), self.clone());
         let serve = Arc::new(move |mut stream: TcpStream| {
-            let Response { status, body } = answer(&bucket, &Request::read(&stream)?);
-            let head = format!("content-length: {}\r\netag: \"1\"\r\nconnection: close", body.len());
-            stream.write_all(
-                &[format!("HTTP/1.1 {status} Status\r\n{head}\r\n\r\n").as_bytes(), &body].concat(),
-            )
+            let request = Request::read(&stream)?;
+            let Response { mut status, mut body, breaks_after } = answer(&bucket, &request);
+            let mut head = String::new();
+            if let Some(from) = request.from.filter(|_| status == 200) {
+                head = format!("content-range: bytes {from}-{}/{}\r\n", body.len() - 1, body.len());
+                (status, body) = (206, body.split_off(from));
+            }
+            head += &format!("content-length: {}\r\netag: \"1\"\r\nconnection: close", body.len());
+            let whole = [format!("HTTP/1.1 {status} Status\r\n{head}\r\n\r\n").as_bytes(), &body].concat();
+            stream.write_all(&whole[..breaks_after.min(whole.len())])
         });
         thread::spawn(move || {
             for (stream, serve) in listener.incoming().map_while(Result::ok).map(|it| (it, serve.clone())) {

@@ -8,6 +8,7 @@ mod obstacles;
 mod one_moment;
 mod options;
 mod outage;
+mod remains;
 mod restores;
 
 use std::collections::BTreeMap;

@@ -50,8 +50,8 @@ fn files(folder: &Path) -> Vec<PathBuf> {
 #[test]
 fn an_encrypted_chain_holds_only_what_changed_and_opens_only_for_its_operators() {
     let (scratch, source) = (tempfile::tempdir().unwrap(), cluster(4, &[]));
-    let [full, next, plain, ann, bob, eve] =
-        ["full", "next", "plain", "ann", "bob", "eve"].map(|name| scratch.path().join(name));
+    let [full, middle, next, plain, ann, bob, eve] =
+        ["full", "middle", "next", "plain", "ann", "bob", "eve"].map(|name| scratch.path().join(name));
     let [for_ann, for_bob] = [&ann, &bob].map(|path| {
         #[expect(deprecated, reason = "these are the keys that `age-keygen` makes by default")]
         let key = age::x25519::Identity::generate();
@@ -70,9 +70,10 @@ fn an_encrypted_chain_holds_only_what_changed_and_opens_only_for_its_operators()
     assert_fails(create(&source, &plain, &["--encrypt-to=AGE-SECRET-KEY-1"]), "takes an age public key");
     let for_eve = format!("--encrypt-to={}", post_quantum.to_public());
     assert_fails(create(&source, &next, &["--base", text(&full), &for_eve]), "could not restore this backup");
-    let second = create(&source, &next, &["--base", text(&full), &for_bob]).unwrap();
+    let second = create(&source, &middle, &["--base", text(&full), &for_bob, &for_ann]).unwrap();
     assert!(20 * second["bytes"].as_u64().unwrap() < first["bytes"].as_u64().unwrap(), "{first} {second}");
-    for path in files(&full).into_iter().chain(files(&next)) {
+    create(&source, &next, &["--base", text(&middle), &for_bob]).unwrap();
+    for path in [&full, &middle, &next].into_iter().flat_map(|place| files(place)) {
         let bytes = fs::read(&path).unwrap();
         assert!(!bytes.windows(SECRET.len()).any(|window| window == SECRET.as_bytes()), "{path:?}");
     }
@@ -88,6 +89,9 @@ fn an_encrypted_chain_holds_only_what_changed_and_opens_only_for_its_operators()
     fs::set_permissions(&ann, std::os::unix::fs::PermissionsExt::from_mode(0o644)).unwrap();
     assert_refused(verify(&[text(&full), "--identity", text(&ann)]), "chmod 600");
     restore(&target, &next, &["--identity", text(&bob)]).unwrap();
+    assert!(contents(&target) == expected);
+    let target = cluster(1, &[]);
+    restore(&target, &middle, &["--identity", text(&ann)]).unwrap();
     assert!(contents(&target) == expected);
 
     // Damage anywhere in the chain is found without any identity.
@@ -205,4 +209,42 @@ fn a_chain_and_an_unfinished_backup_outlast_merges() {
         restore(&target, place, &[]).unwrap();
         assert!(contents(&target) == expected, "{place:?}");
     }
+}
+
+#[test]
+fn a_recipient_who_is_dropped_knows_no_fingerprint_of_a_later_backup() {
+    let source = cluster(1, &[]);
+    let [both, full, next] = ["both", "full", "next"].map(|name| source.scratch().join(name));
+    let [for_ann, for_bob] =
+        [(); 2].map(|()| format!("--encrypt-to={}", age::pq::Identity::generate().to_public()));
+    // The object begins with the frame that adds the only item's fingerprint, after a length, a kind and a count.
+    let added = |place: &Path| {
+        Some(fs::read(place.join(object(place, "fingerprints", 0))).unwrap().get(6..22)?.to_vec())
+    };
+    set_all(&source, 0..1, "guessed");
+    create(&source, &both, &[&for_ann, &for_bob]).unwrap();
+    create(&source, &full, &[&for_ann]).unwrap();
+    create(&source, &next, &[&for_ann, "--base", text(&both)]).unwrap();
+    assert_ne!(added(&full), added(&both));
+    assert_eq!(added(&next), added(&full));
+}
+
+#[test]
+fn verify_finds_any_damage_to_a_signature_of_the_chain() {
+    let source = cluster(1, &[]);
+    let [full, next] = ["full", "next"].map(|name| source.scratch().join(name));
+    create(&source, &full, &[]).unwrap();
+    create(&source, &next, &["--base", text(&full)]).unwrap();
+    for path in [full.join("signature"), next.join("signature")] {
+        let whole = fs::read(&path).unwrap();
+        let flip = |at: usize| [&whole[..at], &[whole[at] ^ 1], &whole[at + 1..]].concat();
+        for damaged in (0..whole.len()).map(flip).chain([whole[..whole.len() - 1].to_vec()]) {
+            fs::write(&path, damaged).unwrap();
+            assert_refused(verify(&[text(&next)]), "signature");
+        }
+        fs::remove_file(&path).unwrap();
+        assert_refused(verify(&[text(&next)]), "signature");
+        fs::write(&path, whole).unwrap();
+    }
+    assert_done(verify(&[text(&next)]));
 }

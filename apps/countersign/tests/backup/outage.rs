@@ -1,14 +1,16 @@
-//! An S3 store that fails for a minute.
+//! An S3 store that fails for a minute, or once.
 
+use std::collections::BTreeSet;
 use std::io::{self, Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use serde_json::Value;
 
+use crate::bucket::Bucket;
 use crate::{assert_done, cluster, fill, verify};
 
 const OUTAGE: Duration = Duration::from_secs(60);
@@ -63,4 +65,27 @@ fn a_backup_outlasts_a_minute_of_errors_from_s3() {
     assert!(outage.began.get().unwrap().elapsed() >= OUTAGE);
     source.ask::<Value>(&["backup", "create", "--to", "s3://backups/week/calm/", "--base", place]).unwrap();
     assert_done(verify(&["s3://backups/week/calm"]));
+}
+
+#[test]
+fn no_reply_that_is_lost_or_breaks_off_stops_a_backup() {
+    /// Past a response's head, and short of the end of any that has a body.
+    const IN_THE_BODY: usize = 80;
+    let source = cluster(1, &[]);
+    for number in 0..10 {
+        source.client().insist(&[&b"SET"[..], &[number], &[number; 1 << 20]]);
+    }
+    for breaks_after in [0, IN_THE_BODY] {
+        // The first request of each kind to each folder is carried out, and its reply spoiled.
+        let (bucket, seen) = (Bucket::default(), Mutex::new(BTreeSet::new()));
+        let link = bucket.link(move |bucket, request| {
+            let mut response = bucket.answer(request);
+            if seen.lock().unwrap().insert(request.kind()) {
+                response.breaks_after = breaks_after;
+            }
+            response
+        });
+        let made = link.ask(&source, "backup create --to s3://bucket/a");
+        assert_eq!(bucket.sound_link().ask(&source, "backup verify s3://bucket/a"), made);
+    }
 }

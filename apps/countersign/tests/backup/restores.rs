@@ -16,7 +16,7 @@ pub fn call(client: &mut Client, words: &str) -> Reply {
 }
 
 /// A cluster in which each account has a range of its own.
-fn bank() -> Cluster {
+pub fn bank() -> Cluster {
     let cluster = cluster(1, &[]);
     for (key, ranges) in [("{bob}", 2), ("{eve}", 3)] {
         cluster.enact(&format!("split {key}"));

@@ -1,0 +1,53 @@
+//! `countersign restore --give-up`.
+
+use anyhow::{Context, Result, ensure};
+
+use super::closure::{Closure, Ending, Overtaken, spell};
+use super::cluster::Cluster;
+use super::selection::Selection;
+use crate::output::{SpanText, say, say_json};
+
+pub async fn run(cluster: &Cluster, selection: &Selection, json: bool) -> Result<()> {
+    let (found, mut results) = (Closure::find(cluster, &selection.closed()).await?, Vec::new());
+    ensure!(
+        !found.is_empty(),
+        "no restore of the keys {} is unfinished",
+        SpanText::from(&selection.target())
+    );
+    let mut overtaken = Vec::new();
+    for closure in found {
+        let keys = SpanText::from(&closure.selection.target());
+        let mut result = serde_json::json!({ "keys": keys });
+        let whole = |words: &str| format!("the restore of the keys {keys} was {words}");
+        let (outcome, words) =
+            match closure.give_up().await.context("some keys are still closed; run this again")? {
+                Ending::Unchanged => ("unchanged", whole("given up before it had changed anything")),
+                Ending::Finished => ("restored", whole("already written whole, so it was finished instead")),
+                Ending::Erased => ("erased", whole("given up; those keys are empty, and have no ONCE ids")),
+                Ending::Remains { erased } => {
+                    result["erased"] =
+                        serde_json::json!(erased.iter().map(SpanText::from).collect::<Vec<_>>());
+                    let erased = match &erased[..] {
+                        [] => "nothing was erased".to_owned(),
+                        spans => format!("the keys {} are empty, and have no ONCE ids", spell(spans)),
+                    };
+                    let rest = "its other keys are served as they were, with whatever it wrote there";
+                    ("remains", format!("only part of a restore was still closed: {erased}; {rest}"))
+                }
+                Ending::Overtaken => {
+                    overtaken.push(closure.selection.target());
+                    continue;
+                }
+            };
+        if !json {
+            say(words);
+        }
+        result["outcome"] = outcome.into();
+        results.push(result);
+    }
+    if json && !results.is_empty() {
+        say_json(&serde_json::json!({ "restores": results }));
+    }
+    ensure!(overtaken.is_empty(), "this did nothing to the keys {}: {Overtaken}", spell(&overtaken));
+    Ok(())
+}

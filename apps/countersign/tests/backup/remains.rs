@@ -1,0 +1,133 @@
+//! Restores that another process ends, and those of which a rebuild has left only some keys closed.
+
+use std::path::PathBuf;
+
+use countersign_client::{Client, Options};
+use countersign_testkit::{Cluster, Reply, eventually};
+use countersign_types::Span;
+use countersign_types::command::{self, Command};
+use countersign_types::restore::{Closed, Restore, RestoreStep, Stage};
+use serde_json::{Value, json};
+
+use crate::options::{assert_fails, contents, create, restore};
+use crate::restores::{bank, call};
+use crate::{balance, cluster, pay};
+
+const ACCOUNTS: [&str; 3] = ["{ann}", "{bob}", "{eve}"];
+const WRITTEN: Option<Stage> = Some(Stage::Written);
+
+/// Takes a restore's steps by hand, to leave a range as a rebuild from an earlier copy would.
+struct Stages(Client);
+
+impl Stages {
+    fn of(cluster: &Cluster) -> Self {
+        let (charter, key) = cluster.credentials("router1");
+        Self(Client::connect(Options::new(charter, &key, cluster.scratch().join("map"))).unwrap())
+    }
+
+    fn advance(
+        &self,
+        restore: &Restore,
+        span: &Span,
+        from: &[Option<Stage>],
+        to: Option<Stage>,
+    ) -> Vec<Closed> {
+        let step = RestoreStep::Advance {
+            restore: restore.clone().into(),
+            span: span.clone(),
+            from: from.into(),
+            to,
+        };
+        let step =
+            || self.0.execute(Command::Restore(step.clone().into())).wait().map_err(|it| it.to_string());
+        let command::Reply::Restore(standing) = eventually("the range answers", step) else { panic!() };
+        standing.closed
+    }
+
+    fn unfinished(&self) -> Restore {
+        self.advance(&Restore::default(), &Span::default(), &[], None).remove(0).restore
+    }
+}
+
+/// A cluster into which the first two accounts have been written, and which has opened those again but not the third.
+fn with_remains() -> (Cluster, PathBuf, Reply) {
+    let (source, target) = (bank(), cluster(1, &[]));
+    let place = target.scratch().join("backup");
+    ACCOUNTS.iter().for_each(|account| pay(&mut source.client(), account, 0..3));
+    create(&source, &place, &[]).unwrap();
+    assert_eq!(restore(&target, &place, &["--share=1/2"]).unwrap()["ranges_left"], 1);
+    let stages = Stages::of(&target);
+    stages.advance(&stages.unfinished(), &Span::default(), &[WRITTEN], None);
+    (target, place, contents(&source))
+}
+
+#[test]
+fn resuming_writes_the_keys_that_are_still_closed_and_does_not_answer_for_the_others() {
+    let (target, place, expected) = with_remains();
+    assert_fails(
+        restore(&target, &place, &["--resume"]),
+        "only the keys from \"{eve}\" on were still closed",
+    );
+    pay(&mut target.client(), "{eve}", 0..3);
+    assert_eq!(contents(&target), expected);
+}
+
+#[test]
+fn giving_up_names_only_the_keys_that_it_has_erased() {
+    let (target, ..) = with_remains();
+    let given_up = target.ask::<Value>(&["restore", "--give-up"]).unwrap()["restores"][0].take();
+    assert_eq!(given_up["outcome"], "remains");
+    assert_eq!(given_up["erased"], json!([{ "start": "{eve}", "end": null }]));
+    assert_eq!(ACCOUNTS.map(|account| balance(&mut target.client(), account)), [3, 3, 0]);
+}
+
+#[test]
+fn keys_that_a_restore_closes_after_its_end_are_not_called_an_unchanged_restore() {
+    let (target, place, expected) = with_remains();
+    let stages = Stages::of(&target);
+    let ended = stages.unfinished();
+    restore(&target, &place, &["--resume"]).unwrap_err();
+    stages.advance(&ended, &Span::prefixed(b"{bob}"), &[None], Some(Stage::Checking));
+    let given_up = target.ask::<Value>(&["restore", "--give-up"]).unwrap()["restores"][0].take();
+    assert_eq!((&given_up["outcome"], &given_up["erased"]), (&"remains".into(), &json!([])));
+    assert_eq!(contents(&target), expected);
+}
+
+#[test]
+fn a_restore_that_is_given_up_while_it_closes_its_keys_opens_them_again() {
+    let (source, target) = (cluster(1, &[]), cluster(200, &[]));
+    let place = source.scratch().join("backup");
+    call(&mut source.client(), "SET zebra 1");
+    create(&source, &place, &[]).unwrap();
+    let (stages, head) = (Stages::of(&target), Span { start: "".into(), end: Some("\0".into()) });
+    // This opens only the head, as `--give-up` leaves things if the restore closes the other keys after it.
+    eventually("the restore is overtaken", || {
+        let outcome = std::thread::scope(|scope| {
+            let running = scope.spawn(|| restore(&target, &place, &[]));
+            while !running.is_finished() {
+                for closed in stages.advance(&Restore::default(), &Span::prefixed(b"!"), &[], None) {
+                    stages.advance(&closed.restore, &head, &[Some(Stage::Checking)], None);
+                }
+            }
+            running.join().unwrap()
+        });
+        outcome
+            .err()
+            .filter(|error| error.contains("another process"))
+            .ok_or_else(|| format!("it finished first: {:?}", call(&mut target.client(), "DEL zebra")))?;
+        assert_fails(target.ask(&["restore", "--give-up"]), "no restore");
+        Ok(())
+    });
+}
+
+#[test]
+fn giving_up_erases_no_keys_that_were_never_found_empty() {
+    let (target, ..) = with_remains();
+    let stages = Stages::of(&target);
+    let restore = stages.unfinished();
+    // The head is closed and changed, and a process that had stalled closes an account that clients are using.
+    stages.advance(&restore, &Span { start: "".into(), end: Some("\0".into()) }, &[None], WRITTEN);
+    stages.advance(&restore, &Span::prefixed(b"{bob}"), &[None], Some(Stage::Checking));
+    target.ask::<Value>(&["restore", "--give-up"]).unwrap();
+    assert_eq!(balance(&mut target.client(), "{bob}"), 3);
+}
