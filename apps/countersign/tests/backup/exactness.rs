@@ -14,7 +14,7 @@ use countersign_types::wire::replica::Cursor;
 use crate::bucket::{Bucket, Link};
 use crate::options::{contents, create, restore, set_all};
 use crate::restores::call;
-use crate::{assert_refused, cluster, pay};
+use crate::{assert_refused, cluster, pay, second_cluster};
 
 fn filled(ranges: usize) -> Cluster {
     let cluster = cluster(ranges, &[]);
@@ -60,7 +60,7 @@ fn stalled_at<T>(
 #[test]
 fn a_restore_loads_nothing_from_a_download_that_goes_wrong_after_its_check() {
     for (sound, damaged) in [("{b}key", "{c}key"), ("second", "s3cond")] {
-        let (source, target, bucket) = (cluster(1, &[]), cluster(1, &[]), Bucket::default());
+        let (source, target, bucket) = (cluster(1, &[]), second_cluster(1), Bucket::default());
         for pair in ["{a}key first", "{b}key second", "{d}key third"] {
             assert_eq!(call(&mut source.client(), &format!("SET {pair}")), Reply::ok());
         }
@@ -153,7 +153,7 @@ fn a_backup_is_finished_although_its_completions_are_never_listed() {
 
 #[test]
 fn no_key_is_set_aside_for_the_restores_own_use() {
-    let (source, target) = (cluster(1, &[]), cluster(1, &[]));
+    let (source, target) = (cluster(1, &[]), second_cluster(1));
     for ending in ["", ":00000001", "s:count"] {
         let set = format!("ONCE id SET countersign:unfinished-restore{ending} 7");
         assert_eq!(call(&mut source.client(), &set), Reply::ok());
@@ -166,7 +166,7 @@ fn no_key_is_set_aside_for_the_restores_own_use() {
 
 #[test]
 fn a_restore_leaves_the_dating_of_ids_to_their_range() {
-    let (source, target) = (cluster(1, &[]), cluster(1, &[]));
+    let (source, target) = (cluster(1, &[]), second_cluster(1));
     pay(&mut source.client(), "{ann}", 0..1);
     let place = source.scratch().join("backup");
     create(&source, &place, &[]).unwrap();

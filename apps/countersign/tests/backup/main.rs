@@ -20,7 +20,9 @@ use std::thread;
 
 use countersign_client::Options;
 use countersign_credentials::load_key;
-use countersign_testkit::{Client, Cluster, PATIENCE, Reply, Spec, eventually, program, spread_key};
+use countersign_testkit::{
+    Client, Cluster, PATIENCE, Reply, Reservation, Spec, eventually, program, spread_key,
+};
 use countersign_types::command::{Command as Request, Item, Op};
 use serde_json::Value;
 
@@ -34,6 +36,15 @@ const PIPELINE: i64 = 20;
 fn cluster(ranges: usize, arguments: &[&str]) -> Cluster {
     let arguments = arguments.iter().map(|word| word.to_string()).collect();
     Cluster::start(Spec { nodes: 4, racks: 4, ranges, arguments, ..Spec::default() })
+}
+
+/// For a test that has a cluster already. If each such test waited for a second turn, none might get one.
+fn second_cluster(ranges: usize) -> Cluster {
+    Cluster::start_with(
+        Spec { nodes: 4, racks: 4, ranges, ..Spec::default() },
+        Reservation::without_turn,
+        |_| {},
+    )
 }
 
 /// Adds a user with these rights, and logs in as that user.

@@ -11,7 +11,7 @@ use serde_json::Value;
 
 use crate::options::{contents, create, restore, set_all};
 use crate::restores::{call, wait_for_health};
-use crate::{cluster, log_in};
+use crate::{cluster, log_in, second_cluster};
 
 /// Longer than a leader takes to see whether its range's snapshots should go.
 const A_SWEEP: Duration = Duration::from_secs(5);
@@ -73,7 +73,7 @@ fn a_backup_is_taken_while_disks_are_nearly_full() {
     sleep(A_SWEEP);
     create(&source, &all, &["--share=2/2"]).unwrap();
     for place in [two, all] {
-        let target = cluster(1, &[]);
+        let target = second_cluster(1);
         restore(&target, &place, &[]).unwrap();
         assert!(contents(&target) == expected);
     }
@@ -110,7 +110,7 @@ fn backups_that_stopped_and_a_read_only_user_neither_block_nor_spoil_a_backup() 
     });
     set_all(&source, (0..2_000).step_by(100), "later");
     create(&source, &place("running"), &["--share=2/2"]).unwrap();
-    let target = cluster(1, &[]);
+    let target = second_cluster(1);
     restore(&target, &place("running"), &[]).unwrap();
     assert!(contents(&target) == expected);
 

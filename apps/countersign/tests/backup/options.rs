@@ -90,8 +90,9 @@ fn an_encrypted_chain_holds_only_what_changed_and_opens_only_for_its_operators()
     assert_refused(verify(&[text(&full), "--identity", text(&ann)]), "chmod 600");
     restore(&target, &next, &["--identity", text(&bob)]).unwrap();
     assert!(contents(&target) == expected);
+    drop(target);
     let target = cluster(1, &[]);
-    restore(&target, &middle, &["--identity", text(&ann)]).unwrap();
+    restore(&target, &middle, &["--identity", text(&bob)]).unwrap();
     assert!(contents(&target) == expected);
 
     // Damage anywhere in the chain is found without any identity.

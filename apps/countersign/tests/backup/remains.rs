@@ -11,7 +11,7 @@ use serde_json::{Value, json};
 
 use crate::options::{assert_fails, contents, create, restore};
 use crate::restores::{bank, call};
-use crate::{balance, cluster, pay};
+use crate::{balance, cluster, pay, second_cluster};
 
 const ACCOUNTS: [&str; 3] = ["{ann}", "{bob}", "{eve}"];
 const WRITTEN: Option<Stage> = Some(Stage::Written);
@@ -51,7 +51,7 @@ impl Stages {
 
 /// A cluster into which the first two accounts have been written, and which has opened those again but not the third.
 fn with_remains() -> (Cluster, PathBuf, Reply) {
-    let (source, target) = (bank(), cluster(1, &[]));
+    let (source, target) = (bank(), second_cluster(1));
     let place = target.scratch().join("backup");
     ACCOUNTS.iter().for_each(|account| pay(&mut source.client(), account, 0..3));
     create(&source, &place, &[]).unwrap();
@@ -95,7 +95,7 @@ fn keys_that_a_restore_closes_after_its_end_are_not_called_an_unchanged_restore(
 
 #[test]
 fn a_restore_that_is_given_up_while_it_closes_its_keys_opens_them_again() {
-    let (source, target) = (cluster(1, &[]), cluster(200, &[]));
+    let (source, target) = (cluster(1, &[]), second_cluster(200));
     let place = source.scratch().join("backup");
     call(&mut source.client(), "SET zebra 1");
     create(&source, &place, &[]).unwrap();

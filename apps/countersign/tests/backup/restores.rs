@@ -86,7 +86,7 @@ fn payments_that_came_after_the_backup_apply_once_when_an_account_is_restored() 
 
     // A backup that began before those restores still has the ids that they erased.
     create(&cluster, &later, &["--resume"]).unwrap();
-    let target = crate::cluster(1, &[]);
+    let target = crate::second_cluster(1);
     restore(&target, &later, &[]).unwrap();
     ACCOUNTS.iter().for_each(|account| assert_exact_after_resending(&mut target.client(), account, 30));
 }
