@@ -34,6 +34,9 @@ pub enum CheckpointError {
     OtherOrders,
     #[error("it ends in charter {0}, which its map has not put in force")]
     Unlogged(u32),
+    /// Not a fault of the sender, which may have been left there.
+    #[error("it is of a branch that an epoch has discarded")]
+    Superseded,
     /// Operators have signed a charter whose rules are newer than this program. Whether the log holds it, the
     /// checkpoint cannot show.
     #[error("{}", UnknownRules(.0.newest().rules))]
@@ -87,10 +90,16 @@ impl Ledger {
         Some(bytes)
     }
 
-    /// Checks and opens another process's checkpoint of the cluster that `known` belongs to. The keys that certify it
-    /// may have been replaced since: see [`Confirmation`](crate::Confirmation).
+    /// Checks and opens another process's checkpoint, whose charters must [agree](Lineage::check_line) with `known`.
+    /// The keys that certify it may have been replaced since: see [`Confirmation`](crate::Confirmation).
     pub fn from_checkpoint(known: &Lineage, bytes: &[u8]) -> Result<Self, CheckpointError> {
         let ledger = Self::open(known, bytes)?;
+        known.check_line(&ledger.lineage).map_err(|error| {
+            match known.is_superseded(ledger.lineage.newest().number) {
+                true => CheckpointError::Superseded,
+                false => error.into(),
+            }
+        })?;
         match ledger.lineage.newest().number {
             newest if newest > ledger.newest_in_force() => Err(CheckpointError::Unlogged(newest)),
             _ => Ok(ledger),
@@ -99,6 +108,7 @@ impl Ledger {
 
     /// The same for a checkpoint from a file. It may end in an amendment that its writer was too old to replay, or
     /// that 0.3.0 took on an approver's word. That is left out, and comes again with its block if it has one.
+    /// Only the genesis of `known` is used, so the caller must compare the charters with its own.
     pub fn from_saved(known: &Lineage, bytes: &[u8]) -> Result<Self, CheckpointError> {
         let mut ledger = Self::open(known, bytes)?;
         ledger.lineage = ledger.lineage.through(ledger.newest_in_force());

@@ -152,6 +152,15 @@ impl Ledger {
     ///
     /// An amendment alone is not taken this way: it is in force only once a block holds it.
     pub fn learn_epoch(&mut self, revisions: &[Arc<Revision>]) -> Result<bool, SuccessionError> {
+        self.learn_epoch_under(None, revisions)
+    }
+
+    /// The same, for a ledger that may be behind its charter file, and so take removed operators for today's.
+    pub(crate) fn learn_epoch_under(
+        &mut self,
+        file: Option<&Lineage>,
+        revisions: &[Arc<Revision>],
+    ) -> Result<bool, SuccessionError> {
         let known = self.lineage.newest().number;
         let Some(last) = revisions.iter().rposition(|step| step.is_epoch() && step.number() > known) else {
             return Ok(false);
@@ -161,6 +170,7 @@ impl Ledger {
         if !lineage.is_superseded(known) {
             return Ok(false);
         }
+        file.map_or(Ok(()), |file| file.check_line(&lineage))?;
         self.lineage = lineage;
         Ok(true)
     }
@@ -218,6 +228,15 @@ impl Ledger {
 
     /// Adds the next block. After an error the map and the head are unchanged.
     pub fn extend(&mut self, block: Arc<CertifiedBlock>) -> Result<Replayed, Rejection> {
+        self.extend_under(None, block)
+    }
+
+    /// The same, where an epoch in the block must agree with a charter file.
+    pub(crate) fn extend_under(
+        &mut self,
+        file: Option<&Lineage>,
+        block: Arc<CertifiedBlock>,
+    ) -> Result<Replayed, Rejection> {
         let CertifiedHeader { header, certificate } = &block.certified;
         check_size(&block.entries)?;
         // An epoch brings the keys that certify its own block, so it alone is decoded before the certificate is
@@ -228,7 +247,7 @@ impl Ledger {
             && let Ok((_tag, epoch)) = codec::decode_within::<(u8, _)>(only, MAX_ENTRY_MEMORY)
         {
             // If operators did not sign it, the charter stays unknown and the certificate fails.
-            let _ = self.learn_epoch(&self.lineage.revisions_to([Succession::Epoch(epoch)]));
+            let _ = self.learn_epoch_under(file, &self.lineage.revisions_to([Succession::Epoch(epoch)]));
         }
         self.lineage.verify(header, certificate)?;
         self.extend_certified(block)
@@ -289,10 +308,15 @@ impl Ledger {
         if Tree::of(encoded).root() != header.entries_root {
             return Err(Rejection::OtherEntries);
         }
+        let next_epoch = self.lineage.epochs_after(header.charter).next().map(|it| it.value.charter.number);
         let mut draft = self.draft(header.time_ms)?;
         let mut entries = Vec::new();
         for bytes in encoded {
             let entry = codec::decode(bytes).map_err(|_| Rejection::Malformed)?;
+            // The log that an epoch continues has only lower numbers. This would take the epoch's place.
+            if matches!(&entry, Entry::Amendment(it) if Some(it.value.number) == next_epoch) {
+                return Err(Rejection::Void);
+            }
             draft.push(&entry, bytes.clone())?;
             entries.push(entry);
         }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use countersign_types::block::{
-    Certificate, CertifiedHeader, Epoch, Fork, Header, Phase, QUORUM, Succession, Vote,
+    Certificate, CertifiedHeader, Epoch, Fork, Head, Header, Phase, QUORUM, Succession, Vote,
 };
 use countersign_types::charter::Endorsed;
 use countersign_types::revision::Revision;
@@ -36,6 +36,8 @@ pub enum SuccessionError {
     OutOfOrder { offered: u32, newest: u32 },
     #[error("charter {0} lacks the signatures of the previous charter's operators")]
     Unendorsed(u32),
+    #[error("its charter {rival} contradicts the charters that lead to today's, which is number {today}")]
+    Rival { rival: u32, today: u32 },
 }
 
 /// A charter after the first. Only the newest, and epochs', are kept whole.
@@ -119,11 +121,54 @@ impl Lineage {
         self.summary(charter.number).is_some_and(|summary| summary.hash == Summary::of(charter).hash)
     }
 
+    /// Checks that another line of charters rests on the operators of this one's newest.
+    ///
+    /// Signatures stay valid for ever, so operators who were removed long ago can sign a line that branches off
+    /// before their removal, and it verifies from the genesis as well as the true one. A line passes if it is this
+    /// one, shorter or longer, or if today's operators signed what takes the place of their charter. Whether the log
+    /// holds such an amendment is still for approvers to say. An epoch is in force on its signatures alone, so it
+    /// must be one of this line's, or come after them all.
+    pub fn check_line(&self, other: &Self) -> Result<(), SuccessionError> {
+        let today = self.newest.number;
+        let is_shared = |number| self.step(number).is_some_and(|step| other.step(number) == Some(step));
+        let mut epochs = other.epochs_after(0).map(|epoch| epoch.value.charter.number);
+        let rival_epoch = epochs.rfind(|&number| number <= today).filter(|&number| !is_shared(number));
+        let rival_end = || {
+            let (next, end) = (other.later.range(today.saturating_add(1)..).next(), other.newest.number);
+            let number = next.map_or(end, |(&number, _)| number);
+            let is_signed = || {
+                let step = other.successions().find(|step| step.charter().number == number);
+                step.is_some_and(|step| self.endorses(&step))
+            };
+            (!is_shared(end.min(today)) && !is_signed()).then_some(end.min(today))
+        };
+        rival_epoch.or_else(rival_end).map_or(Ok(()), |rival| Err(SuccessionError::Rival { rival, today }))
+    }
+
+    /// What a charter is, and how it came into force: an epoch's parent is signed with it.
+    fn step(&self, number: u32) -> Option<(Hash, Option<Head>)> {
+        let epoch = self.later.get(&number).and_then(|link| link.epoch.as_deref());
+        Some((self.summary(number)?.hash, epoch.map(|epoch| epoch.value.parent)))
+    }
+
+    /// Whether enough of the newest charter's operators signed it.
+    fn endorses(&self, step: &Succession) -> bool {
+        match step {
+            Succession::Amendment(amendment) => amendment.is_endorsed(&self.cluster, &self.newest),
+            Succession::Epoch(epoch) => epoch.is_endorsed(&self.cluster, &self.newest),
+        }
+    }
+
     /// Stands for the charters up to this one, from the latest epoch on. Before an epoch, honest processes may hold
     /// the charters of different branches.
     pub fn digest(&self, number: u32) -> Option<Hash> {
         let later = self.later.get(&number).map(|link| link.digest);
         later.or((number == self.first.number).then_some(self.first_summary.hash))
+    }
+
+    /// Whether the other's charters are among these, from its latest epoch on.
+    pub fn includes(&self, other: &Self) -> bool {
+        self.digest(other.newest.number) == other.digest(other.newest.number)
     }
 
     /// Every charter after the first, in order, each as its difference from the one before.
@@ -174,16 +219,14 @@ impl Lineage {
     /// Checks and adds the next charter. An epoch may skip numbers, to pass both branches of a fork.
     pub fn admit(&mut self, step: Succession) -> Result<(), SuccessionError> {
         let (newest, offered) = (self.newest(), step.charter().number);
-        let (in_order, endorsed) = match &step {
-            Succession::Amendment(amendment) => {
-                (offered.checked_sub(1) == Some(newest.number), amendment.is_endorsed(&self.cluster, newest))
-            }
-            Succession::Epoch(epoch) => (offered > newest.number, epoch.is_endorsed(&self.cluster, newest)),
+        let in_order = match &step {
+            Succession::Amendment(_) => offered.checked_sub(1) == Some(newest.number),
+            Succession::Epoch(_) => offered > newest.number,
         };
         if !in_order {
             return Err(SuccessionError::OutOfOrder { offered, newest: newest.number });
         }
-        if !endorsed {
+        if !self.endorses(&step) {
             return Err(SuccessionError::Unendorsed(offered));
         }
         self.append(step);
@@ -217,7 +260,8 @@ impl Lineage {
             }
         }
         let earlier = self.digest(self.newest.number).filter(|_| epoch.is_none());
-        let digest = Hash::of("charters", &(earlier, summary.hash));
+        let parent = epoch.as_ref().map(|epoch| epoch.value.parent);
+        let digest = Hash::of("charters", &(earlier, parent, summary.hash));
         self.later.insert(charter.number, Link { revision, summary, digest, epoch });
         self.newest = Arc::new(charter);
     }

@@ -76,6 +76,7 @@ impl Credentials {
             identity: self.identity.clone(),
             genesis: self.charters.genesis.clone(),
             charter: Arc::new(self.charters.lineage.newest().clone()),
+            lineage: Arc::new(self.charters.lineage.clone()),
             seed: u64::from_le_bytes(random()),
         }
     }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use countersign_approver::Approver;
-use countersign_chain::Start;
+use countersign_chain::{Lineage, Start};
 use countersign_memory::MemoryDisk;
 use countersign_node::{Disks, Node};
 use countersign_resp::{Admission, DEFAULT_USER, Service, Session, Ticket, User};
@@ -124,8 +124,13 @@ impl Cluster {
         for (id, member) in charter.members.iter().enumerate() {
             let (identity, files) =
                 (keys.identity(ProcessId(id as u16)), Box::new(MemoryDisk::default().files()));
-            let start =
-                Start { identity, genesis: genesis.clone(), charter: charter.clone(), seed: id as u64 };
+            let start = Start {
+                identity,
+                genesis: genesis.clone(),
+                charter: charter.clone(),
+                lineage: Lineage::new(&genesis).into(),
+                seed: id as u64,
+            };
             match member.role {
                 Role::Node => {
                     let folder = folders.push_mut(tempfile::tempdir().expect("there is room for a folder"));

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::fmt::Arguments;
 
-use countersign_chain::Start;
+use countersign_chain::{Lineage, Start};
 use countersign_node::Node;
 use countersign_types::disk::DiskError;
 use countersign_types::machine::TICK_MS;
@@ -405,7 +405,8 @@ impl<'a> World<'a> {
     pub fn credentials(&mut self, id: ProcessId) -> Start {
         let genesis = self.scenario.genesis.clone();
         let (identity, charter) = (self.scenario.identity(id).clone(), self.charter_file(id));
-        Start { identity, genesis, charter, seed: self.random.random() }
+        let lineage = Lineage::new(&genesis).into();
+        Start { identity, genesis, charter, lineage, seed: self.random.random() }
     }
 
     pub fn start(&mut self, id: ProcessId) -> Verdict {

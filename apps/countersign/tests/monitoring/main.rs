@@ -4,6 +4,7 @@ mod age;
 mod console;
 mod doubt;
 mod liar;
+mod lost_log;
 mod old_log;
 mod revoked;
 mod search;

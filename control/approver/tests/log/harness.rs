@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use countersign_approver::Approver;
-use countersign_chain::{ChainClient, Start, Touched};
+use countersign_chain::{ChainClient, Lineage, Start, Touched};
 use countersign_coordinator::Coordinator;
 use countersign_memory::MemoryDisk;
 use countersign_rules::{Entry, Map};
@@ -31,6 +31,8 @@ pub enum Process {
 
 pub struct Cluster {
     pub genesis: Arc<Genesis>,
+    /// The charters that processes start with, before the newest.
+    pub filed: Lineage,
     /// Holds every key.
     pub keys: Testbed,
     pub approvers: Vec<ProcessId>,
@@ -81,6 +83,7 @@ impl Cluster {
             coordinators: keys.with_role(Role::Coordinator),
             routers: keys.with_role(Role::Router),
             observer: keys.with_role(Role::Observer)[0],
+            filed: Lineage::new(&genesis),
             genesis: Arc::new(genesis),
             keys,
             processes: BTreeMap::new(),
@@ -115,7 +118,8 @@ impl Cluster {
         let (identity, charter, now) =
             (self.keys.identity(id), self.keys.map.charter().clone(), self.now(id));
         let role = charter.role(id);
-        let start = Start { identity, genesis: self.genesis.clone(), charter, seed: self.random.random() };
+        let (genesis, lineage) = (self.genesis.clone(), Arc::new(self.filed.clone()));
+        let start = Start { identity, genesis, charter, lineage, seed: self.random.random() };
         let process = match role {
             Some(Role::Approver) => Process::Approver(Box::new(Approver::open(start, files, now).unwrap())),
             Some(Role::Coordinator) => {

@@ -20,7 +20,7 @@ use countersign_types::{Bytes, Charter, Identity, ProcessId, RulesVersion, codec
 use crate::harness::Cluster;
 use crate::script::{N0, next_block};
 
-fn amend(cluster: &mut Cluster, amendment: Endorsed<Charter>) {
+pub fn amend(cluster: &mut Cluster, amendment: Endorsed<Charter>) {
     let (number, entry) = (amendment.value.number, Entry::Amendment(amendment));
     cluster.submit(&entry);
     cluster.keys.block(&[entry]).unwrap();
@@ -43,7 +43,7 @@ pub fn rotated() -> (Cluster, Vec<Identity>) {
     (cluster, old)
 }
 
-fn certify(Block { header, entries }: Block, keys: &[Identity]) -> Arc<CertifiedBlock> {
+pub fn certify(Block { header, entries }: Block, keys: &[Identity]) -> Arc<CertifiedBlock> {
     let (charter, height, block) = (header.charter, header.height, Some(header.hash()));
     let vote = Vote { charter, height, round: 0, phase: Phase::Precommit, block };
     let signatures = keys.iter().map(|key| (key.id, key.sign(vote).signature)).collect();
@@ -70,7 +70,13 @@ pub fn false_past(
 }
 
 /// Starts a process on an empty disk, and has the liar answer its first request before anyone else is heard.
-fn start_misled(cluster: &mut Cluster, liar: ProcessId, victim: ProcessId, head: Head, answer: ChainMessage) {
+pub fn start_misled(
+    cluster: &mut Cluster,
+    liar: ProcessId,
+    victim: ProcessId,
+    head: Head,
+    answer: ChainMessage,
+) {
     cluster.disks.remove(&victim);
     cluster.start(victim);
     cluster.separate(&[victim], &cluster.approvers.clone());
@@ -82,7 +88,7 @@ fn start_misled(cluster: &mut Cluster, liar: ProcessId, victim: ProcessId, head:
     cluster.cut.clear();
 }
 
-fn offer(cluster: &mut Cluster, liar: ProcessId, victim: ProcessId, checkpoint: Vec<u8>) {
+pub fn offer(cluster: &mut Cluster, liar: ProcessId, victim: ProcessId, checkpoint: Vec<u8>) {
     let (head, part) = (Head { height: 1_000, ..Head::default() }, Bytes::from(checkpoint));
     let answer =
         ChainMessage::MapPart { height: head.height, total_bytes: part.len() as u64, offset: 0, part };
@@ -90,7 +96,7 @@ fn offer(cluster: &mut Cluster, liar: ProcessId, victim: ProcessId, checkpoint: 
 }
 
 /// The true checkpoint with other charters in front of it.
-fn with_charters(ledger: &Ledger, charters: impl IntoIterator<Item = Succession>) -> Vec<u8> {
+pub fn with_charters(ledger: &Ledger, charters: impl IntoIterator<Item = Succession>) -> Vec<u8> {
     let (checkpoint, lineage) = (ledger.checkpoint().unwrap(), ledger.lineage());
     let heading = checkpoint.iter().position(|&byte| byte == b'\n').unwrap() + 1;
     let rest = &checkpoint[heading + codec::size(&lineage.revisions())..];
@@ -99,7 +105,7 @@ fn with_charters(ledger: &Ledger, charters: impl IntoIterator<Item = Succession>
 }
 
 #[track_caller]
-fn assert_follows_the_true_log(cluster: &mut Cluster, victim: ProcessId, liar: &str) {
+pub fn assert_follows_the_true_log(cluster: &mut Cluster, victim: ProcessId, liar: &str) {
     let charters = |lineage: &Lineage| lineage.successions().collect::<Vec<_>>();
     cluster.within(8_000, "true log", |cluster| {
         let chain = cluster.chain(victim);

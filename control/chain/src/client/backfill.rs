@@ -112,7 +112,8 @@ impl Backfill {
         if is_last {
             let opened = match std::mem::take(held) {
                 _ if height == 0 => Ok(store.genesis_ledger()),
-                held => Ledger::from_checkpoint(store.lineage(), &held),
+                // Its charters too are judged by where its blocks lead.
+                held => Ledger::from_checkpoint(&store.lineage().origin(), &held),
             };
             let mut ledger = opened.map_err(|error| forged(&error))?;
             let is_current = ledger.learn_epoch(&store.lineage().revisions()).is_ok() && !ledger.is_void();

@@ -98,7 +98,10 @@ impl CatchUp {
 
     fn may_skip(&self, store: &Store) -> bool {
         match store.role {
-            Role::Approver => !(self.must_replay || self.is_halted || self.has_arrived),
+            // Other approvers with no log may have made its empty one fresh.
+            Role::Approver => {
+                !(self.must_replay || self.is_halted || (self.has_arrived && store.head().height > 0))
+            }
             _ if store.stranded => true,
             _ if self.is_halted || self.has_arrived => false,
             Role::Node => !self.must_replay,

@@ -97,6 +97,10 @@ impl Freshness {
     }
 
     pub fn confirm(&mut self, store: &mut Store) {
+        // Approvers that have all lost their disks, or gone back to old ones, agree on an old head.
+        if store.unreached_charter().is_some() {
+            return;
+        }
         let own = store.head().height;
         // A head from just before a checkpoint cannot be compared. One from long before vouches for nothing: the
         // checkpoint may be a false one, of a height that the true log will not reach for years.
@@ -143,12 +147,12 @@ impl Freshness {
             self.report_at_ms = (!fresh).then_some(now_ms + STALE_GRACE_MS);
         }
         *self.report_at_ms.as_mut().filter(|at_ms| now_ms >= **at_ms)? = now_ms + FRESH_MS;
-        let detail = format!(
-            "{} is at block {}, which only {} approvers have confirmed lately",
-            store.charter.name(store.me),
-            store.head().height,
-            self.vouching(now_ms),
-        );
+        let why = match store.unreached_charter() {
+            Some(number) => format!("is older than charter {number} of its charter file"),
+            None => format!("only {} approvers have confirmed lately", self.vouching(now_ms)),
+        };
+        let detail =
+            format!("{} is at block {}, which {why}", store.charter.name(store.me), store.head().height);
         Some(Report {
             kind: Kind::StaleHead,
             culprit: None,

@@ -66,7 +66,7 @@ use crate::evidence::fits;
 use crate::limits::{NOTICES_PER_MESSAGE, PROOFS, REACHABLE_MS, REPLY_BYTES};
 use crate::warrants::Verifier;
 use crate::{
-    Certified, Claim, Denial, Draft, Excuse, Handled, Ledger, Rejection, Replayed, SuccessionError,
+    Certified, Claim, Denial, Draft, Excuse, Handled, Ledger, Lineage, Rejection, Replayed, SuccessionError,
     WarrantError,
 };
 
@@ -78,6 +78,8 @@ pub struct Start {
     /// The newest charter in the charter file, already verified. It says whom to dial until the log has
     /// caught up with it.
     pub charter: Arc<Charter>,
+    /// The file's charters up to that one. No line of charters that contradicts them is believed.
+    pub lineage: Arc<Lineage>,
     pub seed: u64,
 }
 
@@ -87,6 +89,11 @@ pub enum OpenError {
     Genesis(#[from] CharterError),
     #[error("the charter does not list this process")]
     NotMember,
+    #[error(
+        "the log in the data folder does not fit the charter file: {0}; if the file is the cluster's, move the folder \
+         aside and start on an empty one"
+    )]
+    RivalLog(SuccessionError),
     #[error(transparent)]
     Disk(#[from] DiskError),
 }
@@ -117,9 +124,8 @@ pub struct ChainClient {
 impl ChainClient {
     /// Resumes from what `files` holds. Whatever is missing or damaged there is fetched again.
     pub fn open(start: Start, files: Box<dyn Files + Send>) -> Result<Self, OpenError> {
-        let Start { identity, genesis, charter, seed } = start;
-        let role = charter.member(identity.id).ok_or(OpenError::NotMember)?.role;
-        let mut store = Store::open((identity.id, role), genesis, charter, files)?;
+        let mut store = Store::open(&start, files)?;
+        let (Start { identity, seed, .. }, role) = (start, store.role);
         let mut client = Self {
             random: Xoshiro256PlusPlus::seed_from_u64(seed),
             replayed: Vec::new(),
@@ -179,7 +185,17 @@ impl ChainClient {
 
     /// Whether this chain includes the heads that three approvers had a few seconds ago at most.
     pub fn is_fresh(&self, now: Now) -> bool {
-        self.freshness.is_fresh(now.steady_ms)
+        self.freshness.is_fresh(now.steady_ms) && !self.has_lost_log()
+    }
+
+    /// Whether this chain is empty though the log has begun. Approvers on empty disks cannot tell that from each
+    /// other, but of two nodes or approvers that name a block, one is honest.
+    pub fn has_lost_log(&self) -> bool {
+        let is_witness =
+            |id: &&ProcessId| matches!(self.charter().role(**id), Some(Role::Node | Role::Approver));
+        self.head().height == 0
+            && self.ledger().due_epoch().is_none()
+            && self.ahead.keys().filter(is_witness).count() >= 2
     }
 
     /// The time since the head was last known to be current, if it ever was.

@@ -106,14 +106,15 @@ impl ChainClient {
 
     pub(super) fn receive_checkpoint(&mut self, now_ms: Millis, lead: Lead, checkpoint: &[u8]) -> Handled {
         let (store, source) = (&mut self.store, lead.peer.id);
-        let opened = Ledger::from_checkpoint(store.lineage(), checkpoint).map(|mut ledger| {
+        let opened = Ledger::from_checkpoint(store.todays_lineage(), checkpoint).map(|mut ledger| {
             // The sender may not know of the latest epoch.
             ledger.learn_epoch(&store.lineage().revisions()).is_ok().then_some(ledger)
         });
         let handled = match opened {
             Ok(Some(ledger)) => {
                 // Only these check old signatures. A router can do without, and so starts while approvers are down.
-                let all_charters = matches!(store.role, Role::Node | Role::Approver);
+                let all_charters = matches!(store.role, Role::Node | Role::Approver)
+                    && !store.todays_lineage().includes(ledger.lineage());
                 if let Some(confirmation) =
                     Confirmation::for_checkpoint(&store.charter, &ledger, all_charters)
                 {
@@ -122,7 +123,7 @@ impl ChainClient {
                 }
                 self.catch_up.install(lead, ledger, store)
             }
-            Ok(None) => Err(Excuse::Late.into()),
+            Ok(None) | Err(CheckpointError::Superseded) => Err(Excuse::Late.into()),
             Err(CheckpointError::UnknownRules(lineage)) => {
                 let charter = Fetched::Charter(Arc::new(lineage.newest().clone()));
                 self.confirming.hold(now_ms, lead, charter, Confirmation::for_charters(&lineage));

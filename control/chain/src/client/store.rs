@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use countersign_rules::{CharterError, Map};
+use countersign_rules::Map;
 use countersign_types::block::{CertifiedBlock, CertifiedHeader, Head};
 use countersign_types::disk::{DiskError, Files};
 use countersign_types::revision::Revision;
@@ -14,6 +14,7 @@ use countersign_types::{Charter, Genesis, Hash, Height, Millis, ProcessId, Range
 use rand::{Rng, RngExt};
 
 use super::history::History;
+use super::{OpenError, Start};
 use crate::limits::{EMPTY_BLOCKS_PER_SAVE, MAX_TOUCHED, MIN_SAVE_MS, REMEMBERED_DRAWS, SAVE_MS_PER_RANGE};
 use crate::saved::{read_bytes, read_saved};
 use crate::volumes::{Volumes, weight};
@@ -45,6 +46,9 @@ pub(super) struct Store {
     pub me: ProcessId,
     pub role: Role,
     genesis: Arc<Genesis>,
+    /// The charters of the charter file, which may be far ahead of the ledger's, and the number of the newest.
+    filed: Arc<Lineage>,
+    filed_number: u32,
     pub files: Box<dyn Files + Send>,
     pub ledger: Ledger,
     pub history: History,
@@ -68,16 +72,15 @@ pub(super) struct Store {
 }
 
 impl Store {
-    pub fn open(
-        (me, role): (ProcessId, Role),
-        genesis: Arc<Genesis>,
-        charter: Arc<Charter>,
-        mut files: Box<dyn Files + Send>,
-    ) -> Result<Self, CharterError> {
+    pub fn open(start: &Start, mut files: Box<dyn Files + Send>) -> Result<Self, OpenError> {
+        let (Start { genesis, charter, lineage: filed, .. }, me) = (start.clone(), start.identity.id);
+        let role = charter.member(me).ok_or(OpenError::NotMember)?.role;
         let volumes = (role == Role::Approver).then(|| Volumes::open(&mut *files, &Lineage::new(&genesis)));
         let mut history = History::new(volumes);
         let mut store = Self {
-            ledger: open_ledger(&genesis, &mut *files, &mut history)?,
+            ledger: open_ledger(start, role, &mut *files, &mut history)?,
+            filed_number: charter.number,
+            filed,
             approvers: Vec::new(),
             stranded: false,
             skipped_to: 0,
@@ -106,6 +109,21 @@ impl Store {
 
     pub fn lineage(&self) -> &Lineage {
         self.ledger.lineage()
+    }
+
+    /// The newest charters that this process has: its log's, or its charter file's.
+    pub fn todays_lineage(&self) -> &Lineage {
+        if self.lineage().newest().number >= self.filed.newest().number {
+            self.lineage()
+        } else {
+            &self.filed
+        }
+    }
+
+    /// The newest charter of the charter file, if this log has yet to reach it. Then the head is old, whoever says
+    /// otherwise, and the next block has been decided already.
+    pub fn unreached_charter(&self) -> Option<u32> {
+        Some(self.filed_number).filter(|&number| number > self.ledger.next_charter().number)
     }
 
     /// Whether the next block is for other approvers to certify than today's.
@@ -163,7 +181,7 @@ impl Store {
         if self.draws.len() > REMEMBERED_DRAWS {
             self.draws.pop_first();
         }
-        let outcome = self.ledger.extend(block.clone()).map(|replayed| {
+        let outcome = self.ledger.extend_under(Some(&self.filed), block.clone()).map(|replayed| {
             let pushed = self.history.push(&mut *self.files, block, &self.ledger);
             self.note_write(pushed);
             self.note_unsaved(&replayed);
@@ -197,7 +215,7 @@ impl Store {
     }
 
     pub fn learn_epoch(&mut self, steps: &[Arc<Revision>]) -> Result<(), SuccessionError> {
-        if self.ledger.learn_epoch(steps)? {
+        if self.ledger.learn_epoch_under(Some(&self.filed), steps)? {
             let charters: Vec<_> = self.lineage().successions().collect();
             self.files.replace_later(CHARTERS, codec::encode(&charters));
             self.follow_lineage();
@@ -265,7 +283,7 @@ impl Store {
         while let height = self.head().height + 1
             && let Some(block) = self.history.block(&mut *self.files, height)
         {
-            match self.ledger.extend(block) {
+            match self.ledger.extend_under(Some(&self.filed), block) {
                 Ok(replayed) => self.note_unsaved(&replayed),
                 Err(Rejection::Uncertified(_) | Rejection::OtherEntries) => self.history.note_damage(height),
                 Err(_) => break,
@@ -320,10 +338,11 @@ fn latest_checkpoint(files: &mut dyn Files, history: &History, known: &Lineage) 
 }
 
 fn open_ledger(
-    genesis: &Genesis,
+    Start { genesis, lineage: filed, .. }: &Start,
+    role: Role,
     files: &mut dyn Files,
     history: &mut History,
-) -> Result<Ledger, CharterError> {
+) -> Result<Ledger, OpenError> {
     let saved = read_bytes(files, CHECKPOINT).and_then(|bytes| {
         let opened = Ledger::from_saved(&Lineage::new(genesis), &bytes);
         opened.inspect_err(|error| tracing::warn!(%error, "ignoring the saved map")).ok()
@@ -335,8 +354,20 @@ fn open_ledger(
     let saved = saved.filter(is_backed).or_else(|| latest_checkpoint(files, history, &Lineage::new(genesis)));
     let mut ledger = saved.map_or_else(|| Ledger::genesis(genesis), Ok)?;
     let charters = ledger.lineage().revisions_to(read_saved::<Vec<_>>(files, CHARTERS).unwrap_or_default());
-    if let Err(error) = ledger.learn_epoch(&charters) {
+    if let Err(error) = ledger.learn_epoch_under(Some(filed), &charters) {
         tracing::warn!(%error, "ignoring the saved charters");
     }
-    Ok(ledger)
+    // This fails on a branch with other operators, which the next check judges.
+    _ = ledger.learn_epoch(&filed.revisions());
+    match filed.check_line(ledger.lineage()) {
+        Ok(()) => Ok(ledger),
+        // They would throw away data or blocks for another log, and it may be the file that is wrong.
+        Err(error) if matches!(role, Role::Node | Role::Approver) => Err(OpenError::RivalLog(error)),
+        Err(error) => {
+            tracing::warn!(%error, "ignoring the saved map");
+            let mut ledger = Ledger::genesis(genesis)?;
+            ledger.learn_epoch(&filed.revisions()).map_err(OpenError::RivalLog)?;
+            Ok(ledger)
+        }
+    }
 }

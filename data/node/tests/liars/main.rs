@@ -9,7 +9,7 @@ mod images;
 
 use std::sync::Arc;
 
-use countersign_chain::{Ledger, Start};
+use countersign_chain::{Ledger, Lineage, Start};
 use countersign_memory::MemoryDisk;
 use countersign_node::{CopyView, Disks, Node, Options};
 use countersign_testbed::{self as testbed, Testbed};
@@ -51,8 +51,13 @@ fn open(genesis: &Arc<Genesis>, id: ProcessId, disk: &MemoryDisk, now: Now) -> N
         files: Box::new(disk.files()),
         page: None,
     };
-    Node::open(Start { identity, genesis: genesis.clone(), charter, seed: 1 }, disks, Options::default(), now)
-        .unwrap()
+    Node::open(
+        Start { identity, genesis: genesis.clone(), charter, lineage: Lineage::new(genesis).into(), seed: 1 },
+        disks,
+        Options::default(),
+        now,
+    )
+    .unwrap()
 }
 
 fn tick(rig: &mut Rig) -> Vec<Message> {

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use countersign_approver::Approver;
-use countersign_chain::Start;
+use countersign_chain::{Lineage, Start};
 use countersign_coordinator::Coordinator;
 use countersign_memory::MemoryDisk;
 use countersign_node::{CopyView, Disks, Node, OpenError, Options};
@@ -174,7 +174,8 @@ impl Cluster {
         let (disk, now, charter) = (self.disk(id), self.now, Arc::new(self.genesis.charter.clone()));
         let (identity, genesis, files) =
             (self.keys.identity(id), self.genesis.clone(), Box::new(disk.files()));
-        let start = Start { identity, genesis, charter, seed: now.steady_ms + u64::from(id.0) };
+        let lineage = Lineage::new(&genesis).into();
+        let start = Start { identity, genesis, charter, lineage, seed: now.steady_ms + u64::from(id.0) };
         let program = match self.genesis.charter.role(id) {
             Some(Role::Node) => {
                 let page = Some(Box::new(disk.page()) as _);

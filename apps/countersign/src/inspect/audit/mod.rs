@@ -73,6 +73,7 @@ pub fn summarise(panel: &mut Panel) -> Result<Summary> {
     let mut ignore = |_: &Auditor, _: &Replayed| Ok(());
     let mut replay = Replay::new(Auditor::new(&panel.charters().genesis)?, &mut ignore);
     replay.fetch(panel)?;
+    replay.check_charters(&panel.charters().lineage);
     Ok(Summary::of(&replay))
 }
 
@@ -94,16 +95,9 @@ impl Summary {
 
 pub fn run(args: Args) -> Result<()> {
     let mut panel = args.verify.is_none().then(|| args.access.connect()).transpose()?;
-    let charters = match &mut panel {
-        Some(panel) => {
-            if !panel.learn_charters()? {
-                crate::output::note(
-                    "only one approver answered, so the charter file and the log may both be out of date",
-                );
-            }
-            panel.charters().clone()
-        }
-        None => args.access.charters()?,
+    let (is_confirmed, charters) = match &mut panel {
+        Some(panel) => (panel.learn_charters()?, panel.charters().clone()),
+        None => (true, args.access.charters()?),
     };
     let mut watch = match args.exposure.is_empty() {
         true => None,
@@ -143,6 +137,7 @@ pub fn run(args: Args) -> Result<()> {
     if let Some(panel) = panel.as_mut().filter(|_| is_sound) {
         replay.fetch(panel)?;
     }
+    replay.check_charters(&charters.lineage);
     let (mut summary, auditor) = (Summary::of(&replay), replay.auditor);
     (summary.checkpoint, summary.extends_height) =
         ((first.height > 0).then_some(first.height), extends_height);
@@ -176,6 +171,10 @@ pub fn run(args: Args) -> Result<()> {
         summary.violations == 0,
         "the log has {} violations; see `countersign alerts`",
         summary.violations
+    );
+    ensure!(
+        is_confirmed,
+        "only one approver answered, and its log may be old, or one that replaced keys signed; start another"
     );
     Ok(())
 }

@@ -5,7 +5,8 @@ use std::path::Path;
 use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
-use countersign_chain::{Auditor, Prepared, Replayed};
+use countersign_chain::{Auditor, Lineage, Prepared, Replayed};
+use countersign_types::block::Checkpoint;
 use countersign_types::{Hash, Height, ProcessId};
 
 use super::export;
@@ -84,7 +85,7 @@ impl<'a> Replay<'a> {
     /// have lost a block unnoticed, and checks that all their heads lie on the one chain.
     pub fn fetch(&mut self, panel: &mut Panel) -> Result<()> {
         let mut sources = panel.holdings()?;
-        let charter = panel.charter().clone();
+        let (charter, filed) = (panel.charter().clone(), panel.charters().lineage.clone());
         let held_after = sources.values().map(Holding::after).min().unwrap_or(0);
         ensure!(
             held_after <= self.height(),
@@ -97,6 +98,7 @@ impl<'a> Replay<'a> {
         }
 
         let (heard, mut finished, mut failed) = (sources.len(), 0, Vec::new());
+        let mut beyond = Vec::new();
         while !sources.is_empty() {
             self.forget_hashes();
             // A run ends where another approver's log begins, so that its copy of the next is read too.
@@ -114,7 +116,7 @@ impl<'a> Replay<'a> {
             }
             let reached = self.height();
             let is_over = |_: &_, it: &mut Holding| it.head.height <= reached || reached == after;
-            for (approver, Holding { head, .. }) in sources.extract_if(.., is_over) {
+            for (approver, Holding { head, checkpoints }) in sources.extract_if(.., is_over) {
                 let name = charter.name(approver);
                 match self.hash_at(head.height) {
                     Some(hash) if hash == head.hash => finished += 1,
@@ -125,6 +127,8 @@ impl<'a> Replay<'a> {
                         note(format_args!("{name} is still at block {}", head.height))
                     }
                     None => {
+                        let first = checkpoints.first().filter(|it| it.head.height > reached);
+                        beyond.extend(first.map(|&checkpoint| (approver, checkpoint)));
                         note(format_args!("{name} did not give the blocks up to its head, {}", head.height))
                     }
                 }
@@ -133,6 +137,42 @@ impl<'a> Replay<'a> {
         // Of two that finish one is honest, so the log cannot have been cut short by a single liar.
         let complete = finished > 0 && finished >= heard.min(2);
         ensure!(complete || !self.violations.is_empty(), "too few approvers gave their whole log; try again");
+        if self.violations.is_empty() {
+            self.check_end(panel, &filed, beyond)?;
+        }
+        Ok(())
+    }
+
+    /// Checks that the log which has been read is the one of the charter file, and none that removed operators signed.
+    pub fn check_charters(&mut self, filed: &Lineage) {
+        if let Err(error) = filed.check_line(self.auditor.ledger().lineage()) {
+            self.violations.push(format!("this is not the log of the charter file: {error}"));
+        }
+    }
+
+    /// Checks that the log goes as far as it is known to have gone. `beyond` has the first checkpoints of approvers
+    /// who hold only later blocks than the others.
+    fn check_end(
+        &mut self,
+        panel: &mut Panel,
+        filed: &Lineage,
+        beyond: Vec<(ProcessId, Checkpoint)>,
+    ) -> Result<()> {
+        let (height, mut ledger) = (self.height(), self.auditor.ledger().clone());
+        // The file's last charter may be an epoch's that still waits for its block.
+        _ = ledger.learn_epoch(&filed.revisions());
+        let (reached, filed) = (ledger.next_charter().number, filed.newest().number);
+        if reached < filed {
+            self.violations.push(format!(
+                "the log ends at block {height} under charter {reached}, though charter {filed} is in force"
+            ));
+        } else if let Some(later) = panel.first_checkpoint(beyond).map(|it| it.head().height)
+            // The log may just have grown meanwhile.
+            && panel.heights()?.values().filter(|&&now| now >= later).count() < ENOUGH_APPROVERS
+        {
+            self.violations
+                .push(format!("the log ends at block {height}, though approvers certified a block {later}"));
+        }
         Ok(())
     }
 

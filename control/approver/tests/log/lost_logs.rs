@@ -1,0 +1,53 @@
+//! Three approvers that lose their disks at once are a quorum with no log. They must not begin another.
+
+use countersign_types::wire::chain::ChainMessage;
+use countersign_types::{ProcessId, Role};
+
+use crate::harness::Cluster;
+use crate::old_keys::amend;
+
+/// The first approver keeps the log, and nothing that it or a router says arrives.
+fn empty_three(cluster: &mut Cluster) -> Vec<ProcessId> {
+    let lost = cluster.approvers[1..].to_vec();
+    for &id in &lost {
+        cluster.crash(id);
+        cluster.disks.remove(&id);
+    }
+    cluster.separate(&lost, &[cluster.approvers[0], cluster.routers[0]]);
+    lost.iter().for_each(|&id| cluster.start(id));
+    lost
+}
+
+#[track_caller]
+fn assert_they_wait_for_the_log(cluster: &mut Cluster, lost: &[ProcessId]) {
+    let head = cluster.chain(cluster.approvers[0]).head();
+    cluster.run(15_000);
+    for &id in lost {
+        assert_eq!((cluster.height(id), cluster.chain(id).is_fresh(cluster.now(id))), (0, false));
+    }
+    cluster.cut.clear();
+    cluster.within(15_000, "next block", |cluster| cluster.map().height() > head.height + 1);
+    assert!(cluster.log_of(lost[0]).iter().any(|block| block.certified.header.head() == head));
+    assert!(cluster.processes.keys().all(|&id| !cluster.chain(id).forked()));
+    cluster.assert_no_accusation();
+}
+
+#[test]
+fn approvers_certify_nothing_below_the_charter_of_their_file() {
+    let mut cluster = Cluster::running(1);
+    let amendment = cluster.keys.amendment(|charter| charter.limits.once_ms += 1);
+    amend(&mut cluster, amendment);
+    cluster.filed = cluster.ledger().lineage().clone();
+    let lost = empty_three(&mut cluster);
+    assert_they_wait_for_the_log(&mut cluster, &lost);
+}
+
+#[test]
+fn approvers_begin_no_log_once_two_nodes_have_named_a_block() {
+    let mut cluster = Cluster::running(1);
+    let (head, lost) = (cluster.ledger().head(), empty_three(&mut cluster));
+    for node in &cluster.keys.with_role(Role::Node)[..2] {
+        cluster.tell_approvers(*node, ChainMessage::Poll { nonce: 0, head, charter: 0, subscribe: false });
+    }
+    assert_they_wait_for_the_log(&mut cluster, &lost);
+}
