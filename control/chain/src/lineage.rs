@@ -223,10 +223,11 @@ impl Lineage {
             Succession::Amendment(_) => offered.checked_sub(1) == Some(newest.number),
             Succession::Epoch(_) => offered > newest.number,
         };
+        let endorsed = self.endorses(&step);
         if !in_order {
             return Err(SuccessionError::OutOfOrder { offered, newest: newest.number });
         }
-        if !self.endorses(&step) {
+        if !endorsed {
             return Err(SuccessionError::Unendorsed(offered));
         }
         self.append(step);

@@ -17,6 +17,8 @@ use serde::{Deserialize, Serialize};
 const HEADING: &[u8] = b"countersign proposal 2\n";
 /// Of 0.2.0 and earlier, whose proposals end before `settlement`.
 const FIRST_HEADING: &[u8] = b"countersign proposal 1\n";
+const RIVAL: &str =
+    "it was not drafted on the log of the charter file, so its review would mislead; draft it again";
 
 #[derive(Serialize, Deserialize)]
 pub struct Proposal {
@@ -96,15 +98,46 @@ impl Proposal {
             Some(bytes) => Ledger::from_saved(&charters.lineage, bytes).context("its map is not genuine")?,
             None => Ledger::genesis(&charters.genesis)?,
         };
+        proposal.check_base(&base, &charters.lineage)?;
         if let [Entry::Epoch(Endorsed { value: Epoch { charter: next, .. }, .. })] = &proposal.decisions[..] {
             let given =
                 proposal.snapshot.as_ref().map(|bytes| Ledger::saved_charters(&charters.lineage, bytes));
             let given = given.transpose()?;
+            given.iter().try_for_each(|given| charters.lineage.check_line(given)).context(RIVAL)?;
             let known =
                 given.iter().chain([&charters.lineage]).map(|it| it.as_of(next.number.saturating_sub(1)));
             proposal.last_charter = known.max_by_key(|charter| charter.number).map(Arc::new);
         }
         Ok((proposal, base))
+    }
+
+    /// Checks that it builds on the charters that are known to be in force. A signature gives the whole next charter,
+    /// and a review shows only how that differs from the one in `base`.
+    pub fn check_base(&self, base: &Ledger, known: &Lineage) -> Result<()> {
+        let (line, drafted_on, today) = (base.lineage(), base.map().charter(), known.newest());
+        known.check_line(line).context(RIVAL)?;
+        for next in self.decisions.iter().filter_map(charter_in).filter(|next| next.number <= today.number) {
+            ensure!(
+                known.holds(next),
+                "the cluster has changed since this was drafted (charter {} is in force); draft it again",
+                today.number
+            );
+        }
+        // An epoch may keep another branch than the file's, and its review is also against the file.
+        if let [Entry::Epoch(_)] = &self.decisions[..] {
+            return Ok(());
+        }
+        let is_later =
+            drafted_on.number > today.number && (line.holds(today) || line.is_superseded(today.number));
+        ensure!(is_later || known.holds(drafted_on), RIVAL);
+        let is_epoch = |decision| matches!(decision, &Entry::Epoch(_));
+        let mut numbered = (drafted_on.number + 1..).zip(self.decisions.iter().filter_map(charter_in));
+        ensure!(
+            !self.decisions.iter().any(is_epoch) && numbered.all(|(number, next)| next.number == number),
+            "its steps do not follow charter {}, on which it was drafted",
+            drafted_on.number
+        );
+        Ok(())
     }
 
     pub fn save(&self, path: &Path) -> Result<()> {

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail, ensure};
 use countersign_chain::Ledger;
 use countersign_credentials::units::parse_time;
-use countersign_rules::{Entry, Refusal, check_operator_merge};
+use countersign_rules::{Entry, Refusal, Waiver, check_operator_merge, check_waiver};
 use countersign_types::codec;
 use countersign_types::command::Route;
 use countersign_types::wire::control::{Answer, Question};
@@ -69,6 +69,7 @@ pub fn run(Args { proposal: path, within, step, json, allowed, access }: Args) -
     }
 
     let mut ledger = panel.ledger()?;
+    proposal.check_base(&base, &panel.charters().lineage)?;
     // A process may have gone back to an older program while operators signed.
     upgrade::check(&mut panel, ledger.map().charter(), &proposal.decisions)?;
     allowed.check(&rebuild::recheck(&access, &panel, ledger.map(), &proposal.decisions)?)?;
@@ -127,7 +128,11 @@ fn is_in_force(ledger: &Ledger, decision: &Entry) -> bool {
     let map = ledger.map();
     match decision {
         Entry::Rebuild(rebuild) => rebuild.value.ranges.iter().all(|&(range, _)| map.is_replaced(range)),
-        Entry::Waiver(waiver) => waiver.value.nodes.iter().all(|life| map.is_dead(life.node)),
+        Entry::Waiver(waiver) => {
+            let living: Vec<_> =
+                waiver.value.nodes.iter().copied().filter(|life| !map.is_dead(life.node)).collect();
+            check_waiver(map, &Waiver { nodes: living }) == Err(Refusal::NothingNew)
+        }
         Entry::Unpin(unpin) => unpin.value.ranges.iter().all(|&range| !map.is_pinned(range)),
         Entry::Merge(merge) => {
             merge.value.until_ms > map.time_ms()

@@ -167,6 +167,7 @@ impl Panel {
                 ensure!(is_true, "no other approver confirms its charter {}", lineage.newest().number);
                 return Err(UnknownRules(lineage.newest().rules).into());
             }
+            Err(error @ CheckpointError::Superseded) => return Err(error.into()),
             Err(error) => {
                 self.report(
                     Kind::UncertifiedChain,
@@ -192,8 +193,7 @@ impl Panel {
             }
             _ => {}
         }
-        let (own, newest) = (ledger.lineage(), ledger.lineage().newest().number);
-        let all_charters = self.charters().lineage.digest(newest) != own.digest(newest);
+        let all_charters = !self.charters().lineage.includes(ledger.lineage());
         if let Some(mut confirmation) = Confirmation::for_checkpoint(self.charter(), &ledger, all_charters) {
             // With the others down, a certificate by today's keys is all that there can be.
             let may_stand_alone = matches!(wanted, Wanted::Branch) || confirmation.assertion.block.is_none();

@@ -7,6 +7,7 @@ mod liar;
 mod lost_log;
 mod old_log;
 mod revoked;
+mod rival_proposals;
 mod search;
 mod server;
 
