@@ -273,6 +273,11 @@ impl Map {
         self.ranges.index().degraded.iter().copied()
     }
 
+    /// Whether most of the range's voters have lately said that they cannot work with this node.
+    pub fn is_stalled(&self, id: RangeId, node: ProcessId) -> bool {
+        self.ranges.get(id).is_some_and(|range| range.skips(node))
+    }
+
     /// For a range that a rebuild made and that is still at version 0: the range that it replaces, and the
     /// node whose copy of that range it starts from.
     pub fn rebuilt_from(&self, id: RangeId) -> Option<(RangeId, ProcessId)> {

@@ -3,17 +3,20 @@
 use std::collections::BTreeSet;
 
 use countersign_raft::Environment;
+use countersign_rules::step::Stage;
 use countersign_types::acts::Record;
 use countersign_types::disk::Files;
-use countersign_types::order::{DatedStatements, Shape, Statement, Statements, Task};
+use countersign_types::order::{DatedStatements, Order, Statement, Statements, Task};
 use countersign_types::wire::control::ControlMessage;
 use countersign_types::{Millis, Outbox, ProcessId, RangeId, Role, RulesVersion};
 
 use crate::acts::Acts;
 use crate::env::Env;
 use crate::limits::*;
+use crate::membership::consent::has_stayed_full;
 use crate::membership::held::HeldRepairs;
 use crate::outlines::Outlines;
+use crate::range::state::State;
 use crate::replicas::Replicas;
 
 pub struct Teller {
@@ -76,6 +79,7 @@ impl Teller {
             statements = self.outlines.statements(replicas, env);
             let silent = env.peers.silent().filter(|&node| approvers_hear(node));
             silent.for_each(|node| attest_stalled(node, replicas, env, &mut statements));
+            attest_full(replicas, env, &mut statements);
         }
         for range in due.into_iter().filter(|&range| !env.local.partners.is_namesake(range, env.chain.map()))
         {
@@ -120,11 +124,28 @@ fn attest_stalled(node: ProcessId, replicas: &Replicas, env: &Env, statements: &
         .map(|replica| &replica.state)
         .filter(|copy| copy.raft.is_ready() && !env.local.partners.is_namesake(copy.range(), env.chain.map()))
     {
-        let Shape { range, version, .. } = *copy.shape();
-        let is_moving =
-            env.chain.map().order(range).is_some_and(|order| matches!(order.task, Task::Move { .. }));
-        if let Some(seat) = copy.shape().seat_of(node).filter(|_| !is_moving) {
-            statements.push(Statement::Stalled { range, version, seat });
+        statements.extend(stalled(copy, node, env));
+    }
+}
+
+/// A full voter sits out, and so never gives the consent that the removal of a healthy one needs.
+fn attest_full(replicas: &Replicas, env: &Env, statements: &mut Vec<Statement>) {
+    for copy in env.chain.map().orders().filter_map(|order| replicas.state(order.range)) {
+        let Some((Order { task: Task::Move { add, remove, .. }, .. }, stage)) = copy.open_order(env) else {
+            continue;
+        };
+        let is_removal_due = add.is_none() || stage >= Stage::Joint;
+        if is_removal_due && copy.raft.is_ready() && copy.has_room(env) && copy.summary.disputes.is_empty() {
+            let others = copy.shape().voters.iter().filter(|&&seat| ![*add, *remove].contains(&Some(seat)));
+            let full = others.filter(|seat| has_stayed_full(seat.node, env));
+            statements.extend(full.filter_map(|seat| stalled(copy, seat.node, env)));
         }
     }
+}
+
+/// During a move the map is still at the order's version.
+fn stalled(copy: &State, node: ProcessId, env: &Env) -> Option<Statement> {
+    let version = copy.open_order(env).map_or(copy.shape().version, |(order, _)| order.version);
+    let statement = Statement::Stalled { range: copy.range(), version, seat: copy.shape().seat_of(node)? };
+    env.chain.map().would_count(env.me, &statement).then_some(statement)
 }

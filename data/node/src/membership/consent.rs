@@ -92,7 +92,9 @@ impl Consents {
             Step::Remove { seat, failed: true } => {
                 out.push(Action::Probe(seat.node));
                 let is_named = copy.shape().joint.is_some() || [add, remove].contains(&Some(seat));
-                env.has_failed(seat.node) && (is_named || env.is_dead(seat.node))
+                (env.has_failed(seat.node) && is_named)
+                    || is_given_up(copy, seat.node, env)
+                    || (Some(seat) == add && must_be_undone(copy, order, env, out))
             }
             // It may hold the one right version of a disputed row, or be the last checked copy.
             Step::Remove { failed: false, .. } if add.is_none() => {
@@ -182,15 +184,42 @@ pub fn promotion(copy: &State, order: &Order, env: &Env, out: &mut Actions) -> O
     let Some(source) = remove.filter(|_| env.chain.map().charter().rules >= RulesVersion::V2) else {
         return Some(Step::Promote);
     };
-    let dead = dead_voter(copy, order, env, out).filter(|&seat| Some(seat) != add);
-    Some(Step::Join { leaving: dead.unwrap_or(source) })
+    let lost = lost_voter(copy, order, env, out).filter(|&seat| Some(seat) != add);
+    Some(Step::Join { leaving: lost.unwrap_or(source) })
 }
 
-/// A voter that the log has declared dead and this copy cannot hear. The order's source comes first.
-pub fn dead_voter(copy: &State, order: &Order, env: &Env, out: &mut Actions) -> Option<Seat> {
+/// A voter that must leave in any case, and whose consent the move cannot wait for. The dead come before the stalled, and
+/// the order's source before others.
+pub fn lost_voter(copy: &State, order: &Order, env: &Env, out: &mut Actions) -> Option<Seat> {
     let Task::Move { remove, .. } = order.task else { return None };
-    let dead = remove.iter().chain(&copy.shape().voters).filter(|seat| env.is_dead(seat.node));
-    dead.inspect(|seat| out.push(Action::Probe(seat.node))).find(|seat| env.has_failed(seat.node)).copied()
+    let seats = remove.iter().chain(&copy.shape().voters);
+    let stalled = seats.clone().filter(|seat| env.chain.map().is_stalled(order.range, seat.node));
+    let named = seats.filter(|seat| env.is_dead(seat.node)).chain(stalled);
+    named
+        .inspect(|seat| out.push(Action::Probe(seat.node)))
+        .find(|seat| is_given_up(copy, seat.node, env))
+        .copied()
+}
+
+/// Whether the log calls the voter dead or stalled, and this copy sees that for itself.
+pub fn is_given_up(copy: &State, node: ProcessId, env: &Env) -> bool {
+    let is_stalled = env.chain.map().is_stalled(copy.range(), node);
+    (env.has_failed(node) && (env.is_dead(node) || is_stalled))
+        || (is_stalled && has_stayed_full(node, env) && copy.summary.disputes.is_empty())
+}
+
+pub fn has_stayed_full(node: ProcessId, env: &Env) -> bool {
+    node != env.me && env.is_full(node) && env.is_absent(node)
+}
+
+/// Whether a voter is lost that the move has no step left to name. Its destination must then leave, so that a repair can
+/// be ordered.
+pub fn must_be_undone(copy: &State, order: &Order, env: &Env, out: &mut Actions) -> bool {
+    let Some(joint) = copy.shape().joint else { return false };
+    lost_voter(copy, order, env, out).is_some_and(|seat| {
+        ![joint.leaving, joint.joining].contains(&seat)
+            && step::advance(copy.shape(), order, Step::Join { leaving: seat }).is_err()
+    })
 }
 
 /// Whether a death has ended the reason for a move. Repair goes before balance, and cannot be ordered while

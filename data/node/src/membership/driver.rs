@@ -9,7 +9,9 @@ use countersign_types::order::{Consent, Order, Seat, Step, Task};
 use countersign_types::wire::replica::Body;
 use countersign_types::{Bytes, Millis, ProcessId, Signature, Signed, Version};
 
-use super::consent::{dead_voter, is_degraded, is_overtaken, may_give_back, promotion};
+use super::consent::{
+    is_degraded, is_given_up, is_overtaken, lost_voter, may_give_back, must_be_undone, promotion,
+};
 use crate::action::Actions;
 use crate::env::Env;
 use crate::limits::*;
@@ -157,7 +159,8 @@ impl Driver {
     pub fn should_not_lead(&self, copy: &State, node: ProcessId, env: &Env) -> bool {
         let Some((order, stage)) = copy.open_order(env) else { return false };
         let Task::Move { add, remove, .. } = order.task else { return false };
-        let leaving = copy.shape().joint.map(|joint| joint.leaving).or(remove);
+        let is_undone = must_be_undone(copy, order, env, &mut Actions::default());
+        let leaving = if is_undone { add } else { copy.shape().joint.map(|joint| joint.leaving).or(remove) };
         let is_leaving =
             leaving.is_some_and(|seat| seat.node == node) && (add.is_none() || stage >= Stage::Joint);
         let blames_alone = |(pending, since): &(PendingStep, Millis)| {
@@ -210,10 +213,13 @@ impl Work {
             }
             (Stage::Learning, Some(Seat { node, .. })) => promotion(copy, order, env, out)
                 .filter(|_| copy.raft.follower_keeps_up(node) && env.hears(node)),
+            (_, Some(seat)) if must_be_undone(copy, order, env, out) => {
+                (seat.node != env.me).then_some(Step::Remove { seat, failed: true })
+            }
             _ => {
                 let joint = copy.shape().joint;
                 let lost = add.filter(|seat| env.silent_for(seat.node) >= UNDO_AFTER_MS);
-                let seat = dead_voter(copy, order, env, out)
+                let seat = lost_voter(copy, order, env, out)
                     .or(lost)
                     .or(joint.map(|joint| joint.leaving))
                     .or(remove)?;
@@ -221,7 +227,10 @@ impl Work {
                     return Some(Step::Join { leaving: seat });
                 }
                 // The leader hands over rather than remove itself.
-                (seat.node != env.me).then(|| Step::Remove { seat, failed: env.has_failed(seat.node) })
+                (seat.node != env.me).then(|| Step::Remove {
+                    seat,
+                    failed: env.has_failed(seat.node) || is_given_up(copy, seat.node, env),
+                })
             }
         }
     }

@@ -23,6 +23,7 @@ mod replies;
 mod slow_nodes;
 mod splits;
 mod stalls;
+mod stand_ins;
 mod stops;
 mod tags;
 mod versions;

@@ -1,0 +1,94 @@
+//! Moves beside a third voter that cannot give its consent, and so must leave in the source's place.
+
+use countersign_rules::bounds::MAX_STEPS;
+use countersign_types::order::Step;
+use countersign_types::wire::replica::{Body, ReplicaMessage};
+use countersign_types::{Message, ProcessId, Role};
+
+use crate::cluster::{Cluster, DEAD_AFTER_MS, FIRST, Sent};
+
+/// Approvers still hear it, so it never dies.
+fn cut_off_from_nodes(cluster: &mut Cluster, node: ProcessId) {
+    let nodes = cluster.with_role(Role::Node);
+    cluster.lose(move |sent| sent.touches(node) && nodes.contains(&sent.from.id) && nodes.contains(&sent.to));
+}
+
+#[test]
+fn a_move_ends_beside_a_voter_that_only_approvers_hear() {
+    let mut cluster = Cluster::new(5, 1);
+    let [_, source, third] = cluster.voters();
+    cluster.write("a");
+    cut_off_from_nodes(&mut cluster, third);
+    cluster.drain(source);
+    cluster.run_until("both had left", |it| !it.voters().contains(&source) && !it.voters().contains(&third));
+    cluster.assert_holds("a");
+}
+
+#[test]
+fn a_change_to_three_copies_ends_beside_a_voter_that_only_approvers_hear() {
+    for position in 0..5 {
+        let mut cluster = Cluster::new(5, 1);
+        cluster.write("a");
+        cluster.amend(|charter| charter.limits.copies = 5);
+        cluster.run_until("it had five copies", |it| it.map().voters(FIRST).len() == 5);
+        let third = cluster.map().voters(FIRST)[position].node;
+        cut_off_from_nodes(&mut cluster, third);
+        cluster.amend(|charter| charter.limits.copies = 3);
+        cluster.run_until("it had three", |it| {
+            it.map().voters(FIRST).len() == 3 && !it.voters().contains(&third)
+        });
+        cluster.assert_holds("a");
+    }
+}
+
+#[test]
+fn a_move_ends_beside_a_voter_whose_disk_stays_full() {
+    let mut cluster = Cluster::new(5, 1);
+    let [_, source, third] = cluster.voters();
+    cluster.disk(third).set_full(true);
+    cluster.run(1_000);
+    cluster.write("a");
+    cluster.drain(source);
+    cluster.run_until("the source had left", |it| !it.voters().contains(&source));
+    cluster.assert_holds("a");
+}
+
+#[test]
+fn a_move_waits_for_a_voter_that_is_down_under_a_hold() {
+    let mut cluster = Cluster::new(5, 1);
+    let [_, source, third] = cluster.voters();
+    cluster.amend(|charter| charter.members[usize::from(third.0)].maintenance_until_ms = u64::MAX);
+    cluster.crash(third);
+    cluster.drain(source);
+    cluster.run(6 * DEAD_AFTER_MS);
+    assert!(cluster.voters().contains(&third));
+}
+
+#[test]
+fn a_move_that_has_used_up_its_steps_is_undone_for_a_dead_voter() {
+    let mut cluster = Cluster::new(4, 1);
+    let [first, second, source] = cluster.voters();
+    cluster.write("a");
+    let asks_for_removal = |sent: &Sent| {
+        let Message::Replica(ReplicaMessage::Notes { notes, .. }) = &sent.message else { return false };
+        notes.iter().any(|note| matches!(note.body, Body::AskConsent { step: Step::Remove { .. }, .. }))
+    };
+    cluster.lose(asks_for_removal);
+    cluster.drain(source);
+    let version = |it: &Cluster| it.copy(source, FIRST).unwrap().shape.version;
+    cluster.run_until("it was joint", |it| version(it) == 2);
+    let mut turns = [first, second].into_iter().cycle();
+    for reached in 3..MAX_STEPS {
+        let dead = turns.next().unwrap();
+        cluster.crash(dead);
+        cluster.run_until("the dead voter was named", |it| version(it) == reached);
+        cluster.start(dead);
+        cluster.run_until("it was back", |it| !it.map().is_dead(dead) && it.copy(dead, FIRST).unwrap().ready);
+    }
+    let dead = turns.next().unwrap();
+    cluster.crash(dead);
+    cluster.run(1_000);
+    cluster.heal();
+    cluster.run_until("the dead voter was replaced", |it| !it.voters().contains(&dead));
+    cluster.assert_holds("a");
+}
