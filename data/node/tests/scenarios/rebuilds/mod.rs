@@ -1,5 +1,7 @@
 //! Operators rebuild a range from its one surviving copy.
 
+mod churned;
+
 use countersign_node::Options;
 use countersign_router::Failure;
 use countersign_rules::{Entry, Rebuild, Waiver};
