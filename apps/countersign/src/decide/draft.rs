@@ -95,7 +95,7 @@ pub fn run(Args { change, out, json, allowed, access }: Args) -> Result<()> {
         Change::Vouch => vec![vouch(&Overview::ask_now(&mut panel)?, base.map().charter())?],
         Change::Rebuild(ref nodes) => {
             let lost = nodes.nodes_ever(base.map().charter())?;
-            rebuild::draft(&access, &mut panel, &mut base, &lost, &mut findings)?
+            rebuild::draft(&access, &mut panel, &mut base, (&lost, &allowed), &mut findings)?
         }
         _ => change.decisions(&base)?,
     };

@@ -8,11 +8,12 @@ use std::time::Instant;
 use anyhow::{Result, ensure};
 use countersign_chain::Ledger;
 use countersign_rules::{Entry, Map, Rebuild};
+use countersign_types::command::Route;
 use countersign_types::holding::{self, Holding};
 use countersign_types::order::Task;
 use countersign_types::wire::health::HealthMessage;
 use countersign_types::wire::raft::Position;
-use countersign_types::{Charter, Message, ProcessId, RangeId, Span, Standing};
+use countersign_types::{Charter, Message, ProcessId, RangeId, Role, RulesVersion, Span, Standing};
 
 use super::amend::set_standing;
 use super::proposal::{charter_in, unsigned};
@@ -20,14 +21,16 @@ use crate::disputes::nodes::Nodes;
 use crate::inspect::{Access, Panel};
 use crate::limits::*;
 use crate::output::{SpanText, note};
-use crate::setup::slips::{Assessment, Slip};
+use crate::setup::slips::{Allowed, Assessment, Slip};
+
+const EMPTY: &str = "empty";
 
 /// The retirement comes first: it is what keeps an old range from serving beside its successor.
 pub fn draft(
     access: &Access,
     panel: &mut Panel,
     ledger: &mut Ledger,
-    lost: &[ProcessId],
+    (lost, allowed): (&[ProcessId], &Allowed),
     findings: &mut Assessment,
 ) -> Result<Vec<Entry>> {
     await_doubtful_moves(panel, ledger, lost)?;
@@ -37,9 +40,27 @@ pub fn draft(
     let ranges = map.ranges().filter(|&range| map.may_lack_majority(range, |node| next.role(node).is_none()));
     let ranges: Vec<_> = ranges.collect();
     let survey = Survey::take(access, panel, (map, &next), &ranges)?;
-    let mut ranges: Vec<_> =
-        ranges.into_iter().filter_map(|range| Some((range, survey.best(range)?))).collect();
+    // Such a range refuses its clients, which operators may prefer until they are ready to restore it.
+    let is_gone = |range| holders(map, &next, range).is_empty();
+    let has_gone = ranges.iter().any(|&range| is_gone(range));
+    let begins_empty = has_gone && allowed.has(EMPTY);
+    ensure!(
+        !begins_empty || next.rules >= RulesVersion::V4,
+        "the rules in force cannot rebuild a range of which no copy is left; sign `draft upgrade` first"
+    );
+    let founder = |range| {
+        let window = map.window(map.route(Route::At(&survey.span(range).start)));
+        let mut nodes = window.into_iter().chain(next.with_role(Role::Node));
+        nodes.find(|&node| next.role(node).is_some() && !map.is_dead(node))
+    };
+    let survivor = |range| if begins_empty && is_gone(range) { founder(range) } else { survey.best(range) };
+    let mut ranges: Vec<_> = ranges.into_iter().filter_map(|range| Some((range, survivor(range)?))).collect();
     ranges.sort_unstable();
+    ensure!(
+        !ranges.is_empty() || !has_gone,
+        "no copy is left of the ranges that lack a majority; with `--allow {EMPTY}` they begin again empty, so that \
+         a backup can be restored"
+    );
     ensure!(
         !ranges.is_empty(),
         "without those nodes no range both lacks a majority and has a live copy; name every lost node, \
@@ -63,6 +84,18 @@ pub fn recheck(access: &Access, panel: &Panel, map: &Map, decisions: &[Entry]) -
     }
     let ranges: Vec<_> = named.iter().map(|&(range, _)| range).collect();
     Ok(Survey::take(access, panel, (map, next), &ranges)?.assess(&named).slips)
+}
+
+/// The one slip that a map shows, and so signers too.
+pub fn emptied(map: &Map, rebuild: &Rebuild) -> Vec<Slip> {
+    let gone = rebuild.ranges.iter().filter(|&&(range, _)| holders(map, map.charter(), range).is_empty());
+    let slip = |span| {
+        Slip::new(
+            EMPTY,
+            format!("no copy is left of the keys {}, which would begin EMPTY", SpanText::from(&span)),
+        )
+    };
+    gone.filter_map(|&(range, _)| map.span(range)).map(slip).collect()
 }
 
 /// A range whose move had not made its lost destination a voter gives the move up, and needs no rebuild. Only
@@ -200,7 +233,9 @@ impl<'a> Survey<'a> {
     fn assess(&self, named: &[(RangeId, ProcessId)]) -> Assessment {
         let (mut found, mut silent) = (Assessment::default(), BTreeSet::new());
         let name = |node| self.map.charter().name(node);
-        for &(range, survivor) in named {
+        for &(range, survivor) in
+            named.iter().filter(|&&(range, _)| !holders(self.map, self.next, range).is_empty())
+        {
             let (holders, worth) = (holders(self.map, self.next, range), self.worth(survivor, range));
             let (span, survivor_name) = (self.map.span(range).unwrap_or_default(), name(survivor));
             let keys = SpanText::from(&span);
@@ -221,7 +256,7 @@ impl<'a> Survey<'a> {
                     "no whole copy of range {range} survives, so keys {keys} would begin EMPTY wherever \
                      {survivor_name} has none; bring a lost node back if you can"
                 );
-                found.slips.push(Slip::new("empty", reason));
+                found.slips.push(Slip::new(EMPTY, reason));
             }
             if self.whole_copies(survivor, &span).into_iter().flatten().any(|it| it.disputes > 0) {
                 found.warnings.push(format!(

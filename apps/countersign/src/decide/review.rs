@@ -156,6 +156,7 @@ impl Review {
         let losses =
             slips.extract_if(.., |slip| ["racks", "capacity", "majority"].contains(&slip.name.as_str()));
         warnings.extend(losses.map(|slip| slip.reason));
+        slips.extend(super::rebuild::emptied(map, rebuild));
         self.changes.push(format!("rebuild {} ranges, each from one surviving copy", rebuild.ranges.len()));
         self.assessment.warnings.push(
             "POSSIBLE DATA LOSS: in the spans below, acknowledged writes that had not reached the survivor are \

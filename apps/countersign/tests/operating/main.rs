@@ -6,6 +6,7 @@ mod deployment;
 mod epochs;
 mod guide;
 mod mistakes;
+mod rebuilding;
 mod retiring;
 mod slips;
 

@@ -74,7 +74,9 @@ pub fn check_rebuild(map: &Map, rebuild: &Rebuild) -> Result<(), Refusal> {
         // Retired keys open nothing, so the old range cannot serve beside the new one if they return.
         let is_retired = |node| map.layout.condition(node) == Condition::Absent;
         require(map.may_lack_majority(id, is_retired), Refusal::RangeNotLost(id))?;
-        if !range.holders().any(|node| node == survivor) || !map.layout.is_live(survivor) {
+        // With no copy left, any node may begin the range again, empty.
+        let is_gone = map.charter.rules >= RulesVersion::V4 && range.holders().all(is_retired);
+        if !(is_gone || range.holders().any(|node| node == survivor)) || !map.layout.is_live(survivor) {
             return Err(Refusal::NoSurvivor(id));
         }
         // The survivor's copy of the lower range may hold the keys of both.

@@ -104,6 +104,20 @@ fn a_rebuild_replaces_a_range_whose_lost_nodes_are_retired() {
 }
 
 #[test]
+fn a_range_with_no_copy_left_can_begin_again_on_any_live_node() {
+    let mut log = cluster();
+    let (lost, other) = (voters(&log, RANGE), spare(&log, RANGE));
+    let entry = rebuild(&log, &[(RANGE, other)]);
+    log.kill(&lost);
+    log.amend(set_standing(&lost[..2], Standing::Retired));
+    assert_eq!(rejection(&mut log, entry.clone()), NoSurvivor(RANGE));
+    log.amend(set_standing(&lost, Standing::Retired));
+    log.log(&[entry]);
+    let new = log.map.route(Route::At(b""));
+    assert!(log.map.rebuilt_from(new) == Some((RANGE, other)) && voters(&log, new).len() == 3);
+}
+
+#[test]
 fn a_range_that_may_have_lost_two_of_four_voters_can_be_rebuilt_until_it_shows_otherwise() {
     let mut log = cluster();
     let request = balance(&log, RANGE);

@@ -39,8 +39,12 @@ pub struct Allowed {
 }
 
 impl Allowed {
+    pub fn has(&self, name: &str) -> bool {
+        self.allowed.iter().any(|it| it == name)
+    }
+
     pub fn check(&self, slips: &[Slip]) -> Result<()> {
-        let open: Vec<_> = slips.iter().filter(|slip| !self.allowed.contains(&slip.name)).collect();
+        let open: Vec<_> = slips.iter().filter(|slip| !self.has(&slip.name)).collect();
         let Some(first) = open.first() else { return Ok(()) };
         let others = if open.len() > 1 { format!(", and {} more", open.len() - 1) } else { String::new() };
         let options: BTreeSet<_> = open.iter().map(|slip| format!("--allow {}", slip.name)).collect();
