@@ -9,6 +9,7 @@
 //! | `undrain` | A proposal that operators have signed and no one has submitted |
 //! | `backup/` | A backup of the cluster |
 
+mod down_node;
 mod write;
 
 use std::path::Path;
