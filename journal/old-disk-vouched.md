@@ -1,6 +1,6 @@
 # A disk that a witness knew to be old could be vouched for
 
-**Found by** the independent test of the core, on real processes. It also showed a case that [the proofs' entry](restart-proofs.md) had left open (`known-a11`).
+**Found by** the independent test of the core, on real processes. It also showed a case that [the proofs' entry](restart-proofs.md) had left open (`old-disk-new-voter`).
 
 **How it showed.** A node started while the approvers were down, acknowledged a write, and was put back from an older backup while the other holder was dark. The third voter named a start that the disk did not know.
 Yet there was no alert, `health` advised a vouch, and after the vouch the write was gone. In the older case no vouch was needed: the old disk learned of a new voter, crashed, and was then vouched for by that voter.

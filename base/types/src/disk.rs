@@ -221,8 +221,11 @@ pub trait Store: Rows {
     /// The results of the jobs that have ended since the last call, in any order.
     fn take_finished(&mut self) -> Vec<Box<dyn Any + Send>>;
 
-    /// A count that grows as jobs read, and so stands still when the disk hangs.
-    fn read_progress(&self) -> u64;
+    /// A count that grows as jobs read, and stands still while any one of them hangs.
+    fn read_progress(&mut self) -> u64;
+
+    /// A count that grows as checkpoints and merges reach the disk.
+    fn write_progress(&self) -> u64;
 
     /// `None` deletes the key.
     fn write(&mut self, space: Space, key: &[u8], value: Option<&[u8]>);

@@ -54,13 +54,13 @@ impl Hoard {
         self.runs.front().map_or_else(Default::default, |(leader, ..)| (*leader, self.weight))
     }
 
-    /// For the next run, from a leader that has committed through `commit`. That commits nothing before the copy
-    /// `holds_its_term`, so until then only the node's totals count against it.
-    pub fn burden(&self, commit: Index, holds_its_term: bool, room: Room) -> Burden {
+    /// For the next run, from a leader that has committed through `commit`. Unless what the copy holds already
+    /// `may_commit`, only the node's totals count against it.
+    pub fn burden(&self, commit: Index, may_commit: bool, room: Room) -> Burden {
         // One large write can outweigh the room, and the message after it is the first to tell of its commit.
         let leaving =
             self.runs.front().filter(|(_, last, _)| *last <= commit).map_or(0, |(.., weight)| *weight);
-        let held = if holds_its_term { self.weight - leaving } else { 0 };
+        let held = if may_commit { self.weight - leaving } else { 0 };
         Burden { room, held, overdraft: self.overdraft, weight: 0, work: 0 }
     }
 

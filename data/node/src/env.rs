@@ -48,9 +48,10 @@ pub struct Local {
     pub disk_full: bool,
     pub disk_has_passed: bool,
     pub unsynced_bytes: Lsn,
-    /// Since when the log's syncs, and the store's reads, have been waiting with no progress.
+    /// Since when the log's syncs, and the store's reads and writes, have been waiting with no progress.
     pub sync_waiting_since: Option<Millis>,
     pub reads_waiting_since: Option<Millis>,
+    pub store_waiting_since: Option<Millis>,
     pub background_reads: [usize; Queue::COUNT],
 
     pub memory: Memory,
@@ -105,7 +106,8 @@ impl Env {
         let stall_ms = self.peers.patience(DISK_STALL_MS);
         let is_recent = |since: Option<Millis>| since.is_none_or(|since| self.now() - since < stall_ms);
         let local = &self.local;
-        !local.is_stopping && is_recent(local.sync_waiting_since) && is_recent(local.reads_waiting_since)
+        let waits = [local.sync_waiting_since, local.reads_waiting_since, local.store_waiting_since];
+        !local.is_stopping && waits.into_iter().all(is_recent)
     }
 
     /// Whether another node is silent here, or has been retired.

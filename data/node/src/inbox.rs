@@ -1,6 +1,6 @@
 //! Hands each message from another node to the copy that it is for, if the sender has any business there.
 
-use countersign_raft::{RaftMessage, Status};
+use countersign_raft::{Environment, RaftMessage, Status};
 use countersign_types::order::Seat;
 use countersign_types::report::{Kind, Report};
 use countersign_types::wire::image::Piece;
@@ -95,9 +95,21 @@ fn is_member(copy: &State, sender: Seat) -> bool {
     copy.raft.members().includes(sender)
 }
 
+/// Whether a promise can come of it. A node whose disk has hung goes on sending the others, and stays shut out.
+fn can_bind(body: &Body) -> bool {
+    let is_about_committed = matches!(
+        body,
+        Body::Image(_) | Body::AskListing(..) | Body::Listing(_) | Body::AskHistory | Body::History(_)
+    );
+    !is_about_committed && !matches!(body, Body::Raft(RaftMessage::AskStatus { .. }))
+}
+
 /// A node that was shut out is heard again only once the range's voters have recorded that.
 #[inline]
 fn is_admitted(env: &mut Env, copy: &State, node: ProcessId) -> bool {
+    if !env.hears(node) {
+        env.starts.noted_at.insert(node, env.now());
+    }
     let Some(rank) = env.starts.rank_to_admit(node, env.chain.charter()) else { return true };
     let voters = copy.latest().voters.iter().map(|seat| seat.node).chain([node]);
     let unaware: Vec<_> =
@@ -127,7 +139,7 @@ fn handle_note(executor: &mut Executor, node: ProcessId, height: Height, note: N
         return answer_for_the_gone(executor, sender, &note);
     };
     let env = &mut executor.env;
-    if !is_admitted(env, copy, node)
+    if (can_bind(&note.body) && !is_admitted(env, copy, node))
         || (env.local.partners.is_namesake(range, env.chain.map()) && !is_member(copy, sender))
     {
         return;

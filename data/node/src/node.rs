@@ -276,9 +276,6 @@ impl Node {
                 self.unrecorded.hold(from, batch);
             }
             Admission::Read => {
-                if !env.hears(from) {
-                    env.starts.noted_at.insert(from, env.clock.steady_ms);
-                }
                 self.unread.take(from, batch.height, batch.notes, |notes, room| {
                     inbox::handle_notes(&mut self.executor, (from, batch.height), notes, room)
                 });

@@ -185,6 +185,7 @@ pub fn checkpoint(executor: &mut Executor, age: &DiskAge) -> Result<(), DiskErro
         }
     }
     let Executor { env, services, fault, .. } = executor;
+    env.local.store_waiting_since = services.checkpoints.stuck_since(&*services.store, env.now());
     if fault.is_none() && services.checkpoints.is_due(services.store.pressure(), services.wal.end(), env) {
         begin_checkpoint(executor, age);
     }

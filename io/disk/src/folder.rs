@@ -6,7 +6,7 @@ use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::thread;
 use std::time::Instant;
 
@@ -82,6 +82,8 @@ pub struct Folder {
     handle: File,
     /// After a failed sync the kernel may drop the pages, and a second sync would then report success.
     sync_failed: AtomicBool,
+    /// Counts the syncs and the writes of tables that have ended.
+    pub progress: AtomicU64,
 }
 
 impl Folder {
@@ -111,7 +113,14 @@ impl Folder {
             create_dir(&path)?;
             let handle = File::open(&path)?;
             lock(&handle)?;
-            let folder = Self { data_dir, name, path, handle, sync_failed: AtomicBool::new(false) };
+            let folder = Self {
+                data_dir,
+                name,
+                path,
+                handle,
+                sync_failed: AtomicBool::new(false),
+                progress: AtomicU64::new(0),
+            };
             folder.format().map(|_| folder)
         };
         open().map_err(|error| disk_error(&data_dir.join(name), &error))
@@ -174,7 +183,9 @@ impl Folder {
         faults::before_sync(&self.data_dir).and_then(|()| sync()).map_err(|error| {
             self.sync_failed.store(true, Ordering::Release);
             io::Error::other(format!("a sync failed: {error}"))
-        })
+        })?;
+        self.progress.fetch_add(1, Ordering::Relaxed);
+        Ok(())
     }
 
     /// Writes a checksum and the contents, and syncs them.

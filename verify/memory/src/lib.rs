@@ -45,6 +45,9 @@ struct State {
     reading: store::Reading,
     checkpoint_bytes: usize,
     hung: bool,
+    is_store_hung: bool,
+    /// A checkpoint that is only slow is taken to make progress all the time.
+    written: u64,
     full: bool,
     cold: bool,
     keeps_log: bool,
@@ -118,7 +121,8 @@ impl MemoryDisk {
 
     /// Makes the started checkpoint durable. Returns whether a real disk would now wake its process.
     pub fn complete_checkpoint(&self) -> bool {
-        self.complete(|image| image.store.pending(), |image| image.store.complete())
+        let is_hung = self.state().is_store_hung;
+        !is_hung && self.complete(|image| image.store.pending(), |image| image.store.complete())
     }
 
     /// How many background reads wait for [`complete_read`](Self::complete_read).
@@ -203,6 +207,11 @@ impl MemoryDisk {
     /// The log keeps what it is told to release, as a real one does until a segment is full.
     pub fn keep_released_log(&self) {
         self.state().keeps_log = true;
+    }
+
+    /// Checkpoints hang, while the log and reads go on.
+    pub fn set_store_hung(&self, is_hung: bool) {
+        self.state().is_store_hung = is_hung;
     }
 
     pub fn set_checkpoint_bytes(&self, bytes: usize) {

@@ -251,8 +251,14 @@ impl Store for MemoryStore {
         take(&mut self.0.state().reading.finished)
     }
 
-    fn read_progress(&self) -> u64 {
+    fn read_progress(&mut self) -> u64 {
         self.0.state().reading.progress
+    }
+
+    fn write_progress(&self) -> u64 {
+        let mut state = self.0.state();
+        state.written += u64::from(!state.hung && !state.is_store_hung);
+        state.written
     }
 
     fn write(&mut self, space: Space, key: &[u8], value: Option<&[u8]>) {

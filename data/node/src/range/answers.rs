@@ -48,6 +48,8 @@ struct Match {
 pub struct Answers {
     held: VecDeque<Held>,
     pub bytes: usize,
+    /// The last entry whose reply was given up, and the part of `bytes` that such entries take until they are applied.
+    abandoned: (Index, usize),
     matches: SmallVec<[Match; 3]>,
     /// A quorum has agreed on every entry after this one that is no longer held.
     agreed_after: Index,
@@ -60,6 +62,7 @@ impl Answers {
         Self {
             held: VecDeque::new(),
             bytes: 0,
+            abandoned: (0, 0),
             matches: SmallVec::new(),
             agreed_after: opening,
             answered_through: opening,
@@ -140,6 +143,9 @@ impl Answers {
     /// Sends the replies that are ready.
     #[inline]
     pub fn release(&mut self, copy: &State, env: &Env, out: &mut Actions, outgoing: &mut Outgoing) {
+        if self.abandoned.0 <= copy.applied() {
+            self.bytes -= std::mem::take(&mut self.abandoned.1);
+        }
         let mut at = 0;
         while let Some(index) =
             self.held.get(at).map(|held| held.index).filter(|&index| index <= copy.applied())
@@ -187,6 +193,9 @@ impl Answers {
         while self.held.front().is_some_and(&is_over) {
             let held = self.take(0);
             self.agreed_after = held.index;
+            // Otherwise the log could grow beyond what any follower has room for, and then never be committed.
+            (self.abandoned, self.bytes) =
+                ((held.index, self.abandoned.1 + held.bytes), self.bytes + held.bytes);
             out.push(Action::Respond(held.to, held.number, Outcome::Interrupted));
         }
     }

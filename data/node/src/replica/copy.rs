@@ -508,7 +508,9 @@ impl Replica {
         take: impl FnOnce(&mut Raft<Verified>, &mut EntryCheck, &mut Vec<Output>),
     ) -> bool {
         let raft = &mut self.state.raft;
-        let burden = self.hoard.burden(commit, raft.log().last().term == term, env.room(from.node, *store));
+        // Without a leader nothing is committed before the copy has the whole of the best log, and can vote.
+        let may_commit = raft.log().last().term == term && raft.following(*env).is_some();
+        let burden = self.hoard.burden(commit, may_commit, env.room(from.node, *store));
         let mut check = EntryCheck {
             from: Sender { node: from.node, is_author, is_recovering: raft.lacks_older_entries(from) },
             own: self.consents.given.as_deref(),

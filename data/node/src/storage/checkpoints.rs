@@ -22,6 +22,8 @@ pub struct Checkpoints {
     is_staggered: bool,
     /// Where replay starts from the latest one.
     pub replay_from: Lsn,
+    /// The store's count of progress, and since when that has stood still with writes waiting for it.
+    stall: Option<(u64, Millis)>,
 }
 
 impl Checkpoints {
@@ -37,6 +39,16 @@ impl Checkpoints {
         let has_ended = self.running.take_if(|running| durable >= *running).is_some();
         self.durable += u64::from(has_ended);
         Ok(has_ended)
+    }
+
+    /// Since when the store has had no room for writes, and has written nothing to make some. A full disk has its own rules.
+    pub fn stuck_since(&mut self, store: &dyn Store, now: Millis) -> Option<Millis> {
+        let is_stalled =
+            self.running.is_some() && store.pressure() == Pressure::Stalled && !store.nearly_full();
+        let progress = is_stalled.then(|| store.write_progress());
+        self.stall =
+            progress.map(|count| self.stall.filter(|stall| stall.0 == count).unwrap_or((count, now)));
+        self.stall.map(|(_, since)| since)
     }
 
     pub fn is_due(&mut self, pressure: Pressure, log_end: Lsn, env: &Env) -> bool {

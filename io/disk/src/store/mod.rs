@@ -361,8 +361,12 @@ impl Store for DirStore {
         results
     }
 
-    fn read_progress(&self) -> u64 {
+    fn read_progress(&mut self) -> u64 {
         self.readers.progress()
+    }
+
+    fn write_progress(&self) -> u64 {
+        self.shared.tables.folder.progress.load(Ordering::Relaxed)
     }
 
     fn write(&mut self, space: Space, key: &[u8], value: Option<&[u8]>) {

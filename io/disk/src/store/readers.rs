@@ -77,9 +77,26 @@ type Finished = (Box<dyn Any + Send>, Found);
 #[derive(Default)]
 struct Results {
     finished: Mutex<Vec<Finished>>,
-    progress: AtomicU64,
     /// The batches in each queue.
     unfinished: [AtomicUsize; Queue::COUNT],
+}
+
+/// Counts one thread's steps. It is odd while the thread runs a job.
+#[derive(Default)]
+struct Pulse(AtomicU64);
+
+impl Pulse {
+    fn begin_or_end_job(&self) {
+        self.0.fetch_add(1, Ordering::Relaxed);
+    }
+
+    fn beat(&self) {
+        self.0.fetch_add(2, Ordering::Relaxed);
+    }
+
+    fn count(&self) -> u64 {
+        self.0.load(Ordering::Relaxed)
+    }
 }
 
 #[derive(Default)]
@@ -98,6 +115,8 @@ pub struct Readers {
     pools: [Pool; Queue::COUNT],
     lookups: Batch,
     results: Arc<Results>,
+    /// Each thread's, with its count when progress was last seen.
+    pulses: Vec<(Arc<Pulse>, u64)>,
     shared: Arc<Shared>,
 }
 
@@ -107,6 +126,7 @@ impl Readers {
             pools: Default::default(),
             lookups: Batch::default(),
             results: Arc::default(),
+            pulses: Vec::new(),
             shared: shared.clone(),
         }
     }
@@ -142,7 +162,9 @@ impl Readers {
             && pool.threads.len() < threads_max(queue)
         {
             let (shared, tasks, results) = (self.shared.clone(), pool.tasks.clone(), self.results.clone());
-            match Worker::spawn("read", move |stop| run(&shared, queue, &tasks, &results, stop)) {
+            let pulse = Arc::<Pulse>::default();
+            self.pulses.push((pulse.clone(), 0));
+            match Worker::spawn("read", move |stop| run(&shared, queue, &tasks, &results, &pulse, stop)) {
                 Ok(thread) => pool.threads.push(thread),
                 Err(error) if pool.threads.is_empty() => return self.shared.fail(&error),
                 Err(_) => {}
@@ -156,12 +178,23 @@ impl Readers {
         mem::take(&mut lock(&self.results.finished))
     }
 
-    pub fn progress(&self) -> u64 {
-        self.results.progress.load(Ordering::Relaxed)
+    /// It moves on only when every thread that was in a job has, so that reads which work hide none that hangs.
+    pub fn progress(&mut self) -> u64 {
+        if self.pulses.iter().all(|(pulse, seen)| seen % 2 == 0 || pulse.count() != *seen) {
+            self.pulses.iter_mut().for_each(|(pulse, seen)| *seen = pulse.count());
+        }
+        self.pulses.iter().map(|(_, seen)| seen).sum()
     }
 }
 
-fn run(shared: &Shared, queue: Queue, tasks: &WorkQueue<Batch>, results: &Results, stop: &Stop) {
+fn run(
+    shared: &Shared,
+    queue: Queue,
+    tasks: &WorkQueue<Batch>,
+    results: &Results,
+    pulse: &Pulse,
+    stop: &Stop,
+) {
     let tables = &match queue {
         Queue::Lookup => shared.tables.ignoring_warmth(),
         Queue::Listing => shared.tables.clone(),
@@ -173,6 +206,7 @@ fn run(shared: &Shared, queue: Queue, tasks: &WorkQueue<Batch>, results: &Result
     let (unwaiting, unfinished) = (&tables.unwaiting(), &results.unfinished[queue as usize]);
     while let Some(Batch { tasks: mut rest, mut missed }) = tasks.take() {
         while let Some(Task { job, subject }) = rest.pop_front() {
+            pulse.begin_or_end_job();
             let (moment, checkpoints) = match subject {
                 Subject::Present { moment, checkpoints } => (moment, Some(checkpoints)),
                 Subject::Held(held) => (Arc::new(lock(&held).moment()), None),
@@ -189,14 +223,14 @@ fn run(shared: &Shared, queue: Queue, tasks: &WorkQueue<Batch>, results: &Result
                 }
             };
             let mut reader =
-                Reader { layers, queue, found: Vec::new(), gets: 0, tombstones: 0, hand_on, results, stop };
+                Reader { layers, queue, found: Vec::new(), gets: 0, tombstones: 0, hand_on, pulse, stop };
             let result = job(&mut reader);
             if reader.tombstones >= MANY_TOMBSTONES {
                 shared.met_tombstones.store(true, Ordering::Relaxed);
             }
             let found = Found { checkpoints, rows: reader.found };
             drop(moment);
-            results.progress.fetch_add(1, Ordering::Relaxed);
+            pulse.begin_or_end_job();
             let mut finished = lock(&results.finished);
             finished.push((result, found));
             // Whoever takes the first result takes the others too.
@@ -217,7 +251,7 @@ struct Reader<'a> {
     gets: usize,
     tombstones: usize,
     hand_on: &'a mut dyn FnMut(),
-    results: &'a Results,
+    pulse: &'a Pulse,
     stop: &'a Stop,
 }
 
@@ -235,7 +269,7 @@ impl Rows for Reader<'_> {
         if key.len() > KEY_MAX_BYTES {
             return Ok(None);
         }
-        self.results.progress.fetch_add(1, Ordering::Relaxed);
+        self.pulse.beat();
         self.gets += 1;
         if self.gets > SHORT_LOOKUP_ROWS {
             (self.hand_on)();
@@ -256,7 +290,7 @@ impl Rows for Reader<'_> {
             bytes += key.len() + value.map_or(0, <[u8]>::len);
             if bytes >= PROGRESS_EVERY_BYTES {
                 bytes = 0;
-                self.results.progress.fetch_add(1, Ordering::Relaxed);
+                self.pulse.beat();
             }
             !self.stop.is_raised() && visit(key, value)
         });

@@ -2,6 +2,7 @@
 
 mod files;
 mod full;
+mod hangs;
 mod kill;
 mod sample;
 mod store_faults;

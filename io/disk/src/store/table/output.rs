@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::io::{self, Write};
+use std::sync::atomic::Ordering;
 
 use super::block::{self, Address};
 use crate::folder::{DIRECT_ALIGNMENT, Folder, bypass_page_cache};
@@ -42,6 +43,7 @@ impl<'a> Output<'a> {
         while let Some((last, rest)) = bytes.split_at_checked(self.start + DISK_BYTES - self.buffer.len()) {
             self.buffer.extend_from_slice(last);
             self.file.write_all(&self.buffer[self.start..])?;
+            self.folder.progress.fetch_add(1, Ordering::Relaxed);
             if self.fills_page_cache {
                 self.folder.sync(&self.file)?;
             }

@@ -1,0 +1,79 @@
+//! Disks that hang in part, and logs that outgrow what can be committed.
+
+use countersign_types::command::Op;
+use countersign_types::wire::image::ImageNote;
+use countersign_types::wire::replica::{Body, Note, ReplicaMessage};
+use countersign_types::{Bytes, ProcessId};
+
+use crate::cluster::{Cluster, FIRST, Sent, bytes};
+
+#[test]
+fn a_leader_whose_checkpoints_hang_gives_way_once_it_has_no_room_for_writes() {
+    let mut cluster = Cluster::new(3, 1);
+    let [leader, ..] = cluster.voters();
+    cluster.disk(leader).set_store_hung(true);
+    (0..100).for_each(|number| cluster.set(&format!("k{number}"), &"x".repeat(16 << 10)));
+    assert!(!cluster.copy(leader, FIRST).unwrap().leads);
+    cluster.disk(leader).set_store_hung(false);
+    cluster.settle();
+}
+
+#[test]
+fn a_voter_whose_log_hangs_stays_shut_out_although_it_answers_comparisons() {
+    let mut cluster = Cluster::new(3, 1);
+    let [node, _, hung] = cluster.voters();
+    cluster.slow_logs.insert(hung);
+    cluster.write("a");
+    let [from, to] = [hung, node].map(|id| cluster.copy(id, FIRST).unwrap().copy);
+    let body = Body::Image(ImageNote::Release { nonce: 0, replayed: None });
+    let notes = vec![Note { range: FIRST, from, to, term: 0, body }].into();
+    let starts = countersign_types::starts::Between { from: cluster.start_id(hung), to: None };
+    let message = ReplicaMessage::Notes { head: Default::default(), starts, notes }.into();
+    let answer = [Sent { from: hung.into(), to: node, message }];
+    for _ in 0..12 {
+        cluster.run(200);
+        cluster.deliver_again(&answer);
+    }
+    cluster.lose_power(node);
+    cluster.run(2_000);
+    cluster.start(node);
+    cluster.assert_holds("a");
+}
+
+const VALUE_BYTES: usize = 256 << 10;
+
+/// Gives the leader more writes than it has room for, which no one acknowledges before it finds itself alone.
+fn load_a_lone_leader(cluster: &mut Cluster, followers: [ProcessId; 2]) {
+    cluster.paused.extend(followers);
+    for number in 0..40 {
+        cluster.submit(
+            1,
+            Op::Set { key: bytes(&format!("k{number}")), value: Bytes::from(vec![0; VALUE_BYTES]) },
+        );
+    }
+    (0..40).for_each(|_| _ = cluster.await_result(1));
+    cluster.paused.clear();
+}
+
+#[test]
+fn a_range_serves_again_however_often_its_leader_has_logged_writes_that_it_could_not_commit() {
+    let mut cluster = Cluster::new(3, 1);
+    let [leader, followers @ ..] = cluster.voters();
+    cluster.amend(|charter| charter.limits.dead_after_ms = 600_000);
+    cluster.write("a");
+    for _ in 0..6 {
+        cluster.lose(move |sent| {
+            sent.from.id == leader && matches!(sent.message, countersign_types::Message::Replica(_))
+        });
+        load_a_lone_leader(&mut cluster, followers);
+        cluster.run(1_000);
+    }
+    for node in cluster.voters() {
+        cluster.restart(node);
+    }
+    cluster.heal();
+    cluster
+        .run_until("it had a leader", |it| it.voters().iter().any(|&id| it.copy(id, FIRST).unwrap().leads));
+    cluster.write("b");
+    cluster.assert_holds("a");
+}
