@@ -89,15 +89,13 @@ fn a_charter_file_is_checked_when_it_is_loaded() {
     assert!(CharterFile::load(&path).unwrap_err().reason.contains("lacks the signatures"));
 }
 
-#[test]
-fn exported_evidence_verifies_only_for_what_was_signed() {
-    let scratch = tempfile::tempdir().unwrap();
-    let folder = scratch.path();
+/// Makes a cluster's files, and an alert that one of its nodes has signed.
+fn genuine_alert(folder: &Path) -> Alert {
     printed(run(folder, "testbed --dir . --hosts 127.0.0.1"));
     let n1 = Credentials::load(&folder.join("keys/n1.key"), &folder.join("charter")).unwrap().identity;
     let report = Report::observed(Kind::Trespass, ProcessId(1), None, "line\nbreak".into());
     let evidence = n1.sign(Notice { report, count: 1, first_seen_ms: 0, last_seen_ms: 0 });
-    let genuine = Alert {
+    Alert {
         kind: Kind::Trespass,
         accusation: true,
         culprit: Some("n2".into()),
@@ -107,12 +105,30 @@ fn exported_evidence_verifies_only_for_what_was_signed() {
         detail: String::new(),
         reporters: Vec::new(),
         evidence,
-    };
-    let verify = |alert: &Alert| {
-        let body = codec::encode(&(Vec::<Succession>::new(), vec![alert]));
-        fs::write(folder.join("export"), [b"countersign alerts 1\n", &body[..]].concat()).unwrap();
-        run(folder, "alerts --verify export --charter charter")
-    };
+    }
+}
+
+fn verify_export(folder: &Path, alert: &Alert) -> Output {
+    let body = codec::encode(&(Vec::<Succession>::new(), vec![alert]));
+    fs::write(folder.join("export"), [b"countersign alerts 1\n", &body[..]].concat()).unwrap();
+    run(folder, "alerts --verify export --charter charter")
+}
+
+#[test]
+#[should_panic(expected = "the approver is not named")]
+fn known_issue_the_text_of_an_invented_alert_names_the_approver_that_showed_it() {
+    let scratch = tempfile::tempdir().unwrap();
+    let invented = Alert { kind: Kind::Fork, reporters: vec!["a3".into()], ..genuine_alert(scratch.path()) };
+    let text = String::from_utf8(verify_export(scratch.path(), &invented).stdout).unwrap();
+    assert!(text.contains("FALSE"), "{text}");
+    assert!(text.contains("a3"), "the approver is not named:\n{text}");
+}
+
+#[test]
+fn exported_evidence_verifies_only_for_what_was_signed() {
+    let scratch = tempfile::tempdir().unwrap();
+    let (genuine, verify) =
+        (genuine_alert(scratch.path()), |alert: &Alert| verify_export(scratch.path(), alert));
     assert!(printed(verify(&genuine)).contains(r"attested  line\nbreak"));
     let forgeries: [fn(&mut Alert); 3] = [
         |alert| alert.culprit = Some("n3".into()),

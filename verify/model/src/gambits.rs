@@ -203,11 +203,21 @@ mod tests {
         assert!(draws > 10 * ranges && won <= 1, "{won} won with {draws} draws");
     }
 
-    #[test]
-    fn a_coordinator_gains_no_more_from_merges_than_the_windows_allow() {
-        let gain = |seed| hoard(Size { seed, ..SIZE }, 9, 1.0 / 32.0, usize::MAX).over_chance;
+    fn assert_little_gain(veto: usize) {
+        let gain = |seed| hoard(Size { seed, ..SIZE }, 9, 1.0 / 32.0, veto).over_chance;
         let mean = (1..=4).map(gain).sum::<f64>() / 4.0;
         assert!(mean < 2.6, "{mean} times chance");
+    }
+
+    #[test]
+    fn a_coordinator_gains_no_more_from_merges_than_the_windows_allow() {
+        assert_little_gain(usize::MAX);
+    }
+
+    #[test]
+    #[should_panic(expected = "times chance")]
+    fn known_issue_lying_majorities_gain_no_more_from_merges_than_the_windows_allow() {
+        assert_little_gain(2);
     }
 
     #[test]

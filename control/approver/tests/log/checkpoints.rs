@@ -10,7 +10,7 @@ use crate::harness::Cluster;
 use crate::script::N0;
 
 /// Its log has a repair, and then several volumes of quiet.
-fn aged() -> Cluster {
+pub fn aged() -> Cluster {
     let mut cluster = Cluster::running(1);
     cluster.lose_node(N0);
     while cluster.chain(cluster.approvers[0]).checkpoints().len() < 4 {
@@ -20,7 +20,7 @@ fn aged() -> Cluster {
     cluster
 }
 
-fn start_empty(cluster: &mut Cluster, approver: ProcessId) {
+pub fn start_empty(cluster: &mut Cluster, approver: ProcessId) {
     cluster.crash(approver);
     cluster.disks.remove(&approver);
     cluster.start(approver);
@@ -30,7 +30,7 @@ fn held_after(cluster: &Cluster, approver: ProcessId) -> Height {
     cluster.chain(approver).checkpoints()[0].head.height
 }
 
-fn assert_whole(cluster: &mut Cluster, approver: ProcessId) {
+pub fn assert_whole(cluster: &mut Cluster, approver: ProcessId) {
     cluster.within(20_000, "whole log", |cluster| {
         held_after(cluster, approver) == 0 && cluster.height(approver) > 0
     });

@@ -8,6 +8,7 @@ mod forks;
 mod growth;
 mod harness;
 mod incidents;
+mod known_issues;
 mod lost_logs;
 mod neglect;
 mod old_keys;

@@ -11,18 +11,18 @@ use countersign_types::{Charter, SecretKey, codec, command};
 use super::*;
 
 /// The rig's node follows the second voter, and is sent each block of the log.
-struct Range {
-    rig: Rig,
-    ledger: Ledger,
-    keys: Testbed,
+pub struct Range {
+    pub rig: Rig,
+    pub ledger: Ledger,
+    pub keys: Testbed,
 }
 
 impl Range {
-    fn new() -> Self {
+    pub fn new() -> Self {
         Self::around(Rig::with_data())
     }
 
-    fn around(rig: Rig) -> Self {
+    pub fn around(rig: Rig) -> Self {
         let (ledger, mut keys) =
             (Ledger::genesis(&rig.genesis).unwrap(), Testbed::from_genesis(&rig.genesis));
         keys.head = ledger.head();
@@ -33,11 +33,11 @@ impl Range {
         self.rig.shape.voters[position]
     }
 
-    fn certify(&mut self, entry: LogEntry) {
+    pub fn certify(&mut self, entry: LogEntry) {
         self.certify_all(&[entry]);
     }
 
-    fn certify_all(&mut self, entries: &[LogEntry]) {
+    pub fn certify_all(&mut self, entries: &[LogEntry]) {
         let mut draft = self.ledger.draft(self.keys.time_ms).unwrap();
         entries.iter().for_each(|entry| draft.push(entry, codec::encode(entry).into()).unwrap());
         let Block { header, entries } = draft.finish();
@@ -57,7 +57,7 @@ impl Range {
     }
 
     /// Orders the third voter's copy to the one node that has none.
-    fn order_move(&mut self) {
+    pub fn order_move(&mut self) {
         let spare = (0..4).map(ProcessId).find(|&node| !self.rig.shape.has_voter(node)).unwrap();
         let request = Move::new(RANGE, 0, self.voter(2).node, spare, Cause::Balance);
         self.certify(LogEntry::Batch(
@@ -65,7 +65,7 @@ impl Range {
         ));
     }
 
-    fn replace_third_voters_key(&mut self) {
+    pub fn replace_third_voters_key(&mut self) {
         let third = usize::from(self.voter(2).node.0);
         self.certify(LogEntry::Amendment(self.keys.amendment(|charter: &mut Charter| {
             let member = &mut charter.members[third];
@@ -74,11 +74,11 @@ impl Range {
     }
 
     /// Whether the copy takes a step to which the leader consents, and the third voter with this key.
-    fn takes(&mut self, step: Step, third_key: &SecretKey) -> bool {
+    pub fn takes(&mut self, step: Step, third_key: &SecretKey) -> bool {
         self.takes_under(self.ledger.warrant(RANGE).unwrap(), step, third_key)
     }
 
-    fn takes_under(&mut self, warrant: Warrant, step: Step, third_key: &SecretKey) -> bool {
+    pub fn takes_under(&mut self, warrant: Warrant, step: Step, third_key: &SecretKey) -> bool {
         let version = self.rig.copy().shape.version;
         let (consent, cluster) = (Consent::to(&warrant.order, version, step), self.keys.map.cluster());
         let (leader, after) = (self.voter(1), self.rig.copy().applied);
@@ -114,7 +114,7 @@ impl Range {
         })
     }
 
-    fn third_voters_first_key(&self) -> SecretKey {
+    pub fn third_voters_first_key(&self) -> SecretKey {
         self.keys.identity(self.voter(2).node).key
     }
 }

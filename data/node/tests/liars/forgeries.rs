@@ -9,7 +9,7 @@ use countersign_types::wire::write::{Decision, Logged, Sealed, SealedWrite, push
 
 use super::*;
 
-const TICKET: Ticket = Ticket { session: 7, number: 100, floor: 0 };
+pub const TICKET: Ticket = Ticket { session: 7, number: 100, floor: 0 };
 
 fn increment() -> Command {
     let adjust = Write::Adjust { key: "n".into(), delta: 1, floor: None, records: Vec::new() };
@@ -17,7 +17,7 @@ fn increment() -> Command {
 }
 
 /// An increment that claims to leave `sum`.
-fn counted(rig: &Rig, ticket: Ticket, former: Option<(u64, u64)>, sum: i64) -> Action<Written> {
+pub fn counted(rig: &Rig, ticket: Ticket, former: Option<(u64, u64)>, sum: i64) -> Action<Written> {
     let effects = vec![Effect { space: Space::Data, key: "n".into(), value: Some(sum.to_string().into()) }];
     let written = Written { client: Some((ticket, Reply::One(Value::Integer(sum)))), clock_ms: 0, effects };
     Action::Run(

@@ -6,6 +6,7 @@ mod consent;
 mod costs;
 mod forgeries;
 mod images;
+mod known_issues;
 
 use std::sync::Arc;
 
@@ -89,6 +90,10 @@ impl Rig {
     fn among(nodes: usize, ranges: usize) -> Self {
         let mut genesis = testbed::genesis(nodes, nodes, ranges);
         genesis.charter.members.push(testbed::member("r0".into(), Role::Router, String::new()));
+        Self::on(genesis)
+    }
+
+    fn on(genesis: Genesis) -> Self {
         let (genesis, disk, now) = (Arc::new(genesis), MemoryDisk::default(), Now::default());
         let shape = Testbed::from_genesis(&genesis).map.shape(RANGE).unwrap();
         let mut rig =

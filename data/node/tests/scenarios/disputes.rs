@@ -192,7 +192,7 @@ fn with_no_grace_time_a_snapshot_does_not_wait_for_a_checkpoint_after_every_few_
 }
 
 /// The leader logs a write that reaches no one, and crashes this much later. Its router never tries again.
-fn strand_a_write(nodes: usize, outlives_followers_ms: u64) -> (Cluster, [ProcessId; 3]) {
+pub fn strand_a_write(nodes: usize, outlives_followers_ms: u64) -> (Cluster, [ProcessId; 3]) {
     let mut cluster = Cluster::new(nodes, 1);
     let (voters @ [leader, ..], router) = (cluster.voters(), cluster.with_role(Role::Router)[1]);
     cluster.write("k");

@@ -12,6 +12,7 @@ mod hot_spots;
 mod ids;
 mod images;
 mod imports;
+mod known_issues;
 mod merges;
 mod moves;
 mod outages;

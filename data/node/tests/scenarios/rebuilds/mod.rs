@@ -29,7 +29,7 @@ fn retire(cluster: &mut Cluster, lost: &[ProcessId]) {
 }
 
 /// The nodes die and are retired, and every range is rebuilt from the survivor.
-fn rebuild(cluster: &mut Cluster, lost: &[ProcessId], survivor: ProcessId) {
+pub fn rebuild(cluster: &mut Cluster, lost: &[ProcessId], survivor: ProcessId) {
     lost.iter().for_each(|&node| cluster.crash(node));
     cluster.lose(|_| false);
     let dead = lost.iter().map(|&node| cluster.map().incarnation(node)).collect();

@@ -1,0 +1,283 @@
+//! Bugs that are still open. Each test asserts the right behaviour, and is expected to fail at that assertion alone.
+
+use countersign_rules::{Command, Entry, Incarnation, Testimony};
+use countersign_types::block::{Epoch, Phase, Vote};
+use countersign_types::order::{Order, Task};
+use countersign_types::report::Kind;
+use countersign_types::wire::chain::ChainMessage;
+use countersign_types::wire::control::ControlMessage;
+use countersign_types::{Bytes, Identity, Message, Millis, ProcessId, codec};
+
+use crate::checkpoints::{aged, assert_whole, start_empty};
+use crate::harness::Cluster;
+use crate::old_keys::{amend, offer};
+use crate::script::{N0, next_block};
+
+const REPORTED_WITHIN_MS: Millis = 10_000;
+
+#[test]
+#[should_panic(expected = "it took a map that the log never had")]
+fn known_issue_three_approvers_keys_give_no_false_map_to_a_router_that_starts() {
+    let mut cluster = Cluster::running(1);
+    let (liar, router, mut forged) = (cluster.approvers[0], cluster.routers[1], cluster.ledger());
+    for _ in 0..100 {
+        let block = cluster.certify(next_block(&mut forged, 1, &[]), &cluster.approvers[..3]);
+        forged.extend(block).unwrap();
+    }
+    offer(&mut cluster, liar, router, forged.checkpoint().unwrap());
+    cluster.run(1_000);
+    assert_ne!(cluster.chain(router).head(), forged.head(), "it took a map that the log never had");
+}
+
+#[test]
+#[should_panic(expected = "nothing is repaired")]
+fn known_issue_two_approvers_cannot_stop_the_log() {
+    let mut cluster = Cluster::running(1);
+    (0..2).for_each(|seat| cluster.crash(cluster.approvers[seat]));
+    cluster.lose_node(N0);
+    cluster.run(30_000);
+    assert!(cluster.is_repaired(N0), "nothing is repaired");
+}
+
+#[test]
+#[should_panic(expected = "the old epoch took effect")]
+fn known_issue_an_epoch_that_was_never_submitted_lapses_once_the_log_has_gone_on() {
+    let mut cluster = Cluster::running(1);
+    let (parent, charter) = (cluster.ledger().head(), cluster.keys.amendment(|_| {}).value);
+    let epoch = Entry::Epoch(cluster.keys.endorse(Epoch { parent, charter }));
+    cluster.lose_node(N0);
+    cluster.within(10_000, "repair", |cluster| cluster.is_repaired(N0));
+    cluster.run(60_000);
+    cluster.submit(&epoch);
+    cluster.run(10_000);
+    assert_eq!(cluster.map().charter().number, 0, "the old epoch took effect");
+}
+
+/// Its rack has a third node, which is up.
+#[test]
+#[should_panic(expected = "ranges wait for the node that is down")]
+fn known_issue_a_repair_does_not_wait_for_a_destination_that_is_down() {
+    let (mut cluster, held) = (Cluster::new(9, 3, 256, 1), ProcessId(3));
+    let processes = [&cluster.approvers[..], &cluster.coordinators, &cluster.routers[..1]].concat();
+    processes.into_iter().for_each(|id| cluster.start(id));
+    let hold = cluster.keys.amendment(|charter| charter.members[3].maintenance_until_ms = Millis::MAX);
+    amend(&mut cluster, hold);
+    cluster.carries_out_orders = false;
+    [N0, held].into_iter().for_each(|node| cluster.lose_node(node));
+    cluster.within(10_000, "death", |cluster| cluster.map().is_dead(N0));
+    cluster.run(15_000);
+    let waits =
+        |order: &&Order| matches!(order.task, Task::Move { add: Some(seat), .. } if seat.node == held);
+    assert_eq!(cluster.map().orders().filter(waits).count(), 0, "ranges wait for the node that is down");
+}
+
+/// Messages that take up to 0.3 s stand for a machine that is swamped.
+#[test]
+#[should_panic(expected = "an honest coordinator was dismissed")]
+fn known_issue_a_coordinator_that_orders_repairs_as_fast_as_it_can_is_not_dismissed() {
+    let mut cluster = Cluster::new(6, 6, 100_000, 1);
+    let processes = [&cluster.approvers[..], &cluster.coordinators, &cluster.routers[..1]].concat();
+    processes.into_iter().for_each(|id| cluster.start(id));
+    cluster.within(6_000, "a first block", |cluster| cluster.map().height() > 0);
+    (cluster.max_delay_ms, cluster.carries_out_orders) = (300, false);
+    cluster.lose_node(N0);
+    cluster.within(20_000, "first repair", |cluster| cluster.map().orders().len() > 0);
+    for _ in 0..14 {
+        let before = cluster.map().orders().len();
+        cluster.run(1_000);
+        assert!(cluster.map().orders().len() > before + 1_000);
+    }
+    assert_eq!(cluster.alert(Kind::CoordinatorIdle, Some("c0")), None, "an honest coordinator was dismissed");
+}
+
+#[test]
+#[should_panic(expected = "one approver slowed the replay")]
+fn known_issue_an_approver_that_gives_nothing_does_not_slow_a_newcomers_replay() {
+    let replay_ms = |is_silent| {
+        let mut cluster = aged();
+        let (liar, new) = (cluster.approvers[0], cluster.approvers[3]);
+        start_empty(&mut cluster, new);
+        cluster.within(100, "checkpoint", |cluster| cluster.chain(new).skipped_to() > 0);
+        if is_silent {
+            cluster.cut.insert((liar, new));
+        }
+        let began_ms = cluster.now_ms;
+        assert_whole(&mut cluster, new);
+        cluster.now_ms - began_ms
+    };
+    let [usual_ms, slowed_ms] = [false, true].map(replay_ms);
+    assert!(slowed_ms < 2 * usual_ms, "one approver slowed the replay from {usual_ms} ms to {slowed_ms}");
+}
+
+/// Gives the sender, which no alert names yet, the time that a report may take.
+#[track_caller]
+fn assert_reported(cluster: &mut Cluster, sender: ProcessId) {
+    cluster.run(REPORTED_WITHIN_MS);
+    let name = cluster.map().charter().name(sender);
+    assert!(
+        cluster.alerts().iter().any(|it| it.culprit.as_deref() == Some(name)),
+        "no alert names the sender"
+    );
+}
+
+/// The first approver sends the others one message.
+#[track_caller]
+fn from_an_approver<M: Into<Message>>(make: impl FnOnce(&Cluster, &Identity) -> M) {
+    let mut cluster = Cluster::running(1);
+    let liar = cluster.keys.identity(cluster.approvers[0]);
+    let message = make(&cluster, &liar).into();
+    tell_the_others(&mut cluster, message);
+    assert_reported(&mut cluster, liar.id);
+}
+
+fn tell_the_others(cluster: &mut Cluster, message: Message) {
+    (1..4).for_each(|seat| cluster.send(cluster.approvers[0], cluster.approvers[seat], message.clone()));
+}
+
+fn testify(cluster: &Cluster, witness: &Identity, testimony: Testimony) -> Message {
+    let signed = witness.sign(Testimony { time_ms: cluster.now(witness.id).unix_ms, ..testimony });
+    ControlMessage::Testimony(Bytes::from(codec::encode(&signed))).into()
+}
+
+fn silent(node: Incarnation) -> Testimony {
+    Testimony { silent: vec![node], ..Testimony::default() }
+}
+
+#[test]
+#[should_panic(expected = "no alert names the sender")]
+fn known_issue_a_vote_for_the_last_round_is_reported() {
+    from_an_approver(|cluster, liar| {
+        let (height, phase) = (cluster.map().height() + 1, Phase::Prevote);
+        ControlMessage::Votes(vec![liar.sign(Vote {
+            charter: 0,
+            height,
+            round: u32::MAX,
+            phase,
+            block: None,
+        })])
+    });
+}
+
+#[test]
+#[should_panic(expected = "no alert names the sender")]
+fn known_issue_a_poll_that_names_an_invented_charter_is_reported() {
+    from_an_approver(|cluster, _| ChainMessage::Poll {
+        nonce: 0,
+        head: cluster.ledger().head(),
+        charter: 99,
+        subscribe: false,
+    });
+}
+
+#[test]
+#[should_panic(expected = "no alert names the sender")]
+fn known_issue_testimony_about_an_invented_process_is_reported() {
+    from_an_approver(|cluster, liar| {
+        testify(cluster, liar, silent(Incarnation { node: ProcessId(999), ..cluster.map().incarnation(N0) }))
+    });
+}
+
+#[test]
+#[should_panic(expected = "no alert names the sender")]
+fn known_issue_testimony_about_an_invented_epoch_of_a_node_is_reported() {
+    from_an_approver(|cluster, liar| testify(cluster, liar, silent(Incarnation { node: N0, epoch: 77 })));
+}
+
+#[test]
+#[should_panic(expected = "no alert names the sender")]
+fn known_issue_testimony_about_an_invented_term_is_reported() {
+    from_an_approver(|cluster, liar| {
+        testify(cluster, liar, Testimony { idle: Some(77), ..Testimony::default() })
+    });
+}
+
+#[test]
+#[should_panic(expected = "no alert names the sender")]
+fn known_issue_testimony_that_calls_one_healthy_node_after_another_silent_is_reported() {
+    let mut cluster = Cluster::running(1);
+    let liar = cluster.keys.identity(cluster.approvers[0]);
+    for node in (0..6).map(ProcessId).cycle().take(80) {
+        let testimony = testify(&cluster, &liar, silent(cluster.map().incarnation(node)));
+        tell_the_others(&mut cluster, testimony);
+        cluster.run(250);
+    }
+    assert_reported(&mut cluster, liar.id);
+}
+
+#[test]
+#[should_panic(expected = "no alert names the sender")]
+fn known_issue_a_receipt_for_notices_that_were_never_sent_is_reported() {
+    from_an_approver(|_, _| ChainMessage::Noted(vec![(Kind::Malformed, Some(N0), u64::MAX)]));
+}
+
+#[test]
+#[should_panic(expected = "no alert names the sender")]
+fn known_issue_a_batch_with_no_commands_is_reported() {
+    let mut cluster = Cluster::without_coordinators(1);
+    let coordinator = cluster.coordinators[0];
+    cluster.send_batch(cluster.batch(Vec::new()));
+    assert_reported(&mut cluster, coordinator);
+}
+
+#[test]
+#[should_panic(expected = "no alert names the sender")]
+fn known_issue_the_use_of_a_key_that_was_just_replaced_is_reported() {
+    let mut cluster = Cluster::running(1);
+    let (liar, old) = (cluster.approvers[0], cluster.keys.identity(cluster.approvers[3]));
+    let rotation = cluster.keys.rotation(old.id);
+    amend(&mut cluster, rotation);
+    cluster.crash(old.id);
+    cluster.start(old.id);
+    cluster.run(3_000);
+    let (charter, height) = (0, cluster.map().height());
+    let vote = old.sign(Vote { charter, height, round: 7, phase: Phase::Prevote, block: None });
+    tell_the_others(&mut cluster, ControlMessage::Votes(vec![vote]).into());
+    assert_reported(&mut cluster, liar);
+}
+
+#[test]
+#[should_panic(expected = "no alert names the sender")]
+fn known_issue_false_entries_in_a_block_beyond_a_gap_are_reported() {
+    let mut cluster = Cluster::running(1);
+    let (liar, router) = (cluster.approvers[0], cluster.routers[1]);
+    cluster.start(router);
+    cluster.run(1_000);
+    cluster.separate(&[router], &cluster.approvers.clone());
+    cluster.within(20_000, "gap", |cluster| cluster.map().height() >= cluster.height(router) + 2);
+    let mut block = cluster.log_of(liar).pop().unwrap();
+    std::sync::Arc::make_mut(&mut block).entries.push("rubbish".into());
+    let head = block.certified.header.head();
+    cluster.cut.clear();
+    cluster.send(liar, router, ChainMessage::Blocks { blocks: vec![block], head });
+    assert_reported(&mut cluster, liar);
+}
+
+#[test]
+#[should_panic(expected = "no alert names the sender")]
+fn known_issue_a_command_that_was_legal_a_few_seconds_ago_is_reported() {
+    let mut cluster = Cluster::without_coordinators(1);
+    let coordinator = cluster.coordinators[0];
+    cluster.lose_node(N0);
+    cluster.within(6_000, "evidence", |cluster| cluster.map().is_silent(N0));
+    let (death, head) = (Command::DeclareDead(cluster.map().incarnation(N0)), cluster.ledger().head());
+    let batch = cluster.batch(vec![death]);
+    cluster.down.clear();
+    cluster.within(3_000, "return", |cluster| !cluster.map().is_silent(N0));
+    cluster.run(3_000);
+    cluster.tell_approvers(coordinator, ControlMessage::Batch { batch, head });
+    cluster.run(1_000);
+    assert!(!cluster.map().is_dead(N0) && cluster.map().last_batch(coordinator) == 1);
+    assert_reported(&mut cluster, coordinator);
+}
+
+#[test]
+#[should_panic(expected = "no alert names the sender")]
+fn known_issue_a_repeat_of_logged_testimony_is_reported() {
+    let mut cluster = Cluster::running(1);
+    let liar = cluster.keys.identity(cluster.approvers[0]);
+    let testimony = testify(&cluster, &liar, silent(cluster.map().incarnation(N0)));
+    tell_the_others(&mut cluster, testimony.clone());
+    cluster.run(8_000);
+    tell_the_others(&mut cluster, testimony);
+    assert_reported(&mut cluster, liar.id);
+}

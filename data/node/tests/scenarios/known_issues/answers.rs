@@ -1,0 +1,191 @@
+//! Lost writes and wrong answers.
+
+use countersign_router::Failure;
+use countersign_types::command::{Op, Reply, Value};
+use countersign_types::disk::{RunPage, Space, Store};
+use countersign_types::wire::client::{ClientMessage, Response};
+use countersign_types::{Message, ProcessId, Role};
+
+use crate::cluster::{Cluster, DEAD_AFTER_MS, Sent, bytes, found};
+use crate::disputes::dispute;
+use crate::rebuilds::rebuild;
+
+fn read(cluster: &mut Cluster, key: &str) -> Result<Reply, Failure> {
+    cluster.submit(0, Op::Get { key: bytes(key) });
+    cluster.await_result(0)
+}
+
+/// The range may refuse to answer.
+#[track_caller]
+fn assert_not_lost(cluster: &mut Cluster, key: &str) {
+    cluster.run(3 * DEAD_AFTER_MS);
+    assert_ne!(read(cluster, key), Ok(Reply::One(Value::Nil)), "an acknowledged write is gone");
+}
+
+fn alter(cluster: &Cluster, node: ProcessId) {
+    cluster.disk(node).store().put(Space::Data, bytes("k"), Some(bytes("altered")));
+}
+
+fn is_between_copies(sent: &Sent, from: ProcessId, to: ProcessId) -> bool {
+    (sent.from.id, sent.to) == (from, to) && matches!(sent.message, Message::Replica(_))
+}
+
+/// The leader commits a write with one follower, and answers a read as it did before that.
+#[test]
+#[should_panic(expected = "a read missed an acknowledged write")]
+fn known_issue_a_lying_leader_cannot_serve_an_old_value() {
+    let mut cluster = Cluster::new(3, 1);
+    let [leader, ..] = cluster.voters();
+    cluster.set("k", "old");
+    cluster.run(200);
+    cluster.lose(|sent| matches!(sent.message, Message::Client(ClientMessage::Responses { .. })));
+    cluster.submit(0, Op::Get { key: bytes("k") });
+    cluster.deliver_all();
+    let answers = std::mem::take(&mut cluster.lost);
+    cluster.deliver_again(&answers);
+    assert_eq!(cluster.await_result(0), found("old"));
+    let mut claim = answers.iter().find(|sent| sent.from.id == leader).unwrap().clone();
+    let second = answers.iter().find(|sent| sent.from.id != leader).unwrap().from.id;
+
+    cluster.lose(move |sent| is_between_copies(sent, leader, second));
+    cluster.set("k", "new");
+    cluster.lose(move |sent| is_between_copies(sent, leader, second) || sent.to == leader);
+    cluster.submit(0, Op::Get { key: bytes("k") });
+    let number = |sent: &Sent| match &sent.message {
+        Message::Client(ClientMessage::Requests { requests, .. }) => Some(requests.iter().next()?.number),
+        _ => None,
+    };
+    let number = cluster.lost.iter().find_map(number).unwrap();
+    let Message::Client(ClientMessage::Responses { responses, .. }) = &mut claim.message else {
+        unreachable!("only responses were lost")
+    };
+    *responses = responses.iter().map(|it| Response { number, ..it }).collect();
+    cluster.deliver_again(&[claim]);
+    assert_ne!(cluster.await_result(0), found("old"), "a read missed an acknowledged write");
+}
+
+/// The leader keeps entries from one follower, so that its own image is the only one.
+#[test]
+#[should_panic(expected = "a client got a value that no one wrote")]
+fn known_issue_a_lying_node_cannot_alter_a_range_when_another_loses_its_disk() {
+    let mut cluster = Cluster::new(3, 1);
+    let [liar, emptied, behind] = cluster.voters();
+    cluster.write("k");
+    cluster.run(200);
+    cluster.lose(move |sent| is_between_copies(sent, liar, behind));
+    cluster.outrun_the_logs("a");
+    cluster.lose_power(emptied);
+    cluster.disk(emptied).wipe();
+    alter(&cluster, liar);
+    cluster.start(emptied);
+    cluster.heal();
+    cluster.run(3 * DEAD_AFTER_MS);
+    assert_ne!(read(&mut cluster, "k"), found("altered"), "a client got a value that no one wrote");
+}
+
+#[test]
+#[should_panic(expected = "a client got a value that no one wrote")]
+fn known_issue_two_nodes_cannot_alter_a_range_that_they_share() {
+    let mut cluster = Cluster::new(3, 1);
+    cluster.write("k");
+    cluster.run(3_000);
+    cluster.voters()[..2].iter().for_each(|&node| alter(&cluster, node));
+    cluster.run(3 * DEAD_AFTER_MS);
+    assert_ne!(read(&mut cluster, "k"), found("altered"), "a client got a value that no one wrote");
+}
+
+/// The leader and one follower acknowledge a write to `a`, and lose power at once. The disks of `old` lose the write.
+fn lose_a_write_from(cluster: &mut Cluster, old: &[ProcessId]) {
+    let [leader, follower, behind] = cluster.voters();
+    let backups: Vec<_> = old.iter().map(|&node| cluster.disk(node).image()).collect();
+    cluster.lose(move |sent| sent.touches(behind));
+    cluster.write("a");
+    [leader, follower].into_iter().for_each(|node| cluster.lose_power(node));
+    old.iter().zip(&backups).for_each(|(&node, backup)| cluster.disk(node).restore(backup));
+    cluster.heal();
+}
+
+#[test]
+#[should_panic(expected = "an acknowledged write is gone")]
+fn known_issue_a_machine_that_is_put_back_with_its_memory_is_not_believed() {
+    let mut cluster = Cluster::new(3, 1);
+    let [_, node, _] = cluster.voters();
+    let progress = cluster.disk(node).page().read().unwrap();
+    lose_a_write_from(&mut cluster, &[node]);
+    cluster.disk(node).page().write(progress).unwrap();
+    cluster.start(node);
+    assert_not_lost(&mut cluster, "a");
+}
+
+#[test]
+#[should_panic(expected = "an acknowledged write is gone")]
+fn known_issue_vouching_for_a_disk_that_ignored_flushes_loses_no_write() {
+    let mut cluster = Cluster::new(3, 1);
+    let [_, node, _] = cluster.voters();
+    lose_a_write_from(&mut cluster, &[node]);
+    cluster.start_on_operators_word(node);
+    assert_not_lost(&mut cluster, "a");
+}
+
+#[test]
+#[should_panic(expected = "an acknowledged write is gone")]
+fn known_issue_two_old_disks_in_one_range_are_not_believed() {
+    let mut cluster = Cluster::new(3, 1);
+    let [old @ .., _] = cluster.voters();
+    lose_a_write_from(&mut cluster, &old);
+    old.into_iter().for_each(|node| cluster.start(node));
+    assert_not_lost(&mut cluster, "a");
+}
+
+#[test]
+#[should_panic(expected = "an acknowledged write is gone")]
+fn known_issue_a_rebuild_from_the_last_copy_loses_no_write() {
+    let mut cluster = Cluster::new(5, 1);
+    let [lost @ .., survivor] = cluster.voters();
+    lose_a_write_from(&mut cluster, &[]);
+    rebuild(&mut cluster, &lost, survivor);
+    assert_not_lost(&mut cluster, "a");
+}
+
+/// One approver and one voter missed the node's first start, and two approvers have lost their records of it.
+#[test]
+#[should_panic(expected = "an acknowledged write is gone")]
+fn known_issue_an_emptied_disk_does_not_pass_for_a_new_one_when_witnesses_lose_their_records() {
+    let mut cluster = Cluster::new(3, 1);
+    let ([late, emptied, other], approvers) = (cluster.voters(), cluster.with_role(Role::Approver));
+    let empty = |cluster: &mut Cluster, id| {
+        cluster.lose_power(id);
+        cluster.disk(id).wipe();
+    };
+    approvers.iter().chain(&[late, emptied, other]).for_each(|&id| empty(&mut cluster, id));
+    approvers[..3].iter().chain(&[emptied, other]).for_each(|&id| cluster.start(id));
+    cluster.write("a");
+
+    cluster.lose_power(other);
+    [emptied, approvers[0], approvers[1]].into_iter().for_each(|id| empty(&mut cluster, id));
+    [0, 1, 3].into_iter().for_each(|seat| cluster.start(approvers[seat]));
+    cluster.run(1_000);
+    cluster.crash(approvers[2]);
+    [emptied, late].into_iter().for_each(|node| cluster.start(node));
+    assert_not_lost(&mut cluster, "a");
+}
+
+#[test]
+#[should_panic(expected = "no node has the version")]
+fn known_issue_a_disputed_version_outlasts_its_node() {
+    let mut cluster = Cluster::new(4, 1);
+    let [.., sound] = cluster.voters();
+    let is_held = |cluster: &Cluster| {
+        let spaces = |node| [Space::Data, Space::Kept].map(|space| cluster.disk(node).contents(space));
+        let mut rows = cluster.with_role(Role::Node).into_iter().flat_map(spaces).flatten();
+        rows.any(|(_, value)| value.ends_with(b"the true value"))
+    };
+    cluster.set("k", "the true value");
+    dispute(&mut cluster, Space::Data, b"k");
+    cluster.run(10_000);
+    assert!(is_held(&cluster));
+    cluster.lose_power(sound);
+    cluster.disk(sound).wipe();
+    cluster.run(3 * DEAD_AFTER_MS);
+    assert!(is_held(&cluster), "no node has the version");
+}

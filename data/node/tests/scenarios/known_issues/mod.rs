@@ -1,0 +1,5 @@
+//! Bugs that are still open. Each test asserts the right behaviour, and is expected to fail at that assertion alone.
+
+mod answers;
+mod reports;
+mod service;

@@ -1,0 +1,124 @@
+//! What operators are not told, or are told wrongly.
+
+use countersign_types::disk::{Space, Store};
+use countersign_types::report::Kind;
+use countersign_types::wire::control::{Answer, ControlMessage, Question};
+use countersign_types::wire::health::{DiskMark, HealthMessage};
+use countersign_types::wire::replica::ReplicaMessage;
+use countersign_types::{Message, Millis, Peer, Role};
+
+use crate::cluster::{Cluster, DEAD_AFTER_MS, FIRST, Sent, bytes};
+use crate::disputes::strand_a_write;
+
+#[test]
+#[should_panic(expected = "the dropped write was not reported")]
+fn known_issue_a_copy_reports_its_dropped_writes_however_many_terms_it_was_away() {
+    let is_reported_after = |terms| {
+        let (mut cluster, [away, followers @ ..]) = strand_a_write(3, 0);
+        followers.into_iter().for_each(|node| cluster.lose_power(node));
+        followers.into_iter().for_each(|node| cluster.start_on_operators_word(node));
+        cluster.run(3 * DEAD_AFTER_MS);
+        while cluster.copy(followers[0], FIRST).unwrap().term < terms {
+            followers.into_iter().for_each(|node| cluster.restart(node));
+            cluster.write("other");
+        }
+        cluster.start(away);
+        cluster.settle();
+        cluster.run(10_000);
+        cluster.reported.contains(&Kind::WritesDropped)
+    };
+    assert!(is_reported_after(20));
+    assert!(is_reported_after(40), "the dropped write was not reported");
+}
+
+#[test]
+#[should_panic(expected = "the altered row was not found")]
+fn known_issue_an_altered_row_is_found_however_often_nodes_restart() {
+    const WATCHED_MS: Millis = 60_000;
+    let is_found_with_lives_of = |life_ms| {
+        let mut cluster = Cluster::new(3, 1);
+        let voters @ [.., altered] = cluster.voters();
+        (0..16).for_each(|key| cluster.set(&key.to_string(), &"x".repeat(1 << 20)));
+        cluster.run(5_000);
+        cluster.disk(altered).store().put(Space::Data, bytes("k"), Some(bytes("altered")));
+        cluster.disk(altered).store().checkpoint();
+        cluster.disk(altered).complete_all();
+        for _ in 0..WATCHED_MS / life_ms {
+            voters.into_iter().for_each(|node| cluster.stop(node));
+            voters.into_iter().for_each(|node| cluster.start(node));
+            cluster.run(life_ms);
+        }
+        cluster.reported.contains(&Kind::CopyDiverged)
+    };
+    assert!(is_found_with_lives_of(WATCHED_MS));
+    assert!(is_found_with_lives_of(2_000), "the altered row was not found");
+}
+
+#[test]
+#[should_panic(expected = "the false mark was not reported")]
+fn known_issue_a_false_disk_mark_is_reported_whatever_heartbeat_it_answers() {
+    let is_reported = |answers_a_heartbeat: bool| {
+        let mut cluster = Cluster::new(3, 1);
+        let ([node, ..], liar) = (cluster.voters(), cluster.with_role(Role::Approver)[0]);
+        let mut mark = cluster.keys.identity(liar).sign(DiskMark { epoch: 9, ..DiskMark::default() });
+        mark.signer = node;
+        let nonce = if answers_a_heartbeat { cluster.start_id(node) } else { 0 };
+        let head = cluster.node(node).unwrap().chain().head();
+        let ack = HealthMessage::HeartbeatAck { nonce, head, your_mark: Some(mark), suspects: Vec::new() };
+        cluster.deliver_again(&[Sent { from: liar.into(), to: node, message: ack.into() }]);
+        cluster.run(10_000);
+        !cluster.reported.is_empty()
+    };
+    assert!(is_reported(true));
+    assert!(is_reported(false), "the false mark was not reported");
+}
+
+#[test]
+#[should_panic(expected = "it is called whole")]
+fn known_issue_a_range_is_not_called_whole_once_a_follower_has_fallen_behind() {
+    let mut cluster = Cluster::new(3, 1);
+    let ([.., behind], observer) = (cluster.voters(), cluster.with_role(Role::Observer)[0]);
+    let approver = cluster.with_role(Role::Approver)[0];
+    cluster.run(3_000);
+    cluster.lose(move |sent| {
+        sent.to == observer || (sent.to == behind && matches!(sent.message, Message::Replica(_)))
+    });
+    let is_called_whole = |cluster: &mut Cluster| {
+        let message = ControlMessage::Query { id: 0, question: Question::Status }.into();
+        cluster.deliver_again(&[Sent { from: Peer { id: observer, guest: 1 }, to: approver, message }]);
+        let sent = cluster.lost.iter().rfind(|sent| sent.to == observer).unwrap();
+        let Message::Control(ControlMessage::Answer { answer, .. }) = &sent.message else {
+            panic!("no answer")
+        };
+        let Answer::Status(status) = &**answer else { panic!("{answer:?}") };
+        status.under_replicated == 0
+    };
+    cluster.outrun_the_logs("a");
+    let was_called_whole = is_called_whole(&mut cluster);
+    cluster.run(2_000);
+    assert!(!is_called_whole(&mut cluster));
+    assert!(!was_called_whole, "it is called whole");
+}
+
+/// The console shows this figure as what is left, and works out the time from it.
+#[test]
+#[should_panic(expected = "the repair is overstated")]
+fn known_issue_what_a_repair_has_left_to_copy_does_not_grow_with_overwrites() {
+    const VALUE_BYTES: u64 = 100_000;
+    let mut cluster = Cluster::new(4, 1);
+    let [leader, _, lost] = cluster.voters();
+    (0..100).for_each(|_| cluster.set("k", &"x".repeat(VALUE_BYTES as usize)));
+    let bytes_to_copy = |sent: &Sent| match &sent.message {
+        Message::Health(HealthMessage::Heartbeat(beat)) if beat.stats.bytes_to_copy > 0 => {
+            Some(beat.stats.bytes_to_copy)
+        }
+        _ => None,
+    };
+    cluster.lose(move |sent| {
+        bytes_to_copy(sent).is_some() || matches!(sent.message, Message::Replica(ReplicaMessage::Piece(_)))
+    });
+    cluster.crash(lost);
+    let stated = |it: &Cluster| it.lost.iter().filter(|sent| sent.from.id == leader).find_map(bytes_to_copy);
+    cluster.run_until("the leader gave a figure", |it| stated(it).is_some());
+    assert!(stated(&cluster) < Some(2 * VALUE_BYTES), "the repair is overstated: {:?}", stated(&cluster));
+}

@@ -1,0 +1,159 @@
+//! Ranges that stop or are disturbed, although a majority of their voters run and hear each other.
+
+use countersign_types::command::Op;
+use countersign_types::disk::{Space, Store};
+use countersign_types::order::Step;
+use countersign_types::wire::raft::{RaftMessage, Term};
+use countersign_types::wire::replica::{Body, Note, ReplicaMessage};
+use countersign_types::{Message, ProcessId, Role, Standing};
+
+use crate::altered::bodies;
+use crate::cluster::{Cluster, DEAD_AFTER_MS, FIRST, Sent, bytes, found};
+
+/// A client tries for about 30 s.
+#[track_caller]
+fn assert_serves(cluster: &mut Cluster) {
+    let deadline_ms = cluster.now_ms() + 10 * DEAD_AFTER_MS;
+    loop {
+        cluster.submit(0, Op::Set { key: bytes("probe"), value: bytes("probe") });
+        if cluster.await_result(0).is_ok() {
+            return;
+        }
+        assert!(cluster.now_ms() < deadline_ms, "the range does not serve");
+        cluster.run(100);
+    }
+}
+
+fn asks_for_removal(sent: &Sent) -> bool {
+    bodies(sent).iter().any(|body| matches!(body, Body::AskConsent { step: Step::Remove { .. }, .. }))
+}
+
+/// The leader, the voter that stays with it, the one that leaves and the new one. All four vote.
+fn in_the_middle_of_a_move() -> (Cluster, [ProcessId; 4]) {
+    let mut cluster = Cluster::new(6, 1);
+    let [leader, staying, leaving] = cluster.voters();
+    cluster.write("k");
+    cluster.lose(asks_for_removal);
+    cluster.drain(leaving);
+    cluster.run_until("the new copy votes", |it| it.copy(leader, FIRST).unwrap().shape.joint.is_some());
+    // By then no copy keeps entries for the new one.
+    cluster.run(10_000);
+    let has_copy =
+        |node: &ProcessId| !cluster.voters().contains(node) && cluster.copy(*node, FIRST).is_some();
+    let new = cluster.with_role(Role::Node).into_iter().find(has_copy).unwrap();
+    (cluster, [leader, staying, leaving, new])
+}
+
+#[test]
+#[should_panic(expected = "the range does not serve")]
+fn known_issue_a_range_serves_when_one_of_two_machines_that_lost_power_returns() {
+    let mut cluster = Cluster::new(3, 1);
+    let [dark, node, _] = cluster.voters();
+    cluster.write("a");
+    [dark, node].into_iter().for_each(|id| cluster.lose_power(id));
+    cluster.start(node);
+    assert_serves(&mut cluster);
+}
+
+#[test]
+#[should_panic(expected = "the range does not serve")]
+fn known_issue_a_voter_that_needs_an_image_does_not_wait_for_the_death_of_another() {
+    let mut cluster = Cluster::new(3, 1);
+    let [_, failed, behind] = cluster.voters();
+    cluster.amend(|charter| charter.limits.dead_after_ms = 60_000);
+    cluster.lose(move |sent| sent.touches(behind));
+    cluster.outrun_the_logs("a");
+    cluster.crash(failed);
+    cluster.heal();
+    assert_serves(&mut cluster);
+}
+
+#[test]
+#[should_panic(expected = "the range does not serve")]
+fn known_issue_a_node_is_let_back_while_two_approvers_and_the_third_voter_are_down() {
+    let mut cluster = Cluster::new(3, 1);
+    let ([_, down, back], approvers) = (cluster.voters(), cluster.with_role(Role::Approver));
+    cluster.lose(move |sent| sent.touches(back));
+    cluster.run(2_000);
+    [down, approvers[2], approvers[3]].into_iter().for_each(|id| cluster.crash(id));
+    cluster.heal();
+    assert_serves(&mut cluster);
+}
+
+#[test]
+#[should_panic(expected = "the range does not serve")]
+fn known_issue_a_lying_node_cannot_use_up_a_ranges_terms() {
+    let mut cluster = Cluster::new(3, 1);
+    let [liar, honest @ ..] = cluster.voters();
+    cluster.write("a");
+    for to in honest {
+        let [from, copy] = [liar, to].map(|node| cluster.copy(node, FIRST).unwrap().copy);
+        let note =
+            Note { range: FIRST, from, to: copy, term: Term::MAX, body: Body::Raft(RaftMessage::StaleTerm) };
+        let mut sent = cluster.history.iter().rfind(|it| it.from.id == liar && it.to == to).unwrap().clone();
+        let Message::Replica(ReplicaMessage::Notes { notes, .. }) = &mut sent.message else {
+            unreachable!("no image was sent")
+        };
+        *notes = [note].into_iter().collect();
+        cluster.deliver_again(&[sent]);
+    }
+    cluster.crash(liar);
+    // The last term is good for one more election.
+    cluster.write("b");
+    honest.into_iter().for_each(|node| cluster.restart(node));
+    assert_serves(&mut cluster);
+}
+
+/// The leader gives its entries to one voter only. The other two are then behind, and each waits for the other.
+#[test]
+#[should_panic(expected = "the range does not serve")]
+fn known_issue_a_range_serves_once_its_lying_leader_is_retired() {
+    let (mut cluster, [liar, _, leaving, new]) = in_the_middle_of_a_move();
+    cluster.lose(move |sent| {
+        sent.from.id == liar
+            && (asks_for_removal(sent)
+                || ([leaving, new].contains(&sent.to) && matches!(sent.message, Message::Replica(_))))
+    });
+    cluster.outrun_the_logs("a");
+    cluster.crash(liar);
+    cluster.heal();
+    cluster.run_until("it died", |it| it.map().is_dead(liar));
+    cluster.amend(|charter| charter.members[usize::from(liar.0)].standing = Standing::Retired);
+    assert_serves(&mut cluster);
+}
+
+#[test]
+#[should_panic(expected = "leaders still move")]
+fn known_issue_a_path_that_fails_once_a_minute_stops_moving_leaders() {
+    let mut cluster = Cluster::new(3, 1);
+    let ([node, other, _], router) = (cluster.voters(), cluster.with_role(Role::Router)[0]);
+    let mut term_after_a_minute = || {
+        let began_ms = cluster.now_ms();
+        cluster.lose(move |sent| sent.touches(node) && sent.touches(router));
+        cluster.write("a");
+        cluster.heal();
+        cluster.run(began_ms + 60_000 - cluster.now_ms());
+        cluster.copy(other, FIRST).unwrap().term
+    };
+    let terms = [(); 10].map(|()| term_after_a_minute());
+    assert_eq!(terms[9], terms[8], "leaders still move: {terms:?}");
+}
+
+/// Background reads that do not end stand for a range that takes long to hash.
+#[test]
+#[should_panic(expected = "the key waits")]
+fn known_issue_a_key_that_is_wrong_on_the_leader_does_not_wait_for_the_whole_range_to_be_hashed() {
+    let mut cluster = Cluster::new(3, 1);
+    let [leader, followers @ ..] = cluster.voters();
+    ["k", "sound"].into_iter().for_each(|key| cluster.write(key));
+    cluster.run(5_000);
+    cluster.slow_reads.extend(followers);
+    cluster.run(2_000);
+    cluster.disk(leader).store().put(Space::Data, bytes("k"), Some(bytes("altered")));
+    cluster.submit(0, Op::Get { key: bytes("k") });
+    let meanwhile = cluster.await_result(0);
+    cluster.assert_holds("sound");
+    cluster.slow_reads.clear();
+    cluster.assert_holds("k");
+    assert_eq!(meanwhile, found("k"), "the key waits");
+}
