@@ -15,11 +15,10 @@ The same guess failed for a copy that starts over, and for a node that is repair
 | **The node marks the row when a copy applies the opening** | Kept. It reads nothing, and the mark goes into the same checkpoint as the copy's state |
 
 **Fix.** `storage/versions.rs` keeps the marks. Images and the trash leave a marked row alone. A mark ends when a copy applies the settlement, takes an image from after it,
-or finds the row's part of the store damaged. If the node has no copy left, `submit` brings it the settlement once the range has taken that.
+or finds the row's part of the store damaged. If the node has no copy left, it [asks the range](settled-version-blocks-erasure.md).
 
 **Tests.** `versions::a_version_outlasts_an_image_from_past_a_split` and `a_node_that_was_repaired_around_keeps_its_version_until_the_settlement` in the node's
 scenarios, and the script `disputed-version-lost-in-split`.
 
 **Cost.** A new series of stored rows. A folder from before it gets marks at its first start for the disputed rows that it has. Its versions "absent" get none, since the
-old state cannot tell them from [invented ones](split-shows-absent-version.md); `--delete` still chooses that. A node with no copy that is down during the settlement
-keeps that one row until the settlement is submitted again.
+old state cannot tell them from [invented ones](split-shows-absent-version.md); `--delete` still chooses that.

@@ -2,9 +2,8 @@
 //!
 //! Any key that may read the data may ask, or bring a settlement: that counts only for its signatures.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
-use countersign_raft::Environment;
 use countersign_types::charter::Endorsed;
 use countersign_types::disk::Queue;
 use countersign_types::dispute::{Disclosure, Inquiry, Settlement, Shown};
@@ -85,14 +84,6 @@ fn settle(executor: &mut Executor, settlement: &Endorsed<Settlement>) -> Result<
         copies.filter(|it| !it.summary.disputes.is_empty()).map(|it| it.range()).collect();
     for range in ranges {
         executor.call(range, |replica, turn| replica.settle_disputes(settlement, turn));
-    }
-    // No copy here will ever apply the settlement to a version that has outlasted its own.
-    let Executor { env, replicas, services, .. } = executor;
-    let listed = BTreeSet::from_iter(replicas.all().flat_map(|it| &it.state.summary.disputes));
-    for (dispute, _) in settlement.value.rulings.iter().filter(|(dispute, _)| !listed.contains(dispute)) {
-        if let Some(bounds) = env.local.versions.unmark(dispute, &mut *services.store) {
-            services.trash.add(bounds, env.now());
-        }
     }
     Ok(())
 }

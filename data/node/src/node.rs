@@ -31,6 +31,7 @@ use crate::statements::Teller;
 use crate::storage::age::DiskAge;
 use crate::storage::record::Record;
 use crate::storage::wal::SharedWal;
+use crate::strays::{self, Strays};
 use crate::unread::Unread;
 use crate::work::budget::Class;
 use crate::work::scheduler::Duty;
@@ -44,6 +45,7 @@ pub struct Node {
     unrecorded: Unrecorded,
     heartbeats: Heartbeats,
     survey: Survey,
+    strays: Strays,
     teller: Teller,
     load_counted_at: Millis,
     copies_ticked_at: Millis,
@@ -96,6 +98,12 @@ impl Machine for Node {
             (Role::Node, Message::Health(HealthMessage::Origin(range, origin))) => {
                 others::handle_origin(&mut self.executor, from.id, range, origin)
             }
+            (Role::Node, Message::Health(HealthMessage::AskDispute(question))) => {
+                strays::answer(&mut self.executor, from, question.0, &question.1)
+            }
+            (Role::Node, Message::Health(HealthMessage::DisputeEnded(dispute))) => {
+                self.strays.handle_end(&mut self.executor, from.id, &dispute)
+            }
             (_, Message::Health(message)) => self.handle_health(from, message),
             (_, Message::Chain(message)) => {
                 env.chain.handle_message(now, from, message, &mut services.outgoing.out);
@@ -135,6 +143,7 @@ impl Machine for Node {
                 executor,
                 now.steady_ms - std::mem::replace(&mut self.load_counted_at, now.steady_ms),
             );
+            self.strays.ask(executor);
         }
         if now.steady_ms >= self.keep_missed_at {
             self.keep_missed_at = now.steady_ms + KEEP_MISSED_MS;
@@ -215,6 +224,7 @@ impl Node {
             unrecorded: Unrecorded::default(),
             heartbeats,
             survey: Survey::default(),
+            strays: Strays::default(),
             teller,
             load_counted_at: 0,
             copies_ticked_at: 0,
@@ -374,6 +384,7 @@ impl Node {
         let (cost, now) = (&self.heartbeats.cost, env.now());
         NodeStats {
             disk_full: env.local.disk_full,
+            disputed_versions: env.local.versions.all().count() as u32,
             lacks_page: services.wal.page.is_none(),
             stored_bytes,
             free_bytes,

@@ -15,7 +15,7 @@ use countersign_types::{Bytes, Charter, PublicKey, RulesVersion};
 use super::amend::Amendment;
 use super::proposal::{Proposal, unsigned};
 use super::review::Review;
-use super::{epoch, rebuild, rotation, upgrade};
+use super::{epoch, rebuild, retirement, rotation, upgrade};
 use crate::disputes::settle;
 use crate::export_file::write_new;
 use crate::inspect::{Access, Overview};
@@ -100,6 +100,7 @@ pub fn run(Args { change, out, json, allowed, access }: Args) -> Result<()> {
         _ => change.decisions(&base)?,
     };
     upgrade::check(&mut panel, base.map().charter(), &decisions)?;
+    findings.slips.extend(retirement::slips(&mut panel, &decisions)?);
     let mut proposal = Proposal::new(&base, decisions);
     if let Change::Epoch(args) = &change {
         (proposal, findings.slips) = epoch::draft(args, &mut panel, &base)?;

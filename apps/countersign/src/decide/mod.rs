@@ -11,6 +11,7 @@ pub mod draft;
 mod epoch;
 mod proposal;
 mod rebuild;
+mod retirement;
 mod review;
 mod rotation;
 pub mod sign;

@@ -18,7 +18,7 @@ use super::charter::update_file;
 use super::epoch::Beyond;
 use super::proposal::{Proposal, charter_in};
 use super::rotation::cut_off;
-use super::{rebuild, upgrade};
+use super::{rebuild, retirement, upgrade};
 use crate::disputes::settle;
 use crate::inspect::{Access, Panel};
 use crate::limits::*;
@@ -73,6 +73,7 @@ pub fn run(Args { proposal: path, within, step, json, allowed, access }: Args) -
     // A process may have gone back to an older program while operators signed.
     upgrade::check(&mut panel, ledger.map().charter(), &proposal.decisions)?;
     allowed.check(&rebuild::recheck(&access, &panel, ledger.map(), &proposal.decisions)?)?;
+    allowed.check(&retirement::slips(&mut panel, &proposal.decisions)?)?;
     let started = Instant::now();
     let pending = proposal.decisions.iter().take_while(|decision| is_in_force(&ledger, decision)).count();
     if pending == last {

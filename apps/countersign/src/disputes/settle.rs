@@ -114,14 +114,10 @@ pub fn submit(
     let (mut nodes, deadline) = (Nodes::connect(access, panel)?, Instant::now() + within);
     let (mut was_open, mut refusal) = (false, None);
     let unheard = loop {
-        let Versions { disputes, leftovers, unheard } = Versions::gather(&mut nodes)?;
-        let decided = || settlement.value.rulings.iter().map(|(dispute, _)| dispute);
-        let open = decided().filter_map(|dispute| disputes.get(dispute));
+        let Versions { disputes, unheard } = Versions::gather(&mut nodes)?;
+        let open = settlement.value.rulings.iter().filter_map(|(dispute, _)| disputes.get(dispute));
         let holders: BTreeSet<_> = open.flat_map(|held| held.open_at.keys().copied()).collect();
         if holders.is_empty() {
-            // Only now may the nodes whose versions have outlasted their copies let go of them.
-            let left = decided().filter_map(|dispute| leftovers.get(dispute)).flat_map(|held| held.by.keys());
-            nodes.ask(left.map(|&node| (node, Inquiry::Settle(settlement.clone()))).collect());
             break unheard;
         }
         let why = refusal.as_deref().unwrap_or("check that `countersign locate` shows a leader for its rows");

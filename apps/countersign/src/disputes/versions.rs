@@ -26,8 +26,6 @@ pub struct Args {
 #[derive(Default)]
 pub struct Versions {
     pub disputes: BTreeMap<Dispute, Held>,
-    /// The nodes that still hold a version, for disputes that no copy has open.
-    pub leftovers: BTreeMap<Dispute, Held>,
     /// The nodes that did not answer, and why.
     pub unheard: BTreeMap<ProcessId, String>,
 }
@@ -76,7 +74,7 @@ impl Versions {
         }
         let why = gathered.unheard.values().next().map_or("", String::as_str);
         ensure!(gathered.unheard.len() < count, "no node answered; is the cluster running? The first: {why}");
-        gathered.leftovers = gathered.disputes.extract_if(.., |_, held| held.open_at.is_empty()).collect();
+        gathered.disputes.retain(|_, held| !held.open_at.is_empty());
         Ok(gathered)
     }
 }
@@ -85,7 +83,7 @@ pub fn run(Args { json, access }: Args) -> Result<()> {
     let mut panel = access.connect()?;
     // The charter file will do if the approvers are down.
     _ = panel.learn_charters();
-    let Versions { disputes, unheard, .. } = Versions::gather(&mut Nodes::connect(&access, &panel)?)?;
+    let Versions { disputes, unheard } = Versions::gather(&mut Nodes::connect(&access, &panel)?)?;
     let name = |node: &ProcessId| panel.charter().name(*node);
     let spelled = |dispute: &Dispute, held: &Held| -> BTreeMap<_, _> {
         held.by

@@ -67,6 +67,12 @@ impl Overview {
         heard.filter_map(|node| node.stats.unproved.map(|(start, copies)| (&node.name, start, copies)))
     }
 
+    /// The nodes that are not dead and have versions of disputed rows.
+    pub fn holders_of_versions(&self) -> impl Iterator<Item = String> {
+        let living = self.nodes.iter().filter(|node| node.state != NodeState::Dead);
+        living.filter(|node| node.stats.disputed_versions > 0).map(|node| node.name.clone())
+    }
+
     /// Waits for approvers that have just started.
     pub fn ask(panel: &mut Panel) -> Result<Self> {
         let accounts = await_accounts(panel)?;

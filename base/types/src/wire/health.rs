@@ -5,10 +5,11 @@ use serde::{Deserialize, Serialize};
 use super::routers::RouterReport;
 use crate::block::Head;
 use crate::disk::Lsn;
+use crate::dispute::Dispute;
 use crate::holding::Holding;
 use crate::snapshot::Listed;
 use crate::starts::{NewStart, StartId, Witnessed};
-use crate::{Bytes, Millis, ProcessId, RangeId, Signable, Signed};
+use crate::{Bytes, Millis, ProcessId, RangeId, Signable, Signed, Span};
 
 /// How often a node sends each approver a [`Heartbeat`].
 pub const HEARTBEAT_MS: Millis = 500;
@@ -81,6 +82,10 @@ pub enum HealthMessage {
     AskOrigin(RangeId),
     /// The copies that it made the range from.
     Origin(RangeId, Vec<Holding>),
+    /// To a voter, from a node that has a version of the row but no copy: is the dispute over? The span holds the row.
+    AskDispute(Box<(Dispute, Span)>),
+    /// It is. Any other answer is silence.
+    DisputeEnded(Box<Dispute>),
 }
 
 /// Whom a running node is cut off from, by its own account. Ranges prefer the leader that is least so.
@@ -147,4 +152,6 @@ pub struct NodeStats {
     pub lacks_page: bool,
     /// Its start, and how many of its copies wait for a silent voter unless operators vouch for that start.
     pub unproved: Option<(StartId, u32)>,
+    /// The disputed rows of which it has a version.
+    pub disputed_versions: u32,
 }

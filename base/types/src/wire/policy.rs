@@ -144,6 +144,8 @@ kinds! {
     Health::Holdings:     NODE        => OBSERVERS,   LONG;
     Health::AskOrigin:    NODE        => NODE,        SMALL;
     Health::Origin:       NODE        => NODE,        LONG;
+    Health::AskDispute:   NODE        => NODE,        LONG;
+    Health::DisputeEnded: NODE        => NODE,        LONG;
 }
 
 impl MessageKind {

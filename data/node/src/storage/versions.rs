@@ -42,6 +42,14 @@ impl Versions {
         self.0.keys()
     }
 
+    pub fn with_bounds(&self) -> impl Iterator<Item = (&Dispute, &Span)> {
+        self.0.iter()
+    }
+
+    pub fn bounds(&self, dispute: &Dispute) -> Option<&Span> {
+        self.0.get(dispute)
+    }
+
     pub fn has(&self, dispute: &Dispute) -> bool {
         self.0.contains_key(dispute)
     }

@@ -91,9 +91,12 @@ fn a_node_that_was_repaired_around_keeps_its_version_until_the_settlement() {
     assert_eq!(shown(&mut cluster, away), (false, version("second")));
     assert_eq!(Vec::from_iter(cluster.disk(away).contents(Space::Data).into_keys()), [bytes("k")]);
 
+    // It is down when operators settle.
+    cluster.stop(away);
     let settlement = ruling(&cluster, &dispute, Some("k"));
     settle(&mut cluster, settlement);
-    cluster.run(2 * DELETE_AFTER_MS);
+    cluster.start(away);
+    cluster.run(2_000 + 2 * DELETE_AFTER_MS);
     assert_eq!(shown(&mut cluster, away), (false, None));
     assert!(cluster.disk(away).contents(Space::Data).is_empty());
 }
