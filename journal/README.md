@@ -167,27 +167,65 @@ and is not kept up to date. [The manual](../README.md#documentation) describes t
 Each page tells who found one bug, how it showed, its cause, its fix, its test and what the fix cost. Most are named after a script in [`tests/bugs`](../tests/bugs).
 
 - [`backup create` exited 0 with no backup](backup-exits-0-unfinished.md)
+- [An honest coordinator signed too large a batch, and never balanced](balance-batch-too-large.md)
 - [A batch of writes ran twice](batch-applied-twice.md)
+- [`can-stop` called a node safe to stop with two approvers and no coordinator](can-stop-ignores-other-roles.md)
 - [A reader could stall a router, or fill its memory](config-get-stalls-router.md)
+- [Damage before a split left the upper half trusted](damaged-before-split.md)
+- [Deep pipelines and large counts ran out of time in a healthy cluster](deep-pipeline-refused.md)
 - [An image past a split deleted a version of a disputed row](disputed-version-lost-in-split.md)
+- [Running processes did not outlast an outage of DNS](dns-outage-stops-running-router.md)
+- [A retirement took a disputed version from a node that had been repaired around](drain-retires-disputed-version.md)
 - [A drain took the only right version of a disputed row](drain-takes-disputed-version.md)
+- [A revoked approver's share blocked every later draw](draw-stuck-after-revoke.md)
+- [Dropped writes went unreported once their range had merged](dropped-after-merge.md)
+- [A dropped recipient could read balances from later backups](dropped-recipient-reads-backup.md)
 - [After an epoch, the map lacked ranges for good](epoch-forgets-split-ranges.md)
+- [An epoch that replaced all four approvers stopped the log for good](epoch-of-four-dead-end.md)
+- [An epoch on a log that was behind brought a revoked key back](epoch-restores-revoked-key.md)
 - [An epoch gave out range ids again, and nodes erased saved keys](epoch-reuses-range-ids.md)
 - [After an epoch, a merge took the keys of a range that the map had forgotten](epoch-voids-splits-wrong-answers.md)
+- [A retired node's erasure left its map and its reports](erasure-leaves-small-files.md)
+- [`restore --give-up` reported what it had not done](give-up-reports-unchanged.md)
+- [After an outage of two approvers, a slow date halted the log for as long again](halt-after-outage-with-slow-date.md)
+- [A wrong date at an approver's start prolonged a maintenance hold, or ended it](hold-outlives-wrong-date.md)
 - [Restored ids expired before their keys were served](ids-expire-in-unfinished-restore.md)
 - [A chain that no client could use replaced a good one](joined-chain-loses-intermediate.md)
 - [Ids ended early after `keep_once` was cut](known-a7.md)
 - [A run that woke late rewrote a finished backup](late-run-rewrites-finished-backup.md)
 - [A leader said that all held entries which its own disk lacked](leader-tail-not-kept.md)
 - [The example ledger made a debit whose credit it could never post](ledger-long-id-strands-credit.md)
+- [A node erased its disk at a rotation of its key, while a range needed it](new-voter-erases-itself.md)
+- [A disk that a witness knew to be old could be vouched for](old-disk-vouched.md)
+- [Two processes counted as one node](old-host-returns.md)
+- [A range forgot the router that had run longest](old-router-forgotten.md)
+- [One failed request stopped a backup to S3](one-s3-fault-stops-backup.md)
+- [A rebuild ended open disputes, and forgot replies](rebuild-ends-dispute.md)
+- [A rebuild from an empty survivor never served](rebuild-from-empty-only-survivor.md)
+- [A rebuild took half an image for a whole copy](rebuild-from-half-an-image.md)
+- [A rebuild took a stale survivor, and destroyed the current one](rebuild-ignores-new-voter.md)
+- [New snapshots of a rebuilt range held old values](rebuild-revives-old-values.md)
 - [A failed WATCH was forgotten, or never let go](refused-watch-forgotten.md)
+- [Removed operators' keys and one approver captured a starting router](removed-operators-capture-new-router.md)
 - [A restore dropped keys that begin `countersign:unfinished-restore`](reserved-prefix-dropped.md)
 - [A resumed restore kept rows from a damaged download](resumed-restore-keeps-damaged-rows.md)
+- [Retired nodes that woke after a rebuild went on serving](retired-majority-serves.md)
+- [A drained node could not erase its data with the current charter file](retired-node-keeps-data.md)
+- [Retired nodes stretched every timeout](retired-nodes-slow-failover.md)
 - [A dispute could not be settled through a copy with no version](settle-misses-leader.md)
+- [A node that missed a settlement kept its version for good](settled-version-blocks-erasure.md)
+- [The example settlement account lost a posting with a fractional date](settlement-float-date.md)
 - [A users file that was cut short widened rights](short-users-file-widens-rights.md)
 - [A leader committed before its own sync](shut-out-proof.md)
+- [A client that wrote before it read lost its replies](sigterm-drops-pipelines-replies.md)
 - [A slow backup lacked the ids of its moment](slow-backup-lacks-ids.md)
 - [After a split, `disputes` invented the version "absent"](split-shows-absent-version.md)
+- [A log that no one read hung the router](stalled-log-hangs-router.md)
+- [A lost or old store passed for a sound disk](store-folder-lost.md)
+- [Three approvers on empty disks began the log again, and `audit` passed it](three-empty-approvers-restart-log.md)
 - [Errors quoted secrets](tls-key-in-log.md)
 - [Writes overtook one that had failed](tryagain-leaves-a-gap.md)
 - [A purge that got UNKNOWN deleted later writes](unknown-delrange-lands-late.md)
+- [An upgrade beside a down node stopped its ranges, and every advised command was refused](upgrade-beside-down-node-stalls.md)
+- [`verify` passed a backup whose signature was damaged](verify-skips-signature.md)
+- [Three small faults of a session](write-once-refusal-unlogged.md)
