@@ -113,7 +113,7 @@ def own_disk(c: Cluster, name: str, mib: int) -> None:
     subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={mib}m", "tmpfs", folder], check=True)
     atexit.register(
         lambda: (
-            subprocess.run(["umount", "-line", folder]),
+            subprocess.run(["umount", "-l", folder]),
             os.environ.get("KEEP") or shutil.rmtree(c.scratch, ignore_errors=True),
         )
     )

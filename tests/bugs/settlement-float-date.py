@@ -21,7 +21,7 @@ with Cluster(nodes=3, racks=3, ranges=1, memory="128MiB") as c:
     date = int(time.time()) if os.environ.get("CONTROL") else time.time()
     account = SettlementAccount(Routers(c.routers, c.password), "bank", int(date))
     try:
-        account.post("p-1", date, Record(3000, "alice"))  # type: ignore[arg-type]
+        account.post("p-1", date, Record(3000, "alice"))
     except (TypeError, ValueError) as refusal:
         verdict(True, f"refused: {refusal}")
     account.close_books(int(date) + 600)
