@@ -10,7 +10,7 @@ rebuild was refused.
 **Fix.** A copy with no entry counts as nothing, and `draft` and `submit` stop. With `--allow empty` the survivor begins the range empty, so that a backup can be restored into it.
 
 That must not happen by mistake when a survivor loses its copy *after* the rebuild, while the map still names it. So the survivor saves a row with each range that it makes, and never makes one twice. A new disk has
-no such row. It begins an empty range only on a map that approvers have just confirmed, and at an index below any real one's, so it takes an image like any voter that is far behind.
+no such row. It [asks the other voters first](wiped-survivor-rebuilds-again.md).
 
 **Tests.** The scenario `a_range_whose_survivor_has_nothing_serves_again_empty` failed before. `a_survivor_that_loses_its_disk_afterwards_…` guards the new path.
 

@@ -14,7 +14,7 @@ twice. A first answer may have lain in a socket since before the pause.
 
 **Tests.** `retired_nodes_that_wake_together_with_a_router_serve_it_nothing`, on real processes, and the unit tests beside the code.
 
-**Cost.** After a pause of `dead_after`, a node serves routers about a second later. With fewer than three approvers up it waits for another `dead_after`.
+**Cost.** After a pause of `dead_after`, a node serves routers about a second later. With fewer than three approvers up it waits for 5 s.
 
 **What is left.** Two running nodes and a router that are cut off from the approvers together cannot tell that from an outage of the approvers, in which ranges must serve. Only a lease could stop them, and it would stop the whole cluster in such an
 outage. The same goes for a virtual machine whose clock stands still while it is paused, until it is refused.

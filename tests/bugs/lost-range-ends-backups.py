@@ -47,10 +47,11 @@ with Cluster(nodes=7, racks=7, ranges=16, memory="128MiB", dead_after="2s") as c
         stderr=subprocess.STDOUT,
         text=True,
     )
+    # One after the other, since no snapshot is made while a restore is unfinished.
     backup = run("backup", "create", "--to", c.scratch / "tuesday")
+    print("backup", backup.communicate(timeout=200)[0].strip()[:300])
     restore = run("restore", "--from", c.scratch / "monday", "--digest", digest, "--prefix", "key:75")
-    for name, child in (("backup", backup), ("restore", restore)):
-        print(name, child.communicate(timeout=200)[0].strip()[:300])
+    print("restore", restore.communicate(timeout=200)[0].strip()[:300])
     verdict(
         not (backup.returncode or restore.returncode),
         f"backup exits with {backup.returncode}, and the restore of the lost keys with {restore.returncode}",

@@ -18,9 +18,9 @@ pub const HAND_OVER_WITHIN: Duration = Duration::from_secs(5);
 pub const RECORD_STOP_WITHIN: Duration = Duration::from_secs(1);
 /// A drained node that is told to stop waits this long to hear whether it has just been retired.
 pub const HEAR_OF_RETIREMENT_WITHIN: Duration = Duration::from_secs(2);
-/// A node that wakes from a long pause waits at least this long for approvers' answers. That is time to
+/// A node that wakes from a long pause waits up to this long for approvers' answers. That is time to
 /// dial them several times, and be refused if it has been retired.
-pub const HEAR_AFTER_PAUSE_MS: Millis = 3_000;
+pub const HEAR_AFTER_PAUSE_MS: Millis = 5_000;
 /// A disk that salvage does not mend is left to an operator.
 pub const MAX_SALVAGES_IN_A_ROW: u32 = 10;
 pub const SALVAGE_HELD_AFTER: Duration = Duration::from_secs(60);

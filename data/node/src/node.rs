@@ -14,7 +14,8 @@ use countersign_types::wire::client::ClientMessage;
 use countersign_types::wire::health::{HealthMessage, Isolation, NodeStats};
 use countersign_types::wire::replica::ReplicaMessage;
 use countersign_types::{
-    Charter, CopyId, Height, LinkEvent, Machine, Message, Millis, Now, Outbox, Peer, ProcessId, RangeId, Role,
+    Charter, CopyId, Height, LinkEvent, Machine, Message, Millis, Now, Outbox, Peer, ProcessId, RangeId,
+    Role, Standing,
 };
 
 use crate::executor::Executor;
@@ -23,7 +24,7 @@ use crate::limits::*;
 use crate::liveness::heartbeats::{Heard, Heartbeats};
 use crate::liveness::starts::{Admission, SavedStarts};
 use crate::liveness::unrecorded::{Batch, Unrecorded};
-use crate::rebuild::{holdings, leftovers, others};
+use crate::rebuild::{holdings, leftovers, origins};
 use crate::replica::copy::Replica;
 use crate::replica::turn::Done;
 use crate::serve::Server;
@@ -52,6 +53,7 @@ pub struct Node {
     /// The last death, revival or amendment that the copies have been ticked for.
     layout: Height,
     keep_missed_at: Millis,
+    is_drained: bool,
 }
 
 impl Machine for Node {
@@ -93,10 +95,10 @@ impl Machine for Node {
                 self.executor.services.outgoing.out.send(from, page);
             }
             (Role::Node, Message::Health(HealthMessage::AskOrigin(range))) => {
-                others::tell_origin(&mut self.executor, from, range)
+                origins::tell(&mut self.executor, from, range)
             }
             (Role::Node, Message::Health(HealthMessage::Origin(range, origin))) => {
-                others::handle_origin(&mut self.executor, from.id, range, origin)
+                origins::handle(&mut self.executor, from.id, range, origin)
             }
             (Role::Node, Message::Health(HealthMessage::AskDispute(question))) => {
                 strays::answer(&mut self.executor, from, question.0, &question.1)
@@ -230,6 +232,7 @@ impl Node {
             copies_ticked_at: 0,
             layout: 0,
             keep_missed_at: 0,
+            is_drained: false,
         }
     }
 
@@ -341,6 +344,13 @@ impl Node {
         services.outgoing.head = env.chain.head();
         let layout = env.chain.map().layout_changed_at();
         env.peers.has_changed |= std::mem::replace(&mut self.layout, layout) != layout;
+        // A retired node can fetch no more blocks, and only its saved map shows that it may erase its disk.
+        let (map, me) = (env.chain.map(), env.me);
+        let is_drained = map.load(me).held == 0
+            && map.charter().member(me).is_some_and(|it| it.standing == Standing::Draining);
+        if !std::mem::replace(&mut self.is_drained, is_drained) && is_drained {
+            env.chain.save();
+        }
         let ranges = match env.chain.take_touched() {
             Touched::All => placement::all_ranges(&self.executor),
             Touched::Ranges(ranges) => ranges,

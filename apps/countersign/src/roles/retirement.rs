@@ -49,7 +49,7 @@ fn has_left(copy: &CopyView, map: &Map) -> bool {
     let is_same_range = map.route(Route::At(&span.start)) == range;
     copy.last.index == 0
         || map.is_merged(range)
-        || (is_same_range && map.version(range) > Some(copy.shape.version))
+        || (is_same_range && map.version(range) >= Some(copy.shape.version))
 }
 
 /// Keeps routers from a node that may have been retired. Two such nodes can still be a majority of a range that has been
@@ -129,12 +129,12 @@ impl Pause {
         Self { ran_at, doubt: None }
     }
 
-    /// Ranges must serve while the approvers are down, so as long a silence of theirs ends the doubt too.
+    /// Ranges must serve while the approvers are down, so their silence ends the doubt too.
     fn is_in_doubt(&mut self, now_ms: Millis, dead_after_ms: Millis) -> bool {
         if now_ms - std::mem::replace(&mut self.ran_at, now_ms) >= dead_after_ms {
             self.doubt = Some((now_ms, BTreeMap::new()));
         }
-        self.doubt.take_if(|(woke_at, _)| now_ms - *woke_at >= dead_after_ms.max(HEAR_AFTER_PAUSE_MS));
+        self.doubt.take_if(|(woke_at, _)| now_ms - *woke_at >= HEAR_AFTER_PAUSE_MS);
         self.doubt.is_some()
     }
 
@@ -167,7 +167,7 @@ mod tests {
     #[test]
     fn silent_approvers_end_the_doubt() {
         let mut pause = Pause::new(0);
-        let doubts = [0, DEAD_AFTER_MS - 1, DEAD_AFTER_MS];
+        let doubts = [0, HEAR_AFTER_PAUSE_MS - 1, HEAR_AFTER_PAUSE_MS];
         assert_eq!(
             doubts.map(|since| pause.is_in_doubt(DEAD_AFTER_MS + since, DEAD_AFTER_MS)),
             [true, true, false]

@@ -7,7 +7,8 @@ use countersign_chain::Ledger;
 use countersign_credentials::units::parse_time;
 use countersign_rules::{Backlog, Map};
 use countersign_types::order::{Cause, Task};
-use countersign_types::{ProcessId, Standing};
+use countersign_types::status::{NodeState, NodeStatus};
+use countersign_types::{Height, ProcessId, Standing};
 use serde::Serialize;
 
 use super::selection::Selection;
@@ -54,9 +55,10 @@ pub fn run(Args { dead, nodes, within, json, access }: Args) -> Result<()> {
     let (mut panel, started) = (access.connect()?, Instant::now());
     let (mut ledger, mut backlog) = (panel.ledger()?, Backlog::default());
     let doomed = dead.then(|| nodes.nodes(ledger.map().charter())).transpose()?;
-    let mut reported = started;
+    let (mut reported, mut drained_at) = (started, None);
     let progress = loop {
-        let progress = Progress::measure(&mut panel, &mut ledger, &mut backlog, doomed.as_deref())?;
+        let progress =
+            Progress::measure(&mut panel, &mut ledger, (&mut backlog, &mut drained_at), doomed.as_deref())?;
         if progress.done || within.is_some_and(|within| started.elapsed() >= within) {
             break progress;
         }
@@ -79,7 +81,7 @@ impl Progress {
     fn measure(
         panel: &mut Panel,
         ledger: &mut Ledger,
-        backlog: &mut Backlog,
+        (backlog, drained_at): (&mut Backlog, &mut Option<Height>),
         doomed: Option<&[ProcessId]>,
     ) -> Result<Self> {
         let overview = Overview::ask(panel)?;
@@ -100,9 +102,17 @@ impl Progress {
         };
         let is_current =
             overview.fresh && [overview.charter, map.charter().number] == [panel.charter().number; 2];
+        // A drained node erases its disk at its retirement only if it has seen the end of its drain.
+        *drained_at = (progress.copies_to_drain == 0).then(|| drained_at.unwrap_or(ledger.head().height));
+        let is_unaware =
+            |node: &&NodeStatus| node.state == NodeState::Draining && Some(node.log_height) < *drained_at;
+        let unaware = overview.nodes.iter().find(is_unaware).filter(|_| doomed.is_none());
+        progress
+            .blocked
+            .extend(unaware.map(|node| format!("{} has yet to see the end of its drain", node.name)));
         progress.done = match doomed {
             Some(_) => progress.not_dead == 0,
-            None => is_current && progress.work().iter().all(|&(count, _)| count == 0),
+            None => is_current && unaware.is_none() && progress.work().iter().all(|&(count, _)| count == 0),
         };
         Ok(progress)
     }

@@ -1,16 +1,12 @@
-//! What this node's copies hold, and what the ranges that it has rebuilt began with. Neither shows any row.
+//! What this node's copies hold. That shows no row.
 
-use countersign_types::disk::{DiskError, Space, Store};
 use countersign_types::holding::Holding;
 use countersign_types::wire::health::HealthMessage;
-use countersign_types::{Bytes, RangeId, Span, codec};
+use countersign_types::{Bytes, Span, codec};
 
 use crate::limits::*;
 use crate::range::state::State;
 use crate::replicas::Replicas;
-
-/// Sets origins apart from the other series of [`Space::Kept`].
-const ORIGIN_SERIES: u8 = 0xfd;
 
 /// `None` if it has nothing. An empty disk gets a whole copy of each range of the genesis, with no entry.
 pub fn of(copy: &State) -> Option<Holding> {
@@ -35,18 +31,4 @@ pub fn page(replicas: &Replicas, below: Option<Bytes>) -> HealthMessage {
     };
     let holdings = replicas.overlapping(&span).filter_map(of).take_while(has_room).collect();
     HealthMessage::Holdings { below, holdings }
-}
-
-fn origin_key(range: RangeId) -> Vec<u8> {
-    [&[ORIGIN_SERIES][..], &range.0.to_be_bytes()].concat()
-}
-
-/// The copies that this node made the range from. `None` unless it has.
-pub fn origin(range: RangeId, store: &mut dyn Store) -> Result<Option<Vec<Holding>>, DiskError> {
-    Ok(store.get(Space::Kept, &origin_key(range))?.map(|row| codec::decode(&row).unwrap_or_default()))
-}
-
-/// It reaches the disk in the same checkpoint as the new copy.
-pub fn save_origin(range: RangeId, sources: &[Holding], store: &mut dyn Store) {
-    store.write(Space::Kept, &origin_key(range), Some(&codec::encode(&sources)));
 }

@@ -3,11 +3,13 @@
 //! - `holdings` tells operators what each copy has, so that they can name the best one the survivor.
 //! - `survivor` makes the new range out of this node's copies, where it is so named.
 //! - `others` gives up any other copy of the old range, and first keeps its rows unless the survivor had them all.
-//! - `leftovers` applies an old copy's log, and keeps rows, for both.
+//! - `origins` lets those two ask each other about the new range.
+//! - `leftovers` applies an old copy's log, and keeps rows.
 
 pub mod holdings;
 pub mod leftovers;
-pub mod others;
+pub mod origins;
+mod others;
 mod survivor;
 
 use countersign_types::RangeId;
@@ -24,5 +26,8 @@ pub fn advance(executor: &mut Executor, ranges: &[RangeId]) -> Rebuilt {
     let mut rebuilt = survivor::advance(executor, ranges, &mut leftovers);
     others::advance(executor, ranges, &mut rebuilt.sources, &mut leftovers);
     leftovers.finish(executor);
+    if executor.rebuilding.is_empty() {
+        executor.services.keep.aside.origins.clear();
+    }
     rebuilt
 }

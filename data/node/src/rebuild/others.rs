@@ -4,17 +4,14 @@
 //! it never finished. So each such copy asks the survivor what the new range began with. Unless that matches it,
 //! its rows are kept for good and reported.
 
-use countersign_raft::Environment;
 use countersign_rules::Map;
+use countersign_types::RangeId;
 use countersign_types::command::Route;
 use countersign_types::holding::Holding;
-use countersign_types::wire::health::HealthMessage;
-use countersign_types::{Peer, ProcessId, RangeId};
 
-use super::holdings;
 use super::leftovers::{self, Leftovers};
+use super::{holdings, origins};
 use crate::executor::Executor;
-use crate::limits::*;
 use crate::range::state::State;
 
 /// Adds the copies that can go to `gone`.
@@ -57,9 +54,6 @@ pub fn advance(
             executor.rebuilding.extend(executor.replicas.overlapping(&holding.span).map(State::range));
         }
     }
-    if executor.rebuilding.is_empty() {
-        executor.services.keep.aside.origins.clear();
-    }
 }
 
 /// A split that had no receipt leaves a copy whose range the map has never known.
@@ -85,36 +79,9 @@ fn is_matched(Executor { env, services, .. }: &mut Executor, holding: &Holding) 
     let mut is_matched = map.rebuilt_from(first).is_some();
     for range in std::iter::successors(Some(first), next) {
         let Some((_, survivor)) = map.rebuilt_from(range).filter(|_| is_matched) else { continue };
-        let (ask_at, origin) = services.keep.aside.origins.entry(range).or_default();
-        match origin {
-            Some(origin) => is_matched = holding.is_matched_by(origin, &map.span(range)?),
-            None if survivor == env.me || env.is_absent(survivor) => is_matched = false,
-            None if env.now() >= *ask_at => {
-                *ask_at = env.now() + env.peers.patience(ASK_HOLD_MS);
-                services.outgoing.out.send(survivor, HealthMessage::AskOrigin(range));
-                return None;
-            }
-            None => return None,
-        }
+        is_matched = survivor != env.me
+            && !env.is_absent(survivor)
+            && holding.is_matched_by(&origins::ask(range, survivor, env, services)?, &map.span(range)?);
     }
     Some(is_matched)
-}
-
-/// An earlier release kept no origin. Then the range matches nothing.
-pub fn tell_origin(Executor { replicas, services, fault, .. }: &mut Executor, to: Peer, range: RangeId) {
-    match holdings::origin(range, &mut *services.store) {
-        Ok(None) if !replicas.state(range).is_some_and(State::owns_keys) => {}
-        Ok(origin) => {
-            services.outgoing.out.send(to, HealthMessage::Origin(range, origin.unwrap_or_default()))
-        }
-        Err(error) => _ = fault.get_or_insert(error),
-    }
-}
-
-pub fn handle_origin(executor: &mut Executor, from: ProcessId, range: RangeId, told: Vec<Holding>) {
-    let is_survivor =
-        executor.env.chain.map().rebuilt_from(range).is_some_and(|(_, survivor)| survivor == from);
-    if let Some((_, origin)) = executor.services.keep.aside.origins.get_mut(&range).filter(|_| is_survivor) {
-        origin.get_or_insert(told);
-    }
 }

@@ -13,8 +13,8 @@ use countersign_types::order::Shape;
 use countersign_types::wire::replica::{Cursor, Summary};
 use countersign_types::{RangeId, Span};
 
-use super::holdings;
 use super::leftovers::{self, Leftovers};
+use super::{holdings, origins};
 use crate::executor::Executor;
 use crate::range::disputed;
 use crate::range::state::State;
@@ -72,7 +72,7 @@ fn due_shape(
     let shape =
         map.rebuilt_from(range).filter(|&(_, survivor)| survivor == env.me).and_then(|_| map.shape(range))?;
     let origin =
-        holdings::origin(range, &mut *services.store).map_err(|error| fault.get_or_insert(error)).ok()?;
+        origins::load(range, &mut *services.store).map_err(|error| fault.get_or_insert(error)).ok()?;
     (origin.is_none() && replicas.overlapping(&shape.span).all(|copy| copy.range() < range)).then_some(shape)
 }
 
@@ -97,14 +97,25 @@ fn prepare(executor: &mut Executor, shapes: &[Shape], leftovers: &mut Leftovers)
         return false;
     }
     let mut is_ready = true;
-    for Shape { range, span, .. } in shapes {
+    for shape @ Shape { range, span, .. } in shapes {
         for gap in holding::gaps(span, &whole_copies(&executor.replicas, span)) {
-            // An empty disk meets rebuilds that ended long ago as it replays the command log.
-            is_ready &=
-                executor.env.chain.is_fresh(executor.env.clock) && leftovers.keep(executor, *range, &gap);
+            is_ready &= may_begin_empty(executor, shape) && leftovers.keep(executor, *range, &gap);
         }
     }
     is_ready
+}
+
+/// The map names the survivor until the range next changes, and an earlier disk of this node may have made the range
+/// long ago. So every other voter must say that it has none of it, and they must be enough to serve it.
+fn may_begin_empty(Executor { env, services, .. }: &mut Executor, shape: &Shape) -> bool {
+    let others =
+        shape.voters.iter().map(|seat| seat.node).filter(|&it| it != env.me && env.role(it).is_some());
+    let answers: Vec<_> = others.map(|node| origins::ask(shape.range, node, env, services)).collect();
+    if answers.iter().flatten().any(|holdings| !holdings.is_empty()) {
+        origins::save(shape.range, &[], &mut *services.store);
+        return false;
+    }
+    answers.iter().all(Option::is_some) && shape.is_quorum(|node| env.role(node).is_some())
 }
 
 fn create(executor: &mut Executor, shape: Shape) -> Result<Option<Replica>, DiskError> {
@@ -112,7 +123,7 @@ fn create(executor: &mut Executor, shape: Shape) -> Result<Option<Replica>, Disk
     let (store, span) = (&mut *services.store, shape.span.clone());
     let Some(seat) = shape.seat_of(env.me) else { return Ok(None) };
     let origin = whole_copies(replicas, &span);
-    holdings::save_origin(shape.range, &origin, store);
+    origins::save(shape.range, &origin, store);
     let gaps = holding::gaps(&span, &origin);
     for gap in &gaps {
         tracing::warn!(range = shape.range.0, "rebuilt with keys of which it has no whole copy");

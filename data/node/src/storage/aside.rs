@@ -8,16 +8,19 @@ use countersign_types::disk::{Queue, Space};
 use countersign_types::dispute::GivenUp;
 use countersign_types::holding::Holding;
 use countersign_types::wire::replica::Cursor;
-use countersign_types::{Bytes, Millis, RangeId, Span};
+use countersign_types::{Bytes, Millis, ProcessId, RangeId, Span};
 
 use super::walk::{self, Size};
 use crate::limits::*;
 use crate::work::background::Task;
 
+/// When to ask it again, and its answer.
+type Question = (Millis, Option<Vec<Holding>>);
+
 #[derive(Default)]
 pub struct Aside {
-    /// For each new range that an old copy must be compared with: when to ask its survivor again, and what it began with.
-    pub origins: BTreeMap<RangeId, (Millis, Option<Vec<Holding>>)>,
+    /// What it has asked other nodes about new ranges.
+    pub origins: BTreeMap<(RangeId, ProcessId), Question>,
     /// The span that is under way, and where it goes on. That is `None` while a piece is being read.
     walking: Option<(Span, Option<Cursor>)>,
     done: Vec<Span>,

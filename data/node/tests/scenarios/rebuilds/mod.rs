@@ -32,6 +32,11 @@ fn retire(cluster: &mut Cluster, lost: &[ProcessId]) {
 pub fn rebuild(cluster: &mut Cluster, lost: &[ProcessId], survivor: ProcessId) {
     lost.iter().for_each(|&node| cluster.crash(node));
     cluster.lose(|_| false);
+    rebuild_without(cluster, lost, survivor);
+}
+
+/// The same for nodes that are silent already.
+fn rebuild_without(cluster: &mut Cluster, lost: &[ProcessId], survivor: ProcessId) {
     let dead = lost.iter().map(|&node| cluster.map().incarnation(node)).collect();
     cluster.decide(&Entry::Waiver(cluster.keys.endorse(Waiver { nodes: dead })));
     cluster.run_until("they died", |it| lost.iter().all(|&node| it.map().is_dead(node)));
@@ -279,4 +284,51 @@ fn the_child_of_a_split_without_a_receipt_does_not_keep_the_new_range_off_its_no
     cluster.settle();
     cluster.assert_holds("z");
     assert!(cluster.copy(other, child).is_none() && !cluster.reported.contains(&Kind::WritesDropped));
+}
+
+#[test]
+fn a_survivor_with_a_new_disk_has_no_whole_copy_until_it_has_an_image() {
+    let mut cluster = Cluster::new(5, 1);
+    let [survivor, lost @ ..] = cluster.voters();
+    cluster.write("k");
+    rebuild(&mut cluster, &lost, survivor);
+    cluster.settle();
+    let range = cluster.map().ranges().next().unwrap();
+    let voters = Vec::from_iter(cluster.map().voters(range).iter().map(|seat| seat.node));
+    voters.iter().for_each(|&node| cluster.crash(node));
+    cluster.disk(survivor).wipe();
+    cluster.start(survivor);
+    cluster.run(20_000);
+    assert!(cluster.copy(survivor, range).is_none_or(|copy| !copy.consistent));
+
+    voters.into_iter().filter(|&node| node != survivor).for_each(|node| cluster.start(node));
+    cluster.settle();
+    cluster.assert_holds("k");
+}
+
+#[test]
+fn a_node_saves_its_map_as_soon_as_it_is_drained() {
+    let mut cluster = Cluster::new(4, 1);
+    let [drained, ..] = cluster.voters();
+    cluster.drain(drained);
+    let held = |cluster: &Cluster| cluster.node(drained).unwrap().chain().map().load(drained).held;
+    cluster.run_until("it saw the end of its drain", |it| held(it) == 0);
+    cluster.restart(drained);
+    assert_eq!(held(&cluster), 0);
+}
+
+/// They cannot tell this from an outage of the approvers, in which they must serve.
+#[test]
+#[should_panic(expected = "a replaced range gave an old value")]
+fn known_issue_retired_nodes_serve_a_router_that_is_cut_off_with_them() {
+    let mut cluster = Cluster::new(5, 1);
+    let [lost @ .., survivor] = cluster.voters();
+    cluster.set("k", "old");
+    cluster.run(1_000);
+    let apart = [lost[0], lost[1], cluster.with_role(Role::Router)[1]];
+    cluster.lose(move |sent| apart.contains(&sent.from.id) != apart.contains(&sent.to));
+    rebuild_without(&mut cluster, &lost, survivor);
+    cluster.set("k", "new");
+    let reply = cluster.ask(1, Command::One(Op::Get { key: bytes("k") }));
+    assert!(reply != found("old"), "a replaced range gave an old value");
 }
