@@ -1,7 +1,7 @@
 //! Hands each message from another node to the copy that it is for, if the sender has any business there.
 
-use countersign_raft::{Environment, RaftMessage, Status};
-use countersign_types::order::Seat;
+use countersign_raft::{Environment, RaftMessage, Status, Term};
+use countersign_types::order::{Order, Seat, Shape, Task};
 use countersign_types::report::{Kind, Report};
 use countersign_types::wire::image::Piece;
 use countersign_types::wire::replica::{Body, Note, Usual};
@@ -14,6 +14,7 @@ use crate::executor::Executor;
 use crate::limits::*;
 use crate::range::state::State;
 use crate::replica::copy::Replica;
+use crate::replicas::Replicas;
 use crate::{merged, placement, unread};
 
 /// `height` is how far the sender has replayed the command log. Returns the notes for which there was no `room`.
@@ -82,6 +83,7 @@ fn deliver_usual(executor: &mut Executor, node: ProcessId, note: &Note<Usual>) -
         copy.raft.me().copy == note.to
             && is_member(copy, sender)
             && node != env.me
+            && is_within_reach(note.term, copy, env)
             && services.outgoing.has_room_for(node, TURN_BYTES)
             && is_admitted(env, copy, node)
     });
@@ -93,6 +95,16 @@ fn deliver_usual(executor: &mut Executor, node: ProcessId, note: &Note<Usual>) -
 
 fn is_member(copy: &State, sender: Seat) -> bool {
     copy.raft.members().includes(sender)
+}
+
+/// A liar must not use up a range's terms, nor take one copy where the others cannot follow. So a term may leap only
+/// to a bound that the log's time raises for all, and far faster than small steps could add up to.
+#[inline]
+fn is_within_reach(term: Term, copy: &State, env: &Env) -> bool {
+    const STEP: Term = 64;
+    const TERMS_PER_MS: Term = 1 << 20;
+    term <= copy.raft.term().saturating_add(STEP)
+        || term <= env.chain.map().time_ms().saturating_mul(TERMS_PER_MS).clamp(1 << 40, Term::MAX / 2)
 }
 
 /// Whether a promise can come of it. A node whose disk has hung goes on sending the others, and stays shut out.
@@ -139,7 +151,8 @@ fn handle_note(executor: &mut Executor, node: ProcessId, height: Height, note: N
         return answer_for_the_gone(executor, sender, &note);
     };
     let env = &mut executor.env;
-    if (can_bind(&note.body) && !is_admitted(env, copy, node))
+    if !is_within_reach(note.term, copy, env)
+        || (can_bind(&note.body) && !is_admitted(env, copy, node))
         || (env.local.partners.is_namesake(range, env.chain.map()) && !is_member(copy, sender))
     {
         return;
@@ -173,6 +186,13 @@ fn handle_note(executor: &mut Executor, node: ProcessId, height: Height, note: N
     }
 }
 
+fn is_unmapped_child(env: &Env, replicas: &Replicas, note: &Note) -> bool {
+    let map = env.chain.map();
+    let is_parent = |order: &&Order| matches!(order.task, Task::Split { child, .. } if child == note.range);
+    let parent = || replicas.state(map.orders().find(is_parent)?.range);
+    map.version(note.range).is_none() && parent().is_some_and(|parent| parent.raft.me().copy == note.to)
+}
+
 fn answer_for_the_gone(Executor { env, replicas, services, .. }: &mut Executor, asker: Seat, note: &Note) {
     let range = note.range;
     let (copy, shape) = match (replicas.gone.get(&range), replicas.state(range)) {
@@ -180,6 +200,8 @@ fn answer_for_the_gone(Executor { env, replicas, services, .. }: &mut Executor, 
         (Some(tombstone), _) if tombstone.shape.is_frozen => return,
         (Some(tombstone), _) => (tombstone.copy, &tombstone.shape),
         (_, Some(successor)) => (successor.raft.me().copy, successor.shape()),
+        // An image has taken its parent past the split, and the map has yet to make the empty copy that would answer.
+        _ if is_unmapped_child(env, replicas, note) => (note.to, &Shape::default()),
         _ => return,
     };
     let message = match note.body {

@@ -392,6 +392,16 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "too late to be shut out")]
+    fn known_issue_an_idle_node_with_sixty_partners_takes_over_a_second_to_miss_one() {
+        let mut peers = Peers::new(ProcessId(0));
+        (1..=60).for_each(|node| peers.add_partner(ProcessId(node)));
+        peers.tick(0).into_iter().for_each(|node| peers.hear(node, true, false, 0));
+        (20..=1_000).step_by(20).for_each(|now| drop(peers.tick(now)));
+        assert!(!peers.hears(ProcessId(1)), "too late to be shut out");
+    }
+
+    #[test]
     fn a_node_that_is_told_to_suspect_itself_does_not() {
         let mut peers = Peers::new(ProcessId(0));
         [0, 1].map(ProcessId).into_iter().for_each(|node| peers.suspect(node));

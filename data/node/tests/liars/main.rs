@@ -231,7 +231,7 @@ fn a_stranger_cannot_answer_for_the_voters_of_a_recovering_copy() {
         Shape { version: 99, voters: [rig.shape.voters[0], stranger][..].into(), ..Shape::default() };
     rig.tell(
         stranger,
-        Term::MAX,
+        1 << 40,
         [Body::Raft(RaftMessage::Status {
             nonce,
             status: Box::new(Status::of_members(claimed.version, claimed.voters.clone())),

@@ -1,6 +1,7 @@
 //! A disk is believed only on a proof that covers every majority, and any sign of a lost promise voids the proof.
 
 mod hangs;
+mod waits;
 
 use countersign_types::command::{Op, Reply, Value, Write};
 use countersign_types::disk::Space;
