@@ -3,8 +3,7 @@
 use countersign_types::command::Op;
 use countersign_types::disk::{Space, Store};
 use countersign_types::order::Step;
-use countersign_types::wire::raft::{RaftMessage, Term};
-use countersign_types::wire::replica::{Body, Note, ReplicaMessage};
+use countersign_types::wire::replica::Body;
 use countersign_types::{Message, ProcessId, Role, Standing};
 
 use crate::altered::bodies;
@@ -77,30 +76,6 @@ fn known_issue_a_node_is_let_back_while_two_approvers_and_the_third_voter_are_do
     cluster.run(2_000);
     [down, approvers[2], approvers[3]].into_iter().for_each(|id| cluster.crash(id));
     cluster.heal();
-    assert_serves(&mut cluster);
-}
-
-#[test]
-#[should_panic(expected = "the range does not serve")]
-fn known_issue_a_lying_node_cannot_use_up_a_ranges_terms() {
-    let mut cluster = Cluster::new(3, 1);
-    let [liar, honest @ ..] = cluster.voters();
-    cluster.write("a");
-    for to in honest {
-        let [from, copy] = [liar, to].map(|node| cluster.copy(node, FIRST).unwrap().copy);
-        let note =
-            Note { range: FIRST, from, to: copy, term: Term::MAX, body: Body::Raft(RaftMessage::StaleTerm) };
-        let mut sent = cluster.history.iter().rfind(|it| it.from.id == liar && it.to == to).unwrap().clone();
-        let Message::Replica(ReplicaMessage::Notes { notes, .. }) = &mut sent.message else {
-            unreachable!("no image was sent")
-        };
-        *notes = [note].into_iter().collect();
-        cluster.deliver_again(&[sent]);
-    }
-    cluster.crash(liar);
-    // The last term is good for one more election.
-    cluster.write("b");
-    honest.into_iter().for_each(|node| cluster.restart(node));
     assert_serves(&mut cluster);
 }
 
