@@ -7,9 +7,9 @@
 **Cause.** Two mistakes met. Approvers refused a rotated key in the same words as a retired one. And "empty" went by the map's count of voters, which leaves out moves' destinations.
 
 **Fix.** The refusal now says which it is, and only a retirement erases. The map must count no copy on the node, arriving ones included. Since the map can be wrong, the node also looks at its own copies: each must be of a range that the
-map knows at that first key, and at a later version, which only the range's own receipt can bring about. A version of a disputed row also keeps the disk.
+map knows at that first key, and at its version or a later one, which only the range's own receipt can bring about. A version of a disputed row also keeps the disk.
 
-**Test.** `a_drained_node_whose_key_is_rotated_erases_nothing`, on real processes.
+**Tests.** `a_drained_node_whose_key_is_rotated_erases_nothing`, on real processes, and a unit test of forgotten ranges in `roles/retirement.rs`.
 
 **Cost.** Two new reasons in the greeting. A node that keeps its disk for one of these causes must be wiped by hand.
 

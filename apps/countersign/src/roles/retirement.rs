@@ -6,11 +6,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use countersign_net::{Network, Refusal, now};
-use countersign_node::{CopyView, Node};
+use countersign_node::Node;
 use countersign_rules::Map;
 use countersign_types::block::QUORUM;
-use countersign_types::command::Route;
 use countersign_types::disk::DiskError;
+use countersign_types::order::Shape;
 use countersign_types::wire::health::HealthMessage;
 use countersign_types::{
     Charter, LinkEvent, Machine, Message, Millis, Now, Outbox, Peer, ProcessId, Role, Standing,
@@ -37,19 +37,15 @@ pub fn is_drained(node: &Node) -> bool {
     let mut standings =
         (0..=map.charter().number).rev().filter_map(|it| Some(lineage.as_of(it).member(me)?.standing));
     map.load(me).held == 0
-        && node.copies().all(|copy| has_left(&copy, map))
+        && node.copies().all(|copy| copy.last.index == 0 || has_left(copy.shape, map))
         && !node.has_disputed_version()
         && standings.find(|&standing| standing != Standing::Retired) == Some(Standing::Draining)
 }
 
 /// Whether the range's own receipts show that it has gone on without this copy. An epoch can make the map forget a
 /// range, or a move to this node.
-fn has_left(copy: &CopyView, map: &Map) -> bool {
-    let (range, span) = (copy.shape.range, &copy.shape.span);
-    let is_same_range = map.route(Route::At(&span.start)) == range;
-    copy.last.index == 0
-        || map.is_merged(range)
-        || (is_same_range && map.version(range) >= Some(copy.shape.version))
+fn has_left(&Shape { range, version, ref span, .. }: &Shape, map: &Map) -> bool {
+    !map.is_namesake(range, &span.start) && (map.is_merged(range) || map.version(range) >= Some(version))
 }
 
 /// Keeps routers from a node that may have been retired. Two such nodes can still be a majority of a range that has been
@@ -149,9 +145,24 @@ impl Pause {
 
 #[cfg(test)]
 mod tests {
+    use countersign_testbed::Testbed;
+    use countersign_types::RangeId;
+
     use super::*;
 
     const DEAD_AFTER_MS: Millis = 60_000;
+
+    #[test]
+    fn a_copy_of_a_range_or_a_move_that_the_map_has_forgotten_is_still_needed() {
+        let map = &Testbed::new(4, 4, 2).map;
+        let known = map.shape(RangeId(1)).unwrap();
+        let moved = Shape { version: known.version + 1, ..known.clone() };
+        let [forgotten, namesake] = [2, 0].map(|id| Shape { range: RangeId(id), ..known.clone() });
+        assert_eq!(
+            [known, moved, forgotten, namesake].map(|it| has_left(&it, map)),
+            [true, false, false, false]
+        );
+    }
 
     #[test]
     fn a_long_pause_is_doubted_until_a_quorum_has_answered_twice() {

@@ -71,13 +71,9 @@ fn is_matched(Executor { env, services, .. }: &mut Executor, holding: &Holding) 
     env.role(env.me)?;
     let map = env.chain.map();
     let first = map.route(Route::At(&holding.span.start));
-    let next = |range: &RangeId| {
-        let end = map.span(*range)?.end.filter(|end| holding.span.contains(end))?;
-        Some(map.route(Route::At(&end)))
-    };
     // Once a new range has moved or split, the map no longer says who began it.
     let mut is_matched = map.rebuilt_from(first).is_some();
-    for range in std::iter::successors(Some(first), next) {
+    for range in map.overlapping(&holding.span) {
         let Some((_, survivor)) = map.rebuilt_from(range).filter(|_| is_matched) else { continue };
         is_matched = survivor != env.me
             && !env.is_absent(survivor)

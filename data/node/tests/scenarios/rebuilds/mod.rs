@@ -9,12 +9,14 @@ use countersign_types::command::{Command, Op, Reply, Value, Write};
 use countersign_types::disk::{Space, Store};
 use countersign_types::dispute::{GivenUp, Inquiry, Kept, Settlement};
 use countersign_types::machine::TICK_MS;
+use countersign_types::order::Step;
 use countersign_types::report::Kind;
 use countersign_types::snapshot::{At, Manage, Managed, Read, SnapshotId};
 use countersign_types::wire::client::ClientMessage;
-use countersign_types::wire::replica::ReplicaMessage;
+use countersign_types::wire::replica::{Body, ReplicaMessage};
 use countersign_types::{Bytes, Message, ProcessId, RangeId, Role, Standing, codec};
 
+use crate::altered::bodies;
 use crate::cluster::{Cluster, DELETE_AFTER_MS, FIRST, Sent, bytes, found};
 use crate::disputes;
 
@@ -226,6 +228,26 @@ fn new_snapshots_are_exact_if_the_map_had_missed_a_merge() {
     cluster.run_until("it absorbed", |it| it.copy(survivor, FIRST).unwrap().shape.span.end.is_none());
     assert!(!cluster.map().is_merged(RangeId(1)));
     rebuild(&mut cluster, &lost, survivor);
+    assert_a_new_snapshot_is_exact(&mut cluster);
+}
+
+#[test]
+fn a_survivor_that_had_missed_a_merge_has_the_keys_of_both_ranges() {
+    let mut cluster = Cluster::new(5, 2);
+    ["a", "z"].into_iter().for_each(|key| cluster.write(key));
+    cluster.order_merge();
+    let [lost @ .., survivor] = cluster.voters();
+    let has_consented = move |sent: &Sent| {
+        sent.from.id == survivor
+            && bodies(sent).iter().any(|it| matches!(it, Body::Consent { step: Step::Absorb, .. }))
+    };
+    cluster.run_until("it consented", |it| it.history.iter().any(has_consented));
+    cluster.lose(move |sent| sent.to == survivor && matches!(sent.message, Message::Replica(_)));
+    cluster.run_until("the map had the merge", |it| it.map().is_merged(RangeId(1)));
+    assert!(cluster.copy(survivor, RangeId(1)).is_some());
+    rebuild(&mut cluster, &lost, survivor);
+    cluster.settle();
+    ["a", "z"].into_iter().for_each(|key| cluster.assert_holds(key));
     assert_a_new_snapshot_is_exact(&mut cluster);
 }
 
