@@ -6,11 +6,11 @@
 
 **Cause.** An id that is made just before a tick looks older by that whole tick, so ids are kept for one tick more. That allowance went by the new period, and the tick by the old.
 
-**Fix.** A leader allows for the largest tick of any charter, until the ticks that it has made itself, under one charter and in one version of the range, add up to a whole period. Every id from before them has then had its life,
+**Fix.** A copy allows for the largest tick of any charter, until the small ticks that it has applied, in one version of the range, add up to a whole period. Every id from before them has then had its life,
 and every later one has met only small ticks. This needs no stored state, and changes nothing in a cluster whose `keep_once` was never cut.
 
 Always allowing for the largest tick would be simpler, but a cluster that was cut from 72 hours to a minute would keep its ids for over an hour, for good.
 
 **Test.** `ids_from_just_before_a_large_tick_last_for_the_new_period_after_a_cut`, with and without a change of leader. The planted bug is `small-slack-after-cut`.
 
-**Cost.** In a cluster whose `keep_once` was once longer, ids last up to a 64th of that longer for one period after each election, split, move or amendment.
+**Cost.** In a cluster whose `keep_once` was once longer, ids last up to a 64th of that longer for one period after each restart, split or move.

@@ -60,3 +60,24 @@ pub struct Tick {
     /// A range's first tick moves the clock by nothing, and needs none.
     pub signatures: Option<[(ProcessId, Signature); 2]>,
 }
+
+/// By the signer's own clock and charter, the range's `ONCE` ids of any time before `before_ms` have had their life.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Outlived {
+    pub range: RangeId,
+    pub version: Version,
+    pub before_ms: Millis,
+}
+
+impl Signable for Outlived {
+    const PURPOSE: &'static str = "outlived";
+}
+
+/// What a leader needs in order to delete ids.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Permit {
+    pub outlived: Outlived,
+    /// The number of a charter that has the signers' keys.
+    pub charter: u32,
+    pub signatures: [(ProcessId, Signature); 2],
+}

@@ -20,7 +20,7 @@ pub const UNKEPT_LIFE_MS: Millis = 20_000;
 /// A backup's snapshot lasts this long after the backup last renewed it, which is the time in which it can be resumed.
 pub const LEASE_MS: Millis = USUAL_LIFE_MS;
 /// A backup that has not renewed its lease for this long has stopped.
-const STOPPED_AFTER_MS: Millis = 120_000;
+pub const STOPPED_AFTER_MS: Millis = 120_000;
 
 /// Who made a snapshot: a backup, one of a router's users, or by default an embedded client.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

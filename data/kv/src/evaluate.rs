@@ -5,6 +5,7 @@
 use countersign_types::Span;
 use countersign_types::command::{Command, Effect, Fault, Op, Reply, Value};
 use countersign_types::disk::{DiskError, Rows, Space};
+use countersign_types::snapshot::Read;
 
 use crate::snapshot::{self, View};
 use crate::{Clock, backup, execute, execute_all, page, purge, restore};
@@ -58,6 +59,9 @@ pub fn read(
             Ok(Reply::Piece(Box::new(backup::export(export, bounds, tombstones_max, rows)?)))
         }
         Command::At(at) => match View::open(at.snapshot, bounds, rows)? {
+            Some(mut view) if let Read::Page { span, reverse, limit, values } = &at.read => {
+                page::page_of((&mut view, true), bounds, span, *reverse, *limit, *values, tombstones_max)
+            }
             Some(mut view) => read(&at.command(), bounds, tombstones_max, &mut view),
             None => Ok(Reply::One(Value::Fault(Fault::NoSnapshot))),
         },

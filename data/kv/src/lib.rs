@@ -53,6 +53,11 @@ pub struct Clock {
 }
 
 impl Clock {
+    /// The same time, by which the ids from before `before_ms` have expired, and no others.
+    pub fn ending(self, before_ms: Millis) -> Self {
+        Self { once_ms: self.now_ms.saturating_sub(before_ms), slack_ms: 0, ..self }
+    }
+
     /// Whether an id of that time has been kept for long enough.
     pub fn has_outlived(self, since_ms: Millis) -> bool {
         self.now_ms.saturating_sub(since_ms) > self.once_ms.saturating_add(self.slack_ms)

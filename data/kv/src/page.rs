@@ -23,6 +23,19 @@ pub fn page(
     values: bool,
     tombstones_max: usize,
 ) -> Result<Reply, DiskError> {
+    page_of((rows, false), bounds, span, reverse, limit, values, tombstones_max)
+}
+
+/// The same. Rows that are still, as a snapshot's are, read alike in every page, so one may end within a tag.
+pub(crate) fn page_of(
+    (rows, is_still): (&mut dyn Rows, bool),
+    bounds: &Span,
+    span: &Span,
+    reverse: bool,
+    limit: u32,
+    values: bool,
+    tombstones_max: usize,
+) -> Result<Reply, DiskError> {
     let here = span.intersection(bounds);
     // The pairs are gathered end to end, which costs a few allocations in place of two for each.
     let mut lengths = Vec::with_capacity(USUAL_PAIRS.min(limit as usize));
@@ -35,7 +48,7 @@ pub fn page(
             return Ok(Bytes::new());
         }
         rows.scan(Space::Data, &here, reverse, &mut |key, value| {
-            let group = if values { keys::group(key) } else { key };
+            let group = if values && !is_still { keys::group(key) } else { key };
             if let Some(last) = last_group.as_deref().filter(|last| *last != group) {
                 cut = Some(Bytes::copy_from_slice(if reverse { last } else { group }));
                 return false;

@@ -255,3 +255,46 @@ fn a_backup_that_renews_its_lease_outlasts_any_number_that_have_stopped() {
     range.now_ms += LEASE_MS;
     assert!(!range.step(running, Phase::Renew));
 }
+
+fn first_key() -> Command {
+    Command::Page { span: Span::default(), reverse: false, limit: 1, values: true }
+}
+
+#[test]
+fn a_short_listing_does_not_read_all_that_older_snapshots_keep() {
+    const KEYS: usize = 50_000;
+    let mut range = Range::new();
+    for id in 1..=2 {
+        (0..KEYS).for_each(|number| range.set(format!("{number:08}"), "v"));
+        assert!(range.open(id));
+    }
+    range.disk.take_work();
+    assert!(matches!(range.read(first_key(), Some(2)), Reply::Page { pairs, .. } if pairs.len() == 1));
+    let read = range.disk.take_work().rows;
+    assert!(read < KEYS / 10, "it read {read} rows");
+}
+
+#[test]
+fn a_page_of_a_snapshot_ends_among_the_keys_that_a_tag_has_gained_since() {
+    let mut range = Range::new();
+    range.set("{b}", "v");
+    assert!(range.open(1));
+    (0..100).for_each(|number| range.set(format!("{{a}}{number:03}"), "v"));
+    let listing = first_key().at(Some(SnapshotId(1)));
+    let page = countersign_kv::read(&listing, &range.bounds, 10, &mut range.store).unwrap();
+    let rest = Span { start: "{a}010".into(), end: None };
+    assert_eq!(page, Reply::Page { pairs: Vec::new(), rest: Some(rest.into()) });
+}
+
+#[test]
+#[should_panic(expected = "the purge never ends")]
+fn known_issue_each_new_snapshot_makes_a_purge_begin_again() {
+    let mut range = Range::new();
+    (0..6).for_each(|number| range.set(number.to_string(), "v"));
+    let ends_beside_a_new_snapshot = |id| {
+        assert!(range.open(id));
+        range.step(id - 1, Phase::Drop);
+        range.purge(&Span::default())
+    };
+    assert!((1..20).any(ends_beside_a_new_snapshot), "the purge never ends");
+}

@@ -93,14 +93,17 @@ impl Burden {
     /// `bytes` is the size of its encoding.
     pub fn admits(&mut self, entry: &Payload, bytes: usize) -> bool {
         let (rows, bytes, signatures) = match entry {
-            Payload::Work(Work { claim, .. }) => (claim.rows as usize, bytes.max(claim.bytes as usize), 0),
+            Payload::Work(Work { claim, job, .. }) => {
+                let signatures = if matches!(job, Job::ExpireBy(_)) { 2 } else { 0 };
+                (claim.rows as usize, bytes.max(claim.bytes as usize), signatures)
+            }
             Payload::Other(action) => match &**action {
                 Action::Write(written) => (written.effects.len(), bytes, 0),
                 Action::Change(it) => (0, bytes, it.consents.len() + it.warrant.certificate.signatures.len()),
                 Action::Dispute(step) if let DisputeStep::Settle(it) = &**step => {
                     (0, bytes, it.signatures.len())
                 }
-                Action::Tick(_) => (0, bytes, 2),
+                Action::Tick(_) | Action::Leap(_) => (0, bytes, 2),
                 _ => (0, bytes, 0),
             },
         };

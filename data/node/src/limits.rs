@@ -404,5 +404,12 @@ pub const PROMPT_MS: f64 = 2.0;
 /// A tick moves a range's clock by at most this part of the time for which ids are kept, or else by the least.
 pub const TICKS_PER_LIFE: Millis = 64;
 pub const LEAST_TICK_MS: Millis = 1000;
-/// And by at most this much while a snapshot is open. Every copy applies both, so they are part of the log's meaning.
+/// A node with some thousands of ranges to lead gives each a turn to tick this often.
+pub const LONGEST_TURN_MS: Millis = 60_000;
+/// A follower that has not signed for the deletion of ids is asked again this often.
+pub const ASK_PERMIT_MS: Millis = 250;
+/// A running backup renews its snapshot within this time, and the second for each of the cluster's ranges.
+pub const RENEWED_WITHIN_MS: (Millis, Millis) = (10_000, 4);
+/// A tick is at most this much if a snapshot may have been opened or renewed since the one before.
+/// Every copy applies this and the bounds on ticks above, so they are part of the log's meaning.
 pub const SNAPSHOT_TICK_MS: Millis = 4000;

@@ -5,6 +5,7 @@
 //! the same first key.
 
 use countersign_raft::{Data, Environment};
+use countersign_types::charter::RulesVersion;
 use countersign_types::order::{Seat, Shape};
 use countersign_types::wire::replica::Summary;
 use countersign_types::{CopyId, RangeId};
@@ -69,7 +70,11 @@ pub fn create_first_copies(executor: &mut Executor, genesis_ranges: usize) {
         let is_first = |shape: &Shape| (range.0 as usize) < genesis_ranges && shape.version == 0;
         let Some(shape) = executor.env.chain.map().shape(range).filter(is_first) else { continue };
         if let Some(seat) = shape.seat_of(executor.env.me) {
-            let summary = Summary { shape, ..Summary::default() };
+            let mut summary = Summary { shape, ..Summary::default() };
+            // No leader's word ever moves its clock. An older cluster's log may rest on that word.
+            if executor.env.chain.ledger().lineage().first().rules >= RulesVersion::V4 {
+                summary.clock.advance(0);
+            }
             executor.insert(saved::create(seat.copy, summary, Data::Whole, &executor.env), true);
         }
     }

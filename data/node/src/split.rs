@@ -22,6 +22,8 @@ use crate::work::scheduler::Duty;
 /// A walk that measures the range.
 struct Survey {
     next: Cursor,
+    /// The range's count when it began. It may miss what is written later.
+    written_bytes: u64,
     data: Census,
     /// Where small balances change often, the kept `ONCE` ids outweigh the data.
     ids: Census,
@@ -51,7 +53,8 @@ pub struct Splits {
     split_at: Option<Bytes>,
     /// The survey found enough data below that key for the followers to confirm.
     is_outgrown: bool,
-    full_tag: Option<Bytes>,
+    /// With its size.
+    full_tag: Option<(Bytes, u64)>,
 }
 
 /// A survey that has read one more piece.
@@ -119,14 +122,17 @@ impl Splits {
     fn needs_survey(&self, copy: &State, env: &Env) -> bool {
         let (limit, written_bytes) = (env.limits().range_bytes, copy.summary.written_bytes);
         let may_shrink = self.full_tag.is_some() && written_bytes > 0;
-        let is_due = !self.has_surveyed || may_shrink || written_bytes > limit / 4;
-        is_due && copy.estimated_bytes() > limit && self.survey_task.is_none()
+        let may_have_grown =
+            (!self.has_surveyed || written_bytes > limit / 4) && copy.estimated_bytes() > limit;
+        (may_shrink || may_have_grown) && self.survey_task.is_none()
     }
 
     /// Starts to measure one more piece.
     pub fn survey(&mut self, copy: &State, env: &Env) -> Option<Task<Surveyed>> {
-        let mut survey =
-            self.survey.take().or_else(|| self.needs_survey(copy, env).then(|| Survey::new().into()))?;
+        let mut survey = self.survey.take().or_else(|| {
+            self.needs_survey(copy, env)
+                .then(|| Survey { written_bytes: copy.summary.written_bytes, ..Survey::new() }.into())
+        })?;
         let (task, bounds, spacing) =
             (*self.survey_task.insert(env.random()), copy.shape().span.clone(), spacing(env));
         let size = Size::Stored(MAX_SURVEY_BYTES.min(4 * env.options.piece_bytes));
@@ -139,14 +145,14 @@ impl Splits {
         }))
     }
 
-    /// Returns the range's size, if that was the last piece.
+    /// If that was the last piece, returns the range's size and what has been written since the first.
     pub fn finish_piece(
         &mut self,
         copy: &State,
         surveyed: Surveyed,
         env: &Env,
         out: &mut Actions,
-    ) -> Option<u64> {
+    ) -> Option<(u64, u64)> {
         let Surveyed { task, mut survey, next } = surveyed;
         self.survey_task.take_if(|running| *running == task)?;
         if let Some(next) = next {
@@ -164,7 +170,12 @@ impl Splits {
         }
         // No client can delete ids, so they raise an alert but never close a tag.
         let (data_bytes, tag) = &survey.data.largest;
-        self.full_tag = (*data_bytes > limit.saturating_mul(TAG_LIMIT_RANGES)).then(|| tag.clone().into());
+        self.full_tag =
+            (*data_bytes > limit.saturating_mul(TAG_LIMIT_RANGES)).then(|| (tag.clone().into(), *data_bytes));
+        let unseen_bytes = copy.summary.written_bytes.saturating_sub(survey.written_bytes);
+        if self.full_tag.is_some() && unseen_bytes > 0 {
+            out.need(Duty::CountLoad);
+        }
         let (tag_bytes, tag) = survey.data.largest.max(survey.ids.largest);
         if tag_bytes > limit {
             let detail =
@@ -172,11 +183,12 @@ impl Splits {
             out.report(copy.report(Kind::TagTooLarge, env.me, detail));
         }
         out.need(Duty::Tell);
-        Some(bytes)
+        Some((bytes, unseen_bytes))
     }
 
-    pub fn is_full(&self, route: Route<'_>) -> bool {
-        matches!((&self.full_tag, route), (Some(tag), Route::At(key)) if keys::group(key) == tag)
+    pub fn is_full(&self, route: Route<'_>, env: &Env) -> bool {
+        let (Some((tag, bytes)), Route::At(key)) = (&self.full_tag, route) else { return false };
+        keys::group(key) == tag && *bytes > env.limits().range_bytes.saturating_mul(TAG_LIMIT_RANGES)
     }
 
     /// The sampled group that divides the load most evenly, if any takes a fair part off the rest.
@@ -191,7 +203,7 @@ impl Splits {
 
 impl Survey {
     fn new() -> Self {
-        Self { next: Cursor::START, data: Census::default(), ids: Census::default() }
+        Self { next: Cursor::START, written_bytes: 0, data: Census::default(), ids: Census::default() }
     }
 
     fn add(&mut self, space: Space, key: &[u8], value: &[u8], spacing: u64) {

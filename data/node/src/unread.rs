@@ -12,9 +12,12 @@ use crate::work::budget::SIGNATURE_WORK;
 /// What a note costs, besides its size and any entries that it adds to a log.
 pub fn work(body: &Body) -> usize {
     match body {
-        Body::AskConsent { .. } | Body::Consent { .. } | Body::AskElapsed(_) | Body::Elapsed(_) => {
-            SIGNATURE_WORK
-        }
+        Body::AskConsent { .. }
+        | Body::Consent { .. }
+        | Body::AskElapsed(_)
+        | Body::Elapsed(_)
+        | Body::AskOutlived(_)
+        | Body::Outlived(_) => SIGNATURE_WORK,
         _ => 1,
     }
 }

@@ -8,7 +8,9 @@ use anyhow::{Context, Result, bail, ensure};
 use countersign_client::{Client, Error, Options};
 use countersign_credentials::load_key;
 use countersign_types::command::{Command, Export, Fault, Piece, Reply, Value};
-use countersign_types::snapshot::{LEASE_MS, Manage, Managed, Owner, Phase, RangeStep, SnapshotId};
+use countersign_types::snapshot::{
+    LEASE_MS, MAX_OPEN, Manage, Managed, Owner, Phase, RangeStep, Refusal, SnapshotId,
+};
 use countersign_types::wire::replica::Cursor;
 use countersign_types::{ClusterId, Failure, Role, SecretKey, Span};
 use futures_util::{Stream, stream};
@@ -167,6 +169,11 @@ impl Cluster {
         let started = Instant::now();
         loop {
             match self.client.execute(command.clone()).await {
+                // One of the other backups gives way once it has been seen to have stopped.
+                Ok(Reply::Snapshots(managed)) if *managed == Managed::Refused(Refusal::TooMany) => {
+                    ensure!(started.elapsed() < WAIT_FOR_ROOM, "{MAX_OPEN} other backups are running");
+                    tokio::time::sleep(RENEW_EVERY).await;
+                }
                 Ok(Reply::Snapshots(ref managed)) if let Managed::Refused(refusal) = &**managed => {
                     ensure!(refusal.is_transient() && started.elapsed() < PATIENCE, refusal.clone());
                     tokio::time::sleep(REST).await;

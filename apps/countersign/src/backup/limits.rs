@@ -48,6 +48,8 @@ pub const LOOK_AT_MAP_EVERY: Duration = Duration::from_millis(10);
 /// One command is repeated for this long, which outlasts any election or restart.
 pub const PATIENCE: Duration = Duration::from_secs(120);
 pub const REST: Duration = Duration::from_millis(200);
+/// Long enough for any range to see that another backup has stopped.
+pub const WAIT_FOR_ROOM: Duration = Duration::from_secs(600);
 /// A backup renews its snapshot's lease this often. In a large cluster it rests for several times as long as that took.
 pub const RENEW_EVERY: Duration = Duration::from_secs(2);
 pub const RENEW_AT_LEAST_EVERY: Duration = Duration::from_secs(45);

@@ -191,3 +191,15 @@ fn a_download_that_breaks_goes_on_from_where_it_was_and_is_never_called_damage()
     assert_done(verify(9_000).unwrap());
     assert_refused(verify(0).unwrap(), "cannot read parts/");
 }
+
+#[test]
+#[should_panic(expected = "the earlier file is gone")]
+fn known_issue_an_export_takes_the_place_of_an_earlier_one() {
+    let (cluster, scratch) = (cluster(1, &[]), tempfile::tempdir().unwrap());
+    let export = scratch.path().join("export");
+    assert_done(cluster.run(&["audit", "--export", text(&export)]));
+    let earlier = fs::read(&export).unwrap();
+    cluster.run(&["alerts", "--export", text(&export)]);
+    drop(cluster);
+    assert!(fs::read(&export).unwrap() == earlier, "the earlier file is gone");
+}

@@ -11,7 +11,7 @@ use super::raft::{Index, Position, RaftMessage, SliceView, Term};
 use super::write::{InPlace, Logged};
 use super::{Lane, Packed};
 use crate::block::Head;
-use crate::clock::{Elapsed, RangeClock, Tick};
+use crate::clock::{Elapsed, Outlived, Permit, RangeClock, Tick};
 use crate::command::{Command, Effect, Reply};
 use crate::disk::Space;
 use crate::dispute::{Dispute, DisputeStep, History};
@@ -47,6 +47,8 @@ pub enum Action<W = Arc<Written>> {
     /// A router's write.
     Sealed(Box<Logged>),
     Tick(Box<Tick>),
+    /// A tick that open snapshots do not cut short. None has been opened or renewed since the tick before.
+    Leap(Box<Tick>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -77,7 +79,7 @@ pub enum Job {
     Abort(Command),
     /// The ticket's write has run before, and its reply is recalled.
     Repeat,
-    /// Deletes those of the effects' `ONCE` ids that have expired.
+    /// Deletes those of the effects' `ONCE` ids that have expired by the life that it states, as earlier releases logged it.
     Expire,
     /// A short read, and the fingerprint of the leader's reply.
     Read(Command, Fingerprint, Ticket),
@@ -88,6 +90,8 @@ pub enum Job {
     /// An import of the effects' rows, as 0.3.0 logged it.
     Import,
     Purge(Box<Purge>),
+    /// Deletes those of the effects' `ONCE` ids that the permit covers, and dates those that a restore has brought.
+    ExpireBy(Box<Permit>),
 }
 
 impl Job {
@@ -362,6 +366,9 @@ pub enum Body {
     /// The leader has counted this much time. A voter answers with as much of it as it has counted too.
     AskElapsed(Box<Elapsed>),
     Elapsed(Box<(Elapsed, Signature)>),
+    /// The leader would delete these ids. A voter signs if it finds them as old.
+    AskOutlived(Box<Outlived>),
+    Outlived(Box<(Outlived, Signature)>),
     /// From a copy of a range that was merged away, to a copy that holds its first key and has reached this version.
     AskAbsorbed(RangeId, Version),
     /// That range's history. It is empty if the range had no doubts.

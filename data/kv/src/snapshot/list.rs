@@ -7,7 +7,8 @@ use std::borrow::Cow;
 use countersign_types::command::Effect;
 use countersign_types::disk::{DiskError, Rows, Space};
 use countersign_types::snapshot::{
-    LEASE_MS, Listed, MAX_LIFE_MS, MAX_OPEN, Phase, RangeReply, RangeStep, SnapshotId, UNKEPT_LIFE_MS,
+    LEASE_MS, Listed, MAX_LIFE_MS, MAX_OPEN, Phase, RangeReply, RangeStep, STOPPED_AFTER_MS, SnapshotId,
+    UNKEPT_LIFE_MS,
 };
 use countersign_types::{Bytes, Millis, Span, codec};
 use serde::{Deserialize, Serialize};
@@ -128,6 +129,13 @@ impl List {
 
     pub fn listed(&self, clock: Clock) -> Vec<Listed> {
         self.open.iter().map(|open| open.listed(clock)).collect()
+    }
+
+    /// Whether opening this snapshot would end that of a backup which has renewed it within `quiet_ms`.
+    pub fn would_end_running(&self, id: SnapshotId, quiet_ms: Millis, clock: Clock) -> bool {
+        let is_running =
+            |open: &Open| open.listed(clock).left_ms + quiet_ms.min(STOPPED_AFTER_MS) >= LEASE_MS;
+        id.is_backups() && self.is_full(id) && self.rivals(id).all(is_running)
     }
 
     /// Backups and clients each have their own room, so that neither can keep the other out.

@@ -44,30 +44,28 @@ impl<'a> View<'a> {
 
     fn stretch(&mut self, space: Space, span: &Span, reverse: bool) -> Result<Stretch, DiskError> {
         let (mut found, mut edge, mut bytes) = (VecDeque::<Version>::new(), None, 0);
+        let mut last_row = None::<Vec<u8>>;
         self.present.scan(Space::Past, &versions::span(space, span), reverse, &mut |key, stored| {
-            let Some((stored, (its_space, row, epoch))) =
-                stored.and_then(|it| Some((it, versions::parts(key)?)))
-            else {
-                return true;
-            };
-            if its_space != space || epoch < self.epoch || !span.contains(&row) {
-                return true;
+            // What it passes over counts too, or a short listing would read all that older snapshots keep.
+            let was_full = bytes >= VERSIONS_AT_ONCE_BYTES;
+            bytes += item_bytes(key) + stored.map_or(0, item_bytes);
+            let is_wanted =
+                |(its_space, row, _): &(Space, Vec<u8>, u64)| *its_space == space && span.contains(row);
+            let Some((_, row, epoch)) = versions::parts(key).filter(is_wanted) else { return true };
+            if let Some(last) = last_row.take_if(|last| was_full && *last != row) {
+                edge = Some(if reverse { last.into() } else { row.into() });
+                return false;
             }
-            match found.back_mut() {
-                Some(last) if last.row == row => {
-                    if epoch < last.epoch {
-                        (last.epoch, last.value) = (epoch, old_value::decode(stored));
-                    }
-                }
-                Some(last) if bytes >= VERSIONS_AT_ONCE_BYTES => {
-                    edge = Some(if reverse { last.row.clone() } else { row.into() });
-                    return false;
-                }
-                _ => {
-                    bytes += item_bytes(key) + item_bytes(stored);
-                    found.push_back(Version { row: row.into(), epoch, value: old_value::decode(stored) });
+            if let Some(stored) = stored.filter(|_| epoch >= self.epoch) {
+                let version =
+                    || Version { row: Bytes::copy_from_slice(&row), epoch, value: old_value::decode(stored) };
+                match found.back_mut().filter(|last| last.row == row) {
+                    Some(last) if epoch < last.epoch => *last = version(),
+                    Some(_) => {}
+                    None => found.push_back(version()),
                 }
             }
+            last_row = Some(row);
             true
         })?;
         Ok(Stretch { versions: found, edge })

@@ -20,8 +20,8 @@ use crate::range::decoded::Decoded;
 use crate::range::payload::Payload;
 use crate::range::state::Verified;
 use crate::range::{disputed, evaluate};
-use crate::trust::clock;
 use crate::trust::seals::{self, Flaw};
+use crate::trust::{clock, lives};
 
 /// Why something is not accepted.
 enum Objection {
@@ -127,7 +127,7 @@ impl EntryCheck<'_> {
             _ if self.is_swamped && adds_data(&entry) => Verdict::Refuse,
             Payload::Work(work) => {
                 let seal = seals::check(shape, work, write, self.env);
-                self.judge_seal(shape, seal.and_then(|()| seals::check_life(work, self.env)))
+                self.judge_seal(shape, seal.and_then(|()| lives::check(shape, work, self.env)))
             }
             Payload::Other(other) => self.judge(shape, other),
         };
@@ -144,7 +144,9 @@ impl EntryCheck<'_> {
             Entry::Open | Entry::Doubt(_) | Entry::Unanswered(_) | Entry::Inspect(_) => {
                 return Verdict::Accept;
             }
-            Entry::Tick(tick) => return self.judge_seal(shape, clock::check(shape, tick, self.env)),
+            Entry::Tick(tick) | Entry::Leap(tick) => {
+                return self.judge_seal(shape, clock::check(shape, tick, self.env));
+            }
             Entry::Dispute(step) => {
                 let DisputeStep::Settle(settlement) = &**step else { return Verdict::Accept };
                 let charter = settlement.value.charter;

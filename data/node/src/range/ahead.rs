@@ -40,7 +40,7 @@ pub enum Outcome {
     Query(Arc<LongRead>),
     Dispute(Arc<DisputeStep>),
     Doubt(Term),
-    Tick(Elapsed),
+    Tick { elapsed: Elapsed, is_leap: bool },
 }
 
 /// Where a row's newest write is among the outcomes.
@@ -163,7 +163,7 @@ impl Ahead {
     pub fn push(&mut self, term: Term, outcome: Outcome) {
         let index = self.through.index + 1;
         self.through = Position { term, index };
-        if matches!(outcome, Outcome::Dispute(_) | Outcome::Tick(_)) {
+        if matches!(outcome, Outcome::Dispute(_) | Outcome::Tick { .. }) {
             self.dispute_at = index;
         }
         if let Outcome::Write(Written { client, effects, .. }) = &outcome {

@@ -101,9 +101,9 @@ impl Checker {
                         self.waits_for = index;
                         Outcome::Dispute(step)
                     }
-                    Entered::Tick(tick) => {
+                    ref action @ (Entered::Tick(ref tick) | Entered::Leap(ref tick)) => {
                         self.waits_for = index;
-                        Outcome::Tick(tick.elapsed)
+                        Outcome::Tick { elapsed: tick.elapsed, is_leap: matches!(action, Entered::Leap(_)) }
                     }
                     Entered::Doubt(since) => Outcome::Doubt(since),
                     Entered::Write(written) => Outcome::Write(written),
@@ -281,7 +281,12 @@ pub fn work_out(
         }
         Job::Abort(_) => Some(Reply::Aborted),
         Job::Expire => {
-            *effects = expiry::confirm(work.rows(), summary, clock, newest)?;
+            let clock = if summary.clock.is_agreed() { clock::for_ids(clock) } else { clock };
+            *effects = expiry::confirm(work.rows(), closed, clock, newest)?;
+            None
+        }
+        Job::ExpireBy(permit) => {
+            *effects = expiry::confirm(work.rows(), closed, clock.ending(permit.outlived.before_ms), newest)?;
             None
         }
         Job::Open(id) => {

@@ -6,11 +6,14 @@
 use countersign_kv::once::{self, Kept};
 use countersign_kv::snapshot::List;
 use countersign_kv::{self as kv, Clock};
-use countersign_raft::Index;
+use countersign_raft::{Environment, Index};
+use countersign_types::clock::{Outlived, Permit};
 use countersign_types::command::Effect;
 use countersign_types::disk::{DiskError, Queue, Rows, Space};
-use countersign_types::wire::replica::{Cursor, Summary};
-use countersign_types::{Bytes, Millis, Version};
+use countersign_types::order::Seat;
+use countersign_types::restore::Closed;
+use countersign_types::wire::replica::{Body, Cursor};
+use countersign_types::{Bytes, Millis, Signature};
 
 use super::state::State;
 use crate::action::{Action, Actions};
@@ -18,6 +21,7 @@ use crate::env::Env;
 use crate::limits::*;
 use crate::storage::walk::{self, Size};
 use crate::trust::clock;
+use crate::trust::lives::{self, Lives};
 use crate::work::background::Task;
 use crate::work::budget::{Class, WRITE_WORK};
 use crate::work::scheduler::Duty;
@@ -25,15 +29,14 @@ use crate::work::scheduler::Duty;
 /// What a copy's own rows and clock allow of the changes that a leader's pass has found.
 pub fn confirm(
     found: &[Effect],
-    summary: &Summary,
+    closed: &[Closed],
     clock: Clock,
     rows: &mut dyn Rows,
 ) -> Result<Vec<Effect>, DiskError> {
-    let clock = if summary.clock.is_agreed() { clock::for_ids(clock) } else { clock };
     let mut effects = Vec::new();
     for Effect { key, .. } in found.iter().filter(|it| it.space == Space::Once) {
         let stored = rows.get(Space::Once, key)?;
-        effects.extend(stored.and_then(|stored| once::upkeep(key, &stored, &summary.closed, clock)));
+        effects.extend(stored.and_then(|stored| once::upkeep(key, &stored, closed, clock)));
     }
     Ok(effects)
 }
@@ -47,15 +50,9 @@ pub struct Expiry {
     /// The last entry that changed ids. A piece is read after that entry is applied,
     /// and is void if there has been another since: an id that it found expired may be in use again.
     changed_at: Index,
-    /// Since when this leader has made every tick under one charter, and so knows their greatest size.
-    ticking: Option<(Era, Millis)>,
-}
-
-/// A charter's number and the range's version. A merge brings ids that another range's ticks have aged.
-type Era = (u32, Version);
-
-fn era(copy: &State, env: &Env) -> Era {
-    (env.chain.charter().number, copy.shape().version)
+    /// What it has asked its followers to sign for this pass, and when by the node's clock.
+    asked: Option<(Outlived, Millis)>,
+    permit: Option<Permit>,
 }
 
 /// What one piece holds.
@@ -75,39 +72,71 @@ impl Expired {
 
 impl Expiry {
     pub fn begin_if_due(&mut self, copy: &State, env: &Env, out: &mut Actions) {
-        let (Clock { now_ms, once_ms, .. }, era) = (clock::now(copy, env), era(copy, env));
-        if self.ticking.is_none_or(|(seen, _)| seen != era) && copy.may_log_upkeep(env) {
-            self.ticking = Some((era, now_ms));
-        }
+        let Clock { now_ms, once_ms, .. } = clock::now(copy, env);
         let spacing_ms = (once_ms / EXPIRY_PASSES_PER_LIFE).max(LEAST_EXPIRY_SPACING_MS);
         let has_rested = now_ms.saturating_sub(self.pass_began_ms.unwrap_or(0)) >= spacing_ms;
         if self.next.is_none() && has_rested {
             self.pass_began_ms = Some(now_ms);
             self.next = Some(Cursor { space: Space::Once, key: Bytes::new() });
-            out.need(Duty::Expire);
+            (self.asked, self.permit) = (None, None);
+        }
+        if self.next.is_some() && self.permit_for(copy).is_none() && copy.may_log_upkeep(env) {
+            self.ask(copy, env, out);
         }
         out.need(Duty::CheckExpiry);
+    }
+
+    fn permit_for(&self, copy: &State) -> Option<Permit> {
+        self.permit.filter(|it| it.outlived.version == copy.shape().version)
+    }
+
+    /// It asks for no more when it asks again, so a follower that is always a tick behind signs in the end.
+    fn ask(&mut self, copy: &State, env: &Env, out: &mut Actions) {
+        let mut outlived = lives::outlived(copy, env);
+        if let Some((asked, at)) = self.asked.filter(|(asked, _)| asked.version == outlived.version) {
+            if env.now() - at < ASK_PERMIT_MS {
+                return;
+            }
+            outlived.before_ms = outlived.before_ms.min(asked.before_ms);
+        }
+        self.asked = Some((outlived, env.now()));
+        for &voter in copy.shape().voters.iter().filter(|voter| voter.node != env.me) {
+            out.send(voter, Body::AskOutlived(outlived.into()));
+        }
+    }
+
+    /// Takes a follower's signature, with which the pass can go on.
+    pub fn permit(
+        &mut self,
+        copy: &State,
+        from: Seat,
+        (outlived, signature): (Outlived, Signature),
+        env: &Env,
+        out: &mut Actions,
+    ) {
+        if self.permit_for(copy).is_none() && self.asked.is_some_and(|(asked, _)| asked == outlived) {
+            self.permit = lives::countersign(copy, outlived, (from.node, signature), env);
+            out.need(Duty::Expire);
+        }
     }
 
     /// Starts to look through the next piece, if it can.
     pub fn read(&self, copy: &State, env: &Env, out: &mut Actions) -> Option<Task<Expired>> {
         let (began_ms, from, changed_at) = (self.pass_began_ms?, self.next.clone()?, self.changed_at);
-        if !copy.may_log_upkeep(env) || copy.applied() < changed_at {
+        let permit = self.permit_for(copy);
+        let Some(permit) = permit.filter(|_| copy.may_log_upkeep(env) && copy.applied() >= changed_at) else {
             out.push(Action::Refund(Duty::Expire, WALK_BYTES as u64));
-            out.need(Duty::Expire);
+            permit.into_iter().for_each(|_| out.need(Duty::Expire));
             return None;
-        }
+        };
         let (bounds, ids_max) = (copy.shape().span.clone(), env.budgets.step_rows());
-        let (closed, present) = (copy.summary.closed.clone(), clock::for_ids(clock::now(copy, env)));
-        let ticking_ms = self.ticking.filter(|(seen, _)| *seen == era(copy, env)).map(|(_, since)| since);
-        let wary = clock::for_older_ids(present, env);
+        let (closed, present, lives) =
+            (copy.summary.closed.clone(), clock::now(copy, env), Lives::of(copy, env));
         Some(Task::new(Queue::Walk, move |rows| {
             // A backup reads the ids of its moment, and no old value is kept for one that expires.
-            let now_ms = List::load(&bounds, rows)?.backed_up_at().unwrap_or(Millis::MAX).min(present.now_ms);
-            // Once those ticks add up to a life, an id from before them has had its life whatever came earlier.
-            let is_settled = ticking_ms.is_some_and(|since| Clock { now_ms, ..present }.has_outlived(since));
-            let clock = Clock { now_ms, ..if is_settled { present } else { wary } };
-
+            let moment_ms =
+                List::load(&bounds, rows)?.backed_up_at().unwrap_or(Millis::MAX).min(present.now_ms);
+            let clock = present.ending(lives.outlived_at(moment_ms).min(permit.outlived.before_ms));
             let (mut ids, mut free_bytes) = (Vec::new(), 0);
             let walked = walk::piece(rows, &bounds, &from, Size::Stored(WALK_BYTES), |space, key, value| {
                 let due = once::upkeep(key, value, &closed, clock).filter(|_| space == Space::Once);
@@ -133,8 +162,9 @@ impl Expiry {
         may_log: bool,
         env: &Env,
         out: &mut Actions,
-    ) -> Option<Vec<Effect>> {
+    ) -> Option<(Vec<Effect>, Permit)> {
         out.push(Action::Refund(Duty::Expire, WALK_BYTES.saturating_sub(expired.paced_bytes) as u64));
+        let permit = self.permit_for(copy)?;
         let is_valid = may_log && copy.may_log_upkeep(env) && self.changed_at == expired.changed_at;
         if is_valid {
             self.next = expired.next;
@@ -146,7 +176,7 @@ impl Expiry {
         (is_valid && !expired.ids.is_empty()).then(|| {
             self.changed_at = copy.raft.log().last().index + 1;
             env.budgets.charge(Class::Upkeep, expired.ids.len() * WRITE_WORK);
-            expired.ids
+            (expired.ids, permit)
         })
     }
 }

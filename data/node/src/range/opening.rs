@@ -5,8 +5,10 @@
 //! copy since its node's hold. So every write before the opening entry was sent before the moment, and every write
 //! after it is acknowledged after the moment. That is so whichever copy led at the time, and no clock takes part.
 
+use countersign_kv::snapshot::List;
 use countersign_kv::{self as kv};
 use countersign_raft::Environment;
+use countersign_types::Millis;
 use countersign_types::disk::{DiskError, Store};
 use countersign_types::wire::replica::Job;
 
@@ -17,6 +19,7 @@ use super::writes::Writes;
 use crate::action::Actions;
 use crate::cuts::Cuts;
 use crate::env::Env;
+use crate::limits::*;
 use crate::trust::clock;
 use crate::work::budget::{Blocked, Class};
 
@@ -54,7 +57,14 @@ impl Opener {
                 continue;
             }
             let (clock, bounds) = (clock::now(copy, env), &copy.latest().span);
-            let open = |newest: &mut Newest| kv::snapshot::open(id, bounds, clock, newest);
+            let quiet_ms =
+                RENEWED_WITHIN_MS.0 + RENEWED_WITHIN_MS.1 * env.chain.map().range_count() as Millis;
+            let open = |newest: &mut Newest| match List::load(bounds, newest)?
+                .would_end_running(id, quiet_ms, clock)
+            {
+                true => Ok(Vec::new()),
+                false => kv::snapshot::open(id, bounds, clock, newest),
+            };
             match evaluate::on_newest(&copy.ahead, store, (Class::Light, usize::MAX, may_wait), env, open)? {
                 Ok(effects) if effects.is_empty() => {}
                 Ok(effects) => writes.log_upkeep(copy, Job::Open(id), clock, effects, out),

@@ -17,7 +17,7 @@ use countersign_types::order::{Order, Seat, Shape};
 use countersign_types::report::{Kind, Report};
 use countersign_types::sessions::{Recall, Ticket};
 use countersign_types::wire::replica::{Action, LongRead, Summary, Written};
-use countersign_types::{ProcessId, RangeId, codec};
+use countersign_types::{ProcessId, RangeId, Version, codec};
 use serde::Serialize;
 
 use super::ahead::{Ahead, Outcome};
@@ -55,6 +55,18 @@ pub struct State {
     pub has_deleted: bool,
     /// When it first saw its clock stand at this time, by the node's steady clock.
     pub clock_seen: Option<(RangeClock, Millis)>,
+    pub ticks: Option<Ticks>,
+}
+
+/// The copy has applied every tick from `since_ms` up to `reached`, in one version, and none was above `most_ms`.
+#[derive(Clone, Copy)]
+pub struct Ticks {
+    pub version: Version,
+    pub since_ms: Millis,
+    pub reached: RangeClock,
+    pub most_ms: Millis,
+    /// Time that it counted, and that snapshots kept out of those ticks. It goes into the first tick after they end.
+    pub owed_ms: Millis,
 }
 
 /// An entry that has just been applied, and that concerns other jobs.
@@ -65,7 +77,10 @@ pub enum Applied {
     Failed(DiskError),
     /// The caller must carry it out.
     Dispute(Arc<DisputeStep>),
-    Tick(Elapsed),
+    Tick {
+        elapsed: Elapsed,
+        is_leap: bool,
+    },
     Purge,
 }
 
@@ -80,6 +95,7 @@ impl State {
             accused_at: 0,
             has_deleted: false,
             clock_seen: None,
+            ticks: None,
         }
     }
 
@@ -280,7 +296,7 @@ impl State {
                         self.has_deleted = true;
                         store.delete_span(Space::Data, span);
                         // It is all that tells a survey to look again at a tag that was full.
-                        summary.written_bytes = summary.written_bytes.max(1);
+                        summary.written_bytes = summary.written_bytes.saturating_add(1);
                     }
                     self.has_deleted |=
                         effects.iter().any(|it| it.space == Space::Data && it.value.is_none());
@@ -297,7 +313,7 @@ impl State {
                 Outcome::Query(query) => return Some(Applied::Query(query)),
                 Outcome::Dispute(step) => return Some(Applied::Dispute(step)),
                 Outcome::Doubt(since) => summary.history.doubt(since..position.term, REMEMBERED_TERMS),
-                Outcome::Tick(elapsed) => return Some(Applied::Tick(elapsed)),
+                Outcome::Tick { elapsed, is_leap } => return Some(Applied::Tick { elapsed, is_leap }),
                 Outcome::Step => return Some(self.apply_step()),
             }
         }

@@ -37,7 +37,7 @@ use crate::range::tail::Tail;
 use crate::scrub::comparison::Comparison;
 use crate::split::Splits;
 use crate::transfer::pace::Pace;
-use crate::trust::clock::{self, Ticker};
+use crate::trust::{clock, lives};
 use crate::work::budget::{Class, bytes_work};
 use crate::work::scheduler::{Duties, Duty};
 
@@ -396,7 +396,19 @@ impl Replica {
             (Body::AskElapsed(asked), _) if is_from_leader => {
                 clock::sign(&mut self.state, from, *asked, env, turn.out)
             }
-            (Body::Elapsed(signed), Some(_)) => Ticker::tick(&mut self.state, from, *signed, env, turn.out),
+            (Body::Elapsed(signed), Some(leader)) => leader.ticker.tick(
+                &mut self.state,
+                (from, leader.sweeper.stepped_at()),
+                *signed,
+                env,
+                turn.out,
+            ),
+            (Body::AskOutlived(asked), _) if is_from_leader => {
+                lives::sign(&self.state, from, *asked, env, turn.out)
+            }
+            (Body::Outlived(signed), Some(leader)) => {
+                leader.expiry.permit(&self.state, from, *signed, env, turn.out)
+            }
             (Body::Doubt(since), Some(_)) => Tail::log_doubt(&mut self.state, since, env, turn.out),
             (body, _) => self.scrubbing().handle(from, body, turn),
         }
@@ -622,7 +634,7 @@ impl Replica {
             (Duty::Gauge, _) => turn.spawn(self.candidate.read(env), Finished::Gauged),
             (Duty::Survey, None) => turn.spawn(self.consents.measure(env), Finished::Gauged),
             (Duty::CheckExpiry, Some(leader)) => {
-                leader.ticker.ask_if_due(copy, env, turn.out);
+                leader.ticker.ask_if_due(copy, true, env, turn.out);
                 leader.sweeper.begin_if_due(env, turn.out);
                 leader.expiry.begin_if_due(copy, env, turn.out)
             }
@@ -657,7 +669,7 @@ impl Replica {
             Tail::give_up_answers(&mut self.state, &mut leader.writes.answers, env, turn.out);
             leader.drive(&mut self.state, &mut self.consents, turn);
             leader.give_way(&mut self.state, false, turn);
-            leader.ticker.ask_if_due(&mut self.state, env, turn.out);
+            leader.ticker.ask_if_due(&mut self.state, false, env, turn.out);
             leader.writes.answers.tick(self.state.applied(), env, turn.out);
             leader.results.tick(&self.state, env, turn.out);
             leader.disputes.tick(&self.state, self.comparison.is_suspicious(), env, turn.out);
@@ -692,8 +704,8 @@ impl Replica {
                 turn.out.send(to, Body::Listing(listing));
             }
             (Finished::Surveyed(surveyed), Some(leader)) => {
-                if let Some(bytes) = leader.splits.finish_piece(copy, surveyed, env, turn.out) {
-                    (copy.summary.surveyed_bytes, copy.summary.written_bytes) = (bytes, 0);
+                if let Some(counts) = leader.splits.finish_piece(copy, surveyed, env, turn.out) {
+                    (copy.summary.surveyed_bytes, copy.summary.written_bytes) = counts;
                 }
             }
             (Finished::Expired(tenure, expired), Some(leader)) if tenure == leader.tenure() => {
@@ -847,7 +859,9 @@ impl Replica {
                 Some(Applied::Failed(error)) => return turn.out.push(Action::Halt(error)),
                 Some(Applied::Query(query)) => self.scrubbing().read(query, turn),
                 Some(Applied::Dispute(step)) => self.scrubbing().follow_dispute(&step, turn),
-                Some(Applied::Tick(elapsed)) => clock::apply(&mut self.state, elapsed, turn.env, turn.out),
+                Some(Applied::Tick { elapsed, is_leap }) => {
+                    clock::apply(&mut self.state, elapsed, is_leap, turn.env, turn.out)
+                }
                 Some(Applied::Purge) => turn.out.acts.extend(crate::acts::last_purge(&self.state)),
                 None if self.state.has_unapplied() && self.state.applied() < stop => return,
                 None => {}

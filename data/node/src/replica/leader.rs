@@ -168,7 +168,7 @@ impl Leader {
             return Ok(Served::Write(Attempt::Blocked(blocked)));
         }
         let Turn { env, store, out, .. } = turn;
-        let is_tag_full = self.splits.is_full(route) && call.command.changes_data();
+        let is_tag_full = self.splits.is_full(route, env) && call.command.changes_data();
         let attempt = self.writes.write(copy, (call, is_tag_full), *store, env, out)?;
         if matches!((&call.command, &attempt), (Command::Snapshot(_), Attempt::Logged)) {
             self.sweeper.note_step(copy);
@@ -284,11 +284,17 @@ impl Leader {
         let may_log = expired.is_empty() || self.is_free_of_cuts(copy, turn);
         let Turn { env, store, out, .. } = turn;
         let found = self.expiry.finish(copy, expired, may_log, env, out);
-        let Some(found) = found.filter(|_| !self.disputes.is_any(copy)) else { return };
-        let clock = clock::now(copy, env);
-        let confirm = |newest: &mut Newest| expiry::confirm(&found, &copy.summary, clock, newest);
+        let Some((found, permit)) = found.filter(|_| !self.disputes.is_any(copy)) else { return };
+        let clock = clock::now(copy, env).ending(permit.outlived.before_ms);
+        let confirm = |newest: &mut Newest| expiry::confirm(&found, &copy.summary.closed, clock, newest);
         match evaluate::on_newest(&copy.ahead, *store, (Class::Upkeep, usize::MAX, true), env, confirm) {
-            Ok(effects) => self.writes.log_upkeep(copy, Job::Expire, clock, effects.unwrap_or_default(), out),
+            Ok(effects) => self.writes.log_upkeep(
+                copy,
+                Job::ExpireBy(permit.into()),
+                clock,
+                effects.unwrap_or_default(),
+                out,
+            ),
             Err(error) => out.push(crate::action::Action::Halt(error)),
         }
     }

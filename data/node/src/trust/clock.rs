@@ -5,21 +5,21 @@
 //! tick, so a tick has a greatest size, and everything is kept for that much more. See `journal/the-ranges-clock.md`.
 
 use countersign_kv::Clock;
-use countersign_raft::Environment;
+use countersign_raft::{Environment, Index};
 use countersign_types::clock::{Elapsed, Tick};
 use countersign_types::order::{Seat, Shape};
 use countersign_types::wire::replica::{Action, Body, Summary};
-use countersign_types::{Millis, ProcessId, Signature, Signed};
+use countersign_types::{Millis, ProcessId, Signable, Signature, Signed};
 
 use super::seals::Flaw;
 use crate::action::Actions;
 use crate::env::Env;
 use crate::limits::*;
-use crate::range::state::State;
+use crate::range::state::{State, Ticks};
 use crate::work::scheduler::Duty;
 
 /// The largest tick, if ids are kept for this long.
-fn most_ms(once_ms: Millis) -> Millis {
+pub fn most_ms(once_ms: Millis) -> Millis {
     (once_ms / TICKS_PER_LIFE).max(LEAST_TICK_MS)
 }
 
@@ -49,42 +49,76 @@ pub fn for_ids(clock: Clock) -> Clock {
     Clock { slack_ms: most_ms(clock.once_ms), ..clock }
 }
 
-/// The same, for ids that may be older than the present charter. A longer life allowed larger ticks.
-pub fn for_older_ids(clock: Clock, env: &Env) -> Clock {
-    let lineage = env.chain.ledger().lineage();
-    let lives = lineage.revisions().into_iter().map(|it| it.limits().once_ms);
-    let longest_ms = lives.fold(clock.once_ms.max(lineage.first().limits.once_ms), Millis::max);
-    Clock { slack_ms: most_ms(longest_ms), ..clock }
-}
-
-fn is_signed(shape: &Shape, value: Elapsed, (signer, signature): (ProcessId, Signature), env: &Env) -> bool {
+pub fn is_signed<T: Signable>(
+    shape: &Shape,
+    value: T,
+    (signer, signature): (ProcessId, Signature),
+    env: &Env,
+) -> bool {
     shape.voters.iter().any(|voter| voter.node == signer)
         && env.chain.ledger().lineage().was_signed(&Signed { signer, value, signature })
+}
+
+pub fn is_signed_by_two<T: Signable + Copy>(
+    shape: &Shape,
+    value: T,
+    both: [(ProcessId, Signature); 2],
+    env: &Env,
+) -> bool {
+    both[0].0 != both[1].0 && both.into_iter().all(|it| is_signed(shape, value, it, env))
+}
+
+/// What is wrong with an entry whose signatures do not fit, if it names this charter.
+pub fn flaw(charter: u32, env: &Env) -> Flaw {
+    // A node may start from a charter file that is newer than its log.
+    if env.chain.ledger().lineage().knows(charter) { Flaw::Forged } else { Flaw::Ahead }
 }
 
 /// It goes by the log and the charters alone, so no delay can make a copy refuse an honest leader's tick.
 pub fn check(shape: &Shape, &Tick { elapsed, charter, signatures }: &Tick, env: &Env) -> Result<(), Flaw> {
     let is_valid = match signatures {
         None => elapsed.by_ms == 0 && !elapsed.from.is_agreed(),
-        Some(both) => both[0].0 != both[1].0 && both.into_iter().all(|it| is_signed(shape, elapsed, it, env)),
+        Some(both) => is_signed_by_two(shape, elapsed, both, env),
     };
-    match is_valid && (elapsed.range, elapsed.version) == (shape.range, shape.version) {
-        true => Ok(()),
-        // A node may start from a charter file that is newer than its log.
-        false if !env.chain.ledger().lineage().knows(charter) => Err(Flaw::Ahead),
-        false => Err(Flaw::Forged),
-    }
+    let is_here = (elapsed.range, elapsed.version) == (shape.range, shape.version);
+    if is_valid && is_here { Ok(()) } else { Err(flaw(charter, env)) }
 }
 
-pub fn apply(copy: &mut State, Elapsed { from, by_ms, .. }: Elapsed, env: &Env, out: &mut Actions) {
+pub fn apply(
+    copy: &mut State,
+    Elapsed { from, by_ms, .. }: Elapsed,
+    is_leap: bool,
+    env: &Env,
+    out: &mut Actions,
+) {
     if copy.summary.clock == from {
-        copy.summary.clock.advance(within_snapshots(&copy.summary, by_ms));
+        let by_ms = if is_leap { by_ms } else { within_snapshots(&copy.summary, by_ms) };
+        let (version, most_ms) = (copy.shape().version, most_ms(env.limits().once_ms));
+        let since_ms = small_ticks_since(copy, env).unwrap_or(from.ms());
+        let unspent_ms = (owed_ms(copy) + counted_ms(copy, env)).min(most_ms).saturating_sub(by_ms);
+        let owed_ms = if copy.summary.keeping.is_some() { unspent_ms } else { 0 };
+        copy.summary.clock.advance(by_ms);
+        let reached = copy.summary.clock;
+        copy.ticks = (by_ms <= most_ms).then_some(Ticks { version, since_ms, reached, most_ms, owed_ms });
         counted_ms(copy, env);
     }
     // The followers count from when they hear of it.
     if copy.raft.leads() {
         copy.raft.announce_commit(env, &mut out.raft);
     }
+}
+
+fn unbroken_ticks(copy: &State) -> Option<Ticks> {
+    copy.ticks.filter(|it| (it.version, it.reached) == (copy.shape().version, copy.summary.clock))
+}
+
+/// Since when the copy knows that no tick was larger than the present charter allows.
+pub fn small_ticks_since(copy: &State, env: &Env) -> Option<Millis> {
+    unbroken_ticks(copy).filter(|it| it.most_ms <= most_ms(env.limits().once_ms)).map(|it| it.since_ms)
+}
+
+fn owed_ms(copy: &State) -> Millis {
+    unbroken_ticks(copy).map_or(0, |it| it.owed_ms)
 }
 
 /// For how long the copy has seen its clock stand.
@@ -96,7 +130,8 @@ fn counted_ms(copy: &mut State, env: &Env) -> Millis {
 
 /// What the copy could sign for now.
 fn elapsed(copy: &mut State, env: &Env) -> Elapsed {
-    let by_ms = counted_ms(copy, env).min(most_ms(env.limits().once_ms));
+    let owed_ms = if copy.summary.keeping.is_some() { 0 } else { owed_ms(copy) };
+    let by_ms = (owed_ms + counted_ms(copy, env)).min(most_ms(env.limits().once_ms));
     Elapsed { range: copy.range(), version: copy.shape().version, from: copy.summary.clock, by_ms }
 }
 
@@ -125,21 +160,30 @@ pub fn sign(copy: &mut State, leader: Seat, asked: Elapsed, env: &Env, out: &mut
 #[derive(Default)]
 pub struct Ticker {
     asked_at: Option<Millis>,
+    /// The entry of its latest tick.
+    ticked_at: Index,
 }
 
 impl Ticker {
-    pub fn ask_if_due(&mut self, copy: &mut State, env: &Env, out: &mut Actions) {
-        if copy.summary.keeping.is_some() {
+    /// A node's ranges take turns, at a fixed rate. Only in its turn does a range tick as often as snapshots want, so
+    /// that one snapshot of very many ranges makes their ticks larger, and not more.
+    pub fn ask_if_due(&mut self, copy: &mut State, has_turn: bool, env: &Env, out: &mut Actions) {
+        let most_ms = most_ms(env.limits().once_ms);
+        // Ticks are then too small to make up for a long wait.
+        let is_urgent = most_ms < LONGEST_TURN_MS;
+        if copy.summary.keeping.is_some() && is_urgent {
             out.need(Duty::TickLater);
         }
-        let (elapsed, period_ms) = (elapsed(copy, env), period_ms(copy, env));
+        let period_ms = if has_turn || is_urgent { period_ms(copy, env) } else { most_ms / 2 };
+        let elapsed = elapsed(copy, env);
         // Its first question has those followers begin to count that have not, as after a restart.
         let is_due = |at| elapsed.by_ms >= period_ms && env.now() - at >= period_ms / 4;
         if !self.asked_at.is_none_or(is_due) || !copy.may_log_upkeep(env) {
             return;
         }
         if !elapsed.from.is_agreed() {
-            return propose(copy, Elapsed { by_ms: 0, ..elapsed }, None, env, out);
+            copy.propose(&Action::Tick(entry(Elapsed { by_ms: 0, ..elapsed }, None, env)), out);
+            return;
         }
         self.asked_at = Some(env.now());
         for &voter in copy.shape().voters.iter().filter(|voter| voter.node != env.me) {
@@ -147,10 +191,12 @@ impl Ticker {
         }
     }
 
-    /// Logs what a follower has signed, if it has counted as much itself.
+    /// Logs what a follower has signed, if it has counted as much itself. A snapshot was last opened or renewed at
+    /// the entry `stepped_at`.
     pub fn tick(
+        &mut self,
         copy: &mut State,
-        from: Seat,
+        (from, stepped_at): (Seat, Index),
         (elapsed, signature): (Elapsed, Signature),
         env: &Env,
         out: &mut Actions,
@@ -162,20 +208,15 @@ impl Ticker {
             && is_signed(copy.shape(), elapsed, theirs, env)
         {
             let own = (env.me, env.chain.identity().sign(elapsed).signature);
-            propose(copy, elapsed, Some([own, theirs]), env, out);
+            let tick = entry(elapsed, Some([own, theirs]), env);
+            let may_leap =
+                stepped_at < self.ticked_at && within_snapshots(&copy.summary, elapsed.by_ms) < elapsed.by_ms;
+            self.ticked_at =
+                copy.propose(&if may_leap { Action::Leap(tick) } else { Action::Tick(tick) }, out).0;
         }
     }
 }
 
-fn propose(
-    copy: &mut State,
-    elapsed: Elapsed,
-    signatures: Option<[(ProcessId, Signature); 2]>,
-    env: &Env,
-    out: &mut Actions,
-) {
-    copy.propose(
-        &Action::Tick(Tick { elapsed, charter: env.chain.charter().number, signatures }.into()),
-        out,
-    );
+fn entry(elapsed: Elapsed, signatures: Option<[(ProcessId, Signature); 2]>, env: &Env) -> Box<Tick> {
+    Tick { elapsed, charter: env.chain.charter().number, signatures }.into()
 }

@@ -1,4 +1,5 @@
 //! What a copy does not take on its leader's word, since the leader may lie.
 
 pub mod clock;
+pub mod lives;
 pub mod seals;

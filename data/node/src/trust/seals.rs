@@ -82,7 +82,8 @@ pub fn check(shape: &Shape, work: &Work, write: Option<SealedWrite<InPlace>>, en
     let made;
     let command = match (&work.job, work.ticket, work.rows()) {
         _ if work.meaning != kv::MEANING => return Err(Flaw::Ahead),
-        (Job::Repeat, Some(_), []) | (Job::Expire | Job::Sweep | Job::Open(_), None, _) => return Ok(()),
+        (Job::Repeat, Some(_), [])
+        | (Job::Expire | Job::ExpireBy(_) | Job::Sweep | Job::Open(_), None, _) => return Ok(()),
         (Job::Read(read, ..), None, []) => return check_route(shape, read.route()),
         (Job::Write(command), ..) => command,
         (Job::Abort(command @ Command::Atomic { watches, .. }), ..) if !watches.is_empty() => command,
@@ -102,20 +103,6 @@ pub fn check(shape: &Shape, work: &Work, write: Option<SealedWrite<InPlace>>, en
         _ => false,
     };
     check_tag(work, command.changes_data(), fits, env)
-}
-
-/// An id could be made to expire early by a short life.
-pub fn check_life(work: &Work, env: &Env) -> Result<(), Flaw> {
-    if !matches!(work.job, Job::Expire) || work.clock.once_ms >= env.limits().once_ms {
-        return Ok(());
-    }
-    let lineage = env.chain.ledger().lineage();
-    let lives = lineage.successions().map(|it| it.charter().limits.once_ms);
-    lives
-        .chain([lineage.first().limits.once_ms])
-        .find(|&life| life == work.clock.once_ms)
-        .map(drop)
-        .ok_or(Flaw::Ahead)
 }
 
 /// Another range would not know that it had run, and would find its keys absent.

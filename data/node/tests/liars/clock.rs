@@ -1,7 +1,8 @@
 //! The leader would have an id expire early.
 
 use countersign_kv::once;
-use countersign_types::clock::{Elapsed, RangeClock, Tick};
+use countersign_types::charter::RulesVersion;
+use countersign_types::clock::{Elapsed, Outlived, Permit, RangeClock, Tick};
 use countersign_types::command::{Command, Op, Write};
 use countersign_types::wire::replica::Inspection;
 
@@ -10,6 +11,23 @@ use super::*;
 const HOUR_MS: u64 = 3_600_000;
 
 impl Rig {
+    /// Its cluster was made by an earlier release, and its range has had no tick.
+    fn upgraded() -> Self {
+        let mut rig = Self::new();
+        Arc::make_mut(&mut rig.genesis).charter.rules = RulesVersion::V3;
+        (rig.disk, rig.shape) =
+            (MemoryDisk::default(), Testbed::from_genesis(&rig.genesis).map.shape(RANGE).unwrap());
+        rig.node = open(&rig.genesis, rig.shape.voters[0].node, &rig.disk, rig.now);
+        let start = NewStart { id: 0, replaces: rig.node.start_id(), since: Some(0) };
+        rig.shape
+            .voters
+            .clone()
+            .iter()
+            .for_each(|voter| drop(rig.send(voter.node, HealthMessage::NewStart(start))));
+        (0..3).for_each(|_| drop(rig.turn(|_, _, _| {})));
+        Self::following(rig)
+    }
+
     /// Its range has had a first tick.
     fn ticking() -> Self {
         let mut rig = Self::with_data();
@@ -23,8 +41,12 @@ impl Rig {
         Elapsed { range: RANGE, version: self.shape.version, from, by_ms }
     }
 
-    fn signature(&self, signer: ProcessId, elapsed: Elapsed) -> (ProcessId, Signature) {
-        (signer, Testbed::from_genesis(&self.genesis).identity(signer).sign(elapsed).signature)
+    fn signature(
+        &self,
+        signer: ProcessId,
+        value: impl countersign_types::Signable,
+    ) -> (ProcessId, Signature) {
+        (signer, Testbed::from_genesis(&self.genesis).identity(signer).sign(value).signature)
     }
 
     fn takes_tick(&mut self, elapsed: Elapsed, signatures: Option<[(ProcessId, Signature); 2]>) -> bool {
@@ -42,14 +64,15 @@ impl Rig {
 
     /// For how much of it the copy signs.
     fn signs(&mut self, asked: Elapsed) -> Option<u64> {
+        let signed = |body| if let Body::Elapsed(it) = body { Some(it.0.by_ms) } else { None };
+        self.answers(Body::AskElapsed(asked.into())).into_iter().find_map(signed)
+    }
+
+    fn answers(&mut self, question: Body) -> Vec<Body> {
         let beat =
             Slice { after: self.copy().last, entries: Default::default(), commit: 0, held: 0, oldest: true };
-        let notes = [Body::Raft(RaftMessage::Append(beat)), Body::AskElapsed(asked.into())];
         self.hear(self.shape.voters[1].node, 0);
-        let sent = self.tell(self.shape.voters[1], 1, notes);
-        bodies(sent)
-            .into_iter()
-            .find_map(|body| if let Body::Elapsed(it) = body { Some(it.0.by_ms) } else { None })
+        bodies(self.tell(self.shape.voters[1], 1, [Body::Raft(RaftMessage::Append(beat)), question]))
     }
 
     /// Logs a write under an id, which the leader dates at the range's beginning.
@@ -64,9 +87,13 @@ impl Rig {
 
     /// Whether the id is gone, once the leader has said that it has outlived `once_ms` by a clock that is years ahead.
     fn expires(&mut self, once_ms: u64) -> bool {
+        self.expires_by(Job::Expire, once_ms)
+    }
+
+    fn expires_by(&mut self, job: Job, once_ms: u64) -> bool {
         let (clock_ms, (authors, seal)) = (99_999 * HOUR_MS, Default::default());
         self.log(&Action::Inspect(Inspection { from: Cursor::START, clock_ms }.into()));
-        let run = Run { authors, meaning: countersign_kv::MEANING, once_ms, job: Job::Expire, seal };
+        let run = Run { authors, meaning: countersign_kv::MEANING, once_ms, job, seal };
         let effects = vec![Effect { space: Space::Once, key: once::key(b"n", b"id"), value: None }];
         self.log(&Action::Run(Written { client: None, clock_ms, effects }, run));
         self.disk.contents(Space::Once).is_empty()
@@ -91,7 +118,7 @@ fn an_id_goes_by_ticks_whatever_time_the_entries_state() {
 
 #[test]
 fn an_entry_of_an_earlier_release_goes_by_the_time_that_it_states() {
-    let mut rig = Rig::with_data();
+    let mut rig = Rig::upgraded();
     rig.pay();
     assert!(!rig.disk.contents(Space::Once).is_empty() && rig.expires(72 * HOUR_MS));
 }
@@ -137,4 +164,68 @@ fn a_follower_signs_for_no_more_than_it_has_counted() {
     assert_eq!(rig.signs(rig.elapsed(0, 2 * HOUR_MS)), Some(72 * HOUR_MS / 64));
     rig.pass(0, HOUR_MS);
     assert_eq!(rig.signs(rig.elapsed(HOUR_MS, HOUR_MS)), None);
+}
+
+#[test]
+fn a_new_clusters_range_takes_no_leaders_time_before_its_first_tick() {
+    let mut rig = Rig::with_data();
+    rig.pay();
+    assert!(!rig.expires(72 * HOUR_MS));
+}
+
+#[test]
+#[should_panic(expected = "the id is gone")]
+fn known_issue_an_older_clusters_range_takes_its_leaders_time_until_its_first_tick() {
+    let mut rig = Rig::upgraded();
+    rig.pay();
+    assert!(!rig.expires(72 * HOUR_MS), "the id is gone");
+}
+
+#[test]
+fn a_follower_signs_for_the_end_of_ids_by_its_own_charter_and_clock() {
+    let mut rig = Rig::ticking();
+    rig.pass(0, 80 * HOUR_MS);
+    let (version, most_ms) = (rig.shape.version, 8 * HOUR_MS - 72 * HOUR_MS / 64);
+    let signs = [most_ms + 1, most_ms].map(|before_ms| {
+        let answers = rig.answers(Body::AskOutlived(Outlived { range: RANGE, version, before_ms }.into()));
+        answers.iter().any(|body| matches!(body, Body::Outlived(_)))
+    });
+    assert_eq!(signs, [false, true]);
+}
+
+#[test]
+fn an_id_is_deleted_only_by_a_permit_that_two_voters_signed_and_that_covers_it() {
+    let rig = Rig::ticking();
+    let sound = Outlived { range: RANGE, version: rig.shape.version, before_ms: HOUR_MS + 1 };
+    for (outlived, signers, is_deleted) in [
+        (sound, [1, 2], true),
+        (sound, [1, 1], false),
+        (Outlived { before_ms: HOUR_MS, ..sound }, [1, 2], false),
+        (Outlived { version: 9, ..sound }, [1, 2], false),
+        (Outlived { range: RangeId(1), ..sound }, [1, 2], false),
+    ] {
+        let mut rig = Rig::ticking();
+        rig.pass(0, HOUR_MS);
+        rig.pay();
+        rig.pass(HOUR_MS, 80 * HOUR_MS);
+        let signatures = signers.map(|at| rig.signature(rig.shape.voters[at].node, outlived));
+        let job = Job::ExpireBy(Permit { outlived, charter: 0, signatures }.into());
+        assert_eq!(rig.expires_by(job, 1), is_deleted, "{outlived:?} {signers:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the snapshot has ended")]
+fn known_issue_a_leader_ends_a_snapshot_by_saying_that_its_disk_is_full() {
+    let mut rig = Rig::ticking();
+    let log = |rig: &mut Rig, job, effects| {
+        let (authors, seal) = Default::default();
+        let run = Run { authors, meaning: countersign_kv::MEANING, once_ms: 0, job, seal };
+        rig.log(&Action::Run(Written { client: None, clock_ms: 0, effects }, run));
+        countersign_kv::snapshot::List::load(&rig.shape.span, &mut rig.disk.store()).unwrap()
+    };
+    let list = log(&mut rig, Job::Open(Default::default()), Vec::new());
+    assert!(list.has_open());
+    let closed = list.closed().effect(&rig.shape.span);
+    assert!(log(&mut rig, Job::Sweep, vec![closed]).has_open(), "the snapshot has ended");
 }

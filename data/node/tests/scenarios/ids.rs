@@ -1,13 +1,15 @@
-//! `ONCE` ids last for their whole period, through a long backup, a long restore and a cut of `keep_once`.
+//! `ONCE` ids last for their whole period and no longer, whatever backups, restores, snapshots and amendments there are.
 
 use countersign_kv::backup::undated;
 use countersign_types::command::{Command, Export, Item, Op, Reply, Value, Write};
 use countersign_types::restore::{Restore, RestoreStep, Stage};
-use countersign_types::snapshot::{LEASE_MS, Manage, Managed, Owner, SnapshotId};
-use countersign_types::wire::replica::Cursor;
-use countersign_types::{Millis, Span};
+use countersign_types::snapshot::{
+    LEASE_MS, MAX_OPEN, Manage, Managed, Owner, Phase, RangeStep, Refusal, SnapshotId,
+};
+use countersign_types::wire::replica::{Body, Cursor, ReplicaMessage};
+use countersign_types::{Message, Millis, ProcessId, Span};
 
-use crate::cluster::{Cluster, FIRST, bytes};
+use crate::cluster::{Cluster, FIRST, Sent, bytes};
 
 const LIFE_MS: Millis = 20_000;
 
@@ -38,17 +40,32 @@ fn ids(cluster: &mut Cluster, at: Option<SnapshotId>) -> Vec<String> {
     export(cluster, at).into_iter().filter_map(|item| Some(item.id?.escape_ascii().to_string())).collect()
 }
 
+fn create(cluster: &mut Cluster, life_ms: Millis, owner: Owner) -> Result<SnapshotId, Refusal> {
+    match cluster.ask(0, Command::Snapshots(Manage::Create { life_ms, owner }.into())) {
+        Ok(Reply::Snapshots(managed)) if let Managed::Created(snapshot, _) = *managed => Ok(snapshot),
+        Ok(Reply::Snapshots(ref managed)) if let Managed::Refused(refusal) = &**managed => {
+            Err(refusal.clone())
+        }
+        other => panic!("{other:?}"),
+    }
+}
+
 fn begin_backup(cluster: &mut Cluster) -> SnapshotId {
-    let create = Command::Snapshots(Manage::Create { life_ms: LEASE_MS, owner: Owner::BACKUP }.into());
-    let Ok(Reply::Snapshots(created)) = cluster.ask(0, create) else { panic!("no snapshot") };
-    let Managed::Created(snapshot, _) = *created else { panic!("{created:?}") };
-    snapshot
+    create(cluster, LEASE_MS, Owner::BACKUP).unwrap()
+}
+
+/// Returns whether the first range had the snapshot.
+fn step(cluster: &mut Cluster, snapshot: SnapshotId, phase: Phase) -> bool {
+    let step = Command::Snapshot(RangeStep { span: Span::default(), snapshot, phase }.into());
+    matches!(cluster.ask(0, step).unwrap(), Reply::Snapshot(reply) if reply.holds)
+}
+
+fn leader(cluster: &Cluster) -> ProcessId {
+    cluster.voters().into_iter().find(|&node| cluster.copy(node, FIRST).unwrap().leads).unwrap()
 }
 
 fn restart_leader(cluster: &mut Cluster) {
-    let leads = |node: &_| cluster.copy(*node, FIRST).unwrap().leads;
-    let leader = cluster.voters().into_iter().find(leads).unwrap();
-    cluster.restart(leader);
+    cluster.restart(leader(cluster));
     cluster.settle();
 }
 
@@ -130,5 +147,76 @@ fn ids_from_just_before_a_large_tick_last_for_the_new_period_after_a_cut() {
             }
         }
         assert!(ids(&mut cluster, None).is_empty());
+    }
+}
+
+#[test]
+fn a_leader_that_has_not_heard_of_a_longer_period_ends_no_id_by_the_shorter() {
+    let mut cluster = keeping_ids_for(LIFE_MS);
+    cluster.run(2 * LIFE_MS);
+    let leader = leader(&cluster);
+    cluster.lose(move |sent| sent.touches(leader) && matches!(sent.message, Message::Chain(_)));
+    cluster.amend(|charter| charter.limits.once_ms = 4 * LIFE_MS);
+    cluster.run(2000);
+    pay(&mut cluster, "{a}", "id");
+    cluster.run(3 * LIFE_MS);
+    assert_eq!(ids(&mut cluster, None), ["id"]);
+    cluster.heal();
+    cluster.run(3 * LIFE_MS);
+    assert!(ids(&mut cluster, None).is_empty());
+}
+
+#[test]
+fn ids_expire_on_time_although_a_short_snapshot_comes_before_each_tick_is_due() {
+    const LONG_LIFE_MS: Millis = 64 * 30_000;
+    let mut cluster = keeping_ids_for(LONG_LIFE_MS);
+    let paid_ms = cluster.now_ms();
+    pay(&mut cluster, "{a}", "id");
+    while !ids(&mut cluster, None).is_empty() {
+        assert!(cluster.now_ms() - paid_ms < LONG_LIFE_MS / 4 * 5, "the id is still kept");
+        cluster.run(14_000);
+        let snapshot = create(&mut cluster, LEASE_MS, Owner::default()).unwrap();
+        cluster.run(300);
+        assert!(step(&mut cluster, snapshot, Phase::Drop));
+    }
+    assert!(cluster.now_ms() - paid_ms > LONG_LIFE_MS);
+}
+
+#[test]
+fn a_snapshot_ends_on_time_although_its_range_seldom_has_a_turn_to_tick() {
+    const SNAPSHOT_MS: Millis = 100_000;
+    let asks_time = |sent: &Sent| {
+        let Message::Replica(ReplicaMessage::Notes { notes, .. }) = &sent.message else { return false };
+        notes.iter().any(|note| matches!(note.body, Body::AskElapsed(_)))
+    };
+    let mut cluster = Cluster::new(3, 1);
+    // Time from before the snapshot must not count against it.
+    cluster.run(SNAPSHOT_MS);
+    cluster.lose(asks_time);
+    let (began_ms, snapshot) =
+        (cluster.now_ms(), create(&mut cluster, SNAPSHOT_MS, Owner::default()).unwrap());
+    let read = Command::One(Op::Get { key: bytes("k") }).at(Some(snapshot));
+    while cluster.ask(0, read.clone()) == Ok(Reply::One(Value::Nil)) {
+        assert!(cluster.now_ms() - began_ms < SNAPSHOT_MS / 2 * 3, "it is still open");
+        cluster.run(14_000);
+        cluster.heal();
+        cluster.run(1000);
+        cluster.lose(asks_time);
+    }
+    assert!(cluster.now_ms() - began_ms > SNAPSHOT_MS);
+}
+
+#[test]
+fn backups_that_stop_one_after_another_never_end_the_snapshot_of_one_that_runs() {
+    let mut cluster = Cluster::new(3, 1);
+    let (running, mut begun) = (begin_backup(&mut cluster), 0);
+    while begun < 2 * MAX_OPEN {
+        let renewed_ms = cluster.now_ms();
+        assert!(renewed_ms < 120_000, "stopped backups keep new ones out");
+        assert!(step(&mut cluster, running, Phase::Renew), "it was ended after {begun} others");
+        while cluster.now_ms() < renewed_ms + 4000 {
+            begun += usize::from(create(&mut cluster, LEASE_MS, Owner::BACKUP).is_ok());
+            cluster.run(20);
+        }
     }
 }

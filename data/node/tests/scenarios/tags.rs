@@ -1,8 +1,8 @@
-//! All the keys of a tag have one order, whichever copy is altered.
+//! All the keys of a tag have one order, whichever copy is altered. And a tag is refused only while it is full.
 
-use countersign_types::Message;
 use countersign_types::command::{Command, Op, Reply, Step, StepKind, Value, Write};
 use countersign_types::disk::{Space, Store};
+use countersign_types::{Failure, Message};
 
 use crate::cluster::{Cluster, bytes, found};
 
@@ -36,5 +36,39 @@ fn a_write_that_failed_only_on_an_altered_leader_is_not_hidden_from_later_reads(
         cluster.settle();
         cluster.submit(0, Op::Get { key: bytes("{t}b") });
         assert_eq!(cluster.await_result(0), found("new"));
+    }
+}
+
+#[test]
+fn a_full_tag_takes_writes_again_once_the_limit_is_raised_or_its_keys_are_deleted() {
+    const RANGE_BYTES: u64 = 1 << 20;
+    let set = |cluster: &mut Cluster, number: usize| {
+        let value = vec![0; 16 << 10].into();
+        cluster.ask(0, Command::One(Op::Set { key: bytes(&format!("{{t}}{number:04}")), value }))
+    };
+    // The second deletion comes at each moment of the measuring that the first brings about.
+    for pause_ms in [None, Some(1000), Some(1100), Some(1200), Some(1400), Some(1600), Some(2000)] {
+        let mut cluster = Cluster::new(3, 1);
+        cluster.amend(|charter| charter.limits.range_bytes = RANGE_BYTES);
+        let is_refused = |&number: &usize| {
+            cluster.run(100);
+            set(&mut cluster, number) == Err(Failure::TagFull)
+        };
+        let count = (0..1000).find(is_refused).expect("the tag fills");
+        cluster.run(10_000);
+        let delete = |cluster: &mut Cluster, numbers: std::ops::Range<usize>| {
+            let keys = numbers.map(|number| bytes(&format!("{{t}}{number:04}"))).collect();
+            cluster.ask(0, Command::One(Write::Delete { keys }.into())).unwrap();
+        };
+        match pause_ms {
+            None => cluster.amend(|charter| charter.limits.range_bytes = 256 * RANGE_BYTES),
+            Some(pause_ms) => {
+                delete(&mut cluster, 0..1);
+                cluster.run(pause_ms);
+                delete(&mut cluster, 1..count / 2);
+            }
+        }
+        cluster.run(10_000);
+        assert_eq!(set(&mut cluster, 0), Ok(Reply::One(Value::Ok)), "{pause_ms:?}");
     }
 }
