@@ -242,14 +242,7 @@ impl Approver {
             Question::Checkpoints => {
                 Answer::Checkpoints { held: self.chain.checkpoints().to_vec(), head: self.chain.head() }
             }
-            Question::Charters { known } => {
-                let lineage = self.chain.ledger().lineage();
-                Answer::Charters(if lineage.newest().number > known {
-                    lineage.revisions()
-                } else {
-                    Vec::new()
-                })
-            }
+            Question::Charters { known } => Answer::Charters(self.chain.ledger().lineage().page_after(known)),
             Question::Submit(bytes) => {
                 match self.decisions.submit(now, self.clock.estimate(now), from, &bytes, &mut self.chain) {
                     Ok(Submission::Logged(height)) => Answer::Logged(height),

@@ -10,7 +10,6 @@ use countersign_types::charter::UnknownRules;
 use countersign_types::codec::{self, DecodeError};
 use countersign_types::order::Order;
 use countersign_types::revision::Revision;
-use countersign_types::wire::policy::MessageKind;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -131,7 +130,7 @@ impl Ledger {
         let memory_bytes = MAX_ENTRY_MEMORY + CHECKPOINT_SWELL * bytes.len();
         let body = bytes.strip_prefix(HEADING);
         let charters: Vec<Arc<Revision>> = match body {
-            Some(body) => codec::decode_prefix(body, MessageKind::Charters.max_memory_bytes())?,
+            Some(body) => codec::decode_prefix(body, memory_bytes)?,
             None => known.revisions_to(codec::decode_prefix::<Vec<Succession>>(bytes, memory_bytes)?),
         };
         let mut lineage = known.origin();
@@ -183,6 +182,7 @@ mod tests {
     use countersign_rules::Entry;
     use countersign_testbed::{self as testbed, Testbed};
     use countersign_types::block::{Block, Certificate, CertifiedBlock, Epoch, Phase, Vote};
+    use countersign_types::wire::policy::MessageKind;
     use countersign_types::{Charter, Role, RulesVersion};
 
     use super::*;
@@ -233,6 +233,38 @@ mod tests {
         assert!(bytes.len() < 100 * codec::size(ledger.lineage().newest()) / 10, "{} bytes", bytes.len());
         let opened = Ledger::from_checkpoint(ledger.lineage(), &bytes).unwrap();
         assert!(opened.lineage().successions().eq(ledger.lineage().successions()));
+    }
+
+    #[test]
+    fn years_of_holds_leave_a_checkpoint_that_opens_and_charters_that_can_be_sent() {
+        let (mut ledger, keys) = amended(0);
+        for until_ms in 1..=140 {
+            let mut charter = next_charter(&ledger, 1);
+            charter.members[..450].iter_mut().for_each(|node| node.maintenance_until_ms = until_ms);
+            log(&mut ledger, &keys, Entry::Amendment(keys.endorse(charter)));
+        }
+        let mut lineage = ledger.lineage().origin();
+        Ledger::from_checkpoint(&lineage, &ledger.checkpoint().unwrap()).unwrap();
+
+        let mut pages = 0;
+        while let page @ [_, ..] = &ledger.lineage().page_after(lineage.newest().number)[..] {
+            let (bytes, kind) = (codec::encode(&page), MessageKind::Charters);
+            assert!(bytes.len() < kind.max_bytes());
+            lineage.admit_newer(&codec::decode_within::<Vec<_>>(&bytes, kind.max_memory_bytes()).unwrap()).unwrap();
+            pages += 1;
+        }
+        assert!(pages > 1 && lineage.newest() == ledger.lineage().newest());
+    }
+
+    #[test]
+    fn a_checkpoint_opens_after_an_epoch_that_skips_the_most_ids() {
+        let (mut ledger, keys) = amended(1);
+        let charter = Charter { number: 1_000, ..next_charter(&ledger, 3) };
+        let epoch = keys.endorse(Epoch { parent: ledger.head(), charter });
+        ledger.learn_epoch(&ledger.lineage().revisions_to([Succession::Epoch(epoch.clone())])).unwrap();
+        log(&mut ledger, &keys, Entry::Epoch(epoch));
+        let opened = Ledger::from_checkpoint(ledger.lineage(), &ledger.checkpoint().unwrap()).unwrap();
+        assert!(opened.map().next_range_id().0 > countersign_rules::bounds::MAX_IDS_SKIPPED);
     }
 
     #[test]

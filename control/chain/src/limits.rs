@@ -58,6 +58,8 @@ pub const MAX_CHECKPOINT_BYTES: u64 = 128 << 20;
 pub const MAX_PEER_CHECKPOINT_BYTES: u64 = 32 << 20;
 /// A map must be decoded before its digest can be checked. It may then take this many times its size.
 pub const CHECKPOINT_SWELL: usize = 16;
+/// About 25,000 changed members. Once decoded they take up to four times this, which a message of charters allows.
+pub const CHARTERS_PAGE_BYTES: usize = 2_000_000;
 /// Messages with certificates to check, from one process other than an approver. Checking a forgery costs far
 /// more than sending it, and this many take about a tenth of the time.
 pub const PROOFS: Rate = Rate { per_s: 800, burst: 32 };

@@ -10,8 +10,10 @@ use countersign_types::block::{
 use countersign_types::charter::Endorsed;
 use countersign_types::revision::Revision;
 use countersign_types::{
-    Charter, ClusterId, Genesis, Hash, ProcessId, PublicKey, Role, Signable, Signature, Signed,
+    Charter, ClusterId, Genesis, Hash, ProcessId, PublicKey, Role, Signable, Signature, Signed, codec,
 };
+
+use crate::limits::CHARTERS_PAGE_BYTES;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum CertificateError {
@@ -174,6 +176,20 @@ impl Lineage {
     /// Every charter after the first, in order, each as its difference from the one before.
     pub fn revisions(&self) -> Vec<Arc<Revision>> {
         self.later.values().map(|link| link.revision.clone()).collect()
+    }
+
+    /// The charters that follow this number, as revisions that start from the first. All of them together have no bound,
+    /// so it gives as many as one message holds.
+    pub fn page_after(&self, known: u32) -> Vec<Arc<Revision>> {
+        let mut later = self.later.range(known.saturating_add(1)..);
+        let first = later.next().map(|(&number, link)| link.revision.succession(self.as_of(number)));
+        let mut page = self.revisions_to(first);
+        let mut bytes = codec::size(&page);
+        page.extend(later.map(|(_, link)| link.revision.clone()).take_while(|revision| {
+            bytes += codec::size(revision);
+            bytes <= CHARTERS_PAGE_BYTES
+        }));
+        page
     }
 
     /// Every charter after the first, in order and whole.

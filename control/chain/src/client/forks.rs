@@ -52,8 +52,12 @@ pub(super) struct Exchange<'a> {
 }
 
 impl Exchange<'_> {
-    fn send_epoch(&mut self) {
-        self.out.send(self.peer, ChainMessage::Charters(self.store.lineage().revisions()));
+    /// `known` is a charter that the peer has. One that is more than a page behind must first catch up with the log.
+    fn send_epoch(&mut self, known: u32) {
+        let page = self.store.lineage().page_after(known);
+        if page.iter().any(|revision| revision.is_epoch()) {
+            self.out.send(self.peer, ChainMessage::Charters(page));
+        }
     }
 
     /// Refuses a proof against approvers unless their present keys signed all of it.
@@ -123,7 +127,7 @@ impl Forks {
     /// Tells a process whose newest charter is `known` of any later epoch.
     pub fn offer_epoch(&mut self, with: &mut Exchange, known: u32) {
         if with.store.lineage().is_superseded(known) && self.may_correct(with) {
-            with.send_epoch();
+            with.send_epoch(known);
         }
     }
 
@@ -179,7 +183,7 @@ impl Forks {
             && with.store.approvers.contains(&with.peer.id)
             && lineage.is_superseded(with.store.ledger.map().charter().number)
             && lineage.verify_fork(&fork).is_some();
-        with.send_epoch();
+        with.send_epoch(header.charter);
         if has_lost {
             with.store.start_over(with.store.well_before(header.height));
         }
@@ -218,8 +222,9 @@ impl Forks {
     }
 
     pub fn receive_fork(&mut self, with: &mut Exchange, fork: &Fork) -> Handled {
-        if with.store.lineage().is_superseded(fork.0.header.charter.min(fork.1.header.charter)) {
-            with.send_epoch();
+        let charter = fork.0.header.charter.min(fork.1.header.charter);
+        if with.store.lineage().is_superseded(charter) {
+            with.send_epoch(charter);
             return Ok(());
         }
         let own = with.store.header_at(fork.0.header.height);

@@ -165,3 +165,16 @@ fn a_range_of_the_past_is_ended_only_if_no_voter_of_its_keys_is_past_the_map() {
         log.map.is_replaced(child) && !log.map.is_namesake(child, b"b") && log.map.is_namesake(child, b"c")
     );
 }
+
+/// Notes name a range by its id, so a range cannot take another.
+#[test]
+#[should_panic(expected = "the map lists both children")]
+fn known_issue_both_sides_of_a_fork_gave_out_one_id() {
+    let mut log = cluster();
+    let mut branch = log.clone();
+    assert_eq!(split(&mut log, RANGE, "b"), split(&mut branch, RangeId(239), "x"));
+    begin_epoch(&mut log);
+    let (nodes, known) = (log.with_role(Role::Node), Vec::from_iter(shapes(&branch).into_iter().map(knows)));
+    say(&mut log, &nodes, &known);
+    assert_eq!(log.map.range_count(), 242, "the map lists both children");
+}
