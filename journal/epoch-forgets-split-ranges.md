@@ -20,5 +20,6 @@ A node that was away may hold a range that began and ended on the discarded bran
 - Adopting one range at a time leaves the map with spans that never were, and hands the say over the remaining keys to voters that never had them.
 - Tombstones alone do not lead to the present voters: one is deleted when its range merges, though that range's child lives on elsewhere.
 - The random test found three gaps in the first version. A range absorbed its neighbours and split again at the same key; it was adopted alone, and nodes then forgot who should speak for the rest. They now say who absorbed a range. And a rebuild just before the epoch left half the nodes naming voters of which two were retired, who could pass nothing on. And the log waited for the receipt of an open split whose parent had since merged away.
+- The independent attempt on this fix found a fourth (`epoch-never-adopts-last-move`). A move ended as the log stopped, and one voter that had stayed was lost. The source never hears that it has left, so it passed its word only to the old voters, and the destination's counted for nothing. A node now also refers to the voters that a move it knows of leads to.
 
 **What is left.** A row waits while one of its ranges has no majority's word. If a rebuild was discarded before most nodes had seen its block, operators must sign it again.

@@ -260,8 +260,9 @@ pub enum Statement {
     /// This voter's range has gone no further than this version. So `ended`, which a node outlines among its keys, is
     /// a range of the past.
     Outlives { range: RangeId, version: Version, ended: RangeId },
-    /// On the discarded branch, a range with these voters absorbed this one. They know where its keys have gone since.
-    Absorbed { range: RangeId, by: Voters },
+    /// On the discarded branch, a merge or a move was giving some of this range's keys to these voters. They know where
+    /// those have gone since.
+    Refers { range: RangeId, to: Voters },
 }
 
 /// All that the map needs in order to list a range that it has lost track of.

@@ -385,6 +385,11 @@ impl Map {
         self.state.adopting_until_ms > 0 && self.charter.rules >= RulesVersion::V4
     }
 
+    /// Whether some node says that the range's keys are further on than the map shows.
+    pub fn is_outlined(&self, id: RangeId) -> bool {
+        self.ranges.index().outlined.contains(&id)
+    }
+
     /// Whether the range may be unable to decide anything without these nodes. The destination of an open move
     /// may be a voter already, and the map would not know.
     pub fn may_lack_majority(&self, id: RangeId, is_lost: impl Fn(ProcessId) -> bool) -> bool {

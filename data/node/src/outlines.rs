@@ -9,7 +9,7 @@ use countersign_chain::read_saved;
 use countersign_rules::Map;
 use countersign_types::command::Route;
 use countersign_types::disk::Files;
-use countersign_types::order::{Order, Outline, Shape, Statement, Task};
+use countersign_types::order::{Order, Outline, Shape, Statement, Task, Voters};
 use countersign_types::{Bytes, Millis, RangeId, codec};
 use serde::{Deserialize, Serialize};
 
@@ -26,8 +26,7 @@ struct Remembered {
     outline: Outline,
     /// Ranges from this id on are younger than that map.
     next_id: RangeId,
-    /// So is the child of its open split.
-    child: Option<RangeId>,
+    order: Option<Order>,
 }
 
 impl Remembered {
@@ -35,10 +34,18 @@ impl Remembered {
         map.is_behind(&self.outline) && map.overlapping(&self.outline.span).all(|range| range < self.next_id)
     }
 
+    fn is_of_use(&self, map: &Map) -> bool {
+        let is_moving = |order: &Order| {
+            matches!(order.task, Task::Move { .. }) && map.version(order.range) == Some(order.version)
+        };
+        self.is_news(map) || self.absorbed(map).next().is_some() || self.order.as_ref().is_some_and(is_moving)
+    }
+
     /// The ranges that it had absorbed, and that the map still lists.
     fn absorbed(&self, map: &Map) -> impl Iterator<Item = RangeId> {
         let Outline { range: own, span, .. } = &self.outline;
-        let is_older = move |range| range < self.next_id && range != *own && Some(range) != self.child;
+        let is_child = |range| matches!(self.order, Some(Order { task: Task::Split { child, .. }, .. }) if child == range);
+        let is_older = move |range| range < self.next_id && range != *own && !is_child(range);
         let begins_inside = |range| map.span(range).is_some_and(|other| span.contains(&other.start));
         map.overlapping(span).filter(move |&range| is_older(range) && begins_inside(range))
     }
@@ -59,16 +66,9 @@ impl Outlines {
     pub fn remember_discarded_map(&mut self, env: &mut Env) {
         let Some(discarded) = env.chain.take_discarded_map() else { return };
         let next_id = discarded.next_range_id();
-        let ahead = env.chain.map().lacks(&discarded);
-        let child = |range| match discarded.order(range)?.task {
-            Task::Split { child, .. } => Some(child),
-            _ => None,
-        };
-        self.remembered.extend(ahead.map(|outline| Remembered {
-            child: child(outline.range),
-            outline,
-            next_id,
-        }));
+        let remember = |shape: Shape| Remembered { order: discarded.order(shape.range).cloned(), outline: shape.into(), next_id };
+        let all = discarded.ranges().filter_map(|range| discarded.shape(range)).map(remember);
+        self.remembered.extend(all.filter(|it| it.is_of_use(env.chain.map())));
         self.save(env);
     }
 
@@ -84,7 +84,7 @@ impl Outlines {
         }
         let count = self.remembered.len();
         self.remembered
-            .retain(|it| it.is_news(env.chain.map()) || it.absorbed(env.chain.map()).next().is_some());
+            .retain(|it| it.is_of_use(env.chain.map()));
         if self.remembered.len() < count {
             self.save(env);
         }
@@ -98,12 +98,8 @@ impl Outlines {
         let is_stuck = now - self.lacking.1 >= VOTERS_OUTLINE_MS;
         let is_voter = |range| map.voters(range).iter().any(|seat| seat.node == me);
         let is_asked = |it: &&Remembered| is_stuck || map.overlapping(&it.outline.span).any(is_voter);
-        let (news, passed): (Vec<_>, Vec<_>) =
-            self.remembered.iter().filter(is_asked).partition(|it| it.is_news(map));
-        let remembered = news.into_iter().map(|it| &it.outline);
-        let absorbed = passed.into_iter().rev().flat_map(|it| {
-            it.absorbed(map).map(|range| Statement::Absorbed { range, by: it.outline.voters.clone() })
-        });
+        let asked = self.remembered.iter().filter(is_asked);
+        let remembered = asked.clone().filter(|it| it.is_news(map)).map(|it| &it.outline);
         let left = replicas.gone.values().filter(|it| !it.shape.is_frozen).map(|it| it.shape.clone().into());
         let own = replicas
             .all()
@@ -125,10 +121,26 @@ impl Outlines {
                 ended,
             })
         });
-        let statements =
-            latest.into_values().map(|it| Statement::Knows(Box::new(it))).chain(absorbed).chain(outlived);
+        let absorbed = asked.clone().flat_map(|it| {
+            it.absorbed(map).map(|range| Statement::Refers { range, to: it.outline.voters.clone() })
+        });
+        // A move's source may never hear that it has left.
+        let begun = replicas.all().map(|it| &it.state).filter(|copy| copy.summary.ending.is_none()).filter(|copy| last_order(copy).is_some()).map(outline);
+        let begun = begun.filter_map(|it| refer_to_move(&it, it.begun.as_ref()?, map));
+        let ordered = asked.filter_map(|it| refer_to_move(&it.outline, it.order.as_ref()?, map));
+        let referrals = absorbed.chain(begun).chain(ordered);
+        let statements = latest.into_values().map(|it| Statement::Knows(Box::new(it))).chain(referrals).chain(outlived);
         statements.filter(|statement| map.would_count(me, statement)).collect()
     }
+}
+
+/// Names the voters that the range has once the move has ended, if the log is waiting for word of it.
+fn refer_to_move(outline: &Outline, order: &Order, map: &Map) -> Option<Statement> {
+    let Task::Move { add, remove, .. } = order.task else { return None };
+    let mut to: Voters = outline.voters.iter().copied().filter(|&seat| Some(seat) != remove).chain(add).collect();
+    to.sort_unstable();
+    let range = map.route(Route::At(&outline.span.start));
+    map.is_outlined(range).then_some(Statement::Refers { range, to })
 }
 
 fn last_order(copy: &State) -> Option<&Order> {

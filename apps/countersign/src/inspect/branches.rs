@@ -28,10 +28,11 @@ impl Panel {
         (ledgers.take(MOST_MAPS).collect(), heads.len())
     }
 
-    /// Gives approvers those after `logged`. They take them if they end in an epoch.
-    pub fn show_charters(&mut self, charters: &Lineage, logged: u32) {
-        let message = ChainMessage::Charters(charters.page_after(logged));
-        self.approvers().into_iter().for_each(|id| self.send(id, message.clone()));
+    /// Approvers take them if they end in an epoch.
+    pub fn show_charters(&mut self, charters: &Lineage) {
+        self.approvers()
+            .into_iter()
+            .for_each(|id| self.send(id, ChainMessage::Charters(charters.revisions())));
     }
 
     fn nodes_heads(&mut self) -> BTreeMap<ProcessId, Head> {

@@ -11,7 +11,8 @@
 //!
 //! Any two nodes could name themselves a range's voters. So an outline needs the word of most voters of each range whose
 //! keys it takes, as the map has them. Those that have left remember the discarded map. One that knows only an earlier
-//! state passes its word on to the voters of that state. If too many of them are lost, the word of most nodes will do.
+//! state passes its word on to the voters of that state, and to those of a move that was open then.
+//! If too many of them are lost, the word of most nodes will do.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -190,7 +191,7 @@ fn is_backed(map: &Map, first: RangeId, outline: &Outline) -> bool {
         match &vote.statement {
             Statement::Knows(known) if **known == *outline => _ = backers.insert(vote.signer),
             Statement::Knows(known) => referrals.push((vote.signer, &known.voters)),
-            Statement::Absorbed { by, .. } => referrals.push((vote.signer, by)),
+            Statement::Refers { to, .. } => referrals.push((vote.signer, to)),
             _ => {}
         }
     }

@@ -38,7 +38,7 @@ fn range_of(map: &Map, statement: &Statement) -> RangeId {
         | Statement::Small { range, .. }
         | Statement::WantMerge { range, .. }
         | Statement::Outlives { range, .. }
-        | Statement::Absorbed { range, .. }
+        | Statement::Refers { range, .. }
         | Statement::Stalled { range, .. } => *range,
         Statement::Knows(outline) => adoption::host(map, outline),
     }
@@ -84,10 +84,7 @@ pub fn admit_dated(map: &Map, time_ms: Millis, signed: &Signed<DatedStatements>)
 fn is_barred_by(map: &Map, standing: &Statement, new: &Statement) -> bool {
     match receipt_of(standing).zip(receipt_of(new)) {
         Some((standing, new)) if map.charter.rules >= RulesVersion::V3 => new.version <= standing.version,
-        _ => {
-            standing == new
-                || matches!((standing, new), (Statement::Absorbed { .. }, Statement::Absorbed { .. }))
-        }
+        _ => standing == new,
     }
 }
 
@@ -120,7 +117,7 @@ pub fn counts(map: &Map, time_ms: Millis, signer: ProcessId, statement: &Stateme
             from_voter && *version == range.version && accusable
         }
         Statement::Knows(outline) => adoption::counts(map, range, signer, outline),
-        Statement::Absorbed { by, .. } => map.takes_outlines() && adoption::are_possible(map, by),
+        Statement::Refers { to, .. } => map.takes_outlines() && adoption::are_possible(map, to),
         Statement::Outlives { version, ended, .. } => {
             from_voter && *version == range.version && adoption::is_outlined_in(map, range, *ended)
         }
@@ -269,7 +266,7 @@ fn vote(edit: &mut Edit<'_>, signer: ProcessId, statement: &Statement) {
     };
     // Under the third rules a voter's word against one fellow stands beside its word against another.
     let replaces =
-        edit.map.charter.rules < RulesVersion::V3 || !matches!(statement, Statement::Stalled { .. });
+        edit.map.charter.rules < RulesVersion::V3 || !matches!(statement, Statement::Stalled { .. } | Statement::Refers { .. });
     let is_replaced = |vote: &Vote| {
         replaces && vote.signer == signer && discriminant(&vote.statement) == discriminant(statement)
     };

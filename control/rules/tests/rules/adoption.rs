@@ -85,7 +85,7 @@ fn one_voter_and_some_strangers_cannot_claim_a_range_or_swallow_its_neighbour() 
     begin_epoch(&mut log);
     let (before, liars) = (shapes(&log), [&voters(&log, RANGE)[..1], &strangers(&log)[..8]].concat());
     let claimed = moved_to(&log, &liars[..3], 9);
-    let absorbed = Statement::Absorbed { range: RANGE, by: claimed.voters.clone() };
+    let absorbed = Statement::Refers { range: RANGE, to: claimed.voters.clone() };
     say(&mut log, &liars, &[knows(claimed), absorbed]);
     assert_eq!(shapes(&log), before);
 

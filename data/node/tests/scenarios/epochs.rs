@@ -3,7 +3,8 @@
 use countersign_rules::{Entry, Map, Unpin};
 use countersign_types::block::{Epoch, Head};
 use countersign_types::order::Shape;
-use countersign_types::{Charter, ProcessId, RangeId, Role, RulesVersion, Standing};
+use countersign_types::wire::replica::ReplicaMessage;
+use countersign_types::{Charter, Message, ProcessId, RangeId, Role, RulesVersion, Standing};
 
 use crate::cluster::{Cluster, DELETE_AFTER_MS, FIRST};
 
@@ -192,4 +193,31 @@ fn a_range_that_is_frozen_at_the_epoch_serves_again() {
     cluster.run(1_000);
     cluster.heal();
     cluster.catch_up_and_check();
+}
+
+#[test]
+fn the_map_follows_a_move_that_ended_with_no_receipt_although_a_voter_is_lost() {
+    for source_lags in [false, true] {
+        let (mut cluster, parent) = filled(7);
+        // No order of the new branch is then for the version that the move began at.
+        cluster.split_and_settle("y");
+        cluster.run(2_000);
+        let [_, lost, source] = cluster.voters();
+        cluster.lost_receipts = Some(FIRST);
+        if source_lags {
+            cluster.lose(move |sent| {
+                let Message::Replica(ReplicaMessage::Notes { notes, .. }) = &sent.message else { return false };
+                sent.to == source && notes.iter().any(|note| note.body.appended().is_some())
+            });
+        }
+        cluster.drain(source);
+        cluster.run_until("the move ended", |it| it.copy(lost, FIRST).unwrap().shape.version == 4);
+        cluster.run(1_000);
+        cluster.amend(|charter| charter.members[usize::from(source.0)].standing = Standing::Active);
+        cluster.crash(lost);
+        cluster.begin_epoch(parent);
+        cluster.heal();
+        cluster.run_until("it was repaired", |it| !it.voters().contains(&lost));
+        cluster.catch_up_and_check();
+    }
 }
