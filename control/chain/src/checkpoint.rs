@@ -250,7 +250,9 @@ mod tests {
         while let page @ [_, ..] = &ledger.lineage().page_after(lineage.newest().number)[..] {
             let (bytes, kind) = (codec::encode(&page), MessageKind::Charters);
             assert!(bytes.len() < kind.max_bytes());
-            lineage.admit_newer(&codec::decode_within::<Vec<_>>(&bytes, kind.max_memory_bytes()).unwrap()).unwrap();
+            lineage
+                .admit_newer(&codec::decode_within::<Vec<_>>(&bytes, kind.max_memory_bytes()).unwrap())
+                .unwrap();
             pages += 1;
         }
         assert!(pages > 1 && lineage.newest() == ledger.lineage().newest());

@@ -66,7 +66,11 @@ impl Outlines {
     pub fn remember_discarded_map(&mut self, env: &mut Env) {
         let Some(discarded) = env.chain.take_discarded_map() else { return };
         let next_id = discarded.next_range_id();
-        let remember = |shape: Shape| Remembered { order: discarded.order(shape.range).cloned(), outline: shape.into(), next_id };
+        let remember = |shape: Shape| Remembered {
+            order: discarded.order(shape.range).cloned(),
+            outline: shape.into(),
+            next_id,
+        };
         let all = discarded.ranges().filter_map(|range| discarded.shape(range)).map(remember);
         self.remembered.extend(all.filter(|it| it.is_of_use(env.chain.map())));
         self.save(env);
@@ -83,8 +87,7 @@ impl Outlines {
             return Vec::new();
         }
         let count = self.remembered.len();
-        self.remembered
-            .retain(|it| it.is_of_use(env.chain.map()));
+        self.remembered.retain(|it| it.is_of_use(env.chain.map()));
         if self.remembered.len() < count {
             self.save(env);
         }
@@ -125,11 +128,17 @@ impl Outlines {
             it.absorbed(map).map(|range| Statement::Refers { range, to: it.outline.voters.clone() })
         });
         // A move's source may never hear that it has left.
-        let begun = replicas.all().map(|it| &it.state).filter(|copy| copy.summary.ending.is_none()).filter(|copy| last_order(copy).is_some()).map(outline);
+        let begun = replicas
+            .all()
+            .map(|it| &it.state)
+            .filter(|copy| copy.summary.ending.is_none())
+            .filter(|copy| last_order(copy).is_some())
+            .map(outline);
         let begun = begun.filter_map(|it| refer_to_move(&it, it.begun.as_ref()?, map));
         let ordered = asked.filter_map(|it| refer_to_move(&it.outline, it.order.as_ref()?, map));
         let referrals = absorbed.chain(begun).chain(ordered);
-        let statements = latest.into_values().map(|it| Statement::Knows(Box::new(it))).chain(referrals).chain(outlived);
+        let statements =
+            latest.into_values().map(|it| Statement::Knows(Box::new(it))).chain(referrals).chain(outlived);
         statements.filter(|statement| map.would_count(me, statement)).collect()
     }
 }
@@ -137,7 +146,8 @@ impl Outlines {
 /// Names the voters that the range has once the move has ended, if the log is waiting for word of it.
 fn refer_to_move(outline: &Outline, order: &Order, map: &Map) -> Option<Statement> {
     let Task::Move { add, remove, .. } = order.task else { return None };
-    let mut to: Voters = outline.voters.iter().copied().filter(|&seat| Some(seat) != remove).chain(add).collect();
+    let mut to: Voters =
+        outline.voters.iter().copied().filter(|&seat| Some(seat) != remove).chain(add).collect();
     to.sort_unstable();
     let range = map.route(Route::At(&outline.span.start));
     map.is_outlined(range).then_some(Statement::Refers { range, to })

@@ -157,6 +157,13 @@ impl Review {
             slips.extract_if(.., |slip| ["racks", "capacity", "majority"].contains(&slip.name.as_str()));
         warnings.extend(losses.map(|slip| slip.reason));
         slips.extend(super::rebuild::emptied(map, rebuild));
+        if let Some((range, _)) = rebuild.ranges.iter().find(|(range, _)| map.is_outlined(*range)) {
+            let reason = format!(
+                "since the last epoch, nodes have said that range {range} is further on than the map \
+                 shows, so other nodes may hold its keys whole"
+            );
+            slips.push(Slip::new("epoch", reason));
+        }
         self.changes.push(format!("rebuild {} ranges, each from one surviving copy", rebuild.ranges.len()));
         self.assessment.warnings.push(
             "POSSIBLE DATA LOSS: in the spans below, acknowledged writes that had not reached the survivor are \

@@ -265,8 +265,8 @@ fn vote(edit: &mut Edit<'_>, signer: ProcessId, statement: &Statement) {
         _ => edit.map.state.time_ms.saturating_add(VOTE_LIFETIME_MS),
     };
     // Under the third rules a voter's word against one fellow stands beside its word against another.
-    let replaces =
-        edit.map.charter.rules < RulesVersion::V3 || !matches!(statement, Statement::Stalled { .. } | Statement::Refers { .. });
+    let replaces = edit.map.charter.rules < RulesVersion::V3
+        || !matches!(statement, Statement::Stalled { .. } | Statement::Refers { .. });
     let is_replaced = |vote: &Vote| {
         replaces && vote.signer == signer && discriminant(&vote.statement) == discriminant(statement)
     };

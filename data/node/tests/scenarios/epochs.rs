@@ -206,7 +206,9 @@ fn the_map_follows_a_move_that_ended_with_no_receipt_although_a_voter_is_lost() 
         cluster.lost_receipts = Some(FIRST);
         if source_lags {
             cluster.lose(move |sent| {
-                let Message::Replica(ReplicaMessage::Notes { notes, .. }) = &sent.message else { return false };
+                let Message::Replica(ReplicaMessage::Notes { notes, .. }) = &sent.message else {
+                    return false;
+                };
                 sent.to == source && notes.iter().any(|note| note.body.appended().is_some())
             });
         }
