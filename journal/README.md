@@ -207,6 +207,8 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [New snapshots of a rebuilt range held old values](rebuild-revives-old-values.md)
 - [A failed WATCH was forgotten, or never let go](refused-watch-forgotten.md)
 - [Removed operators' keys and one approver captured a starting router](removed-operators-capture-new-router.md)
+- [`sign` showed a hold, and the signatures gave the cluster to removed operators](sign-reviews-against-rival-charter.md)
+- [A waiver could not be submitted twice](waiver-not-repeatable.md)
 - [A restore dropped keys that begin `countersign:unfinished-restore`](reserved-prefix-dropped.md)
 - [A resumed restore kept rows from a damaged download](resumed-restore-keeps-damaged-rows.md)
 - [Retired nodes that woke after a rebuild went on serving](retired-majority-serves.md)

@@ -61,7 +61,7 @@ struct Summary {
 impl Summary {
     fn of(charter: &Charter) -> Self {
         let approvers = charter.serving().filter(|(_, member)| member.role == Role::Approver);
-        Self { hash: Hash::of("lineage", charter), approvers: approvers.map(|(id, m)| (id, m.key)).collect() }
+        Self { hash: charter.hash(), approvers: approvers.map(|(id, m)| (id, m.key)).collect() }
     }
 }
 
@@ -120,7 +120,7 @@ impl Lineage {
 
     /// Whether this very charter is one of them.
     pub fn holds(&self, charter: &Charter) -> bool {
-        self.summary(charter.number).is_some_and(|summary| summary.hash == Summary::of(charter).hash)
+        self.summary(charter.number).is_some_and(|summary| summary.hash == charter.hash())
     }
 
     /// Checks that another line of charters rests on the operators of this one's newest.

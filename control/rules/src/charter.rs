@@ -71,6 +71,8 @@ pub enum CharterError {
     NotARouter(String),
     #[error("{0} is not a node, so it has no disk to vouch for")]
     NotANode(String),
+    #[error("it was drafted on another charter than the one in force")]
+    OtherPredecessor,
 }
 
 /// Whether a range may begin at `key`. A boundary inside a tag would divide keys that change atomically.
@@ -92,6 +94,9 @@ pub fn check_charter(charter: &Charter) -> Result<(), CharterError> {
     charter.rules.check_known()?;
     check_operator_names(charter)?;
     check_third_settings(charter)?;
+    if charter.rules < RulesVersion::V4 && charter.follows.is_some() {
+        return Err(CharterError::BeyondRules(charter.rules));
+    }
     let (needed, listed) = (charter.operators_needed, charter.operators.len());
     if !(1..=listed).contains(&usize::from(needed)) {
         return Err(CharterError::OperatorQuorum { needed, listed });

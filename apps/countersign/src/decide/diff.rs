@@ -18,6 +18,7 @@ pub fn between(was: &Charter, next: &Charter) -> Vec<String> {
         limits,
         purgers: _,
         vouched_starts,
+        follows: _,
         extensions: _,
     } = next;
     let mut lines = vec![format!("charter {} -> {number}", was.number)];

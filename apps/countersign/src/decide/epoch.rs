@@ -181,7 +181,7 @@ impl Beyond {
 /// What an epoch would undo of a charter that has been in force. It should only replace approvers, add members and raise
 /// the rules.
 pub fn undone(was: &Charter, next: &Charter) -> Option<Slip> {
-    let mut kept = Charter { number: was.number, rules: was.rules, ..next.clone() };
+    let mut kept = Charter { number: was.number, rules: was.rules, follows: was.follows, ..next.clone() };
     if was.rules < RulesVersion::V3 {
         kept.purgers.clear();
     }

@@ -11,7 +11,9 @@ use countersign_rules::Entry;
 use countersign_types::block::Epoch;
 use countersign_types::charter::Endorsed;
 use countersign_types::dispute::Settlement;
-use countersign_types::{Bytes, Charter, ClusterId, PublicKey, SecretKey, Signable, codec};
+use countersign_types::{
+    Bytes, Charter, ClusterId, Hash, PublicKey, RulesVersion, SecretKey, Signable, codec,
+};
 use serde::{Deserialize, Serialize};
 
 const HEADING: &[u8] = b"countersign proposal 2\n";
@@ -47,8 +49,20 @@ pub fn charter_in(decision: &Entry) -> Option<&Charter> {
     }
 }
 
+/// What an amendment must name, so that the log refuses it if `was` is not the charter in force.
+fn predecessor(was: &Charter, next: &Charter) -> Option<Hash> {
+    (next.rules >= RulesVersion::V4).then(|| was.hash())
+}
+
 impl Proposal {
-    pub fn new(base: &Ledger, decisions: Vec<Entry>) -> Self {
+    pub fn new(base: &Ledger, mut decisions: Vec<Entry>) -> Self {
+        let mut was = &**base.map().charter();
+        for decision in &mut decisions {
+            if let Entry::Amendment(Endorsed { value: next, .. }) = decision {
+                next.follows = predecessor(was, next);
+                was = next;
+            }
+        }
         Self {
             cluster: base.map().cluster(),
             snapshot: base.checkpoint().map(Bytes::from),
@@ -130,14 +144,27 @@ impl Proposal {
         let is_later =
             drafted_on.number > today.number && (line.holds(today) || line.is_superseded(today.number));
         ensure!(is_later || known.holds(drafted_on), RIVAL);
-        let is_epoch = |decision| matches!(decision, &Entry::Epoch(_));
-        let mut numbered = (drafted_on.number + 1..).zip(self.decisions.iter().filter_map(charter_in));
-        ensure!(
-            !self.decisions.iter().any(is_epoch) && numbered.all(|(number, next)| next.number == number),
-            "its steps do not follow charter {}, on which it was drafted",
-            drafted_on.number
-        );
+        let mut was = &**drafted_on;
+        for decision in &self.decisions {
+            let Some(next) = charter_in(decision) else { continue };
+            ensure!(
+                matches!(decision, Entry::Amendment(_))
+                    && Some(next.number) == was.number.checked_add(1)
+                    && next.follows == predecessor(was, next),
+                "its steps do not follow charter {}, on which it was drafted",
+                drafted_on.number
+            );
+            was = next;
+        }
         Ok(())
+    }
+
+    /// Whether the log would take its charter even if the one that it was drafted on were false. That is so for an
+    /// epoch, and before the fourth rules.
+    pub fn is_unbound(&self) -> bool {
+        let is_bound =
+            |decision: &&Entry| matches!(decision, Entry::Amendment(it) if it.value.follows.is_some());
+        self.decisions.iter().filter(|it| !is_bound(it)).any(|it| charter_in(it).is_some())
     }
 
     pub fn save(&self, path: &Path) -> Result<()> {

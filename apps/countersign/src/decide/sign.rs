@@ -6,6 +6,7 @@ use anyhow::{Result, ensure};
 use countersign_chain::Ledger;
 use countersign_credentials::{CharterFile, load_key};
 
+use super::diff;
 use super::proposal::Proposal;
 use super::review::Review;
 use crate::output::{note, say};
@@ -15,7 +16,7 @@ use crate::setup::slips::Allowed;
 struct Source {
     /// The file that `draft` wrote
     proposal: PathBuf,
-    /// Your own copy of the charter file. The one from the ceremony will do
+    /// Your own copy of the charter file. The one from the ceremony will do, but the newest checks more
     #[arg(long, value_name = "FILE")]
     charter: PathBuf,
     /// Print JSON
@@ -44,14 +45,33 @@ pub struct Args {
 }
 
 impl Source {
-    fn open(&self) -> Result<(Proposal, Ledger)> {
-        Proposal::load(&self.proposal, &CharterFile::load(&self.charter)?)
+    /// Also returns what the review must add, for want of a newer charter file.
+    fn open(&self) -> Result<(Proposal, Ledger, Vec<String>)> {
+        let file = CharterFile::load(&self.charter)?;
+        let (proposal, base) = Proposal::load(&self.proposal, &file)?;
+        let (filed, drafted_on) = (file.lineage.newest(), proposal.charter(&base));
+        let mut unseen = Vec::new();
+        if proposal.is_unbound() && drafted_on.number > filed.number {
+            let operators: Vec<_> =
+                drafted_on.operators.iter().map(|key| diff::operator(&drafted_on, key)).collect();
+            unseen.push(format!(
+                "your charter file ends at charter {}, so it cannot show that charter {} is the cluster's; with the \
+                 newest file, `sign` checks that. Otherwise you also sign that the operators are {}",
+                filed.number,
+                drafted_on.number,
+                operators.join(", ")
+            ));
+            let since = diff::between(filed, &drafted_on).into_iter().skip(1);
+            unseen.extend(since.map(|line| format!("since your charter file: {line}")));
+        }
+        Ok((proposal, base, unseen))
     }
 }
 
 pub fn run_review(ReviewArgs { source, steps }: ReviewArgs) -> Result<()> {
-    let (mut proposal, mut base) = source.open()?;
-    let review = Review::of(&mut proposal, &mut base)?;
+    let (mut proposal, mut base, unseen) = source.open()?;
+    let mut review = Review::of(&mut proposal, &mut base)?;
+    review.assessment.warnings.extend(unseen);
     if steps {
         (1..).zip(&review.steps).for_each(|(step, names)| say(format_args!("{step} {}", names.join(" "))));
         return Ok(());
@@ -61,7 +81,7 @@ pub fn run_review(ReviewArgs { source, steps }: ReviewArgs) -> Result<()> {
 }
 
 pub fn run(Args { source: args, key: key_path }: Args) -> Result<()> {
-    let ((mut proposal, mut base), key) = (args.open()?, load_key(&key_path)?);
+    let ((mut proposal, mut base, unseen), key) = (args.open()?, load_key(&key_path)?);
     let charter = proposal.charter(&base);
     ensure!(
         charter.operators.contains(&key.public()),
@@ -70,7 +90,8 @@ pub fn run(Args { source: args, key: key_path }: Args) -> Result<()> {
         charter.number
     );
     proposal.sign(&key)?;
-    let review = Review::of(&mut proposal, &mut base)?;
+    let mut review = Review::of(&mut proposal, &mut base)?;
+    review.assessment.warnings.extend(unseen);
     if let Err(slip) = args.allowed.check(&review.assessment.slips) {
         return Err(slip.context("nothing was signed; `review` shows the whole proposal"));
     }

@@ -68,6 +68,7 @@ pub fn run(Args { proposal: path, within, step, json, allowed, access }: Args) -
         );
     }
 
+    let was_confirmed = panel.learn_charters()?;
     let mut ledger = panel.ledger()?;
     proposal.check_base(&base, &panel.charters().lineage)?;
     // A process may have gone back to an older program while operators signed.
@@ -108,6 +109,11 @@ pub fn run(Args { proposal: path, within, step, json, allowed, access }: Args) -
         }
     }
 
+    // An epoch is for when one approver may be all that is left.
+    ensure!(
+        was_confirmed || matches!(proposal.decisions[..], [Entry::Epoch(_)]) || panel.learn_charters()?,
+        "only one approver answered, and its log may be one that replaced keys signed; start another, and submit it again"
+    );
     let number = update_file(&access, &mut panel)?.lineage.newest().number;
     let (height, in_force) = (ledger.head().height, ledger.map().charter().number >= number);
     if json {

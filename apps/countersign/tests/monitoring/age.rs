@@ -21,9 +21,21 @@ fn heights(records: &Value) -> Vec<u64> {
 
 /// What an audit lists of the generated log. The approvers add to it, since no coordinator runs.
 fn records(cluster: &OldCluster, arguments: &[&str]) -> Vec<Value> {
-    let mut records = cluster.audit(arguments).unwrap()["records"].as_array().unwrap().clone();
+    generated(cluster, &cluster.audit(arguments).unwrap())
+}
+
+fn generated(cluster: &OldCluster, audit: &Value) -> Vec<Value> {
+    let mut records = audit["records"].as_array().unwrap().clone();
     records.retain(|record| record["height"].as_u64().unwrap() <= cluster.height);
     records
+}
+
+/// An audit of one approver reads all, and then fails for that reason only.
+fn audit_of_one(cluster: &OldCluster, arguments: &[&str]) -> Value {
+    let said = cluster.audit(arguments).unwrap_err();
+    let audit: Value = serde_json::Deserializer::from_str(&said).into_iter().next().unwrap().unwrap();
+    assert!(audit["violations"] == 0 && said.contains("only one approver answered"), "{said}");
+    audit
 }
 
 fn search(cluster: &OldCluster, console: &Console) -> Value {
@@ -75,8 +87,8 @@ fn what_begins_at_a_checkpoint_finds_what_a_whole_replay_does() {
     ["a1", "a2"].into_iter().for_each(|name| cluster.kill(name));
     cluster.restart("a3");
     cluster.wait_for_holding("a3", |after, through| after == 0 && through > cluster.height);
-    assert_eq!(records(&cluster, &["--list"]), whole);
-    assert!(cluster.audit(&["--since=100d"]).unwrap()["checkpoint"].is_u64());
+    assert_eq!(generated(&cluster, &audit_of_one(&cluster, &["--list"])), whole);
+    assert!(audit_of_one(&cluster, &["--since=100d"])["checkpoint"].is_u64());
 }
 
 #[test]

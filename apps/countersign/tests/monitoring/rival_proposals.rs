@@ -7,7 +7,7 @@ use std::sync::Arc;
 use countersign::inspect::Access;
 use countersign_chain::Ledger;
 use countersign_credentials::{CharterFile, Credentials, generate_key, load_key, save_key};
-use countersign_rules::Entry;
+use countersign_rules::{CharterError, Entry, Refusal};
 use countersign_testkit::{Cluster, Spec};
 use countersign_types::block::{Certificate, CertifiedBlock, CertifiedHeader, Epoch, Phase, Vote};
 use countersign_types::charter::Endorsed;
@@ -48,7 +48,7 @@ fn rival_log(cluster: &Cluster, charters: &CharterFile, removed: &[SecretKey; 2]
         Credentials::load(&key, &charter).unwrap().identity
     });
     for step in charters.lineage.successions() {
-        let mut value = step.charter().clone();
+        let mut value = Charter { follows: None, ..step.charter().clone() };
         value.operators.retain(|key| removed.iter().all(|it| it.public() != *key));
         value.operators.extend(removed.iter().map(SecretKey::public));
         let sign = |key: &SecretKey| (key.public(), key.sign(&charters.lineage.cluster(), &value));
@@ -83,7 +83,8 @@ fn refusal(cluster: &Cluster, charter_file: &Path, base: &Ledger, decisions: Vec
 }
 
 fn next(base: &Ledger, number: u32) -> Charter {
-    let mut charter = Charter { number, ..Charter::clone(base.map().charter()) };
+    let was = base.map().charter();
+    let mut charter = Charter { number, follows: Some(was.hash()), ..Charter::clone(was) };
     charter.limits.once_ms += 1_000;
     charter
 }
@@ -117,9 +118,37 @@ fn sign_refuses_a_proposal_that_does_not_build_on_the_signers_charter() {
 }
 
 #[test]
-fn a_waiver_may_be_submitted_again_while_its_nodes_live() {
+fn what_is_signed_on_a_false_charter_with_the_ceremonys_file_counts_for_nothing() {
+    let cluster = small();
+    let first = cluster.scratch().join("first-charter");
+    fs::copy(cluster.dir().join("charter"), &first).unwrap();
+    let removed = replace_operators(&cluster);
+    let rival = rival_log(&cluster, &CharterFile::load(&cluster.dir().join("charter")).unwrap(), &removed);
+    let mut panel = Access { dir: cluster.dir().into(), charter: None, key: None }.connect().unwrap();
+    let map = panel.ledger().unwrap().map().clone();
+
+    let mut signed = 0;
+    for follows in [None, map.charter().follows, Some(map.charter().hash()), next(&rival, 3).follows] {
+        let value = Charter { follows, ..next(&rival, 3) };
+        if refusal(&cluster, &first, &rival, vec![Entry::Amendment(unsigned(value.clone()))]).is_none() {
+            signed += 1;
+            let sign = |key: SecretKey| (key.public(), key.sign(&map.cluster(), &value));
+            let signatures = [1, 3].map(|number| sign(operator(&cluster, number))).into();
+            let outcome = map.admit(map.time_ms(), &Entry::Amendment(Endorsed { value, signatures }));
+            assert_eq!(outcome, Err(Refusal::BadCharter(CharterError::OtherPredecessor)));
+        }
+    }
+    assert_eq!(signed, 1);
+}
+
+#[test]
+fn a_waiver_may_be_submitted_again_while_its_nodes_live_but_one_approver_cannot_vouch_for_it() {
     let cluster = small();
     cluster.enact("waiver n1");
-    let output = cluster.run(&["submit", cluster.dir().join("../waiver-n1").to_str().unwrap()]);
+    let submit = || cluster.run(&["submit", cluster.dir().join("../waiver-n1").to_str().unwrap()]);
+    let output = submit();
     assert!(output.status.success(), "{output:?}");
+    cluster.kill(&["a2", "a3", "a4"]);
+    let output = submit();
+    assert!(String::from_utf8_lossy(&output.stderr).contains("only one approver"), "{output:?}");
 }

@@ -4,6 +4,7 @@
 //! rules 1     number, operators, operators needed, members, limits
 //! any later   the same, then operators' names, extensions
 //! rules 3, 4  its extensions hold the purgers and the vouched starts, unless both are empty
+//! rules 4     or those two and the hash of the charter that it follows
 //! ```
 //!
 //! The first charters had no field for a version of the rules, so it travels in the upper half of the number,
@@ -16,17 +17,37 @@ use serde::ser::SerializeTuple;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::{Charter, RulesVersion};
-use crate::{Bytes, ProcessId, codec};
+use crate::{Bytes, Hash, ProcessId, codec};
 
 /// The part that every charter has, and the part that the first ones lack.
 const PARTS: usize = 2;
 
-type ThirdSettings = (BTreeSet<ProcessId>, BTreeMap<ProcessId, u64>);
+type Settings = (BTreeSet<ProcessId>, BTreeMap<ProcessId, u64>, Option<Hash>);
+
+/// `None` if there is nothing to write.
+fn write_settings(
+    purgers: &BTreeSet<ProcessId>,
+    vouched_starts: &BTreeMap<ProcessId, u64>,
+    follows: Option<Hash>,
+) -> Option<Vec<u8>> {
+    match follows {
+        Some(hash) => Some(codec::encode(&(purgers, vouched_starts, hash))),
+        None if purgers.is_empty() && vouched_starts.is_empty() => None,
+        None => Some(codec::encode(&(purgers, vouched_starts))),
+    }
+}
 
 /// Any bytes but the one encoding of some settings stay extensions, for which the rules refuse the charter.
-fn read_third_settings(extensions: &[u8]) -> Option<ThirdSettings> {
-    let settings = codec::decode(extensions).ok()?;
-    (settings != ThirdSettings::default() && codec::encode(&settings) == extensions).then_some(settings)
+fn read_settings(extensions: &[u8]) -> Option<Settings> {
+    let (purgers, vouched_starts, follows) = match codec::decode(extensions) {
+        Ok((purgers, vouched_starts, hash)) => (purgers, vouched_starts, Some(hash)),
+        Err(_) => codec::decode(extensions).map(|(purgers, starts)| (purgers, starts, None)).ok()?,
+    };
+    (write_settings(&purgers, &vouched_starts, follows)? == extensions).then_some((
+        purgers,
+        vouched_starts,
+        follows,
+    ))
 }
 
 impl Serialize for Charter {
@@ -44,14 +65,14 @@ impl Serialize for Charter {
             limits,
             purgers,
             vouched_starts,
+            follows,
             extensions,
         } = self;
         let numbers = u64::from(rules.0.wrapping_sub(1)) << u32::BITS | u64::from(*number);
         let mut parts = to.serialize_tuple(PARTS)?;
         parts.serialize_element(&(numbers, operators, operators_needed, members, limits))?;
         if *rules != RulesVersion::V1 {
-            let has_settings = !purgers.is_empty() || !vouched_starts.is_empty();
-            let settings = has_settings.then(|| Bytes::from(codec::encode(&(purgers, vouched_starts))));
+            let settings = write_settings(purgers, vouched_starts, *follows).map(Bytes::from);
             parts.serialize_element(&(operator_names, settings.as_ref().unwrap_or(extensions)))?;
         }
         parts.end()
@@ -83,9 +104,9 @@ impl<'de> Visitor<'de> for Parts {
             _ => parts.next_element()?.ok_or_else(cut_short)?,
         };
         let has_settings = (RulesVersion::V3..=RulesVersion::V4).contains(&rules);
-        let settings = has_settings.then(|| read_third_settings(&extensions)).flatten();
+        let settings = has_settings.then(|| read_settings(&extensions)).flatten();
         let extensions = if settings.is_some() { Bytes::new() } else { extensions };
-        let (purgers, vouched_starts) = settings.unwrap_or_default();
+        let (purgers, vouched_starts, follows) = settings.unwrap_or_default();
         Ok(Charter {
             number,
             rules,
@@ -96,6 +117,7 @@ impl<'de> Visitor<'de> for Parts {
             limits,
             purgers,
             vouched_starts,
+            follows,
             extensions,
         })
     }
@@ -125,6 +147,14 @@ mod tests {
         let opaque = Charter { purgers: [].into(), extensions: vec![1, 5, 0].into(), ..third.clone() };
         assert_eq!(codec::encode(&third), codec::encode(&opaque));
         assert_eq!(codec::decode(&codec::encode(&third)), Ok(third));
+    }
+
+    #[test]
+    fn the_fourth_rules_add_the_hash_of_the_charter_before() {
+        let plain = Charter { rules: RulesVersion::V4, ..charter() };
+        let bound = Charter { follows: Some(plain.hash()), ..plain.clone() };
+        assert_ne!(bound.hash(), plain.hash());
+        assert_eq!(codec::decode(&codec::encode(&bound)), Ok(bound));
     }
 
     #[test]

@@ -158,6 +158,10 @@ pub struct Charter {
     /// For some nodes, a start whose disk operators vouch for. Empty before [`RulesVersion::V3`].
     #[serde(default)]
     pub vouched_starts: BTreeMap<ProcessId, u64>,
+    /// The [hash](Self::hash) of the charter that the operators who signed this one took to be in force. Their
+    /// signatures count on top of no other. `None` before [`RulesVersion::V4`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub follows: Option<Hash>,
     /// Rules that this program does not know put their settings here, so that it can still check who signed
     /// such a charter before it stops on account of it.
     #[serde(skip)]
@@ -172,7 +176,7 @@ impl Charter {
         members: Vec<Member>,
         limits: Limits,
     ) -> Self {
-        let (operator_names, purgers, vouched_starts, extensions) = Default::default();
+        let (operator_names, purgers, vouched_starts, follows, extensions) = Default::default();
         Self {
             number: 0,
             rules: RulesVersion::NEWEST,
@@ -183,8 +187,13 @@ impl Charter {
             limits,
             purgers,
             vouched_starts,
+            follows,
             extensions,
         }
+    }
+
+    pub fn hash(&self) -> Hash {
+        Hash::of("lineage", self)
     }
 
     /// For a test cluster: gives every router the right to purge.

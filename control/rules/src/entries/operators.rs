@@ -39,6 +39,9 @@ pub fn admit_amendment(map: &Map, amendment: &Endorsed<Charter>) -> Result<(), R
 /// Whether `next` could follow the present charter, once it is numbered and signed.
 pub fn check_amendment(map: &Map, next: &Charter) -> Result<(), Refusal> {
     check_succession(&map.charter, next).map_err(Refusal::BadCharter)?;
+    // One that leaves the field as it was names no predecessor.
+    let is_on_top = next.follows == map.charter.follows || next.follows == Some(map.charter.hash());
+    require(is_on_top, Refusal::BadCharter(crate::CharterError::OtherPredecessor))?;
     for node in map.charter.with_role(Role::Node).filter(|&node| next.role(node).is_none()) {
         let copies = map.load(node).held;
         let refusal = Refusal::StillHoldsCopies { node: map.charter.name(node).to_owned(), copies };
