@@ -194,11 +194,11 @@ fn a_download_that_breaks_goes_on_from_where_it_was_and_is_never_called_damage()
 
 #[test]
 #[should_panic(expected = "the earlier file is gone")]
-fn known_issue_an_export_takes_the_place_of_an_earlier_one() {
+fn known_issue_an_export_takes_the_place_of_any_file_that_is_not_the_clusters() {
     let (cluster, scratch) = (cluster(1, &[]), tempfile::tempdir().unwrap());
     let export = scratch.path().join("export");
-    assert_done(cluster.run(&["audit", "--export", text(&export)]));
-    let earlier = fs::read(&export).unwrap();
+    let earlier = b"an operator's notes";
+    fs::write(&export, earlier).unwrap();
     cluster.run(&["alerts", "--export", text(&export)]);
     drop(cluster);
     assert!(fs::read(&export).unwrap() == earlier, "the earlier file is gone");

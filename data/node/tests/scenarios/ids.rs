@@ -168,13 +168,13 @@ fn a_leader_that_has_not_heard_of_a_longer_period_ends_no_id_by_the_shorter() {
 
 #[test]
 fn ids_expire_on_time_although_a_short_snapshot_comes_before_each_tick_is_due() {
-    const LONG_LIFE_MS: Millis = 64 * 30_000;
+    const LONG_LIFE_MS: Millis = 64 * 16_000;
     let mut cluster = keeping_ids_for(LONG_LIFE_MS);
     let paid_ms = cluster.now_ms();
     pay(&mut cluster, "{a}", "id");
     while !ids(&mut cluster, None).is_empty() {
         assert!(cluster.now_ms() - paid_ms < LONG_LIFE_MS / 4 * 5, "the id is still kept");
-        cluster.run(14_000);
+        cluster.run(7000);
         let snapshot = create(&mut cluster, LEASE_MS, Owner::default()).unwrap();
         cluster.run(300);
         assert!(step(&mut cluster, snapshot, Phase::Drop));
@@ -209,14 +209,17 @@ fn a_snapshot_ends_on_time_although_its_range_seldom_has_a_turn_to_tick() {
 #[test]
 fn backups_that_stop_one_after_another_never_end_the_snapshot_of_one_that_runs() {
     let mut cluster = Cluster::new(3, 1);
-    let (running, mut begun) = (begin_backup(&mut cluster), 0);
-    while begun < 2 * MAX_OPEN {
-        let renewed_ms = cluster.now_ms();
-        assert!(renewed_ms < 120_000, "stopped backups keep new ones out");
-        assert!(step(&mut cluster, running, Phase::Renew), "it was ended after {begun} others");
-        while cluster.now_ms() < renewed_ms + 4000 {
-            begun += usize::from(create(&mut cluster, LEASE_MS, Owner::BACKUP).is_ok());
-            cluster.run(20);
-        }
+    let running = begin_backup(&mut cluster);
+    let others: Vec<_> = (1..MAX_OPEN).map(|_| begin_backup(&mut cluster)).collect();
+    // The others have run a little later than it, and stop.
+    for &snapshot in [running].iter().chain(&others) {
+        assert!(step(&mut cluster, snapshot, Phase::Renew));
     }
+    let stopped_ms = cluster.now_ms();
+    while create(&mut cluster, LEASE_MS, Owner::BACKUP).is_err() {
+        assert!(cluster.now_ms() - stopped_ms < 20_000, "stopped backups keep a new one out");
+        cluster.run(2000);
+        assert!(step(&mut cluster, running, Phase::Renew));
+    }
+    assert!(step(&mut cluster, running, Phase::Renew), "the running backup's snapshot has ended");
 }
