@@ -15,6 +15,7 @@ other's promises. Peers did hold the id of the latest start, but nothing asked w
 2. A process that finds an unknown id at a voter fences the ranges that they share, steps down, and recovers from every voter, under a new id. It begins that recovery again once the voter has recorded it.
    Without the second beginning, P could ask B and then C while Q asks C and then B, and each would end with one peer and a majority.
 3. A hello says which address its sender started with. If the charter has another, or two hosts have used the key, the hello is refused and a dial finds out who is at the address.
+   A process also closes its link to a member whose address changes. A router used to stay with the old host for as long as that ran.
 
 **Other roles.** Two approvers with one key can vote twice, which is the one lying approver that the log bears, and part 3 keeps their peers on one of them. Coordinators are not trusted. Routers may share a key, and each start has its own sessions.
 
@@ -28,4 +29,5 @@ A lying voter can now make a fellow voter recover again, and have it reported as
 exchange, but left [an old disk beside a new voter](old-disk-vouched.md) open.
 
 **What is left.** A read is checked by terms, not by starts. A router that still reaches the displaced process, which hears no node, can pair its answer with that of a voter that is cut off as well, and get an old value.
-Rotating the key with the move rules that out.
+Rotating the key with the move rules that out. A `known_issue_` scenario shows it. Having each voter move to a new term when it records another process would not close it: a voter cannot tell a clone from a restart,
+and the displaced process may be in that term already. The router would have to learn, with every answer, which start each voter counts.

@@ -283,6 +283,20 @@ fn a_host_that_the_charter_has_moved_away_from_does_not_displace_the_present_one
 }
 
 #[test]
+fn a_router_follows_a_node_to_its_new_address_although_the_old_host_runs_on() {
+    let (before, after) = (Cluster::new(), Cluster::new());
+    let ((mut router, mut old), mut new) = (connected(&before, ROUTER, LOW), after.start(LOW));
+    Arc::make_mut(&mut router.seen.charter).members[0].address = after.address(LOW).to_string();
+    router.turn();
+    run(&mut router, &mut new, |router, new| {
+        router.fetch(LOW, 1);
+        old.turn();
+        assert_eq!(old.numbers(), [0]);
+        !new.numbers().is_empty()
+    });
+}
+
+#[test]
 fn a_link_that_swallows_everything_is_closed() {
     let cluster = Cluster::new();
     let (mut low, _frozen) = connected(&cluster, LOW, HIGH);

@@ -231,7 +231,7 @@ impl Links {
         }
     }
 
-    /// Closes the links of keys that a newer charter no longer admits.
+    /// Closes the links of keys that a newer charter no longer admits, and of members that it moves. The old host may run on.
     pub fn adopt(&mut self, charter: &Arc<Charter>) {
         if Arc::ptr_eq(charter, &self.charter) {
             return;
@@ -246,6 +246,11 @@ impl Links {
             self.routes.iter().filter(|(peer, _)| revoked(peer)).map(|(_, s)| *s).collect();
         for slot in slots {
             self.close(slot, LinkError::WrongKey);
+        }
+        let has_moved = |id| greeting::place(&previous, id) != greeting::place(charter, id);
+        let moved = self.routes.iter().filter(|(peer, _)| peer.guest == 0 && has_moved(peer.id));
+        for slot in moved.map(|(_, &slot)| slot).collect::<Vec<_>>() {
+            self.close(slot, LinkError::Replaced);
         }
     }
 
