@@ -150,6 +150,12 @@ impl Approver {
             (Role::Node, Message::Health(HealthMessage::NewStart(start))) => {
                 out.send(from, HealthMessage::Witnessed(self.starts.record(from.id, start)));
             }
+            (Role::Approver, Message::Health(HealthMessage::AskStarts(nodes))) => {
+                self.starts.tell(from.id, nodes, out)
+            }
+            (Role::Approver, Message::Health(HealthMessage::Starts(told))) => {
+                self.starts.take_over(self.watch.me(), from.id, told, chain.charter())
+            }
             (Role::Router | Role::Reader, Message::Health(HealthMessage::RouterReport(report))) => {
                 if self.routers.has_rival(now, from) {
                     let detail = "two routers serve clients with its key at once".to_owned();
@@ -302,6 +308,9 @@ impl Approver {
     fn review(&mut self, now: Now, out: &mut Outbox) {
         let (chain, me) = (&mut self.chain, self.watch.me());
         self.watch.review(now, chain.map());
+        if chain.ledger().lineage().as_of(0).by_key(&chain.identity().key.public()).is_none() {
+            self.starts.ask(now.steady_ms, me, chain.charter(), out);
+        }
         self.progress.sample(now, chain.map(), &self.watch);
         self.pool.expire(now.steady_ms);
         for guilty in self.batches.review(now, chain) {

@@ -1,18 +1,28 @@
 //! The approver as a witness of nodes' starts.
+//!
+//! One that joined after the founding takes over a node's record if all the others hold the same start. A start
+//! that a quorum has recorded is known to two of those, and one of the two is honest.
+
+use std::collections::BTreeMap;
 
 use countersign_chain::read_saved;
 use countersign_types::disk::{DiskError, Files};
 use countersign_types::starts::{Format3Register, NewStart, Register, StartId, Witnessed};
-use countersign_types::{ProcessId, codec};
+use countersign_types::wire::health::HealthMessage;
+use countersign_types::{Charter, Millis, Outbox, ProcessId, Role, codec};
 
 const FILE: &str = "witnessed";
 /// Release 0.3.0 left its records here at a clean stop.
 const FORMAT_3_FILE: &str = "starts";
+const ASK_EVERY_MS: Millis = 500;
 
 pub struct Starts {
     own: StartId,
     register: Register,
     is_changed: bool,
+    /// The other approvers' answers since it last asked.
+    told: BTreeMap<ProcessId, BTreeMap<ProcessId, Witnessed>>,
+    ask_at: Millis,
 }
 
 impl Starts {
@@ -23,7 +33,8 @@ impl Starts {
             files.replace(FILE, &codec::encode(&Register::from(old)))?;
             files.replace(FORMAT_3_FILE, &[])?;
         }
-        Ok(Self { own, register: read_saved(files, FILE).unwrap_or_default(), is_changed: false })
+        let register = read_saved(files, FILE).unwrap_or_default();
+        Ok(Self { own, register, is_changed: false, told: BTreeMap::new(), ask_at: 0 })
     }
 
     pub fn of(&self, node: ProcessId) -> Witnessed {
@@ -35,11 +46,88 @@ impl Starts {
         self.of(node)
     }
 
+    fn unrecorded(&self, charter: &Charter) -> Vec<ProcessId> {
+        charter.with_role(Role::Node).filter(|&node| self.of(node).id().is_none()).collect()
+    }
+
+    pub fn ask(&mut self, now: Millis, me: ProcessId, charter: &Charter, out: &mut Outbox) {
+        let nodes = if now >= self.ask_at { self.unrecorded(charter) } else { Vec::new() };
+        if !nodes.is_empty() {
+            (self.ask_at, self.told) = (now + ASK_EVERY_MS, BTreeMap::new());
+            let others = charter.with_role(Role::Approver).filter(|&id| id != me);
+            others.for_each(|other| out.send(other, HealthMessage::AskStarts(nodes.clone())));
+        }
+    }
+
+    pub fn tell(&self, to: ProcessId, mut nodes: Vec<ProcessId>, out: &mut Outbox) {
+        nodes.sort_unstable();
+        nodes.dedup();
+        let records =
+            nodes.into_iter().map(|node| (node, self.of(node))).filter(|(_, held)| held.id().is_some());
+        out.send(to, HealthMessage::Starts(records.collect()));
+    }
+
+    pub fn take_over(
+        &mut self,
+        me: ProcessId,
+        from: ProcessId,
+        told: Vec<(ProcessId, Witnessed)>,
+        charter: &Charter,
+    ) {
+        self.told.insert(from, told.into_iter().collect());
+        for node in self.unrecorded(charter) {
+            let others = charter.with_role(Role::Approver).filter(|&id| id != me);
+            let records: Option<Vec<_>> = others.map(|id| self.told.get(&id)?.get(&node).copied()).collect();
+            if let Some(records @ [first, ..]) = records.as_deref()
+                && records.iter().all(|it| it.id() == Some(first.latest))
+            {
+                let since = records.iter().map(|it| it.since).max();
+                self.record(node, NewStart { id: first.latest, replaces: self.own, since });
+            }
+        }
+    }
+
     /// Must come before the turn's messages leave.
     pub fn save(&mut self, files: &mut dyn Files) -> Result<(), DiskError> {
         if std::mem::take(&mut self.is_changed) {
             files.replace(FILE, &codec::encode(&self.register))?;
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use countersign_memory::MemoryDisk;
+    use countersign_types::Message;
+
+    use super::*;
+
+    /// What a new approver holds once it has asked three that hold these ids, or none.
+    fn taken_over(held: [Option<StartId>; 3]) -> Option<Witnessed> {
+        let charter = countersign_testbed::genesis(3, 3, 1).charter;
+        let (node, mut approvers) = (charter.by_name("n1").unwrap(), charter.with_role(Role::Approver));
+        let (me, mut asked) = (approvers.next().unwrap(), Outbox::default());
+        let open = |own| Starts::open(own, &mut MemoryDisk::default().files()).unwrap();
+        let mut new = open(1);
+        new.ask(0, me, &charter, &mut asked);
+        for (since, ((to, question), id)) in (1..).zip(asked.messages.into_iter().zip(held)) {
+            let (mut other, mut answer) = (open(2), Outbox::default());
+            id.map(|id| other.record(node, NewStart { id, replaces: 2, since: Some(since) }));
+            let Message::Health(HealthMessage::AskStarts(nodes)) = question else { panic!("{question:?}") };
+            other.tell(me, nodes, &mut answer);
+            let Some((_, Message::Health(HealthMessage::Starts(told)))) = answer.messages.pop() else {
+                panic!()
+            };
+            new.take_over(me, to.id, told, &charter);
+        }
+        new.of(node).id().map(|_| new.of(node))
+    }
+
+    #[test]
+    fn a_new_approver_takes_over_a_start_only_if_all_the_others_hold_it() {
+        assert_eq!(taken_over([Some(7); 3]), Some(Witnessed { latest: 7, since: 3 }));
+        assert_eq!(taken_over([Some(7), Some(7), Some(8)]), None);
+        assert_eq!(taken_over([Some(7), None, Some(7)]), None);
     }
 }

@@ -86,6 +86,9 @@ pub enum HealthMessage {
     AskDispute(Box<(Dispute, Span)>),
     /// It is. Any other answer is silence.
     DisputeEnded(Box<Dispute>),
+    /// Between approvers: which starts of these nodes are on record?
+    AskStarts(Vec<ProcessId>),
+    Starts(Vec<(ProcessId, Witnessed)>),
 }
 
 /// Whom a running node is cut off from, by its own account. Ranges prefer the leader that is least so.

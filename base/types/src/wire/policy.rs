@@ -146,6 +146,8 @@ kinds! {
     Health::Origin:       NODE        => NODE,        LONG;
     Health::AskDispute:   NODE        => NODE,        LONG;
     Health::DisputeEnded: NODE        => NODE,        LONG;
+    Health::AskStarts:    APPROVER    => APPROVER,    SMALL;
+    Health::Starts:       APPROVER    => APPROVER,    MEDIUM;
 }
 
 impl MessageKind {
