@@ -9,7 +9,7 @@ use countersign_rules::{Entry, OperatorSplit, Rebuild, Unpin, Waiver};
 use countersign_types::command::{Command, Op, Route};
 use countersign_types::order::Task;
 use countersign_types::snapshot::{At, Read};
-use countersign_types::{ProcessId, RangeId, Role, Standing};
+use countersign_types::{Message, ProcessId, RangeId, Role, Standing};
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
@@ -34,12 +34,11 @@ impl Run {
         }
     }
 
-    /// Asks for a split, merges or a drain, or opens a snapshot, or loses a range's receipts.
-    fn stir(&mut self) {
+    /// Asks for a split, merges or a drain, or loses a range's receipts.
+    fn stir(&mut self, key: &str) {
         let Self { cluster, random, .. } = self;
-        let key = KEYS.choose(random).unwrap();
         let range = cluster.map().route(Route::At(key.as_bytes()));
-        match random.random_range(0..6) {
+        match random.random_range(0..5) {
             0 | 1 => {
                 let split =
                     OperatorSplit { range, version: cluster.map().version(range).unwrap(), at: bytes(key) };
@@ -52,9 +51,16 @@ impl Run {
                 cluster.decide(&Entry::Unpin(cluster.keys.endorse(Unpin { ranges })));
             }
             3 => cluster.drain(cluster.map().voters(range).choose(random).unwrap().node),
-            4 => _ = open_snapshot(cluster),
             _ => cluster.lost_receipts = Some(range),
         }
+    }
+
+    fn some_key(&mut self) -> &'static str {
+        KEYS.choose(&mut self.random).unwrap()
+    }
+
+    fn range_of(&self, key: &str) -> RangeId {
+        self.cluster.map().route(Route::At(key.as_bytes()))
     }
 
     fn holders(&self, range: RangeId) -> Vec<ProcessId> {
@@ -81,10 +87,11 @@ impl Run {
         self.holders(range).into_iter().filter_map(|node| Some((progress(node)?, node))).max().map(|it| it.1)
     }
 
-    /// Loses two holders of one range, and rebuilds all that they stop.
-    fn lose_and_rebuild(&mut self) {
-        let range = self.cluster.map().route(Route::At(KEYS.choose(&mut self.random).unwrap().as_bytes()));
-        let lost: Vec<_> = self.holders(range).sample(&mut self.random, 2).copied().collect();
+    /// Loses two holders of the key's range, and rebuilds all that they stop.
+    fn lose_and_rebuild(&mut self, key: &str, spared: Option<ProcessId>) {
+        let mut holders = self.holders(self.range_of(key));
+        holders.retain(|&node| Some(node) != spared);
+        let lost: Vec<_> = holders.sample(&mut self.random, 2).copied().collect();
         let cluster = &mut self.cluster;
         lost.iter().for_each(|&node| cluster.crash(node));
         let nodes = lost.iter().map(|&node| cluster.map().incarnation(node)).collect();
@@ -142,15 +149,29 @@ fn run(seed: u64) {
     for _ in 0..run.random.random_range(1..6) {
         run.write_all();
         run.cluster.heal();
-        run.stir();
+        let key = run.some_key();
+        run.stir(key);
         run.cluster.run(run.random.random_range(0..3_000));
     }
-    run.stir();
+    run.cluster.heal();
+    open_snapshot(&mut run.cluster);
+    run.write_all();
+    run.cluster.run(500);
+    // The survivor may miss the last changes, though no write.
+    let key = run.some_key();
+    let voter = run.cluster.map().voters(run.range_of(key)).choose(&mut run.random).unwrap().node;
+    let behind = run.random.random::<bool>().then_some(voter);
+    if behind.is_some() {
+        run.cluster.lose(move |sent| sent.to == voter && matches!(sent.message, Message::Replica(_)));
+        run.stir(key);
+        run.cluster.run(run.random.random_range(0..2_000));
+    }
+    run.stir(key);
     // Messages take no time, so most moments of a step lie between two of them.
     let sent = run.cluster.history.len() + run.random.random_range(0..60);
     let until_ms = run.cluster.now_ms() + 3_000;
     run.cluster.run_until("the moment came", |it| it.history.len() >= sent || it.now_ms() >= until_ms);
-    run.lose_and_rebuild();
+    run.lose_and_rebuild(key, behind);
     run.check();
 }
 
