@@ -10,7 +10,7 @@
 without a whole copy begin empty. The rows that lay there are first kept for good, and reported as `writes-dropped`.
 
 The survivor also listed its sources before it had applied their logs, and would apply a merge whose upper half it lacked, which makes a copy give up its data. It now lists them
-afterwards, applies upper halves first, and stops before such a merge.
+afterwards, and stops before such a merge.
 
 **Tests.** The scenario `half_an_image_is_kept_and_reported_and_never_served` failed before, and `only_whole_copies_of_every_key_count` covers the draft. The planted bug is `rebuild-from-partial-copy`.
 

@@ -34,6 +34,15 @@ pub fn advance(executor: &mut Executor, ranges: &[RangeId], leftovers: &mut Left
     let mut due: Vec<_> = ranges.iter().filter_map(|&range| due_shape(executor, range)).collect();
     due.sort_unstable_by(|one, other| one.span.start.cmp(&other.span.start));
     due.dedup();
+    // A log may end in a split or a merge, so no range's sources are known until every log is applied.
+    let applied = Vec::from_iter(
+        sources(&executor.replicas, &due).into_iter().map(|it| leftovers::apply_tail(executor, it)),
+    );
+    if applied.contains(&false) {
+        let sources = sources(&executor.replicas, &due);
+        executor.rebuilding.extend(sources.into_iter().chain(due.iter().map(|shape| shape.range)));
+        return Rebuilt::default();
+    }
     // A copy that has missed a split, or is ahead of the map in a merge, is the source of several ranges.
     let share_a_source = |lower: &Shape, upper: &Shape| {
         executor.replicas.owned(&lower.span).is_some_and(|span| span.overlaps(&upper.span))
@@ -43,7 +52,6 @@ pub fn advance(executor: &mut Executor, ranges: &[RangeId], leftovers: &mut Left
     let mut rebuilt = Rebuilt::default();
     for shapes in groups {
         let is_ready = prepare(executor, shapes, leftovers);
-        // Only now, since a log may end in a split.
         let sources = sources(&executor.replicas, shapes);
         if !is_ready {
             executor.rebuilding.extend(sources.into_iter().chain(shapes.iter().map(|shape| shape.range)));
@@ -76,7 +84,6 @@ fn due_shape(
     (origin.is_none() && replicas.overlapping(&shape.span).all(|copy| copy.range() < range)).then_some(shape)
 }
 
-/// Last first, so that the upper range of a merge is frozen before the lower one absorbs it.
 fn sources(replicas: &Replicas, shapes: &[Shape]) -> Vec<RangeId> {
     let overlapping = shapes.iter().rev().flat_map(|shape| replicas.overlapping(&shape.span));
     let mut sources: Vec<_> = overlapping.map(State::range).collect();
@@ -92,10 +99,6 @@ fn whole_copies(replicas: &Replicas, span: &Span) -> Vec<Holding> {
 
 /// Returns whether the ranges can be made now.
 fn prepare(executor: &mut Executor, shapes: &[Shape], leftovers: &mut Leftovers) -> bool {
-    if !sources(&executor.replicas, shapes).into_iter().all(|source| leftovers::apply_tail(executor, source))
-    {
-        return false;
-    }
     let mut is_ready = true;
     for shape @ Shape { range, span, .. } in shapes {
         for gap in holding::gaps(span, &whole_copies(&executor.replicas, span)) {

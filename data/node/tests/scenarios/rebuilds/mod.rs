@@ -252,6 +252,20 @@ fn a_survivor_that_had_missed_a_merge_has_the_keys_of_both_ranges() {
 }
 
 #[test]
+fn a_merge_at_the_end_of_the_survivors_log_loses_neither_range() {
+    let mut cluster = Cluster::new(5, 2);
+    ["a", "z"].into_iter().for_each(|key| cluster.write(key));
+    cluster.order_merge();
+    let [survivor, lost @ ..] = cluster.voters();
+    let last = cluster.copy(survivor, FIRST).unwrap().last;
+    cluster.run_until("it logged the merge", |it| it.copy(survivor, FIRST).unwrap().last > last);
+    assert!(cluster.copy(survivor, RangeId(1)).unwrap().shape.is_frozen);
+    rebuild(&mut cluster, &lost, survivor);
+    cluster.settle();
+    ["a", "z"].into_iter().for_each(|key| cluster.assert_holds(key));
+}
+
+#[test]
 fn a_write_that_is_retried_across_a_rebuild_runs_once() {
     let mut cluster = Cluster::new(5, 1);
     let [survivor, lost @ ..] = cluster.voters();
