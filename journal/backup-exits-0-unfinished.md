@@ -10,6 +10,9 @@
 
 The same mistake was in two more places. Two shares that ended together could each leave the manifest to the other. And a restore that found its own ranges not noted as written left them to "other shares".
 
-**Tests.** `a_backup_fails_if_what_it_stored_is_deleted_and_never_takes_another_for_its_own` and `a_backup_is_finished_although_its_completions_are_never_listed`.
+The independent check of this fix found a third (`incremental-on-lost-base-exits-0`): an incremental backup exited 0 although its base's parts were gone. It now looks for every object of its chain, at its start and before its manifest.
+It does not read them, which is `verify`'s job.
 
-**Cost.** Two more listings at the end of a backup.
+**Tests.** `an_incremental_backup_fails_if_any_of_its_chain_is_deleted_before_it_ends`, `a_backup_fails_if_what_it_stored_is_deleted_and_never_takes_another_for_its_own` and `a_backup_is_finished_although_its_completions_are_never_listed`.
+
+**Cost.** Two more listings at the end of a backup, and four for each backup that it builds on.

@@ -13,6 +13,9 @@
 | Expire nothing during a backup | With backups that overlap, ids would never expire |
 | Keep old values for expired ids | Expiry would write more than it frees, and a backup is most wanted on full disks. It also changes what stored entries mean |
 
-**Test.** `a_slow_backup_reads_the_ids_of_its_moment_and_holds_back_no_older_ones`. The planted bug is `expire-under-backup`.
+The first fix took the time from the backup's moment, but the period from the present charter. We had seen that and thought a cut was the operators' wish. The independent check showed a payment applying twice by it
+(`cut-during-backup-drops-ids`), since the restored cluster may have the long period. A leader that cannot show that there was no cut since the moment now goes by the longest period of any charter.
+
+**Tests.** `a_cut_of_the_period_takes_no_id_from_a_backup_that_is_under_way` and `a_slow_backup_reads_the_ids_of_its_moment_and_holds_back_no_older_ones`. The planted bug is `expire-under-backup`.
 
 **Cost.** Ids last longer by the time that a backup takes to reach their range, which is at most a day. It is the leader's rule, since a leader also chooses the backup's moment.

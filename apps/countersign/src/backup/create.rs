@@ -97,6 +97,7 @@ async fn begin(
     let base = match base {
         Some(name) => {
             let chain = load_base(vault, &name, recipients, cluster).await?;
+            check_base_stored(&chain).await?;
             if let Some((key, base)) = chain.shuts_out(&recipients.names()) {
                 bail!(
                     "{key} could not restore this backup, because it cannot open {base}; leave that key out, or take a full backup"
@@ -167,6 +168,30 @@ async fn load_base(vault: &Vault, name: &str, recipients: &Recipients, cluster: 
     let chain = Chain::load(vault, base, Identities::default()).await?;
     ensure!(chain.len() < MAX_CHAIN_LENGTH, too_long);
     Ok(chain)
+}
+
+/// A job that clears old files may have deleted any of the manifest's objects.
+async fn first_missing<'a>(vault: &Vault, manifest: &'a Manifest) -> Result<Option<&'a str>> {
+    let (parts, fingerprints) = (vault.list(PARTS).await?, vault.list(FINGERPRINTS).await?);
+    for name in manifest.parts.iter().flat_map(Part::objects).map(|object| &object.name) {
+        if !parts.contains(name) && !fingerprints.contains(name) && !vault.has(name).await? {
+            return Ok(Some(name));
+        }
+    }
+    Ok(None)
+}
+
+/// Nothing could restore a backup whose bases are not all there.
+async fn check_base_stored(base: &Chain) -> Result<()> {
+    for (vault, Loaded { manifest, digest, .. }) in base.backups() {
+        let is_there = Loaded::read(vault).await?.is_some_and(|found| found.digest == *digest);
+        if let Some(name) =
+            if is_there { first_missing(vault, manifest).await? } else { Some("its manifest") }
+        {
+            bail!("the base {vault} has lost {}; put that back, or take a full backup", name.escape_debug());
+        }
+    }
+    Ok(())
 }
 
 struct Job {
@@ -268,23 +293,14 @@ impl Job {
             left.pop();
         }
         let own = plan.manifest(vault, cluster).await?;
-        self.check_stored(&own).await?;
+        ensure!(first_missing(vault, &own).await?.is_none(), Deleted);
+        if let Some(base) = &self.base {
+            check_base_stored(base).await?;
+        }
         let manifest = agreement::choose(own, plan, vault, cluster).await?;
         origin::sign(vault, &manifest, &cluster.key).await?;
         // Only now is there a backup: a crash before this line leaves parts that nothing will take for one.
         manifest.save(vault).await.map(|()| 0)
-    }
-
-    /// A job that clears old files may have deleted some since their completions were written.
-    async fn check_stored(&self, manifest: &Manifest) -> Result<()> {
-        let (parts, fingerprints) = (self.vault.list(PARTS).await?, self.vault.list(FINGERPRINTS).await?);
-        for name in manifest.parts.iter().flat_map(Part::objects).map(|object| &object.name) {
-            ensure!(
-                parts.contains(name) || fingerprints.contains(name) || self.vault.has(name).await?,
-                Deleted
-            );
-        }
-        Ok(())
     }
 
     async fn copy(&self, number: usize, progress: &Progress) -> Result<Part> {

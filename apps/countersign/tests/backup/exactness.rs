@@ -197,3 +197,25 @@ fn known_issue_a_manifest_that_is_held_up_replaces_that_of_a_new_backup_in_the_s
     drop(source);
     crate::assert_done(verified);
 }
+
+#[test]
+fn an_incremental_backup_fails_if_any_of_its_chain_is_deleted_before_it_ends() {
+    let (source, bucket) = (filled(2), Bucket::default());
+    let link = bucket.sound_link();
+    link.ask(&source, "backup create --to s3://bucket/full");
+    link.ask(&source, "backup create --to s3://bucket/next --base s3://bucket/full");
+    let whole = bucket.objects().clone();
+    for (deleted, at) in [("full/parts/", ""), ("full/parts/", "receipts/"), ("full/manifest", "receipts/")] {
+        *bucket.objects() = whole.clone();
+        let link = bucket.link(move |bucket, request| {
+            if at.is_empty() || request.is("PUT", at) {
+                bucket.objects().retain(|name, _| !name.starts_with(deleted));
+            }
+            bucket.answer(request)
+        });
+        assert_refused(
+            link.run(&source, "backup create --to s3://bucket/last --base s3://bucket/next"),
+            "has lost",
+        );
+    }
+}

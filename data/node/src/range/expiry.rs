@@ -134,9 +134,9 @@ impl Expiry {
             (copy.summary.closed.clone(), clock::now(copy, env), Lives::of(copy, env));
         Some(Task::new(Queue::Walk, move |rows| {
             // A backup reads the ids of its moment, and no old value is kept for one that expires.
-            let moment_ms =
-                List::load(&bounds, rows)?.backed_up_at().unwrap_or(Millis::MAX).min(present.now_ms);
-            let clock = present.ending(lives.outlived_at(moment_ms).min(permit.outlived.before_ms));
+            let backed_up = List::load(&bounds, rows)?.backed_up_at().map(|ms| lives.outlived_back_at(ms));
+            let before_ms = lives.outlived_at(present.now_ms).min(permit.outlived.before_ms);
+            let clock = present.ending(before_ms.min(backed_up.unwrap_or(Millis::MAX)));
             let (mut ids, mut free_bytes) = (Vec::new(), 0);
             let walked = walk::piece(rows, &bounds, &from, Size::Stored(WALK_BYTES), |space, key, value| {
                 let due = once::upkeep(key, value, &closed, clock).filter(|_| space == Space::Once);

@@ -58,13 +58,14 @@ pub struct State {
     pub ticks: Option<Ticks>,
 }
 
-/// The copy has applied every tick from `since_ms` up to `reached`, in one version, and none was above `most_ms`.
+/// The copy has applied every tick from `since_ms` up to `reached`, in one version, and none was larger than
+/// `life_ms` allows. The life of ids was not cut meanwhile.
 #[derive(Clone, Copy)]
 pub struct Ticks {
     pub version: Version,
     pub since_ms: Millis,
     pub reached: RangeClock,
-    pub most_ms: Millis,
+    pub life_ms: Millis,
     /// Time that it counted, and that snapshots kept out of those ticks. It goes into the first tick after they end.
     pub owed_ms: Millis,
 }

@@ -93,13 +93,14 @@ pub fn apply(
 ) {
     if copy.summary.clock == from {
         let by_ms = if is_leap { by_ms } else { within_snapshots(&copy.summary, by_ms) };
-        let (version, most_ms) = (copy.shape().version, most_ms(env.limits().once_ms));
+        let (version, life_ms) = (copy.shape().version, env.limits().once_ms);
+        let most_ms = most_ms(life_ms);
         let since_ms = small_ticks_since(copy, env).unwrap_or(from.ms());
         let unspent_ms = (owed_ms(copy) + counted_ms(copy, env)).min(most_ms).saturating_sub(by_ms);
         let owed_ms = if copy.summary.keeping.is_some() { unspent_ms } else { 0 };
         copy.summary.clock.advance(by_ms);
         let reached = copy.summary.clock;
-        copy.ticks = (by_ms <= most_ms).then_some(Ticks { version, since_ms, reached, most_ms, owed_ms });
+        copy.ticks = (by_ms <= most_ms).then_some(Ticks { version, since_ms, reached, life_ms, owed_ms });
         counted_ms(copy, env);
     }
     // The followers count from when they hear of it.
@@ -112,9 +113,9 @@ fn unbroken_ticks(copy: &State) -> Option<Ticks> {
     copy.ticks.filter(|it| (it.version, it.reached) == (copy.shape().version, copy.summary.clock))
 }
 
-/// Since when the copy knows that no tick was larger than the present charter allows.
+/// Since when the copy knows that no life was longer, and no tick larger, than the present charter's.
 pub fn small_ticks_since(copy: &State, env: &Env) -> Option<Millis> {
-    unbroken_ticks(copy).filter(|it| it.most_ms <= most_ms(env.limits().once_ms)).map(|it| it.since_ms)
+    unbroken_ticks(copy).filter(|it| it.life_ms <= env.limits().once_ms).map(|it| it.since_ms)
 }
 
 fn owed_ms(copy: &State) -> Millis {

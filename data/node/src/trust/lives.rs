@@ -37,6 +37,13 @@ impl Lives {
         let is_settled = self.small_ticks_since.is_some_and(|since| since < allowing(self.present_ms));
         allowing(if is_settled { self.present_ms } else { self.longest_ms })
     }
+
+    /// The same for a moment that is past, at which ids may have had a longer life.
+    pub fn outlived_back_at(self, moment_ms: Millis) -> Millis {
+        let is_uncut = self.small_ticks_since.is_some_and(|since| since < moment_ms);
+        Self { present_ms: if is_uncut { self.present_ms } else { self.longest_ms }, ..self }
+            .outlived_at(moment_ms)
+    }
 }
 
 fn every_life(env: &Env) -> impl Iterator<Item = Millis> {

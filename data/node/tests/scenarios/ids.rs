@@ -223,3 +223,18 @@ fn backups_that_stop_one_after_another_never_end_the_snapshot_of_one_that_runs()
     }
     assert!(step(&mut cluster, running, Phase::Renew), "the running backup's snapshot has ended");
 }
+
+#[test]
+fn a_cut_of_the_period_takes_no_id_from_a_backup_that_is_under_way() {
+    let mut cluster = keeping_ids_for(LIFE_MS);
+    cluster.run(2 * LIFE_MS);
+    pay(&mut cluster, "{a}", "id");
+    cluster.run(LIFE_MS / 2);
+    let snapshot = begin_backup(&mut cluster);
+    cluster.amend(|charter| charter.limits.once_ms = LIFE_MS / 10);
+    cluster.run(LIFE_MS);
+    assert_eq!(ids(&mut cluster, Some(snapshot)), ["id"]);
+    assert!(step(&mut cluster, snapshot, Phase::Drop));
+    cluster.run(LIFE_MS / 4);
+    assert!(ids(&mut cluster, None).is_empty());
+}
