@@ -66,6 +66,11 @@ pub trait Sink: Debug + Send + Sync {
     /// Succeeds if every record so far has left the process, and otherwise says why not.
     fn flush(&self) -> Result<(), String>;
 
+    /// How many records it has had to leave out, ever.
+    fn lost(&self) -> u64 {
+        0
+    }
+
     /// Why records cannot be written just now, if that is known without waiting.
     fn failure(&self) -> Option<String> {
         self.flush().err()
@@ -107,6 +112,10 @@ impl AccessLog {
 
     pub fn failure(&self) -> Option<String> {
         self.sink.as_ref()?.failure()
+    }
+
+    pub(crate) fn lost(&self) -> u64 {
+        self.sink.as_ref().map_or(0, |sink| sink.lost())
     }
 
     pub(crate) fn flush(&self) -> Result<(), String> {

@@ -9,6 +9,8 @@ use countersign_types::{Bytes, Failure};
 
 pub(crate) const CRLF: &[u8] = b"\r\n";
 pub(crate) const OVERLOADED: &[u8] = b"-TRYAGAIN the cluster is overloaded; nothing was written\r\n";
+pub(crate) const BARRED: &[u8] =
+    b"-TRYAGAIN it came behind a write of this connection that failed; nothing was written\r\n";
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) enum Protocol {
@@ -24,6 +26,8 @@ pub(crate) enum Frame {
     Error(String),
     /// This many replies in a row that say `TRYAGAIN` for overload. A flood of them must cost next to nothing.
     Overloaded(usize),
+    /// `TRYAGAIN` for a [bar](crate::bars).
+    Barred,
     Integer(i64),
     Bulk(Bytes),
     /// Text for people to read.
@@ -74,7 +78,7 @@ impl Frame {
     pub(crate) fn asks_for_repeat(&self) -> bool {
         match self {
             Frame::Error(text) => ["TRYAGAIN ", "UNKNOWN ", "PARTIAL "].iter().any(|it| text.starts_with(it)),
-            other => matches!(other, Frame::Overloaded(_)),
+            other => matches!(other, Frame::Overloaded(_) | Frame::Barred),
         }
     }
 
@@ -84,6 +88,7 @@ impl Frame {
             + match self {
                 Frame::Status(_)
                 | Frame::Overloaded(_)
+                | Frame::Barred
                 | Frame::Integer(_)
                 | Frame::Null
                 | Frame::NullArray => 0,
@@ -102,6 +107,7 @@ impl Frame {
             // An error may quote the client, and a line break in it would pass for the next reply.
             Frame::Error(text) => line(b'-', text.replace(['\r', '\n'], " ").as_bytes(), out),
             Frame::Overloaded(count) => (0..*count).for_each(|_| out.extend_from_slice(OVERLOADED)),
+            Frame::Barred => out.extend_from_slice(BARRED),
             Frame::Integer(integer) => number(b':', *integer, out),
             Frame::Bulk(bytes) => blob(b'$', bytes, out),
             Frame::Verbatim(text) if resp3 => blob(b'=', format!("txt:{text}").as_bytes(), out),

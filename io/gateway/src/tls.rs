@@ -11,6 +11,7 @@ use rustls::sign::{CertifiedKey, SingleCertAndKey};
 use rustls::{Error, InconsistentKeys, ServerConfig};
 use x509_parser::certificate::X509Certificate;
 use x509_parser::error::X509Error;
+use x509_parser::oid_registry::OID_PKCS1_RSASSAPSS;
 use x509_parser::time::ASN1Time;
 use x509_parser::x509::X509Version;
 
@@ -145,12 +146,20 @@ fn broken_link(chain: &[X509Certificate]) -> Option<usize> {
     }
 }
 
-/// A renewed issuer may keep its name and change its key. Clients may know kinds of signature that are not known here.
+/// A renewed issuer may keep its name and change its key. Clients know kinds of signature that cannot be verified here,
+/// such as RSA-PSS with most parameters, so a failure counts only for the usual kinds.
 fn has_issued(issuer: &X509Certificate, certificate: &X509Certificate) -> bool {
-    match certificate.verify_signature(Some(issuer.public_key())) {
-        Err(X509Error::SignatureUnsupportedAlgorithm) => issuer.subject() == certificate.issuer(),
-        verified => verified.is_ok(),
-    }
+    let is_usual = [&certificate.signature_algorithm, &issuer.public_key().algorithm]
+        .iter()
+        .all(|it| it.algorithm != OID_PKCS1_RSASSAPSS);
+    let is_forged = || match certificate.verify_signature(Some(issuer.public_key())) {
+        Err(X509Error::SignatureUnsupportedAlgorithm) => false,
+        verified => verified.is_err(),
+    };
+    // Clients match names whatever their case and kind of string.
+    issuer.subject().to_string().eq_ignore_ascii_case(&certificate.issuer().to_string())
+        && !issuer.basic_constraints().is_ok_and(|it| it.is_some_and(|it| !it.value.ca))
+        && !(is_usual && is_forged())
 }
 
 fn check_purpose(certificate: &X509Certificate) -> Result<(), String> {

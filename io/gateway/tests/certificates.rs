@@ -126,7 +126,8 @@ fn a_chain_loads_whole_however_it_was_joined_and_only_if_its_links_hold() {
         assert_eq!(load(chain.concat(), &key).unwrap().expires_unix_ms, 4_102_444_800_000);
     }
     load(&leaf, &key).unwrap();
-    for other in [namesake, root] {
+    let (renamed, _) = issue("renamed", &keys[1], Some(&as_root));
+    for other in [namesake, renamed, root] {
         let error = load(leaf.clone() + &other, &key).unwrap_err();
         assert!(error.contains("certificate 1 (CN=router) was issued by none"), "{error}");
     }

@@ -30,6 +30,10 @@ impl Sink for Log {
         self.wait_until_written()
     }
 
+    fn lost(&self) -> u64 {
+        self.lost_ever()
+    }
+
     fn failure(&self) -> Option<String> {
         self.known_failure()
     }

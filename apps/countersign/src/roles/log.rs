@@ -38,7 +38,9 @@ pub struct Log {
 #[derive(Debug, Default)]
 struct State {
     unwritten: Vec<u8>,
+    /// Those that no note has counted yet, and all.
     lost_lines: u64,
+    lost_ever: u64,
     /// How often the writer has been asked to write, and how many of those it has tried.
     asked: u64,
     tried: u64,
@@ -96,6 +98,10 @@ impl Log {
         state.error.as_deref().or(hangs.then_some(HANGS)).map(|cause| self.blame(cause))
     }
 
+    pub fn lost_ever(&self) -> u64 {
+        self.lock().lost_ever
+    }
+
     fn blame(&self, cause: &str) -> String {
         format!("cannot write {}: {cause}", self.name)
     }
@@ -106,6 +112,7 @@ impl Log {
             state.unwritten.extend_from_slice(line);
         } else {
             state.lost_lines += u64::from(!line.is_empty());
+            state.lost_ever += u64::from(!line.is_empty());
         }
         if state.unwritten.is_empty() && state.busy_since.is_none() {
             return Ok(());
@@ -213,6 +220,7 @@ mod tests {
         let mut lines = BufReader::new(reader).lines().map(Result::unwrap).zip(0..);
         let (note, kept) = lines.find(|(line, _)| line.starts_with('{')).unwrap();
         assert_eq!(serde_json::from_str::<serde_json::Value>(&note).unwrap()["count"], COUNT - kept);
+        assert_eq!(log.lost_ever(), COUNT - kept);
         countersign_testkit::eventually("the log takes lines again", || log.wait_until_written());
     }
 

@@ -128,9 +128,13 @@ impl Session {
         let entry = &self.lanes[self.lanes.answered];
         service.counts.record(entry.name, Some(&frame), service.now_ms.saturating_sub(entry.arrived_ms));
         let has_failed = frame.asks_for_repeat();
-        self.output.open(&mut service.spare_buffers).push(frame, entry.protocol);
-        let deleted = (entry.part.is_some() && entry.writes()).then(|| self.deletes.pop());
-        if entry.part.is_none() {
+        let (protocol, is_whole) = (entry.protocol, entry.part.is_none());
+        let deleted = (!is_whole && entry.writes()).then(|| self.deletes.pop());
+        match frame {
+            Frame::Barred => self.push_barred(service),
+            _ => self.output.open(&mut service.spare_buffers).push(frame, protocol),
+        }
+        if is_whole {
             self.pass();
         } else {
             if self.scattering.is_some() && self.is_oldest_scattering() {

@@ -4,10 +4,9 @@ use super::{Admission, Session};
 use crate::bars::{Replied, Scope};
 use crate::frame::Frame;
 use crate::job::Task;
+use crate::limits::MAX_HELD_BYTES;
 use crate::request::CommandId;
 use crate::service::Service;
-
-const BARRED: &str = "it came behind a write of this connection that failed; nothing was written";
 
 impl Session {
     /// Some while failures hold later requests back. Once all [output](Session::output) has left, and all input that had
@@ -46,8 +45,15 @@ impl Session {
         }
     }
 
-    pub(super) fn barred() -> Frame {
-        Frame::error("TRYAGAIN", BARRED)
+    /// No bar ends while the client does not read, and it may not before it has written a whole pipeline. Its refusals
+    /// must not fill the session meanwhile. So they are made one run, which is only a count.
+    #[cold]
+    pub(super) fn push_barred(&mut self, service: &mut Service) {
+        if self.output.len() < MAX_HELD_BYTES / 8 {
+            return self.output.open(&mut service.spare_buffers).push(Frame::Barred, self.login.protocol);
+        }
+        self.bars.raise(Scope::Everything, self.lanes.number(self.lanes.answered));
+        self.output.push_refusal();
     }
 
     /// The last entry is that of a write that was refused, and whose keys lie in these scopes.

@@ -309,7 +309,7 @@ impl Session {
         }
         let scope = if entry.is_purge() { Scope::Everything } else { Scope::Lane(lane) };
         match admission {
-            Admission::Admit => entry.state = State::Done(Self::barred()),
+            Admission::Admit => entry.state = State::Done(Frame::Barred),
             Admission::Refuse => absorb(service, &mut self.transaction, &mut entry, Err(Failure::Overloaded)),
         }
         self.push(entry, 0);
@@ -324,7 +324,7 @@ impl Session {
         let keys = if writes || !self.bars.is_empty() { scattering.scatter.keys() } else { &[] };
         let lanes: Vec<_> = keys.iter().map(|key| lane_of(service, key)).collect();
         if admission == Admission::Refuse || lanes.iter().any(|&lane| self.bars.covers(lane)) {
-            let frame = if admission == Admission::Refuse { Frame::Overloaded(1) } else { Self::barred() };
+            let frame = if admission == Admission::Refuse { Frame::Overloaded(1) } else { Frame::Barred };
             self.push_done(service, entry, frame);
             if writes {
                 self.bar_after_refusal(admission, lanes.into_iter().map(Scope::Lane));

@@ -1,10 +1,11 @@
 //! Reply bytes on their way to a socket.
 
 use std::collections::VecDeque;
+use std::sync::LazyLock;
 
 use countersign_types::encoded::Buffer;
 
-use crate::frame::{self, CRLF, Frame, Protocol};
+use crate::frame::{self, BARRED, CRLF, Frame, Protocol};
 
 /// A buffer that has grown to this size takes no further reply, so that none is ever moved. And a text this large
 /// is written from where it lies, since copying it would cost more than the extra system calls.
@@ -12,10 +13,22 @@ const PIECE_BYTES: usize = 128 << 10;
 /// For each thread.
 const SPARE_BUFFERS: usize = 16;
 
+/// What a run of refusals counts for, with the piece that it may have cut short.
+const RUN_BYTES: usize = 256;
+static REFUSALS: LazyLock<Vec<u8>> = LazyLock::new(|| BARRED.repeat(PIECE_BYTES / BARRED.len()));
+
+#[derive(Debug)]
+enum Piece {
+    /// With the place of its next byte.
+    Text(Buffer, usize),
+    /// So many bytes are left of a run of [`BARRED`] replies.
+    Refusals(usize),
+}
+
 #[derive(Debug, Default)]
 pub(super) struct Output {
-    /// They go out before `last`. Each has the place of its next byte.
-    pieces: VecDeque<(Buffer, usize)>,
+    /// They go out before `last`.
+    pieces: VecDeque<Piece>,
     pieces_bytes: usize,
     last: Vec<u8>,
     written: usize,
@@ -61,7 +74,22 @@ impl Output {
         }
         self.close_last();
         self.pieces_bytes += text.len() - start;
-        self.pieces.push_back((text, start));
+        self.pieces.push_back(Piece::Text(text, start));
+    }
+
+    /// Adds a [`BARRED`] reply. A run of them takes no more memory than one.
+    #[cold]
+    pub(super) fn push_refusal(&mut self) {
+        if self.written < self.last.len() {
+            self.close_last();
+        }
+        match self.pieces.back_mut() {
+            Some(Piece::Refusals(left)) => *left += BARRED.len(),
+            _ => {
+                self.pieces.push_back(Piece::Refusals(BARRED.len()));
+                self.pieces_bytes += RUN_BYTES;
+            }
+        }
     }
 
     #[cold]
@@ -69,9 +97,10 @@ impl Output {
         self.pieces_bytes += self.last.len() - self.written;
         let mut last = std::mem::take(&mut self.last);
         last.shrink_to(2 * last.len());
-        self.pieces.push_back((last.into(), std::mem::take(&mut self.written)));
+        self.pieces.push_back(Piece::Text(last.into(), std::mem::take(&mut self.written)));
     }
 
+    /// The memory that it holds, which is none only if all is written.
     #[inline]
     pub(super) fn len(&self) -> usize {
         self.pieces_bytes + self.last.len() - self.written
@@ -80,14 +109,31 @@ impl Output {
     /// The bytes to write next. They are empty only if all is written.
     #[inline]
     pub(super) fn next(&self) -> &[u8] {
-        self.pieces.front().map_or(&self.last[self.written..], |(piece, start)| &piece[*start..])
+        match self.pieces.front() {
+            None => &self.last[self.written..],
+            Some(Piece::Text(text, start)) => &text[*start..],
+            Some(&Piece::Refusals(left)) => {
+                let rest = &REFUSALS[left.next_multiple_of(BARRED.len()) - left..];
+                &rest[..left.min(rest.len())]
+            }
+        }
     }
 
     pub(super) fn advance(&mut self, written: usize, spare: &mut Vec<Vec<u8>>) {
-        if let Some((_, start)) = self.pieces.front_mut() {
-            *start += written;
-            self.pieces_bytes -= written;
-            return drop(self.pieces.pop_front_if(|(piece, start)| *start == piece.len()));
+        if let Some(piece) = self.pieces.front_mut() {
+            let is_written = match piece {
+                Piece::Text(text, start) => {
+                    *start += written;
+                    self.pieces_bytes -= written;
+                    *start == text.len()
+                }
+                Piece::Refusals(left) => {
+                    *left -= written;
+                    self.pieces_bytes -= if *left == 0 { RUN_BYTES } else { 0 };
+                    *left == 0
+                }
+            };
+            return drop(self.pieces.pop_front_if(|_| is_written));
         }
         self.written += written;
         if self.written == self.last.len() {
@@ -105,6 +151,20 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
+
+    #[test]
+    fn a_run_of_refusals_keeps_its_place_however_writes_are_cut() {
+        let (mut output, mut written) = (Output::default(), Vec::new());
+        output.push(Frame::OK, Protocol::Resp2);
+        (0..5_000).for_each(|_| output.push_refusal());
+        output.push(Frame::OK, Protocol::Resp2);
+        for room in [3, 1, 100, usize::MAX].into_iter().cycle().take(40) {
+            let count = room.min(output.next().len());
+            written.extend_from_slice(&output.next()[..count]);
+            output.advance(count, &mut Vec::new());
+        }
+        assert!(written == [b"+OK\r\n", &BARRED.repeat(5_000)[..], b"+OK\r\n"].concat() && output.len() == 0);
+    }
 
     proptest! {
         #[test]

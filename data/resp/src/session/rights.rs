@@ -48,11 +48,12 @@ impl Session {
             return Ok(());
         }
         let refusal =
-            |_| Frame::error("NOLOG", "this router cannot write its access log; nothing was written");
+            || Frame::error("NOLOG", "this router cannot write its access log; nothing was written");
         // Refused commands must not fill the memory in which unwritten lines wait.
-        service.access.flush().map_err(refusal)?;
+        service.access.flush().map_err(|_| refusal())?;
+        let lost = service.access.lost();
         changes.into_iter().for_each(|(event, key)| service.log(self.record(event, key)));
-        service.access.flush().map_err(refusal)
+        service.access.flush().ok().filter(|()| service.access.lost() == lost).ok_or_else(refusal)
     }
 
     pub(super) fn note_writes(&mut self, service: &mut Service, ops: &[Op]) -> Result<(), Frame> {

@@ -225,3 +225,19 @@ fn a_transaction_that_was_sent_with_a_failed_watch_aborts_whatever_its_tag() {
     world.fail(watch, Failure::Unavailable);
     assert_replies(&mut world, "-TRYAGAIN +OK +QUEUED *-1");
 }
+
+#[test]
+fn a_client_that_reads_only_after_a_long_pipeline_is_not_stopped_by_its_refusals() {
+    let mut world = World::new();
+    world.send("SET a 1");
+    let first = world.take_only_command();
+    world.fail(first, Failure::Unavailable);
+    let lot = "SET a 1\r\n".repeat(1_000) + "SET b 1\r\n";
+    for _ in 0..1_000 {
+        assert!(world.session.wanted_bytes() > 0, "it has stopped reading");
+        world.send_bytes(lot.as_bytes());
+        world.run_commands();
+    }
+    assert_eq!(world.take_first_words().len(), 1 + 1_000 * 1_001);
+    world.script("SET a 2; SET b 2 => +OK +OK");
+}

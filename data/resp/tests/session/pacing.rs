@@ -1,5 +1,8 @@
 //! Pipelines and counts that take longer than one request may, and what a connection is owed at its end.
 
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
 use countersign_resp::ANSWER_WITHIN_MS;
 use countersign_resp::Session;
 use countersign_resp::access::{AccessLog, Event, Record, Sink};
@@ -87,4 +90,27 @@ fn a_transaction_that_cannot_be_logged_says_so() {
     let mut world = World::new();
     world.service.access = AccessLog::new(std::sync::Arc::new(Full), true);
     world.script("MULTI; SET a 1; EXEC => +OK +QUEUED -NOLOG...\nGET a => $-1");
+}
+
+#[test]
+fn a_write_does_not_run_if_the_log_has_left_out_any_of_its_lines() {
+    #[derive(Debug, Default)]
+    struct Leaky(AtomicU64);
+
+    impl Sink for Leaky {
+        fn write(&self, _: Record) {
+            self.0.fetch_add(1, Relaxed);
+        }
+
+        fn flush(&self) -> Result<(), String> {
+            Ok(())
+        }
+
+        fn lost(&self) -> u64 {
+            self.0.load(Relaxed)
+        }
+    }
+    let mut world = World::new();
+    world.service.access = AccessLog::new(std::sync::Arc::new(Leaky::default()), true);
+    world.script("SET a 1 => -NOLOG...\nGET a => $-1");
 }
