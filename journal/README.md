@@ -170,6 +170,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [An honest coordinator signed too large a batch, and never balanced](balance-batch-too-large.md)
 - [A batch of writes ran twice](batch-applied-twice.md)
 - [`can-stop` called a node safe to stop with two approvers and no coordinator](can-stop-ignores-other-roles.md)
+- [A clean stop proved nothing after two approvers were replaced](clean-stop-unproved-after-new-approvers.md)
 - [A reader could stall a router, or fill its memory](config-get-stalls-router.md)
 - [Damage before a split left the upper half trusted](damaged-before-split.md)
 - [Deep pipelines and large counts ran out of time in a healthy cluster](deep-pipeline-refused.md)
@@ -177,6 +178,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [Running processes did not outlast an outage of DNS](dns-outage-stops-running-router.md)
 - [A retirement took a disputed version from a node that had been repaired around](drain-retires-disputed-version.md)
 - [A drain took the only right version of a disputed row](drain-takes-disputed-version.md)
+- [A drained node that was killed as soon as `wait` ended never erased its data](drained-node-killed-keeps-data.md)
 - [A revoked approver's share blocked every later draw](draw-stuck-after-revoke.md)
 - [Dropped writes went unreported once their range had merged](dropped-after-merge.md)
 - [A dropped recipient could read balances from later backups](dropped-recipient-reads-backup.md)
@@ -189,17 +191,28 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [`restore --give-up` reported what it had not done](give-up-reports-unchanged.md)
 - [After an outage of two approvers, a slow date halted the log for as long again](halt-after-outage-with-slow-date.md)
 - [A wrong date at an approver's start prolonged a maintenance hold, or ended it](hold-outlives-wrong-date.md)
+- [A voter with a hung disk was let back in again and again](hung-voter-let-back.md)
 - [Restored ids expired before their keys were served](ids-expire-in-unfinished-restore.md)
 - [A chain that no client could use replaced a good one](joined-chain-loses-intermediate.md)
 - [Ids ended early after `keep_once` was cut](known-a7.md)
 - [A run that woke late rewrote a finished backup](late-run-rewrites-finished-backup.md)
+- [A leader could end ids early](leader-ends-ids-early.md)
 - [A leader said that all held entries which its own disk lacked](leader-tail-not-kept.md)
 - [The example ledger made a debit whose credit it could never post](ledger-long-id-strands-credit.md)
+- [A range that lost every copy could never be restored](lost-range-ends-backups.md)
+- [After years of maintenance holds, no map could be opened again](many-holds-break-maps.md)
+- [A move never ended beside a third voter that was stalled or full](move-waits-for-stalled-voter.md)
 - [A node erased its disk at a rotation of its key, while a range needed it](new-voter-erases-itself.md)
 - [A disk that a witness knew to be old could be vouched for](old-disk-vouched.md)
 - [Two processes counted as one node](old-host-returns.md)
 - [A range forgot the router that had run longest](old-router-forgotten.md)
 - [One failed request stopped a backup to S3](one-s3-fault-stops-backup.md)
+- [Reads that worked hid one that hung](one-table-hangs.md)
+- [After an outage, a long pipeline hung on its own refusals](outage-hangs-long-pipeline.md)
+- [A write took effect with some of its keys missing from the access log](paused-log-loses-writes.md)
+- [With two approvers down, woken nodes ignored routers for a minute](paused-nodes-shut-out-routers.md)
+- [The check of a certificate chain refused good ones, and passed bad ones](pss-chain-refused.md)
+- [A merge at the end of the survivor's log emptied the lower range](rebuild-amid-a-merge.md)
 - [A rebuild ended open disputes, and forgot replies](rebuild-ends-dispute.md)
 - [A rebuild from an empty survivor never served](rebuild-from-empty-only-survivor.md)
 - [A rebuild took half an image for a whole copy](rebuild-from-half-an-image.md)
@@ -207,8 +220,6 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [New snapshots of a rebuilt range held old values](rebuild-revives-old-values.md)
 - [A failed WATCH was forgotten, or never let go](refused-watch-forgotten.md)
 - [Removed operators' keys and one approver captured a starting router](removed-operators-capture-new-router.md)
-- [`sign` showed a hold, and the signatures gave the cluster to removed operators](sign-reviews-against-rival-charter.md)
-- [A waiver could not be submitted twice](waiver-not-repeatable.md)
 - [A restore dropped keys that begin `countersign:unfinished-restore`](reserved-prefix-dropped.md)
 - [A resumed restore kept rows from a damaged download](resumed-restore-keeps-damaged-rows.md)
 - [Retired nodes that woke after a rebuild went on serving](retired-majority-serves.md)
@@ -219,15 +230,27 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [The example settlement account lost a posting with a fractional date](settlement-float-date.md)
 - [A users file that was cut short widened rights](short-users-file-widens-rights.md)
 - [A leader committed before its own sync](shut-out-proof.md)
+- [`sign` showed a hold, and the signatures gave the cluster to removed operators](sign-reviews-against-rival-charter.md)
 - [A client that wrote before it read lost its replies](sigterm-drops-pipelines-replies.md)
 - [A slow backup lacked the ids of its moment](slow-backup-lacks-ids.md)
+- [Listings of a snapshot that never answered](snapshot-listing-scans-old-values.md)
+- [An open snapshot saturated nodes with many ranges](snapshot-saturates-nodes.md)
+- [Regular short snapshots kept ids from expiring](snapshots-stop-id-clock.md)
 - [After a split, `disputes` invented the version "absent"](split-shows-absent-version.md)
 - [A log that no one read hung the router](stalled-log-hangs-router.md)
+- [Stopped backups ended a running one's snapshot](stopped-backups-evict-running-one.md)
 - [A lost or old store passed for a sound disk](store-folder-lost.md)
+- [A leader whose checkpoint hung refused writes for good](store-sync-hangs.md)
+- [`TAGFULL` outlasted both of its cures](tagfull-sticks.md)
+- [A range never served again behind a long uncommitted log](tails-deadlock.md)
 - [Three approvers on empty disks began the log again, and `audit` passed it](three-empty-approvers-restart-log.md)
 - [Errors quoted secrets](tls-key-in-log.md)
 - [Writes overtook one that had failed](tryagain-leaves-a-gap.md)
 - [A purge that got UNKNOWN deleted later writes](unknown-delrange-lands-late.md)
+- [A restart stopped a split's upper half while the log was stopped](unmapped-child-lacks-copy.md)
 - [An upgrade beside a down node stopped its ranges, and every advised command was refused](upgrade-beside-down-node-stalls.md)
+- [A lying node could stop a range for good by using up its terms](used-up-terms.md)
 - [`verify` passed a backup whose signature was damaged](verify-skips-signature.md)
+- [A waiver could not be submitted twice](waiver-not-repeatable.md)
+- [A former survivor with a new disk made its range again, empty](wiped-survivor-rebuilds-again.md)
 - [Three small faults of a session](write-once-refusal-unlogged.md)
