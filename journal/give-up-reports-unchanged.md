@@ -11,6 +11,9 @@
 While mending these we found a worse case by reading. `--give-up` erased keys that were closed but had never been found empty, which a stalled restore can leave over clients' data. It now opens those untouched.
 Our first draft of the fix made that case likelier. Finishing a restore also checks now that no range was left at an earlier stage.
 
+The independent check of these fixes found one more (`resume-after-rebuild-keeps-later-ids`). A range that was rebuilt from a copy in the middle of clearing was still closed, so nothing looked amiss, and the head's stage
+vouched for its erasure. `--resume` exited 0 with later ids still kept, and resent payments changed nothing. Each part's writer now finishes the earlier stages of its own keys, just before it writes. That costs a look and an empty export for each part.
+
 **Tests.** `apps/countersign/tests/backup/remains.rs`.
 
 **Cost.** `--give-up` and `--resume` ask every range once or twice more. `--give-up --json` has a new outcome, `remains`, which a second run after an interrupted one may also give.

@@ -116,8 +116,23 @@ impl<'a> Closure<'a> {
         Ok(())
     }
 
-    /// Lets items be loaded into `span`. The head must be past clearing.
-    pub async fn begin_writing(&self, span: &Span) -> Result<()> {
+    /// Lets items be loaded into `span`. The head must be past clearing, but its word is not taken for any other range,
+    /// which a rebuild may have set back. So what is left of the earlier stages is done here.
+    pub async fn begin_writing(
+        &self,
+        span: &Span,
+        check_empty: impl AsyncFn(Span) -> Result<()>,
+    ) -> Result<()> {
+        let mut closed = self.advance(span, &[], None).await?;
+        let unchecked = self.joined(&closed, &[Checking]);
+        if !unchecked.is_empty() {
+            ensure!(matches!(self.stage().await?, Some(Writing | Written)), Overtaken);
+            for span in unchecked {
+                check_empty(span).await?;
+            }
+            closed = self.advance(span, &[Some(Checking)], Some(Clearing)).await?;
+        }
+        self.erase(closed, Clearing).await?;
         self.advance(span, &[Some(Clearing)], Some(Writing)).await.map(drop)
     }
 
@@ -144,11 +159,10 @@ impl<'a> Closure<'a> {
         Ok((is_at_rest && is_part).then_some(spans))
     }
 
-    /// Makes the remains ready to be written, and returns those that can be. Keys that were never found empty cannot.
-    pub async fn clear_remains(&self) -> Result<Vec<Span>> {
+    /// Opens those of the remains that were never found empty, and returns the others.
+    pub async fn writable_remains(&self) -> Result<Vec<Span>> {
         let closed = self.advance(&self.selection.closed(), &[Some(Checking)], None).await?;
-        let spans = self.joined(&closed, &CHANGED);
-        self.erase(closed, Clearing).await.map(|()| spans)
+        Ok(self.joined(&closed, &CHANGED))
     }
 
     /// Opens the remains to clients. All of them must be written.

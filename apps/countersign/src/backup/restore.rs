@@ -212,7 +212,7 @@ impl Job {
         let overlaps = |&number: &usize| remains.iter().any(|span| span.overlaps(&self.span_of(number)));
         let parts = self.unwritten(closure, self.parts().filter(overlaps).collect()).await?;
         self.verify(&parts).await.context("nothing was restored")?;
-        let spans = closure.clear_remains().await?;
+        let spans = closure.writable_remains().await?;
         ensure!(!spans.is_empty(), Overtaken);
         self.read(&parts, "restoring", Some((closure, &spans))).await?;
         closure.open_remains().await?;
@@ -289,7 +289,9 @@ impl Job {
         };
         let read = async |&number: &usize| {
             if let Some((closure, _)) = into {
-                closure.begin_writing(&self.span_of(number)).await?;
+                closure
+                    .begin_writing(&self.span_of(number), async |span| self.check_span_empty(span).await)
+                    .await?;
             }
             self.chain.read(&self.chain.newest().manifest.parts[number], &progress, &take).await?;
             progress.add_range();

@@ -11,7 +11,7 @@ use serde_json::{Value, json};
 
 use crate::options::{assert_fails, contents, create, restore};
 use crate::restores::{bank, call};
-use crate::{balance, cluster, pay, second_cluster};
+use crate::{balance, cluster, log_in, pay, second_cluster};
 
 const ACCOUNTS: [&str; 3] = ["{ann}", "{bob}", "{eve}"];
 const WRITTEN: Option<Stage> = Some(Stage::Written);
@@ -130,4 +130,27 @@ fn giving_up_erases_no_keys_that_were_never_found_empty() {
     stages.advance(&restore, &Span::prefixed(b"{bob}"), &[None], Some(Stage::Checking));
     target.ask::<Value>(&["restore", "--give-up"]).unwrap();
     assert_eq!(balance(&mut target.client(), "{bob}"), 3);
+}
+
+#[test]
+fn resuming_erases_the_later_ids_of_a_range_that_was_set_back_behind_the_head() {
+    let cluster = bank();
+    let (place, mut client) =
+        (cluster.scratch().join("backup"), log_in(&cluster, "admin", &["--delete-spans"]));
+    ACCOUNTS.iter().for_each(|account| pay(&mut client, account, 0..3));
+    create(&cluster, &place, &[]).unwrap();
+    let (stages, last) = (Stages::of(&cluster), Span::prefixed(b"{eve}"));
+    for stage in [Stage::Clearing, Stage::Checking] {
+        call(&mut client, "DELRANGE { |");
+        restore(&cluster, &place, &["--start={", "--share=1/2"]).unwrap();
+        let unfinished = stages.unfinished();
+        stages.advance(&unfinished, &last, &[Some(Stage::Clearing)], None);
+        pay(&mut client, "{eve}", 3..6);
+        call(&mut client, "DELRANGE {eve} {eve}~");
+        stages.advance(&unfinished, &last, &[None], Some(stage));
+
+        restore(&cluster, &place, &["--start={", "--resume"]).unwrap();
+        pay(&mut client, "{eve}", 0..6);
+        assert_eq!(balance(&mut client, "{eve}"), 6, "{stage:?}");
+    }
 }
