@@ -205,6 +205,11 @@ fn run(seed: u64) {
         }
         run.cluster.history.clear();
     }
+    // In every other run, a node is lost for good just before the last epoch.
+    if seed % 2 == 1 && run.down.take().is_none() {
+        let lost = run.member();
+        run.cluster.lose_power(lost);
+    }
     run.drafted.take().into_iter().for_each(|parent| run.cluster.begin_epoch(parent));
     run.settle();
     run.cluster.run(2 * DELETE_AFTER_MS);
