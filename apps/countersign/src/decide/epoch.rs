@@ -172,7 +172,7 @@ impl Beyond {
         if self.charters.newest().number > base.map().charter().number {
             let mut charters = self.charters.clone();
             charters.admit(Succession::Epoch(epoch.clone()))?;
-            panel.show_charters(&charters);
+            panel.show_charters(&charters, base.map().charter().number);
         }
         Ok(())
     }

@@ -28,11 +28,10 @@ impl Panel {
         (ledgers.take(MOST_MAPS).collect(), heads.len())
     }
 
-    /// Approvers take them if they end in an epoch.
-    pub fn show_charters(&mut self, charters: &Lineage) {
-        self.approvers()
-            .into_iter()
-            .for_each(|id| self.send(id, ChainMessage::Charters(charters.revisions())));
+    /// Gives approvers those after `logged`. They take them if they end in an epoch.
+    pub fn show_charters(&mut self, charters: &Lineage, logged: u32) {
+        let message = ChainMessage::Charters(charters.page_after(logged));
+        self.approvers().into_iter().for_each(|id| self.send(id, message.clone()));
     }
 
     fn nodes_heads(&mut self) -> BTreeMap<ProcessId, Head> {

@@ -1,5 +1,8 @@
 //! Bugs that are still open. Each test asserts the right behaviour, and is expected to fail at that assertion alone.
 
+use std::sync::Arc;
+
+use countersign_chain::{ChainClient, Lineage, Start};
 use countersign_rules::{Command, Entry, Incarnation, Testimony};
 use countersign_types::block::{Epoch, Phase, Vote};
 use countersign_types::order::{Order, Task};
@@ -9,8 +12,8 @@ use countersign_types::wire::control::ControlMessage;
 use countersign_types::{Bytes, Identity, Message, Millis, ProcessId, codec};
 
 use crate::checkpoints::{aged, assert_whole, start_empty};
-use crate::harness::Cluster;
-use crate::old_keys::{amend, offer};
+use crate::harness::{Cluster, Process};
+use crate::old_keys::{amend, false_past, offer, rotated};
 use crate::script::{N0, next_block};
 
 const REPORTED_WITHIN_MS: Millis = 10_000;
@@ -27,6 +30,43 @@ fn known_issue_three_approvers_keys_give_no_false_map_to_a_router_that_starts() 
     offer(&mut cluster, liar, router, forged.checkpoint().unwrap());
     cluster.run(1_000);
     assert_ne!(cluster.chain(router).head(), forged.head(), "it took a map that the log never had");
+}
+
+#[test]
+#[should_panic(expected = "it took the old keys' log")]
+fn known_issue_a_router_with_an_old_charter_file_takes_no_log_from_replaced_keys() {
+    let (mut cluster, old_keys) = rotated();
+    let (liar, router, genesis) = (cluster.approvers[0], cluster.routers[1], cluster.genesis.clone());
+    let (charter, lineage) = (Arc::new(genesis.charter.clone()), Arc::new(Lineage::new(&genesis)));
+    let start = Start { identity: cluster.keys.identity(router), genesis, charter, lineage, seed: 0 };
+    let files = Box::new(cluster.disks.entry(router).or_default().files());
+    cluster.processes.insert(router, Process::ChainClient(ChainClient::open(start, files).unwrap().into()));
+    cluster.separate(&[router], &cluster.approvers.clone()[1..]);
+    cluster.cut.insert((router, liar));
+    let (forged, blocks) = false_past(&cluster, &old_keys, 3, 1);
+    cluster.send(liar, router, ChainMessage::Blocks { blocks, head: forged.head() });
+    cluster.run(1_000);
+    assert_ne!(cluster.chain(router).head(), forged.head(), "it took the old keys' log");
+}
+
+#[test]
+#[should_panic(expected = "the log has forked")]
+fn known_issue_three_approvers_on_old_disks_do_not_fork_the_log() {
+    let mut cluster = Cluster::running(1);
+    let restored = cluster.approvers[1..].to_vec();
+    let images: Vec<_> = restored.iter().map(|id| cluster.disks[id].image()).collect();
+    cluster.run(20_000);
+    cluster.separate(&restored, &[cluster.approvers[0], cluster.routers[0]]);
+    cluster.coordinators.clone().into_iter().for_each(|id| cluster.crash(id));
+    for (&id, image) in restored.iter().zip(&images) {
+        cluster.crash(id);
+        cluster.disks[&id].restore(image);
+    }
+    restored.iter().for_each(|&id| cluster.start(id));
+    cluster.run(15_000);
+    cluster.cut.clear();
+    cluster.run(10_000);
+    assert!(cluster.processes.keys().all(|&id| !cluster.chain(id).forked()), "the log has forked");
 }
 
 #[test]
