@@ -1,7 +1,7 @@
 """After an epoch, the map never adopts a move that ended while the log stood still, if one of the range's
 voters is lost. The range is never repaired.
 
-Promise: issue 35 paragraph 4 ("the map then catches up with every split, merge and move").
+Promise: "the map then catches up with every split, merge and move".
 Trigger: a range splits on blocks that an epoch discards. The child's first move ends after the log has
 stopped, so its source never hears that it has left. One voter that stayed is lost. The range still has two of
 its three copies, and the source runs too.

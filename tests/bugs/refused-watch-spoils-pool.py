@@ -1,0 +1,30 @@
+"""Issue 35, paragraph 3: a failed WATCH spoils no later transaction.
+
+Trigger: with redis-py, one WATCH is refused (CROSSSLOT, a key that is too long; NOPERM goes the same way).
+redis-py sends no UNWATCH, and pools the connection.
+Expected: a later pipeline on another tag, which watches nothing, runs. Got: WatchError, once. CONTROL=1 has a
+GET refused in its place.
+"""
+
+import os
+
+import redis
+
+from kit import Cluster, isolate, until, verdict
+
+isolate()
+
+with Cluster(nodes=3, racks=3, ranges=1) as c:
+    client, failed = redis.Redis(port=int(c.routers[0].split(":")[1]), password=c.password), []
+    until(lambda: c.conn()("SET", "k", 1) == b"OK", 20, "the range serves")
+    for keys in (("{a}1", "{b}1"), ("x" * 5000,)):
+        try:
+            with client.pipeline() as pipe:
+                client.get("x" * 5000) if os.environ.get("CONTROL") else pipe.watch(*keys)
+        except redis.ResponseError:
+            pass
+        try:
+            client.pipeline().set("{c}1", 1).execute()  # type: ignore[union-attr]
+        except redis.RedisError as error:
+            failed.append(type(error).__name__)
+    verdict(not failed, f"later transactions failed with {failed}")
