@@ -33,6 +33,14 @@ const KNOWN_STARTS: usize = 1024;
 /// No start takes this many ids, and two starts draw theirs further apart.
 const IDS_PER_START: u64 = 1 << 24;
 
+/// The highest bits of a node's ids. Format 4 and earlier had none, and kept few ids or none.
+const MARK: StartId = 0xc5a7 << MARK_SHIFT;
+const MARK_SHIFT: u32 = 48;
+
+pub fn marked(random: u64) -> StartId {
+    MARK | random >> (StartId::BITS - MARK_SHIFT)
+}
+
 /// The oldest id on a disk that began blank. It stands for start 0, and no witness ever holds it.
 const BLANK: (StartId, u64) = (StartId::MAX, 0);
 
@@ -166,9 +174,11 @@ impl History {
         self.ids.iter().any(|&(first, more)| id.wrapping_sub(first) <= more)
     }
 
-    /// Whether an id that it does not know may be one of its own that it has had no room for.
-    pub fn is_cut_short(&self) -> bool {
-        self.ids.len() >= KNOWN_STARTS
+    /// Whether an id that it does not know may be one of its own that it has not kept. Id 0 stands for the starts of
+    /// release 0.3.0.
+    pub fn may_have_forgotten(&self, id: StartId) -> bool {
+        let has_gaps = self.knows(0) || self.ids.len() < self.number as usize;
+        self.ids.len() >= KNOWN_STARTS || (has_gaps && (id ^ MARK) >> MARK_SHIFT != 0)
     }
 
     /// What to ask of a witness that holds this.

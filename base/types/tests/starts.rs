@@ -6,7 +6,7 @@ use std::collections::{BTreeSet, HashSet};
 use std::hash::{BuildHasher, RandomState};
 
 use countersign_types::ProcessId;
-use countersign_types::starts::{History, NewStart, Register, StartId, StartNumber, Witnessed};
+use countersign_types::starts::{History, NewStart, Register, StartId, StartNumber, Witnessed, marked};
 
 const NODE: ProcessId = ProcessId(1);
 const PEER: ProcessId = ProcessId(2);
@@ -158,4 +158,18 @@ fn a_disk_with_a_proof_holds_every_promise_to_the_silent_peer() {
 #[test]
 fn that_fails_if_a_peer_is_let_back_before_a_witness_knows() {
     assert_eq!(explore(false), None);
+}
+
+#[test]
+fn an_id_that_an_earlier_release_may_have_dropped_does_not_show_a_disk_old() {
+    let (earlier, later) = (12_345, marked(12_345));
+    let (mut whole, mut upgraded) = (History::of_blank_disk(), History::default());
+    upgraded.begin(0, false);
+    for history in [&mut whole, &mut upgraded] {
+        (1..5).for_each(|start| history.begin(marked(start << 50), true));
+    }
+    let mut cut_short = whole.clone();
+    cut_short.number += 40;
+    let excuses = |history: &History| [earlier, later].map(|id| history.may_have_forgotten(id));
+    assert_eq!([&whole, &upgraded, &cut_short].map(excuses), [[false, false], [true, false], [true, false]]);
 }

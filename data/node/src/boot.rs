@@ -177,7 +177,7 @@ impl Node {
             services.wal.append(&Record::Starts(env.starts.saved.clone()));
         }
         node.age.begin_test(end, &mut services.wal);
-        let progress = env.starts.begin(env.random(), last, end);
+        let progress = env.starts.begin(countersign_types::starts::marked(env.random()), last, end);
         let logged_at = services.wal.append(&Record::Starts(env.starts.saved.clone()));
         env.starts.hold_until(logged_at);
         services.wal.page =

@@ -25,14 +25,14 @@ pub fn flush_starts(Executor { env, services, .. }: &mut Executor) {
 /// peers from each other, only one can then hear from all of them.
 pub fn heed(executor: &mut Executor, witness: ProcessId, finding: Finding) {
     let Executor { env, replicas, .. } = executor;
-    let (map, charter) = (env.chain.map(), env.chain.charter());
+    let map = env.chain.map();
     let is_stranger = finding == Finding::Stranger;
     let is_old = if env.role(witness) == Some(Role::Approver) {
-        let is_old =
-            is_stranger && env.starts.count_strangers(charter.with_role(Role::Approver)) == ENOUGH_APPROVERS;
+        let is_old = is_stranger && env.starts.is_second_to_object(witness);
         if is_old {
             env.starts.disown();
-            executor.call_all(|replica, _| replica.state.raft.doubt_disk());
+            // The other start may have gone on without the very voter that this one would make a majority with.
+            executor.call_all(|replica, turn| replica.state.raft.recover_anew(turn.env, &mut turn.out.raft));
         }
         is_old
     } else {

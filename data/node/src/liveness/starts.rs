@@ -14,6 +14,8 @@ use countersign_types::wire::health::HealthMessage;
 use countersign_types::{Charter, Millis, Outbox, ProcessId, RangeId, Role};
 use serde::{Deserialize, Serialize};
 
+use crate::limits::ENOUGH_APPROVERS;
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct SavedStarts {
     pub history: History,
@@ -42,6 +44,11 @@ pub struct Starts {
     strangers: BTreeMap<ProcessId, StartId>,
     /// The rank that each such witness has yet to record in its place.
     displaced: BTreeMap<ProcessId, u64>,
+    /// The approver that alone has named such a start, and whether that had displaced this one. Then its record counts
+    /// toward no quorum, in which a liar could hide the second objection.
+    unheeded: BTreeMap<ProcessId, bool>,
+    /// The ids that two approvers last named.
+    heeded: Vec<StartId>,
     /// The peers that have shown the disk old, until a fresh map has said which ranges that concerns.
     pub objectors: BTreeSet<ProcessId>,
     /// When each peer that is silent or shut out last sent notes all the same.
@@ -86,12 +93,6 @@ impl SavedStarts {
             (saved.has_stopped, saved.register) = (true, witnessed.clone().into());
         }
         saved
-    }
-
-    /// Release 0.3.0 kept no ids, so witnesses may hold any until every copy has recovered under a later one.
-    fn may_have_forgotten_ids(&self) -> bool {
-        let mut recoveries = self.recovered_in.values().chain([&self.others_recovered_in]);
-        self.history.is_cut_short() || (self.history.knows(0) && recoveries.any(|&start| start == 1))
     }
 }
 
@@ -214,9 +215,19 @@ impl Starts {
         }
     }
 
-    /// How many of these have named a start that the disk does not know.
-    pub fn count_strangers(&self, witnesses: impl Iterator<Item = ProcessId>) -> usize {
-        witnesses.filter(|witness| self.strangers.contains_key(witness)).count()
+    /// Whether this approver is the second to name a start that nothing has been done about.
+    pub fn is_second_to_object(&mut self, approver: ProcessId) -> bool {
+        let stranger = self.strangers[&approver];
+        if self.heeded.contains(&stranger) {
+            return false;
+        }
+        let had_recorded = self.heard.get(&approver).is_some_and(|(_, recorded)| recorded.is_some());
+        self.unheeded.insert(approver, had_recorded);
+        let is_second = self.unheeded.len() >= ENOUGH_APPROVERS;
+        if is_second {
+            self.heeded = std::mem::take(&mut self.unheeded).keys().map(|id| self.strangers[id]).collect();
+        }
+        is_second
     }
 
     /// A start takes a new id to displace another. So a late answer cannot pass for news, to either of them.
@@ -230,7 +241,7 @@ impl Starts {
         self.displaced.insert(witness, history.renew());
         self.is_changed = true;
         let had_recorded = self.heard.get(&witness).is_some_and(|(_, recorded)| recorded.is_some());
-        Some(if had_recorded || !self.saved.may_have_forgotten_ids() {
+        Some(if had_recorded || !self.saved.history.may_have_forgotten(stranger) {
             Finding::Stranger
         } else {
             Finding::Change
@@ -254,7 +265,9 @@ impl Starts {
                 let (finding, history) = (self.examine(from, held), &self.saved.history);
                 let recorded = self.heard.get(&from).and_then(|&(_, recorded)| recorded);
                 self.heard.insert(from, (held, recorded.max(history.rank(held.latest))));
-                let ranks = charter.with_role(Role::Approver).filter_map(|id| self.heard.get(&id)?.1);
+                let approvers =
+                    charter.with_role(Role::Approver).filter(|id| self.unheeded.get(id) != Some(&true));
+                let ranks = approvers.filter_map(|id| self.heard.get(&id)?.1);
                 let mut ranks: Vec<_> = ranks.collect();
                 ranks.sort_unstable();
                 self.announced = self.announced.max(ranks.into_iter().nth_back(QUORUM - 1));

@@ -350,3 +350,30 @@ fn known_issue_a_displaced_process_that_is_cut_off_with_a_voter_and_a_router_con
     cluster.submit(1, Op::Get { key: bytes("a") });
     assert!(cluster.await_result(1) != crate::cluster::found("a"), "an old value was read");
 }
+
+#[test]
+fn a_process_that_only_the_approvers_tell_of_another_makes_no_majority() {
+    for was_refilled in [false, true] {
+        let (mut cluster, mut other) = (Cluster::new(3, 1), Host::default());
+        let [leader, node, behind] = cluster.voters();
+        if was_refilled {
+            cluster.lose_power(node);
+            cluster.disk(node).wipe();
+            cluster.start(node);
+            cluster.settle();
+        }
+        cluster.lose(move |sent| sent.touches(behind));
+        cluster.write("a");
+        cluster.run(2_000);
+        // The clone has the record of shutting the third voter out, and so goes on without it.
+        other.disk.restore(&cluster.disk(node).image());
+        cluster.swap_host(node, &mut other);
+        cluster.start(node);
+        cluster.write("b");
+
+        cluster.crash(leader);
+        cluster.swap_host(node, &mut other);
+        cluster.heal();
+        assert_awaits(&mut cluster, leader, "b");
+    }
+}
