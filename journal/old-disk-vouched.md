@@ -10,7 +10,7 @@ Yet there was no alert, `health` advised a vouch, and after the vouch the write 
 **Fix.** `restart::heed`. An unknown id at a node fences the ranges in which both vote, and any copy that the disk may have forgotten whole. At two approvers it fences the whole disk. Either is reported as `disk-old`, and is on disk before
 the witness is asked to record anything. An old disk cannot learn of a new voter without hearing from one that recorded the start which it lacks, so that closes the older case too.
 
-An id proves nothing if the disk may have dropped it from its own list. That list now has 1,024 starts in place of 32, which also lets a node serve beside a witness that missed a long loop of restarts (`many-starts-unproved`).
+The disk's list of ids now has 1,024 starts in place of 32, which also lets a node serve beside a witness that missed a long loop of restarts (`many-starts-unproved`).
 
 **Tests.** Among the node's scenarios: `proofs::operators_cannot_vouch_for_a_disk_that_only_a_voter_knows_to_be_old`, `nor_for_one_that_only_the_approvers_records_show_to_be_old`, and `an_old_disk_that_has_learned_of_a_new_voter_…`.
 `a_disk_that_has_forgotten_letting_a_node_back_…` used to require that there be no report, and now requires one. The planted bug is `vouch-for-known-old`.

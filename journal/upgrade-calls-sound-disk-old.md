@@ -6,7 +6,7 @@
 
 **Cause.** The voter named a start that 0.3.0 had kept no record of. Such ids were excused only until the node's copies had recovered, which they do without a down voter. Nor was a list that the last release had cut at 32 taken for cut.
 
-**Fix.** Ids now begin with 16 fixed bits. An unknown id without them is excused on any disk whose list has gaps, however late it comes. One with them is excused only if the list is full.
+**Fix.** Ids now begin with 16 fixed bits. An unknown id without them is excused on any disk whose list has gaps, however late it comes. One with them [never is](crash-loop-ends-fencing.md).
 
 **Test.** The types' `an_id_that_an_earlier_release_may_have_dropped_does_not_show_a_disk_old`.
 

@@ -27,7 +27,7 @@ pub type StartId = u64;
 /// Counts the starts on one disk, from 1.
 pub type StartNumber = u32;
 
-/// A witness that has missed more of a node's starts than this does not vouch for the earlier ones.
+/// A witness that has missed more of a node's starts than this takes its disk for an old one.
 const KNOWN_STARTS: usize = 1024;
 
 /// No start takes this many ids, and two starts draw theirs further apart.
@@ -174,11 +174,11 @@ impl History {
         self.ids.iter().any(|&(first, more)| id.wrapping_sub(first) <= more)
     }
 
-    /// Whether an id that it does not know may be one of its own that it has not kept. Id 0 stands for the starts of
+    /// Whether an id that it does not know may be one that an earlier release did not keep. Id 0 stands for the starts of
     /// release 0.3.0.
     pub fn may_have_forgotten(&self, id: StartId) -> bool {
         let has_gaps = self.knows(0) || self.ids.len() < self.number as usize;
-        self.ids.len() >= KNOWN_STARTS || (has_gaps && (id ^ MARK) >> MARK_SHIFT != 0)
+        has_gaps && (id ^ MARK) >> MARK_SHIFT != 0
     }
 
     /// What to ask of a witness that holds this.

@@ -169,7 +169,7 @@ fn an_id_that_an_earlier_release_may_have_dropped_does_not_show_a_disk_old() {
         (1..5).for_each(|start| history.begin(marked(start << 50), true));
     }
     let mut cut_short = whole.clone();
-    cut_short.number += 40;
+    (5..2_000).for_each(|start| cut_short.begin(marked(start << 50), true));
     let excuses = |history: &History| [earlier, later].map(|id| history.may_have_forgotten(id));
     assert_eq!([&whole, &upgraded, &cut_short].map(excuses), [[false, false], [true, false], [true, false]]);
 }

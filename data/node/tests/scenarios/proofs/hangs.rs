@@ -77,3 +77,20 @@ fn a_range_serves_again_however_often_its_leader_has_logged_writes_that_it_could
     cluster.write("b");
     cluster.assert_holds("a");
 }
+
+#[test]
+#[should_panic(expected = "it never happened that it recovered")]
+fn known_issue_a_reboot_waits_beside_a_voter_whose_log_hung_while_it_was_idle() {
+    // Upkeep writes now and then, which would show the hang.
+    for quiet_ms in (1_000..20_000).step_by(1_000) {
+        let mut cluster = Cluster::new(3, 1);
+        let [_, node, hung] = cluster.voters();
+        cluster.write("a");
+        cluster.run(quiet_ms);
+        cluster.slow_logs.insert(hung);
+        cluster.run(1_000);
+        cluster.lose_power(node);
+        cluster.start(node);
+        cluster.run_until("it recovered", |it| it.copy(node, FIRST).unwrap().ready);
+    }
+}
