@@ -1,7 +1,7 @@
 """An incremental backup exits 0 and prints a digest although its base's data is gone, so nothing can restore
 it.
 
-Promise: a backup that exits 0 is exact, however it was interrupted. A sibling of
+Promise: a backup that exits 0 is exact, however it was interrupted.
 Trigger: one of the base's parts is deleted (a job that clears old or large files), before the incremental
 backup begins.
     HOW=during: the whole base is deleted (a retention job) while the incremental backup runs, just before it

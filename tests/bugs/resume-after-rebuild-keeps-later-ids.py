@@ -1,8 +1,8 @@
 """After a rebuild in the middle of a restore, `--resume` exits 0 with ONCE ids that the backup never held.
 Resent payments are lost.
 
-Promise: (a restore that exits 0 is exact, for keys and ids, however it was
-interrupted). A sibling of
+Promise: a restore that exits 0 is exact, for keys and ids, however it was
+interrupted.
 Trigger: two accounts are put back to a backup in a running cluster. A node stops while the restore is erasing
 the second account's later ids. The restore's first share ends. That range's other two nodes are lost, the
 range is rebuilt from the first, and the restore is resumed.
