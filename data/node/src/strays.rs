@@ -1,7 +1,7 @@
 //! A version of a disputed row that has outlasted its copy gets no settlement from any log here. So the node asks the
-//! range that has the row now, and lets go once a majority of its voters say that the dispute is over.
+//! range that has the row now, and lets go once all its voters say that the dispute is over.
 //!
-//! The opening was committed, so one of any majority has it in its log or has got past it.
+//! The opening was committed, so an honest one among them has it in its log or has got past it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -50,7 +50,8 @@ impl Strays {
         said.insert(from);
         let voters = voters(env.chain.map(), bounds, dispute);
         // An image that has spared the row since then makes it a copy's again.
-        if voters.iter().filter(|seat| said.contains(&seat.node)).count() > voters.len() / 2
+        if !voters.is_empty()
+            && voters.iter().all(|seat| said.contains(&seat.node))
             && replicas.overlapping(bounds).all(|copy| !copy.summary.disputes.contains(dispute))
             && let Some(bounds) = env.local.versions.unmark(dispute, &mut *services.store)
         {

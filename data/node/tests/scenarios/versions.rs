@@ -78,6 +78,10 @@ fn a_row_that_is_absent_is_a_version_and_stays_one_after_an_image() {
 
 #[test]
 fn a_node_that_was_repaired_around_keeps_its_version_until_the_settlement() {
+    [false, true].into_iter().for_each(settle_after_a_return);
+}
+
+fn settle_after_a_return(is_down_then: bool) {
     let mut cluster = Cluster::new(4, 1);
     let ([_, away, _], spare) = (cluster.voters(), cluster.spare());
     cluster.write("other");
@@ -91,11 +95,10 @@ fn a_node_that_was_repaired_around_keeps_its_version_until_the_settlement() {
     assert_eq!(shown(&mut cluster, away), (false, version("second")));
     assert_eq!(Vec::from_iter(cluster.disk(away).contents(Space::Data).into_keys()), [bytes("k")]);
 
-    // It is down when operators settle.
-    cluster.stop(away);
+    is_down_then.then(|| cluster.stop(away));
     let settlement = ruling(&cluster, &dispute, Some("k"));
     settle(&mut cluster, settlement);
-    cluster.start(away);
+    is_down_then.then(|| cluster.start(away));
     cluster.run(2_000 + 2 * DELETE_AFTER_MS);
     assert_eq!(shown(&mut cluster, away), (false, None));
     assert!(cluster.disk(away).contents(Space::Data).is_empty());
