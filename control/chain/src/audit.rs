@@ -7,7 +7,7 @@ use countersign_rules::{CharterError, Entry};
 use countersign_types::block::{Certificate, CertifiedBlock, CertifiedHeader, QUORUM};
 use countersign_types::{Genesis, Height, ProcessId};
 
-use crate::{Ledger, Rejection, Replayed};
+use crate::{Ledger, Lineage, Rejection, Replayed};
 
 /// A block that is not certified, or that approvers should never have certified. Commands that the log
 /// records as refused are not violations: refusing them is its job.
@@ -22,6 +22,7 @@ pub struct Violation {
 
 pub struct Auditor {
     ledger: Ledger,
+    filed: Option<Lineage>,
     commands: u64,
     /// Everyone who is proven to have signed the last block, in any round.
     cosigners: BTreeSet<ProcessId>,
@@ -65,7 +66,13 @@ impl Auditor {
     /// Begins at a checkpoint. What came before rests on the three approvers who certified that.
     pub fn after(mut ledger: Ledger) -> Self {
         ledger.remember();
-        Self { ledger, commands: 0, cosigners: BTreeSet::new() }
+        Self { ledger, filed: None, commands: 0, cosigners: BTreeSet::new() }
+    }
+
+    /// Gives it a charter file's charters. The operators who signed an epoch may come of amendments that it has kept from
+    /// discarded blocks, and that no block of the log holds.
+    pub fn with_file(self, filed: &Lineage) -> Self {
+        Self { filed: Some(filed.clone()), ..self }
     }
 
     /// Checks a later block's certificate, which is nearly all the work on a quiet log, and needs no order. One
@@ -78,6 +85,15 @@ impl Auditor {
     /// [`Self::signers`] names who countersigned. Nothing after a violation can be checked.
     pub fn replay(&mut self, block: impl Into<Prepared>) -> Result<Replayed, Violation> {
         let Prepared { block, is_authentic, others } = block.into();
+        let number = block.certified.header.charter;
+        if let Some(filed) = self.filed.as_ref().filter(|_| !self.ledger.lineage().knows(number))
+            && filed
+                .epochs_after(0)
+                .any(|it| (it.value.charter.number, it.value.parent) == (number, self.ledger.head()))
+        {
+            // If they do not follow the log's, the epoch in the block must do by itself.
+            _ = self.ledger.learn_epoch(&filed.through(number).revisions());
+        }
         let extend = if is_authentic { Ledger::extend_certified } else { Ledger::extend };
         let mut replayed = extend(&mut self.ledger, block.clone()).map_err(|rejection| Violation {
             height: block.certified.header.height,

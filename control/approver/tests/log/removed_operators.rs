@@ -1,6 +1,6 @@
 //! What the keys of operators who have been removed can do to a process that has the newest charter file.
 
-use countersign_chain::{ChainClient, Ledger, OpenError, Rejection, Start};
+use countersign_chain::{Auditor, ChainClient, Ledger, OpenError, Rejection, Start};
 use countersign_rules::Entry;
 use countersign_testbed::key;
 use countersign_types::block::{Epoch, Succession};
@@ -160,4 +160,38 @@ fn a_saved_map_that_they_signed_is_dropped_by_a_router_and_stops_a_node() {
     let router = open(cluster.routers[1]).unwrap();
     assert_eq!((router.head().height, router.charter()), (0, cluster.map().charter()));
     assert!(matches!(open(N0), Err(OpenError::RivalLog(_))));
+}
+
+#[test]
+fn an_audit_follows_an_epoch_whose_operators_came_of_a_discarded_amendment() {
+    let mut cluster = Cluster::running(1);
+    let mut kept = replace_operators(&mut cluster);
+    let charter = Charter { number: 2, ..Charter::clone(cluster.map().charter()) };
+    let epoch = endorsed_today(&cluster, Epoch { parent: kept.head(), charter });
+    cluster.filed.admit(Succession::Epoch(epoch.clone())).unwrap();
+    let mut auditor = Auditor::after(kept.clone()).with_file(&cluster.filed);
+    kept.learn_epoch(&cluster.filed.revisions()).unwrap();
+    let block = cluster.certify(next_block(&mut kept, 1, &[Entry::Epoch(epoch)]), &cluster.approvers);
+    assert_eq!(auditor.replay(block).err(), None);
+}
+
+#[test]
+fn a_node_on_a_discarded_branch_starts_with_the_epochs_file_although_its_operators_are_others() {
+    let mut cluster = Cluster::running(1);
+    let mut discarded = replace_operators(&mut cluster);
+    let charter = Charter { number: 2, ..Charter::clone(cluster.map().charter()) };
+    let epoch = endorsed_today(&cluster, Epoch { parent: cluster.ledger().head(), charter });
+    let mut rival = Charter { number: 1, ..Charter::clone(discarded.map().charter()) };
+    rival.limits.once_ms += 1;
+    rival.follows = cluster.map().charter().follows;
+    let block = next_block(&mut discarded, 1, &[Entry::Amendment(cluster.keys.endorse(rival))]);
+    discarded.extend(cluster.certify(block, &cluster.approvers)).unwrap();
+
+    cluster.filed.admit(Succession::Epoch(epoch.clone())).unwrap();
+    cluster.submit(&Entry::Epoch(epoch));
+    cluster.within(8_000, "the epoch", |cluster| cluster.map().charter().number == 2);
+    let mut files = cluster.disks.entry(N0).or_default().files();
+    countersign_types::disk::Files::replace(&mut files, "ledger", &discarded.checkpoint().unwrap()).unwrap();
+    cluster.start(N0);
+    cluster.within(8_000, "the true log", |cluster| cluster.chain(N0).head() == cluster.ledger().head());
 }

@@ -90,8 +90,8 @@ pub enum OpenError {
     #[error("the charter does not list this process")]
     NotMember,
     #[error(
-        "the log in the data folder does not fit the charter file: {0}; if the file is the cluster's, move the folder \
-         aside and start on an empty one"
+        "the log in the data folder does not fit the charter file: {0}; keep the folder. If the log has forked, \
+         start with the file that this process had, and give it the new one once operators have submitted an epoch"
     )]
     RivalLog(SuccessionError),
     #[error(transparent)]

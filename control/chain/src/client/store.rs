@@ -357,8 +357,12 @@ fn open_ledger(
     if let Err(error) = ledger.learn_epoch_under(Some(filed), &charters) {
         tracing::warn!(%error, "ignoring the saved charters");
     }
-    // This fails on a branch with other operators, which the next check judges.
-    _ = ledger.learn_epoch(&filed.revisions());
+    // This fails on a branch with other operators. If the file has an epoch since, it has ended that branch.
+    if ledger.learn_epoch(&filed.revisions()).is_err()
+        && let Some(epoch) = filed.epochs_after(ledger.lineage().newest().number).next_back()
+    {
+        ledger.lineage = filed.through(epoch.value.charter.number);
+    }
     match filed.check_line(ledger.lineage()) {
         Ok(()) => Ok(ledger),
         // They would throw away data or blocks for another log, and it may be the file that is wrong.

@@ -71,7 +71,7 @@ pub fn run(Args { key, charter, data_dir, before, out }: Args) -> Result<()> {
         }),
     };
     // What stays must be able to begin at the last.
-    let (auditor, _) = (open(first)?, open(last)?);
+    let (auditor, _) = (open(first)?.with_file(&start.lineage), open(last)?);
     write_new(&out, || {
         write(&out, auditor, last, &mut |height| {
             let record = volumes.record(&mut files, height)?.context("it is missing")?;

@@ -71,7 +71,10 @@ pub struct Summary {
 /// Audits a running cluster's log, and keeps only the totals.
 pub fn summarise(panel: &mut Panel) -> Result<Summary> {
     let mut ignore = |_: &Auditor, _: &Replayed| Ok(());
-    let mut replay = Replay::new(Auditor::new(&panel.charters().genesis)?, &mut ignore);
+    let mut replay = Replay::new(
+        Auditor::new(&panel.charters().genesis)?.with_file(&panel.charters().lineage),
+        &mut ignore,
+    );
     replay.fetch(panel)?;
     replay.check_charters(&panel.charters().lineage);
     Ok(Summary::of(&replay))
@@ -130,7 +133,7 @@ pub fn run(args: Args) -> Result<()> {
         export.as_mut().map_or(Ok(()), |export| export.push(&block.block))
     };
 
-    let (mut replay, mut is_sound) = (Replay::new(auditor, &mut visit), true);
+    let (mut replay, mut is_sound) = (Replay::new(auditor.with_file(&charters.lineage), &mut visit), true);
     for path in args.archive.iter().filter(|_| first.height == 0).chain(&args.verify) {
         is_sound = is_sound && replay.read(path)?;
     }
