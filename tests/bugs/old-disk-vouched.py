@@ -43,6 +43,11 @@ with Cluster(nodes=3, racks=3, ranges=1, dead_after="60s") as c:
     is_reported = "disk-old" in kinds()
     print("alerts:", kinds(), "\n" + c.cli("health").stdout)
     print("before a vouch: GET ->", r("GET", "balance"))
+    until(
+        lambda: "just started" not in c.cli("draft", "vouch", "--out", c.scratch / f"trial{now()}").stderr,
+        60,
+        "the approvers",
+    )
     try:
         c.enact("vouch")
     except RuntimeError as error:

@@ -9,13 +9,14 @@ use countersign_net::Network;
 use countersign_testkit::Spec;
 use countersign_types::block::{Certificate, CertifiedBlock, CertifiedHeader, Head, Header};
 use countersign_types::command::{Command, Write};
+use countersign_types::starts::{Between, NewStart, StartId};
 use countersign_types::wire::Packed;
 use countersign_types::wire::chain::ChainMessage;
 use countersign_types::wire::client::{ClientMessage, Request, Wanted};
 use countersign_types::wire::control::{ControlMessage, Question};
 use countersign_types::wire::health::HealthMessage;
 use countersign_types::wire::replica::ReplicaMessage;
-use countersign_types::{Bytes, Charter, Hash, Machine, Message, Now, Outbox, Peer, RangeId, codec};
+use countersign_types::{Bytes, Charter, Hash, Machine, Message, Now, Outbox, Peer, RangeId, Role, codec};
 
 use crate::{arguments, start};
 
@@ -23,10 +24,15 @@ const NODE_MEMORY_BYTES: u64 = 128 << 20;
 const LINKS: usize = 12;
 const EACH_KEY_FOR: Duration = Duration::from_secs(3);
 
-struct Deaf(Arc<Charter>);
+/// It hears only which start of its node is on record.
+struct Deaf(Arc<Charter>, Option<StartId>);
 
 impl Machine for Deaf {
-    fn handle_message(&mut self, _: Now, _: Peer, _: Message, _: &mut Outbox) {}
+    fn handle_message(&mut self, _: Now, _: Peer, message: Message, _: &mut Outbox) {
+        if let Message::Health(HealthMessage::Witnessed(held)) = message {
+            self.1 = held.id();
+        }
+    }
 
     fn handle_tick(&mut self, _: Now, _: &mut Outbox) {}
 
@@ -42,7 +48,7 @@ fn zeros<T>(bytes: usize) -> Packed<T> {
 }
 
 /// The dearest of every family of message, whether or not the sender's role may send it.
-fn volley(cluster: Hash) -> Vec<Message> {
+fn volley(cluster: Hash, starts: Between) -> Vec<Message> {
     let (head, hash) = (Head::default(), Hash::default());
     let header = Header {
         cluster,
@@ -78,7 +84,7 @@ fn volley(cluster: Hash) -> Vec<Message> {
         block(vec![Bytes::new(); 1_000_000]).into(),
         ControlMessage::Query { id: 0, question: Question::Submit(tiny_commands) }.into(),
         ClientMessage::Requests { head, session: 0, floor: 0, requests: zeros(4 << 20) }.into(),
-        ReplicaMessage::Notes { head, starts: Default::default(), notes: zeros(4 << 20) }.into(),
+        ReplicaMessage::Notes { head, starts, notes: zeros(4 << 20) }.into(),
         rebuild,
         unpin,
     ];
@@ -96,8 +102,18 @@ fn misuse(rig: &Rig, name: &str, victims: &[String]) {
     let start = Credentials::load(&key, &charter).unwrap().start();
     let link = |_| Network::new(start.identity.clone(), start.charter.clone(), None).unwrap();
     let mut links: Vec<_> = (0..LINKS).map(link).collect();
-    let (volley, mut deaf, started) =
-        (volley(start.identity.cluster), Deaf(start.charter.clone()), Instant::now());
+    let mut deaf = Deaf(start.charter.clone(), None);
+    // Notes from any other start would be dropped unread.
+    if start.charter.role(start.identity.id) == Some(Role::Node) {
+        let question = HealthMessage::NewStart(NewStart { id: 0, replaces: 0, since: None });
+        countersign_testkit::eventually("an approver names the node's start", || {
+            links[0].outbox().send(start.charter.by_name("a2").unwrap(), question.clone());
+            (0..8).for_each(|_| links[0].turn(&mut deaf, Duration::from_millis(10), &mut |_, _| {}).unwrap());
+            deaf.1.ok_or_else(String::new)
+        });
+    }
+    let starts = Between { from: deaf.1.unwrap_or_default(), to: None };
+    let (volley, started) = (volley(start.identity.cluster, starts), Instant::now());
     while started.elapsed() < EACH_KEY_FOR {
         for link in &mut links {
             for victim in victims.iter().map(|victim| start.charter.by_name(victim).unwrap()) {
