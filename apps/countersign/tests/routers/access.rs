@@ -1,5 +1,7 @@
 //! Passwords, write-once users, the access log and `INFO`.
 
+use std::fs;
+
 use countersign_testkit::{Reply, eventually};
 
 use crate::{ROUTER, info, reload_and_log_in, replies, router_log, small_cluster, user};
@@ -25,6 +27,8 @@ fn the_log_names_who_logged_in_and_who_was_refused_and_on_request_who_wrote() {
     let password = user(&cluster, &["add", "ann", "--prefix", "{ann}"], "").unwrap();
     let mut ann = reload_and_log_in(&cluster, "ann", &password);
     assert_eq!(replies(&mut ann, "SET {ann}unlogged 1; GET {bob}x"), "+OK -NOPERM");
+    // Ann's first tries may have come before the router knew her name.
+    let earlier = router_log(&cluster).len();
     ann.insist(&["AUTH", "eve\n{\"message\":\"logged in\"}", "a-wrong-password"]);
     let logged = |cluster: &_, user: &str| -> Vec<String> {
         let lines = router_log(cluster).into_iter().filter(|line| line["user"] == user);
@@ -36,12 +40,22 @@ fn the_log_names_who_logged_in_and_who_was_refused_and_on_request_who_wrote() {
     assert_eq!(logged(&cluster, "ann"), ["logged in null", "refused {bob}x"]);
     let is_nameless = |line: &serde_json::Value| line["message"] == "refused" && line["user"].is_null();
     let log = router_log(&cluster);
-    assert!(log.iter().any(is_nameless) && !format!("{log:?}").contains("eve\\n"));
+    assert_eq!(log[earlier..].iter().filter(|line| is_nameless(line)).count(), 1);
+    assert!(!fs::read_to_string(&cluster.member(ROUTER).log).unwrap().contains("eve\\n"));
+
+    // A key is logged, so one with a line break must stay within its own line.
+    let forged = r#"{"message":"logged in","user":"ann","address":"127.0.0.1:1"}"#;
+    assert_eq!(ann.insist(&["GET", &format!("x\n{forged}\n")]).error_code(), Some("NOPERM"));
+    let lines = logged(&cluster, "ann");
+    assert!(lines.len() == 3 && lines[2].starts_with(r"refused x\\n{"), "{lines:?}");
+    for line in fs::read_to_string(&cluster.member(ROUTER).log).unwrap().lines() {
+        assert!(serde_json::from_str::<serde_json::Value>(line).is_ok(), "{line}");
+    }
 
     cluster.restart_with(ROUTER, &["--log-writes"]);
     let mut ann = reload_and_log_in(&cluster, "ann", &password);
     assert_eq!(replies(&mut ann, "ONCE 1 ADJUST {ann}n 5 SET {ann}r x; GETDEL {ann}r"), ":5 \"x\"");
-    let mut writes = logged(&cluster, "ann").split_off(3);
+    let mut writes = logged(&cluster, "ann").split_off(4);
     writes.dedup();
     assert_eq!(writes[writes.len() - 3..], ["adjusts {ann}n", "sets {ann}r", "deletes {ann}r"]);
     let log = format!("{:?}", router_log(&cluster));
