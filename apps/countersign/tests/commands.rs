@@ -256,3 +256,22 @@ fn hosts_each_start_their_share_of_a_testbed() {
     let nodes = manifest["processes"].as_array().unwrap().iter().filter(|process| process["role"] == "node");
     assert_eq!(nodes.map(|node| &node["rack"]).collect::<Vec<_>>(), ["r2", "r2"]);
 }
+
+#[test]
+fn a_secret_that_is_given_in_place_of_its_file_is_not_printed() {
+    const SECRET: &str = "MC4CAQAwBQYDK2VwBCIEIAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAA/+0z";
+    let scratch = tempfile::tempdir().unwrap();
+    let pem = format!("-----BEGIN PRIVATE KEY-----\n{SECRET}\n-----END PRIVATE KEY-----");
+    for (words, secret) in [
+        ("router --tls-key", pem.clone()),
+        ("console --tls-key", format!("{SECRET}\n{SECRET}")),
+        ("console", format!("--tls-key={SECRET}")),
+        ("router --tls-cert", pem),
+        ("key new", format!("countersign-secret-key-1:{SECRET}")),
+        ("status", format!("AGE-SECRET-KEY-1{SECRET}")),
+    ] {
+        let output = command(scratch.path(), words).arg(secret).output().unwrap();
+        assert!(!String::from_utf8_lossy(&output.stderr).contains(SECRET), "{words}");
+        assert_refused(output, "give the name of its file");
+    }
+}

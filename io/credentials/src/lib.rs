@@ -19,6 +19,7 @@ pub use charter_file::CharterFile;
 pub use key_file::{check_private, generate_key, load_key, save_key};
 pub use manifest::{Manifest, Process};
 pub use publish::write_private;
+pub use redact::holds_secret_key;
 pub use text::{decode_text, parse_toml, password_in, read_password, read_text, read_toml};
 
 #[derive(Debug, thiserror::Error)]
