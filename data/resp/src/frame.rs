@@ -39,6 +39,23 @@ pub(crate) enum Frame {
     /// An array of so many items, which have been written out.
     Written(usize, Buffer),
     Map(Vec<(&'static str, Frame)>),
+    Prepared(&'static Prepared),
+}
+
+/// A long reply that never changes and is the same in both protocols. It is written out once, so that asking for it
+/// costs next to nothing. It counts for as much as the frame did, which bounds how many a connection is owed.
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) struct Prepared {
+    text: Vec<u8>,
+    bytes: usize,
+}
+
+impl From<Frame> for Prepared {
+    fn from(frame: Frame) -> Self {
+        let mut text = Vec::new();
+        frame.encode(Protocol::Resp2, &mut text);
+        Self { text, bytes: frame.bytes() }
+    }
 }
 
 impl Frame {
@@ -95,6 +112,7 @@ impl Frame {
                 Frame::Error(text) | Frame::Verbatim(text) => text.len(),
                 Frame::Bulk(bytes) => bytes.len(),
                 Frame::Written(_, text) => text.len(),
+                Frame::Prepared(prepared) => prepared.bytes,
                 Frame::Array(items) => items.iter().map(Frame::bytes).sum(),
                 Frame::Map(fields) => fields.iter().map(|(_, value)| value.bytes()).sum(),
             }
@@ -123,6 +141,7 @@ impl Frame {
                 number(b'*', *count, out);
                 out.extend_from_slice(text);
             }
+            Frame::Prepared(prepared) => out.extend_from_slice(&prepared.text),
             Frame::Map(fields) => {
                 let (marker, count) = if resp3 { (b'%', fields.len()) } else { (b'*', 2 * fields.len()) };
                 number(marker, count, out);

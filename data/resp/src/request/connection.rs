@@ -1,10 +1,12 @@
 //! The commands that clients send on connecting, none of which reaches a node.
 
+use std::sync::LazyLock;
+
 use countersign_types::Bytes;
 
 use super::table::{COMMANDS, CommandId, Entry};
 use super::{Credentials, LoginRequest, Mistake, Parsed, Request, data, quoted};
-use crate::frame::{Frame, Protocol};
+use crate::frame::{Frame, Prepared, Protocol};
 use crate::limits::{MAX_CONFIG_PATTERNS, MAX_NAME_BYTES};
 use crate::parser::Arguments;
 use crate::user::DEFAULT_USER;
@@ -12,6 +14,12 @@ use crate::user::DEFAULT_USER;
 /// What benchmarks and graphical clients ask for. Every write is logged and synced.
 const SETTINGS: [(&str, &str); 4] =
     [("appendfsync", "always"), ("appendonly", "yes"), ("databases", "1"), ("save", "")];
+
+/// The reply to `COMMAND`, and each of its lines.
+static DESCRIPTION: LazyLock<Prepared> =
+    LazyLock::new(|| Frame::Array(COMMANDS.iter().map(Entry::describe).collect()).into());
+static LINES: LazyLock<Vec<Prepared>> =
+    LazyLock::new(|| COMMANDS.iter().map(|entry| entry.describe().into()).collect());
 
 pub(super) fn ping(mut arguments: Arguments) -> Parsed {
     match arguments.len() {
@@ -110,10 +118,10 @@ pub(super) fn config(mut arguments: Arguments) -> Parsed {
 /// `COMMAND DOCS` is refused, whereupon `valkey-cli` falls back to `COMMAND` and its own help texts.
 pub(super) fn command(mut arguments: Arguments) -> Parsed {
     match (arguments.keyword().as_deref(), arguments.len()) {
-        (None | Some(b"info"), 0) => constant(Frame::Array(COMMANDS.iter().map(Entry::describe).collect())),
+        (None | Some(b"info"), 0) => constant(Frame::Prepared(&DESCRIPTION)),
         (Some(b"info"), names) if names <= COMMANDS.len() => {
-            let described =
-                arguments.map(|name| CommandId::find(name).map_or(Frame::Null, |id| id.entry().describe()));
+            let line = |id: CommandId| Frame::Prepared(&LINES[id.index()]);
+            let described = arguments.map(|name| CommandId::find(name).map_or(Frame::Null, line));
             constant(Frame::Array(described.collect()))
         }
         (Some(b"count"), 0) => constant(Frame::Integer(COMMANDS.len() as i64)),

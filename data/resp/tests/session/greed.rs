@@ -47,3 +47,19 @@ fn config_get_takes_only_so_many_patterns() {
     world.script(&format!("CONFIG GET{} => *2 $4 save $0", " sav?".repeat(64)));
     world.script(&format!("CONFIG GET{} => -ERR CONFIG GET takes at most 64...", " sav?".repeat(65)));
 }
+
+#[test]
+fn replies_that_a_full_transaction_drops_cost_no_more_than_their_requests() {
+    let allocated = |request: &str| {
+        let World { session, service, .. } = &mut World::new();
+        let input = format!("MULTI\r\n{}", request.repeat(10_000));
+        let measured = allocation_counter::measure(|| {
+            assert!(session.handle_bytes(service, Admission::Admit, 0, input.as_bytes()).is_empty());
+        });
+        measured.count_total
+    };
+    let for_a_mistake = allocated("NONSENSE\r\n");
+    for request in ["COMMAND\r\n", "COMMAND INFO\r\n", "COMMAND INFO get set del get set del\r\n"] {
+        assert!(allocated(request) < 3 * for_a_mistake, "{request}");
+    }
+}
