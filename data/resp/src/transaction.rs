@@ -66,9 +66,16 @@ impl Transaction {
     }
 
     /// A client that pipelines has sent `EXEC` before it hears that `WATCH` was refused, so `EXEC` aborts rather than
-    /// run unguarded.
-    pub(crate) fn refuse_watch(&mut self) {
-        self.watch_refused = true;
+    /// run unguarded. That holds whatever its tag if the `WATCH` added to others, or its `tags` are unknown or too many.
+    pub(crate) fn refuse_watch(&mut self, tags: &[u64]) {
+        if tags.is_empty()
+            || !self.watches.is_empty()
+            || self.failed_tags.len() + tags.len() > MAX_WATCHED_KEYS
+        {
+            self.watch_refused = true;
+        } else {
+            self.failed_tags.extend(tags);
+        }
     }
 
     pub(crate) fn mark(&mut self, mark: Mark) {
@@ -142,9 +149,8 @@ impl Transaction {
     fn drop_unmarked(&mut self) {
         let keys = std::mem::take(&mut self.unmarked);
         self.bytes -= keys.iter().map(|key| item_bytes(key)).sum::<usize>();
-        match keys.first() {
-            Some(_) if self.failed_tags.len() == MAX_WATCHED_KEYS => self.refuse_watch(),
-            first => self.failed_tags.extend(first.map(|key| tag_hash(key))),
+        if let Some(key) = keys.first() {
+            self.refuse_watch(&[tag_hash(key)]);
         }
     }
 
@@ -184,7 +190,7 @@ impl Transaction {
     }
 }
 
-fn tag_hash(key: &[u8]) -> u64 {
+pub(crate) fn tag_hash(key: &[u8]) -> u64 {
     FixedState::default().hash_one(group(key))
 }
 

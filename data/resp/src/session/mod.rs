@@ -71,6 +71,10 @@ struct Starting {
     admission: Admission,
     denial: Option<Box<Record>>,
     snapshot: Option<SnapshotId>,
+    /// Hashes of the tags that it would watch, up to one more than may be.
+    watched: Vec<u64>,
+    /// What it bars, having been refused.
+    bars: Vec<Scope>,
 }
 
 /// After input or a tick, drain [`Session::poll_command`] and write [`Session::output`].
@@ -268,7 +272,7 @@ impl Session {
         let admission = self.admission(admission);
         self.bars.count_start();
         self.running_alone = request.runs_alone();
-        self.starting = Starting { command: name, admission, denial: None, snapshot: None };
+        self.starting = Starting { command: name, admission, ..Starting::default() };
         let start = self.start(service, request);
         let (denial, snapshot) = (self.starting.denial.take(), self.starting.snapshot);
         let entry = Entry { name, arrived_ms, protocol: self.login.protocol, ..Entry::default() };
@@ -276,7 +280,13 @@ impl Session {
         service.refused += u64::from(is_refused);
         self.pending_bytes -= bytes;
         match start {
-            Start::Done(frame) => self.push_done(service, entry, frame),
+            Start::Done(frame) => {
+                self.push_done(service, entry, frame);
+                let number = self.lanes.number(self.lanes.len()).wrapping_sub(1);
+                for scope in std::mem::take(&mut self.starting.bars) {
+                    self.bars.raise(scope, number);
+                }
+            }
             Start::Scatter(scatter, writes) => {
                 let scattering = Scattering { scatter, name, arrived_ms, snapshot, writes, bytes };
                 self.begin_scattering(service, entry, scattering);

@@ -3,8 +3,9 @@
 use countersign_types::Bytes;
 use countersign_types::command::Op;
 
-use super::{Admission, Session};
+use super::{Admission, Session, lane_of};
 use crate::access::{Denials, Event, Record};
+use crate::bars::Scope;
 use crate::frame::Frame;
 use crate::request::CommandId;
 use crate::service::Service;
@@ -60,7 +61,10 @@ impl Session {
         if service.access.with_writes && ops.iter().any(Op::writes) {
             let changes = ops.iter().flat_map(countersign_kv::changes);
             let events = changes.filter_map(|(key, change)| Some((Event::Write(change?), Some(key.clone()))));
-            self.log_changes(service, events)?;
+            self.log_changes(service, events).inspect_err(|_| {
+                let keys = ops.iter().flat_map(Op::keys);
+                self.starting.bars.extend(keys.map(|key| Scope::Lane(lane_of(service, key))));
+            })?;
         }
         let mut write_once = ops.iter().flat_map(write_once_keys);
         if let Some(first) = write_once.next() {

@@ -13,12 +13,13 @@ use crate::frame::Frame;
 use crate::glob::Glob;
 use crate::job::{Step, Task};
 use crate::key_count::KeyCount;
+use crate::limits::MAX_WATCHED_KEYS;
 use crate::listing::{Range, Scan};
 use crate::purge::Purge;
 use crate::request::{CommandId, Request};
 use crate::scatter::Scatter;
 use crate::service::Service;
-use crate::transaction::{Execution, cross_slot};
+use crate::transaction::{Execution, cross_slot, tag_hash};
 
 /// Each that goes to the cluster says whether it writes.
 pub(super) enum Start {
@@ -54,7 +55,8 @@ impl Session {
                 Frame::error("EXECABORT", format_args!("Transaction discarded because of: {cause}"))
             }
             (Some("watch"), error) if !self.transaction.is_open() => {
-                self.transaction.refuse_watch();
+                self.transaction.refuse_watch(&self.starting.watched);
+                self.starting.bars.push(Scope::Transactions);
                 error
             }
             (_, error) => {
@@ -156,6 +158,7 @@ impl Session {
     }
 
     fn start_watch(&mut self, service: &mut Service, keys: Vec<Bytes>) -> Result<Start, Frame> {
+        self.starting.watched = keys.iter().take(MAX_WATCHED_KEYS + 1).map(|key| tag_hash(key)).collect();
         for key in &keys {
             self.allow(service, |user| user.check_key(key))?;
             check_limits(&Command::Watch { key: key.clone() })?;
@@ -184,7 +187,7 @@ impl Session {
         let first = Command::Purge { span: span.clone() };
         check_limits(&first)?;
         let ends = [(Event::PurgeFrom, Some(span.start.clone())), (Event::PurgeUntil, span.end.clone())];
-        self.log_changes(service, ends)?;
+        self.log_changes(service, ends).inspect_err(|_| self.starting.bars.push(Scope::Everything))?;
         Ok(Start::Send(first, Task::Purge(Box::new(Purge::new(span))), true))
     }
 

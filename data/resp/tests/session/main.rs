@@ -13,5 +13,6 @@ mod purges;
 mod refusing;
 mod snapshots;
 mod transactions;
+mod unlogged;
 mod world;
 mod write_once;

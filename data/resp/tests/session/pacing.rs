@@ -76,23 +76,6 @@ fn a_refusal_is_logged_though_its_client_has_gone() {
 }
 
 #[test]
-fn a_transaction_that_cannot_be_logged_says_so() {
-    #[derive(Debug)]
-    struct Full;
-
-    impl Sink for Full {
-        fn write(&self, _: Record) {}
-
-        fn flush(&self) -> Result<(), String> {
-            Err("no space".into())
-        }
-    }
-    let mut world = World::new();
-    world.service.access = AccessLog::new(std::sync::Arc::new(Full), true);
-    world.script("MULTI; SET a 1; EXEC => +OK +QUEUED -NOLOG...\nGET a => $-1");
-}
-
-#[test]
 fn a_write_does_not_run_if_the_log_has_left_out_any_of_its_lines() {
     #[derive(Debug, Default)]
     struct Leaky(AtomicU64);

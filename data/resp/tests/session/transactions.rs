@@ -135,3 +135,26 @@ fn a_mistyped_exec_ends_its_transaction() {
          GET a => $-1",
     );
 }
+
+#[test]
+fn a_refused_watch_aborts_its_own_transaction_and_no_later_one() {
+    let too_long = format!("WATCH {{a}}{}", "k".repeat(5_000));
+    for (user, refused) in [
+        ("default", "WATCH {a}1 {b}1"),
+        ("default", "WATCH {b}1 {a}1"),
+        ("default", &too_long),
+        ("tenant", "WATCH {b}1 {a}1"),
+    ] {
+        let mut world = World::new();
+        world.script(&format!("AUTH {user} secret => +OK"));
+        for own in ["MULTI; INCR {a}1; EXEC", "WATCH {a}2; MULTI; INCR {a}1; EXEC", "MULTI; EXEC"] {
+            world.script(&format!("{refused} => -..."));
+            assert!(world.call(own).ends_with("*-1"), "{refused:.20}; {own}");
+        }
+        assert!(world.call(&format!("{refused}; MULTI; INCR k3; EXEC")).ends_with("*-1"));
+        world.script(&format!("WATCH k3 => +OK\n{refused} => -...\nMULTI; INCR k3; EXEC => +OK +QUEUED *-1"));
+
+        world.script(&format!("{refused} => -...\nMULTI; INCR k3; EXEC => +OK +QUEUED *1 :1"));
+        world.script(&format!("{refused} => -...\nWATCH k3; MULTI; INCR k3; EXEC => +OK +OK +QUEUED *1 :2"));
+    }
+}
