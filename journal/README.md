@@ -172,8 +172,11 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [`can-stop` called a node safe to stop with two approvers and no coordinator](can-stop-ignores-other-roles.md)
 - [A clean stop proved nothing after two approvers were replaced](clean-stop-unproved-after-new-approvers.md)
 - [A reader could stall a router, or fill its memory](config-get-stalls-router.md)
+- [After 1,024 starts, a vouch covered an old disk again](crash-loop-ends-fencing.md)
 - [Damage before a split left the upper half trusted](damaged-before-split.md)
 - [Deep pipelines and large counts ran out of time in a healthy cluster](deep-pipeline-refused.md)
+- [Nodes on a fork's discarded side refused to start, and advised emptying their disks](discarded-branch-node-refuses-start.md)
+- [A process that only the approvers told of another went on voting](displaced-by-approvers-goes-on.md)
 - [An image past a split deleted a version of a disputed row](disputed-version-lost-in-split.md)
 - [Running processes did not outlast an outage of DNS](dns-outage-stops-running-router.md)
 - [A retirement took a disputed version from a node that had been repaired around](drain-retires-disputed-version.md)
@@ -187,6 +190,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [An epoch on a log that was behind brought a revoked key back](epoch-restores-revoked-key.md)
 - [An epoch gave out range ids again, and nodes erased saved keys](epoch-reuses-range-ids.md)
 - [After an epoch, a merge took the keys of a range that the map had forgotten](epoch-voids-splits-wrong-answers.md)
+- [After an epoch that kept a discarded change of operators, `audit` failed for good](epoch-with-new-operator-fails-audit.md)
 - [A retired node's erasure left its map and its reports](erasure-leaves-small-files.md)
 - [`restore --give-up` reported what it had not done](give-up-reports-unchanged.md)
 - [After an outage of two approvers, a slow date halted the log for as long again](halt-after-outage-with-slow-date.md)
@@ -194,6 +198,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [A voter with a hung disk was let back in again and again](hung-voter-let-back.md)
 - [Restored ids expired before their keys were served](ids-expire-in-unfinished-restore.md)
 - [A chain that no client could use replaced a good one](joined-chain-loses-intermediate.md)
+- [A key that was given in place of its file was printed](key-as-argument-printed.md)
 - [Ids ended early after `keep_once` was cut](known-a7.md)
 - [A run that woke late rewrote a finished backup](late-run-rewrites-finished-backup.md)
 - [A leader could end ids early](leader-ends-ids-early.md)
@@ -203,6 +208,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [After years of maintenance holds, no map could be opened again](many-holds-break-maps.md)
 - [A move never ended beside a third voter that was stalled or full](move-waits-for-stalled-voter.md)
 - [A node erased its disk at a rotation of its key, while a range needed it](new-voter-erases-itself.md)
+- [A write overtook one that got NOLOG](nolog-leaves-a-gap.md)
 - [A disk that a witness knew to be old could be vouched for](old-disk-vouched.md)
 - [Two processes counted as one node](old-host-returns.md)
 - [A range forgot the router that had run longest](old-router-forgotten.md)
@@ -212,6 +218,8 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [A write took effect with some of its keys missing from the access log](paused-log-loses-writes.md)
 - [With two approvers down, woken nodes ignored routers for a minute](paused-nodes-shut-out-routers.md)
 - [The check of a certificate chain refused good ones, and passed bad ones](pss-chain-refused.md)
+- [COMMAND in a full transaction stalled a router](queued-command-stalls-router.md)
+- [A reboot beside an idle voter whose disk has hung waits (open)](reboot-beside-idle-hung-disk.md)
 - [A merge at the end of the survivor's log emptied the lower range](rebuild-amid-a-merge.md)
 - [A rebuild ended open disputes, and forgot replies](rebuild-ends-dispute.md)
 - [A rebuild from an empty survivor never served](rebuild-from-empty-only-survivor.md)
@@ -219,6 +227,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [A rebuild took a stale survivor, and destroyed the current one](rebuild-ignores-new-voter.md)
 - [New snapshots of a rebuilt range held old values](rebuild-revives-old-values.md)
 - [A failed WATCH was forgotten, or never let go](refused-watch-forgotten.md)
+- [A refused WATCH aborted a pooled connection's next transaction](refused-watch-spoils-pool.md)
 - [Removed operators' keys and one approver captured a starting router](removed-operators-capture-new-router.md)
 - [A restore dropped keys that begin `countersign:unfinished-restore`](reserved-prefix-dropped.md)
 - [A resumed restore kept rows from a damaged download](resumed-restore-keeps-damaged-rows.md)
@@ -249,6 +258,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [A purge that got UNKNOWN deleted later writes](unknown-delrange-lands-late.md)
 - [A restart stopped a split's upper half while the log was stopped](unmapped-child-lacks-copy.md)
 - [An upgrade beside a down node stopped its ranges, and every advised command was refused](upgrade-beside-down-node-stalls.md)
+- [An upgrade beside a down node had a sound disk called old](upgrade-calls-sound-disk-old.md)
 - [A lying node could stop a range for good by using up its terms](used-up-terms.md)
 - [`verify` passed a backup whose signature was damaged](verify-skips-signature.md)
 - [A waiver could not be submitted twice](waiver-not-repeatable.md)
