@@ -176,6 +176,14 @@ impl Beyond {
         }
         Ok(())
     }
+
+    /// Once the epoch has been taken, the charter file gets the charters that lead to it, in place of any from the other side
+    /// of a fork. It keeps those if only their operators signed the epoch.
+    pub fn drop_rivals(mut self, panel: &mut Panel, epoch: &Endorsed<Epoch>) {
+        if self.charters.admit(Succession::Epoch(epoch.clone())).is_ok() {
+            panel.correct_earlier_charters(self.charters);
+        }
+    }
 }
 
 /// What an epoch would undo of a charter that has been in force. It should only replace approvers, add members and raise

@@ -103,7 +103,8 @@ pub fn run(Args { proposal: path, within, step, json, allowed, access }: Args) -
                 let beyond = Beyond::survey(&mut panel, &base, vec![ledger.clone()]);
                 allowed.check(&beyond.check_again(&mut panel, &base, epoch)?)?;
                 beyond.hand_over_charters(&mut panel, &base, epoch)?;
-                announce(&mut panel, decision)?
+                announce(&mut panel, decision)?;
+                beyond.drop_rivals(&mut panel, epoch);
             }
             _ => log(&mut panel, &mut ledger, decision, || started.elapsed() > within)?,
         }

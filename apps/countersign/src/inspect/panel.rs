@@ -86,6 +86,13 @@ impl Panel {
         Ok(self.charter().rules.check_known()?)
     }
 
+    /// Takes another line of charters, if it ends in the same one.
+    pub fn correct_earlier_charters(&mut self, lineage: Lineage) {
+        if lineage.newest() == self.charters.lineage.newest() {
+            self.charters.lineage = lineage;
+        }
+    }
+
     /// Asks every approver of the newest charter. Fails only if none answers.
     pub fn ask_all(&mut self, question: Question) -> Result<BTreeMap<ProcessId, Answer>> {
         self.learn_charters()?;

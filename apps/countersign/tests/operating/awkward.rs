@@ -123,6 +123,7 @@ fn an_epoch_settles_a_fork_on_the_branch_that_operators_choose() {
         for i in 2 3; do rm -r hosts/a$i/data; mv a$i-data hosts/a$i/data; done
         for i in 2 3 4; do start approver a$i; done
         until countersign draft limits --copies 5 --out void; do sleep 1; done; enact void
+        cp desk/charter void-charter
 
         cp first desk/charter; start approver a1; start coordinator c1; start_router 1; start_router 2
         for i in $(seq 10); do start node n$i; done"#,
@@ -136,12 +137,16 @@ fn an_epoch_settles_a_fork_on_the_branch_that_operators_choose() {
     reader.run("{ enrol_approver 6; enrol_approver 7; } >approvers.toml");
     let draft = "countersign draft epoch --retire a2 a3 --add approvers.toml --branch a1 --out epoch";
     reader.is_refused(draft, "--allow undo");
+    reader.run("cp void-charter desk/charter");
     reader.run(&format!(
         "{draft} --allow undo --allow discard; enact epoch --allow undo --allow discard
         start approver a6; start approver a7; countersign wait --within 2m"
     ));
     assert_eq!(reader.ask("charter --fetch")["charter"]["limits"]["copies"], 3);
     assert_eq!(reader.node("n1")["state"], "draining");
+    let file =
+        countersign_credentials::CharterFile::load(reader.run("realpath desk/charter").trim().as_ref());
+    assert_eq!(file.unwrap().lineage.as_of(1).limits.copies, 3, "the file keeps the discarded charter");
     reader.run(
         "stop a1 KILL; stop n9 KILL; countersign wait --dead n9 --within 2m; countersign wait --within 2m",
     );
