@@ -20,5 +20,7 @@ or finds the row's part of the store damaged. If the node has no copy left, it [
 **Tests.** `versions::a_version_outlasts_an_image_from_past_a_split` and `a_node_that_was_repaired_around_keeps_its_version_until_the_settlement` in the node's
 scenarios, and the script `disputed-version-lost-in-split`.
 
-**Cost.** A new series of stored rows. A folder from before it gets marks at its first start for the disputed rows that it has. Its versions "absent" get none, since the
+At first each mark was a stored row. Seed 77 of `promises` then opened 209 disputes in one entry, and failed the bound on a turn's rows. All marks now go into one row, at a checkpoint.
+
+**Cost.** A new stored row. A folder from before it gets marks at its first start for the disputed rows that it has. Its versions "absent" get none, since the
 old state cannot tell them from [invented ones](split-shows-absent-version.md); `--delete` still chooses that.

@@ -516,10 +516,8 @@ fn carry_out_actions(
                 env.local.skipped.retain(|old| !span.covers(old));
                 env.local.skipped.push(span)
             }
-            Action::MarkVersion(dispute) => {
-                env.local.versions.mark(*dispute, &state.shape().span, &mut *services.store)
-            }
-            Action::UnmarkVersion(dispute) => _ = env.local.versions.unmark(&dispute, &mut *services.store),
+            Action::MarkVersion(dispute) => env.local.versions.mark(*dispute, &state.shape().span),
+            Action::UnmarkVersion(dispute) => _ = env.local.versions.unmark(&dispute),
             Action::CaughtUp(bytes) => actions.stats.copied_bytes += bytes as u64,
             Action::AwaitIntake(lane) => services.intake.add(lane, range, state.healthy_voters(env)),
             Action::LogChecked => _ = services.wal.append(&Record::Checked { range, copy: me.copy }),

@@ -53,7 +53,7 @@ impl Strays {
         if !voters.is_empty()
             && voters.iter().all(|seat| said.contains(&seat.node))
             && replicas.overlapping(bounds).all(|copy| !copy.summary.disputes.contains(dispute))
-            && let Some(bounds) = env.local.versions.unmark(dispute, &mut *services.store)
+            && let Some(bounds) = env.local.versions.unmark(dispute)
         {
             services.trash.add(bounds, env.now());
             services.checkpoints.request();

@@ -160,7 +160,7 @@ fn create(executor: &mut Executor, shape: Shape) -> Result<Option<Replica>, Disk
         env.local.versions.within(&span).filter(|it| {
             it.row.space == Space::Past || gaps.iter().any(|gap| disputed::is_within(gap, &it.row))
         });
-    Vec::from_iter(deleted.cloned()).iter().for_each(|it| _ = env.local.versions.unmark(it, store));
+    Vec::from_iter(deleted.cloned()).iter().for_each(|it| _ = env.local.versions.unmark(it));
 
     let mut replica = saved::create(seat.copy, summary, Data::Whole, env);
     replica.state.is_unchecked = origin.iter().any(|it| it.is_doubted);

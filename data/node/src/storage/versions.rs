@@ -9,63 +9,68 @@ use std::collections::BTreeMap;
 use countersign_kv as kv;
 use countersign_types::disk::{DiskError, Space, Store};
 use countersign_types::dispute::Dispute;
-use countersign_types::{Hash, Span, codec};
+use countersign_types::{Span, codec};
 
-/// Sets these rows apart from the other series of [`Space::Kept`].
-const SERIES: u8 = 0xfc;
+/// Apart from the other series of [`Space::Kept`]. One row holds all the marks, since one entry can make hundreds.
+const KEY: &[u8] = &[0xfc];
 
-/// Each with the bounds of the copy that held it first.
 #[derive(Default)]
-pub struct Versions(BTreeMap<Dispute, Span>);
-
-fn key(dispute: &Dispute) -> Vec<u8> {
-    [&[SERIES][..], &Hash::of("dispute", dispute).0].concat()
+pub struct Versions {
+    /// Each with the bounds of the copy that held it first.
+    marks: BTreeMap<Dispute, Span>,
+    is_changed: bool,
 }
 
 impl Versions {
     /// A row that lay in a damaged part of the store is no longer a version.
     pub fn open(store: &mut dyn Store, damage: &[(Space, Span)]) -> Result<Self, DiskError> {
-        let mut versions = Self::default();
-        store.scan(Space::Kept, &Span::prefixed(&[SERIES]), false, &mut |_, mark| {
-            versions.0.extend(mark.and_then(|mark| codec::decode::<(Dispute, Span)>(mark).ok()));
-            true
-        })?;
-        let is_hit = |it: &&Dispute| {
-            damage.iter().any(|(space, span)| *space == it.row.space && span.contains(&it.row.key))
-        };
-        let lost = Vec::from_iter(versions.all().filter(is_hit).cloned());
-        lost.iter().for_each(|dispute| _ = versions.unmark(dispute, store));
-        Ok(versions)
+        let saved = store.get(Space::Kept, KEY)?.and_then(|row| codec::decode(&row).ok());
+        let mut marks: BTreeMap<Dispute, Span> = saved.unwrap_or_default();
+        marks.retain(|it, _| {
+            damage.iter().all(|(space, span)| *space != it.row.space || !span.contains(&it.row.key))
+        });
+        Ok(Self { marks, is_changed: !damage.is_empty() })
+    }
+
+    /// Into the checkpoint that holds the copies' states.
+    pub fn save(&mut self, store: &mut dyn Store) {
+        if std::mem::take(&mut self.is_changed) {
+            store.write(
+                Space::Kept,
+                KEY,
+                (!self.marks.is_empty()).then(|| codec::encode(&self.marks)).as_deref(),
+            );
+        }
     }
 
     pub fn all(&self) -> impl Iterator<Item = &Dispute> {
-        self.0.keys()
+        self.marks.keys()
     }
 
     pub fn with_bounds(&self) -> impl Iterator<Item = (&Dispute, &Span)> {
-        self.0.iter()
+        self.marks.iter()
     }
 
     pub fn bounds(&self, dispute: &Dispute) -> Option<&Span> {
-        self.0.get(dispute)
+        self.marks.get(dispute)
     }
 
     pub fn has(&self, dispute: &Dispute) -> bool {
-        self.0.contains_key(dispute)
+        self.marks.contains_key(dispute)
     }
 
     pub fn within(&self, bounds: &Span) -> impl Iterator<Item = &Dispute> {
         self.all().filter(|it| kv::span_in(it.row.space, bounds).contains(&it.row.key))
     }
 
-    pub fn mark(&mut self, dispute: Dispute, bounds: &Span, store: &mut dyn Store) {
-        store.write(Space::Kept, &key(&dispute), Some(&codec::encode(&(&dispute, bounds))));
-        self.0.insert(dispute, bounds.clone());
+    pub fn mark(&mut self, dispute: Dispute, bounds: &Span) {
+        self.is_changed = true;
+        self.marks.insert(dispute, bounds.clone());
     }
 
     /// Returns bounds that hold the row, if it was marked.
-    pub fn unmark(&mut self, dispute: &Dispute, store: &mut dyn Store) -> Option<Span> {
-        self.0.remove(dispute).inspect(|_| store.write(Space::Kept, &key(dispute), None))
+    pub fn unmark(&mut self, dispute: &Dispute) -> Option<Span> {
+        self.marks.remove(dispute).inspect(|_| self.is_changed = true)
     }
 
     /// Earlier formats had no marks. A whole copy that has the row has a version, since an image would have deleted
@@ -77,7 +82,7 @@ impl Versions {
     ) -> Result<(), DiskError> {
         for dispute in disputes {
             if !self.has(dispute) && store.get(dispute.row.space, &dispute.row.key)?.is_some() {
-                self.mark(dispute.clone(), bounds, store);
+                self.mark(dispute.clone(), bounds);
             }
         }
         Ok(())
