@@ -53,7 +53,7 @@ impl Session {
             return self.output.open(&mut service.spare_buffers).push(Frame::Barred, self.login.protocol);
         }
         self.bars.raise(Scope::Everything, self.lanes.number(self.lanes.answered));
-        self.output.push_refusal();
+        self.output.open(&mut service.spare_buffers).push_refusal();
     }
 
     /// The last entry is that of a write that was refused, and whose keys lie in these scopes.

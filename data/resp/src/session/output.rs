@@ -77,10 +77,13 @@ impl Output {
         self.pieces.push_back(Piece::Text(text, start));
     }
 
-    /// Adds a [`BARRED`] reply. A run of them takes no more memory than one.
+    /// Adds a [`BARRED`] reply. A run of them takes no more memory than its first few.
     #[cold]
     pub(super) fn push_refusal(&mut self) {
         if self.written < self.last.len() {
+            if !self.last.ends_with(&REFUSALS[..RUN_BYTES.next_multiple_of(BARRED.len())]) {
+                return self.last.extend_from_slice(BARRED);
+            }
             self.close_last();
         }
         match self.pieces.back_mut() {
@@ -164,6 +167,16 @@ mod tests {
             output.advance(count, &mut Vec::new());
         }
         assert!(written == [b"+OK\r\n", &BARRED.repeat(5_000)[..], b"+OK\r\n"].concat() && output.len() == 0);
+    }
+
+    #[test]
+    fn refusals_that_make_no_run_take_only_their_own_size() {
+        let mut output = Output::default();
+        for _ in 0..100 {
+            output.push(Frame::OK, Protocol::Resp2);
+            output.push_refusal();
+        }
+        assert_eq!(output.len(), 100 * (5 + BARRED.len()));
     }
 
     proptest! {
