@@ -219,6 +219,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [With two approvers down, woken nodes ignored routers for a minute](paused-nodes-shut-out-routers.md)
 - [The check of a certificate chain refused good ones, and passed bad ones](pss-chain-refused.md)
 - [COMMAND in a full transaction stalled a router](queued-command-stalls-router.md)
+- [A pipeline that read each key before and after writing it was refused](read-back-pipeline-refused.md)
 - [A reboot beside an idle voter whose disk has hung waits (open)](reboot-beside-idle-hung-disk.md)
 - [A merge at the end of the survivor's log emptied the lower range](rebuild-amid-a-merge.md)
 - [A rebuild ended open disputes, and forgot replies](rebuild-ends-dispute.md)
@@ -254,6 +255,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [A range never served again behind a long uncommitted log](tails-deadlock.md)
 - [Three approvers on empty disks began the log again, and `audit` passed it](three-empty-approvers-restart-log.md)
 - [Errors quoted secrets](tls-key-in-log.md)
+- [After a fork, `audit --verify` called a true export a violation](true-export-fails-after-fork.md)
 - [Writes overtook one that had failed](tryagain-leaves-a-gap.md)
 - [A purge that got UNKNOWN deleted later writes](unknown-delrange-lands-late.md)
 - [A restart stopped a split's upper half while the log was stopped](unmapped-child-lacks-copy.md)

@@ -72,12 +72,21 @@ pub(crate) fn of<'a>(
     Some((sources, command))
 }
 
-/// Whether the second of two neighbours in a lane will, as a rule, leave in a later batch than the first.
+/// Whether the second of two neighbours in a lane will, as a rule, take its reply from a batch of writes without writing.
+/// `first_rides` says the same of the first.
 #[inline]
-pub(crate) fn needs_own_trip((first, second): (&EncodedCommand, &EncodedCommand)) -> bool {
-    match (first.form, second.form) {
-        (Form::Get | Form::Set, Form::Get | Form::Set) if first.key() == second.key() => false,
-        (_, Form::Get | Form::Set | Form::Op | Form::Transaction) => first.writes != second.writes,
+pub(crate) fn rides_with_writes(first: &EncodedCommand, first_rides: bool, second: &EncodedCommand) -> bool {
+    (first_rides || first.form == Form::Set) && second.form == Form::Get && first.key() == second.key()
+}
+
+/// Whether the second will, as a rule, leave in a later batch than the first.
+#[inline]
+pub(crate) fn needs_own_trip(first: &EncodedCommand, first_rides: bool, second: &EncodedCommand) -> bool {
+    match second.form {
+        _ if rides_with_writes(first, first_rides, second) => false,
+        Form::Get | Form::Set | Form::Op | Form::Transaction => {
+            (first.writes || first_rides) != second.writes
+        }
         _ => true,
     }
 }

@@ -90,6 +90,8 @@ pub(crate) struct Entry {
     pub(crate) next: u32,
     /// How many round trips its lane has had before its own, since it was empty or [deep](Lanes::is_deep).
     pub(crate) trips: u8,
+    /// Whether it is a read that is expected to [leave with writes](batch::rides_with_writes).
+    pub(crate) rides: bool,
     pub(crate) source: Source,
     pub(crate) flight: Flight,
 }
@@ -415,8 +417,12 @@ impl Lanes {
         match last {
             Some(last) => {
                 (self[last].next, *self.mark(last)) = ((place - last) as u32, 0);
-                let commands = self[last].command().zip(self[place].command());
-                let trips = self[last].trips + u8::from(commands.is_some_and(batch::needs_own_trip));
+                let (commands, rides) = (self[last].command().zip(self[place].command()), self[last].rides);
+                let needs_trip =
+                    commands.is_some_and(|(first, second)| batch::needs_own_trip(first, rides, second));
+                self[place].rides =
+                    commands.is_some_and(|(first, second)| batch::rides_with_writes(first, rides, second));
+                let trips = self[last].trips + u8::from(needs_trip);
                 self[place].trips = trips % MAX_QUEUED_TRIPS as u8;
                 if usize::from(trips) == MAX_QUEUED_TRIPS {
                     self.deep = Some(self.number(place));

@@ -11,19 +11,35 @@ use countersign_types::command::Reply;
 
 use crate::world::{World, user};
 
+/// Each round trip takes 10 ms.
+fn run_slowly(world: &mut World) {
+    while let commands @ [_, ..] = &world.take_commands()[..] {
+        world.service.now_ms += 10;
+        world.wait_until(world.service.now_ms);
+        commands.iter().for_each(|command| world.complete(command.clone()));
+    }
+}
+
 #[test]
 fn a_pipeline_of_many_round_trips_is_slowed_and_not_refused() {
     for requests in ["INCR {a}1; GET {a}1", "WATCH a; MULTI; INCR a; EXEC", "DEL a b", "RANGE {a} {a}z"] {
         let mut world = World::new();
         world.send(&vec![requests; 1_000].join(";"));
-        while let commands @ [_, ..] = &world.take_commands()[..] {
-            world.service.now_ms += 10;
-            world.wait_until(world.service.now_ms);
-            commands.iter().for_each(|command| world.complete(command.clone()));
-        }
+        run_slowly(&mut world);
         assert!(world.unread.is_empty() && world.now_ms > 2 * ANSWER_WITHIN_MS, "{requests}");
         assert!(!world.take_output().contains('-'), "{requests}");
     }
+}
+
+#[test]
+fn a_pipeline_that_reads_each_key_before_and_after_writing_it_is_slowed_too() {
+    let mut world = World::new();
+    let steps = |key| format!("GET {{a}}{key}; SET {{a}}{key} 1; GET {{a}}{key}");
+    world.send(&(0..1_000).map(steps).collect::<Vec<_>>().join(";"));
+    run_slowly(&mut world);
+    let replies = world.take_first_words();
+    assert_eq!(replies.iter().filter(|word| word.starts_with('-')).count(), 0);
+    assert_eq!(replies.iter().filter(|word| *word == "+OK").count(), 1_000);
 }
 
 #[test]
