@@ -41,7 +41,7 @@ pub fn draft(
     let ranges: Vec<_> = ranges.collect();
     let survey = Survey::take(access, panel, (map, &next), &ranges)?;
     // Such a range refuses its clients, which operators may prefer until they are ready to restore it.
-    let is_gone = |range| holders(map, &next, range).is_empty();
+    let is_gone = |range| survey.is_gone(range);
     let has_gone = ranges.iter().any(|&range| is_gone(range));
     let begins_empty = has_gone && allowed.has(EMPTY);
     ensure!(
@@ -53,7 +53,10 @@ pub fn draft(
         let mut nodes = window.into_iter().chain(next.with_role(Role::Node));
         nodes.find(|&node| next.role(node).is_some() && !map.is_dead(node))
     };
-    let survivor = |range| if begins_empty && is_gone(range) { founder(range) } else { survey.best(range) };
+    let survivor = |range| match is_gone(range) {
+        false => survey.best(range),
+        true => begins_empty.then(|| survey.best(range).or_else(|| founder(range)))?,
+    };
     let mut ranges: Vec<_> = ranges.into_iter().filter_map(|range| Some((range, survivor(range)?))).collect();
     ranges.sort_unstable();
     ensure!(
@@ -88,11 +91,14 @@ pub fn recheck(access: &Access, panel: &Panel, map: &Map, decisions: &[Entry]) -
 
 /// The one slip that a map shows, and so signers too.
 pub fn emptied(map: &Map, rebuild: &Rebuild) -> Vec<Slip> {
-    let gone = rebuild.ranges.iter().filter(|&&(range, _)| holders(map, map.charter(), range).is_empty());
+    let gone = rebuild.ranges.iter().filter(|&&(range, _)| has_no_voter(map, map.charter(), range));
     let slip = |span| {
         Slip::new(
             EMPTY,
-            format!("no copy is left of the keys {}, which would begin EMPTY", SpanText::from(&span)),
+            format!(
+                "no voter is left of the keys {}, which would begin EMPTY unless a move has copied them",
+                SpanText::from(&span)
+            ),
         )
     };
     gone.filter_map(|&(range, _)| map.span(range)).map(slip).collect()
@@ -117,6 +123,10 @@ fn await_doubtful_moves(panel: &mut Panel, ledger: &mut Ledger, lost: &[ProcessI
         panel.catch_up(ledger)?;
     }
     Ok(())
+}
+
+fn has_no_voter(map: &Map, next: &Charter, range: RangeId) -> bool {
+    map.voters(range).iter().all(|seat| next.role(seat.node).is_none())
 }
 
 /// The range's voters and the destination of its move, apart from those that `next` retires.
@@ -213,6 +223,17 @@ impl<'a> Survey<'a> {
                 .cloned()
                 .collect(),
         )
+    }
+
+    /// Whether nothing is left of the range. A repair may have been ordered between its voters' deaths, and never begun.
+    fn is_gone(&self, range: RangeId) -> bool {
+        let span = self.span(range);
+        let has_nothing = |node| {
+            let answer = self.answers.get(&node).and_then(|answer| answer.as_ref().ok());
+            answer.is_some_and(|all| all.iter().all(|it| !it.span.overlaps(&span)))
+        };
+        has_no_voter(self.map, self.next, range)
+            && holders(self.map, self.next, range).into_iter().all(has_nothing)
     }
 
     fn worth(&self, node: ProcessId, range: RangeId) -> Worth {
