@@ -205,6 +205,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [A leader said that all held entries which its own disk lacked](leader-tail-not-kept.md)
 - [The example ledger made a debit whose credit it could never post](ledger-long-id-strands-credit.md)
 - [A range that lost every copy could never be restored](lost-range-ends-backups.md)
+- [A range with no copy left held up the rebuild of all others](lost-range-with-open-repair.md)
 - [After years of maintenance holds, no map could be opened again](many-holds-break-maps.md)
 - [A move never ended beside a third voter that was stalled or full](move-waits-for-stalled-voter.md)
 - [A node erased its disk at a rotation of its key, while a range needed it](new-voter-erases-itself.md)
