@@ -134,6 +134,7 @@ and is not kept up to date. [The manual](../README.md#documentation) describes t
 | [Scale](scale.md) | What broke with hundreds of nodes | |
 | [Congestion](congestion.md) | Retries that do not feed on themselves | |
 | [A flood of repairs](repair-flood.md) | Spreading the starts of moves | **In part.** Nodes that share a machine no longer take turns |
+| [What the fixes cost in speed](cost-of-the-fixes.md) | Peaks and lone writes, before and after the fixes | |
 
 ## Checking
 
