@@ -16,17 +16,19 @@ HERE = Path(__file__).resolve().parent
 ROOT = HERE.parent.parent
 LOGS = ROOT / "target" / "bugs"
 OPEN = {line for line in (HERE / "open.txt").read_text().splitlines() if line and not line.startswith("#")}
-MOST_SECONDS = 400
+# CI waits for the open ones. One of the others waits out a period of 20 minutes.
+MOST_SECONDS, MOST_SECONDS_IF_OPEN = 2000, 300
 
 
 def run(name: str) -> str:
     """Prints the script's outcome and last line, and returns how it counts."""
     started, log = time.monotonic(), LOGS / f"{name}.log"
+    seconds = MOST_SECONDS_IF_OPEN if name in OPEN else MOST_SECONDS
     # SIGTERM lets the script end its cluster.
     command = [
         "timeout",
         "--kill-after=20",
-        str(MOST_SECONDS),
+        str(seconds),
         sys.executable,
         "-B",
         str(HERE / f"{name}.py"),
