@@ -96,3 +96,21 @@ Someone who wrote none of these changes read them, and ran only the scenarios in
 | The router's rewrite, and the short path for reads | No test went. Their harnesses decode, and two bounds on allocations fell |
 | Scenarios lose manifests in place of digests, and the model of a range judges by manifests | As strict. The verdict on one result is gone from the product too |
 | The liar's clock jumps four days, and no `leader-doubted` is excused | Stricter |
+
+## With the fixes of format 5
+
+Each verdict is that of a tester who had not made the change, and most are by reading.
+
+| Test | Change | Verdict |
+|---|---|---|
+| Raft's script `replication`, one test in `stops.rs`, three in `refusing.rs`, two audits in `age.rs`, the fork in `awkward.rs` | They had expected a bug's behaviour, and now expect its fix | As strict, or stricter |
+| The scripts `shut-out-proof`, `lost-range-ends-backups` and five of epochs | A fix had made their set-up impossible | As strict. A refusal no longer passes for an epoch |
+| Two tests in the node's `merges.rs`, one in `disputes.rs`, and all who speak as nodes | Their notes name the start on record, or nodes would drop them | The same assertions. `costs.rs` was missed at first, and no longer reached its guard |
+| `routers/access.rs`, `versions.rs`, the script `old-disk-vouched` | | Each had lost a case or could skip one, and was mended after the verdict |
+| Two tests in the rules' `merges.rs` | Pinned to version 3, whose draws they had. Under version 4 their clusters draw nodes at a cap | The same assertions, but **they do not run under version 4** |
+| Two tests of adoption, and one in `clock.rs` | Pinned to the rules that they test | Version 4 has its own |
+| `an_encrypted_chain_holds_only_what_changed` | An incremental that drops a recipient no longer stays small | That guarantee was given up on purpose |
+| `starts.rs` | Covers a full list of starts | **It lost the case of a short list with gaps,** which is the upgrade's |
+| `churned.rs` | More faults | Stronger, but snapshots no longer open amid a change |
+
+The simulator and the rigs of nodes and routers start with a lineage of the genesis alone, so the checks against a later charter file never run there.
