@@ -23,3 +23,6 @@ Lone writes are `bench --reads 0 --connections 1 --pipeline 1 --threads 1`, on a
 **Not shown.** The older build's own runs differ by 5 to 12%, so a smaller cost could hide, and the higher realistic peak is no proven gain.
 A leader now [waits for its own sync](shut-out-proof.md), but these nodes shared one fast disk. A leader whose disk is slower than its followers' will delay writes.
 That, separate machines, failover, restarts, repairs and backups were not measured, nor were the fixes that followed `9b2b9efe`.
+
+**One cost was found elsewhere.** A new cluster of three nodes and 36,000 ranges became ready in 24 s at `80371e06`, and in 14 s at `ef283585`. That is one run of each, side by side on a
+busy machine. The cause is untraced.
