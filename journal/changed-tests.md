@@ -113,4 +113,7 @@ Each verdict is that of a tester who had not made the change, and most are by re
 | `starts.rs` | Covers a full list of starts | **It lost the case of a short list with gaps,** which is the upgrade's |
 | `churned.rs` | More faults | Stronger, but snapshots no longer open amid a change |
 
+`every_method_does_what_it_says` took a snapshot's end in one range for its end in all, and at once asked for its place. Ranges' ticks now take turns, so they end it at different
+moments, and the test failed in 4 runs of 8. It now also requires that no range lists that snapshot. The manual has always said that each range ends one by itself.
+
 The simulator and the rigs of nodes and routers start with a lineage of the genesis alone, so the checks against a later charter file never run there.

@@ -158,6 +158,11 @@ fn snapshots(client: &Client) {
     eventually("a snapshot lapses though nothing is written", || {
         client.at(brief).get("then:a").wait().map_or(Ok(()), |value| Err(format!("{value:?}")))
     });
+    // Each range ends it by its own clock, and it takes a place among the sixteen until the last has.
+    eventually("it lapses in every range", || match client.snapshots().wait() {
+        Ok(open) if open.iter().all(|it| it.id != brief) => Ok(()),
+        other => Err(format!("{other:?}")),
+    });
     (1..16).for_each(|_| _ = create(PATIENCE).unwrap());
     assert_eq!(create(PATIENCE), Err(Refusal::TooMany.into()));
     assert_eq!(client.snapshots().wait().unwrap()[0].id, id);
