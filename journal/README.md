@@ -187,6 +187,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [Dropped writes went unreported once their range had merged](dropped-after-merge.md)
 - [A dropped recipient could read balances from later backups](dropped-recipient-reads-backup.md)
 - [After an epoch, the map lacked ranges for good](epoch-forgets-split-ranges.md)
+- [An epoch on a log with no block could not be signed](epoch-from-the-genesis.md)
 - [An epoch that replaced all four approvers stopped the log for good](epoch-of-four-dead-end.md)
 - [An epoch on a log that was behind brought a revoked key back](epoch-restores-revoked-key.md)
 - [An epoch gave out range ids again, and nodes erased saved keys](epoch-reuses-range-ids.md)

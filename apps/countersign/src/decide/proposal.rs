@@ -19,6 +19,8 @@ use serde::{Deserialize, Serialize};
 const HEADING: &[u8] = b"countersign proposal 2\n";
 /// Of 0.2.0 and earlier, whose proposals end before `settlement`.
 const FIRST_HEADING: &[u8] = b"countersign proposal 1\n";
+/// Begins what stands in for a ledger before the first block: the charters alone.
+const ONLY_CHARTERS: &[u8] = b"countersign charters\n";
 const RIVAL: &str =
     "it was not drafted on the log of the charter file, so its review would mislead; draft it again";
 
@@ -74,9 +76,10 @@ impl Proposal {
 
     /// `charters` go on from those of `base`.
     pub fn of_epoch(base: &Ledger, charters: &Lineage, epoch: Epoch) -> Self {
+        let only_charters = || [ONLY_CHARTERS, &codec::encode(&charters.revisions())].concat();
         Self {
             cluster: base.map().cluster(),
-            snapshot: base.checkpoint_with(charters).map(Bytes::from),
+            snapshot: Some(base.checkpoint_with(charters).unwrap_or_else(only_charters).into()),
             decisions: vec![Entry::Epoch(unsigned(epoch))],
             settlement: None,
             last_charter: Some(Arc::new(charters.newest().clone())),
@@ -108,14 +111,20 @@ impl Proposal {
             proposal.decisions.is_empty() == proposal.settlement.is_some(),
             "it decides nothing, or too much"
         );
-        let base = match &proposal.snapshot {
+        let base = match proposal.snapshot.as_ref().filter(|bytes| !bytes.starts_with(ONLY_CHARTERS)) {
             Some(bytes) => Ledger::from_saved(&charters.lineage, bytes).context("its map is not genuine")?,
             None => Ledger::genesis(&charters.genesis)?,
         };
         proposal.check_base(&base, &charters.lineage)?;
         if let [Entry::Epoch(Endorsed { value: Epoch { charter: next, .. }, .. })] = &proposal.decisions[..] {
-            let given =
-                proposal.snapshot.as_ref().map(|bytes| Ledger::saved_charters(&charters.lineage, bytes));
+            let given = proposal.snapshot.as_ref().map(|bytes| -> Result<_> {
+                let Some(revisions) = bytes.strip_prefix(ONLY_CHARTERS) else {
+                    return Ok(Ledger::saved_charters(&charters.lineage, bytes)?);
+                };
+                let mut given = base.lineage().clone();
+                given.admit_newer(&codec::decode::<Vec<_>>(revisions)?)?;
+                Ok(given)
+            });
             let given = given.transpose()?;
             given.iter().try_for_each(|given| charters.lineage.check_line(given)).context(RIVAL)?;
             let known =

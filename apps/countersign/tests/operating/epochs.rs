@@ -10,6 +10,15 @@ const NEW_APPROVERS: &str = "each enrol_approver 6 7 8 >approvers.toml";
 /// The one approver that is left has missed two amendments and a split, and so have the operators' charter files.
 #[test]
 fn an_epoch_keeps_the_amendments_and_splits_that_only_nodes_know() {
+    lose_all_approvers_but_a_laggard("true");
+}
+
+#[test]
+fn it_keeps_them_also_if_that_approver_has_no_block() {
+    lose_all_approvers_but_a_laggard("rm -r hosts/a1/data");
+}
+
+fn lose_all_approvers_but_a_laggard(before_its_return: &str) {
     let reader = Reader::new();
     reader.set_up();
     write_records(&reader);
@@ -23,6 +32,7 @@ fn an_epoch_keeps_the_amendments_and_splits_that_only_nodes_know() {
     reader.run(&format!(
         "for a in a2 a3 a4; do stop $a KILL; done; stop c1; stop c2; {NEW_APPROVERS}; cp first desk/charter"
     ));
+    reader.run(before_its_return);
     // Until they restart, the others have the later blocks in memory, and would pass them on.
     reader.run("each stop n{1..10} router1; stop router2 || true; start approver a1");
     let draft = "countersign draft epoch --retire a2 a3 a4 --add approvers.toml";
