@@ -116,4 +116,7 @@ Each verdict is that of a tester who had not made the change, and most are by re
 `every_method_does_what_it_says` took a snapshot's end in one range for its end in all, and at once asked for its place. Ranges' ticks now take turns, so they end it at different
 moments, and the test failed in 4 runs of 8. It now also requires that no range lists that snapshot. The manual has always said that each range ends one by itself.
 
+`a_read_and_a_write_allocate_little` counted 0.15 to 2.21 allocations for a read on a busy machine, against a limit of 0.3. Its cluster rested for 4 s of its own clock in far less real
+time, while the stores' threads run in real time. The rest now takes that long, and ten runs all gave 0.15. That nodes took their disks for hung is likely, and was not traced. The limits are unchanged, and no one else has checked the change.
+
 The simulator and the rigs of nodes and routers start with a lineage of the genesis alone, so the checks against a later charter file never run there.

@@ -172,8 +172,13 @@ impl Cluster {
     }
 
     /// Long enough for elections, and for followers to hear what is committed.
+    ///
+    /// The stores' threads run in real time. A clock that outran them would make nodes take their disks for hung.
     pub fn rest(&mut self) {
-        (0..REST_MS * TURNS_PER_MS).for_each(|_| self.turn());
+        for _ in 0..REST_MS {
+            std::thread::sleep(std::time::Duration::from_millis(1));
+            (0..TURNS_PER_MS).for_each(|_| self.turn());
+        }
     }
 
     /// All that the processes have sent each other.
