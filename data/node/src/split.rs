@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 
 use countersign_kv::once;
 use countersign_raft::Environment;
+use countersign_rules::is_boundary;
 use countersign_types::command::Route;
 use countersign_types::disk::{Queue, Space};
 use countersign_types::order::{Shape, Statement};
@@ -68,9 +69,19 @@ fn spacing(env: &Env) -> u64 {
     (env.limits().range_bytes / CANDIDATES_PER_RANGE).max(1)
 }
 
+fn divides(shape: &Shape, at: &[u8]) -> bool {
+    is_boundary(at) && *at > *shape.span.start && shape.span.ends_after(at)
+}
+
 impl Splits {
     pub fn wanted(&self, shape: &Shape) -> Option<&Bytes> {
-        self.split_at.as_ref().filter(|at| **at > shape.span.start && shape.span.ends_after(at))
+        self.split_at.as_ref().filter(|at| divides(shape, at))
+    }
+
+    /// The voters have given the split up, so its cause must be found anew.
+    pub fn forget_wish(&mut self, out: &mut Actions) {
+        (self.split_at, self.has_surveyed) = (None, false);
+        out.need(Duty::CountLoad);
     }
 
     /// What to ask the command log for.
@@ -103,7 +114,7 @@ impl Splits {
         if self.hot_seconds >= HOT_SECONDS {
             self.hot_seconds = 0;
             if self.wanted(copy.shape()).is_none() {
-                self.split_at = self.median_sample();
+                (self.split_at, self.is_outgrown) = (self.median_sample(copy.shape()), false);
                 out.need(Duty::Tell);
             }
         }
@@ -163,7 +174,9 @@ impl Splits {
         }
         let (bytes, limit) = (survey.data.bytes + survey.ids.bytes, env.limits().range_bytes);
         self.has_surveyed = true;
-        if self.split_at.is_none()
+        // A key that still serves is kept, since the log may be about to order a split there.
+        self.split_at.take_if(|at| self.is_outgrown && survey.bytes_below(at) <= limit / CONFIRMED_ONE_IN);
+        if self.wanted(copy.shape()).is_none()
             && let Some((lower_bytes, at)) = survey.middle(spacing(env), limit).filter(|_| bytes > limit)
         {
             (self.split_at, self.is_outgrown) = (Some(at), lower_bytes > limit / OUTGROWN_ONE_IN);
@@ -192,11 +205,13 @@ impl Splits {
     }
 
     /// The sampled group that divides the load most evenly, if any takes a fair part off the rest.
-    fn median_sample(&self) -> Option<Bytes> {
+    fn median_sample(&self, shape: &Shape) -> Option<Bytes> {
         let mut samples = Vec::from_iter(&self.samples);
         samples.sort_unstable();
         let count = samples.len();
         let boundaries = (count / 4..=count * 3 / 4).filter(|&at| at > 0 && samples[at - 1] != samples[at]);
+        // A listing's bound may lie outside the range, or be no key at all.
+        let boundaries = boundaries.filter(|&at| divides(shape, samples[at]));
         boundaries.min_by_key(|at| at.abs_diff(count / 2)).map(|at| samples[at].clone())
     }
 }
@@ -214,6 +229,15 @@ impl Survey {
             // Old values go with their snapshots, and a split would stay.
             Space::Past | Space::Meta | Space::Kept => {}
         }
+    }
+
+    /// It may fall short by the spacing of the candidates.
+    fn bytes_below(&self, at: &Bytes) -> u64 {
+        let below = |space: &Census| match space.group.1[..] < at[..] {
+            true => space.bytes,
+            false => space.candidates.iter().rfind(|(_, group)| group <= at).map_or(0, |(before, _)| *before),
+        };
+        below(&self.data) + below(&self.ids)
     }
 
     /// Where to halve the heavier space, or else the other, and its bytes before that.

@@ -5,7 +5,7 @@ use countersign_types::charter::Endorsed;
 use countersign_types::command::Route;
 use countersign_types::disk::{DiskError, Lsn, Store};
 use countersign_types::dispute::{History, Settlement};
-use countersign_types::order::{Seat, Shape, Statement, Step};
+use countersign_types::order::{Ending, Seat, Shape, Statement, Step};
 use countersign_types::wire::client::{Basis, Outcome, Wanted};
 use countersign_types::wire::image::{ImageNote, Offer, Piece};
 use countersign_types::wire::replica::{Body, Matched, Usual, UsualRaft};
@@ -895,6 +895,8 @@ impl Replica {
             // The old measurements are of another span.
             self.leader.iter_mut().for_each(|leader| leader.splits = Splits::default());
             turn.out.need(Duty::CountLoad);
+        } else if matches!(self.state.summary.ending, Some(Ending::Abandoned { .. })) {
+            self.leader.iter_mut().for_each(|leader| leader.splits.forget_wish(turn.out));
         }
         self.follow_map(turn);
     }

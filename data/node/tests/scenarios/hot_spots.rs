@@ -41,3 +41,22 @@ fn scans_and_large_values_count_for_their_work() {
     };
     assert_eq!([splits(8, &lookup), splits(8, &page), splits(64 << 10, &lookup)], [false, true, true]);
 }
+
+#[test]
+fn listings_that_start_at_a_ranges_end_do_not_keep_it_from_splitting_by_size() {
+    let mut cluster = cluster();
+    cluster.amend(|charter| charter.limits.range_bytes = 1 << 20);
+    cluster.split("m");
+    cluster.settle();
+    load(&mut cluster, (2 * RANGE_OPS_PER_S, 7_000), |number| match number % 2 {
+        0 => Command::One(Op::Get { key: bytes("a") }),
+        _ => Command::Page {
+            span: Span { start: bytes("a"), end: Some(bytes("m")) },
+            reverse: true,
+            limit: 10,
+            values: true,
+        },
+    });
+    (0..100).for_each(|number| cluster.set(&format!("b{number:03}"), &"x".repeat(20_000)));
+    cluster.run_until("the range split", |cluster| cluster.map().range_count() > 2);
+}
