@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
+
 use crate::Millis;
 
 /// A token bucket's size and speed, in whatever unit its user spends.
@@ -14,7 +16,7 @@ pub struct Rate {
 
 /// A token bucket, which starts full. Each call is given the [`Rate`], so that a limit can follow the
 /// charter or the load, and many buckets can share one.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Bucket {
     /// Tokens spent and not yet earned back at `counted_ms`, in thousandths.
     spent_milli: u64,

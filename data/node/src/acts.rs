@@ -34,7 +34,8 @@ struct Waiting {
 
 pub struct Acts {
     unrecorded: Saved<Unrecorded>,
-    log_space: Bucket,
+    /// Like the approvers' account of this node, it runs on the log's time and outlasts the node's restarts.
+    log_space: Saved<Bucket>,
 }
 
 /// The purge that the copy has just applied.
@@ -57,7 +58,7 @@ pub fn settled(settlement: &Endorsed<Settlement>, range: RangeId, env: &Env) -> 
 
 impl Acts {
     pub fn open(files: &mut dyn Files) -> Self {
-        Self { unrecorded: Saved::open(files, "acts"), log_space: Bucket::default() }
+        Self { unrecorded: Saved::open(files, "acts"), log_space: Saved::open(files, "log-space") }
     }
 
     pub fn note(&mut self, mut act: Act, env: &Env) {
@@ -85,10 +86,12 @@ impl Acts {
 
     pub fn save_if_due(&mut self, env: &mut Env) {
         self.unrecorded.save_if_due(env.clock.steady_ms, env.chain.files());
+        self.log_space.save_if_due(env.clock.steady_ms, env.chain.files());
     }
 
     pub fn save(&mut self, env: &mut Env) {
         self.unrecorded.save(env.chain.files());
+        self.log_space.save(env.chain.files());
     }
 
     /// The record that the log should take now, if there is a new one or it is time to `repeat` the last.
@@ -110,7 +113,7 @@ impl Acts {
         // A number that came from an old map could be taken for logged.
         if !self.unrecorded.waiting.iter().any(is_due)
             || !env.chain.is_fresh(env.clock)
-            || self.log_space.available(now, RECORDS) == 0
+            || self.log_space.available(env.chain.map().time_ms(), RECORDS) == 0
         {
             return None;
         }
@@ -121,7 +124,11 @@ impl Acts {
             is_taken
         };
         let acts = waiting.extract_if(.., is_taken).map(|it| it.act).collect();
-        self.log_space.charge(now, RECORDS, (bytes + RECORD_OVERHEAD_BYTES) as u64);
+        self.log_space.change().charge(
+            env.chain.map().time_ms(),
+            RECORDS,
+            (bytes + RECORD_OVERHEAD_BYTES) as u64,
+        );
         Some(offered.insert(Record { number: last + 1, acts }).clone())
     }
 }

@@ -1,9 +1,11 @@
-//! Splits that the map, or one of the voters, is slow to learn of.
+//! Splits that the map, or one of the voters, is slow to learn of, and wishes to split that must not be lost.
 
-use countersign_types::Message;
+use countersign_types::command::{Command, Write};
+use countersign_types::report::Kind;
 use countersign_types::wire::replica::ReplicaMessage;
+use countersign_types::{Message, Role, Span};
 
-use crate::cluster::{Cluster, FIRST, Sent};
+use crate::cluster::{Cluster, FIRST, Sent, bytes};
 
 #[test]
 fn a_child_outlasts_a_restart_although_only_a_later_split_has_its_receipt() {
@@ -76,4 +78,61 @@ fn a_snapshot_of_a_child_waits_until_its_parent_has_let_go_of_the_keys() {
         cluster.settle();
         ["a", "y", "z"].into_iter().for_each(|key| cluster.assert_holds(key));
     }
+}
+
+/// A range of 1 MiB that outgrows that while the log is stopped, and then loses its lowest keys.
+fn queue_with_an_old_wish() -> Cluster {
+    let mut cluster = Cluster::new(3, 1);
+    cluster.amend(|charter| charter.limits.range_bytes = 1 << 20);
+    cluster.paused.extend(cluster.with_role(Role::Approver));
+    enqueue(&mut cluster, 0..60);
+    cluster.run(12_000);
+    for keys in (0..55).map(|number| vec![bytes(&format!("q{number:03}"))]) {
+        cluster.ask(0, Command::One(Write::Delete { keys }.into())).unwrap();
+    }
+    cluster
+}
+
+fn enqueue(cluster: &mut Cluster, numbers: std::ops::Range<usize>) {
+    numbers.for_each(|number| cluster.set(&format!("q{number:03}"), &"x".repeat(20_000)));
+}
+
+#[test]
+fn a_wish_to_split_follows_the_keys_of_a_queue() {
+    let mut cluster = queue_with_an_old_wish();
+    enqueue(&mut cluster, 60..130);
+    cluster.run(3_000);
+    cluster.paused.clear();
+    cluster.run(10_000);
+    assert_eq!(cluster.map().range_count(), 2);
+}
+
+#[test]
+fn a_split_that_was_given_up_is_not_asked_for_again_without_a_cause() {
+    let mut cluster = queue_with_an_old_wish();
+    cluster.paused.clear();
+    cluster.run(180_000);
+    assert!(cluster.map().version(FIRST) <= Some(cluster.keys.map.version(FIRST).unwrap() + 1));
+    assert_eq!(cluster.map().order(FIRST), None);
+    enqueue(&mut cluster, 60..130);
+    cluster.run_until("the range split", |cluster| cluster.map().range_count() == 2);
+}
+
+#[test]
+fn restarts_amid_purges_do_not_use_up_what_a_node_may_tell_the_log() {
+    let mut cluster = Cluster::new(3, 1);
+    for round in 0..9 {
+        for number in 0..40 {
+            let start = format!("{round}:{number}:{}", "x".repeat(4_000));
+            let span = Span { start: bytes(&start), end: Some(bytes(&format!("{start}~"))) };
+            cluster.ask(0, Command::Purge { span }).unwrap();
+        }
+        cluster.run(5_000);
+        for node in cluster.voters() {
+            cluster.restart(node);
+            cluster.settle();
+        }
+    }
+    assert!(cluster.voters().iter().all(|&node| cluster.map().last_record(node) > 0));
+    assert!(!cluster.reported.contains(&Kind::Flood));
 }
