@@ -170,6 +170,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [`backup create` exited 0 with no backup](backup-exits-0-unfinished.md)
 - [An honest coordinator signed too large a batch, and never balanced](balance-batch-too-large.md)
 - [A batch of writes ran twice](batch-applied-twice.md)
+- [A repair skipped its only destination for ten times `dead_after`](blamed-learner-skipped.md)
 - [`can-stop` called a node safe to stop with two approvers and no coordinator](can-stop-ignores-other-roles.md)
 - [A clean stop proved nothing after two approvers were replaced](clean-stop-unproved-after-new-approvers.md)
 - [A reader could stall a router, or fill its memory](config-get-stalls-router.md)
@@ -234,6 +235,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [A refused WATCH aborted a pooled connection's next transaction](refused-watch-spoils-pool.md)
 - [Removed operators' keys and one approver captured a starting router](removed-operators-capture-new-router.md)
 - [A restore dropped keys that begin `countersign:unfinished-restore`](reserved-prefix-dropped.md)
+- [Restarts amid purges had a node accused of `flood`](restarts-during-purges-flood.md)
 - [A resumed restore kept rows from a damaged download](resumed-restore-keeps-damaged-rows.md)
 - [Retired nodes that woke after a rebuild went on serving](retired-majority-serves.md)
 - [A drained node could not erase its data with the current charter file](retired-node-keeps-data.md)
@@ -249,7 +251,9 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [Listings of a snapshot that never answered](snapshot-listing-scans-old-values.md)
 - [An open snapshot saturated nodes with many ranges](snapshot-saturates-nodes.md)
 - [Regular short snapshots kept ids from expiring](snapshots-stop-id-clock.md)
+- [Reverse listings kept a range from splitting](split-at-range-end.md)
 - [After a split, `disputes` invented the version "absent"](split-shows-absent-version.md)
+- [A queue's range never split again](stale-split-key.md)
 - [A log that no one read hung the router](stalled-log-hangs-router.md)
 - [Stopped backups ended a running one's snapshot](stopped-backups-evict-running-one.md)
 - [A lost or old store passed for a sound disk](store-folder-lost.md)

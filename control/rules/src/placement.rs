@@ -153,6 +153,10 @@ impl<'a> Placement<'a> {
         if cause != Cause::Repair {
             return capped(nearest, false);
         }
+        // With no other node to try, a copy short is worse than another stall.
+        if nearest.is_empty() && layout.rules >= RulesVersion::V4 {
+            return capped(without(&self.range.barred()), true);
+        }
         let crowding = |nodes: &Nodes| nodes.first().map(|&node| layout.on_rack_of(node, &self.healthy));
         let mut next = nearest.clone();
         while passed.len() < MAX_PASSED_OVER && !next.is_empty() && crowding(&next) == crowding(&nearest) {

@@ -329,7 +329,9 @@ fn take_membership(edit: &mut Edit<'_>, id: RangeId, receipt: &Receipt<'_>) {
 fn skip(edit: &mut Edit<'_>, id: RangeId, node: ProcessId) {
     let until_ms = edit.map.rested_ms();
     let most = if edit.map.charter.rules >= RulesVersion::V2 { MAX_SKIPS } else { usize::MAX };
+    let barred_ms = (edit.map.charter.rules >= RulesVersion::V4)
+        .then(|| edit.map.state.time_ms.saturating_add(edit.map.charter.limits.dead_after_ms));
     merges::part(edit, id);
-    edit.change(id, |range| range.skip(node, until_ms, most));
+    edit.change(id, |range| range.skip(node, (barred_ms, until_ms), most));
     edit.note(Event::Stalled { range: id, node });
 }

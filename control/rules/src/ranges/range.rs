@@ -161,6 +161,18 @@ impl Range {
     }
 
     pub fn skipped(&self) -> Nodes {
+        let mut nodes = self.skip_entries();
+        nodes.dedup();
+        nodes
+    }
+
+    /// The skipped nodes that not even a repair with nowhere else to go may try yet.
+    pub fn barred(&self) -> Nodes {
+        let is_barred = |entries: &&[ProcessId]| entries.len() > 1 || self.seat_of(entries[0]).is_some();
+        self.skip_entries().chunk_by(PartialEq::eq).filter(is_barred).map(|entries| entries[0]).collect()
+    }
+
+    fn skip_entries(&self) -> Nodes {
         self.activity.iter().flat_map(|activity| &activity.skips).map(|&(node, _)| node).collect()
     }
 
@@ -208,9 +220,10 @@ impl Range {
     }
 
     /// Of the skipped nodes that are not voters, it keeps the `most` latest. An older one gets another try.
-    pub fn skip(&mut self, node: ProcessId, until_ms: Millis, most: usize) {
+    /// A node has a second entry for as long as it is [barred](Self::barred).
+    pub fn skip(&mut self, node: ProcessId, (barred_ms, until_ms): (Option<Millis>, Millis), most: usize) {
         self.activity_mut().skips.retain(|skip| skip.0 != node);
-        self.activity_mut().skips.push((node, until_ms));
+        self.activity_mut().skips.extend(barred_ms.into_iter().chain([until_ms]).map(|ms| (node, ms)));
         let learners = self.skipped().into_iter().filter(|&node| self.seat_of(node).is_none());
         let oldest: Nodes = learners.rev().skip(most).collect();
         self.activity_mut().skips.retain(|skip| !oldest.contains(&skip.0));

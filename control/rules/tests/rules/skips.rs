@@ -74,3 +74,29 @@ fn a_skip_lifts_no_cap_while_other_nodes_have_room() {
 fn skips_hold_up_no_repair_in_a_cluster_that_has_no_room_within_the_caps() {
     assert!(repair_despite_stalls(under(RulesVersion::V2, 8, 8, 400)) > 0);
 }
+
+#[test]
+fn a_repair_with_nowhere_else_to_go_tries_a_skipped_node_again_soon() {
+    let waits = |rules, nodes| {
+        let mut log = under(rules, nodes, nodes, 1);
+        let range = RangeId(0);
+        log.kill(&voters(&log, range)[..1]);
+        let request = due_move(&log, range);
+        let order = order(&mut log, request.clone());
+        log.close([log.abandoned(&order, true)]);
+        let may_try = |log: &Testbed| {
+            log.map.due(range).unwrap().is_ok_and(|due| due.destinations.contains(&request.add[0]))
+        };
+        let mut periods = 0;
+        while !may_try(&log) {
+            log.wait(log.map.charter().limits.dead_after_ms);
+            periods += 1;
+        }
+        self::order(&mut log, Move { version: order.version + 1, ..request });
+        periods
+    };
+    assert_eq!(
+        [waits(RulesVersion::V3, 4), waits(RulesVersion::V4, 4), waits(RulesVersion::V4, 5)],
+        [10, 1, 10]
+    );
+}
