@@ -69,6 +69,8 @@ pub struct Manifest {
     pub at: Index,
     /// The [link](Piece::link) of the first piece, which stands for the whole image.
     pub hash: Hash,
+    /// What its rows come to, which a node whose disk is full must know beforehand.
+    pub bytes: u64,
     /// Whether its holder is known to share no other copy's fault.
     pub is_checked: bool,
 }

@@ -82,8 +82,8 @@ mod tests {
     #[test]
     fn manifests_of_another_index_show_nothing_about_a_copy() {
         let verdict = |at| {
-            let own = Manifest { at: 7, hash: Hash([1; 32]), is_checked: false };
-            let theirs = Offer::Manifest(Manifest { at, hash: Hash([2; 32]), is_checked: true });
+            let own = Manifest { at: 7, hash: Hash([1; 32]), bytes: 0, is_checked: false };
+            let theirs = Offer::Manifest(Manifest { at, hash: Hash([2; 32]), bytes: 0, is_checked: true });
             let offers = [Offer::Manifest(own), theirs, theirs];
             is_sound(own, &offers.map(|offer| Word { offer, is_awaited: true }), offers.into_iter())
         };
@@ -92,7 +92,7 @@ mod tests {
 
     #[test]
     fn a_holder_keeps_its_data_beside_a_voter_that_has_seen_the_holders_differ() {
-        let other = Offer::Manifest(Manifest { at: 1, hash: Hash::default(), is_checked: true });
+        let other = Offer::Manifest(Manifest { at: 1, hash: Hash::default(), bytes: 0, is_checked: true });
         let words = [other, Offer::OnlyLog].map(|offer| Word { offer, is_awaited: true });
         let takes = |has_data| choose(Asker { has_data, may_have_lost_entries: true }, &words).is_some();
         assert_eq!([true, false].map(takes), [false, true]);
@@ -100,8 +100,12 @@ mod tests {
 
     /// Each copy has a value and is checked or not. The first compares itself, and the first three vote.
     fn verdict(copies: &[(u8, bool)]) -> Option<bool> {
-        let all =
-            copies.iter().map(|&(value, is_checked)| Manifest { at: 1, hash: Hash([value; 32]), is_checked });
+        let all = copies.iter().map(|&(value, is_checked)| Manifest {
+            at: 1,
+            hash: Hash([value; 32]),
+            bytes: 0,
+            is_checked,
+        });
         let offers = all.clone().map(Offer::Manifest).chain(std::iter::repeat(Offer::Waiting));
         let words: Vec<_> = offers.clone().take(4).map(|offer| Word { offer, is_awaited: true }).collect();
         is_sound(all.clone().next()?, &words, offers.take(3))
@@ -119,7 +123,8 @@ mod tests {
 
     #[test]
     fn two_voters_that_are_behind_do_not_wait_for_each_other_if_two_others_agree() {
-        let held = |is_checked| Offer::Manifest(Manifest { at: 1, hash: Hash::default(), is_checked });
+        let held =
+            |is_checked| Offer::Manifest(Manifest { at: 1, hash: Hash::default(), bytes: 0, is_checked });
         let chosen = |offers: [Offer; 3]| {
             let words = offers.map(|offer| Word { offer, is_awaited: true });
             choose(Asker { has_data: true, may_have_lost_entries: false }, &words).map(Offer::Manifest)

@@ -45,6 +45,7 @@ struct Image {
     is_checked: bool,
     /// Where each piece begins, with the hash of its contents. Once all are hashed, those become their links.
     pieces: Vec<(Cursor, Hash)>,
+    bytes: u64,
     is_hashed: bool,
     reads: usize,
 }
@@ -57,8 +58,8 @@ struct Contents {
     _slot: Arc<()>,
 }
 
-/// Some more pieces of an image, and where the next begins.
-pub struct Hashed(Arc<Contents>, Vec<(Cursor, Hash)>, Option<Cursor>);
+/// Some more pieces of an image, what their rows come to, and where the next begins.
+pub struct Hashed(Arc<Contents>, Vec<(Cursor, Hash)>, u64, Option<Cursor>);
 
 pub enum Hashing {
     GoesOn(Task<Hashed>),
@@ -67,12 +68,13 @@ pub enum Hashing {
 }
 
 impl Contents {
+    /// Gives the piece, and what its rows come to.
     fn read(
         &self,
         rows: &mut dyn Rows,
         (from, bytes): (&Cursor, usize),
         mut items: Vec<u8>,
-    ) -> Result<Piece, DiskError> {
+    ) -> Result<(Piece, u64), DiskError> {
         let mut summary = (*from == Cursor::START).then(|| self.summary.clone());
         if let Some(summary) = &mut summary {
             summary.sessions = summary.sessions.whole(rows)?;
@@ -83,19 +85,20 @@ impl Contents {
             codec::encode_into(&Item { space, key, value }, &mut items);
             true
         })?;
-        Ok(Piece { range: self.summary.shape.range, summary, items, next: walked.next, ..Piece::default() })
+        let range = self.summary.shape.range;
+        Ok((Piece { range, summary, items, next: walked.next, ..Piece::default() }, walked.bytes as u64))
     }
 
     fn hash(self: &Arc<Self>, from: Cursor) -> Task<Hashed> {
         let contents = self.clone();
         let hash = move |rows: &mut dyn Rows| {
-            let (mut pieces, mut next, mut buffer) = (Vec::new(), Some(from), Vec::new());
+            let (mut pieces, mut bytes, mut next, mut buffer) = (Vec::new(), 0, Some(from), Vec::new());
             while let Some(from) = next.take_if(|_| pieces.len() < PIECES_HASHED_AT_ONCE) {
-                let piece = contents.read(rows, (&from, contents.piece_bytes), buffer)?;
+                let (piece, more) = contents.read(rows, (&from, contents.piece_bytes), buffer)?;
                 pieces.push((from, piece.contents_hash()));
-                (next, buffer) = (piece.next, piece.items);
+                (bytes, next, buffer) = (bytes + more, piece.next, piece.items);
             }
-            Ok(Hashed(contents, pieces, next))
+            Ok(Hashed(contents, pieces, bytes, next))
         };
         Task::new(Queue::Comparison, hash).at(&self.view)
     }
@@ -172,6 +175,7 @@ impl Source {
             Some(Stage::Frozen(image)) => Offer::Manifest(Manifest {
                 at: image.contents.summary.applied.index,
                 hash: image.pieces[0].1,
+                bytes: image.bytes,
                 is_checked: image.is_checked,
             }),
             Some(Stage::Released) | None => Offer::Refused,
@@ -198,14 +202,14 @@ impl Source {
             let contents = Arc::new(Contents { view, summary, piece_bytes, _slot });
             tasks.push(contents.hash(Cursor::START));
             let (is_checked, pieces) = (copy.is_checked(), Vec::new());
-            let image = Image { contents, is_checked, pieces, is_hashed: false, reads: 0 };
+            let image = Image { contents, is_checked, pieces, bytes: 0, is_hashed: false, reads: 0 };
             held.stage = Stage::Frozen(Box::new(image));
             true
         });
         tasks
     }
 
-    pub fn note_hashed(&mut self, Hashed(contents, pieces, next): Hashed) -> Option<Hashing> {
+    pub fn note_hashed(&mut self, Hashed(contents, pieces, bytes, next): Hashed) -> Option<Hashing> {
         let (image, ended) = self.0.iter_mut().find_map(|held| match &mut held.stage {
             Stage::Frozen(image) if Arc::ptr_eq(&image.contents, &contents) => {
                 Some((image, Hashing::Ended(held.asker, held.nonce)))
@@ -213,6 +217,7 @@ impl Source {
             _ => None,
         })?;
         image.pieces.extend(pieces);
+        image.bytes += bytes;
         if let Some(from) = next {
             return Some(Hashing::GoesOn(contents.hash(from)));
         }
@@ -237,7 +242,7 @@ impl Source {
         let read = move |rows: &mut dyn Rows| {
             // Growing the buffer of a full piece would copy it twice over.
             let items = Vec::with_capacity(rest.map_or(0, |_| contents.piece_bytes));
-            let piece = contents.read(rows, (&from, contents.piece_bytes), items)?;
+            let (piece, _) = contents.read(rows, (&from, contents.piece_bytes), items)?;
             Ok(Piece { nonce, number, rest: rest.unwrap_or_default(), ..piece })
         };
         Some(Task::new(Queue::Comparison, read).at(&image.contents.view))
@@ -248,7 +253,7 @@ impl Source {
         let (contents, bytes) = (image.contents.clone(), (16 * env.options.piece_bytes).min(WALK_BYTES));
         image.reads += 1;
         let list = move |rows: &mut dyn Rows| {
-            let Piece { summary, items, next, .. } = contents.read(rows, (&from, bytes), Vec::new())?;
+            let (Piece { summary, items, next, .. }, _) = contents.read(rows, (&from, bytes), Vec::new())?;
             let listed = |Item { space, key, value }| {
                 (Cursor { space, key: Bytes::copy_from_slice(key) }, Hash(blake3::hash(value).into()))
             };

@@ -16,7 +16,12 @@ fn asked(sent: Vec<Message>) -> Option<Hold> {
 }
 
 fn manifest(piece: &Piece, is_checked: bool) -> Offer {
-    Offer::Manifest(Manifest { at: 0, hash: Piece::link(piece.contents_hash(), piece.rest), is_checked })
+    Offer::Manifest(Manifest {
+        at: 0,
+        hash: Piece::link(piece.contents_hash(), piece.rest),
+        bytes: 0,
+        is_checked,
+    })
 }
 
 impl Rig {
@@ -59,7 +64,7 @@ fn a_copy_gives_up_its_data_only_for_an_image_that_the_third_voter_holds_too() {
         rig.takes([manifest(&piece, true), third(manifest(&piece, true))], piece)
     };
     assert!(takes(&|same| same));
-    let other = Offer::Manifest(Manifest { at: 0, hash: Hash::default(), is_checked: false });
+    let other = Offer::Manifest(Manifest { at: 0, hash: Hash::default(), bytes: 0, is_checked: false });
     for offer in [Offer::Waiting, Offer::Hashing, Offer::Refused, Offer::Behind, Offer::NoData, other] {
         assert!(!takes(&|_| offer), "{offer:?}");
     }

@@ -267,6 +267,7 @@ impl World<'_> {
                 let manifest = Offer::Manifest(Manifest {
                     at: commit.index,
                     hash: Hash(self.random.random()),
+                    bytes: 0,
                     is_checked: true,
                 });
                 let offer = pick(&mut self.random, &[Offer::NoData, Offer::Behind, Offer::Hashing, manifest]);

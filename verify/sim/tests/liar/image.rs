@@ -68,7 +68,7 @@ struct State {
 }
 
 fn manifest(is_wrong: bool, is_checked: bool) -> Offer {
-    Offer::Manifest(Manifest { at: 0, hash: Hash([is_wrong.into(); 32]), is_checked })
+    Offer::Manifest(Manifest { at: 0, hash: Hash([is_wrong.into(); 32]), bytes: 0, is_checked })
 }
 
 impl Images {
@@ -159,7 +159,12 @@ impl Images {
             [Offer::Waiting; 3]
         };
         match agreement::is_sound(
-            Manifest { at: 0, hash: Hash([own.is_wrong.into(); 32]), is_checked: !own.is_unchecked },
+            Manifest {
+                at: 0,
+                hash: Hash([own.is_wrong.into(); 32]),
+                bytes: 0,
+                is_checked: !own.is_unchecked,
+            },
             &words,
             unanimous.into_iter(),
         ) {

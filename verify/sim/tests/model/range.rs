@@ -279,7 +279,8 @@ impl<const N: usize> State<N> {
             {
                 let polled =
                     (0..N).filter(|&copy| arrived.has(copy)).filter_map(|copy| Some((copy, digests[copy]?)));
-                let manifest = |finding| Manifest { at: index.into(), hash: hash(finding), is_checked: true };
+                let manifest =
+                    |finding| Manifest { at: index.into(), hash: hash(finding), bytes: 0, is_checked: true };
                 let offers = polled.clone().map(|(_, it)| Offer::Manifest(manifest(it.finding)));
                 let words: Vec<_> = offers.map(|offer| agreement::Word { offer, is_awaited: true }).collect();
                 for (copy, Digest { finding, .. }) in
