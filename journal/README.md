@@ -175,6 +175,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [A clean stop proved nothing after two approvers were replaced](clean-stop-unproved-after-new-approvers.md)
 - [A reader could stall a router, or fill its memory](config-get-stalls-router.md)
 - [After 1,024 starts, a vouch covered an old disk again](crash-loop-ends-fencing.md)
+- [Each DEL across tags took a round trip of its own](cross-tag-deletes-serialize.md)
 - [Damage before a split left the upper half trusted](damaged-before-split.md)
 - [Deep pipelines and large counts ran out of time in a healthy cluster](deep-pipeline-refused.md)
 - [Nodes on a fork's discarded side refused to start, and advised emptying their disks](discarded-branch-node-refuses-start.md)
@@ -219,6 +220,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [One failed request stopped a backup to S3](one-s3-fault-stops-backup.md)
 - [Reads that worked hid one that hung](one-table-hangs.md)
 - [After an outage, a long pipeline hung on its own refusals](outage-hangs-long-pipeline.md)
+- [A long pipeline of transactions hung after a short outage](outage-hangs-pipeline-of-transactions.md)
 - [A write took effect with some of its keys missing from the access log](paused-log-loses-writes.md)
 - [With two approvers down, woken nodes ignored routers for a minute](paused-nodes-shut-out-routers.md)
 - [The check of a certificate chain refused good ones, and passed bad ones](pss-chain-refused.md)
@@ -248,6 +250,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [`sign` showed a hold, and the signatures gave the cluster to removed operators](sign-reviews-against-rival-charter.md)
 - [A client that wrote before it read lost its replies](sigterm-drops-pipelines-replies.md)
 - [A slow backup lacked the ids of its moment](slow-backup-lacks-ids.md)
+- [A log that was read slowly stalled all of a router's clients](slow-log-stalls-router.md)
 - [Listings of a snapshot that never answered](snapshot-listing-scans-old-values.md)
 - [An open snapshot saturated nodes with many ranges](snapshot-saturates-nodes.md)
 - [Regular short snapshots kept ids from expiring](snapshots-stop-id-clock.md)
@@ -258,6 +261,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [Stopped backups ended a running one's snapshot](stopped-backups-evict-running-one.md)
 - [A lost or old store passed for a sound disk](store-folder-lost.md)
 - [A leader whose checkpoint hung refused writes for good](store-sync-hangs.md)
+- [A write overtook one that got DISKFULL, TAGFULL or DISPUTED](tagfull-overtaken.md)
 - [`TAGFULL` outlasted both of its cures](tagfull-sticks.md)
 - [A range never served again behind a long uncommitted log](tails-deadlock.md)
 - [Three approvers on empty disks began the log again, and `audit` passed it](three-empty-approvers-restart-log.md)

@@ -1,7 +1,7 @@
 //! The access log: who logged in, who was refused, and on request who wrote which key.
 //!
-//! A change is in the log before its command is queued, whatever then becomes of its client or its router. If the
-//! log does not take it, the command is refused.
+//! A change is in the log before its command leaves, whatever then becomes of its client or its router. If the log is
+//! slow, the command waits and its thread goes on. If the log does not take it in time, the command is refused.
 
 use std::fmt::Debug;
 use std::net::SocketAddr;
@@ -59,12 +59,22 @@ pub(crate) fn changes_write_once_key(result: &Outcome) -> bool {
     result.as_ref().is_ok_and(|reply| reply.fault() == Some(Fault::WriteOnce))
 }
 
+/// A place among a [`Sink`]'s records.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Position(pub u64);
+
 /// Where records go. All of a router's threads share one.
 pub trait Sink: Debug + Send + Sync {
     fn write(&self, record: Record);
 
-    /// Succeeds if every record so far has left the process, and otherwise says why not.
-    fn flush(&self) -> Result<(), String>;
+    /// Has every record so far leave the process, or says why they cannot. If that would take long, it does not wait, and
+    /// gives their end.
+    fn flush(&self) -> Result<Option<Position>, String>;
+
+    /// Whether all records up to there have left the process.
+    fn has_written(&self, _: Position) -> bool {
+        true
+    }
 
     /// How many records it has had to leave out, ever.
     fn lost(&self) -> u64 {
@@ -118,7 +128,11 @@ impl AccessLog {
         self.sink.as_ref().map_or(0, |sink| sink.lost())
     }
 
-    pub(crate) fn flush(&self) -> Result<(), String> {
-        self.sink.as_ref().map_or(Ok(()), |sink| sink.flush())
+    pub(crate) fn flush(&self) -> Result<Option<Position>, String> {
+        self.sink.as_ref().map_or(Ok(None), |sink| sink.flush())
+    }
+
+    pub(crate) fn has_written(&self, end: Position) -> bool {
+        self.sink.as_ref().is_none_or(|sink| sink.has_written(end))
     }
 }

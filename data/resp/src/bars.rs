@@ -4,24 +4,67 @@
 //! a failure bars its tag to every request that reaches the router before the failure's reply has left it. A write that
 //! is refused for that is a failure too, and renews the bar.
 //!
+//! A write that found no room is different, since deletes are the cure and would wait behind it for ever. Reads pass it,
+//! and so do plain deletes that name no key of a refused write, for it is all the same in which order those take effect.
+//!
 //! A bar ends in three steps: the reply leaves, the input that had come by then is read, and its requests are started.
 //! Only the owner of the socket sees the first two, and tells of them with a [`Replied`].
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
-use countersign_types::Millis;
+use countersign_types::command::{Command, Op};
+use countersign_types::{Bytes, Failure, Millis};
 use foldhash::HashMap;
 
+use crate::frame::Frame;
 use crate::lanes::is_before;
-use crate::limits::{MAX_BARS, RENEWED_BAR_MS};
+use crate::limits::{MAX_BARRED_KEY_BYTES, MAX_BARS, RENEWED_BAR_MS};
 
 /// How far a connection's replies had got: the number of the first entry without one.
 #[derive(Clone, Copy, Debug)]
 pub struct Replied(pub(crate) u32);
 
+/// What has no room for a write.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) enum Full {
+    Disk,
+    Tag,
+}
+
+impl Full {
+    pub(crate) fn of(failure: &Failure) -> Option<Self> {
+        match failure {
+            Failure::DiskFull => Some(Full::Disk),
+            Failure::TagFull => Some(Full::Tag),
+            _ => None,
+        }
+    }
+}
+
+/// Why a command must not leave.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Barred {
+    Failure,
+    NoRoom(Full),
+}
+
+impl Barred {
+    /// A client that sends again on `TRYAGAIN` by itself must not put a write ahead of one that found no room.
+    pub(crate) fn reply(self) -> Frame {
+        let text = "it came behind a write of this connection that found no room; nothing was written";
+        match self {
+            Barred::Failure => Frame::Barred,
+            Barred::NoRoom(Full::Disk) => Frame::error("DISKFULL", text),
+            Barred::NoRoom(Full::Tag) => Frame::error("TAGFULL", text),
+        }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum Scope {
     Lane(u32),
+    /// The lane's writes, but for deletes of keys that no refused write has named.
+    Growth(u32, Full),
     /// After a write whose tags are not known, or too many.
     Everything,
     /// After a failed `WATCH`. What was sent with it must not run unguarded.
@@ -40,6 +83,9 @@ struct Bar {
 #[derive(Debug, Default)]
 pub(crate) struct Bars {
     bars: HashMap<Scope, Bar>,
+    /// The keys of the writes that found no room, each with the last entry that named it, and their memory.
+    keys: BTreeMap<Bytes, u32>,
+    key_bytes: usize,
     /// Whether it was overload that barred everything.
     pub(crate) is_for_overload: bool,
     /// A count of requests, and what it must reach before the failures among those replies bar nothing more.
@@ -54,7 +100,7 @@ impl Bars {
     }
 
     pub(crate) fn bytes(&self) -> usize {
-        self.bars.capacity() * size_of::<(Scope, Bar)>()
+        self.bars.capacity() * size_of::<(Scope, Bar)>() + self.key_bytes
     }
 
     #[inline]
@@ -67,12 +113,48 @@ impl Bars {
     }
 
     pub(crate) fn covers_any_lane(&self) -> bool {
-        self.bars.len() > usize::from(self.has(Scope::Transactions))
+        self.bars.keys().any(|scope| matches!(scope, Scope::Lane(_) | Scope::Everything))
+    }
+
+    /// What has had no room for a write in this lane, if anything.
+    pub(crate) fn full(&self, lane: u32) -> Option<Full> {
+        [Full::Disk, Full::Tag].into_iter().find(|&full| self.has(Scope::Growth(lane, full)))
+    }
+
+    /// Whether a write that found no room has named this key.
+    pub(crate) fn has_key(&self, key: &[u8]) -> bool {
+        self.keys.contains_key(key)
+    }
+
+    /// Whether this write may take effect before those that found no room.
+    pub(crate) fn lets_pass(&self, write: &Command) -> bool {
+        match write {
+            Command::Purge { span } => {
+                self.keys.range(span.start.clone()..).next().is_none_or(|(key, _)| !span.contains(key))
+            }
+            _ => countersign_kv::only_deletes(write) && !named_keys(write).any(|key| self.has_key(key)),
+        }
+    }
+
+    /// Notes that the entry with this number has been refused for want of room. Past the keys that can be told apart, all
+    /// of its lane is barred.
+    pub(crate) fn raise_for_room(&mut self, lane: u32, full: Full, number: u32, write: &Command) {
+        self.raise(Scope::Growth(lane, full), number);
+        for key in named_keys(write) {
+            if let Some(last) = self.keys.get_mut(key) {
+                *last = if is_before(*last, number) { number } else { *last };
+            } else if self.key_bytes < MAX_BARRED_KEY_BYTES {
+                self.key_bytes += key_bytes(key);
+                self.keys.insert(Bytes::copy_from_slice(key), number);
+            } else {
+                return self.raise(Scope::Lane(lane), number);
+            }
+        }
     }
 
     /// Notes that the entry with this number has failed.
     pub(crate) fn raise(&mut self, scope: Scope, number: u32) {
-        let is_too_many = matches!(scope, Scope::Lane(_)) && self.bars.len() >= MAX_BARS;
+        let is_too_many = matches!(scope, Scope::Lane(_) | Scope::Growth(..)) && self.bars.len() >= MAX_BARS;
         let scope = if is_too_many { Scope::Everything } else { scope };
         let bar = self.bars.entry(scope).or_insert(Bar { first: number, last: number, renewed_ms: None });
         if is_before(bar.last, number) {
@@ -98,6 +180,8 @@ impl Bars {
     pub(crate) fn lift(&mut self, now_ms: Millis) {
         while let Some((_, Replied(end))) = self.ends.pop_front_if(|(due, _)| *due <= self.started) {
             self.bars.retain(|_, bar| !is_before(bar.last, end));
+            let ended = self.keys.extract_if(.., |_, last| is_before(*last, end));
+            self.key_bytes -= ended.map(|(key, _)| key_bytes(&key)).sum::<usize>();
             let renewed = self.bars.values_mut().filter(|bar| is_before(bar.first, end));
             let stuck = renewed.filter_map(|bar| {
                 (*bar.renewed_ms.get_or_insert(now_ms) + RENEWED_BAR_MS <= now_ms).then_some(bar.last)
@@ -111,4 +195,14 @@ impl Bars {
             *self = Self::default();
         }
     }
+}
+
+/// Those that it watches too.
+fn named_keys(command: &Command) -> impl Iterator<Item = &Bytes> {
+    let watches = if let Command::Atomic { watches, .. } = command { &watches[..] } else { &[] };
+    command.ops().iter().flat_map(Op::keys).chain(watches.iter().map(|(key, _)| key))
+}
+
+fn key_bytes(key: &[u8]) -> usize {
+    key.len() + 2 * size_of::<(Bytes, u32)>()
 }

@@ -1,19 +1,41 @@
 //! The unanswered requests that delete across tags.
 //!
 //! One may fail in one tag after it has succeeded in another, and is then sent again whole. So a later write to any
-//! of its tags waits for its reply, and fails with it.
+//! of its tags is [held](crate::lanes::Lanes::release) until it has succeeded in all, and otherwise fails with it.
+//!
+//! A write waits only for the latest delete in its lane, which cannot succeed before the earlier ones have. A delete
+//! with the very same lanes need not wait at all, since it lies behind the other wherever that may fail.
+//!
+//! Each is named by the number of its first entry.
 
 use std::collections::VecDeque;
-use std::collections::hash_map::Entry;
 
 use foldhash::HashMap;
 
+use crate::lanes::is_before;
+
+#[derive(Debug)]
+struct Delete {
+    first: u32,
+    /// In order, each once.
+    lanes: Vec<u32>,
+    /// How many of its parts have not succeeded, and one more while the delete that it follows has not.
+    left: usize,
+    /// The neighbours with the same lanes.
+    follows: Option<u32>,
+    followed_by: Option<u32>,
+    /// The most round trips that any of its parts has before its own.
+    trips: u8,
+    /// The entries that wait for it.
+    held: Vec<u32>,
+}
+
 #[derive(Debug, Default)]
 pub(crate) struct Deletes {
-    /// The lanes of each, oldest request first.
-    requests: VecDeque<Vec<u32>>,
-    /// How many of them each lane has.
-    counts: HashMap<u32, u32>,
+    /// Oldest first.
+    requests: VecDeque<Delete>,
+    /// The latest in each lane, of those that have all their entries.
+    latest: HashMap<u32, u32>,
 }
 
 impl Deletes {
@@ -23,33 +45,80 @@ impl Deletes {
     }
 
     pub(crate) fn bytes(&self) -> usize {
-        self.counts.capacity() * 3 * size_of::<u32>()
+        self.latest.capacity() * 3 * size_of::<u32>()
     }
 
-    pub(crate) fn touch(&self, lane: u32) -> bool {
-        self.counts.contains_key(&lane)
-    }
-
-    pub(crate) fn push(&mut self, mut lanes: Vec<u32>) {
+    /// Its entries are about to be made, one in each of these lanes.
+    pub(crate) fn begin(&mut self, first: u32, mut lanes: Vec<u32>) {
+        let parts = lanes.len();
         lanes.sort_unstable();
         lanes.dedup();
         lanes.shrink_to_fit();
-        lanes.iter().for_each(|&lane| *self.counts.entry(lane).or_default() += 1);
-        self.requests.push_back(lanes);
+        let earlier = self.unfinished_in(lanes[0]).filter(|it| it.followed_by.is_none() && it.lanes == lanes);
+        let follows = earlier.map(|earlier| {
+            earlier.followed_by = Some(first);
+            earlier.first
+        });
+        let left = parts + usize::from(follows.is_some());
+        let (followed_by, trips, held) = Default::default();
+        self.requests.push_back(Delete { first, lanes, left, follows, followed_by, trips, held });
     }
 
-    /// Takes the oldest, and returns its lanes in order.
-    pub(crate) fn pop(&mut self) -> Vec<u32> {
-        let lanes = self.requests.pop_front().expect("each is kept until it is answered");
-        for &lane in &lanes {
-            match self.counts.entry(lane) {
-                Entry::Occupied(count) if *count.get() == 1 => _ = count.remove(),
-                count => _ = count.and_modify(|count| *count -= 1),
+    /// Notes how many round trips lie before one of the newest's parts.
+    pub(crate) fn note_trips(&mut self, trips: u8) {
+        self.requests.back_mut().into_iter().for_each(|newest| newest.trips = newest.trips.max(trips));
+    }
+
+    /// The newest has all the entries that it will have.
+    pub(crate) fn end(&mut self) {
+        if let Some(newest) = self.requests.back() {
+            self.latest.extend(newest.lanes.iter().map(|&lane| (lane, newest.first)));
+        }
+    }
+
+    /// Has a new write wait if it must, and then says how many round trips lie before its own. If it `is_part`, it is one
+    /// of the newest delete.
+    pub(crate) fn hold(&mut self, number: u32, lane: u32, is_part: bool) -> Option<u8> {
+        let followed = self.requests.back().filter(|_| is_part).and_then(|own| own.follows);
+        let delete = self.unfinished_in(lane).filter(|it| Some(it.first) != followed)?;
+        delete.held.push(number);
+        Some(delete.trips + 1)
+    }
+
+    /// The part with this number has succeeded. Returns the entries that need wait no longer.
+    pub(crate) fn succeed(&mut self, number: u32) -> Vec<u32> {
+        let (mut next, mut released) = (Some(number), Vec::new());
+        while let Some(delete) = next.take().and_then(|number| self.owner(number)) {
+            delete.left -= 1;
+            if delete.left == 0 {
+                released.append(&mut delete.held);
+                next = delete.followed_by;
+            }
+        }
+        released
+    }
+
+    /// Takes the oldest, which has its reply. Returns its lanes in order, and the entries that still waited for it.
+    pub(crate) fn pop(&mut self) -> (Vec<u32>, Vec<u32>) {
+        let Delete { first, lanes, held, .. } =
+            self.requests.pop_front().expect("each is kept until it is answered");
+        for lane in &lanes {
+            if self.latest.get(lane) == Some(&first) {
+                self.latest.remove(lane);
             }
         }
         if self.is_empty() {
             *self = Self::default();
         }
-        lanes
+        (lanes, held)
+    }
+
+    fn unfinished_in(&mut self, lane: u32) -> Option<&mut Delete> {
+        self.owner(*self.latest.get(&lane)?).filter(|delete| delete.left > 0)
+    }
+
+    fn owner(&mut self, number: u32) -> Option<&mut Delete> {
+        let begun = self.requests.partition_point(|delete| !is_before(number, delete.first));
+        self.requests.get_mut(begun.checked_sub(1)?)
     }
 }

@@ -9,7 +9,7 @@ use countersign_types::{Bytes, Failure};
 
 pub(crate) const CRLF: &[u8] = b"\r\n";
 pub(crate) const OVERLOADED: &[u8] = b"-TRYAGAIN the cluster is overloaded; nothing was written\r\n";
-pub(crate) const BARRED: &[u8] =
+const BARRED: &[u8] =
     b"-TRYAGAIN it came behind a write of this connection that failed; nothing was written\r\n";
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -91,12 +91,22 @@ impl Frame {
         Frame::error(kind, format_args!("{cause}; go on from \"{}\"", from.escape_ascii()))
     }
 
-    /// Whether it tells the client to send the request again, or what is left of it.
+    pub(crate) fn unlogged() -> Frame {
+        Frame::error("NOLOG", "this router cannot write its access log; nothing was written")
+    }
+
+    /// Whether it tells the client to send the request again, or what is left of it, with no delete of its own first.
     pub(crate) fn asks_for_repeat(&self) -> bool {
-        match self {
-            Frame::Error(text) => ["TRYAGAIN ", "UNKNOWN ", "PARTIAL "].iter().any(|it| text.starts_with(it)),
-            other => matches!(other, Frame::Overloaded(_) | Frame::Barred),
-        }
+        matches!(self, Frame::Overloaded(_) | Frame::Barred)
+            || self.is_error_of(&["TRYAGAIN ", "UNKNOWN ", "PARTIAL ", "NOLOG ", "DISPUTED "])
+    }
+
+    pub(crate) fn asks_for_room(&self) -> bool {
+        self.is_error_of(&["DISKFULL ", "TAGFULL "])
+    }
+
+    fn is_error_of(&self, kinds: &[&str]) -> bool {
+        matches!(self, Frame::Error(text) if kinds.iter().any(|kind| text.starts_with(kind)))
     }
 
     /// Roughly the memory that it holds.

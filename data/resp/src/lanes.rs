@@ -9,6 +9,9 @@
 //!
 //! A write may still be in flight after its client has been told that time ran out, and its lane waits for it. A purge
 //! has keys in every lane, so it is never in flight beside another write.
+//!
+//! An entry can be *held*: for a [delete across tags](crate::deletes), or until the access log has its lines. Only its own
+//! lane waits with it.
 
 use std::collections::VecDeque;
 use std::iter::successors;
@@ -20,6 +23,7 @@ use countersign_types::keys::MAX_VALUE_BYTES;
 use countersign_types::{Failure, Millis, prefetch};
 
 use crate::access::Record;
+use crate::bars::Barred;
 use crate::batch::{self, Source, Split};
 use crate::frame::{Frame, Protocol};
 use crate::job::{Job, Task};
@@ -54,7 +58,8 @@ pub(crate) fn passed_on(failure: &Failure) -> Option<Failure> {
 
 #[derive(Debug, Default)]
 pub(crate) enum State {
-    /// One that travels alone is given away. Those of a batch stay, in case it has to be sent again in smaller ones.
+    /// A read that travels alone is given away. Those of a batch stay, in case it has to be sent again in smaller ones,
+    /// and so does a write, whose keys matter if it is refused.
     Command(EncodedCommand),
     Sent,
     Settled(Outcome),
@@ -82,13 +87,16 @@ pub(crate) struct Entry {
     pub(crate) has_left: bool,
     /// Whether one was answered in the second half of its time, which shows that no one range has used that up.
     pub(crate) is_advancing: bool,
-    /// Whether a write before it has failed, so that its command must not leave.
-    pub(crate) is_barred: bool,
+    /// Set if a write before it has failed, so that its command must not leave.
+    pub(crate) barred: Option<Barred>,
+    /// How many things hold it, and whether only they keep it from being ready.
+    pub(crate) holds: u8,
+    pub(crate) is_parked: bool,
     /// The hash of its group. Groups that collide merely take turns.
     pub(crate) lane: u32,
     /// How far on the next entry of its lane lies, or 0.
     pub(crate) next: u32,
-    /// How many round trips its lane has had before its own, since it was empty or [deep](Lanes::is_deep).
+    /// How many round trips lie before its own, since its lane was empty or [deep](Lanes::is_deep).
     pub(crate) trips: u8,
     /// Whether it is a read that is expected to [leave with writes](batch::rides_with_writes).
     pub(crate) rides: bool,
@@ -133,7 +141,7 @@ impl Entry {
         self.job.as_ref().is_some_and(|job| matches!(job.task, Task::Purge(_)))
     }
 
-    fn command(&self) -> Option<&EncodedCommand> {
+    pub(crate) fn command(&self) -> Option<&EncodedCommand> {
         if let State::Command(command) = &self.state { Some(command) } else { None }
     }
 }
@@ -151,8 +159,6 @@ pub(crate) struct Lanes {
     marks: VecDeque<[u16; MARKS]>,
     /// The numbers of the fronts of the lanes that have nothing in flight, in order, since all replies wait for the oldest.
     ready: VecDeque<u32>,
-    /// The numbers of the entries from which on nothing leaves until all before them are answered.
-    gates: VecDeque<u32>,
     /// The number of an unanswered entry that has many round trips ahead of it in its lane.
     deep: Option<u32>,
     /// Whether a purge is in flight.
@@ -209,24 +215,32 @@ impl Lanes {
         }
     }
 
-    /// Holds the next entry, and all after it, until those that are here now have been answered.
-    pub(crate) fn close_gate(&mut self) {
-        self.gates.push_back(self.number(self.len()));
+    /// The number that the next entry will have.
+    #[inline]
+    pub(crate) fn next_number(&self) -> u32 {
+        self.number(self.len())
+    }
+
+    /// Takes one hold off this entry, if it is still there.
+    pub(crate) fn release(&mut self, number: u32) {
+        let place = self.place(number);
+        let Some(entry) = self.entries.get_mut(place) else { return };
+        entry.holds -= 1;
+        if std::mem::take(&mut entry.is_parked) {
+            self.list(Some(place));
+        }
     }
 
     /// Whether a further command might have to wait for very many round trips.
     #[inline]
     pub(crate) fn is_deep(&self) -> bool {
-        self.deep.is_some() || self.gates.len() >= MAX_QUEUED_TRIPS
+        self.deep.is_some()
     }
 
     /// Drops the entries that have no further use.
     #[inline]
     pub(crate) fn trim(&mut self) {
         self.deep = self.deep.filter(|&number| self.place(number) >= self.answered);
-        while self.gates.front().is_some_and(|&gate| self.place(gate) <= self.answered) {
-            self.gates.pop_front();
-        }
         while self.answered > 0 && !self.entries[0].is_open() {
             self.entries.pop_front();
             (self.first, self.answered) = (self.first.wrapping_add(1), self.answered - 1);
@@ -243,24 +257,18 @@ impl Lanes {
 
     pub(crate) fn shrink(&mut self) {
         if self.entries.is_empty() {
-            (self.entries, self.marks, self.ready, self.gates) = Default::default();
+            (self.entries, self.marks, self.ready) = Default::default();
         }
     }
 
     /// Whether a command may leave that lies less than `reach` beyond the entries that are answered.
     #[inline]
     pub(crate) fn is_ready(&self, reach: impl FnOnce() -> usize) -> bool {
-        let may_leave = |place| place < self.end(reach()) && !self.meets_purge(place);
+        let may_leave = |place| place < self.answered + reach() && !self.meets_purge(place);
         self.ready.front().map(|&number| self.place(number)).is_some_and(may_leave)
             && self.weight < MAX_IN_FLIGHT
             && self.written_bytes + self.weight * self.usual_reply_bytes < IN_FLIGHT_BYTES
             && self.values < FIRST_VALUES_IN_FLIGHT + self.read
-    }
-
-    /// The place from which on no command may leave.
-    #[inline]
-    fn end(&self, reach: usize) -> usize {
-        (self.answered + reach).min(self.gates.front().map_or(usize::MAX, |&gate| self.place(gate)))
     }
 
     /// Whether this entry's command would be in flight beside another write, with one of the two a purge.
@@ -278,21 +286,29 @@ impl Lanes {
         let (number, front) = loop {
             let number = self.is_ready(|| reach).then(|| self.ready.pop_front())??;
             let front = self.place(number);
-            if front >= self.answered && !self[front].is_barred {
+            if front >= self.answered && self[front].barred.is_none() {
                 break (number, front);
             }
-            let fail = &mut |_, entry: &mut Entry, result| entry.state = State::Settled(result);
+            let fail = &mut |_, entry: &mut Entry, result| {
+                entry.state = match entry.barred.filter(|_| entry.part.is_none()) {
+                    Some(barred) => State::Done(barred.reply()),
+                    None => State::Settled(result),
+                }
+            };
             let next = self.settle_one(front, Err(Failure::Unavailable), fail);
             self.list(next);
             self.trim();
         };
-        let batch = if self[front].next == 0 { None } else { self.batch(front, self.end(reach)) };
+        let batch = if self[front].next == 0 { None } else { self.batch(front, self.answered + reach) };
         let entry = &mut self.entries[front];
-        let (commands, command) =
-            batch.or_else(|| match std::mem::replace(&mut entry.state, State::Sent) {
-                State::Command(command) => Some((1, command)),
-                _ => None,
-            })?;
+        let (commands, command) = match batch {
+            Some(batch) => batch,
+            None if entry.writes() => (1, entry.command()?.clone()),
+            None => match std::mem::replace(&mut entry.state, State::Sent) {
+                State::Command(command) => (1, command),
+                _ => return None,
+            },
+        };
         let values = usize::from(command.values).min(MAX_REPLY_BYTES / MAX_VALUE_BYTES) as u8;
         let written_bytes = if command.writes { command.weight() as u32 } else { 0 };
         entry.has_left = true;
@@ -392,7 +408,9 @@ impl Lanes {
     fn batch(&mut self, front: usize, end: usize) -> Option<(u16, EncodedCommand)> {
         let most =
             Some(self[front].flight.max_commands.into()).filter(|&it| it > 0).unwrap_or(MAX_BATCH_COMMANDS);
-        let due = self.lane(front).take(most).take_while(|&place| place < end && !self[place].is_barred);
+        let may_leave =
+            |&place: &usize| place < end && self[place].barred.is_none() && self[place].holds == 0;
+        let due = self.lane(front).take(most).take_while(may_leave);
         let (sources, command) =
             batch::of(due.map_while(|place| self[place].command()), self.usual_reply_bytes)?;
         sources.iter().fold(front, |place, &source| {
@@ -414,6 +432,7 @@ impl Lanes {
             places.find(|&other| other < place && self[other].lane == lane)
         });
         *self.mark(place) = mark;
+        let mut trips = self[place].trips;
         match last {
             Some(last) => {
                 (self[last].next, *self.mark(last)) = ((place - last) as u32, 0);
@@ -422,19 +441,22 @@ impl Lanes {
                     commands.is_some_and(|(first, second)| batch::needs_own_trip(first, rides, second));
                 self[place].rides =
                     commands.is_some_and(|(first, second)| batch::rides_with_writes(first, rides, second));
-                let trips = self[last].trips + u8::from(needs_trip);
-                self[place].trips = trips % MAX_QUEUED_TRIPS as u8;
-                if usize::from(trips) == MAX_QUEUED_TRIPS {
-                    self.deep = Some(self.number(place));
-                }
+                trips = trips.max(self[last].trips + u8::from(needs_trip));
             }
             None => self.list(Some(place)),
+        }
+        self[place].trips = trips % MAX_QUEUED_TRIPS as u8;
+        if usize::from(trips) == MAX_QUEUED_TRIPS {
+            self.deep = Some(self.number(place));
         }
     }
 
     #[inline]
     fn list(&mut self, front: Option<usize>) {
         let Some(front) = front else { return };
+        if self[front].holds > 0 {
+            return self[front].is_parked = true;
+        }
         let number = self.number(front);
         if self.ready.back().is_none_or(|&last| self.place(last) < front) {
             self.ready.push_back(number);
@@ -471,7 +493,7 @@ impl Lanes {
     }
 
     #[inline]
-    fn place(&self, number: u32) -> usize {
+    pub(crate) fn place(&self, number: u32) -> usize {
         number.wrapping_sub(self.first) as usize
     }
 

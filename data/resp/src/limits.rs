@@ -27,6 +27,8 @@ pub(crate) const MAX_QUEUED_TRIPS: usize = 128;
 pub(crate) const STALLED_MS: Millis = 1_000;
 /// Failed writes bar this many tags one by one, and beyond that everything.
 pub(crate) const MAX_BARS: usize = 2 * MAX_REQUESTS;
+/// Writes that found no room bar deletes key by key up to this, which is some 40,000 short keys, and then tag by tag.
+pub(crate) const MAX_BARRED_KEY_BYTES: usize = 4 << 20;
 /// A tag that stays barred for this long, only because each refused write bars the next, has everything refused.
 pub(crate) const RENEWED_BAR_MS: Millis = 1_000;
 /// All that a client without a login can make the router hold for one request.

@@ -1,6 +1,6 @@
 //! Writes the access log into the router's own log, under the target `access`.
 
-use countersign_gateway::access::{Change, Event, Record, Sink};
+use countersign_gateway::access::{Change, Event, Position, Record, Sink};
 
 use super::log::Log;
 
@@ -26,8 +26,12 @@ impl Sink for Log {
         }
     }
 
-    fn flush(&self) -> Result<(), String> {
-        self.wait_until_written()
+    fn flush(&self) -> Result<Option<Position>, String> {
+        Ok(self.try_flush()?.map(Position))
+    }
+
+    fn has_written(&self, Position(end): Position) -> bool {
+        self.written() >= end
     }
 
     fn lost(&self) -> u64 {

@@ -2,16 +2,18 @@
 //!
 //! A log that cannot be written, as on a full disk, does not stop the process. Its lines wait in memory, in order,
 //! and a router refuses meanwhile the commands that must not take effect unlogged. A log that hangs, as a pipe does
-//! that no one reads, counts as one that fails. So a thread of its own writes it, and others wait for that only so long.
+//! that no one reads, counts as one that fails. So a thread of its own writes it. Others wait for their lines, so that no
+//! crash loses them, but only for a small part of their time, however slow the log is.
 
 use std::fs::File;
 use std::io::{self, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Condvar, Mutex, MutexGuard, OnceLock, PoisonError};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
+use countersign_types::rate::{Bucket, Rate};
 use signal_hook::consts::SIGHUP;
 use tracing::level_filters::LevelFilter;
 use tracing_subscriber::filter::Targets;
@@ -21,11 +23,20 @@ use super::stop::SignalFlag;
 
 /// Further lines are lost, and counted. This holds some 40,000 logins.
 const MAX_UNWRITTEN_BYTES: usize = 8 << 20;
-/// A line is waited for, so that no crash loses it, unless a write has taken this long. That is too short for a failover.
-const LINE_PATIENCE: Duration = Duration::from_millis(200);
-/// A write that has taken this long counts as failed, which leaves a command the time to be answered.
+/// A sound log takes a line in this time.
+const FREE_WAIT: Duration = Duration::from_micros(250);
+/// The microseconds that threads wait beyond that, all together. The burst is too short for a failover.
+const WAITING: Rate = Rate { per_s: 100_000, burst: 200_000 };
+/// A write that has taken this long counts as failed.
 const FLUSH_PATIENCE: Duration = Duration::from_secs(2);
 const HANGS: &str = "it has stopped taking lines";
+
+static INSTALLED: OnceLock<Arc<Log>> = OnceLock::new();
+
+/// For a process that is about to end.
+pub fn wait_for_last_lines() {
+    INSTALLED.get().into_iter().for_each(|log| log.wait_until_written());
+}
 
 #[derive(Debug)]
 pub struct Log {
@@ -44,6 +55,9 @@ struct State {
     /// How often the writer has been asked to write, and how many of those it has tried.
     asked: u64,
     tried: u64,
+    /// The last of those that succeeded.
+    written: u64,
+    waits: Bucket,
     /// When its present try began, and why its last failed.
     busy_since: Option<Instant>,
     error: Option<String>,
@@ -70,7 +84,7 @@ impl Log {
         let lines = tracing_subscriber::fmt::layer().json().flatten_event(true).with_writer(log.clone());
         let filter = Targets::new().with_default(level).with_target("access", LevelFilter::INFO);
         tracing_subscriber::registry().with(lines).with(filter).init();
-        Ok(log)
+        Ok(INSTALLED.get_or_init(|| log).clone())
     }
 
     fn start(name: String, mut destination: impl Write + Send + 'static) -> io::Result<Arc<Self>> {
@@ -85,45 +99,68 @@ impl Log {
         Ok(log)
     }
 
-    /// Succeeds if all lines so far are written, or are known by the log to be lost.
-    pub fn wait_until_written(&self) -> Result<(), String> {
-        self.append(&[], FLUSH_PATIENCE).map_err(|cause| self.blame(&cause))
+    fn wait_until_written(&self) {
+        drop(self.ask(self.lock(), FLUSH_PATIENCE));
+    }
+
+    /// Has all lines so far written, but for those that it knows to be lost. If it cannot wait for that, it gives what
+    /// [`Log::written`] must reach.
+    pub fn try_flush(&self) -> Result<Option<u64>, String> {
+        let (state, own) = self.ask_briefly(self.lock());
+        if state.written >= own { Ok(None) } else { self.failure_in(&state).map_or(Ok(Some(own)), Err) }
+    }
+
+    pub fn written(&self) -> u64 {
+        self.lock().written
     }
 
     /// Has the writer try again, but does not wait for that.
     pub fn known_failure(&self) -> Option<String> {
-        _ = self.append(&[], Duration::ZERO);
-        let state = self.lock();
-        let hangs = state.busy_since.is_some_and(|since| since.elapsed() >= FLUSH_PATIENCE);
-        state.error.as_deref().or(hangs.then_some(HANGS)).map(|cause| self.blame(cause))
+        self.failure_in(&self.ask(self.lock(), Duration::ZERO).0)
     }
 
     pub fn lost_ever(&self) -> u64 {
         self.lock().lost_ever
     }
 
-    fn blame(&self, cause: &str) -> String {
-        format!("cannot write {}: {cause}", self.name)
+    fn failure_in(&self, state: &State) -> Option<String> {
+        let hangs = state.busy_since.is_some_and(|since| since.elapsed() >= FLUSH_PATIENCE);
+        let cause = state.error.as_deref().or(hangs.then_some(HANGS))?;
+        Some(format!("cannot write {}: {cause}", self.name))
     }
 
-    fn append(&self, line: &[u8], patience: Duration) -> Result<(), String> {
+    fn append(&self, line: &[u8]) {
         let mut state = self.lock();
         if state.unwritten.len() < MAX_UNWRITTEN_BYTES {
             state.unwritten.extend_from_slice(line);
         } else {
-            state.lost_lines += u64::from(!line.is_empty());
-            state.lost_ever += u64::from(!line.is_empty());
+            state.lost_lines += 1;
+            state.lost_ever += 1;
         }
+        drop(self.ask_briefly(state));
+    }
+
+    fn ask_briefly<'a>(&self, state: MutexGuard<'a, State>) -> (MutexGuard<'a, State>, u64) {
+        let (began, now_ms) = (Instant::now(), countersign_net::now().steady_ms);
+        let patience = FREE_WAIT + Duration::from_micros(state.waits.available(now_ms, WAITING));
+        let (mut state, own) = self.ask(state, patience);
+        let waited = began.elapsed().min(patience).saturating_sub(FREE_WAIT);
+        state.waits.charge(now_ms, WAITING, waited.as_micros() as u64);
+        (state, own)
+    }
+
+    /// Has the writer write all that is there, and returns the number of that try. The wait for it is shorter by the time
+    /// that the present write has taken.
+    fn ask<'a>(&self, mut state: MutexGuard<'a, State>, patience: Duration) -> (MutexGuard<'a, State>, u64) {
         if state.unwritten.is_empty() && state.busy_since.is_none() {
-            return Ok(());
+            return (state, 0);
         }
         state.asked += 1;
         self.was_asked.notify_one();
         let (own, spent) = (state.asked, state.busy_since.map(|since| since.elapsed()).unwrap_or_default());
         let waited =
             self.was_tried.wait_timeout_while(state, patience.saturating_sub(spent), |it| it.tried < own);
-        let state = waited.unwrap_or_else(PoisonError::into_inner).0;
-        if state.tried < own { Err(HANGS.into()) } else { state.error.clone().map_or(Ok(()), Err) }
+        (waited.unwrap_or_else(PoisonError::into_inner).0, own)
     }
 
     /// Waits to be asked, and then tries once to write all that is there.
@@ -146,6 +183,9 @@ impl Log {
         let mut state = self.lock();
         state.unwritten.splice(..0, rest.iter().copied());
         (state.busy_since, state.error) = (None, outcome.err().map(|error| error.to_string()));
+        if state.error.is_none() {
+            state.written = asked;
+        }
         if state.error.is_some() || state.lost_lines == 0 {
             state.tried = asked;
             self.was_tried.notify_all();
@@ -188,7 +228,7 @@ impl Write for LogFile {
 /// Each write is one whole line.
 impl Write for &Log {
     fn write(&mut self, line: &[u8]) -> io::Result<usize> {
-        _ = self.append(line, LINE_PATIENCE);
+        self.append(line);
         Ok(line.len())
     }
 
@@ -204,6 +244,7 @@ fn open(path: &Path) -> io::Result<File> {
 #[cfg(test)]
 mod tests {
     use std::io::{BufRead, BufReader};
+    use std::sync::atomic::{AtomicUsize, Ordering};
 
     use super::*;
 
@@ -214,14 +255,43 @@ mod tests {
         let log = Log::start("the pipe".into(), writer).unwrap();
         let line = format!("{}\n", "x".repeat(999));
         (0..COUNT).for_each(|_| (&*log).write_all(line.as_bytes()).unwrap());
-        assert!(log.wait_until_written().unwrap_err().contains(HANGS));
+        log.wait_until_written();
+        assert!(log.try_flush().unwrap_err().contains(HANGS));
         assert!(log.known_failure().is_some());
 
         let mut lines = BufReader::new(reader).lines().map(Result::unwrap).zip(0..);
         let (note, kept) = lines.find(|(line, _)| line.starts_with('{')).unwrap();
         assert_eq!(serde_json::from_str::<serde_json::Value>(&note).unwrap()["count"], COUNT - kept);
         assert_eq!(log.lost_ever(), COUNT - kept);
-        countersign_testkit::eventually("the log takes lines again", || log.wait_until_written());
+        countersign_testkit::eventually("the log takes lines again", || log.try_flush());
+    }
+
+    #[test]
+    fn a_log_that_is_slow_holds_no_one_up_and_says_when_it_has_taken_a_line() {
+        /// Takes a line in 100 ms, which alone would be worth the wait.
+        struct Slow(Arc<AtomicUsize>);
+
+        impl Write for Slow {
+            fn write(&mut self, lines: &[u8]) -> io::Result<usize> {
+                std::thread::sleep(Duration::from_millis(100));
+                self.0.fetch_add(lines.len(), Ordering::SeqCst);
+                Ok(lines.len())
+            }
+
+            fn flush(&mut self) -> io::Result<()> {
+                Ok(())
+            }
+        }
+        let (taken, began) = (Arc::<AtomicUsize>::default(), Instant::now());
+        let log = Log::start("the pipe".into(), Slow(taken.clone())).unwrap();
+        (0..200).for_each(|_| (&*log).write_all(b"\n").unwrap());
+        assert!(began.elapsed() < Duration::from_secs(10), "it waited for most lines");
+        let end = log.try_flush().unwrap().unwrap_or_default();
+        countersign_testkit::eventually("the lines are written", || match log.written() {
+            written if written >= end => Ok(()),
+            written => Err(written.to_string()),
+        });
+        assert_eq!(taken.load(Ordering::SeqCst), 200);
     }
 
     /// A power cut can therefore lose the lines of writes that took effect.
@@ -232,6 +302,7 @@ mod tests {
         assert!(cannot_be_synced.sync_data().is_err());
         let log = Log::start("nowhere".into(), cannot_be_synced).unwrap();
         (&*log).write_all(b"sets\n").unwrap();
-        assert!(log.wait_until_written().is_err(), "a line counts as written only once it is synced");
+        log.wait_until_written();
+        assert!(log.try_flush().is_err(), "a line counts as written only once it is synced");
     }
 }

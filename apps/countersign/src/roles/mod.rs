@@ -76,12 +76,15 @@ impl ProcessArgs {
         // However the program was built, a process that has lost a thread must not go on answering.
         std::panic::set_hook(Box::new(|panic| {
             tracing::error!(%panic, "stopped by a bug");
+            log::wait_for_last_lines();
             crate::output::note(panic);
             std::process::abort();
         }));
-        role(log)
+        let outcome = role(log)
             .inspect(|()| tracing::info!("stopped"))
-            .inspect_err(|error| tracing::error!(error = format!("{error:#}"), "stopped by an error"))
+            .inspect_err(|error| tracing::error!(error = format!("{error:#}"), "stopped by an error"));
+        log::wait_for_last_lines();
+        outcome
     }
 
     /// Loads the key and the charter, checks that the key is for `role`, and claims the data folder.
@@ -132,6 +135,7 @@ impl ListenerArgs {
 /// Ends the process from any thread. Every role is safe against a crash, so nothing needs to be put away first.
 fn exit_for(error: DiskError) {
     tracing::error!(%error, "stopped by an error");
+    log::wait_for_last_lines();
     crate::output::note(error);
     std::process::exit(1);
 }

@@ -32,6 +32,7 @@ impl Session {
                 (has_left, is_advancing) = (has_left || entry.has_left, is_advancing || entry.is_advancing);
             }
             let oldest = self.lanes.answered;
+            let is_unlogged = self.unlogged.front().is_some_and(|&(it, _)| it == self.lanes.number(oldest));
             let late = &mut self.lanes[oldest];
             let own = late
                 .job
@@ -42,6 +43,7 @@ impl Session {
                     Frame::error(if late.writes() { "UNKNOWN" } else { "TRYAGAIN" }, TOO_LONG)
                 }
                 _ if has_left => Frame::failure(&Failure::Unknown, late.writes()),
+                _ if is_unlogged => Frame::unlogged(),
                 _ => Frame::error("TRYAGAIN", BEHIND),
             });
             self.answer(service, frame);
@@ -127,13 +129,11 @@ impl Session {
     fn answer(&mut self, service: &mut Service, frame: Frame) {
         let entry = &self.lanes[self.lanes.answered];
         service.counts.record(entry.name, Some(&frame), service.now_ms.saturating_sub(entry.arrived_ms));
-        let has_failed = frame.asks_for_repeat();
         let (protocol, is_whole) = (entry.protocol, entry.part.is_none());
-        let deleted = (!is_whole && entry.writes()).then(|| self.deletes.pop());
-        match frame {
-            Frame::Barred => self.push_barred(service),
-            _ => self.output.open(&mut service.spare_buffers).push(frame, protocol),
-        }
+        let is_across_tags = entry.writes() && (!is_whole || entry.is_purge());
+        let has_failed = frame.asks_for_repeat() || (is_across_tags && frame.asks_for_room());
+        let is_delete = !is_whole && entry.writes();
+        self.output.open(&mut service.spare_buffers).push(frame, protocol);
         if is_whole {
             self.pass();
         } else {
@@ -143,9 +143,11 @@ impl Session {
             self.joined = Joined::default();
             (0..self.oldest_entries()).for_each(|_| self.pass());
         }
+        let (deleted, held) = is_delete.then(|| self.deletes.pop()).unzip();
         if has_failed {
             self.bar_after_answer(self.lanes.answered - 1, deleted);
         }
+        held.into_iter().flatten().for_each(|number| self.lanes.release(number));
     }
 
     #[inline]

@@ -1,10 +1,10 @@
 //! Keeps later requests from overtaking a write that has failed: those in its lane, and by [bars](crate::bars) the rest.
 
+use countersign_types::command::Command;
+
 use super::{Admission, Session};
-use crate::bars::{Replied, Scope};
-use crate::frame::Frame;
+use crate::bars::{Barred, Full, Replied, Scope};
 use crate::job::Task;
-use crate::limits::MAX_HELD_BYTES;
 use crate::request::CommandId;
 use crate::service::Service;
 
@@ -45,15 +45,38 @@ impl Session {
         }
     }
 
-    /// No bar ends while the client does not read, and it may not before it has written a whole pipeline. Its refusals
-    /// must not fill the session meanwhile. So they are made one run, which is only a count.
-    #[cold]
-    pub(super) fn push_barred(&mut self, service: &mut Service) {
-        if self.output.len() < MAX_HELD_BYTES / 8 {
-            return self.output.open(&mut service.spare_buffers).push(Frame::Barred, self.login.protocol);
+    /// Why the write with this number must not leave, if that is because an earlier one found no room. It then bars later
+    /// ones in its turn.
+    pub(super) fn bar_for_room(&mut self, number: u32, lane: u32, write: &Command) -> Option<Barred> {
+        if let Command::Purge { .. } = write {
+            return (!self.bars.lets_pass(write)).then_some(Barred::Failure);
         }
-        self.bars.raise(Scope::Everything, self.lanes.number(self.lanes.answered));
-        self.output.open(&mut service.spare_buffers).push_refusal();
+        let full = self.bars.full(lane).filter(|_| !self.bars.lets_pass(write))?;
+        self.bars.raise_for_room(lane, full, number, write);
+        Some(Barred::NoRoom(full))
+    }
+
+    /// The write with this number has been refused alone, for want of room or else for a dispute, and its lane goes on.
+    #[cold]
+    pub(super) fn bar_behind(&mut self, number: u32, write: &Command, full: Option<Full>) {
+        let place = self.lanes.place(number);
+        let lane = self.lanes[place].lane;
+        let behind: Vec<_> = self.lanes.lane(place).skip(1).collect();
+        let Some(full) = full else {
+            self.bars.raise(Scope::Lane(lane), number);
+            return self.bar_entries(behind);
+        };
+        self.bars.raise_for_room(lane, full, number, write);
+        for later in behind {
+            let entry = &self.lanes[later];
+            let Some(write) = entry.command().filter(|it| it.writes && entry.barred.is_none()) else {
+                continue;
+            };
+            self.lanes[later].barred = match self.bars.covers(lane) {
+                true => Some(Barred::Failure),
+                false => self.bar_for_room(self.lanes.number(later), lane, &write.decode()),
+            };
+        }
     }
 
     /// The last entry is that of a write that was refused, and whose keys lie in these scopes.
@@ -62,7 +85,7 @@ impl Session {
         admission: Admission,
         scopes: impl IntoIterator<Item = Scope>,
     ) {
-        let number = self.lanes.number(self.lanes.len()).wrapping_sub(1);
+        let number = self.lanes.next_number().wrapping_sub(1);
         self.bars.is_for_overload |= admission == Admission::Refuse;
         if self.bars.is_for_overload || self.refuses_everything() {
             return self.bars.raise(Scope::Everything, number);
@@ -87,15 +110,20 @@ impl Session {
             None if entry.is_purge() => return self.bars.raise(Scope::Everything, number),
             None if entry.writes() => {
                 self.bars.raise(Scope::Lane(entry.lane), number);
-                self.lanes.lane(place).skip(1).take_while(|&later| !self.lanes[later].is_barred).collect()
+                let is_unmarked = |&later: &usize| self.lanes[later].barred != Some(Barred::Failure);
+                self.lanes.lane(place).skip(1).take_while(is_unmarked).collect()
             }
             None if entry.name.is_some_and(|name| CommandId::name(name) == "watch") => {
                 return self.bars.raise(Scope::Transactions, number);
             }
             None => return,
         };
-        for later in behind {
-            self.lanes[later].is_barred = true;
+        self.bar_entries(behind);
+    }
+
+    fn bar_entries(&mut self, places: Vec<usize>) {
+        for later in places {
+            self.lanes[later].barred = Some(Barred::Failure);
             if self.lanes[later].writes() {
                 self.bars.raise(Scope::Lane(self.lanes[later].lane), self.lanes.number(later));
             }

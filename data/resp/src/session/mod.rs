@@ -17,13 +17,13 @@ use std::collections::VecDeque;
 use std::hash::BuildHasher;
 use std::net::SocketAddr;
 
-use countersign_types::command::Command;
+use countersign_types::command::{Command, Reply, Value};
 use countersign_types::encoded::EncodedCommand;
 use countersign_types::snapshot::SnapshotId;
 use countersign_types::{Failure, Millis, keys};
 
-use crate::access::{Record, changes_write_once_key};
-use crate::bars::{Bars, Scope};
+use crate::access::{Position, Record, changes_write_once_key};
+use crate::bars::{Barred, Bars, Full, Scope};
 use crate::deletes::Deletes;
 use crate::frame::Frame;
 use crate::job::{Job, Step, Task};
@@ -61,6 +61,7 @@ struct Scattering {
     arrived_ms: Millis,
     snapshot: Option<SnapshotId>,
     writes: bool,
+    unlogged: Option<Position>,
     bytes: usize,
 }
 
@@ -73,6 +74,8 @@ struct Starting {
     snapshot: Option<SnapshotId>,
     /// Hashes of the tags that it would watch, up to one more than may be.
     watched: Vec<u64>,
+    /// Where its lines end in the access log, unless they are written already.
+    unlogged: Option<Position>,
     /// What it bars, having been refused.
     bars: Vec<Scope>,
 }
@@ -100,6 +103,8 @@ pub struct Session {
     joined: Joined,
     bars: Bars,
     deletes: Deletes,
+    /// The numbers of the entries that are held for the access log, in order, and where their lines end.
+    unlogged: VecDeque<(u32, Position)>,
     /// Whether the last request started must finish before another may.
     running_alone: bool,
     starting: Starting,
@@ -130,6 +135,7 @@ impl Session {
             joined: Joined::default(),
             bars: Bars::default(),
             deletes: Deletes::default(),
+            unlogged: VecDeque::new(),
             running_alone: false,
             starting: Starting::default(),
             pending_bytes: 0,
@@ -178,9 +184,23 @@ impl Session {
     pub fn handle_result(&mut self, service: &mut Service, ticket: Ticket, result: Outcome) -> Flight {
         let mut usual_bytes = self.lanes.usual_reply_bytes;
         self.had_result |= result.is_ok();
+        let (mut refused, mut released) = (None, Vec::new());
         let flight = self.lanes.settle(ticket, result, &mut |number, entry, result| {
-            if entry.writes() && result.as_ref().is_err_and(|failure| passed_on(failure).is_some()) {
-                self.bars.raise(Scope::Lane(entry.lane), number);
+            match &result {
+                _ if !entry.writes() => {}
+                Err(failure) if passed_on(failure).is_some() => {
+                    self.bars.raise(Scope::Lane(entry.lane), number)
+                }
+                Err(failure @ (Failure::DiskFull | Failure::TagFull | Failure::Disputed(_))) => {
+                    refused = entry.command().map(|write| (number, write.decode(), Full::of(failure)));
+                }
+                Ok(reply)
+                    if entry.part.is_some()
+                        && matches!(reply.decode(), Some(Reply::One(Value::Integer(_)))) =>
+                {
+                    released.append(&mut self.deletes.succeed(number));
+                }
+                _ => {}
             }
             // A count drops each page as it comes.
             let is_kept = !entry.job.as_ref().is_some_and(|job| matches!(job.task, Task::Count(_)));
@@ -195,6 +215,10 @@ impl Session {
             self.had_large_reply |= bytes >= LARGE_REPLY_BYTES && !entry.is_open();
         });
         self.lanes.usual_reply_bytes = usual_bytes;
+        if let Some((number, write, full)) = refused {
+            self.bar_behind(number, &write, full);
+        }
+        released.into_iter().for_each(|number| self.lanes.release(number));
         flight
     }
 
@@ -204,6 +228,7 @@ impl Session {
         loop {
             self.answer_settled(service);
             self.scatter(service);
+            self.release_logged(service);
             if !self.bars.is_empty() && self.scattering.is_none() {
                 self.bars.lift(service.now_ms);
             }
@@ -234,7 +259,7 @@ impl Session {
     pub fn shrink(&mut self) {
         let is_answered = self.lanes.unanswered().len() == 0;
         if is_answered && self.lanes.capacity().max(self.waiting.capacity()) > KEPT_REQUESTS {
-            self.waiting = VecDeque::new();
+            (self.waiting, self.unlogged) = Default::default();
             self.lanes.shrink();
         }
     }
@@ -282,13 +307,14 @@ impl Session {
         match start {
             Start::Done(frame) => {
                 self.push_done(service, entry, frame);
-                let number = self.lanes.number(self.lanes.len()).wrapping_sub(1);
+                let number = self.lanes.next_number().wrapping_sub(1);
                 for scope in std::mem::take(&mut self.starting.bars) {
                     self.bars.raise(scope, number);
                 }
             }
             Start::Scatter(scatter, writes) => {
-                let scattering = Scattering { scatter, name, arrived_ms, snapshot, writes, bytes };
+                let unlogged = self.starting.unlogged;
+                let scattering = Scattering { scatter, name, arrived_ms, snapshot, writes, unlogged, bytes };
                 self.begin_scattering(service, entry, scattering);
             }
             Start::Send(command, task, writes) => {
@@ -307,23 +333,30 @@ impl Session {
         writes: bool,
     ) {
         let (lane, command) = encode(service, command, job.snapshot);
-        let (admission, is_barred) = (self.starting.admission, self.is_barred(&job.task, lane));
+        let admission = self.starting.admission;
+        let barred = if self.is_barred(&job.task, lane) {
+            Some(Barred::Failure)
+        } else if writes && !self.bars.is_empty() {
+            self.bar_for_room(self.lanes.next_number(), lane, &command.decode())
+        } else {
+            None
+        };
         if !matches!(job.task, Task::One) || job.denial.is_some() {
             entry.job = Some(Box::new(job));
         }
-        if admission == Admission::Admit && !is_barred {
-            if writes && !self.deletes.is_empty() && self.deletes.touch(lane) {
-                self.lanes.close_gate();
+        match (admission, barred) {
+            (Admission::Admit, None) if writes => {
+                return self.push_write(Entry { lane, ..entry }, command, self.starting.unlogged);
             }
-            return self.push_in_lane(Entry { lane, ..entry }, command, writes);
+            (Admission::Admit, None) => return self.push_in_lane(Entry { lane, ..entry }, command, false),
+            (Admission::Admit, Some(barred)) => entry.state = State::Done(barred.reply()),
+            (Admission::Refuse, _) => {
+                absorb(service, &mut self.transaction, &mut entry, Err(Failure::Overloaded))
+            }
         }
         let scope = if entry.is_purge() { Scope::Everything } else { Scope::Lane(lane) };
-        match admission {
-            Admission::Admit => entry.state = State::Done(Frame::Barred),
-            Admission::Refuse => absorb(service, &mut self.transaction, &mut entry, Err(Failure::Overloaded)),
-        }
         self.push(entry, 0);
-        if writes {
+        if writes && (admission == Admission::Refuse || barred == Some(Barred::Failure)) {
             self.bar_after_refusal(admission, [scope]);
         }
     }
@@ -333,7 +366,9 @@ impl Session {
         let (admission, writes) = (self.starting.admission, scattering.writes);
         let keys = if writes || !self.bars.is_empty() { scattering.scatter.keys() } else { &[] };
         let lanes: Vec<_> = keys.iter().map(|key| lane_of(service, key)).collect();
-        if admission == Admission::Refuse || lanes.iter().any(|&lane| self.bars.covers(lane)) {
+        let is_barred = lanes.iter().any(|&lane| self.bars.covers(lane))
+            || (writes && keys.iter().any(|key| self.bars.has_key(key)));
+        if admission == Admission::Refuse || is_barred {
             let frame = if admission == Admission::Refuse { Frame::Overloaded(1) } else { Frame::Barred };
             self.push_done(service, entry, frame);
             if writes {
@@ -342,10 +377,7 @@ impl Session {
             return;
         }
         if writes {
-            if lanes.iter().any(|&lane| self.deletes.touch(lane)) {
-                self.lanes.close_gate();
-            }
-            self.deletes.push(lanes);
+            self.deletes.begin(self.lanes.next_number(), lanes);
         }
         self.pending_bytes += scattering.bytes;
         self.scattering = Some(Box::new(scattering));
@@ -356,16 +388,23 @@ impl Session {
     fn scatter(&mut self, service: &Service) {
         while self.scattering.is_some()
             && self.lanes.unanswered().len() < MAX_PARTS
-            && let Some(Scattering { scatter, name, arrived_ms, snapshot, writes, .. }) =
+            && let Some(Scattering { scatter, name, arrived_ms, snapshot, writes, unlogged, .. }) =
                 self.scattering.as_deref_mut()
             && let Some((part, command)) = scatter.next_part()
         {
-            let ((lane, command), writes) = (encode(service, command, *snapshot), *writes);
+            let ((lane, command), writes, unlogged) =
+                (encode(service, command, *snapshot), *writes, *unlogged);
             let (name, arrived_ms, protocol) = (*name, *arrived_ms, self.login.protocol);
-            let is_barred = self.bars.covers(lane);
+            let is_barred = self.bars.covers(lane) || (writes && self.bars.has_key(command.key()));
+            let barred = is_barred.then_some(Barred::Failure);
             let entry =
-                Entry { name, arrived_ms, protocol, lane, is_barred, part: Some(part), ..Entry::default() };
-            self.push_in_lane(entry, command, writes);
+                Entry { name, arrived_ms, protocol, lane, barred, part: Some(part), ..Entry::default() };
+            if writes {
+                self.push_write(entry, command, unlogged);
+                self.deletes.note_trips(self.lanes[self.lanes.len() - 1].trips);
+            } else {
+                self.push_in_lane(entry, command, false);
+            }
             if part.is_last {
                 self.stop_scattering();
             }
@@ -376,6 +415,9 @@ impl Session {
     fn stop_scattering(&mut self) {
         if let Some(scattering) = self.scattering.take() {
             self.pending_bytes -= scattering.bytes;
+            if scattering.writes {
+                self.deletes.end();
+            }
             self.lanes
                 .last_unanswered()
                 .and_then(|it| it.part.as_mut())
@@ -387,6 +429,15 @@ impl Session {
     #[inline(always)]
     fn push_command(&mut self, service: &Service, entry: Entry, command: EncodedCommand, writes: bool) {
         self.push_in_lane(Entry { lane: lane_of(service, command.key()), ..entry }, command, writes);
+    }
+
+    /// It is held for any delete across its tag, and for its lines if they are `unlogged`.
+    fn push_write(&mut self, entry: Entry, command: EncodedCommand, unlogged: Option<Position>) {
+        let number = self.lanes.next_number();
+        let trips = self.deletes.hold(number, entry.lane, entry.part.is_some());
+        self.unlogged.extend(unlogged.map(|position| (number, position)));
+        let holds = u8::from(trips.is_some()) + u8::from(unlogged.is_some());
+        self.push_in_lane(Entry { holds, trips: trips.unwrap_or(0), ..entry }, command, true);
     }
 
     #[inline(always)]

@@ -1,28 +1,30 @@
 //! Reply bytes on their way to a socket.
+//!
+//! Some clients write a whole pipeline before they read. Errors are many times longer than the replies that such a
+//! client has reckoned with, and a full session reads nothing, so both sides would wait for ever. But errors repeat
+//! themselves, so those that are far from their turn are kept compressed.
 
 use std::collections::VecDeque;
-use std::sync::LazyLock;
 
 use countersign_types::encoded::Buffer;
 
-use crate::frame::{self, BARRED, CRLF, Frame, Protocol};
+use crate::frame::{self, CRLF, Frame, Protocol};
+use crate::limits::MAX_HELD_BYTES;
 
 /// A buffer that has grown to this size takes no further reply, so that none is ever moved. And a text this large
 /// is written from where it lies, since copying it would cost more than the extra system calls.
 const PIECE_BYTES: usize = 128 << 10;
 /// For each thread.
 const SPARE_BUFFERS: usize = 16;
-
-/// What a run of refusals counts for, with the piece that it may have cut short.
-const RUN_BYTES: usize = 256;
-static REFUSALS: LazyLock<Vec<u8>> = LazyLock::new(|| BARRED.repeat(PIECE_BYTES / BARRED.len()));
+/// With this much waiting, the client is taken not to be reading.
+const UNREAD_BYTES: usize = MAX_HELD_BYTES / 64;
 
 #[derive(Debug)]
 enum Piece {
     /// With the place of its next byte.
     Text(Buffer, usize),
-    /// So many bytes are left of a run of [`BARRED`] replies.
-    Refusals(usize),
+    /// It is never the first.
+    Compressed(Box<[u8]>),
 }
 
 #[derive(Debug, Default)]
@@ -32,6 +34,8 @@ pub(super) struct Output {
     pieces_bytes: usize,
     last: Vec<u8>,
     written: usize,
+    /// Whether `last` has an error in it.
+    has_error: bool,
 }
 
 impl Output {
@@ -54,7 +58,10 @@ impl Output {
                 frame::number(b'*', count, &mut self.last);
                 self.push_text(text, 0);
             }
-            _ => frame.encode(protocol, &mut self.last),
+            _ => {
+                self.has_error |= matches!(frame, Frame::Error(_) | Frame::Overloaded(_) | Frame::Barred);
+                frame.encode(protocol, &mut self.last);
+            }
         }
     }
 
@@ -77,28 +84,15 @@ impl Output {
         self.pieces.push_back(Piece::Text(text, start));
     }
 
-    /// Adds a [`BARRED`] reply. A run of them takes no more memory than its first few.
-    #[cold]
-    pub(super) fn push_refusal(&mut self) {
-        if self.written < self.last.len() {
-            if !self.last.ends_with(&REFUSALS[..RUN_BYTES.next_multiple_of(BARRED.len())]) {
-                return self.last.extend_from_slice(BARRED);
-            }
-            self.close_last();
-        }
-        match self.pieces.back_mut() {
-            Some(Piece::Refusals(left)) => *left += BARRED.len(),
-            _ => {
-                self.pieces.push_back(Piece::Refusals(BARRED.len()));
-                self.pieces_bytes += RUN_BYTES;
-            }
-        }
-    }
-
     #[cold]
     fn close_last(&mut self) {
-        self.pieces_bytes += self.last.len() - self.written;
         let mut last = std::mem::take(&mut self.last);
+        if std::mem::take(&mut self.has_error) && self.pieces_bytes >= UNREAD_BYTES {
+            let compressed = lz4_flex::compress_prepend_size(&last);
+            self.pieces_bytes += compressed.len();
+            return self.pieces.push_back(Piece::Compressed(compressed[..].into()));
+        }
+        self.pieces_bytes += last.len() - self.written;
         last.shrink_to(2 * last.len());
         self.pieces.push_back(Piece::Text(last.into(), std::mem::take(&mut self.written)));
     }
@@ -115,33 +109,28 @@ impl Output {
         match self.pieces.front() {
             None => &self.last[self.written..],
             Some(Piece::Text(text, start)) => &text[*start..],
-            Some(&Piece::Refusals(left)) => {
-                let rest = &REFUSALS[left.next_multiple_of(BARRED.len()) - left..];
-                &rest[..left.min(rest.len())]
-            }
+            Some(Piece::Compressed(_)) => unreachable!("it is expanded when it comes to be the first"),
         }
     }
 
     pub(super) fn advance(&mut self, written: usize, spare: &mut Vec<Vec<u8>>) {
-        if let Some(piece) = self.pieces.front_mut() {
-            let is_written = match piece {
-                Piece::Text(text, start) => {
-                    *start += written;
-                    self.pieces_bytes -= written;
-                    *start == text.len()
-                }
-                Piece::Refusals(left) => {
-                    *left -= written;
-                    self.pieces_bytes -= if *left == 0 { RUN_BYTES } else { 0 };
-                    *left == 0
-                }
-            };
-            return drop(self.pieces.pop_front_if(|_| is_written));
+        if let Some(Piece::Text(text, start)) = self.pieces.front_mut() {
+            *start += written;
+            self.pieces_bytes -= written;
+            if *start == text.len() {
+                self.pieces.pop_front();
+            }
+            if let Some(Piece::Compressed(compressed)) = self.pieces.front() {
+                let text = lz4_flex::decompress_size_prepended(compressed).expect("it was compressed here");
+                self.pieces_bytes = self.pieces_bytes + text.len() - compressed.len();
+                self.pieces[0] = Piece::Text(text.into(), 0);
+            }
+            return;
         }
         self.written += written;
         if self.written == self.last.len() {
             let mut last = std::mem::take(&mut self.last);
-            (self.written, ()) = (0, last.clear());
+            (self.written, self.has_error, ()) = (0, false, last.clear());
             let is_kept = spare.len() < SPARE_BUFFERS && (1..=2 * PIECE_BYTES).contains(&last.capacity());
             spare.extend(is_kept.then_some(last));
         }
@@ -156,27 +145,19 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_run_of_refusals_keeps_its_place_however_writes_are_cut() {
-        let (mut output, mut written) = (Output::default(), Vec::new());
-        output.push(Frame::OK, Protocol::Resp2);
-        (0..5_000).for_each(|_| output.push_refusal());
-        output.push(Frame::OK, Protocol::Resp2);
-        for room in [3, 1, 100, usize::MAX].into_iter().cycle().take(40) {
+    fn unread_errors_take_little_room_and_keep_their_places_however_writes_are_cut() {
+        let (mut output, mut expected, mut written) = (Output::default(), Vec::new(), Vec::new());
+        for frame in (0..200_000).flat_map(|count| [Frame::Integer(count), Frame::Barred]) {
+            frame.encode(Protocol::Resp2, &mut expected);
+            output.open(&mut Vec::new()).push(frame, Protocol::Resp2);
+        }
+        assert!(output.len() < expected.len() / 5);
+        for room in [3, 1, 100, usize::MAX].into_iter().cycle().take(1_000) {
             let count = room.min(output.next().len());
             written.extend_from_slice(&output.next()[..count]);
             output.advance(count, &mut Vec::new());
         }
-        assert!(written == [b"+OK\r\n", &BARRED.repeat(5_000)[..], b"+OK\r\n"].concat() && output.len() == 0);
-    }
-
-    #[test]
-    fn refusals_that_make_no_run_take_only_their_own_size() {
-        let mut output = Output::default();
-        for _ in 0..100 {
-            output.push(Frame::OK, Protocol::Resp2);
-            output.push_refusal();
-        }
-        assert_eq!(output.len(), 100 * (5 + BARRED.len()));
+        assert!(written == expected && output.len() == 0);
     }
 
     proptest! {

@@ -7,6 +7,7 @@ use super::{Admission, Session, lane_of};
 use crate::access::{Denials, Event, Record};
 use crate::bars::Scope;
 use crate::frame::Frame;
+use crate::lanes::is_before;
 use crate::request::CommandId;
 use crate::service::Service;
 use crate::user::{Denial, User};
@@ -39,22 +40,33 @@ impl Session {
         })
     }
 
-    /// Logs what the request that is being started may change. It must not be sent unless this succeeds.
+    /// Logs what the request that is being started may change. It must not be sent unless this succeeds, nor before
+    /// the lines are written.
     pub(super) fn log_changes(
-        &self,
+        &mut self,
         service: &mut Service,
         changes: impl IntoIterator<Item = (Event, Option<Bytes>)>,
     ) -> Result<(), Frame> {
         if self.starting.admission == Admission::Refuse {
             return Ok(());
         }
-        let refusal =
-            || Frame::error("NOLOG", "this router cannot write its access log; nothing was written");
         // Refused commands must not fill the memory in which unwritten lines wait.
-        service.access.flush().map_err(|_| refusal())?;
+        service.access.flush().map_err(|_| Frame::unlogged())?;
         let lost = service.access.lost();
         changes.into_iter().for_each(|(event, key)| service.log(self.record(event, key)));
-        service.access.flush().ok().filter(|()| service.access.lost() == lost).ok_or_else(refusal)
+        let flushed = service.access.flush().ok().filter(|_| service.access.lost() == lost);
+        self.starting.unlogged = flushed.ok_or_else(Frame::unlogged)?;
+        Ok(())
+    }
+
+    /// Lets go of the writes whose lines have been written, and of those that have their replies and will never leave.
+    pub(super) fn release_logged(&mut self, service: &Service) {
+        let oldest = self.lanes.number(self.lanes.answered);
+        let is_due =
+            |&mut (number, end): &mut _| is_before(number, oldest) || service.access.has_written(end);
+        while let Some((number, _)) = self.unlogged.pop_front_if(is_due) {
+            self.lanes.release(number);
+        }
     }
 
     pub(super) fn note_writes(&mut self, service: &mut Service, ops: &[Op]) -> Result<(), Frame> {

@@ -228,16 +228,18 @@ fn a_transaction_that_was_sent_with_a_failed_watch_aborts_whatever_its_tag() {
 
 #[test]
 fn a_client_that_reads_only_after_a_long_pipeline_is_not_stopped_by_its_refusals() {
-    let mut world = World::new();
-    world.send("SET a 1");
-    let first = world.take_only_command();
-    world.fail(first, Failure::Unavailable);
-    let lot = "SET a 1\r\n".repeat(1_000) + "SET b 1\r\n";
-    for _ in 0..1_000 {
-        assert!(world.session.wanted_bytes() > 0, "it has stopped reading");
-        world.send_bytes(lot.as_bytes());
-        world.run_commands();
+    for (requests, replies) in [("SET a 1\r\n", 1), ("MULTI\r\nSET a 1\r\nEXEC\r\n", 3)] {
+        let mut world = World::new();
+        world.send("SET a 1");
+        let first = world.take_only_command();
+        world.fail(first, Failure::Unavailable);
+        let lot = requests.repeat(1_000) + "SET b 1\r\n";
+        for _ in 0..1_000 {
+            assert!(world.session.wanted_bytes() > 0, "it has stopped reading");
+            world.send_bytes(lot.as_bytes());
+            world.run_commands();
+        }
+        assert_eq!(world.take_first_words().len(), 1 + 1_000 * (1_000 * replies + 1));
+        world.script("SET a 2; SET b 2 => +OK +OK");
     }
-    assert_eq!(world.take_first_words().len(), 1 + 1_000 * 1_001);
-    world.script("SET a 2; SET b 2 => +OK +OK");
 }

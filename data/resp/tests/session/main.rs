@@ -11,6 +11,7 @@ mod pacing;
 mod pipelines;
 mod purges;
 mod refusing;
+mod resending;
 mod snapshots;
 mod transactions;
 mod unlogged;

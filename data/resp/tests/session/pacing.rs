@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use countersign_resp::ANSWER_WITHIN_MS;
 use countersign_resp::Session;
-use countersign_resp::access::{AccessLog, Event, Record, Sink};
+use countersign_resp::access::{AccessLog, Event, Position, Record, Sink};
 use countersign_types::Span;
 use countersign_types::command::Reply;
 
@@ -22,7 +22,13 @@ fn run_slowly(world: &mut World) {
 
 #[test]
 fn a_pipeline_of_many_round_trips_is_slowed_and_not_refused() {
-    for requests in ["INCR {a}1; GET {a}1", "WATCH a; MULTI; INCR a; EXEC", "DEL a b", "RANGE {a} {a}z"] {
+    for requests in [
+        "INCR {a}1; GET {a}1",
+        "WATCH a; MULTI; INCR a; EXEC",
+        "DEL a b; SET a 1",
+        "DEL a b; DEL b c; DEL c a",
+        "RANGE {a} {a}z",
+    ] {
         let mut world = World::new();
         world.send(&vec![requests; 1_000].join(";"));
         run_slowly(&mut world);
@@ -101,8 +107,8 @@ fn a_write_does_not_run_if_the_log_has_left_out_any_of_its_lines() {
             self.0.fetch_add(1, Relaxed);
         }
 
-        fn flush(&self) -> Result<(), String> {
-            Ok(())
+        fn flush(&self) -> Result<Option<Position>, String> {
+            Ok(None)
         }
 
         fn lost(&self) -> u64 {

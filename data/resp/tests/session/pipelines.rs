@@ -94,7 +94,8 @@ fn a_batch_that_is_refused_as_a_whole_is_divided() {
     let replies = world.call(&["GET a"; 20].join(";"));
     assert_eq!(replies.matches("$1048576").count(), 20);
 
-    world.send("SET a 1; DEL a");
+    world.call("SET {a}2 1");
+    world.send("SET {a}1 1; DEL {a}2");
     for _batch_then_set in 0..2 {
         let command = world.take_only_command();
         world.fail(command, Failure::DiskFull);

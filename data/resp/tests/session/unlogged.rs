@@ -1,8 +1,11 @@
 //! Writes that the access log does not take.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
-use countersign_resp::access::{AccessLog, Record, Sink};
+use countersign_resp::ANSWER_WITHIN_MS;
+use countersign_resp::access::{AccessLog, Position, Record, Sink};
 
 use crate::world::World;
 
@@ -12,7 +15,7 @@ struct Full;
 impl Sink for Full {
     fn write(&self, _: Record) {}
 
-    fn flush(&self) -> Result<(), String> {
+    fn flush(&self) -> Result<Option<Position>, String> {
         Err("no space".into())
     }
 }
@@ -47,5 +50,48 @@ fn no_write_overtakes_one_that_could_not_be_logged() {
         let replies = world.take_first_words();
         assert_eq!(replies[replies.len() - 3..], ["-NOLOG", "-TRYAGAIN", other_tag], "{refused}");
         world.script("GET {a}1; SET {a}1 newer => $-1 +OK");
+    }
+}
+
+/// Counts the records that it has been given, and those that have left.
+#[derive(Debug, Default)]
+struct Slow {
+    given: AtomicU64,
+    written: AtomicU64,
+}
+
+impl Sink for Slow {
+    fn write(&self, _: Record) {
+        self.given.fetch_add(1, Relaxed);
+    }
+
+    fn flush(&self) -> Result<Option<Position>, String> {
+        Ok(Some(Position(self.given.load(Relaxed))))
+    }
+
+    fn has_written(&self, Position(end): Position) -> bool {
+        self.written.load(Relaxed) >= end
+    }
+}
+
+#[test]
+fn a_write_waits_for_a_slow_log_and_is_refused_when_its_time_is_up() {
+    for late in ["SET {a}1 late", "DEL b {a}1", "MULTI; DEL {a}1; EXEC", "DELRANGE {a} {b}"] {
+        let (mut world, log) = (World::new(), Arc::<Slow>::default());
+        world.script("AUTH purger secret => +OK");
+        world.service.access = AccessLog::new(log.clone(), true);
+        world.send(&format!("SET {{a}}1 early; {late}"));
+        assert_eq!(world.take_commands(), []);
+
+        log.written.store(1, Relaxed);
+        world.wait_until(100);
+        world.run_commands();
+        world.wait_until(ANSWER_WITHIN_MS);
+        log.written.store(u64::MAX, Relaxed);
+        world.send("SET {a}1 later");
+        world.run_commands();
+        let replies = world.take_first_words();
+        assert_eq!(replies[replies.len() - 2..], ["-NOLOG", "-TRYAGAIN"], "{late}");
+        world.script("GET {a}1; SET {a}1 again => $5 early +OK");
     }
 }

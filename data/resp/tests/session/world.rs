@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex};
 use countersign_kv::Clock;
 use countersign_kv::snapshot::List;
 use countersign_memory::{MemoryDisk, MemoryStore};
-use countersign_resp::access::{AccessLog, Record, Sink};
+use countersign_resp::access::{AccessLog, Position, Record, Sink};
 use countersign_resp::{Admission, Service, Session, Ticket, User};
 use countersign_types::command::{Command, Mark, Reply, Route};
 use countersign_types::disk::{DiskError, Rows, Space, Store, Visit};
@@ -101,8 +101,8 @@ impl Sink for Records {
         self.0.lock().unwrap().push(record);
     }
 
-    fn flush(&self) -> Result<(), String> {
-        Ok(())
+    fn flush(&self) -> Result<Option<Position>, String> {
+        Ok(None)
     }
 }
 
@@ -185,7 +185,14 @@ impl World {
         if !self.unread.is_empty() && self.session.wanted_bytes() > 0 {
             self.send_bytes(&[]);
         }
-        self.session.poll_command(0).map(|(ticket, command)| (ticket, command.decode()))
+        // A barred command fails in its turn to leave, and that may let others go.
+        while self.session.has_command() {
+            match self.session.poll_command(0) {
+                Some((ticket, command)) => return Some((ticket, command.decode())),
+                None => self.session.advance(&mut self.service),
+            }
+        }
+        None
     }
 
     pub fn answer(&mut self, ticket: Ticket, result: Result<Reply, Failure>) {

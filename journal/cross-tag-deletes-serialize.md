@@ -1,0 +1,16 @@
+# Each DEL across tags took a round trip of its own
+
+**Found by** the independent test of the router's fixes. The fix that keeps writes from overtaking a failed delete had caused it.
+
+**How it showed.** With no fault, 1,400 times `DEL a b; SET a; SET b` on fresh keys took 7.4 s, where it had taken 0.14 s.
+
+**Cause.** A write behind such a delete closed a gate, which held every later entry of every tag until all earlier ones were answered.
+
+**Fix.** Only that write is held, with its own lane. It goes when the delete has succeeded in all its parts. A delete with the very same tags as the one before it is not held at all: it lies behind that one in every lane, so it fails wherever that does.
+Held entries count towards the round trips at which the router stops reading, so a long chain of them is slowed and not refused.
+
+**A wrong guess.** Holding the write until the delete is *answered* looks simpler. But replies leave in order, so each delete would wait for the previous group's writes, and the pipeline would be as serial as before.
+
+**Tests.** `a_delete_across_tags_holds_up_only_writes_to_its_own`, and the property test beside it.
+
+**Cost.** A delete behind one that fails may now run in its other tags, and get `UNKNOWN` where it got `TRYAGAIN`. `DEL {a}n {b}n; SET {a}n` on the same two tags still takes round trips for each `n`, as the order within a tag demands.

@@ -1,0 +1,22 @@
+# A write overtook one that got DISKFULL, TAGFULL or DISPUTED
+
+**Found by** going through the errors while [the same gap behind `NOLOG`](nolog-leaves-a-gap.md) was closed. It was left open then, since deletes must run behind a full disk.
+
+**How it showed.** In a full tag, `SET hold 1; DEL hold` got `TAGFULL` and `0`. Sending the `SET` again once there was room brought back a key that the pipeline had deleted.
+Two `SET`s change places in the same way if room comes between them.
+
+**Cause.** These three errors barred nothing.
+
+**Fix.** `DISPUTED` bars its tag like `TRYAGAIN`, since no later command cures it. Want of room raises a narrower bar, which ends like any other.
+It refuses the tag's writes with the same error, and notes their keys. Reads pass, and so does a plain delete or a `DELRANGE` that names none of those keys: it commutes with every refused write.
+A delete that does name one is refused, and its own keys are noted.
+
+**What would not have worked.**
+- Barring all writes starves the cure. A client that resends `SET new; DEL old` in order never gets its delete through, and nor does any delete on a shared connection whose other users keep writing.
+- Letting all deletes pass leaves the bug, as the script shows.
+- Answering the later writes with `TRYAGAIN` has some clients resend them by themselves, ahead of the first.
+
+**Tests.** `data/resp/tests/session/resending.rs`. Its property test fails commands at random, resends what failed, and compares the data with a run that had no failure. The planted bug is `delete-passes-its-key`.
+
+**Cost.** A write that travels alone is now copied once, so that its keys are known if it is refused. Reads behind a `DISPUTED` write of their tag get `TRYAGAIN`.
+A connection that writes to a full tag without any pause has all its commands refused for a moment each second, as with a tag that is down.
