@@ -180,6 +180,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [Deep pipelines and large counts ran out of time in a healthy cluster](deep-pipeline-refused.md)
 - [Nodes on a fork's discarded side refused to start, and advised emptying their disks](discarded-branch-node-refuses-start.md)
 - [A process that only the approvers told of another went on voting](displaced-by-approvers-goes-on.md)
+- [A displaced process confirmed an old value](displaced-process-confirms-read.md)
 - [An image past a split deleted a version of a disputed row](disputed-version-lost-in-split.md)
 - [Running processes did not outlast an outage of DNS](dns-outage-stops-running-router.md)
 - [A retirement took a disputed version from a node that had been repaired around](drain-retires-disputed-version.md)
@@ -188,6 +189,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [A revoked approver's share blocked every later draw](draw-stuck-after-revoke.md)
 - [Dropped writes went unreported once their range had merged](dropped-after-merge.md)
 - [A dropped recipient could read balances from later backups](dropped-recipient-reads-backup.md)
+- [An emptied disk passed for a new one](emptied-disk-passes-for-new.md)
 - [After an epoch, the map lacked ranges for good](epoch-forgets-split-ranges.md)
 - [An epoch on a log with no block could not be signed](epoch-from-the-genesis.md)
 - [An epoch that replaced all four approvers stopped the log for good](epoch-of-four-dead-end.md)
@@ -210,10 +212,12 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [The example ledger made a debit whose credit it could never post](ledger-long-id-strands-credit.md)
 - [A range that lost every copy could never be restored](lost-range-ends-backups.md)
 - [A range with no copy left held up the rebuild of all others](lost-range-with-open-repair.md)
+- [A machine that is put back with its memory](machine-put-back-with-memory.md)
 - [After years of maintenance holds, no map could be opened again](many-holds-break-maps.md)
 - [A move never ended beside a third voter that was stalled or full](move-waits-for-stalled-voter.md)
 - [A node erased its disk at a rotation of its key, while a range needed it](new-voter-erases-itself.md)
 - [A write overtook one that got NOLOG](nolog-leaves-a-gap.md)
+- [A restart forgot that a witness had called the disk old](objections-lost-in-restart.md)
 - [A disk that a witness knew to be old could be vouched for](old-disk-vouched.md)
 - [Two processes counted as one node](old-host-returns.md)
 - [A range forgot the router that had run longest](old-router-forgotten.md)
@@ -226,7 +230,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [The check of a certificate chain refused good ones, and passed bad ones](pss-chain-refused.md)
 - [COMMAND in a full transaction stalled a router](queued-command-stalls-router.md)
 - [A pipeline that read each key before and after writing it was refused](read-back-pipeline-refused.md)
-- [A reboot beside an idle voter whose disk has hung waits (open)](reboot-beside-idle-hung-disk.md)
+- [A reboot waited beside a voter whose disk had hung while it was idle](reboot-beside-idle-hung-disk.md)
 - [A merge at the end of the survivor's log emptied the lower range](rebuild-amid-a-merge.md)
 - [A rebuild ended open disputes, and forgot replies](rebuild-ends-dispute.md)
 - [A rebuild from an empty survivor never served](rebuild-from-empty-only-survivor.md)

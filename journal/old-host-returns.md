@@ -28,6 +28,4 @@ A lying voter can now make a fellow voter recover again, and have it reported as
 **What did not do.** Exiting at the first sign of a double comes too late, may stop the right process, and lets one liar stop any node. Reading notes from a peer of which there is no record at all would have saved the first
 exchange, but left [an old disk beside a new voter](old-disk-vouched.md) open.
 
-**What is left.** A read is checked by terms, not by starts. A router that still reaches the displaced process, which hears no node, can pair its answer with that of a voter that is cut off as well, and get an old value.
-Rotating the key with the move rules that out. A `known_issue_` scenario shows it. Having each voter move to a new term when it records another process would not close it: a voter cannot tell a clone from a restart,
-and the displaced process may be in that term already. The router would have to learn, with every answer, which start each voter counts.
+**What was left.** A router could still pair the displaced process's answer to a read with that of a voter that was cut off as well. [That has its own page](displaced-process-confirms-read.md).

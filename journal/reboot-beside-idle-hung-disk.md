@@ -1,11 +1,16 @@
-# A reboot beside an idle voter whose disk has hung waits (open)
+# A reboot waited beside a voter whose disk had hung while it was idle
 
-**Found by** the independent attempt to break [the fix for two processes](old-host-returns.md), on real processes. It is a cost of that fix.
+**Found by** the independent test of [the fix for two processes with one key](old-host-returns.md), which caused it.
 
-**How it shows.** C's log hangs while no one writes, so C stays healthy and is not shut out. A then reboots. In 5 of 11 tries its ranges waited for C's disk or for operators. Nothing is lost.
+**How it showed.** One node's log hung while no client wrote. Four seconds later another voter rebooted, and their ranges waited for operators, in 5 of 11 reboots.
 
-**Cause.** C used to answer A's question from memory. Now it first has to record A's start, which it cannot.
+**Cause.** An idle node wrote nothing, so it did not notice the hang, and no one shut it out. It could not answer the rebooted node either, since it must first have that start on its disk.
 
-**Why it is open.** Answering from memory would let a clone and its original both count after C has crashed, which loses writes. Having idle nodes sync once a second would show the hang, but was not tried.
+**Fix.** A node whose log has not grown for a heartbeat writes a small record. The hang then shows as it does under load.
 
-**Test.** `known_issue_a_reboot_waits_beside_a_voter_whose_log_hung_while_it_was_idle`, among the node's scenarios.
+**Tests.** `proofs::hangs::a_reboot_does_not_wait_…`, and the script of this name.
+
+**Cost.** An idle node syncs its log twice a second, and less often with hundreds of partners.
+
+**What is left.** Noticing takes up to half a second for the write, 700 ms for the stall, and half a second for the shutting out. A reboot within that time still waits, and a `known_issue_` test shows it at one second.
+Answering from memory would close the gap, but the hung node could then restart with the earlier process on record, and make a majority with it.

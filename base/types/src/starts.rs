@@ -14,6 +14,7 @@
 //!
 //! The same records keep two processes with one key apart. A node takes notes only from the start that it has on
 //! record, and each batch says whom it is [`Between`]. A start that finds another's id at a peer recovers anew.
+//! A read passes no notes, so its answers carry the [`Pairs`] of starts that count each other.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -72,6 +73,28 @@ impl Between {
     /// Whether this is one of the sender's ids.
     pub fn is_from(self, id: StartId) -> bool {
         id.wrapping_sub(self.from) < IDS_PER_START
+    }
+}
+
+/// Shows a router that a leader and a follower each count the very process that has answered as the other. The leader's
+/// followers share the bits out. Each one's part is a hash of the two ids on record, between two set bits.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Pairs(pub u64);
+
+impl Pairs {
+    /// Adds the part of the follower that has this `place` among them.
+    #[inline]
+    pub fn add(&mut self, place: usize, followers: usize, leader: StartId, follower: StartId) {
+        const ODD: u64 = 0x9e37_79b9_7f4a_7c15;
+        let bits = (u64::BITS as usize / followers).max(1);
+        let hash = (leader.wrapping_mul(ODD).rotate_left(32) ^ follower).wrapping_mul(ODD);
+        self.0 |= ((hash | 1 << 63) >> (64 - bits) | 1).wrapping_shl((place * bits) as u32);
+    }
+
+    /// Whether a leader's have this one of a follower's.
+    #[inline]
+    pub fn includes(self, Self(one): Self) -> bool {
+        one != 0 && self.0 & u64::MAX >> one.leading_zeros() & u64::MAX << one.trailing_zeros() == one
     }
 }
 

@@ -5,8 +5,10 @@
 use std::collections::{BTreeSet, HashSet};
 use std::hash::{BuildHasher, RandomState};
 
-use countersign_types::ProcessId;
-use countersign_types::starts::{History, NewStart, Register, StartId, StartNumber, Witnessed, marked};
+use countersign_types::starts::{
+    History, NewStart, Pairs, Register, StartId, StartNumber, Witnessed, marked,
+};
+use countersign_types::{ProcessId, codec};
 
 const NODE: ProcessId = ProcessId(1);
 const PEER: ProcessId = ProcessId(2);
@@ -172,4 +174,33 @@ fn an_id_that_an_earlier_release_may_have_dropped_does_not_show_a_disk_old() {
     (5..2_000).for_each(|start| cut_short.begin(marked(start << 50), true));
     let excuses = |history: &History| [earlier, later].map(|id| history.may_have_forgotten(id));
     assert_eq!([&whole, &upgraded, &cut_short].map(excuses), [[false, false], [true, false], [true, false]]);
+
+    // Format 4 kept the last 32 starts, so its list can be short and have gaps, with no sign of 0.3.0.
+    for (starts, has_gaps) in [(32_u32, false), (33, true)] {
+        let ids = Vec::from_iter((1..=32_u64).map(|start| (start << 30, 0_u64)));
+        let mut history: History = codec::decode(&codec::encode(&(starts, ids, 1_u32, 0_u8, 0_u8))).unwrap();
+        history.begin(marked(1 << 50), true);
+        assert_eq!(excuses(&history), [has_gaps, false]);
+    }
+}
+
+#[test]
+fn a_leaders_pairs_include_just_those_of_the_starts_that_it_counts() {
+    let (leader, start) = (marked(u64::MAX), |place: usize| marked((place as u64) << 50));
+    for followers in 2..8 {
+        let mut all = Pairs::default();
+        (0..followers).for_each(|place| all.add(place, followers, leader, start(place)));
+        let includes = |place, leader, follower| {
+            let mut one = Pairs::default();
+            one.add(place, followers, leader, follower);
+            all.includes(one)
+        };
+        for place in 0..followers {
+            let own = start(place);
+            assert!(includes(place, leader, own));
+            let others = [(leader, own + 1), (leader - 1, own), (leader, start(9)), (own, leader)];
+            assert!(others.iter().all(|&(leader, follower)| !includes(place, leader, follower)));
+        }
+        assert!(!all.includes(Pairs::default()));
+    }
 }

@@ -148,7 +148,8 @@ impl Approver {
                 out.send_any(from, held.map(HealthMessage::Witnessed));
             }
             (Role::Node, Message::Health(HealthMessage::NewStart(start))) => {
-                out.send(from, HealthMessage::Witnessed(self.starts.record(from.id, start)));
+                let held = self.starts.answer(from.id, start, chain.head().height);
+                out.send_any(from, held.map(HealthMessage::Witnessed));
             }
             (Role::Approver, Message::Health(HealthMessage::AskStarts(nodes))) => {
                 self.starts.tell(from.id, nodes, out)
@@ -308,7 +309,7 @@ impl Approver {
     fn review(&mut self, now: Now, out: &mut Outbox) {
         let (chain, me) = (&mut self.chain, self.watch.me());
         self.watch.review(now, chain.map());
-        if chain.ledger().lineage().as_of(0).by_key(&chain.identity().key.public()).is_none() {
+        if !self.starts.is_founder && chain.head().height > 0 {
             self.starts.ask(now.steady_ms, me, chain.charter(), out);
         }
         self.progress.sample(now, chain.map(), &self.watch);
@@ -383,6 +384,7 @@ impl Machine for Approver {
         while let (voting, mut context) = self.voting(now)
             && voting.vote(&mut context, out)?
         {
+            self.starts.is_founder |= self.chain.head().height == 1;
             self.follow_head(now, out);
         }
         Ok(())

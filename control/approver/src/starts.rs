@@ -1,21 +1,25 @@
 //! The approver as a witness of nodes' starts.
 //!
-//! One that joined after the founding takes over a node's record if all the others hold the same start. A start
+//! One that has no record of a node takes over the start that all the others hold, if they agree. A start
 //! that a quorum has recorded is known to two of those, and one of the two is honest.
+//!
+//! Having no record does not show that a node is new: the approver's own disk may have been emptied, or put back. So it
+//! vouches for a blank disk only if it has run since the log's first block, or all the others had no record either.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use countersign_chain::read_saved;
 use countersign_types::disk::{DiskError, Files};
 use countersign_types::starts::{Format3Register, NewStart, Register, StartId, Witnessed};
 use countersign_types::wire::health::HealthMessage;
-use countersign_types::{Charter, Millis, Outbox, ProcessId, Role, codec};
+use countersign_types::{Charter, Height, Millis, Outbox, ProcessId, Role, codec};
 
 const FILE: &str = "witnessed";
 /// Release 0.3.0 left its records here at a clean stop.
 const FORMAT_3_FILE: &str = "starts";
 const ASK_EVERY_MS: Millis = 500;
 
+#[derive(Default)]
 pub struct Starts {
     own: StartId,
     register: Register,
@@ -23,6 +27,10 @@ pub struct Starts {
     /// The other approvers' answers since it last asked.
     told: BTreeMap<ProcessId, BTreeMap<ProcessId, Witnessed>>,
     ask_at: Millis,
+    /// This process has decided the log's first block.
+    pub is_founder: bool,
+    /// The nodes of which no other approver had a record.
+    unknown_to_all: BTreeSet<ProcessId>,
 }
 
 impl Starts {
@@ -34,20 +42,30 @@ impl Starts {
             files.replace(FORMAT_3_FILE, &[])?;
         }
         let register = read_saved(files, FILE).unwrap_or_default();
-        Ok(Self { own, register, is_changed: false, told: BTreeMap::new(), ask_at: 0 })
+        Ok(Self { own, register, ..Self::default() })
     }
 
     pub fn of(&self, node: ProcessId) -> Witnessed {
         self.register.of(node, self.own)
     }
 
-    pub fn record(&mut self, node: ProcessId, start: NewStart) -> Witnessed {
+    /// Takes a node's request. A blank disk's waits for the first block, since this process may yet decide that.
+    pub fn answer(&mut self, node: ProcessId, mut start: NewStart, height: Height) -> Option<Witnessed> {
+        if start.since == Some(0) && !self.is_founder && !self.unknown_to_all.contains(&node) {
+            (height > 0).then_some(())?;
+            start.since = Some(1);
+        }
+        Some(self.record(node, start))
+    }
+
+    fn record(&mut self, node: ProcessId, start: NewStart) -> Witnessed {
         self.is_changed |= self.register.record(node, start, self.own);
         self.of(node)
     }
 
     fn unrecorded(&self, charter: &Charter) -> Vec<ProcessId> {
-        charter.with_role(Role::Node).filter(|&node| self.of(node).id().is_none()).collect()
+        let is_open = |node: &ProcessId| self.of(*node).id().is_none() && !self.unknown_to_all.contains(node);
+        charter.with_role(Role::Node).filter(is_open).collect()
     }
 
     pub fn ask(&mut self, now: Millis, me: ProcessId, charter: &Charter, out: &mut Outbox) {
@@ -62,8 +80,7 @@ impl Starts {
     pub fn tell(&self, to: ProcessId, mut nodes: Vec<ProcessId>, out: &mut Outbox) {
         nodes.sort_unstable();
         nodes.dedup();
-        let records =
-            nodes.into_iter().map(|node| (node, self.of(node))).filter(|(_, held)| held.id().is_some());
+        let records = nodes.into_iter().map(|node| (node, self.of(node)));
         out.send(to, HealthMessage::Starts(records.collect()));
     }
 
@@ -78,9 +95,10 @@ impl Starts {
         for node in self.unrecorded(charter) {
             let others = charter.with_role(Role::Approver).filter(|&id| id != me);
             let records: Option<Vec<_>> = others.map(|id| self.told.get(&id)?.get(&node).copied()).collect();
-            if let Some(records @ [first, ..]) = records.as_deref()
-                && records.iter().all(|it| it.id() == Some(first.latest))
-            {
+            let Some(records @ [first, ..]) = records.as_deref() else { continue };
+            if records.iter().all(|it| it.id().is_none()) {
+                self.unknown_to_all.insert(node);
+            } else if records.iter().all(|it| it.id() == Some(first.latest)) {
                 let since = records.iter().map(|it| it.since).max();
                 self.record(node, NewStart { id: first.latest, replaces: self.own, since });
             }

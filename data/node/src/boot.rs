@@ -20,7 +20,8 @@ use crate::replica::copy::Replica;
 use crate::replica::saved;
 use crate::storage::kept::Keep;
 use crate::storage::record::{
-    self, LogRecord, MISSED_KEY, NODE_KEY, PAGES_KEY, Record, START_KEY, STARTS_KEY, SavedCopy, SavedNode,
+    self, LogRecord, MISSED_KEY, NODE_KEY, OBJECTIONS_KEY, PAGES_KEY, Record, START_KEY, STARTS_KEY,
+    SavedCopy, SavedNode,
 };
 use crate::storage::versions::Versions;
 use crate::storage::wal::SharedWal;
@@ -49,12 +50,13 @@ impl Node {
     pub fn open(start: Start, disks: Disks, options: Options, now: Now) -> Result<Self, OpenError> {
         let Disks { mut wal, mut store, files, page } = disks;
         let (mut saved_node, mut saved_start, mut missed, mut saved_copies) = (None, None, None, Vec::new());
-        let (mut pages, mut starts) = (None, None);
+        let (mut pages, mut starts, mut objections) = (None, None, None);
         store.scan(Space::Meta, &Span::default(), false, &mut |key, value| {
             match value {
                 Some(value) if key == NODE_KEY => saved_node = Some(codec::decode::<SavedNode>(value)),
                 Some(value) if key == START_KEY => saved_start = Some(codec::decode(value)),
                 Some(value) if key == STARTS_KEY => starts = Some(codec::decode(value)),
+                Some(value) if key == OBJECTIONS_KEY => objections = Some(codec::decode(value)),
                 Some(value) if key == MISSED_KEY => missed = Some(codec::decode(value)),
                 Some(value) if key == PAGES_KEY => pages = Some(codec::decode(value)),
                 value => saved_copies.extend(value.map(<[u8]>::to_vec)),
@@ -89,7 +91,7 @@ impl Node {
 
         let (genesis_ranges, seed) = (start.genesis.splits.len() + 1, start.seed);
         let mut env = Env::new(ChainClient::open(start, files)?, options, seed, now);
-        env.starts.saved = starts;
+        (env.starts.saved, env.starts.objections) = (starts, objections.transpose()?.unwrap_or_default());
         env.local.versions = Versions::open(&mut *store, &damage)?;
         let (checkpoints, trash, intake, scheduler, background, outgoing) = Default::default();
         let (wal, missed) = (SharedWal::new(wal), missed.transpose()?.unwrap_or_default());
@@ -217,6 +219,10 @@ impl Node {
             }
             Record::Start(start) => {
                 self.age.start = start;
+                return Ok(());
+            }
+            Record::Objections(objections) => {
+                self.executor.env.starts.objections = objections;
                 return Ok(());
             }
             Record::Format3Stop { .. } | Record::Starts(_) | Record::Checkpointed(_) => return Ok(()),

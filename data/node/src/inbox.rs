@@ -123,9 +123,7 @@ fn is_admitted(env: &mut Env, copy: &State, node: ProcessId) -> bool {
         env.starts.noted_at.insert(node, env.now());
     }
     let Some(rank) = env.starts.rank_to_admit(node, env.chain.charter()) else { return true };
-    let voters = copy.latest().voters.iter().map(|seat| seat.node).chain([node]);
-    let unaware: Vec<_> =
-        voters.filter(|&voter| voter != env.me && !env.starts.is_known_to(voter, rank)).collect();
+    let unaware: Vec<_> = env.starts.unaware(rank, [env.me, node], &copy.latest().voters).collect();
     unaware.iter().for_each(|&voter| env.starts.ask(voter));
     unaware.is_empty()
 }

@@ -315,7 +315,8 @@ impl Node {
             env.starts.disown();
             services.wal.append(&Record::Starts(env.starts.saved.clone()));
             self.age.log(&mut services.wal);
-            self.executor.call_all(|replica, _| replica.state.raft.doubt_disk());
+            // This very process may have been put back, with its machine's memory.
+            restart::recover_all_anew(&mut self.executor);
         }
         head.into_iter().for_each(|head| self.note_head(from, head));
     }
@@ -329,6 +330,7 @@ impl Node {
         self.age.tick(&mut services.wal, env);
         self.heartbeats.tick(env, &mut services.outgoing.out);
         if let Some(stats) = stats {
+            self.age.exercise(&mut services.wal, env);
             self.heartbeats.beat(
                 self.age.mark(services.wal.synced, env),
                 &stats,

@@ -10,12 +10,21 @@ use countersign_types::{Millis, ProcessId, RangeId, Role};
 
 use crate::executor::Executor;
 use crate::limits::*;
-use crate::liveness::starts::{Finding, SavedStarts};
+use crate::liveness::starts::{Finding, Objections, SavedStarts};
 use crate::storage::record::Record;
 
 pub fn flush_starts(Executor { env, services, .. }: &mut Executor) {
     let (wal, sent) = (&mut services.wal, &mut services.outgoing.out);
-    env.starts.flush(wal.synced, |saved| wal.append(&Record::Starts(saved.clone())), sent);
+    let synced = wal.synced;
+    let log = |saved: &SavedStarts, objections: Option<&Objections>| {
+        let end = wal.append(&Record::Starts(saved.clone()));
+        objections.map_or(end, |objections| wal.append(&Record::Objections(objections.clone())))
+    };
+    env.starts.flush(synced, log, sent);
+}
+
+pub fn recover_all_anew(executor: &mut Executor) {
+    executor.call_all(|replica, turn| replica.state.raft.recover_anew(turn.env, &mut turn.out.raft));
 }
 
 /// Acts on a witness's word that there has been another start: on a disk that has since been put back or emptied, or
@@ -32,7 +41,7 @@ pub fn heed(executor: &mut Executor, witness: ProcessId, finding: Finding) {
         if is_old {
             env.starts.disown();
             // The other start may have gone on without the very voter that this one would make a majority with.
-            executor.call_all(|replica, turn| replica.state.raft.recover_anew(turn.env, &mut turn.out.raft));
+            recover_all_anew(executor);
         }
         is_old
     } else {
@@ -47,7 +56,7 @@ pub fn heed(executor: &mut Executor, witness: ProcessId, finding: Finding) {
         let is_old = is_stranger && !(shared.is_empty() && is_listed);
         if is_old {
             env.starts.disown_all_but(others);
-            env.starts.objectors.insert(witness);
+            env.starts.objections.peers.insert(witness);
         }
         for range in shared {
             executor
@@ -76,7 +85,7 @@ pub fn note_recoveries(Executor { env, replicas, .. }: &mut Executor, is_heartbe
                 _ => {}
             }
         }
-        let objectors = std::mem::take(&mut starts.objectors);
+        let objectors = std::mem::take(&mut starts.objections.peers);
         let objects = |seat: &Seat| objectors.contains(&seat.node);
         let is_doubted = |range| map.version(range).is_some() && map.voters(range).iter().any(objects);
         let since = |range| if is_doubted(range) { 0 } else { starts.recovered_in(range) };
@@ -84,12 +93,12 @@ pub fn note_recoveries(Executor { env, replicas, .. }: &mut Executor, is_heartbe
         (starts.saved.recovered_in, starts.saved.others_recovered_in, starts.is_changed) =
             (listed, number, true);
     }
-    let SavedStarts { history, recovered_in, others_recovered_in, .. } = &mut starts.saved;
+    let SavedStarts { recovered_in, others_recovered_in, .. } = &mut starts.saved;
     let is_ready = |range| replicas.state(range).is_some_and(|copy| copy.raft.is_ready());
     if *others_recovered_in == number {
         starts.is_changed |= recovered_in.extract_if(.., |&range, _| is_ready(range)).count() > 0;
         if recovered_in.is_empty() {
-            history.forget_blank();
+            starts.note_all_recovered();
         }
     } else if is_heartbeat {
         for range in replicas.ranges().into_iter().filter(|&range| is_ready(range)) {

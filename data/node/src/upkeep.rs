@@ -19,7 +19,7 @@ use crate::replica::copy::Replica;
 use crate::replica::saved;
 use crate::storage::age::DiskAge;
 use crate::storage::record::{
-    MISSED_KEY, NODE_KEY, Record, START_KEY, STARTS_KEY, SavedCopy, SavedNode, copy_key,
+    MISSED_KEY, NODE_KEY, OBJECTIONS_KEY, Record, START_KEY, STARTS_KEY, SavedCopy, SavedNode, copy_key,
 };
 use crate::transfer::intake::Lane;
 use crate::work::scheduler::Duty;
@@ -216,6 +216,7 @@ fn begin_checkpoint(executor: &mut Executor, age: &DiskAge) {
     );
     services.pages.save(replicas.all().flat_map(|it| &it.state.summary.sessions.pages), &mut *services.store);
     services.store.write(Space::Meta, STARTS_KEY, Some(&codec::encode(&env.starts.saved)));
+    services.store.write(Space::Meta, OBJECTIONS_KEY, Some(&codec::encode(&env.starts.objections)));
     env.local.versions.save(&mut *services.store);
     services.checkpoints.begin(&mut *services.store, node.replay_from, env.now());
 }

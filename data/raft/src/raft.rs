@@ -710,13 +710,6 @@ impl<C: Change> Raft<C> {
         }
     }
 
-    /// The node has found its disk old, so a copy that has not recovered yet begins again without its proof.
-    pub fn doubt_disk(&mut self) {
-        if !self.recovery.is_done() {
-            self.recovery.restart();
-        }
-    }
-
     /// Another process may have made promises in this copy's name, so it begins again as after a start.
     pub fn recover_anew(&mut self, env: &dyn Environment, out: &mut Vec<Output>) {
         self.stand_down(env, out);

@@ -127,9 +127,10 @@ pub fn least_followers(voters: usize) -> usize {
     (voters.max(3) - 1) / 2
 }
 
-/// Whether the opinion is of the same leader and members.
+/// Whether the opinion is of the same leader and members, and neither process has lost its place to another.
 fn is_in_step(opinion: &Basis, claim: &Basis) -> bool {
     (opinion.range, opinion.term, opinion.version) == (claim.range, claim.term, claim.version)
+        && claim.pairs.includes(opinion.pairs)
 }
 
 /// Whether this version allows for all that the claim does. It must not rest on a later write, which may never be

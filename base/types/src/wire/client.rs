@@ -12,6 +12,7 @@ use crate::command::{Command, Effect, Reply, Value};
 use crate::dispute::{Disclosure, Inquiry};
 use crate::seal::Confirmations;
 use crate::snapshot::{CutReply, CutRequest, SnapshotId};
+use crate::starts::Pairs;
 use crate::{ProcessId, RangeId, Version, codec};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -89,9 +90,11 @@ pub struct Basis {
     pub rests_on: Index,
     /// In a claim, the half votes that the leader lacks of a quorum. In an opinion, the follower's own.
     pub votes: u8,
+    /// In a claim, the leader's with each follower. In an opinion, the follower's with its leader.
+    pub pairs: Pairs,
 }
 
-/// A [`Basis`] in whole words, which take a fifth of the work of six numbers of varying length.
+/// A [`Basis`] in whole words, which take a fifth of the work of numbers of varying length.
 #[derive(Serialize, Deserialize)]
 struct Words(
     #[serde(with = "codec::fixed")] u64,
@@ -99,19 +102,29 @@ struct Words(
     #[serde(with = "codec::fixed")] Index,
     #[serde(with = "codec::fixed")] Index,
     u8,
+    #[serde(with = "codec::fixed")] u64,
 );
 
 impl From<Basis> for Words {
     #[inline]
-    fn from(Basis { range, term, version, index, rests_on, votes }: Basis) -> Self {
-        Self(u64::from(range.0) << 32 | u64::from(version), term, index, rests_on, votes)
+    fn from(Basis { range, term, version, index, rests_on, votes, pairs }: Basis) -> Self {
+        Self(u64::from(range.0) << 32 | u64::from(version), term, index, rests_on, votes, pairs.0)
     }
 }
 
 impl From<Words> for Basis {
     #[inline]
-    fn from(Words(both, term, index, rests_on, votes): Words) -> Self {
-        Self { range: RangeId((both >> 32) as u32), term, version: both as u32, index, rests_on, votes }
+    fn from(Words(both, term, index, rests_on, votes, pairs): Words) -> Self {
+        let pairs = Pairs(pairs);
+        Self {
+            range: RangeId((both >> 32) as u32),
+            term,
+            version: both as u32,
+            index,
+            rests_on,
+            votes,
+            pairs,
+        }
     }
 }
 

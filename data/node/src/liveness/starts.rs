@@ -8,7 +8,7 @@ use countersign_types::block::QUORUM;
 use countersign_types::disk::{Lsn, Progress};
 use countersign_types::order::Seat;
 use countersign_types::starts::{
-    Between, Format3Register, History, Register, StartId, StartNumber, Witnessed,
+    Between, Format3Register, History, Pairs, Register, StartId, StartNumber, Witnessed,
 };
 use countersign_types::wire::health::HealthMessage;
 use countersign_types::{Charter, Millis, Outbox, ProcessId, RangeId, Role};
@@ -28,9 +28,21 @@ pub struct SavedStarts {
     pub others_recovered_in: StartNumber,
 }
 
+/// Witnesses' word of another start, which has yet to have its full effect. They forget it once they record this one.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Objections {
+    /// The approver that alone has named such a start, with its id.
+    approvers: BTreeMap<ProcessId, StartId>,
+    /// The peers that have shown the disk old, until a fresh map has said which ranges that concerns.
+    pub peers: BTreeSet<ProcessId>,
+}
+
 #[derive(Default)]
 pub struct Starts {
     pub saved: SavedStarts,
+    pub objections: Objections,
+    /// What the disk has of those, or soon will.
+    logged_objections: Objections,
     pub is_changed: bool,
     /// What each witness last said, and the highest rank among this start's ids that it has recorded.
     heard: BTreeMap<ProcessId, (Witnessed, Option<u64>)>,
@@ -40,17 +52,17 @@ pub struct Starts {
     let_back: BTreeMap<ProcessId, u64>,
     /// The id that the disk is known to hold for each peer. Only that start's notes count.
     counted: BTreeMap<ProcessId, StartId>,
+    /// By peer: this start's id as the peer has it on record, and the peer's in `counted`. Every read looks here.
+    mutual: Vec<Option<(StartId, StartId)>>,
     /// The last id of another start that each witness has named.
     strangers: BTreeMap<ProcessId, StartId>,
     /// The rank that each such witness has yet to record in its place.
     displaced: BTreeMap<ProcessId, u64>,
-    /// The approver that alone has named such a start, and whether that had displaced this one. Then its record counts
-    /// toward no quorum, in which a liar could hide the second objection.
-    unheeded: BTreeMap<ProcessId, bool>,
+    /// The approver that alone has named such a start, if that had displaced this one. Its record counts toward no
+    /// quorum, in which a liar could hide the second objection.
+    unheeded: Option<ProcessId>,
     /// The ids that two approvers last named.
     heeded: Vec<StartId>,
-    /// The peers that have shown the disk old, until a fresh map has said which ranges that concerns.
-    pub objectors: BTreeSet<ProcessId>,
     /// When each peer that is silent or shut out last sent notes all the same.
     pub noted_at: BTreeMap<ProcessId, Millis>,
     /// Messages that wait for the next record of `saved`, and for the last one to be durable. A request is kept apart
@@ -100,7 +112,7 @@ impl Starts {
     /// Begins a start on a log that reaches `end`. Takes what the page holds, and returns what to put there.
     pub fn begin(&mut self, id: StartId, page: Option<Progress>, end: Lsn) -> Progress {
         let SavedStarts { history, has_stopped, register, .. } = &mut self.saved;
-        self.counted = register.ids().collect();
+        (self.counted, self.logged_objections) = (register.ids().collect(), self.objections.clone());
         let last = history.first_id();
         let is_about_last =
             |page: Progress| page.synced <= end && [Some(page.start), page.follows].contains(&Some(last));
@@ -159,6 +171,49 @@ impl Starts {
             charter.with_role(Role::Approver).for_each(|approver| self.ask(approver));
         }
         self.let_back.get(&peer).copied()
+    }
+
+    /// Those of a range's `voters` that have yet to record that rank, at which this node has let the peer back.
+    pub fn unaware(
+        &self,
+        rank: u64,
+        [me, peer]: [ProcessId; 2],
+        voters: &[Seat],
+    ) -> impl Iterator<Item = ProcessId> {
+        let voters = voters.iter().map(|seat| seat.node).chain([peer]);
+        voters.filter(move |&voter| voter != me && !self.is_known_to(voter, rank))
+    }
+
+    /// For an answer to a read. It leaves out a peer that is shut out, since a clone of this disk could go on without that.
+    #[inline]
+    pub fn pairs(&self, me: ProcessId, leader: ProcessId, voters: &[Seat]) -> Pairs {
+        let with = |peer: ProcessId| {
+            let is_awaited = |&rank| self.unaware(rank, [me, peer], voters).next().is_some();
+            let is_out =
+                self.saved.history.is_shut_out(peer) || self.let_back.get(&peer).is_some_and(is_awaited);
+            self.mutual.get(usize::from(peer.0))?.filter(|_| !is_out)
+        };
+        let followers = || voters.iter().map(|seat| seat.node).filter(|&node| node != leader);
+        let (count, mut pairs) = (followers().count(), Pairs::default());
+        for (place, follower) in followers().enumerate() {
+            if me == leader
+                && let Some((own, theirs)) = with(follower)
+            {
+                pairs.add(place, count, own, theirs);
+            } else if me == follower
+                && let Some((own, theirs)) = with(leader)
+            {
+                pairs.add(place, count, theirs, own);
+            }
+        }
+        pairs
+    }
+
+    fn note_mutual(&mut self, peer: ProcessId) {
+        let (at, own) = (usize::from(peer.0), self.heard.get(&peer).map(|(held, _)| held.latest));
+        self.mutual.resize(self.mutual.len().max(at + 1), None);
+        self.mutual[at] =
+            own.filter(|&id| self.saved.history.rank(id).is_some()).zip(self.counted.get(&peer).copied());
     }
 
     pub fn shut_out(&mut self, peer: ProcessId) {
@@ -222,12 +277,20 @@ impl Starts {
             return false;
         }
         let had_recorded = self.heard.get(&approver).is_some_and(|(_, recorded)| recorded.is_some());
-        self.unheeded.insert(approver, had_recorded);
-        let is_second = self.unheeded.len() >= ENOUGH_APPROVERS;
+        self.objections.approvers.insert(approver, stranger);
+        let is_second = self.objections.approvers.len() >= ENOUGH_APPROVERS;
+        self.unheeded = (had_recorded && !is_second).then_some(approver);
         if is_second {
-            self.heeded = std::mem::take(&mut self.unheeded).keys().map(|id| self.strangers[id]).collect();
+            self.heeded = std::mem::take(&mut self.objections.approvers).into_values().collect();
         }
         is_second
+    }
+
+    /// Every copy has recovered, so nothing that was said of the disk before this start matters any more.
+    pub fn note_all_recovered(&mut self) {
+        self.saved.history.forget_blank();
+        self.objections.approvers.retain(|approver, _| self.strangers.contains_key(approver));
+        self.is_changed |= self.objections != self.logged_objections;
     }
 
     /// A start takes a new id to displace another. So a late answer cannot pass for news, to either of them.
@@ -265,13 +328,13 @@ impl Starts {
                 let (finding, history) = (self.examine(from, held), &self.saved.history);
                 let recorded = self.heard.get(&from).and_then(|&(_, recorded)| recorded);
                 self.heard.insert(from, (held, recorded.max(history.rank(held.latest))));
-                let approvers =
-                    charter.with_role(Role::Approver).filter(|id| self.unheeded.get(id) != Some(&true));
+                let approvers = charter.with_role(Role::Approver).filter(|id| self.unheeded != Some(*id));
                 let ranks = approvers.filter_map(|id| self.heard.get(&id)?.1);
                 let mut ranks: Vec<_> = ranks.collect();
                 ranks.sort_unstable();
                 self.announced = self.announced.max(ranks.into_iter().nth_back(QUORUM - 1));
                 self.let_back.retain(|_, &mut rank| Some(rank) > self.announced);
+                self.note_mutual(from);
                 self.ask(from);
                 return finding;
             }
@@ -280,15 +343,25 @@ impl Starts {
         None
     }
 
-    /// Sends what rests only on durable records. `log` appends the next one.
-    pub fn flush(&mut self, synced: Lsn, mut log: impl FnMut(&SavedStarts) -> Lsn, out: &mut Outbox) {
+    /// Sends what rests only on durable records. `log` appends the next one, and then the objections if they have changed.
+    pub fn flush(
+        &mut self,
+        synced: Lsn,
+        mut log: impl FnMut(&SavedStarts, Option<&Objections>) -> Lsn,
+        out: &mut Outbox,
+    ) {
         while synced >= self.held.0 && (self.is_changed || self.queued.len() + self.held.1.len() > 0) {
-            let logged_at = if std::mem::take(&mut self.is_changed) { log(&self.saved) } else { 0 };
+            let mut logged_at = 0;
+            if std::mem::take(&mut self.is_changed) {
+                let logged = std::mem::replace(&mut self.logged_objections, self.objections.clone());
+                logged_at = log(&self.saved, Some(&self.objections).filter(|&it| *it != logged));
+            }
             let (_, ready) = std::mem::replace(&mut self.held, (logged_at, std::mem::take(&mut self.queued)));
             for ((to, _), message) in ready {
                 if let HealthMessage::Witnessed(held) = message {
                     self.counted.remove(&to);
                     self.counted.extend(held.id().map(|id| (to, id)));
+                    self.note_mutual(to);
                 }
                 out.send(to, message);
             }

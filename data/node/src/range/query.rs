@@ -74,11 +74,13 @@ impl Read<'_> {
 
 /// A leader's or a follower's, for a reply as of `index`.
 #[inline(always)]
-pub fn basis(copy: &State, index: Index) -> Basis {
+pub fn basis(copy: &State, index: Index, env: &Env) -> Basis {
     let (shape, me) = (copy.latest(), copy.raft.me().node);
     let own = if shape.has_voter(me) { half_votes(shape.joint, me) } else { 0 };
     let votes = if copy.raft.leads() { shape.quorum() - own } else { own } as u8;
-    Basis { range: shape.range, term: copy.raft.term(), version: shape.version, index, rests_on: 0, votes }
+    let pairs = copy.raft.known_leader().map(|leader| env.starts.pairs(me, leader.node, &shape.voters));
+    let (term, pairs) = (copy.raft.term(), pairs.unwrap_or_default());
+    Basis { range: shape.range, term, version: shape.version, index, rests_on: 0, votes, pairs }
 }
 
 /// Whether a follower may give opinions. Only an entry of the leader's term shows that its log so far is the leader's.
@@ -146,7 +148,7 @@ pub fn opinion(copy: &State, read: &Read, store: &mut dyn Store, env: &Env) -> R
         true => copy.ahead.changes(read.command, work_max, &env.budgets),
         false => (Changes::new(), copy.ahead.through.index),
     };
-    let mut versions = versions(copy, &changes, basis(copy, through)).map(|(taken, basis)| {
+    let mut versions = versions(copy, &changes, basis(copy, through, env)).map(|(taken, basis)| {
         let bytes = taken.last().map(|(_, effect)| effect.value.as_ref().map_or(0, Bytes::len));
         env.budgets.charge(Class::Light, bytes.map_or(0, |bytes| 1 + bytes_work(bytes)));
         query(copy, read, taken, basis, store, env)

@@ -297,7 +297,7 @@ impl Replica {
             }
             _ => return None,
         };
-        Some(query::basis(copy, index))
+        Some(query::basis(copy, index, env))
     }
 
     /// Keeps a request until the copy can serve it, or knows who does.

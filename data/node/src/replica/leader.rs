@@ -126,7 +126,8 @@ impl Leader {
             return Ok(Query::Unfit);
         }
         let keys = read.command.ops().iter().flat_map(Op::keys).map(|key| &key[..]);
-        let (basis, before) = (query::basis(copy, self.writes.changed_at(copy, keys)), env.budgets.total());
+        let (basis, before) =
+            (query::basis(copy, self.writes.changed_at(copy, keys), env), env.budgets.total());
         let query = query::query(copy, read, &[], basis, store, env)?;
         if !read.is_fetched {
             let least =

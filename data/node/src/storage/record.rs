@@ -16,13 +16,14 @@ use countersign_types::wire::replica::{Action, Format3Summary, Format4Summary, S
 use countersign_types::{Bytes, CopyId, RangeId, Span};
 use serde::{Deserialize, Serialize};
 
-use crate::liveness::starts::SavedStarts;
+use crate::liveness::starts::{Objections, SavedStarts};
 
 pub const NODE_KEY: &[u8] = b"node";
 pub const MISSED_KEY: &[u8] = b"missed";
 pub const PAGES_KEY: &[u8] = b"pages";
 pub const START_KEY: &[u8] = b"last-start";
 pub const STARTS_KEY: &[u8] = b"starts";
+pub const OBJECTIONS_KEY: &[u8] = b"objections";
 
 pub fn copy_key(range: RangeId) -> Bytes {
     [&b"r"[..], &range.0.to_be_bytes()].concat().into()
@@ -77,6 +78,7 @@ pub enum Record<E = Vec<Entry>> {
     Starts(SavedStarts),
     /// The store has durably taken the checkpoint from which a replay starts here.
     Checkpointed(Lsn),
+    Objections(Objections),
 }
 
 /// What is known about the age of this disk.

@@ -1,7 +1,9 @@
 //! A disk is believed only on a proof that covers every majority, and any sign of a lost promise voids the proof.
 
+mod doubles;
 mod hangs;
 mod waits;
+mod witnesses;
 
 use countersign_types::command::{Op, Reply, Value, Write};
 use countersign_types::disk::Space;
@@ -329,26 +331,6 @@ fn writes_that_a_range_went_on_without_are_reported_and_kept_after_it_has_merged
         assert!(cluster.reported.contains(&Kind::WritesDropped));
         assert!(cluster.disk(dark).contents(Space::Kept).values().any(|kept| kept.ends_with(b"dropped")));
     }
-}
-
-#[test]
-#[should_panic(expected = "an old value was read")]
-fn known_issue_a_displaced_process_that_is_cut_off_with_a_voter_and_a_router_confirms_an_old_value() {
-    let (mut cluster, mut other) = (Cluster::new(3, 1), Host::default());
-    let ([leader, node, third], routers) = (cluster.voters(), cluster.with_role(Role::Router));
-    cluster.write("a");
-    cluster.run(2_000);
-    cluster.swap_host(node, &mut other);
-    cluster.start(node);
-    cluster.settle();
-    let stale = routers[1];
-    cluster.lose(move |sent| sent.touches(leader) || sent.touches(stale));
-    cluster.set("a", "new");
-
-    cluster.swap_host(node, &mut other);
-    cluster.lose(move |sent| !sent.touches(stale) || sent.touches(third));
-    cluster.submit(1, Op::Get { key: bytes("a") });
-    assert!(cluster.await_result(1) != crate::cluster::found("a"), "an old value was read");
 }
 
 #[test]

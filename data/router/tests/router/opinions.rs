@@ -1,12 +1,14 @@
 //! A read is answered only when a follower agrees with its leader.
 
 use countersign_types::command::{Reply, Value};
+use countersign_types::starts::Pairs;
 use countersign_types::wire::client::{Basis, Outcome, Wanted};
 use countersign_types::{ProcessId, RangeId};
 
 use crate::rig::{Rig, done, get};
 
-const BASIS: Basis = Basis { range: RangeId(0), term: 4, version: 2, index: 70, rests_on: 0, votes: 2 };
+const BASIS: Basis =
+    Basis { range: RangeId(0), term: 4, version: 2, index: 70, rests_on: 0, votes: 2, pairs: Pairs(0b101) };
 
 fn reply(value: &'static str) -> Reply {
     Reply::One(Value::Bytes(value.into()))
@@ -76,6 +78,8 @@ fn any_other_opinion_has_the_copies_asked_again_and_at_last_through_the_log() {
         Some(("100", Basis { version: 3, ..BASIS })),
         Some(("100", Basis { range: RangeId(1), ..BASIS })),
         Some(("100", Basis { votes: 1, ..BASIS })),
+        Some(("100", Basis { pairs: Pairs(0b111), ..BASIS })),
+        Some(("100", Basis { pairs: Pairs(0), ..BASIS })),
         None,
     ] {
         let mut rig = Rig::new();

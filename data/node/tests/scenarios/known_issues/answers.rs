@@ -147,29 +147,6 @@ fn known_issue_a_rebuild_from_the_last_copy_loses_no_write() {
     assert_not_lost(&mut cluster, "a");
 }
 
-/// One approver and one voter missed the node's first start, and two approvers have lost their records of it.
-#[test]
-#[should_panic(expected = "an acknowledged write is gone")]
-fn known_issue_an_emptied_disk_does_not_pass_for_a_new_one_when_witnesses_lose_their_records() {
-    let mut cluster = Cluster::new(3, 1);
-    let ([late, emptied, other], approvers) = (cluster.voters(), cluster.with_role(Role::Approver));
-    let empty = |cluster: &mut Cluster, id| {
-        cluster.lose_power(id);
-        cluster.disk(id).wipe();
-    };
-    approvers.iter().chain(&[late, emptied, other]).for_each(|&id| empty(&mut cluster, id));
-    approvers[..3].iter().chain(&[emptied, other]).for_each(|&id| cluster.start(id));
-    cluster.write("a");
-
-    cluster.lose_power(other);
-    [emptied, approvers[0], approvers[1]].into_iter().for_each(|id| empty(&mut cluster, id));
-    [0, 1, 3].into_iter().for_each(|seat| cluster.start(approvers[seat]));
-    cluster.run(1_000);
-    cluster.crash(approvers[2]);
-    [emptied, late].into_iter().for_each(|node| cluster.start(node));
-    assert_not_lost(&mut cluster, "a");
-}
-
 #[test]
 #[should_panic(expected = "no node has the version")]
 fn known_issue_a_disputed_version_outlasts_its_node() {

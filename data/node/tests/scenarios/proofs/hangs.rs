@@ -3,7 +3,7 @@
 use countersign_types::command::Op;
 use countersign_types::wire::image::ImageNote;
 use countersign_types::wire::replica::{Body, Note, ReplicaMessage};
-use countersign_types::{Bytes, ProcessId};
+use countersign_types::{Bytes, Millis, ProcessId};
 
 use crate::cluster::{Cluster, FIRST, Sent, bytes};
 
@@ -78,19 +78,27 @@ fn a_range_serves_again_however_often_its_leader_has_logged_writes_that_it_could
     cluster.assert_holds("a");
 }
 
-#[test]
-#[should_panic(expected = "it never happened that it recovered")]
-fn known_issue_a_reboot_waits_beside_a_voter_whose_log_hung_while_it_was_idle() {
-    // Upkeep writes now and then, which would show the hang.
-    for quiet_ms in (1_000..20_000).step_by(1_000) {
+fn reboot_after_an_idle_log_has_hung_for(hung_ms: Millis) {
+    for quiet_ms in (1_000..20_000).step_by(1_020) {
         let mut cluster = Cluster::new(3, 1);
         let [_, node, hung] = cluster.voters();
         cluster.write("a");
         cluster.run(quiet_ms);
         cluster.slow_logs.insert(hung);
-        cluster.run(1_000);
+        cluster.run(hung_ms);
         cluster.lose_power(node);
         cluster.start(node);
         cluster.run_until("it recovered", |it| it.copy(node, FIRST).unwrap().ready);
     }
+}
+
+#[test]
+fn a_reboot_does_not_wait_for_a_voter_whose_log_hung_while_it_was_idle() {
+    reboot_after_an_idle_log_has_hung_for(2_500);
+}
+
+#[test]
+#[should_panic(expected = "it never happened that it recovered")]
+fn known_issue_a_reboot_waits_beside_a_voter_whose_log_hung_only_a_second_before() {
+    reboot_after_an_idle_log_has_hung_for(1_000);
 }

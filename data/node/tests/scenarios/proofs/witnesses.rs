@@ -1,0 +1,75 @@
+//! Witnesses that lose their records, and nodes that restart after a witness has given up its evidence.
+
+use countersign_types::report::Kind;
+use countersign_types::{ProcessId, Role};
+
+use super::{assert_awaits, take_checkpoint};
+use crate::cluster::Cluster;
+use crate::stops::{carries_mark, is_health_with};
+
+fn empty(cluster: &mut Cluster, id: ProcessId) {
+    cluster.lose_power(id);
+    cluster.disk(id).wipe();
+}
+
+/// One approver and one voter missed the node's first start, and two approvers have lost their records of it.
+#[test]
+fn an_emptied_disk_does_not_pass_for_a_new_one_when_witnesses_lose_their_records() {
+    let mut cluster = Cluster::new(3, 1);
+    let ([late, emptied, other], approvers) = (cluster.voters(), cluster.with_role(Role::Approver));
+    approvers.iter().chain(&[late, emptied, other]).for_each(|&id| empty(&mut cluster, id));
+    approvers[..3].iter().chain(&[emptied, other]).for_each(|&id| cluster.start(id));
+    cluster.write("a");
+
+    cluster.lose_power(other);
+    [emptied, approvers[0], approvers[1]].into_iter().for_each(|id| empty(&mut cluster, id));
+    [0, 1, 3].into_iter().for_each(|seat| cluster.start(approvers[seat]));
+    cluster.run(1_000);
+    cluster.crash(approvers[2]);
+    [emptied, late].into_iter().for_each(|node| cluster.start(node));
+    assert_awaits(&mut cluster, other, "a");
+}
+
+#[test]
+fn an_approver_that_came_late_vouches_for_new_disks_once_all_the_others_have_said_that_they_know_none() {
+    let mut cluster = Cluster::new(3, 1);
+    let (voters, approvers) = (cluster.voters(), cluster.with_role(Role::Approver));
+    approvers.iter().chain(&voters).for_each(|&id| empty(&mut cluster, id));
+    for some in [&approvers[..3], &approvers[3..]] {
+        some.iter().for_each(|&id| cluster.start(id));
+        cluster.run(2_000);
+    }
+    cluster.crash(approvers[0]);
+    voters[1..].iter().for_each(|&id| cluster.start(id));
+    cluster.write("a");
+}
+
+#[test]
+fn two_approvers_show_a_disk_old_although_it_restarts_between_their_answers() {
+    for is_checkpointed in [false, true] {
+        let mut cluster = Cluster::new(3, 1);
+        let ([leader, node, behind], approvers) = (cluster.voters(), cluster.with_role(Role::Approver));
+        cluster.stop(node);
+        let stopped = cluster.disk(node).image();
+        cluster.lose(move |sent| sent.touches(behind) || (sent.from.id == node && carries_mark(sent)));
+        cluster.start(node);
+        cluster.write("a");
+
+        [leader, node].into_iter().for_each(|id| cluster.lose_power(id));
+        cluster.disk(node).restore(&stopped);
+        for heard in &approvers {
+            let unheard = Vec::from_iter(approvers.iter().copied().filter(|id| id != heard));
+            cluster.lose(move |sent| is_health_with(sent, node, &unheard));
+            cluster.start(node);
+            cluster.run(600);
+            if is_checkpointed {
+                take_checkpoint(&mut cluster, node);
+            }
+            cluster.crash(node);
+        }
+        cluster.heal();
+        cluster.start_on_operators_word(node);
+        assert_awaits(&mut cluster, leader, "a");
+        assert!(cluster.reported.contains(&Kind::DiskOld));
+    }
+}
