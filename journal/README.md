@@ -177,6 +177,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [After 1,024 starts, a vouch covered an old disk again](crash-loop-ends-fencing.md)
 - [Each DEL across tags took a round trip of its own](cross-tag-deletes-serialize.md)
 - [Damage before a split left the upper half trusted](damaged-before-split.md)
+- [Commands of a pipeline were answered late, or refused for their size](deep-pipeline-late-in-outage.md)
 - [Deep pipelines and large counts ran out of time in a healthy cluster](deep-pipeline-refused.md)
 - [Nodes on a fork's discarded side refused to start, and advised emptying their disks](discarded-branch-node-refuses-start.md)
 - [A process that only the approvers told of another went on voting](displaced-by-approvers-goes-on.md)
@@ -189,6 +190,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [A revoked approver's share blocked every later draw](draw-stuck-after-revoke.md)
 - [Dropped writes went unreported once their range had merged](dropped-after-merge.md)
 - [A dropped recipient could read balances from later backups](dropped-recipient-reads-backup.md)
+- [The embedded client refused a burst after a second](embedded-burst-refused.md)
 - [An emptied disk passed for a new one](emptied-disk-passes-for-new.md)
 - [After an epoch, the map lacked ranges for good](epoch-forgets-split-ranges.md)
 - [An epoch on a log with no block could not be signed](epoch-from-the-genesis.md)
@@ -202,6 +204,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [After an outage of two approvers, a slow date halted the log for as long again](halt-after-outage-with-slow-date.md)
 - [A wrong date at an approver's start prolonged a maintenance hold, or ended it](hold-outlives-wrong-date.md)
 - [A voter with a hung disk was let back in again and again](hung-voter-let-back.md)
+- [A crowd of silent connections kept operators out](idle-crowd-keeps-members-out.md)
 - [Restored ids expired before their keys were served](ids-expire-in-unfinished-restore.md)
 - [A chain that no client could use replaced a good one](joined-chain-loses-intermediate.md)
 - [A key that was given in place of its file was printed](key-as-argument-printed.md)
@@ -210,6 +213,8 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [A leader could end ids early](leader-ends-ids-early.md)
 - [A leader said that all held entries which its own disk lacked](leader-tail-not-kept.md)
 - [The example ledger made a debit whose credit it could never post](ledger-long-id-strands-credit.md)
+- [A burst of TLS clients let almost none log in](login-storm-livelock.md)
+- [`health` said ok about a router that had trouble with its files](long-reload-error-hides-router.md)
 - [A range that lost every copy could never be restored](lost-range-ends-backups.md)
 - [A range with no copy left held up the rebuild of all others](lost-range-with-open-repair.md)
 - [A machine that is put back with its memory](machine-put-back-with-memory.md)

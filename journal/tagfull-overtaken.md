@@ -18,5 +18,5 @@ A delete that does name one is refused, and its own keys are noted.
 
 **Tests.** `data/resp/tests/session/resending.rs`. Its property test fails commands at random, resends what failed, and compares the data with a run that had no failure. The planted bug is `delete-passes-its-key`.
 
-**Cost.** A write that travels alone is now copied once, so that its keys are known if it is refused. Reads behind a `DISPUTED` write of their tag get `TRYAGAIN`.
+**Cost.** A small write that travels alone is now copied once, and a large one's keys are, so that they are known if it is refused. Copying the large ones too raised a router's peak in an overload from 440 to 610 MB. Reads behind a `DISPUTED` write of their tag get `TRYAGAIN`.
 A connection that writes to a full tag without any pause has all its commands refused for a moment each second, as with a tag that is down.

@@ -1,6 +1,8 @@
 """A bare RESP client that never resends, and writes down every exchange."""
 
+import bisect
 import hashlib
+import itertools
 import json
 import random
 import socket
@@ -30,7 +32,8 @@ class Session:
     def send(self, *commands: Command, torn_s: float = 0) -> list[Reply]:
         """Sends one pipeline. With no router to reach, nothing is sent or recorded.
 
-        With `torn_s`, it stops for that long at a random byte after the first command.
+        With `torn_s`, it stops for that long at a random byte after the first command. The commands that
+        are not whole by then count as sent when it goes on.
         """
         try:
             router, stream, reader = self._link or self._connect()
@@ -39,7 +42,7 @@ class Session:
             time.sleep(0.05)
             return [{"error": LOST} for _ in commands]
         answers: list[tuple[Reply, float]] = []
-        sent = time.monotonic()
+        sent = [time.monotonic()] * len(commands)
         try:
             unsent = b"".join(map(_encode, commands))
             if torn_s:
@@ -47,6 +50,10 @@ class Session:
                 stream.sendall(unsent[:tear])
                 unsent = unsent[tear:]
                 time.sleep(torn_s)
+                whole = bisect.bisect_right(
+                    list(itertools.accumulate(map(len, map(_encode, commands)))), tear
+                )
+                sent[whole:] = [time.monotonic()] * (len(commands) - whole)
             stream.sendall(unsent)
             for _ in commands:
                 answers.append((_read(reader), time.monotonic()))
@@ -54,8 +61,8 @@ class Session:
             lost: Reply = {"error": LOST, "text": str(failure)}
             answers += [(lost, time.monotonic())] * (len(commands) - len(answers))
             self.hang_up()
-        for command, (reply, done) in zip(commands, answers, strict=True):
-            fields = [self.name, self._connections, router, sent, done, list(map(_shorten, command)), reply]
+        for command, since, (reply, done) in zip(commands, sent, answers, strict=True):
+            fields = [self.name, self._connections, router, since, done, list(map(_shorten, command)), reply]
             print(json.dumps(fields), file=self._file)
         return [reply for reply, _ in answers]
 

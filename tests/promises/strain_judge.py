@@ -8,20 +8,12 @@ from dataclasses import replace
 from . import judge
 from .doctor import TRYAGAIN
 from .judge import Promise
-from .record import READER, Exchange, Record, error_of
+from .record import READER, Record, error_of
 
 REFUSABLE = ("SET", "MSET", "DECRBY", "ONCE", "RANGE", "WATCH", "EXEC")
 """All that flooders send but `MULTI`, which needs no node, and which a router answers even in an overload."""
 FEWEST_OF_EACH = 100
 FEWEST_DISK_BYTES = 100 * 2**20
-
-
-def answers_come_within_4_s_of_their_turn(record: Record) -> Iterator[str]:
-    """A flooder's later commands wait behind its own earlier ones, and that time is not promised."""
-    due: list[Exchange] = []
-    for (client, _), pipeline in itertools.groupby(record.exchanges, lambda each: (each.client, each.sent)):
-        due += itertools.islice(pipeline, 1 if client.startswith("flooder") else None)
-    return judge.answers_come_within_4_s(Record(due, record.events))
 
 
 def the_flood_got_no_wrong_answer(record: Record) -> Iterator[str]:
@@ -67,7 +59,7 @@ def the_judge_catches_a_doctored_tag(record: Record) -> Iterator[str]:
 STRAIN_PROMISES: list[Promise] = [
     judge.each_tag_is_linearizable,
     judge.tryagain_was_not_written,
-    answers_come_within_4_s_of_their_turn,
+    judge.answers_come_within_4_s,
     the_flood_got_no_wrong_answer,
     judge.voters_stay_three_and_change_one_at_a_time,
     judge.no_one_is_falsely_accused,

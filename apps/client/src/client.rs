@@ -15,6 +15,7 @@ use countersign_types::command::{Command, Reply};
 use countersign_types::{Failure, Height, Millis, Role, Span};
 
 use crate::call::Decode;
+use crate::calls::Calls;
 use crate::worker::{Mailbox, Worker, answer};
 use crate::{Call, ConnectError};
 
@@ -59,12 +60,11 @@ impl Client {
         }
         ownership::claim(&mut DataDir::lock(&options.state)?, &start)?;
         let network = Network::new(start.identity.clone(), start.charter.clone(), None)?;
-        let mut router =
-            Router::open(start, Box::new(DirFiles::open(&options.state)?), countersign_net::now())?;
-        router.set_patience(options.patience.as_millis().try_into().unwrap_or(Millis::MAX));
+        let router = Router::open(start, Box::new(DirFiles::open(&options.state)?), countersign_net::now())?;
+        let calls = Calls::new(options.patience.as_millis().try_into().unwrap_or(Millis::MAX));
         let mailbox = Arc::new(Mailbox::new(network.waker()));
         let snapshots = Driver::new(u64::from_le_bytes(countersign_credentials::random()));
-        let worker = Worker { network, router, snapshots, mailbox: mailbox.clone() };
+        let worker = Worker { network, router, snapshots, calls, mailbox: mailbox.clone() };
         let thread = thread::Builder::new().name("countersign".into()).spawn(|| worker.run())?;
         Ok(Self(Arc::new(Shared { mailbox, thread: Some(thread) })))
     }

@@ -19,6 +19,7 @@
 //! [unknown outcome](Failure::Unknown).
 
 mod call;
+mod calls;
 mod client;
 mod error;
 mod purge;

@@ -9,12 +9,14 @@ use countersign_router::Router;
 use countersign_snapshots::Driver;
 use countersign_types::command::Command;
 use countersign_types::{Failure, Height, Now, Span};
-use slab::Slab;
 
 use crate::call::Outcome;
+use crate::calls::Calls;
 
-/// The router bounds the bytes that it takes on. This bounds what callers can pile up before it looks.
-const MAX_POSTED: usize = 1 << 17;
+/// The thread bounds the bytes that it takes on. This bounds what callers can pile up before it looks.
+const MAX_POSTED: usize = 1 << 20;
+/// A turn stays short, or answers from nodes would wait behind a burst.
+const TRIES_PER_TURN: usize = 4096;
 
 type Submission = (Command, oneshot::Sender<Outcome>);
 
@@ -88,21 +90,22 @@ pub struct Worker {
     pub network: Network,
     pub router: Router,
     pub snapshots: Driver,
+    pub calls: Calls,
     pub mailbox: Arc<Mailbox>,
 }
 
 impl Worker {
     pub fn run(mut self) {
-        let mut waiting = Slab::new();
         let mut submissions = Vec::new();
         loop {
             let mut contents = self.mailbox.lock();
             contents.asleep = contents.submissions.is_empty();
-            if contents.closed && contents.asleep && waiting.is_empty() {
+            if contents.closed && contents.asleep && self.calls.is_empty() {
                 drop(contents);
                 return self.router.save();
             }
-            let max_wait = if contents.asleep { Duration::MAX } else { Duration::ZERO };
+            let is_idle = contents.asleep && !self.calls.has_due(countersign_net::now().steady_ms);
+            let max_wait = if is_idle { Duration::MAX } else { Duration::ZERO };
             drop(contents);
             let now = self.network.receive(&mut self.router, max_wait, &mut |_, _| {});
 
@@ -112,20 +115,26 @@ impl Worker {
             let asking = std::mem::take(&mut contents.asking);
             drop(contents);
             asking.into_iter().for_each(|it| _ = it.send(self.router.spans_by_leader().concat()));
-            for (command, reply_to) in submissions.drain(..) {
-                self.snapshots.submit(&mut self.router, now, waiting.insert(reply_to) as u64, command);
+            submissions
+                .drain(..)
+                .for_each(|(command, reply_to)| self.calls.add(now.steady_ms, command, reply_to));
+            for _ in 0..TRIES_PER_TURN {
+                let Some((tag, command, patience_ms)) = self.calls.poll_due(now.steady_ms) else { break };
+                self.router.set_patience(patience_ms);
+                self.snapshots.submit(&mut self.router, now, tag, command);
             }
-            self.hand_out_results(now, &mut waiting);
+            self.router.set_patience(self.calls.patience_ms);
+            self.hand_out_results(now);
             if self.network.flush(&mut self.router).is_err() {
                 return;
             }
-            self.hand_out_results(now, &mut waiting);
+            self.hand_out_results(now);
         }
     }
 
-    fn hand_out_results(&mut self, now: Now, waiting: &mut Slab<oneshot::Sender<Outcome>>) {
+    fn hand_out_results(&mut self, now: Now) {
         while let Some((tag, outcome)) = self.snapshots.poll_done(&mut self.router, now) {
-            answer(waiting.remove(tag as usize), outcome);
+            self.calls.settle(now.steady_ms, tag, outcome);
         }
     }
 }

@@ -9,8 +9,7 @@ use std::collections::BTreeMap;
 use countersign_rules::Map;
 use countersign_types::status::Failing;
 use countersign_types::wire::routers::{
-    MAX_NODES_NAMED, MAX_OUTAGES, MAX_RANGES_NAMED, MAX_RELOAD_FAILURES, MAX_SENTENCE_BYTES, Outage,
-    RouterReport, Serving,
+    MAX_NODES_NAMED, MAX_OUTAGES, MAX_RANGES_NAMED, Outage, RouterReport, Serving,
 };
 use countersign_types::{Millis, Now, Peer, ProcessId};
 
@@ -30,16 +29,10 @@ fn first<T: Clone>(items: &[T], most: usize) -> Vec<T> {
 /// Copies what is within the bounds, so that none of a larger message's memory is kept.
 fn bounded(report: &RouterReport) -> RouterReport {
     let outage = |outage: &Outage| Outage { ranges: first(&outage.ranges, MAX_RANGES_NAMED), ..*outage };
-    let sentence = |text: &String| text[..text.floor_char_boundary(MAX_SENTENCE_BYTES)].to_owned();
-    let serving = |serving: &Serving| Serving {
-        reload_failures: serving.reload_failures.iter().take(MAX_RELOAD_FAILURES).map(sentence).collect(),
-        log_failure: serving.log_failure.as_ref().map(sentence),
-        ..*serving
-    };
     RouterReport {
         outages: report.outages.iter().take(MAX_OUTAGES).map(outage).collect(),
         unreachable: first(&report.unreachable, MAX_NODES_NAMED),
-        serving: report.serving.as_ref().map(serving),
+        serving: report.serving.as_ref().map(Serving::bounded),
     }
 }
 

@@ -138,9 +138,15 @@ impl Bars {
 
     /// Notes that the entry with this number has been refused for want of room. Past the keys that can be told apart, all
     /// of its lane is barred.
-    pub(crate) fn raise_for_room(&mut self, lane: u32, full: Full, number: u32, write: &Command) {
+    pub(crate) fn raise_for_room<'a>(
+        &mut self,
+        lane: u32,
+        full: Full,
+        number: u32,
+        keys: impl Iterator<Item = &'a Bytes>,
+    ) {
         self.raise(Scope::Growth(lane, full), number);
-        for key in named_keys(write) {
+        for key in keys {
             if let Some(last) = self.keys.get_mut(key) {
                 *last = if is_before(*last, number) { number } else { *last };
             } else if self.key_bytes < MAX_BARRED_KEY_BYTES {
@@ -198,7 +204,7 @@ impl Bars {
 }
 
 /// Those that it watches too.
-fn named_keys(command: &Command) -> impl Iterator<Item = &Bytes> {
+pub(crate) fn named_keys(command: &Command) -> impl Iterator<Item = &Bytes> {
     let watches = if let Command::Atomic { watches, .. } = command { &watches[..] } else { &[] };
     command.ops().iter().flat_map(Op::keys).chain(watches.iter().map(|(key, _)| key))
 }

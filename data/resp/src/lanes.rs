@@ -18,17 +18,18 @@ use std::iter::successors;
 use std::ops::{Index, IndexMut};
 
 use countersign_kv::MAX_REPLY_BYTES;
-use countersign_types::encoded::{EncodedCommand, EncodedReply};
+use countersign_types::encoded::{EncodedCommand, EncodedReply, Form};
 use countersign_types::keys::MAX_VALUE_BYTES;
-use countersign_types::{Failure, Millis, prefetch};
+use countersign_types::{Bytes, Failure, Millis, prefetch};
 
 use crate::access::Record;
-use crate::bars::Barred;
+use crate::bars::{Barred, named_keys};
 use crate::batch::{self, Source, Split};
 use crate::frame::{Frame, Protocol};
 use crate::job::{Job, Task};
 use crate::limits::{
-    FIRST_VALUES_IN_FLIGHT, IN_FLIGHT_BYTES, MAX_BATCH_COMMANDS, MAX_IN_FLIGHT, MAX_QUEUED_TRIPS,
+    FIRST_VALUES_IN_FLIGHT, IN_FLIGHT_BYTES, MAX_BATCH_COMMANDS, MAX_COPIED_BYTES, MAX_IN_FLIGHT,
+    MAX_QUEUED_TRIPS,
 };
 use crate::request::CommandId;
 use crate::scatter::Part;
@@ -58,10 +59,10 @@ pub(crate) fn passed_on(failure: &Failure) -> Option<Failure> {
 
 #[derive(Debug, Default)]
 pub(crate) enum State {
-    /// A read that travels alone is given away. Those of a batch stay, in case it has to be sent again in smaller ones,
-    /// and so does a write, whose keys matter if it is refused.
+    /// It stays while it is in flight: a batch may have to be divided, a read repeated, or a refused write's keys noted.
     Command(EncodedCommand),
-    Sent,
+    /// Of a large write that travels alone, only the keys stay.
+    Sent(Vec<Bytes>),
     Settled(Outcome),
     Done(Frame),
     #[default]
@@ -117,6 +118,7 @@ pub struct Flight {
     commands: u16,
     /// Set once a batch has been too large.
     max_commands: u16,
+    is_repeat: bool,
 }
 
 impl Flight {
@@ -129,7 +131,7 @@ impl Entry {
     /// Whether it is in a lane.
     #[inline]
     pub(crate) fn is_open(&self) -> bool {
-        matches!(self.state, State::Command(_) | State::Sent)
+        matches!(self.state, State::Command(_) | State::Sent(_))
     }
 
     pub(crate) fn writes(&self) -> bool {
@@ -139,6 +141,29 @@ impl Entry {
     #[inline]
     pub(crate) fn is_purge(&self) -> bool {
         self.job.as_ref().is_some_and(|job| matches!(job.task, Task::Purge(_)))
+    }
+
+    /// Those that its command names.
+    pub(crate) fn keys(&self) -> Vec<Bytes> {
+        match &self.state {
+            State::Command(set) if set.form == Form::Set => vec![Bytes::copy_from_slice(set.key())],
+            State::Command(command) => named_keys(&command.decode()).cloned().collect(),
+            State::Sent(keys) => keys.clone(),
+            _ => Vec::new(),
+        }
+    }
+
+    #[inline]
+    fn send_alone(&mut self) -> Option<EncodedCommand> {
+        if !self.writes() || self.command()?.len() <= MAX_COPIED_BYTES {
+            return self.command().cloned();
+        }
+        let sent = State::Sent(self.keys());
+        if let State::Command(command) = std::mem::replace(&mut self.state, sent) {
+            Some(command)
+        } else {
+            None
+        }
     }
 
     pub(crate) fn command(&self) -> Option<&EncodedCommand> {
@@ -301,14 +326,7 @@ impl Lanes {
         };
         let batch = if self[front].next == 0 { None } else { self.batch(front, self.answered + reach) };
         let entry = &mut self.entries[front];
-        let (commands, command) = match batch {
-            Some(batch) => batch,
-            None if entry.writes() => (1, entry.command()?.clone()),
-            None => match std::mem::replace(&mut entry.state, State::Sent) {
-                State::Command(command) => (1, command),
-                _ => return None,
-            },
-        };
+        let (commands, command) = batch.or_else(|| Some((1, entry.send_alone()?)))?;
         let values = usize::from(command.values).min(MAX_REPLY_BYTES / MAX_VALUE_BYTES) as u8;
         let written_bytes = if command.writes { command.weight() as u32 } else { 0 };
         entry.has_left = true;
@@ -330,17 +348,36 @@ impl Lanes {
         absorb: &mut impl FnMut(u32, &mut Entry, Outcome),
     ) -> Flight {
         let front = self.place(number);
-        let flight = self[front].flight;
-        self.values -= usize::from(flight.values);
-        self.weight -= usize::from(flight.values.max(1));
-        self.written_bytes -= flight.written_bytes as usize;
-        self.is_purging &= self.written_bytes > 0;
+        let flight = self.land(front);
         self.read = MAX_IN_FLIGHT.min(self.read + usize::from(flight.values));
         let next = match result {
             Ok(_) if flight.commands == 1 => self.settle_one(front, result, absorb),
             _ => self.settle_several(front, result, absorb),
         };
         self.list(next);
+        flight
+    }
+
+    /// Has a flight that reads values leave once more, in place of being settled, unless it has had its second try.
+    pub(crate) fn read_again(&mut self, Ticket(number): Ticket) -> Option<Flight> {
+        let front = self.place(number);
+        let flight = &mut self.entries[front].flight;
+        if front < self.answered || flight.writes() || flight.values == 0 || flight.is_repeat {
+            return None;
+        }
+        flight.is_repeat = true;
+        self.list(Some(front));
+        Some(self.land(front))
+    }
+
+    /// Takes a flight out of the totals.
+    #[inline]
+    fn land(&mut self, front: usize) -> Flight {
+        let flight = self[front].flight;
+        self.values -= usize::from(flight.values);
+        self.weight -= usize::from(flight.values.max(1));
+        self.written_bytes -= flight.written_bytes as usize;
+        self.is_purging &= self.written_bytes > 0;
         flight
     }
 

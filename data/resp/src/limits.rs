@@ -25,6 +25,9 @@ pub(crate) const MAX_REQUESTS: usize = 4096;
 pub(crate) const MAX_QUEUED_TRIPS: usize = 128;
 /// With no result for this long it goes on, so that in an outage a pipeline's requests run out of time together.
 pub(crate) const STALLED_MS: Millis = 1_000;
+/// A stalled connection that is too full to be read has its further input refused once its oldest request is this old.
+/// That input has waited too, and would otherwise begin its time only when those requests have used up theirs.
+pub(crate) const OVERDUE_MS: Millis = ANSWER_WITHIN_MS - 500;
 /// Failed writes bar this many tags one by one, and beyond that everything.
 pub(crate) const MAX_BARS: usize = 2 * MAX_REQUESTS;
 /// Writes that found no room bar deletes key by key up to this, which is some 40,000 short keys, and then tag by tag.
@@ -63,6 +66,8 @@ pub(crate) const FIRST_VALUES_IN_FLIGHT: usize = 64;
 /// Nothing more leaves while this much is in flight, in writes and in replies of the connection's usual size. Others'
 /// requests wait behind it at every station, and a second large value is all that it takes to keep the path busy.
 pub(crate) const IN_FLIGHT_BYTES: usize = 3 << 19;
+/// The router gets a copy of a lone write up to this size, and a larger one itself.
+pub(crate) const MAX_COPIED_BYTES: usize = 1 << 10;
 /// A batch is one log entry, and holds up its node's other ranges while it runs. Its usual replies count too.
 pub(crate) const MAX_BATCH_COMMANDS: usize = 1024;
 pub(crate) const MAX_BATCH_BYTES: usize = 1 << 20;

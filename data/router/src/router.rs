@@ -193,7 +193,7 @@ impl Router {
 
     /// Sets what approvers are told of the port that clients use.
     pub fn set_serving(&mut self, serving: Serving) {
-        self.serving = Some(serving);
+        self.serving = Some(serving.bounded());
     }
 
     /// The median of the approvers' estimates of the keys in the cluster, once any has answered.

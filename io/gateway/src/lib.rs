@@ -22,6 +22,7 @@ mod config;
 mod connection;
 mod gateway;
 mod gauges;
+mod hellos;
 mod limits;
 mod listener;
 mod shard;

@@ -59,7 +59,9 @@ pub(crate) const MAX_ANONYMOUS_BYTES: usize = 64 << 20;
 pub(crate) const MOST_BYTES_OF_ONE_ANONYMOUS: usize = 256 << 10;
 /// What a connection takes once it has sent anything, mostly for the state of TLS.
 pub(crate) const HANDSHAKE_BYTES: usize = 4 << 10;
-/// What they get of each turn, for handshakes and logins. Turns follow at once while there is nothing else to do.
+/// With a TLS client waiting this long for its handshake to begin, the newest are served first.
+pub(crate) const HELLO_BACKLOG_MS: Millis = 100;
+/// What they get of each turn to begin handshakes, and again for all else. Turns follow at once while there is nothing else to do.
 pub(crate) const ANONYMOUS_TIME_PER_TURN: Duration = Duration::from_millis(1);
 /// An issuer's clock may be this far ahead of the router's.
 pub(crate) const CERTIFICATE_SKEW_MS: Millis = 60_000;

@@ -20,8 +20,9 @@ use mio::{Registry, Token};
 use crate::admission::{AdmissionQueue, Waiter};
 use crate::connection::{Connection, say_full};
 use crate::gauges::{Counts, Gauges};
+use crate::hellos::Hellos;
 use crate::limits::{
-    ADMITTED_BYTES_PER_TURN, ANONYMOUS_TIME_PER_TURN, COUNTED_RESULT_BYTES, FAST_PATH_BYTES,
+    ADMITTED_BYTES_PER_TURN, ANONYMOUS_TIME_PER_TURN, COUNTED_RESULT_BYTES, FAST_PATH_BYTES, HANDSHAKE_BYTES,
     MAX_ANONYMOUS_BYTES, MAX_BUFFERED_BYTES, MAX_CONNECTIONS, MAX_QUEUE_WAIT_MS, READ_BYTES,
     READING_TIME_PER_TURN, REFUSED_BYTES_PER_TURN, VISITS_PER_TURN,
 };
@@ -30,7 +31,7 @@ use crate::stats::Latencies;
 
 /// What the gateway tells a shard.
 pub enum Input {
-    /// In a full router it `displaces` the client that has gone longest without a login, or is turned away.
+    /// In a full router it `displaces` a client without a login, or is turned away.
     Client {
         stream: Stream,
         displaces: bool,
@@ -48,7 +49,9 @@ pub struct Shard {
     pub service: Service,
     slots: Slots,
     admission: AdmissionQueue,
-    /// The slots without a login that have input.
+    /// The slots without a login that have input. Those whose handshake has begun need little more, so they do not wait
+    /// behind the `hellos`.
+    hellos: Hellos,
     logins: VecDeque<usize>,
     /// How many of the slots to visit have had the first half of their visit.
     visits: usize,
@@ -61,13 +64,14 @@ pub struct Shard {
 
 impl Shard {
     pub fn new(number: usize, gauges: Arc<Gauges>, service: Service) -> Self {
-        let (slots, admission, logins, counts, now_us, latencies) = Default::default();
+        let (slots, admission, hellos, logins, counts, now_us, latencies) = Default::default();
         Self {
             number,
             gauges,
             service,
             slots,
             admission,
+            hellos,
             logins,
             visits: 0,
             unprompted_reads: 0,
@@ -95,7 +99,7 @@ impl Shard {
     fn open(&mut self, mut stream: Stream, displaces: bool, registry: &Registry, now_ms: Millis) {
         self.counts.received += 1;
         let (index, displaced) =
-            (self.slots.all.vacant_key(), self.slots.oldest_anonymous().filter(|_| displaces));
+            (self.slots.all.vacant_key(), self.slots.least_wanted().filter(|_| displaces));
         if index >= MAX_CONNECTIONS || (displaces && displaced.is_none()) {
             self.counts.rejected += 1;
             return say_full(&mut stream);
@@ -173,6 +177,7 @@ impl Shard {
     pub fn has_work(&self, is_saturated: bool) -> bool {
         let queue_moves = || !is_saturated || self.admission.is_overdue(countersign_net::now().steady_ms);
         !self.slots.to_visit.is_empty()
+            || !self.hellos.is_empty()
             || !self.logins.is_empty()
             || (!self.admission.is_empty() && queue_moves())
     }
@@ -191,7 +196,8 @@ impl Shard {
             self.begin_visit(self.slots.to_visit[visit], until, now_ms, submit);
         }
         self.visits = visits;
-        self.read_logins(now_ms, submit);
+        self.read_anonymous(|shard| shard.logins.pop_front(), now_ms, submit);
+        self.read_anonymous(|shard| shard.hellos.pop(now_ms), now_ms, submit);
         self.refuse_overdue(now_ms);
         if !is_saturated {
             self.admit_waiting(now_ms, submit);
@@ -218,6 +224,14 @@ impl Shard {
                 self.slots.to_visit.push_back(index);
             }
         }
+        // A backlog's oldest may never have their turn, so those that have been closed give up their slots here.
+        self.hellos.retain(|index| {
+            let is_open = self.slots.all[index].connection.is_some();
+            if !is_open {
+                self.slots.unqueue(index);
+            }
+            is_open
+        });
         self.admission.tick(now_ms);
         self.service.publish_counts();
         self.counts.access_records_skipped += self.service.access.take_skipped();
@@ -232,6 +246,11 @@ impl Shard {
         now_ms: Millis,
         submit: &mut impl FnMut(u64, EncodedCommand),
     ) {
+        // No request can have come from a client that hangs up before its handshake.
+        let has_given_up = |c: &Connection| c.stream.owes_hello() && c.stream.has_hung_up();
+        if self.slots.all[index].connection.as_ref().is_some_and(has_given_up) {
+            return self.slots.close(index);
+        }
         let slot = &self.slots.all[index];
         let is_idle_user = |c: &Connection| c.session.is_authenticated() && c.session.is_idle();
         if let Some(until) = until
@@ -246,6 +265,8 @@ impl Shard {
             slot.queued = true;
             if connection.session.is_authenticated() {
                 self.admission.join(index, now_ms);
+            } else if connection.stream.owes_hello() {
+                self.hellos.join(index, now_ms);
             } else {
                 self.logins.push_back(index);
             }
@@ -254,12 +275,24 @@ impl Shard {
     }
 
     /// This goes by the clock, because one read may cost next to nothing, or a TLS handshake.
-    fn read_logins(&mut self, now_ms: Millis, submit: &mut impl FnMut(u64, EncodedCommand)) {
+    fn read_anonymous(
+        &mut self,
+        next: impl Fn(&mut Self) -> Option<usize>,
+        now_ms: Millis,
+        submit: &mut impl FnMut(u64, EncodedCommand),
+    ) {
         let mut began = None;
-        while let Some(index) = self.logins.pop_front() {
+        while let Some(index) = next(self) {
             let began = *began.get_or_insert_with(Instant::now);
-            self.slots.wake(index).expect("a slot is kept while it is queued").queued = false;
-            self.read(index, Admission::Admit, now_ms, FAST_PATH_BYTES);
+            self.slots.unqueue(index);
+            // A hello with a post-quantum key is longer than a command.
+            let owes_hello = self.slots.all[index].connection.as_ref().is_some_and(|c| c.stream.owes_hello());
+            self.read(
+                index,
+                Admission::Admit,
+                now_ms,
+                if owes_hello { HANDSHAKE_BYTES } else { FAST_PATH_BYTES },
+            );
             self.gather(index, submit);
             if began.elapsed() >= ANONYMOUS_TIME_PER_TURN {
                 return;
@@ -328,7 +361,7 @@ impl Shard {
 
     fn dequeue(&mut self) -> Option<Waiter> {
         let waiter = self.admission.pop()?;
-        self.slots.wake(waiter.slot).expect("a slot is kept while it is queued").queued = false;
+        self.slots.unqueue(waiter.slot);
         Some(waiter)
     }
 

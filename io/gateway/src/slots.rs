@@ -16,7 +16,7 @@ pub struct Slot {
     pub in_flight: usize,
     /// Whether it is in [`Slots::to_visit`], or being visited.
     pub listed: bool,
-    /// Whether it waits to be read, in the admission queue or among the logins.
+    /// Whether it waits to be read, in the admission queue, or among the hellos or the logins.
     pub queued: bool,
     /// Its place in the order of arrival.
     serial: u64,
@@ -47,6 +47,8 @@ pub struct Slots {
     pub anonymous_bytes: usize,
     /// The serials and slots of the connections that are not logged in.
     anonymous: BTreeSet<(u64, usize)>,
+    /// The same for those of them from which nothing has been read.
+    mute: BTreeSet<(u64, usize)>,
     next_serial: u64,
 }
 
@@ -83,10 +85,12 @@ impl Slots {
         if let Some(before) = std::mem::replace(&mut slot.anonymous_bytes, anonymous) {
             self.anonymous_bytes -= before;
             self.anonymous.remove(&(slot.serial, index));
+            self.mute.remove(&(slot.serial, index));
         }
         if let Some(bytes) = anonymous {
             self.anonymous_bytes += bytes;
             self.anonymous.insert((slot.serial, index));
+            self.mute.extend((bytes == 0).then_some((slot.serial, index)));
         }
     }
 
@@ -97,6 +101,13 @@ impl Slots {
     /// A real client logs in within a round trip, so the oldest is the least likely to be one.
     pub fn oldest_anonymous(&self) -> Option<usize> {
         self.anonymous.first().map(|&(_, index)| index)
+    }
+
+    /// The one to make room for a newcomer. A silent crowd pushes out its own, and no client that is logging in. But if few
+    /// are silent, those may just not have had the time to speak.
+    pub fn least_wanted(&self) -> Option<usize> {
+        let is_crowd = 2 * self.mute.len() > self.anonymous.len();
+        self.mute.first().filter(|_| is_crowd).map(|&(_, index)| index).or(self.oldest_anonymous())
     }
 
     /// The slot that holds the most memory, and how much. Clients without a login go first.
@@ -119,6 +130,11 @@ impl Slots {
         let mut ranked: Vec<_> = self.all.iter().filter_map(rank).collect();
         ranked.sort_unstable();
         ranked.into_iter().skip(keep).map(|(.., index)| index).collect()
+    }
+
+    /// Notes that a slot has left its queue, and lists it for a visit.
+    pub fn unqueue(&mut self, index: usize) {
+        self.wake(index).expect("a slot is kept while it is queued").queued = false;
     }
 
     /// Lists a slot for a visit, and returns it.
@@ -157,5 +173,18 @@ mod tests {
             slots.close(expected);
         }
         assert_eq!((slots.connected, slots.anonymous()), (2, 1));
+    }
+
+    #[test]
+    fn a_silent_crowd_does_not_push_out_a_client_that_is_logging_in() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let (mut service, mut slots) = (Service::new(Vec::new(), 0), Slots::default());
+        for (traffic_bytes, least_wanted) in [(500, 0), (0, 0), (0, 1)] {
+            let socket = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+            let mut stream = Stream::accepted(socket, None).unwrap();
+            stream.traffic_bytes = traffic_bytes;
+            slots.insert(Connection::new(stream, Session::new(&mut service), 0));
+            assert_eq!(slots.least_wanted(), Some(least_wanted));
+        }
     }
 }

@@ -93,7 +93,7 @@ pub fn save(path: &Path, users: &[User]) -> Result<(), FileError> {
 }
 
 /// The same for two files that give the same users the same passwords' hashes and rights, in whatever order.
-pub(crate) fn digest(users: &[User]) -> Hash {
+pub fn digest(users: &[User]) -> Hash {
     Hash::of("users", &users.iter().map(|user| Hash::of("user", user)).collect::<BTreeSet<_>>())
 }
 

@@ -9,6 +9,7 @@
 //! | `frame` | Messages cut into frames, so that an urgent one overtakes a long one |
 //! | `greeting` | The first frame each way, and who may open a link to whom |
 //! | `link` | One link's stages, and the check that it still carries traffic |
+//! | `strangers` | Which connection without a proven key makes room for a new one. The console uses it too |
 //! | `links` | All links: dialling, accepting, routing, and each key's share of time and memory |
 //! | `network` | The loop |
 //!
@@ -25,6 +26,7 @@ mod links;
 mod network;
 mod observer;
 mod resolver;
+mod strangers;
 mod stream;
 mod tls;
 
@@ -35,6 +37,7 @@ pub use mio;
 pub use network::{FOREIGN_TOKENS, Network};
 pub use observer::{Heard, Observer};
 pub use resolver::{Lookup, resolve};
+pub use strangers::Strangers;
 pub use stream::Stream;
 
 const _: () =

@@ -38,6 +38,7 @@ pub struct Stream {
     writable: bool,
     /// The other end has finished, so no further event will announce the end of the stream.
     hung_up: bool,
+    has_written: bool,
 }
 
 impl Stream {
@@ -65,6 +66,7 @@ impl Stream {
             readable: false,
             writable: true,
             hung_up: false,
+            has_written: false,
         }
     }
 
@@ -107,7 +109,12 @@ impl Stream {
         self.received_bytes - self.unread.len() as u64
     }
 
-    pub(crate) fn has_hung_up(&self) -> bool {
+    /// Whether it has TLS, and this end has yet to say its first word.
+    pub fn owes_hello(&self) -> bool {
+        self.is_encrypted() && !self.has_written && !self.has_unsent()
+    }
+
+    pub fn has_hung_up(&self) -> bool {
         self.hung_up
     }
 
@@ -189,6 +196,7 @@ impl Stream {
     fn write_some(&mut self, bytes: &[u8]) -> io::Result<usize> {
         let written = if self.writable { unless_blocked(self.socket.write(bytes))? } else { 0 };
         self.writable &= written == bytes.len();
+        self.has_written |= written > 0;
         Ok(written)
     }
 

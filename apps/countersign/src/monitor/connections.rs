@@ -1,14 +1,14 @@
 //! Accepts connections, and bounds what those that have not shown the password can hold.
 //!
 //! Refusing newcomers at the limit would let idle sockets lock every operator out. So a newcomer is always let in,
-//! and takes the place of the oldest stranger from the address that has most.
+//! and takes the place of one of the [`Strangers`].
 
-use std::collections::HashMap;
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use axum::{Extension, Router};
+use countersign_net::Strangers;
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
@@ -16,10 +16,11 @@ use rustls::ServerConfig;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinHandle;
+use tokio::time::Instant;
 use tokio_rustls::TlsAcceptor;
 use tower_layer::Layer;
 
-use super::limits::{ACCEPT_PAUSE, IDLE_FOR, LOG_IN_WITHIN, MAX_CONNECTIONS, MAX_REQUEST_BYTES};
+use super::limits::{ACCEPT_PAUSE, IDLE_FOR, LOG_IN_WITHIN, MAX_CONNECTIONS, MAX_REQUEST_BYTES, SAFE_FOR};
 use super::watch::SelfReport;
 
 /// Whether a connection has shown the password. Each request carries its connection's.
@@ -38,6 +39,8 @@ impl LoggedIn {
 
 struct Connection {
     from: IpAddr,
+    since: Instant,
+    has_spoken: Arc<AtomicBool>,
     logged_in: LoggedIn,
     task: JoinHandle<()>,
 }
@@ -57,30 +60,52 @@ pub async fn serve(
             tokio::time::sleep(ACCEPT_PAUSE).await;
             continue;
         };
-        open.retain(|connection| !connection.task.is_finished());
-        if open.len() >= most {
-            let dropped = open.remove(least_deserving(&open)).task;
-            dropped.abort();
-            // Waiting closes its socket before the next is accepted, and gives every other task a turn.
-            let _ = dropped.await;
+        if make_room(&mut open, most).await {
             own.connections_dropped.fetch_add(1, Ordering::Relaxed);
         }
-        let logged_in = LoggedIn::default();
-        let task = tokio::spawn(attend(stream, tls(), routes.clone(), logged_in.clone()));
-        open.push(Connection { from: peer.ip(), logged_in, task });
+        let (logged_in, has_spoken) = (LoggedIn::default(), Arc::<AtomicBool>::default());
+        let task = tokio::spawn(attend(stream, tls(), routes.clone(), has_spoken.clone(), logged_in.clone()));
+        open.push(Connection { from: peer.ip(), since: Instant::now(), has_spoken, logged_in, task });
     }
 }
 
-/// `open` is oldest first. If all have logged in, the oldest goes, and its client connects again.
-fn least_deserving(open: &[Connection]) -> usize {
-    let strangers = open.iter().enumerate().filter(|(_, connection)| !connection.logged_in.get());
-    let mut counts = HashMap::<IpAddr, usize>::new();
-    strangers.clone().for_each(|(_, connection)| *counts.entry(connection.from).or_default() += 1);
-    strangers.rev().max_by_key(|(_, connection)| counts[&connection.from]).map_or(0, |(index, _)| index)
+/// Returns whether it had to close a connection. `open` is oldest first. If all have logged in, the oldest goes, and its
+/// client connects again.
+async fn make_room(open: &mut Vec<Connection>, most: usize) -> bool {
+    loop {
+        open.retain(|connection| !connection.task.is_finished());
+        if open.len() < most {
+            return false;
+        }
+        let mut strangers = Strangers::default();
+        for (index, connection) in open.iter().enumerate().filter(|(_, it)| !it.logged_in.get()) {
+            strangers.add(connection.from, index);
+        }
+        let index = strangers.least_wanted(|it| !open[it].has_spoken.load(Ordering::Relaxed)).unwrap_or(0);
+        // There are so few places that a crowd which comes again at once would turn them over in milliseconds.
+        let safe_until = open[index].since + SAFE_FOR;
+        if Instant::now() < safe_until && !strangers.has_hog() {
+            tokio::time::sleep_until(safe_until).await;
+            continue;
+        }
+        let dropped = open.remove(index).task;
+        dropped.abort();
+        // Waiting closes its socket before the next is accepted, and gives every other task a turn.
+        let _ = dropped.await;
+        return true;
+    }
 }
 
-async fn attend(stream: TcpStream, tls: Option<Arc<ServerConfig>>, routes: Router, logged_in: LoggedIn) {
+async fn attend(
+    stream: TcpStream,
+    tls: Option<Arc<ServerConfig>>,
+    routes: Router,
+    has_spoken: Arc<AtomicBool>,
+    logged_in: LoggedIn,
+) {
     let mut conversation = Box::pin(async {
+        stream.peek(&mut [0]).await.ok()?;
+        has_spoken.store(true, Ordering::Relaxed);
         match tls {
             Some(tls) => {
                 converse(TlsAcceptor::from(tls).accept(stream).await.ok()?, routes, &logged_in).await
@@ -104,4 +129,27 @@ async fn converse(
     http.timer(TokioTimer::new()).header_read_timeout(IDLE_FOR);
     http.max_buf_size(MAX_REQUEST_BYTES).max_header_size(MAX_REQUEST_BYTES);
     http.serve_connection(TokioIo::new(stream), service).await.ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_silent_crowd_pushes_out_its_own_and_not_before_they_could_have_spoken() {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
+        runtime.block_on(async {
+            let since = Instant::now();
+            let connect = |host: u8| Connection {
+                from: [10, 0, 0, host].into(),
+                since,
+                has_spoken: Arc::new((host == 0).into()),
+                logged_in: LoggedIn::default(),
+                task: tokio::spawn(std::future::pending()),
+            };
+            let mut open: Vec<_> = (0..10).map(connect).collect();
+            assert!(make_room(&mut open, 10).await && since.elapsed() >= SAFE_FOR);
+            assert_eq!([open[0].from, open[1].from], [0, 2].map(|host| IpAddr::from([10, 0, 0, host])));
+        });
+    }
 }

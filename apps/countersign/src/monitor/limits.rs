@@ -53,6 +53,8 @@ pub const MIN_PASSWORD_BYTES: usize = 16;
 pub const MAX_CONNECTIONS: usize = 256;
 /// Room for a search for the longest key, with every byte escaped.
 pub const MAX_REQUEST_BYTES: usize = 32 << 10;
+/// A crowd of hosts pushes out no connection that is younger than this, which is the time for a handshake from afar.
+pub const SAFE_FOR: Duration = Duration::from_millis(250);
 /// A connection that has not shown the password by then is closed.
 pub const LOG_IN_WITHIN: Duration = Duration::from_secs(10);
 /// Longer than a usual scrape interval, so that Prometheus keeps its connection.

@@ -223,6 +223,14 @@ pub const RELOAD_FAILED: Meaning = Meaning {
     next: "Correct the file, and send that router SIGHUP again.",
 };
 
+pub const NO_USERS: Meaning = Meaning {
+    severity: Critical,
+    code: "no-users",
+    effect: "No client can log in there, and that router would not start again.",
+    data: NO_COPIES_THERE,
+    next: "Add a user with `countersign user`, or copy the right users file, and send that router SIGHUP.",
+};
+
 pub const USERS_DIFFER: Meaning = Meaning {
     severity: Warning,
     code: "users-differ",

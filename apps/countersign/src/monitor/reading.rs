@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use countersign_credentials::units::parse_time;
+use countersign_gateway::users;
 use countersign_types::block::QUORUM;
 use countersign_types::report::Kind;
 use countersign_types::status::{NodeState, NodeStatus};
@@ -158,6 +159,9 @@ fn router_faults(overview: &Overview, now_ms: Millis) -> Vec<Problem> {
         }
         if let Some(cause) = &serving.log_failure {
             add(LOG_FAILING.found(format!("{name} cannot write its log.")).with_detail(cause));
+        }
+        if serving.users_digest == users::digest(&[]) {
+            add(NO_USERS.found(format!("{name} has read a users file with no user in it.")));
         }
         by_users.entry(serving.users_digest).or_default().push(name);
         certificate_problem(name, serving.certificate_expires_unix_ms, now_ms).into_iter().for_each(&mut add);

@@ -170,3 +170,14 @@ fn health_names_routers_whose_users_differ() {
     cluster.reload(&["router2"]);
     wait_for_health(&cluster, "that they agree", |health| !health.contains("users-differ"));
 }
+
+#[test]
+fn health_names_a_router_that_has_no_users() {
+    let cluster = Cluster::start(Spec { nodes: 3, racks: 3, ranges: 1, ..Spec::default() });
+    user(&cluster, &["remove", "default"], "").unwrap();
+    cluster.reload(&[ROUTER]);
+    wait_for_health(&cluster, "that no one can log in", |health| health.contains("no-users"));
+    user(&cluster, &["add", "ann"], "").unwrap();
+    cluster.reload(&[ROUTER]);
+    wait_for_health(&cluster, "its end", |health| !health.contains("no-users"));
+}

@@ -66,3 +66,15 @@ pub struct Serving {
     /// Since it started.
     pub clients_refused: u64,
 }
+
+impl Serving {
+    /// A copy that is within the bounds, and so fits in a report.
+    pub fn bounded(&self) -> Self {
+        let sentence = |text: &String| text[..text.floor_char_boundary(MAX_SENTENCE_BYTES)].to_owned();
+        Self {
+            reload_failures: self.reload_failures.iter().take(MAX_RELOAD_FAILURES).map(sentence).collect(),
+            log_failure: self.log_failure.as_ref().map(sentence),
+            ..*self
+        }
+    }
+}

@@ -6,7 +6,7 @@ use countersign_types::{Failure, Millis, encoded, prefetch};
 use super::Session;
 use crate::frame::Frame;
 use crate::lanes::{Entry, State};
-use crate::limits::{ANSWER_WITHIN_MS, STALLED_MS};
+use crate::limits::{ANSWER_WITHIN_MS, OVERDUE_MS, STALLED_MS};
 use crate::scatter::Joined;
 use crate::service::Service;
 
@@ -25,6 +25,10 @@ impl Session {
             self.moved_ms = now_ms;
         }
         self.is_stalled = now_ms >= self.moved_ms + STALLED_MS;
+        let is_old = |oldest: &Entry| now_ms >= oldest.arrived_ms + OVERDUE_MS;
+        self.is_overdue = self.is_stalled
+            && (self.is_overdue || self.is_full())
+            && self.lanes.unanswered().next().is_some_and(is_old);
         self.advance(service);
         while self.must_give_up(now_ms) {
             let (mut has_left, mut is_advancing) = (self.joined.has_left, self.joined.is_advancing);

@@ -1,9 +1,10 @@
 //! Keeps later requests from overtaking a write that has failed: those in its lane, and by [bars](crate::bars) the rest.
 
+use countersign_types::Bytes;
 use countersign_types::command::Command;
 
 use super::{Admission, Session};
-use crate::bars::{Barred, Full, Replied, Scope};
+use crate::bars::{Barred, Full, Replied, Scope, named_keys};
 use crate::job::Task;
 use crate::request::CommandId;
 use crate::service::Service;
@@ -31,7 +32,7 @@ impl Session {
     /// What becomes of input that is `offered` so.
     #[inline]
     pub fn admission(&self, offered: Admission) -> Admission {
-        if self.bars.is_for_overload { Admission::Refuse } else { offered }
+        if self.bars.is_for_overload || self.is_overdue { Admission::Refuse } else { offered }
     }
 
     /// Whether a failure bars a request whose first command is for `lane`.
@@ -52,13 +53,13 @@ impl Session {
             return (!self.bars.lets_pass(write)).then_some(Barred::Failure);
         }
         let full = self.bars.full(lane).filter(|_| !self.bars.lets_pass(write))?;
-        self.bars.raise_for_room(lane, full, number, write);
+        self.bars.raise_for_room(lane, full, number, named_keys(write));
         Some(Barred::NoRoom(full))
     }
 
     /// The write with this number has been refused alone, for want of room or else for a dispute, and its lane goes on.
     #[cold]
-    pub(super) fn bar_behind(&mut self, number: u32, write: &Command, full: Option<Full>) {
+    pub(super) fn bar_behind(&mut self, number: u32, keys: &[Bytes], full: Option<Full>) {
         let place = self.lanes.place(number);
         let lane = self.lanes[place].lane;
         let behind: Vec<_> = self.lanes.lane(place).skip(1).collect();
@@ -66,7 +67,7 @@ impl Session {
             self.bars.raise(Scope::Lane(lane), number);
             return self.bar_entries(behind);
         };
-        self.bars.raise_for_room(lane, full, number, write);
+        self.bars.raise_for_room(lane, full, number, keys.iter());
         for later in behind {
             let entry = &self.lanes[later];
             let Some(write) = entry.command().filter(|it| it.writes && entry.barred.is_none()) else {

@@ -91,6 +91,7 @@ impl Session {
             self.ending = matches!(request, Request::Quit | Request::Fatal(_));
             let bytes = size_of::<Waiting>() + bytes + request.extra_bytes();
             self.pending_bytes += bytes;
+            let admission = if self.is_overdue { Admission::Refuse } else { admission };
             let request = Waiting { command, request, admission, arrived_ms, bytes };
             if self.waiting.is_empty() && self.may_start(request.request.runs_alone()) {
                 self.begin(service, request);
@@ -103,6 +104,9 @@ impl Session {
             }
         }
         self.parser = parser;
+        if self.admission(admission) == Admission::Refuse {
+            self.answer_settled(service);
+        }
         if self.ending { &[] } else { input }
     }
 
@@ -111,15 +115,20 @@ impl Session {
         // A client that writes a whole pipeline before it reads is owed its replies, though its login lapses meanwhile.
         let is_trusted = self.is_authenticated() || self.has_lapsed;
         let max_bytes = if is_trusted { MAX_HELD_BYTES } else { MAX_UNAUTHENTICATED_BYTES };
-        if self.ending
-            || self.is_paced()
-            || self.waiting.len() + self.lanes.len() >= MAX_REQUESTS
-            || self.held_bytes() >= max_bytes
-            || self.writing_bytes >= MAX_WRITING_BYTES
-        {
+        // A run of refusals takes one entry.
+        let has_room = match self.is_overdue {
+            true => self.waiting.len() + self.lanes.len() < 4 * MAX_REQUESTS,
+            false => !self.is_full(),
+        };
+        if self.ending || self.is_paced() || !has_room || self.held_bytes() >= max_bytes {
             return 0;
         }
         max_bytes.min(SHARE_REQUESTS * self.usual_bytes.max(LEAST_REQUEST_BYTES))
+    }
+
+    #[inline]
+    pub(super) fn is_full(&self) -> bool {
+        self.waiting.len() + self.lanes.len() >= MAX_REQUESTS || self.writing_bytes >= MAX_WRITING_BYTES
     }
 
     /// Whether further requests would use up their time behind those that it has.
@@ -182,7 +191,7 @@ impl Session {
             (*count, *bytes) = (*count + 1, *bytes + OVERLOADED.len() as u32);
             self.pending_bytes += OVERLOADED.len();
         } else {
-            self.push_done(service, Entry::default(), frame);
+            self.push(Entry { state: State::Done(frame), ..Entry::default() }, 0);
         }
         if command.is_some_and(CommandId::writes) {
             self.bar_after_refusal(Admission::Refuse, []);

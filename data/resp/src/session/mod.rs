@@ -93,6 +93,8 @@ pub struct Session {
     had_result: bool,
     moved_ms: Millis,
     is_stalled: bool,
+    /// Whether the input that it has no room for is [about to be late](crate::limits::OVERDUE_MS).
+    is_overdue: bool,
     login: Login,
     /// Whether it has had a user who was then changed or removed.
     has_lapsed: bool,
@@ -126,6 +128,7 @@ impl Session {
             had_result: true,
             moved_ms: 0,
             is_stalled: false,
+            is_overdue: false,
             login: Login::new(service.next_connection_id()),
             has_lapsed: false,
             transaction: Transaction::default(),
@@ -168,6 +171,8 @@ impl Session {
         // Replies that wait for the oldest request can be freed only by finishing it.
         // And those that are on their way must fit too, so a pipeline runs less far ahead when they are large.
         match self.held_bytes() {
+            // What left now would have no time, and keep the session full after its reply.
+            _ if self.is_overdue => 0,
             MAX_HELD_BYTES.. => usize::from(self.output.len() < MAX_HELD_BYTES),
             _ => 1 + (MAX_HELD_BYTES >> (1 + self.lanes.usual_reply_bytes).next_power_of_two().ilog2()),
         }
@@ -184,6 +189,15 @@ impl Session {
     pub fn handle_result(&mut self, service: &mut Service, ticket: Ticket, result: Outcome) -> Flight {
         let mut usual_bytes = self.lanes.usual_reply_bytes;
         self.had_result |= result.is_ok();
+        self.is_overdue &= result.is_err();
+        // Sizes are not known beforehand, so more large values may have been asked for than could come in their time.
+        let is_flowing = self.had_large_reply || service.now_ms < self.flowing_until_ms;
+        if is_flowing
+            && result.as_ref().is_err_and(|failure| failure.is_transient() || *failure == Failure::Unknown)
+            && let Some(flight) = self.lanes.read_again(ticket)
+        {
+            return flight;
+        }
         let (mut refused, mut released) = (None, Vec::new());
         let flight = self.lanes.settle(ticket, result, &mut |number, entry, result| {
             match &result {
@@ -192,7 +206,7 @@ impl Session {
                     self.bars.raise(Scope::Lane(entry.lane), number)
                 }
                 Err(failure @ (Failure::DiskFull | Failure::TagFull | Failure::Disputed(_))) => {
-                    refused = entry.command().map(|write| (number, write.decode(), Full::of(failure)));
+                    refused = Some((number, entry.keys(), Full::of(failure)));
                 }
                 Ok(reply)
                     if entry.part.is_some()
@@ -215,8 +229,8 @@ impl Session {
             self.had_large_reply |= bytes >= LARGE_REPLY_BYTES && !entry.is_open();
         });
         self.lanes.usual_reply_bytes = usual_bytes;
-        if let Some((number, write, full)) = refused {
-            self.bar_behind(number, &write, full);
+        if let Some((number, keys, full)) = refused {
+            self.bar_behind(number, &keys, full);
         }
         released.into_iter().for_each(|number| self.lanes.release(number));
         flight

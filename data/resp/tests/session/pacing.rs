@@ -6,8 +6,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use countersign_resp::ANSWER_WITHIN_MS;
 use countersign_resp::Session;
 use countersign_resp::access::{AccessLog, Event, Position, Record, Sink};
-use countersign_types::Span;
 use countersign_types::command::Reply;
+use countersign_types::keys::MAX_VALUE_BYTES;
+use countersign_types::{Failure, Span};
 
 use crate::world::{World, user};
 
@@ -57,6 +58,69 @@ fn such_a_pipeline_is_read_on_once_the_cluster_stalls() {
         world.take_commands();
     }
     assert_eq!(world.take_first_words().len(), 2_000);
+}
+
+#[test]
+fn a_pipeline_that_is_deeper_than_the_session_is_answered_in_time_in_an_outage() {
+    let large = format!("SET kN {}", "v".repeat(100_000));
+    for (request, count) in
+        [("SET kN 1", 100_000), ("GET kN", 100_000), ("MULTI; INCR kN; EXEC", 10_000), (&large, 200)]
+    {
+        let (mut world, mut sent) = (World::new(), 0);
+        let mut in_flight = std::collections::VecDeque::new();
+        for now_ms in (0..=4_000).step_by(50) {
+            while let Some((_, command)) = in_flight.pop_front_if(|(left_ms, _)| *left_ms + 3_500 <= now_ms) {
+                world.fail(command, Failure::Unavailable);
+            }
+            world.wait_until(now_ms);
+            while sent < count && world.session.wanted_bytes() > 0 {
+                world.send(&request.replace("kN", &format!("k{sent}")));
+                sent += 1;
+            }
+            in_flight.extend(world.take_commands().into_iter().map(|command| (now_ms, command)));
+        }
+        assert_eq!(world.take_first_words().len(), count * request.split(';').count(), "{request:.20}");
+        world.script("SET a 1 => +OK");
+    }
+}
+
+#[test]
+fn a_deep_pipeline_outlasts_a_failover() {
+    let (mut world, mut sent) = (World::new(), 0);
+    for now_ms in (0..5_000).step_by(50) {
+        world.wait_until(now_ms);
+        while sent < 10_000 && world.session.wanted_bytes() > 0 {
+            world.send(&format!("SET k{sent} 1"));
+            sent += 1;
+        }
+        if now_ms >= 3_000 {
+            world.run_commands();
+        }
+    }
+    assert_eq!(world.take_first_words(), ["+OK"; 10_000]);
+}
+
+/// The routing gives each read 3.5 s, and this cluster serves 20 of them a second.
+#[test]
+fn large_reads_that_left_together_all_succeed_on_a_slow_cluster() {
+    let mut world = World::new();
+    let reads = |name: &str| (0..256).map(|at| format!("GET {name}{at}")).collect::<Vec<_>>().join(";");
+    (0..256)
+        .for_each(|at| drop(world.call_elsewhere(&format!("SET k{at} {}", "v".repeat(MAX_VALUE_BYTES / 8)))));
+    world.call(&reads("small"));
+    world.send(&reads("k"));
+    let (mut in_flight, mut replies) = (std::collections::VecDeque::new(), Vec::new());
+    for now_ms in (0..15_000).step_by(50) {
+        world.service.now_ms = now_ms;
+        world.wait_until(now_ms);
+        while let Some((_, command)) = in_flight.pop_front_if(|(left_ms, _)| *left_ms + 3_500 <= now_ms) {
+            world.fail(command, Failure::Unknown);
+        }
+        in_flight.extend(world.take_commands().into_iter().map(|command| (now_ms, command)));
+        in_flight.pop_front().into_iter().for_each(|(_, command)| world.complete(command));
+        replies.extend(world.take_first_words().into_iter().filter(|word| !word.starts_with('v')));
+    }
+    assert_eq!(replies, ["$131072"; 256]);
 }
 
 #[test]

@@ -73,5 +73,6 @@ fn refusals_behind_an_unanswered_request_do_not_stop_reading_until_they_fill_mem
     }
     assert!(count > 1_000_000);
     world.run_commands();
-    assert_eq!(world.session.output().iter().filter(|&&byte| byte == b'\n').count(), 1 + count);
+    assert!(world.session.wanted_bytes() > 0, "a client that reads last would wait for ever");
+    assert_eq!(world.take_first_words().len(), 1 + count);
 }

@@ -21,7 +21,8 @@ fn run_without_room(world: &mut World, failure: &Failure) {
 fn behind_a_failure(failure: Failure, later: &str, is_queued: bool) -> (World, String) {
     let mut world = World::new();
     world.script("AUTH purger secret; MSET {a}1 old {a}8 old {a}9 old => +OK +OK");
-    world.send("MSET {a}1 older {a}2 older");
+    // Only the keys of a large one are kept.
+    world.send(&format!("MSET {{a}}1 older {{a}}2 {}", "v".repeat(if is_queued { 1 } else { 10_000 })));
     let first = world.take_only_command();
     if is_queued {
         world.send(later);

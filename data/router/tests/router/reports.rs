@@ -3,7 +3,7 @@
 use countersign_types::command::Command;
 use countersign_types::machine::TICK_MS;
 use countersign_types::wire::client::Outcome;
-use countersign_types::wire::routers::Cause;
+use countersign_types::wire::routers::{Cause, MAX_SENTENCE_BYTES, Serving};
 use countersign_types::{Millis, ProcessId};
 
 use crate::rig::{NODES, OK, Rig, done, get, set};
@@ -105,4 +105,15 @@ fn a_node_hears_through_every_other_that_it_is_unreachable_but_not_after_a_brief
     rig.pong(node, true);
     rig.wait(10_000);
     assert_eq!(rig.complaints, []);
+}
+
+#[test]
+fn no_error_is_too_long_for_the_report() {
+    let (mut rig, long) = (Rig::new(), "é".repeat(20_000));
+    let serving =
+        Serving { reload_failures: vec![long.clone()], log_failure: Some(long), ..Serving::default() };
+    rig.router.set_serving(serving);
+    run(&mut rig, 3_000, &[get("k")], |_, _| None);
+    let Serving { reload_failures, log_failure, .. } = rig.report.serving.unwrap();
+    assert_eq!([reload_failures[0].len(), log_failure.unwrap().len()], [MAX_SENTENCE_BYTES; 2]);
 }

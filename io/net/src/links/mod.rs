@@ -7,7 +7,6 @@
 mod accounts;
 mod opening;
 mod rivals;
-mod strangers;
 mod traffic;
 
 use std::collections::VecDeque;
@@ -25,11 +24,11 @@ use mio::{Registry, Waker};
 use slab::Slab;
 
 use self::accounts::{Account, Stopwatch};
-use self::strangers::Strangers;
 use crate::greeting::{self, Stamp};
 use crate::limits::*;
 use crate::link::{Link, Stage};
 use crate::resolver::Resolver;
+use crate::strangers::Strangers;
 use crate::tls::Tls;
 use crate::{LinkError, descriptors};
 
@@ -76,7 +75,7 @@ pub(crate) struct Links {
     routes: HashMap<Peer, Slot>,
     retries: HashMap<Peer, Retry>,
     redials: Bucket,
-    strangers: Strangers,
+    strangers: Strangers<Slot>,
 
     accounts: HashMap<ProcessId, Account>,
     /// The keys that have been read in this turn.

@@ -40,7 +40,14 @@ fn strings(reply: &Reply) -> Vec<String> {
 fn fixed_keys_by_range(client: &mut Client) -> Vec<String> {
     let (mut keys, mut from) = (Vec::new(), "key:".to_owned());
     loop {
-        let page = strings(&client.insist(&["RANGE", &from, "key;", "LIMIT", "300"]));
+        let page = match client.insist(&["RANGE", &from, "key;", "LIMIT", "300"]) {
+            // A failover can use up its time between two ranges. What it says to pass over must be empty.
+            Reply::Error(error) if error.starts_with("PARTIAL ") => {
+                from = error.rsplit('"').nth(1).unwrap().replace("\\x00", "\0");
+                continue;
+            }
+            reply => strings(&reply),
+        };
         let Some([last, _]) = page.last_chunk() else { return keys };
         from = format!("{last}\0");
         for [key, value] in page.as_chunks().0.iter().filter(|[key, _]| key.ends_with("fixed")) {

@@ -1,0 +1,33 @@
+# Commands of a pipeline were answered late, or refused for their size
+
+**Found by** the check of the promises under overload, and by fault tests on crowded machines. There were three causes.
+
+## A pipeline that is deeper than the session
+
+**How it showed.** With all nodes paused, 20,000 `SET`s took 32 s to be refused.
+
+**Cause.** A command's time begins when it is read, and a session that has 4,096 reads nothing. So each lot began its time when the last had used up its own.
+
+**Fix.** When a full session has had no result for a second, and its oldest command is 3.25 s old, it reads on and refuses what it finds. It also sends nothing more, since that would end as `UNKNOWN` and keep the session full.
+Counting all time in the socket would have been simpler, but would refuse every bulk load that a healthy cluster only slows.
+
+**Tests.** `a_pipeline_that_is_deeper_than_the_session_is_answered_in_time_in_an_outage`, and `a_deep_pipeline_outlasts_a_failover`.
+
+**Cost.** After an outage of between 3.25 and 3.5 s, the rest of such a pipeline is refused where it would have run. A pipeline that keeps getting results still waits in its socket for as long as its earlier commands take.
+
+## Replies after 4.35 s in an overload
+
+The judge timed only the first command of each flooder's pipeline, because later ones took up to 4.4 s. That was the harness. A flooder stops for half a second in mid-pipeline, and the commands after the stop were recorded as sent before it.
+Each command now has the time at which its last piece began to be sent, and the judge times all of them.
+
+## Large reads after small ones
+
+**How it showed.** `pipelines_of_large_reads_fail_no_one` lost 24 of 1,000 reads on a crowded machine.
+
+**Cause.** Sizes are not known before the replies come, so up to 256 reads of 1 MiB leave together, or 64 on a new connection. The session lets reads outlast their time while large replies keep coming. But the routing gives each 3.5 s, and failed the last of them.
+
+**Fix.** While large replies keep coming, a read that fails for time or overload leaves once more. By then the session knows the sizes, and keeps two in flight. Asking for fewer at first would only have moved the speed below which it fails.
+
+**Test.** `large_reads_that_left_together_all_succeed_on_a_slow_cluster`.
+
+**Cost.** Each read's command is copied once, so that it can be repeated.
