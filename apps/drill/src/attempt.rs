@@ -46,7 +46,11 @@ impl Rig<'_> {
     /// Every approver's alerts, unmerged.
     pub fn alerts(&mut self) -> Result<Vec<Alert>> {
         let alerts = |answer| if let Answer::Alerts(alerts) = answer { alerts } else { Vec::new() };
-        Ok(self.ask(&Question::Alerts)?.into_values().flat_map(alerts).collect())
+        Ok(self
+            .ask(&Question::Alerts { date_ms: countersign_net::now().unix_ms })?
+            .into_values()
+            .flat_map(alerts)
+            .collect())
     }
 
     pub fn watch(&mut self, kind: Kind, culprit: Option<ProcessId>) -> Result<Watch> {

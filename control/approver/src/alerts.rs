@@ -4,24 +4,35 @@
 //! many alerts of each kind, and a repeat only raises a count, so a flood uses up nothing but its sender's
 //! allowance. The first notice of each accusation also goes into the log, where no approver can lose it.
 
-use std::cmp::{Ordering, Reverse};
-use std::collections::BTreeMap;
+mod handover;
+
+use std::cmp::Ordering;
+use std::collections::{BTreeMap, BTreeSet};
 
 use countersign_chain::{
     ChainClient, Claim, Denial, Excuse, FalseEvidence, Finding, Handled, INCIDENT_MS, Lineage,
-    MAX_BLOCK_BYTES, MAX_CULPRITS_PER_KIND, Replayed, Saved, check_notice, proven_at, rests_on_replaced_keys,
+    MAX_BLOCK_BYTES, MAX_CULPRITS_PER_KIND, Replayed, Saved, check_notice, proven_at, read_saved,
+    rests_on_replaced_keys,
 };
 use countersign_rules::Entry;
 use countersign_types::block::{Epoch, Head};
 use countersign_types::charter::Endorsed;
-use countersign_types::disk::Files;
+use countersign_types::disk::{DiskError, Files};
 use countersign_types::report::{Alert, Evidence, Kind, Notice, Report};
 use countersign_types::wire::chain::ChainMessage;
 use countersign_types::{Charter, Millis, Now, Outbox, Peer, ProcessId, Role, Signed, codec};
 use serde::{Deserialize, Serialize};
 
+use self::handover::Handover;
 use crate::budget::{Subject, subject};
-use crate::limits::{MAX_LOGGED_NOTICE_BYTES, MAX_NOTICES_PER_MESSAGE, MAX_SHOWN_PER_KIND};
+use crate::limits::{MAX_LOGGED_NOTICE_BYTES, MAX_NOTICES_PER_MESSAGE, SHOWN_BYTES_PER_KIND, SKEW_MS};
+
+const ENDED_FILE: &str = "alerts-ended";
+/// Earlier formats kept the block time of each member's last change of key in its place.
+const FORMAT_4_FILE: &str = "key-changes";
+
+/// A reporter's count, and the date that it gave its latest report.
+type Tally = (u64, Millis);
 
 /// An approver shows what it saw itself, so that no other can replace the evidence with something harmless.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -36,14 +47,38 @@ struct Group {
     /// The most convincing notice of the latest incident.
     shown: Signed<Notice>,
     weight: (Finding, Closeness),
-    /// Each reporter's count, and the date of its latest report.
-    tallies: BTreeMap<ProcessId, (u64, Millis)>,
+    tallies: BTreeMap<ProcessId, Tally>,
     first_seen_ms: Millis,
+    /// When the latest report came, by this approver's date. A reporter's may be wrong.
     last_seen_ms: Millis,
     logged: bool,
+    /// A time on the steady clock, and the alert's age then. It outlasts a change of date, but no restart.
+    #[serde(skip)]
+    aged: Option<(Millis, Millis)>,
 }
 
 impl Group {
+    fn new(shown: Signed<Notice>, weight: (Finding, Closeness), first_seen_ms: Millis) -> Self {
+        Self {
+            shown,
+            weight,
+            tallies: BTreeMap::new(),
+            first_seen_ms,
+            last_seen_ms: 0,
+            logged: false,
+            aged: None,
+        }
+    }
+
+    fn date(&mut self, now: Now, age_ms: Millis) {
+        (self.last_seen_ms, self.aged) = (now.unix_ms.saturating_sub(age_ms), Some((now.steady_ms, age_ms)));
+    }
+
+    fn age_ms(&self, now: Now) -> Millis {
+        let by_date_ms = now.unix_ms.saturating_sub(self.last_seen_ms);
+        self.aged.map_or(by_date_ms, |(then_ms, age_ms)| age_ms.saturating_add(now.steady_ms - then_ms))
+    }
+
     /// A new incident must not appear under an old one's evidence. But nor may a liar push evidence aside by
     /// claiming that there is a new one: it can replace only what is itself no more than someone's word.
     fn gives_way_to(&self, now: Now, notice: &Notice, weight: (Finding, Closeness)) -> bool {
@@ -61,8 +96,13 @@ impl Group {
 
 pub struct Alerts {
     groups: Saved<BTreeMap<Subject, Group>>,
-    /// Block times, which tell the alerts that a new key has dealt with from those that came after it.
-    key_changes: Saved<BTreeMap<ProcessId, Millis>>,
+    /// The alerts that have had no report since their culprit got a new key.
+    ended: Saved<BTreeSet<Subject>>,
+    /// When members got new keys, on the steady clock.
+    key_changes: BTreeMap<ProcessId, Millis>,
+    /// An alert has begun, ended or begun again in this turn.
+    is_urgent: bool,
+    handover: Handover,
 }
 
 /// The block that the notice calls illegal.
@@ -77,23 +117,53 @@ fn impugned(notice: &Signed<Notice>) -> Option<Head> {
 
 impl Alerts {
     pub fn open(files: &mut dyn Files) -> Self {
-        Self { groups: Saved::open(files, "alerts"), key_changes: Saved::open(files, "key-changes") }
+        let groups: Saved<BTreeMap<Subject, Group>> = Saved::open(files, "alerts");
+        let mut ended: Saved<BTreeSet<Subject>> = Saved::open(files, ENDED_FILE);
+        if read_saved::<BTreeSet<Subject>>(files, ENDED_FILE).is_none() {
+            let changes: BTreeMap<ProcessId, Millis> = read_saved(files, FORMAT_4_FILE).unwrap_or_default();
+            let is_ended = |((_, culprit), group): &(&Subject, &Group)| {
+                culprit
+                    .and_then(|id| changes.get(&id))
+                    .is_some_and(|ms| group.last_seen_ms <= ms + INCIDENT_MS)
+            };
+            ended.change().extend(groups.iter().filter(is_ended).map(|(subject, _)| *subject));
+        }
+        Self { groups, ended, key_changes: BTreeMap::new(), is_urgent: false, handover: Handover::default() }
     }
 
     pub fn save_if_due(&mut self, now: Now, files: &mut dyn Files) {
         self.groups.save_if_due(now.steady_ms, files);
-        self.key_changes.save_if_due(now.steady_ms, files);
+        self.ended.save_if_due(now.steady_ms, files);
     }
 
-    pub fn key_changes(&self) -> BTreeMap<ProcessId, Millis> {
-        BTreeMap::clone(&self.key_changes)
+    /// Must come before the turn's messages leave, since a reporter sends nothing again that has been noted.
+    pub fn save_if_urgent(&mut self, files: &mut dyn Files) -> Result<(), DiskError> {
+        if std::mem::take(&mut self.is_urgent) { self.save(files) } else { Ok(()) }
     }
 
-    /// `next` has come into force at this time.
-    fn note_charter(&mut self, time_ms: Millis, next: &Charter, lineage: &Lineage) {
+    pub fn save(&mut self, files: &mut dyn Files) -> Result<(), DiskError> {
+        self.groups.save_now(files).and_then(|()| self.ended.save_now(files))
+    }
+
+    /// For each alert against a member, whether nothing has been reported since that got a new key.
+    pub fn ended(&self) -> BTreeMap<Subject, bool> {
+        self.groups.keys().map(|subject| (*subject, self.ended.contains(subject))).collect()
+    }
+
+    /// Whether reports of the last messages under the culprit's old key may still arrive.
+    fn has_new_key(&self, now: Now, (_, culprit): Subject) -> bool {
+        culprit.and_then(|id| self.key_changes.get(&id)).is_some_and(|ms| now.steady_ms <= ms + INCIDENT_MS)
+    }
+
+    /// `next` has come into force: at this time, or else while this approver was away.
+    fn note_charter(&mut self, steady_ms: Option<Millis>, next: &Charter, lineage: &Lineage) {
         let was = lineage.as_of(next.number.saturating_sub(1));
-        let changed = next.serving().filter(|(id, now)| was.member(*id).is_some_and(|it| it.key != now.key));
-        changed.for_each(|(id, _)| _ = self.key_changes.change().insert(id, time_ms));
+        for (id, _) in next.serving().filter(|(id, now)| was.member(*id).is_some_and(|it| it.key != now.key))
+        {
+            self.ended.change().extend(self.groups.keys().filter(|(_, culprit)| *culprit == Some(id)));
+            self.key_changes.extend(steady_ms.map(|ms| (id, ms)));
+            self.is_urgent = true;
+        }
     }
 
     /// A reporter that has lost its disk counts from one again, but at a later date.
@@ -119,16 +189,20 @@ impl Alerts {
             return;
         }
 
+        let is_new = !self.groups.contains_key(&subject);
+        if !self.has_new_key(now, subject) {
+            self.is_urgent |= self.ended.contains(&subject) && self.ended.change().remove(&subject);
+        } else if is_new {
+            self.ended.change().insert(subject);
+        }
+        self.is_urgent |= is_new;
         let first_seen_ms = notice.value.first_seen_ms.min(now.unix_ms);
-        let group = self.groups.change().entry(subject).or_insert_with(|| Group {
-            shown: notice.clone(),
-            weight,
-            tallies: BTreeMap::new(),
-            first_seen_ms,
-            last_seen_ms: 0,
-            logged: false,
-        });
-        group.last_seen_ms = group.last_seen_ms.max(notice.value.last_seen_ms.min(now.unix_ms));
+        let group = self
+            .groups
+            .change()
+            .entry(subject)
+            .or_insert_with(|| Group::new(notice.clone(), weight, first_seen_ms));
+        group.date(now, 0);
         group.tallies.insert(reporter, (notice.value.count, notice.value.last_seen_ms));
         if group.gives_way_to(now, &notice.value, weight) {
             (group.shown, group.weight) = (notice, weight);
@@ -142,19 +216,31 @@ impl Alerts {
     /// Accusations that the log does not hold yet, each with its reporter.
     pub fn unlogged(&self) -> impl Iterator<Item = (ProcessId, Entry)> {
         let due = self.groups.iter().filter(|((kind, _), group)| kind.is_accusation() && !group.logged);
+        let due = due.filter(|_| self.handover.has_heard_two);
         let encoded = due.map(|(_, group)| (group.shown.signer, codec::encode(&group.shown)));
         encoded
             .filter(|(_, bytes)| bytes.len() <= MAX_LOGGED_NOTICE_BYTES)
             .map(|(id, bytes)| (id, Entry::Report(bytes.into())))
     }
 
-    pub fn list(&self, charter: &Charter) -> Vec<Alert> {
+    /// As many of each kind as fit an answer, the most recent first.
+    fn latest(&self, now: Now) -> impl Iterator<Item = (&Subject, &Group)> {
         let mut groups: Vec<_> = self.groups.iter().collect();
-        groups.sort_by_key(|((kind, _), group)| (*kind, Reverse((group.weight, group.tallies.len()))));
-        let by_kind = groups.chunk_by(|(a, _), (b, _)| a.0 == b.0);
-        let shown = by_kind.flat_map(|groups| groups.iter().take(MAX_SHOWN_PER_KIND));
-        shown
-            .map(|&(&(kind, culprit), group)| {
+        groups.sort_by_key(|((kind, _), group)| (*kind, group.age_ms(now)));
+        let mut bytes = BTreeMap::<Kind, usize>::new();
+        groups.into_iter().filter(move |((kind, _), group)| {
+            let bytes = bytes.entry(*kind).or_default();
+            std::mem::replace(bytes, *bytes + codec::size(*group)) < SHOWN_BYTES_PER_KIND
+        })
+    }
+
+    /// They are dated for one whose date is `date_ms`, so that a wrong date here or there changes no alert's age.
+    pub fn list(&self, now: Now, date_ms: Millis, charter: &Charter) -> Vec<Alert> {
+        self.latest(now)
+            .map(|(&(kind, culprit), group)| {
+                let by_age_ms = date_ms.saturating_sub(group.age_ms(now));
+                let is_right = by_age_ms.abs_diff(group.last_seen_ms) <= SKEW_MS;
+                let last_seen_ms = if is_right { group.last_seen_ms } else { by_age_ms };
                 // Approvers all see the same batches, so their counts are of the same events.
                 let (approvers, others): (Vec<_>, Vec<_>) =
                     group.tallies.iter().partition(|(id, _)| charter.role(**id) == Some(Role::Approver));
@@ -164,8 +250,8 @@ impl Alerts {
                     accusation: kind.is_accusation(),
                     culprit: culprit.map(|id| charter.name(id).to_owned()),
                     count: others.iter().fold(shared, |sum, (_, (count, _))| sum.saturating_add(*count)),
-                    first_seen_ms: group.first_seen_ms,
-                    last_seen_ms: group.last_seen_ms,
+                    first_seen_ms: group.first_seen_ms.min(last_seen_ms),
+                    last_seen_ms,
                     detail: group.shown.value.report.detail.clone(),
                     reporters: group.tallies.keys().map(|&id| charter.name(id).to_owned()).collect(),
                     evidence: group.shown.clone(),
@@ -269,6 +355,7 @@ impl Alerts {
         &mut self,
         now: Now,
         Replayed { block, entries, .. }: &Replayed,
+        is_live: bool,
         chain: &mut ChainClient,
     ) {
         // A notice can call a block illegal before this approver has had the chance to replay it.
@@ -281,7 +368,7 @@ impl Alerts {
             if let Entry::Amendment(Endorsed { value: charter, .. })
             | Entry::Epoch(Endorsed { value: Epoch { charter, .. }, .. }) = entry
             {
-                self.note_charter(block.certified.header.time_ms, charter, chain.ledger().lineage());
+                self.note_charter(is_live.then_some(now.steady_ms), charter, chain.ledger().lineage());
             }
             if let Entry::Report(encoded) = entry
                 && let Ok(notice) = codec::decode(encoded)

@@ -20,7 +20,7 @@ use crate::budget::Budget;
 use crate::clock::LogClock;
 use crate::decisions::{Decisions, Submission};
 use crate::draw::Draw;
-use crate::limits::{PAUSE_MS, REVIEW_MS};
+use crate::limits::{HEARD_MS, PAUSE_MS, REVIEW_MS};
 use crate::neglect::Neglect;
 use crate::pool::Pool;
 use crate::quota::Quota;
@@ -53,6 +53,8 @@ pub struct Approver {
     routers: RouterReports,
     progress: Progress,
     alerts: Alerts,
+    /// When it last knew that it had replayed the whole log.
+    current_ms: Option<Millis>,
     ticked_ms: Millis,
     review_at_ms: Millis,
 }
@@ -80,6 +82,7 @@ impl Approver {
             pairing: Pairing::default(),
             routers: RouterReports::default(),
             progress: Progress::new(now),
+            current_ms: None,
             ticked_ms: now.steady_ms,
             review_at_ms: now.steady_ms,
             starts,
@@ -92,8 +95,14 @@ impl Approver {
         &self.chain
     }
 
-    pub fn alerts(&self) -> Vec<Alert> {
-        self.alerts.list(self.chain.charter())
+    pub fn alerts(&self, now: Now) -> Vec<Alert> {
+        self.alerts.list(now, now.unix_ms, self.chain.charter())
+    }
+
+    /// Call it before a clean stop.
+    pub fn save(&mut self) -> Result<(), DiskError> {
+        self.chain.save();
+        self.alerts.save(self.chain.files())
     }
 
     pub fn status(&self, now: Now) -> Status {
@@ -125,7 +134,8 @@ impl Approver {
 
     fn dispatch(&mut self, now: Now, from: Peer, role: Role, message: Message, out: &mut Outbox) -> Handled {
         use ControlMessage::{
-            Batch, DatedStatements, Proposal, Query, Share, Statements, Testimony, Votes, WantHints,
+            AskAlerts, Batch, DatedStatements, HeldAlerts, Proposal, Query, Share, Statements, Testimony,
+            Votes, WantHints,
         };
         let (chain, time_ms) = (&mut self.chain, self.clock.estimate(now));
         match (role, message) {
@@ -193,6 +203,11 @@ impl Approver {
                 let (voting, mut context) = self.voting(now);
                 voting.receive_proposal(&mut context, from.id, round, block)?
             }
+            (Role::Approver, Message::Control(AskAlerts)) => out.send(from, self.alerts.offer(now)),
+            (Role::Approver, Message::Control(HeldAlerts(held))) => {
+                self.alerts.take_over(now, from.id, &held, chain)?;
+                self.budget.note_logged(self.alerts.logged());
+            }
             (Role::Approver, Message::Control(Votes(votes))) => {
                 self.voting.receive_votes(now, from.id, votes, chain, out)?
             }
@@ -238,8 +253,10 @@ impl Approver {
             }
             Question::Status => Answer::Status(Box::new(self.status(now))),
             Question::Endangered { from } => Answer::Endangered(self.endangered(now, from)),
-            Question::Alerts => Answer::Alerts(self.alerts()),
-            Question::KeyChanges => Answer::KeyChanges(self.alerts.key_changes()),
+            Question::Alerts { date_ms } => {
+                Answer::Alerts(self.alerts.list(now, date_ms, self.chain.charter()))
+            }
+            Question::Ended => Answer::Ended(self.alerts.ended()),
             Question::WithoutRules(rules) => Answer::Members(self.chain.members_without(rules).collect()),
             Question::Locate(key) => Answer::Location(self.view().locate(now, &key)),
             Question::Blocks { after } => Answer::Blocks {
@@ -266,9 +283,11 @@ impl Approver {
 
     /// Must follow anything that may have moved the chain.
     fn follow_head(&mut self, now: Now, out: &mut Outbox) {
-        let Some(early) = self.voting.follow_head(&self.chain) else { return };
-        self.absorb_blocks(now);
-        for (from, message) in early {
+        let early = self.voting.follow_head(&self.chain).inspect(|_| self.absorb_blocks(now));
+        if self.chain.is_fresh(now) {
+            self.current_ms = Some(now.steady_ms);
+        }
+        for (from, message) in early.into_iter().flatten() {
             self.handle(now, from.into(), Role::Approver, message.into(), out);
         }
     }
@@ -278,16 +297,20 @@ impl Approver {
         self.clock = LogClock::new(now, chain.map().time_ms());
         self.neglect.note_touched(chain.take_touched());
         self.batches.note_skipped(chain.skipped_to());
+        let was_current = self.current_ms.is_some_and(|ms| now.steady_ms < ms + HEARD_MS);
         let blocks = chain.take_replayed();
         self.pool.remove_logged(blocks.iter().flat_map(|replayed| &replayed.block.entries));
         self.budget.charge(&blocks, chain.map());
         for replayed in &blocks {
             let events = &replayed.applied.events;
-            self.alerts.note_block(now, replayed, chain);
+            // What an approver replays as it catches up is no news, and those who certified it have reported it.
+            let signatures = &replayed.block.certified.certificate.signatures;
+            let is_live = was_current || signatures.iter().any(|(id, _)| *id == chain.identity().id);
+            self.alerts.note_block(now, replayed, is_live, chain);
             self.decisions.note_block(replayed);
             self.neglect.note_orders(&replayed.applied.orders);
             let has_turned = events.iter().any(|event| matches!(event, Event::Turned { .. }));
-            for guilty in self.batches.note_block(now, replayed, chain) {
+            for guilty in self.batches.note_block(now, replayed, is_live, chain) {
                 if !has_turned && chain.is_fresh(now) {
                     self.testifier.convict(guilty, chain.map());
                 }
@@ -299,7 +322,9 @@ impl Approver {
             }
             for event in events {
                 let has_convicted = |coordinator| self.testifier.has_convicted(coordinator, chain.map());
-                if let Some(report) = outcomes::of_event(event, chain.charter(), has_convicted) {
+                if let Some(report) =
+                    outcomes::of_event(event, chain.charter(), has_convicted).filter(|_| is_live)
+                {
                     chain.report(now, report);
                 }
             }
@@ -331,6 +356,7 @@ impl Approver {
                 .for_each(|(reporter, entry)| self.pool.add(now.steady_ms, reporter, entry));
         }
         self.watch.save_if_due(now, chain.files());
+        self.alerts.ask_if_due(now, chain, out);
         self.alerts.save_if_due(now, chain.files());
     }
 }
@@ -387,7 +413,7 @@ impl Machine for Approver {
             self.starts.is_founder |= self.chain.head().height == 1;
             self.follow_head(now, out);
         }
-        Ok(())
+        self.alerts.save_if_urgent(self.chain.files())
     }
 
     fn charter(&self) -> &Arc<Charter> {

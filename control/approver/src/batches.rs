@@ -211,8 +211,14 @@ impl Batches {
         }
     }
 
-    /// Reports the guilt in a block's verdicts, and returns the guilty.
-    pub fn note_block(&mut self, now: Now, replayed: &Replayed, chain: &mut ChainClient) -> Vec<ProcessId> {
+    /// Reports the guilt in a block's verdicts if the block is news, and returns the guilty.
+    pub fn note_block(
+        &mut self,
+        now: Now,
+        replayed: &Replayed,
+        is_live: bool,
+        chain: &mut ChainClient,
+    ) -> Vec<ProcessId> {
         let batches =
             replayed.entries.iter().filter_map(|e| if let Entry::Batch(b) = e { Some(b) } else { None });
         let mut guilty = Vec::new();
@@ -227,7 +233,9 @@ impl Batches {
             let awaited_until_ms = (!has_come).then_some(now.steady_ms + SLOW_LINK_MS);
             latest.push_back(Logged { number, signature, height, awaited_until_ms });
 
-            outcomes::of_verdict(batch, verdict).into_iter().for_each(|charge| chain.report(now, charge));
+            if is_live {
+                outcomes::of_verdict(batch, verdict).into_iter().for_each(|charge| chain.report(now, charge));
+            }
             guilty.extend((verdict.guilty > 0).then_some(batch.signer));
         }
         guilty

@@ -69,6 +69,11 @@ impl Budget {
         Self { accounts: BTreeMap::new(), reported, wishers: BTreeMap::new(), coordinator, members }
     }
 
+    /// For accusations in blocks that this approver has not replayed.
+    pub fn note_logged(&mut self, subjects: impl Iterator<Item = Subject>) {
+        self.reported.extend(subjects);
+    }
+
     /// `None` for what is valid only once.
     fn account(&self, entry: &Entry) -> Option<Account> {
         let is_first = |subject: Subject| subject.0.is_accusation() && !self.reported.contains(&subject);

@@ -1,7 +1,7 @@
 //! An approver's bounds and timeouts, each with its reason. None decides whether a block is valid, so approvers
 //! need not agree on them.
 
-use countersign_types::rate::Rate;
+use countersign_types::rate::{Backoff, Rate};
 use countersign_types::wire::health::HEARTBEAT_MS;
 use countersign_types::{Height, Millis};
 
@@ -143,8 +143,10 @@ pub const RESEND_MS: Millis = 1_000;
 
 /// Larger notices hold a batch, which the log has already.
 pub const MAX_LOGGED_NOTICE_BYTES: usize = 20 << 10;
-/// Keeps the answer to an observer within one message.
-pub const MAX_SHOWN_PER_KIND: usize = 256;
+/// Keeps the answer to an observer within one message. It is some 1,500 alerts of the usual size.
+pub const SHOWN_BYTES_PER_KIND: usize = 384 << 10;
+/// How soon an approver that has caught up asks again for the others' alerts, while one has not answered.
+pub const HANDOVER_RETRY: Backoff = Backoff { first_ms: 1_000, most_ms: 300_000 };
 pub const REMEMBERED_DECISIONS: usize = 1_024;
 
 // Status.

@@ -70,14 +70,19 @@ fn work_us(message: &Message, map: &Map) -> Option<u64> {
             ControlMessage::Statements(statements) => signatures(1) + statements.value.0.len() as u64,
             ControlMessage::DatedStatements(dated) => signatures(1) + dated.value.statements.len() as u64,
             ControlMessage::Votes(votes) => signatures(votes.len()),
+            ControlMessage::AskAlerts => 20_000,
+            ControlMessage::HeldAlerts(bytes) => reading(bytes.len()),
             ControlMessage::Share { .. } => signatures(4),
             ControlMessage::Query { question, .. } => match question {
                 // These look at every range.
                 Question::Status | Question::Endangered { .. } => 1_000 + map.range_count() as u64 / 20,
-                Question::Alerts | Question::Charters { .. } | Question::Checkpoints => 1_000,
+                Question::Alerts { .. }
+                | Question::Ended
+                | Question::Charters { .. }
+                | Question::Checkpoints => 1_000,
                 Question::Submit(bytes) => signatures(3) + reading(bytes.len()),
                 Question::Blocks { .. } => signatures(3),
-                Question::Locate(_) | Question::KeyChanges | Question::WithoutRules(_) => signatures(1),
+                Question::Locate(_) | Question::WithoutRules(_) => signatures(1),
             },
             _ => return None,
         },

@@ -2,7 +2,7 @@
 
 use std::ops::Deref;
 
-use countersign_types::disk::Files;
+use countersign_types::disk::{DiskError, Files};
 use countersign_types::{Millis, codec};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -42,6 +42,12 @@ impl<T: Serialize + DeserializeOwned + Default> Saved<T> {
             self.save_at_ms = now_ms + SAVE_MS;
             self.save(files);
         }
+    }
+
+    /// Waits until the value is durable.
+    pub fn save_now(&mut self, files: &mut dyn Files) -> Result<(), DiskError> {
+        self.is_changed = false;
+        files.replace(self.name, &codec::encode(&self.value))
     }
 
     pub fn save(&mut self, files: &mut dyn Files) {

@@ -13,7 +13,7 @@ use countersign_types::{Charter, Machine, Message, Now, Outbox, Peer, ProcessId,
 use crate::{MS, Micros, Verdict};
 
 /// The date at which every run begins.
-const FIRST_UNIX_MS: u64 = 1_800_000_000_000;
+pub const FIRST_UNIX_MS: u64 = 1_800_000_000_000;
 
 pub enum Program {
     Node(Box<Node>),

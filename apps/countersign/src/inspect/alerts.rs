@@ -7,11 +7,11 @@ use std::ops::Deref;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use countersign_chain::{Finding, INCIDENT_MS, Lineage, check_notice, proven_at, rests_on_replaced_keys};
+use countersign_chain::{Finding, Lineage, check_notice, proven_at, rests_on_replaced_keys};
 use countersign_types::block::Succession;
 use countersign_types::report::{Alert, Evidence, Kind, Notice};
 use countersign_types::wire::control::{Answer, Question};
-use countersign_types::{Millis, ProcessId, RangeId, Role, codec};
+use countersign_types::{ProcessId, RangeId, Role, codec};
 use serde::Serialize;
 
 use super::advice::{Advice, Safety};
@@ -54,9 +54,6 @@ pub struct Checked {
     pub advice: Advice,
 }
 
-/// When the log last gave each member a new key.
-pub type KeyChanges = BTreeMap<ProcessId, Millis>;
-
 impl Deref for Checked {
     type Target = Alert<Option<Finding>>;
 
@@ -66,7 +63,8 @@ impl Deref for Checked {
 }
 
 impl Checked {
-    pub fn new(lineage: &Lineage, changes: &KeyChanges, alert: &Alert) -> Self {
+    /// `is_of_old_key` says that nothing has been reported since the culprit got a new key.
+    pub fn new(lineage: &Lineage, alert: &Alert, is_of_old_key: bool) -> Self {
         let (report, name) = (&alert.evidence.value.report, |id| lineage.newest().name(id).to_owned());
         let signers = match &report.evidence {
             Evidence::Fork(fork) if !rests_on_replaced_keys(lineage, report) => {
@@ -96,8 +94,9 @@ impl Checked {
         if shown.kind == Kind::KeyShared && matches!(role, Some(Role::Coordinator | Role::Observer)) {
             (advice.safety, advice.data) = (Safety::Safe, "This key can neither read nor harm data.".into());
         }
-        let ended =
-            shown.evidence.is_some_and(|finding| has_ended(lineage, changes, alert, finding, advice.safety));
+        let ended = shown
+            .evidence
+            .is_some_and(|finding| has_ended(lineage, alert, is_of_old_key, finding, advice.safety));
         if ended {
             advice.next = "Nothing more. It has been dealt with, and stays listed for the record.".into();
         }
@@ -108,8 +107,8 @@ impl Checked {
 /// A new key ends what the holder of the old one did, but not a fault of the machine, or a loss of data.
 fn has_ended(
     lineage: &Lineage,
-    changes: &KeyChanges,
     alert: &Alert,
+    is_of_old_key: bool,
     finding: Finding,
     safety: Safety,
 ) -> bool {
@@ -138,30 +137,28 @@ fn has_ended(
         return is_misconduct || (alert.kind != ReplacedKey && safety == Safety::Safe);
     }
     // Reports of the old key's last messages may still arrive, but none of them has the new key's signature.
-    let is_over = |&changed_ms: &Millis| alert.last_seen_ms <= changed_ms + INCIDENT_MS;
-    is_misconduct && finding == Finding::Attested && changes.get(&culprit).is_some_and(is_over)
+    is_misconduct && finding == Finding::Attested && is_of_old_key
 }
 
-/// Checks alerts that the panel has gathered. No one approver can end an alert by misdating a key.
+/// Checks alerts that the panel has gathered. No one approver can end an alert, or keep it from ending.
 pub fn check(panel: &mut Panel, alerts: &[Alert]) -> Result<Vec<Checked>> {
     let charter = panel.charter().clone();
     let has_new_key = |alert: &Alert| {
         let culprit = alert.evidence.value.report.culprit.and_then(|id| charter.member(id));
         culprit.is_some_and(|member| !member.former_keys.is_empty())
     };
-    let mut dates = BTreeMap::<_, Vec<_>>::new();
+    let mut said = Vec::new();
     if alerts.iter().any(has_new_key) {
-        for answer in panel.ask_all(Question::KeyChanges)?.into_values() {
-            let Answer::KeyChanges(changes) = answer else { continue };
-            changes.into_iter().for_each(|(id, time_ms)| dates.entry(id).or_default().push(time_ms));
-        }
+        let ended = |answer| if let Answer::Ended(ended) = answer { Some(ended) } else { None };
+        said.extend(panel.ask_all(Question::Ended)?.into_values().filter_map(ended));
     }
-    let second_latest = |(id, mut times): (_, Vec<Millis>)| {
-        times.sort_unstable();
-        Some((id, times.into_iter().nth_back(ENOUGH_APPROVERS - 1)?))
+    let check = |alert: &Alert| {
+        let subject = (alert.kind, alert.evidence.value.report.culprit);
+        let is_said =
+            |word| said.iter().filter(|it| it.get(&subject) == Some(&word)).count() >= ENOUGH_APPROVERS;
+        Checked::new(&panel.charters().lineage, alert, is_said(true) && !is_said(false))
     };
-    let changes = dates.into_iter().filter_map(second_latest).collect();
-    Ok(alerts.iter().map(|alert| Checked::new(&panel.charters().lineage, &changes, alert)).collect())
+    Ok(alerts.iter().map(check).collect())
 }
 
 /// What the signed notice shows, if it is about the alert's own kind and culprit.
@@ -185,7 +182,7 @@ fn is_signed_today(lineage: &Lineage, Alert { evidence, .. }: &Alert) -> bool {
 /// Every approver's alerts, so that none of them can hide one. Accusations come first, and in each class the newest.
 pub fn gather(panel: &mut Panel) -> Result<Vec<Alert>> {
     let mut offered = BTreeMap::<_, BTreeMap<ProcessId, Alert>>::new();
-    for (approver, answer) in panel.ask_all(Question::Alerts)? {
+    for (approver, answer) in panel.ask_all(Question::Alerts { date_ms: countersign_net::now().unix_ms })? {
         let Answer::Alerts(alerts) = answer else { continue };
         for alert in alerts {
             offered.entry((alert.kind, alert.culprit.clone())).or_default().insert(approver, alert);
@@ -229,6 +226,11 @@ fn merge(lineage: &Lineage, mut offered: BTreeMap<ProcessId, Alert>) -> Option<A
         signed().map(|it| noticed(&it.value)).chain(two.worst(&offers, given).map(given)).max()
     };
     let first = two.worst(&offers, |it| Reverse(it.first_seen_ms)).map(|it| it.first_seen_ms);
+    // A reporter's own date may be wrong, so it counts only where a liar could be one of two that agree.
+    let last = match offers.len() > two.0 {
+        true => two.worst(&offers, |it| it.last_seen_ms).map(|it| it.last_seen_ms),
+        false => most(|it| it.last_seen_ms, |it| it.last_seen_ms),
+    };
     let notice = &best.evidence.value;
     Some(Alert {
         kind: best.kind,
@@ -241,9 +243,7 @@ fn merge(lineage: &Lineage, mut offered: BTreeMap<ProcessId, Alert>) -> Option<A
             .min()
             .unwrap_or(notice.first_seen_ms)
             .min(now_ms),
-        last_seen_ms: most(|it| it.last_seen_ms, |it| it.last_seen_ms)
-            .unwrap_or(notice.last_seen_ms)
-            .min(now_ms),
+        last_seen_ms: last.unwrap_or(notice.last_seen_ms).min(now_ms),
         detail: notice.report.detail.clone(),
         reporters: charter
             .members
@@ -260,7 +260,7 @@ pub fn run(args: Args) -> Result<()> {
         Some(path) => {
             let (lineage, alerts) = import(path, args.access.charters()?.lineage)
                 .with_context(|| format!("cannot read {}", path.display()))?;
-            let check = |alert| Checked::new(&lineage, &KeyChanges::new(), alert);
+            let check = |alert| Checked::new(&lineage, alert, false);
             (alerts.iter().map(check).collect(), lineage, alerts)
         }
         None => {

@@ -169,7 +169,8 @@ pub fn run_approver(args: &ListenerArgs) -> Result<()> {
     let (stop, start) = (args.process.watch_for_stop()?, args.process.start(Role::Approver)?);
     let network = args.network(&start, &stop)?;
     let mut approver = Approver::open(start, args.process.files(&stop)?, now())?;
-    serve(network, &mut approver, stop)
+    serve(network, &mut approver, stop)?;
+    Ok(approver.save()?)
 }
 
 pub fn run_coordinator(args: &ProcessArgs) -> Result<()> {

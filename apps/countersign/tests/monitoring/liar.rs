@@ -53,7 +53,7 @@ impl Machine for Teller {
         let slow = match message {
             Message::Control(ControlMessage::Query { id, question }) => match question {
                 Question::Charters { .. } => return out.send(from, answer(id, Answer::Charters(charters))),
-                Question::Alerts => return out.send(from, answer(id, Answer::Alerts(alerts))),
+                Question::Alerts { .. } => return out.send(from, answer(id, Answer::Alerts(alerts))),
                 Question::Status if let Some(status) = status => {
                     return out.send(from, answer(id, Answer::Status(status.into())));
                 }

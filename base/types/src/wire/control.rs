@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::beacon::Share;
 use crate::block::{Block, CertifiedBlock, Checkpoint, Head, Vote};
 use crate::order::{DatedStatements, Statements};
-use crate::report::Alert;
+use crate::report::{Alert, Kind};
 use crate::revision::Revision;
 use crate::status::{Location, RangeAtRisk, Status};
 use crate::{Bytes, Height, Millis, ProcessId, RangeId, Signed};
@@ -52,6 +52,9 @@ pub enum ControlMessage {
     },
     /// In place of `Statements`, once version 3 of the rules is in force.
     DatedStatements(Signed<DatedStatements>),
+    /// Between approvers: from one that has caught up with the log, and each other's answer.
+    AskAlerts,
+    HeldAlerts(Bytes),
 }
 
 /// What one approver knows of liveness. The coordinator plans with it, and no rule relies on it.
@@ -64,7 +67,10 @@ pub struct Hints {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Question {
     Status,
-    Alerts,
+    /// The alerts are dated to fit the asker's date.
+    Alerts {
+        date_ms: Millis,
+    },
     Locate(Bytes),
     /// Some blocks above this height; none at the end of the log.
     Blocks {
@@ -84,7 +90,7 @@ pub enum Question {
     /// The processes that have not told this approver that they know this version of the rules.
     WithoutRules(crate::RulesVersion),
     Checkpoints,
-    KeyChanges,
+    Ended,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -111,6 +117,6 @@ pub enum Answer {
         held: Vec<Checkpoint>,
         head: Head,
     },
-    /// When the log last gave each member a new key, as far as the approver has seen.
-    KeyChanges(BTreeMap<ProcessId, Millis>),
+    /// For each alert's kind and culprit, whether nothing has been reported since the culprit got a new key.
+    Ended(BTreeMap<(Kind, Option<ProcessId>), bool>),
 }

@@ -148,6 +148,8 @@ kinds! {
     Health::DisputeEnded: NODE        => NODE,        LONG;
     Health::AskStarts:    APPROVER    => APPROVER,    SMALL;
     Health::Starts:       APPROVER    => APPROVER,    MEDIUM;
+    Control::AskAlerts:   APPROVER    => APPROVER,    SMALL;
+    Control::HeldAlerts:  APPROVER    => APPROVER,    LARGEST;
 }
 
 impl MessageKind {

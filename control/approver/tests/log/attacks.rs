@@ -191,7 +191,7 @@ fn a_flood_of_reports_is_bounded_and_buries_nothing() {
     );
     cluster.expect_alert(Kind::Trespass, "n39");
     cluster.expect_alert(Kind::Flood, "n0");
-    let shown = cluster.approver(0).alerts().into_iter().filter(|alert| alert.kind == Kind::Trespass);
+    let shown = cluster.alerts_at(0).into_iter().filter(|alert| alert.kind == Kind::Trespass);
     assert_eq!(shown.count(), MAX_CULPRITS_PER_KIND + 1);
 }
 

@@ -21,7 +21,7 @@ fn report(cluster: &mut Cluster, reporter: ProcessId, report: Report) {
 }
 
 fn shown(cluster: &Cluster, kind: Kind) -> Report {
-    let alerts = cluster.approver(0).alerts();
+    let alerts = cluster.alerts_at(0);
     alerts.into_iter().find(|alert| alert.kind == kind).unwrap().evidence.value.report
 }
 

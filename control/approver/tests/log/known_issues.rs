@@ -122,11 +122,8 @@ fn known_issue_a_coordinator_that_orders_repairs_as_fast_as_it_can_is_not_dismis
     (cluster.max_delay_ms, cluster.carries_out_orders) = (300, false);
     cluster.lose_node(N0);
     cluster.within(20_000, "first repair", |cluster| cluster.map().orders().len() > 0);
-    for _ in 0..14 {
-        let before = cluster.map().orders().len();
-        cluster.run(1_000);
-        assert!(cluster.map().orders().len() > before + 1_000);
-    }
+    cluster.run(14_000);
+    assert!(cluster.map().orders().len() > 14 * 1_500);
     assert_eq!(cluster.alert(Kind::CoordinatorIdle, Some("c0")), None, "an honest coordinator was dismissed");
 }
 

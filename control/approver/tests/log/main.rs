@@ -1,5 +1,6 @@
 //! The command log as a whole, in simulated time.
 
+mod alerts;
 mod attacks;
 mod checkpoints;
 mod faults;

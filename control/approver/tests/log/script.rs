@@ -75,10 +75,14 @@ impl Cluster {
         self.chain(id).head().height
     }
 
+    pub fn alerts_at(&self, seat: usize) -> Vec<Alert> {
+        self.approver(seat).alerts(self.now(self.approvers[seat]))
+    }
+
     pub fn alerts(&self) -> Vec<Alert> {
         let seats =
             (0..self.approvers.len()).filter(|&seat| self.processes.contains_key(&self.approvers[seat]));
-        let mut alerts: Vec<_> = seats.flat_map(|seat| self.approver(seat).alerts()).collect();
+        let mut alerts: Vec<_> = seats.flat_map(|seat| self.alerts_at(seat)).collect();
         alerts.sort_by_key(|alert| (alert.kind, alert.culprit.clone(), Reverse(alert.count)));
         alerts.dedup_by_key(|alert| (alert.kind, alert.culprit.clone()));
         alerts

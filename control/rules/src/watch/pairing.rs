@@ -34,7 +34,8 @@ impl Pairing {
     pub fn note(&mut self, map: &Map, orders: &[Order]) -> Option<Nodes> {
         self.filling.retain(|_, until_ms| *until_ms > map.time_ms());
         let mut is_over = false;
-        for order in orders {
+        // Once an order has ended, the map no longer shows which voters its planner saw.
+        for order in orders.iter().filter(|order| map.order(order.range) == Some(order)) {
             let Task::Move { add: Some(to), remove, cause: Cause::Balance, .. } = order.task else {
                 continue;
             };

@@ -91,3 +91,17 @@ fn balance_moves_that_pair_up_the_nodes_that_they_fill_are_reported() {
     assert_eq!(named(0), None);
     assert!(named(1).unwrap().iter().all(|node| node.0 < 12));
 }
+
+#[test]
+fn moves_that_have_ended_are_not_taken_to_pair_a_node_with_itself() {
+    let (mut log, mut pairing, filled) = (Testbed::new(8, 8, 2_000), Pairing::default(), ProcessId(0));
+    let mut blocks = Vec::new();
+    for _ in 0..12 {
+        log.amend(|_| {});
+        let request = legal_moves(&log).find(|request| request.add[0] == filled).unwrap();
+        blocks.push(log.propose(vec![Command::Move(request)]).orders);
+        log.finish_orders();
+    }
+    assert_eq!(blocks.iter().flatten().count(), 12);
+    assert_eq!(blocks.iter().find_map(|orders| pairing.note(&log.map, orders)), None);
+}

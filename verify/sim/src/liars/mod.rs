@@ -13,6 +13,7 @@ use countersign_types::report::Report;
 use countersign_types::wire::control::Question;
 use countersign_types::{Bytes, Message, Peer, ProcessId};
 
+use crate::process::FIRST_UNIX_MS;
 use crate::world::World;
 use crate::{MS, Micros, SECOND, Verdict};
 
@@ -38,7 +39,7 @@ impl World<'_> {
         let deadline = self.time + REPORTED_WITHIN;
         while !is_shown(self) {
             ensure!(self.time < deadline, "{what} was not reported within 10 s");
-            self.ask_approvers(&Question::Alerts);
+            self.ask_approvers(&Question::Alerts { date_ms: FIRST_UNIX_MS + self.time / MS });
             self.run_for(100 * MS)?;
         }
         self.note("lies reported in time", format_args!("{what}"));
