@@ -82,7 +82,9 @@ impl List {
     pub fn joined(&self, other: &Self) -> Self {
         let both = |own: &Open| {
             let theirs = other.open.iter().find(|open| (open.id, open.epoch) == (own.id, own.epoch))?;
-            Some(Open { until_ms: own.until_ms.max(theirs.until_ms), ..own.clone() })
+            // The ranges' clocks may have run differently, and a backup must keep the ids of both.
+            let since_ms = if own.id.is_backups() { own.since_ms.min(theirs.since_ms) } else { own.since_ms };
+            Some(Open { since_ms, until_ms: own.until_ms.max(theirs.until_ms), ..own.clone() })
         };
         Self { epoch: self.epoch.max(other.epoch), open: self.open.iter().filter_map(both).collect() }
     }
@@ -208,4 +210,21 @@ pub(crate) fn step(
         is_full: list.is_full(*snapshot),
         open,
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use countersign_types::snapshot::Owner;
+
+    use super::*;
+
+    #[test]
+    fn merged_ranges_keep_the_ids_that_either_had_at_a_backups_moment() {
+        let id = SnapshotId::new(Owner::BACKUP, 0);
+        let [early, late] = [10, 50].map(|since_ms| List {
+            epoch: 1,
+            open: vec![Open { id, epoch: 1, since_ms, until_ms: 99 }].into(),
+        });
+        assert_eq!([late.joined(&early), early.joined(&late)].map(|it| it.backed_up_at()), [Some(10); 2]);
+    }
 }
