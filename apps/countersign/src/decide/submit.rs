@@ -69,7 +69,9 @@ pub fn run(Args { proposal: path, within, step, json, allowed, access }: Args) -
     }
 
     let was_confirmed = panel.learn_charters()?;
-    let mut ledger = panel.ledger()?;
+    // An epoch is for when one approver may be all that is left, and operators have signed for the block that it gave.
+    let is_epoch = matches!(proposal.decisions[..], [Entry::Epoch(_)]);
+    let mut ledger = panel.ledger().or_else(|error| if is_epoch { Ok(base.clone()) } else { Err(error) })?;
     proposal.check_base(&base, &panel.charters().lineage)?;
     // A process may have gone back to an older program while operators signed.
     upgrade::check(&mut panel, ledger.map().charter(), &proposal.decisions)?;
@@ -110,9 +112,8 @@ pub fn run(Args { proposal: path, within, step, json, allowed, access }: Args) -
         }
     }
 
-    // An epoch is for when one approver may be all that is left.
     ensure!(
-        was_confirmed || matches!(proposal.decisions[..], [Entry::Epoch(_)]) || panel.learn_charters()?,
+        was_confirmed || is_epoch || panel.learn_charters()?,
         "only one approver answered, and its log may be one that replaced keys signed; start another, and submit it again"
     );
     let number = update_file(&access, &mut panel)?.lineage.newest().number;

@@ -105,7 +105,9 @@ impl Panel {
             let next = offers.iter().position(|(approver, _)| !transfers.contains_key(approver));
             if let Some((approver, wanted)) = next.filter(|_| now >= next_at).map(|at| offers.remove(at)) {
                 if matches!(wanted, Wanted::Checkpoint(it) if it.head.height == 0) {
-                    return Ok(Ledger::genesis(&self.charters().genesis)?);
+                    let mut ledger = Ledger::genesis(&self.charters().genesis)?;
+                    ledger.learn_epoch(&self.charters().lineage.revisions())?;
+                    return Ok(ledger);
                 }
                 let transfer = Transfer {
                     wanted,
