@@ -2,14 +2,17 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::order::Voters;
 use crate::wire::raft::Position;
-use crate::{RangeId, Span};
+use crate::{RangeId, Span, Version};
 
 /// One copy, by its node's own account. A copy that is behind may hold a range's keys under another range's id.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Holding {
     pub range: RangeId,
     pub span: Span,
+    pub version: Version,
+    pub voters: Voters,
     /// The end of its log.
     pub last: Position,
     /// Its rows and its log give the range as it was at `last`. Half an image does not, nor does a copy that is

@@ -4,7 +4,9 @@ use countersign_types::beacon::Share;
 use countersign_types::block::{Epoch, Head};
 use countersign_types::charter::Endorsed;
 use countersign_types::order::{Cause, DatedStatements, Statement, Statements};
-use countersign_types::{Bytes, Charter, ClusterId, Millis, ProcessId, RangeId, Signable, Signed, Version};
+use countersign_types::{
+    Bytes, Charter, ClusterId, Hash, Millis, ProcessId, RangeId, RulesVersion, Signable, Signed, Version,
+};
 use serde::{Deserialize, Serialize};
 use smallvec::{SmallVec, smallvec};
 
@@ -135,6 +137,17 @@ impl Signable for Waiver {
 pub struct Rebuild {
     /// Each range, in ascending order, with the node that holds its surviving copy.
     pub ranges: Vec<(RangeId, ProcessId)>,
+}
+
+impl Rebuild {
+    /// What operators sign it for, in the cluster's place. Since version 4 of the rules that is the one charter under
+    /// which it may be logged, for after an epoch the map can show a range as lost that has been whole again for long.
+    pub fn scope(cluster: ClusterId, charter: &Charter) -> ClusterId {
+        match charter.rules >= RulesVersion::V4 {
+            true => Hash::of("rebuild-scope", &(cluster, charter.hash())),
+            false => cluster,
+        }
+    }
 }
 
 impl Signable for Rebuild {

@@ -151,6 +151,10 @@ pub enum Refusal {
     LapsedStatements,
     #[error("this needs version 3 of the rules; see `draft upgrade`")]
     BeforeThirdRules,
+
+    // Since version 4.
+    #[error("operators have not signed this rebuild for the charter that is in force")]
+    RebuildOfOtherCharter,
 }
 
 pub(crate) fn require(holds: bool, refusal: Refusal) -> Result<(), Refusal> {
@@ -172,9 +176,12 @@ impl Refusal {
         use Refusal::*;
         match self {
             RepeatedStatements | LapsedStatements => Kind::LateStatement,
-            ReplayedBatch | ReplayedAmendment { .. } | OldVersion { .. } | WrongLife | OtherCluster => {
-                Kind::Replay
-            }
+            ReplayedBatch
+            | ReplayedAmendment { .. }
+            | OldVersion { .. }
+            | WrongLife
+            | OtherCluster
+            | RebuildOfOtherCharter => Kind::Replay,
             Unendorsed => Kind::Unendorsed,
             WrongSigner => Kind::WrongRole,
             BadSignature | BatchTooLarge | TestimonyTooLarge | BadDraw => Kind::Malformed,

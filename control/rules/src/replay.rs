@@ -70,7 +70,7 @@ impl Map {
             Entry::Amendment(amendment) => operators::admit_amendment(self, amendment),
             Entry::Epoch(epoch) => operators::admit_epoch(self, &epoch.value),
             Entry::Waiver(waiver) => operators::admit(self, waiver, operators::check_waiver),
-            Entry::Rebuild(rebuild) => operators::admit(self, rebuild, operators::check_rebuild),
+            Entry::Rebuild(rebuild) => operators::admit_rebuild(self, rebuild),
             Entry::Split(split) => operators::admit(self, split, splits::check_operator_split),
             Entry::Unpin(unpin) => operators::admit(self, unpin, merges::check_unpin),
             Entry::Merge(merge) => operators::admit(self, merge, merges::check_operator_merge),

@@ -10,13 +10,14 @@ use countersign_types::block::{Head, QUORUM};
 use countersign_types::charter::Endorsed;
 use countersign_types::order::{DatedStatements, Ending, Order, Shape, Statement, Statements, Task};
 use countersign_types::{
-    Charter, Genesis, Hash, Identity, Limits, Member, Millis, ProcessId, RangeId, Role, RulesVersion,
-    SecretKey, Signable, Signed,
+    Charter, ClusterId, Genesis, Hash, Identity, Limits, Member, Millis, ProcessId, RangeId, Role,
+    RulesVersion, SecretKey, Signable, Signed,
 };
 
 use countersign_rules::bounds::APPROVERS;
 use countersign_rules::{
-    Applied, Batch, BlockContext, Command, Entry, Incarnation, Map, Refusal, Testimony, UndoLog, reconsider,
+    Applied, Batch, BlockContext, Command, Entry, Incarnation, Map, Rebuild, Refusal, Testimony, UndoLog,
+    reconsider,
 };
 use std::cell::Cell;
 
@@ -31,6 +32,11 @@ pub fn key(name: &str) -> SecretKey {
 /// A member's key after that many rotations.
 fn nth_key(name: &str, rotations: usize) -> SecretKey {
     key(&format!("{name}{}", "+".repeat(rotations)))
+}
+
+fn endorse_for<T: Signable>(scope: ClusterId, value: T) -> Endorsed<T> {
+    let sign = |operator: SecretKey| (operator.public(), operator.sign(&scope, &value));
+    Endorsed { signatures: OPERATORS[..2].iter().copied().map(key).map(sign).collect(), value }
 }
 
 pub fn member(name: String, role: Role, rack: String) -> Member {
@@ -113,8 +119,12 @@ impl Testbed {
     }
 
     pub fn endorse<T: Signable>(&self, value: T) -> Endorsed<T> {
-        let sign = |operator: SecretKey| (operator.public(), operator.sign(&self.map.cluster(), &value));
-        Endorsed { signatures: OPERATORS[..2].iter().copied().map(key).map(sign).collect(), value }
+        endorse_for(self.map.cluster(), value)
+    }
+
+    /// One that can be logged while this charter is in force.
+    pub fn rebuild(&self, charter: &Charter, ranges: Vec<(RangeId, ProcessId)>) -> Entry {
+        Entry::Rebuild(endorse_for(Rebuild::scope(self.map.cluster(), charter), Rebuild { ranges }))
     }
 
     pub fn next_block(&self) -> BlockContext {

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, bail, ensure};
 use countersign_chain::{Ledger, Lineage};
 use countersign_credentials::{CharterFile, write_private};
-use countersign_rules::Entry;
+use countersign_rules::{Entry, Rebuild};
 use countersign_types::block::Epoch;
 use countersign_types::charter::Endorsed;
 use countersign_types::dispute::Settlement;
@@ -182,22 +182,30 @@ impl Proposal {
         Ok(write_private(path, &bytes)?)
     }
 
-    pub fn sign(&mut self, key: &SecretKey) -> Result<()> {
-        let cluster = self.cluster;
-        self.endorsements().try_for_each(|endorsement| endorsement.map(|it| it.sign(&cluster, key)))
+    /// `charter` is the one that it would replace.
+    pub fn sign(&mut self, key: &SecretKey, charter: &Charter) -> Result<()> {
+        self.endorsements(charter).try_for_each(|(scope, it)| it.map(|it| it.sign(&scope, key)))
     }
 
-    fn endorsements(&mut self) -> impl Iterator<Item = Result<&mut dyn Endorsement>> {
-        let settlement = self.settlement.as_mut().map(|it| Ok(it as &mut dyn Endorsement));
-        self.decisions.iter_mut().map(endorsement).chain(settlement)
+    /// Each with what it is signed for. A rebuild is the last decision.
+    fn endorsements(
+        &mut self,
+        charter: &Charter,
+    ) -> impl Iterator<Item = (ClusterId, Result<&mut dyn Endorsement>)> {
+        let (cluster, last) = (self.cluster, self.decisions.iter().rev().find_map(charter_in));
+        let of_rebuild = Rebuild::scope(cluster, last.unwrap_or(charter));
+        let scope =
+            move |decision: &Entry| if let Entry::Rebuild(_) = decision { of_rebuild } else { cluster };
+        let settlement = self.settlement.as_mut().map(|it| (cluster, Ok(it as &mut dyn Endorsement)));
+        self.decisions.iter_mut().map(move |it| (scope(it), endorsement(it))).chain(settlement)
     }
 
     /// The operators of `charter` who have signed every decision.
     pub fn signers(&mut self, charter: &Charter) -> Result<Vec<PublicKey>> {
-        let (mut signers, cluster) = (charter.operators.clone(), self.cluster);
-        for endorsement in self.endorsements() {
+        let mut signers = charter.operators.clone();
+        for (scope, endorsement) in self.endorsements(charter) {
             let endorsement = endorsement?;
-            signers.retain(|operator| endorsement.is_signed_by(&cluster, operator));
+            signers.retain(|operator| endorsement.is_signed_by(&scope, operator));
         }
         Ok(signers)
     }

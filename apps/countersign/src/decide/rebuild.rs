@@ -10,7 +10,7 @@ use countersign_chain::Ledger;
 use countersign_rules::{Entry, Map, Rebuild};
 use countersign_types::command::Route;
 use countersign_types::holding::{self, Holding};
-use countersign_types::order::Task;
+use countersign_types::order::{Outline, Task};
 use countersign_types::wire::health::HealthMessage;
 use countersign_types::wire::raft::Position;
 use countersign_types::{Charter, Message, ProcessId, RangeId, Role, RulesVersion, Span, Standing};
@@ -168,6 +168,8 @@ impl<'a> Survey<'a> {
     ) -> Result<Self> {
         let mut nodes = Nodes::with_key(&access.key_path()?, panel)?;
         let asked = ranges.iter().flat_map(|&range| holders(map, next, range));
+        // On a branch that an epoch has discarded, a range may have gone anywhere.
+        let asked = asked.chain(next.with_role(Role::Node).filter(|_| map.takes_outlines()));
         let mut pages: BTreeMap<_, _> = asked.map(|node| (node, None)).collect();
         let mut answers = BTreeMap::<_, Result<Vec<Holding>, _>>::new();
         while !pages.is_empty() {
@@ -251,9 +253,40 @@ impl<'a> Survey<'a> {
         live.max_by_key(|&node| (self.worth(node, range), is_trusted(node), std::cmp::Reverse(node)))
     }
 
+    /// A node whose copy of some of the range's keys is further on than the map, and has a majority that is not lost.
+    fn lives_on(&self, range: RangeId) -> Option<(ProcessId, RangeId)> {
+        let span = self.span(range);
+        let is_alive = |Holding { range, span, version, voters, .. }: Holding| {
+            2 * voters.iter().filter(|seat| self.next.role(seat.node).is_some()).count() > voters.len()
+                && self.map.is_behind(&Outline { range, version, span, voters, begun: None })
+        };
+        let copies = |&node: &ProcessId| {
+            self.whole_copies(node, &span).into_iter().flatten().map(move |it| (node, it))
+        };
+        self.answers
+            .keys()
+            .flat_map(copies)
+            .find(|(_, it)| is_alive(it.clone()))
+            .map(|(node, it)| (node, it.range))
+    }
+
     fn assess(&self, named: &[(RangeId, ProcessId)]) -> Assessment {
         let (mut found, mut silent) = (Assessment::default(), BTreeSet::new());
         let name = |node| self.map.charter().name(node);
+        for (range, (node, later)) in
+            named.iter().filter_map(|&(range, _)| Some((range, self.lives_on(range)?)))
+        {
+            let reason = format!(
+                "range {range} may not be lost: {} has its keys in range {later}, which is further on than the map and \
+                 has a majority; wait for the map to catch up, or a rebuild may lose the writes that it takes",
+                name(node)
+            );
+            found.slips.push(Slip::new("alive", reason));
+        }
+        // One node alone is no range's majority.
+        let unheard: Vec<_> =
+            self.answers.iter().filter(|(_, it)| it.is_err()).map(|(&node, _)| node).collect();
+        silent.extend(unheard.iter().filter(|_| unheard.len() > 1));
         for &(range, survivor) in
             named.iter().filter(|&&(range, _)| !holders(self.map, self.next, range).is_empty())
         {
@@ -300,7 +333,8 @@ impl<'a> Survey<'a> {
 #[cfg(test)]
 mod tests {
     use countersign_testbed::Testbed;
-    use countersign_types::Bytes;
+    use countersign_types::order::Seat;
+    use countersign_types::{Bytes, CopyId};
 
     use super::*;
 
@@ -308,7 +342,8 @@ mod tests {
 
     fn copy(map: &Map, term: u64, index: u64) -> Holding {
         let (span, last) = (map.span(RANGE).unwrap(), Position { term, index });
-        Holding { range: RANGE, span, last, is_whole: true, is_doubted: false, disputes: 0 }
+        let (version, voters) = (0, map.voters(RANGE));
+        Holding { range: RANGE, span, version, voters, last, is_whole: true, is_doubted: false, disputes: 0 }
     }
 
     /// Which of the range's holders is chosen if they answer so, and the slips in naming `named`, or else that one.
@@ -352,6 +387,17 @@ mod tests {
         let lower_half = Some(vec![lower_half]);
         assert_eq!(judge(map, &[half_an_image.clone(), lower_half.clone(), parent], None), (2, vec![]));
         assert_eq!(judge(map, &[half_an_image, lower_half, Some(vec![])], None), (1, vec!["empty".into()]));
+    }
+
+    #[test]
+    fn a_range_that_lives_on_beyond_the_map_stops_the_rebuild() {
+        let map = &Testbed::new(6, 6, 3).map;
+        let slips = |later: Holding| judge(map, &[Some(vec![later]), Some(vec![]), Some(vec![])], None).1;
+        let retired = [7, 8].map(|copy| Seat { node: ProcessId(90 + copy), copy: CopyId(copy.into()) });
+        let lost = map.voters(RANGE).into_iter().take(1).chain(retired).collect();
+        assert_eq!(slips(Holding { range: RangeId(9), ..copy(map, 1, 1) }), ["alive"]);
+        assert_eq!(slips(Holding { version: 3, ..copy(map, 1, 1) }), ["alive"]);
+        assert_eq!(slips(Holding { range: RangeId(9), voters: lost, ..copy(map, 1, 1) }), [""; 0]);
     }
 
     #[test]

@@ -89,7 +89,7 @@ pub fn run(Args { source: args, key: key_path }: Args) -> Result<()> {
         key_path.display(),
         charter.number
     );
-    proposal.sign(&key)?;
+    proposal.sign(&key, &charter)?;
     let mut review = Review::of(&mut proposal, &mut base)?;
     review.assessment.warnings.extend(unseen);
     if let Err(slip) = args.allowed.check(&review.assessment.slips) {

@@ -68,6 +68,14 @@ pub fn check_waiver(map: &Map, waiver: &Waiver) -> Result<(), Refusal> {
     if is_new { Ok(()) } else { Err(Refusal::NothingNew) }
 }
 
+pub fn admit_rebuild(map: &Map, rebuild: &Endorsed<Rebuild>) -> Result<(), Refusal> {
+    let scope = Rebuild::scope(map.state.cluster, &map.charter);
+    let refusal =
+        if scope == map.state.cluster { Refusal::Unendorsed } else { Refusal::RebuildOfOtherCharter };
+    require(rebuild.is_endorsed(&scope, &map.charter), refusal)?;
+    check_rebuild(map, &rebuild.value)
+}
+
 /// Whether a rebuild would be accepted, once it is signed.
 pub fn check_rebuild(map: &Map, rebuild: &Rebuild) -> Result<(), Refusal> {
     require(!rebuild.ranges.is_empty(), Refusal::NothingNew)?;

@@ -1,6 +1,6 @@
 use countersign_rules::Refusal::*;
 use countersign_rules::bounds::DRAW_BURST;
-use countersign_rules::{Hindrance, OperatorMerge, Rebuild, Unpin};
+use countersign_rules::{Hindrance, OperatorMerge, Unpin};
 use countersign_types::command::Route;
 use countersign_types::order::{Ending, Statement, Task};
 use countersign_types::{Bytes, Standing};
@@ -286,9 +286,7 @@ fn a_rebuild_names_both_halves_of_an_open_merge() {
         [a, b].iter().for_each(|lost| charter.members[usize::from(lost.0)].standing = Standing::Retired)
     });
     let rebuild = |ranges: &[RangeId]| {
-        Entry::Rebuild(
-            log.endorse(Rebuild { ranges: ranges.iter().map(|&range| (range, survivor)).collect() }),
-        )
+        log.rebuild(log.map.charter(), ranges.iter().map(|&range| (range, survivor)).collect())
     };
     let (half, both) = (rebuild(&[child]), rebuild(&[RANGE, child]));
     assert_eq!(rejection(&mut log, half), HalfAMerge(child));

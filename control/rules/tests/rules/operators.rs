@@ -1,5 +1,5 @@
 use countersign_rules::Refusal::*;
-use countersign_rules::{CharterError, Event, Rebuild};
+use countersign_rules::{CharterError, Event};
 use countersign_testbed::{key, member};
 use countersign_types::block::Epoch;
 use countersign_types::command::Route;
@@ -13,7 +13,7 @@ fn set_standing(nodes: &[ProcessId], standing: Standing) -> impl FnOnce(&mut Cha
 }
 
 fn rebuild(log: &Testbed, ranges: &[(RangeId, ProcessId)]) -> Entry {
-    Entry::Rebuild(log.endorse(Rebuild { ranges: ranges.to_vec() }))
+    log.rebuild(log.map.charter(), ranges.to_vec())
 }
 
 fn begin_epoch(log: &mut Testbed) {
@@ -186,4 +186,17 @@ fn strangers_cannot_claim_a_range_after_an_epoch() {
         seats.iter().map(|seat| log.statements(seat.node, vec![claim.clone()])).collect();
     log.block(&entries).unwrap();
     assert_eq!(log.map.voters(RANGE), old);
+}
+
+#[test]
+fn a_rebuild_that_an_epoch_has_discarded_cannot_be_logged_again() {
+    let mut log = cluster();
+    let [survivor, lost @ ..] = &voters(&log, RANGE)[..] else { panic!() };
+    log.kill(lost);
+    log.amend(set_standing(lost, Standing::Retired));
+    let discarded = rebuild(&log, &[(RANGE, *survivor)]);
+    assert_eq!(log.map.admit(log.time_ms, &discarded), Ok(()));
+    begin_epoch(&mut log);
+    assert_eq!(rejection(&mut log, discarded), RebuildOfOtherCharter);
+    log.block(&[rebuild(&log, &[(RANGE, *survivor)])]).unwrap();
 }

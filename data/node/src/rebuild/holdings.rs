@@ -14,6 +14,8 @@ pub fn of(copy: &State) -> Option<Holding> {
     (copy.owns_keys() && last.index > 0).then(|| Holding {
         range: copy.range(),
         span: copy.shape().span.clone(),
+        version: copy.shape().version,
+        voters: copy.shape().voters.clone(),
         last,
         is_whole: copy.is_whole() && last.index >= copy.consistent_at,
         is_doubted: copy.is_accused() || !copy.is_checked(),

@@ -9,7 +9,7 @@ use std::sync::Mutex;
 use countersign_rules::{Entry, OperatorSplit, Rebuild, Unpin, check_rebuild};
 use countersign_types::block::Head;
 use countersign_types::command::{Op, Route};
-use countersign_types::{Millis, ProcessId, Role, Standing};
+use countersign_types::{Millis, ProcessId, RangeId, Role, Standing};
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
@@ -35,6 +35,10 @@ struct Run {
 }
 
 impl Cluster {
+    pub fn order_rebuild(&mut self, ranges: Vec<(RangeId, ProcessId)>) {
+        self.decide(&self.keys.rebuild(self.map().charter(), ranges));
+    }
+
     pub fn order_split(&mut self, at: &str) {
         let range = self.map().route(Route::At(at.as_bytes()));
         let split = OperatorSplit { range, version: self.map().version(range).unwrap(), at: bytes(at) };
@@ -112,7 +116,7 @@ impl Run {
         rebuild.ranges.sort_unstable();
         check_rebuild(map, &rebuild).unwrap();
         let first = rebuild.ranges[0].0;
-        self.cluster.decide(&Entry::Rebuild(self.cluster.keys.endorse(rebuild)));
+        self.cluster.order_rebuild(rebuild.ranges);
         self.cluster.run_until("the rebuild was logged", |it| it.map().is_replaced(first));
         self.has_rebuilt = true;
     }

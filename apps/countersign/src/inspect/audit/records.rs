@@ -5,7 +5,7 @@ use std::time::SystemTime;
 use anyhow::{Context, Result};
 use countersign_chain::{Auditor, Lineage, Replayed};
 use countersign_credentials::units;
-use countersign_rules::{Applied, Command, Entry, Event, Move, Verdict};
+use countersign_rules::{Applied, Command, Entry, Event, Move, Rebuild, Verdict};
 use countersign_types::acts::Act;
 use countersign_types::charter::Endorsed;
 use countersign_types::order::{Ending, Seat, Task};
@@ -317,7 +317,10 @@ impl Names<'_> {
             }
             Entry::Rebuild(it) => {
                 let (ranges, survivors): (Vec<_>, Vec<_>) = it.value.ranges.iter().copied().unzip();
-                (self.deed("rebuild", ranges, survivors, ""), operators(it, &cluster, &lineage.as_of(number)))
+                // An amendment may come before it in the same block.
+                let charters = [number, number.saturating_add(1)].map(|number| lineage.as_of(number));
+                let signers = charters.iter().map(|of| operators(it, &Rebuild::scope(cluster, of), of));
+                (self.deed("rebuild", ranges, survivors, ""), signers.rev().max_by_key(Vec::len)?)
             }
             Entry::Split(it) => {
                 let deed = self.deed(

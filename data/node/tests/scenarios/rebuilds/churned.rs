@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use countersign_rules::{Entry, OperatorSplit, Rebuild, Unpin, Waiver};
+use countersign_rules::{Entry, OperatorSplit, Unpin, Waiver};
 use countersign_types::command::{Command, Op, Route};
 use countersign_types::order::Task;
 use countersign_types::snapshot::{At, Read};
@@ -117,7 +117,7 @@ impl Run {
             stopped.map(|range| (range, self.best(lower(range)).expect("a whole copy"))).collect();
         ranges.sort_unstable();
         let cluster = &mut self.cluster;
-        cluster.decide(&Entry::Rebuild(cluster.keys.endorse(Rebuild { ranges: ranges.clone() })));
+        cluster.order_rebuild(ranges.clone());
         cluster.run_until("the rebuild was logged", |it| {
             ranges.iter().all(|&(old, _)| it.map().is_replaced(old))
         });

@@ -4,7 +4,7 @@ mod churned;
 
 use countersign_node::Options;
 use countersign_router::Failure;
-use countersign_rules::{Entry, Rebuild, Waiver};
+use countersign_rules::{Entry, Waiver};
 use countersign_types::command::{Command, Op, Reply, Value, Write};
 use countersign_types::disk::{Space, Store};
 use countersign_types::dispute::{GivenUp, Inquiry, Kept, Settlement};
@@ -45,7 +45,7 @@ fn rebuild_without(cluster: &mut Cluster, lost: &[ProcessId], survivor: ProcessI
     retire(cluster, lost);
     let mut ranges: Vec<_> = cluster.map().ranges().map(|range| (range, survivor)).collect();
     ranges.sort_unstable();
-    cluster.decide(&Entry::Rebuild(cluster.keys.endorse(Rebuild { ranges })));
+    cluster.order_rebuild(ranges);
     cluster.run_until("the rebuild was logged", |it| it.map().is_replaced(FIRST));
 }
 
@@ -109,7 +109,7 @@ fn a_survivors_uncommitted_writes_are_spread_over_turns_and_outlast_a_crash_amon
         retire(&mut cluster, &lost);
 
         cluster.disk(survivor).take_work();
-        cluster.decide(&Entry::Rebuild(cluster.keys.endorse(Rebuild { ranges: vec![(FIRST, survivor)] })));
+        cluster.order_rebuild(vec![(FIRST, survivor)]);
         let mut written = 0;
         while written < WRITES / 2 {
             cluster.run(TICK_MS);
