@@ -167,6 +167,10 @@ and is not kept up to date. [The manual](../README.md#documentation) describes t
 
 Each page tells who found one bug, how it showed, its cause, its fix, its test and what the fix cost. Most are named after a script in [`tests/bugs`](../tests/bugs).
 
+- [A reporter's wrong date hid its alert](alert-dated-by-reporter.md)
+- [An alert that had been shown was gone after a restart](alert-lost-in-restart.md)
+- [New approvers knew nothing of earlier alerts](alerts-lost-with-disks.md)
+- [Past 256 alerts of a kind, new ones were hidden](alerts-past-256-hidden.md)
 - [`backup create` exited 0 with no backup](backup-exits-0-unfinished.md)
 - [An honest coordinator signed too large a batch, and never balanced](balance-batch-too-large.md)
 - [A batch of writes ran twice](batch-applied-twice.md)
@@ -188,10 +192,13 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [A drain took the only right version of a disputed row](drain-takes-disputed-version.md)
 - [A drained node that was killed as soon as `wait` ended never erased its data](drained-node-killed-keeps-data.md)
 - [A revoked approver's share blocked every later draw](draw-stuck-after-revoke.md)
+- [An approver that caught up reported drift](drift-after-catching-up.md)
 - [Dropped writes went unreported once their range had merged](dropped-after-merge.md)
 - [A dropped recipient could read balances from later backups](dropped-recipient-reads-backup.md)
 - [The embedded client refused a burst after a second](embedded-burst-refused.md)
 - [An emptied disk passed for a new one](emptied-disk-passes-for-new.md)
+- [An approver that caught up accused a new key of the old key's offence](ended-alert-comes-back.md)
+- [Tools overlooked an epoch that went on from an empty log](epoch-at-genesis-misleads-tools.md)
 - [After an epoch, the map lacked ranges for good](epoch-forgets-split-ranges.md)
 - [An epoch on a log with no block could not be signed](epoch-from-the-genesis.md)
 - [An epoch that replaced all four approvers stopped the log for good](epoch-of-four-dead-end.md)
@@ -214,12 +221,15 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [A leader said that all held entries which its own disk lacked](leader-tail-not-kept.md)
 - [The example ledger made a debit whose credit it could never post](ledger-long-id-strands-credit.md)
 - [A burst of TLS clients let almost none log in](login-storm-livelock.md)
+- [An epoch on a lone approver's log could be signed, and never submitted](lone-approver-epoch-refused.md)
 - [`health` said ok about a router that had trouble with its files](long-reload-error-hides-router.md)
 - [A range that lost every copy could never be restored](lost-range-ends-backups.md)
 - [A range with no copy left held up the rebuild of all others](lost-range-with-open-repair.md)
 - [A machine that is put back with its memory](machine-put-back-with-memory.md)
 - [After years of maintenance holds, no map could be opened again](many-holds-break-maps.md)
+- [A merge during a backup let the upper range's ids expire](merge-during-backup-drops-ids.md)
 - [A move never ended beside a third voter that was stalled or full](move-waits-for-stalled-voter.md)
+- [A new accusation was shown as ended](new-accusation-shown-as-ended.md)
 - [A node erased its disk at a rotation of its key, while a range needed it](new-voter-erases-itself.md)
 - [A write overtook one that got NOLOG](nolog-leaves-a-gap.md)
 - [A restart forgot that a witness had called the disk old](objections-lost-in-restart.md)
@@ -241,6 +251,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [A rebuild from an empty survivor never served](rebuild-from-empty-only-survivor.md)
 - [A rebuild took half an image for a whole copy](rebuild-from-half-an-image.md)
 - [A rebuild took a stale survivor, and destroyed the current one](rebuild-ignores-new-voter.md)
+- [A whole range was rebuilt again after an epoch, and lost writes](rebuild-replayed-after-epoch.md)
 - [New snapshots of a rebuilt range held old values](rebuild-revives-old-values.md)
 - [A failed WATCH was forgotten, or never let go](refused-watch-forgotten.md)
 - [A refused WATCH aborted a pooled connection's next transaction](refused-watch-spoils-pool.md)

@@ -25,7 +25,9 @@ use serde::{Deserialize, Serialize};
 
 use self::handover::Handover;
 use crate::budget::{Subject, subject};
-use crate::limits::{MAX_LOGGED_NOTICE_BYTES, MAX_NOTICES_PER_MESSAGE, SHOWN_BYTES_PER_KIND, SKEW_MS};
+use crate::limits::{
+    ALERT_SYNC_MS, MAX_LOGGED_NOTICE_BYTES, MAX_NOTICES_PER_MESSAGE, SHOWN_BYTES_PER_KIND, SKEW_MS,
+};
 
 const ENDED_FILE: &str = "alerts-ended";
 /// Earlier formats kept the block time of each member's last change of key in its place.
@@ -100,8 +102,10 @@ pub struct Alerts {
     ended: Saved<BTreeSet<Subject>>,
     /// When members got new keys, on the steady clock.
     key_changes: BTreeMap<ProcessId, Millis>,
-    /// An alert has begun, ended or begun again in this turn.
+    /// An alert has begun, ended or begun again since the last sync.
     is_urgent: bool,
+    sync_at_ms: Millis,
+    receipts: Vec<(Peer, ChainMessage)>,
     handover: Handover,
 }
 
@@ -128,7 +132,8 @@ impl Alerts {
             };
             ended.change().extend(groups.iter().filter(is_ended).map(|(subject, _)| *subject));
         }
-        Self { groups, ended, key_changes: BTreeMap::new(), is_urgent: false, handover: Handover::default() }
+        let (key_changes, receipts, handover) = Default::default();
+        Self { groups, ended, key_changes, is_urgent: false, sync_at_ms: 0, receipts, handover }
     }
 
     pub fn save_if_due(&mut self, now: Now, files: &mut dyn Files) {
@@ -136,9 +141,16 @@ impl Alerts {
         self.ended.save_if_due(now.steady_ms, files);
     }
 
-    /// Must come before the turn's messages leave, since a reporter sends nothing again that has been noted.
-    pub fn save_if_urgent(&mut self, files: &mut dyn Files) -> Result<(), DiskError> {
-        if std::mem::take(&mut self.is_urgent) { self.save(files) } else { Ok(()) }
+    /// Ends a turn. A reporter sends nothing again that has been noted, so a new alert must be on disk before that.
+    pub fn flush(&mut self, now: Now, files: &mut dyn Files, out: &mut Outbox) -> Result<(), DiskError> {
+        if self.is_urgent && now.steady_ms >= self.sync_at_ms {
+            self.save(files)?;
+            (self.is_urgent, self.sync_at_ms) = (false, now.steady_ms + ALERT_SYNC_MS);
+        }
+        if !self.is_urgent {
+            self.receipts.drain(..).for_each(|(to, noted)| out.send(to, noted));
+        }
+        Ok(())
     }
 
     pub fn save(&mut self, files: &mut dyn Files) -> Result<(), DiskError> {
@@ -266,7 +278,6 @@ impl Alerts {
         from: Peer,
         notices: Vec<Signed<Notice>>,
         chain: &mut ChainClient,
-        out: &mut Outbox,
     ) -> Handled {
         if notices.len() > MAX_NOTICES_PER_MESSAGE || codec::size(&notices) > MAX_BLOCK_BYTES {
             return Err(Denial::of(Kind::Flood, from.id, "sent more reports at once than an approver reads"));
@@ -289,7 +300,7 @@ impl Alerts {
             noted.extend((signer == from.id).then_some((kind, culprit, count)));
         }
         if !noted.is_empty() {
-            out.send(from, ChainMessage::Noted(noted));
+            self.receipts.push((from, ChainMessage::Noted(noted)));
         }
         Ok(())
     }

@@ -140,7 +140,7 @@ impl Approver {
         let (chain, time_ms) = (&mut self.chain, self.clock.estimate(now));
         match (role, message) {
             (_, Message::Chain(ChainMessage::Notices(notices))) => {
-                self.alerts.receive(now, from, notices, chain, out)?
+                self.alerts.receive(now, from, notices, chain)?
             }
             (_, Message::Chain(message)) => {
                 if let ChainMessage::Poll { head, .. } = message {
@@ -413,7 +413,7 @@ impl Machine for Approver {
             self.starts.is_founder |= self.chain.head().height == 1;
             self.follow_head(now, out);
         }
-        self.alerts.save_if_urgent(self.chain.files())
+        self.alerts.flush(now, self.chain.files(), out)
     }
 
     fn charter(&self) -> &Arc<Charter> {

@@ -145,6 +145,8 @@ pub const RESEND_MS: Millis = 1_000;
 pub const MAX_LOGGED_NOTICE_BYTES: usize = 20 << 10;
 /// Keeps the answer to an observer within one message. It is some 1,500 alerts of the usual size.
 pub const SHOWN_BYTES_PER_KIND: usize = 384 << 10;
+/// New alerts are synced at most this often, so that a rack's worth of them holds up no vote.
+pub const ALERT_SYNC_MS: Millis = 250;
 /// How soon an approver that has caught up asks again for the others' alerts, while one has not answered.
 pub const HANDOVER_RETRY: Backoff = Backoff { first_ms: 1_000, most_ms: 300_000 };
 pub const REMEMBERED_DECISIONS: usize = 1_024;

@@ -383,7 +383,8 @@ mod tests {
         let half_an_image = Some(vec![Holding { is_whole: false, ..copy(map, 9, 99) }]);
         let mut lower_half = copy(map, 9, 99);
         lower_half.span.end = Some(Bytes::from([&lower_half.span.start[..], b"m"].concat()));
-        let parent = Some(vec![Holding { range: RangeId(0), span: Span::default(), ..copy(map, 1, 1) }]);
+        let (range, span, voters) = (RangeId(0), Span::default(), Default::default());
+        let parent = Some(vec![Holding { range, span, voters, ..copy(map, 1, 1) }]);
         let lower_half = Some(vec![lower_half]);
         assert_eq!(judge(map, &[half_an_image.clone(), lower_half.clone(), parent], None), (2, vec![]));
         assert_eq!(judge(map, &[half_an_image, lower_half, Some(vec![])], None), (1, vec!["empty".into()]));

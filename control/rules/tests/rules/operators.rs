@@ -85,8 +85,9 @@ fn a_rebuild_replaces_a_range_whose_lost_nodes_are_retired() {
     let [a, b, survivor] = voters(&log, RANGE)[..] else { panic!() };
     let (entry, span) = (rebuild(&log, &[(RANGE, survivor)]), log.map.span(RANGE));
     log.kill(&[a, b]);
-    assert_eq!(rejection(&mut log, entry.clone()), RangeNotLost(RANGE));
+    assert_eq!(rejection(&mut log, entry), RangeNotLost(RANGE));
     log.amend(set_standing(&[a, b], Standing::Retired));
+    let entry = rebuild(&log, &[(RANGE, survivor)]);
     for wrong in [a, spare(&log, RANGE)] {
         let entry = rebuild(&log, &[(RANGE, wrong)]);
         assert_eq!(rejection(&mut log, entry), NoSurvivor(RANGE));
@@ -107,12 +108,12 @@ fn a_rebuild_replaces_a_range_whose_lost_nodes_are_retired() {
 fn a_range_with_no_copy_left_can_begin_again_on_any_live_node() {
     let mut log = cluster();
     let (lost, other) = (voters(&log, RANGE), spare(&log, RANGE));
-    let entry = rebuild(&log, &[(RANGE, other)]);
     log.kill(&lost);
     log.amend(set_standing(&lost[..2], Standing::Retired));
-    assert_eq!(rejection(&mut log, entry.clone()), NoSurvivor(RANGE));
+    let early = rebuild(&log, &[(RANGE, other)]);
+    assert_eq!(rejection(&mut log, early), NoSurvivor(RANGE));
     log.amend(set_standing(&lost, Standing::Retired));
-    log.log(&[entry]);
+    log.log(&[rebuild(&log, &[(RANGE, other)])]);
     let new = log.map.route(Route::At(b""));
     assert!(log.map.rebuilt_from(new) == Some((RANGE, other)) && voters(&log, new).len() == 3);
 }
