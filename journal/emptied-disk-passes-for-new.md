@@ -11,7 +11,9 @@ Neither fact is saved, so a disk that is put back cannot carry one over. Any app
 
 **Tests.** `proofs::witnesses::an_emptied_disk_…`, which was the known issue's, and `an_approver_that_came_late_…` for the other direction. The planted bug is `emptied-approver-vouches`.
 
-**Cost.** A new cluster's approvers record new nodes only after the first block. Ranges whose voters are all up do not wait for that. A founding node that first starts beside a voter that never comes now waits
+**Cost.** A new cluster's approvers record new nodes only once all four have spoken, or else after the first block, which takes 5 s. Ranges whose voters are all up do not wait for that. A founding node that first starts beside a voter that never comes now waits
 if an approver is down and another has restarted since, or came late.
 
 **Not chosen.** A signed "first start" in the command log needs a new rule and entry, and would make every new range wait for the log.
+
+**A mistake.** At first approvers asked each other only after the first block. A new cluster then had no proofs for 5 s, which ten scenarios showed.

@@ -29,6 +29,8 @@ pub struct Starts {
     ask_at: Millis,
     /// This process has decided the log's first block.
     pub is_founder: bool,
+    /// A blank disk's request has had to wait.
+    pub is_awaited: bool,
     /// The nodes of which no other approver had a record.
     unknown_to_all: BTreeSet<ProcessId>,
 }
@@ -49,9 +51,10 @@ impl Starts {
         self.register.of(node, self.own)
     }
 
-    /// Takes a node's request. A blank disk's waits for the first block, since this process may yet decide that.
+    /// Takes a node's request. Until there is a block, a blank disk's waits for that or for the others' answers.
     pub fn answer(&mut self, node: ProcessId, mut start: NewStart, height: Height) -> Option<Witnessed> {
         if start.since == Some(0) && !self.is_founder && !self.unknown_to_all.contains(&node) {
+            self.is_awaited = true;
             (height > 0).then_some(())?;
             start.since = Some(1);
         }
