@@ -244,6 +244,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [With two approvers down, woken nodes ignored routers for a minute](paused-nodes-shut-out-routers.md)
 - [The check of a certificate chain refused good ones, and passed bad ones](pss-chain-refused.md)
 - [COMMAND in a full transaction stalled a router](queued-command-stalls-router.md)
+- [A range stopped for good in or after a move](range-stops-after-move.md)
 - [A pipeline that read each key before and after writing it was refused](read-back-pipeline-refused.md)
 - [A reboot waited beside a voter whose disk had hung while it was idle](reboot-beside-idle-hung-disk.md)
 - [A merge at the end of the survivor's log emptied the lower range](rebuild-amid-a-merge.md)
@@ -269,6 +270,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [A leader committed before its own sync](shut-out-proof.md)
 - [`sign` showed a hold, and the signatures gave the cluster to removed operators](sign-reviews-against-rival-charter.md)
 - [A client that wrote before it read lost its replies](sigterm-drops-pipelines-replies.md)
+- [One copy's altered value was served](single-source-altered.md)
 - [A slow backup lacked the ids of its moment](slow-backup-lacks-ids.md)
 - [A log that was read slowly stalled all of a router's clients](slow-log-stalls-router.md)
 - [Listings of a snapshot that never answered](snapshot-listing-scans-old-values.md)

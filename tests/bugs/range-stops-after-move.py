@@ -1,11 +1,10 @@
-"""A range serves again once its machines are back, and an emptied disk is refilled
-unaided.
+"""A range serves again once its machines are back, and an emptied disk is refilled.
 
 Trigger: B is down under a hold while C's copy moves to D. C is paused for a moment and so misses its own
 removal, and the approvers are down before the receipt. B falls further behind than stored entries reach, and
-the other follower's disk is emptied. Then everything is back. Expected: service within seconds, as with
-CONTROL=1, where the approvers stay up. Happens: the two both await C's manifest. C still hears its leader,
-gets no entries, and never offers one.
+the other follower's disk is emptied. Then everything is back. Only the leader then has the data.
+Expected: `status` says what to sign, and the range then serves, as with CONTROL=1, where the approvers stay up.
+The bug: the two both awaited C's manifest. C still heard its leader, got no entries, and never offered one.
 """
 
 import os
@@ -58,6 +57,9 @@ with Cluster(
     start, reply = now(), Err()
     while reply != b"saved" and now() - start < float(os.environ.get("WAIT", 90)):
         reply = r("GET", "balance")
+        if "from only one other copy" in c.cli("status").stdout:
+            c.enact("vouch")
+            time.sleep(3)
     waited = now() - start
     if reply != b"saved":
         c.stop([leader], signal.SIGTERM)

@@ -1,22 +1,21 @@
-"""An altered row on one copy reaches every copy and is served.
+"""An altered row on a range's only source is not served, and reaches no other copy.
 
-Trigger: the leader is killed with three committed writes not yet on its own disk, and no copy stores them for
-it. A second copy's disk is emptied. On the third, a value changes under a valid checksum.
-Expected: the true value, which the first copy still holds, or an error. CONTROL=1 alters nothing. Happens:
-the other two take the third's image as their single source, and GET returns the altered value.
+Trigger: one voter is stopped and falls behind all the entries that are kept for it. A second copy's disk is
+emptied. On the third, a value changes under a valid checksum. Expected: the true value or an error, for as long
+as no one signs, and `status` and `health` say what to sign. CONTROL=1 alters nothing and signs, and the range
+must then serve. The bug: the other two took the third's image as their single source, and GET gave its value.
 """
 
 import os
 import shutil
 import signal
 import struct
-import subprocess
 import time
 import zlib
 from pathlib import Path
 from typing import Any
 
-from kit import Cluster, isolate, until, verdict
+from kit import Cluster, isolate, now, until, verdict
 
 isolate()
 
@@ -39,33 +38,29 @@ def alter(store: Any, old: bytes, new: bytes) -> Any:
     raise RuntimeError("the row is in no table")
 
 
-with Cluster(nodes=3, racks=3, ranges=1, dead_after="60s", memory="128MiB") as c:
-    shim, flag, padding = c.scratch / "slow.so", c.scratch / "slow", os.urandom(8000)
-    subprocess.run(
-        ["gcc", "-shared", "-fPIC", "-o", shim, Path(__file__).resolve().with_name("core-slow-log.c")],
-        check=True,
-    )
-    leads = lambda name: any(node["name"] == name and node["leaders"] for node in c.ask("status")["nodes"])
-    r = c.conn()
+with Cluster(nodes=3, racks=3, ranges=1, dead_after="5s", range_bytes="1MiB", memory="128MiB") as c:
+    r, padding, is_control = c.conn(), os.urandom(8000), bool(os.environ.get("CONTROL"))
     assert r("SET", "balance", b"=1000=" + padding) == b"OK"
-    leader = c.ask("locate", "balance")["leader"]
-    emptied, altered = [name for name in c.named(role="node") if name != leader]
-    c.stop([leader], signal.SIGTERM)
-    c.start(leader, env={**os.environ, "LD_PRELOAD": str(shim), "SLOW_FLAG": str(flag)})
-    time.sleep(3)
-    until(lambda: c.ask("status")["under_replicated"] == 0 and leads(leader), 30, "the usual leader")
-    flag.touch()
-    assert [r("INCR", "counter") for _ in range(3)] == [1, 2, 3]
-    c.stop([leader])
-    for i in range(120):
-        until(lambda: r("SET", f"bulk:{i}", os.urandom(256 << 10)) == b"OK", 10, "a write")
+    altered, emptied, behind = c.named(role="node")
+    c.stop([behind], signal.SIGTERM)
+    for _ in range(400):
+        until(lambda: r("SET", "bulk", os.urandom(256 << 10)) == b"OK", 10, "a write")
     c.stop([emptied, altered], signal.SIGTERM)
     shutil.rmtree(c.processes[emptied]["data_dir"])
-    if not os.environ.get("CONTROL"):
+    if not is_control:
         alter(c.processes[altered]["data_dir"] + "/store", b"=1000=" + padding[:16], b"=9000=")
-    for name in leader, emptied, altered:
+    for name in altered, emptied, behind:
         c.start(name)
-    time.sleep(3)
-    until(lambda: c.ask("status")["under_replicated"] == 0, 60, "whole")
-    reply = r("GET", "balance")[:6]
-    verdict(reply != b"=9000=", f"GET -> {reply!r}; alerts {sorted({a['kind'] for a in c.ask('alerts')})}")
+
+    start = now()
+    while now() - start < 25:
+        reply = r("GET", "balance")
+        if isinstance(reply, bytes) and reply.startswith(b"=9000="):
+            verdict(False, f"GET -> {reply[:6]!r}; alerts {sorted({a['kind'] for a in c.ask('alerts')})}")
+        time.sleep(0.5)
+    says = "draft vouch" in c.cli("status").stdout and "one-source-left" in c.cli("health").stdout
+    if is_control and says:
+        c.enact("vouch")
+        until(lambda: r("GET", "balance") == b"=1000=" + padding, 60, "service")
+        until(lambda: c.ask("status")["under_replicated"] == 0, 60, "whole")
+    verdict(says, f"GET -> {reply!r:.40}; status and health say what to sign: {says}")

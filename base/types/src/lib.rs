@@ -34,6 +34,7 @@ pub mod sessions;
 pub mod snapshot;
 pub mod starts;
 pub mod status;
+pub mod vouch;
 pub mod wire;
 
 pub use build::Build;

@@ -19,6 +19,7 @@ use crate::liveness::peers::Peers;
 use crate::liveness::starts::Starts;
 use crate::memory::{Memory, Room};
 use crate::partners::Partners;
+use crate::permit::Permit;
 use crate::storage::versions::Versions;
 use crate::work::budget::Budgets;
 
@@ -63,6 +64,7 @@ pub struct Local {
     pub views: Arc<()>,
     /// The spans that copies here had before an image took them past a split, which left the child empty.
     pub skipped: Vec<Span>,
+    pub permit: Permit,
     pub partners: Partners,
     pub versions: Versions,
 }

@@ -10,7 +10,7 @@
 //! | One copy | `replica` |
 //! | A copy's jobs, which each own their state | `range`, `membership`, `leadership`, `transfer`, `scrub`, `split`, `merge`, `gauge`, `trust` |
 //! | What a job reads, and what it returns | `env`, `action` |
-//! | What all copies share | `storage`, `liveness`, `work`, `cuts`, `memory`, `burden`, `unread`, `outgoing`, `partners`, `limits` |
+//! | What all copies share | `storage`, `liveness`, `work`, `cuts`, `memory`, `burden`, `unread`, `outgoing`, `partners`, `permit`, `limits` |
 //!
 //! `docs/tour.md` follows a write, a read and a move through them.
 
@@ -38,6 +38,7 @@ mod node;
 mod outgoing;
 mod outlines;
 mod partners;
+mod permit;
 mod placement;
 mod plain_reads;
 mod range;

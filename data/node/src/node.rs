@@ -33,6 +33,7 @@ use crate::storage::age::DiskAge;
 use crate::storage::record::Record;
 use crate::storage::wal::SharedWal;
 use crate::strays::{self, Strays};
+use crate::transfer::single_source;
 use crate::unread::Unread;
 use crate::work::budget::Class;
 use crate::work::scheduler::Duty;
@@ -343,6 +344,9 @@ impl Node {
 
     fn follow_map(&mut self) {
         let Executor { env, services, .. } = &mut self.executor;
+        let (vouched, start) =
+            (env.chain.charter().vouched_starts.get(&env.me), env.starts.saved.history.first_id());
+        env.local.permit.follow(vouched.copied(), start, env.clock.steady_ms - env.local.started_at);
         services.outgoing.head = env.chain.head();
         let layout = env.chain.map().layout_changed_at();
         env.peers.has_changed |= std::mem::replace(&mut self.layout, layout) != layout;
@@ -376,6 +380,7 @@ impl Node {
         let Executor { env, replicas, services, .. } = &self.executor;
         let Usage { stored_bytes, free_bytes, keys, .. } = services.store.usage();
         let last = std::mem::take(&mut self.survey);
+        let mut waits = Vec::new();
         // One pass, since each copy is a miss in the processor's cache.
         for replica in replicas.all() {
             let copy = &replica.state;
@@ -383,6 +388,8 @@ impl Node {
             if copy.raft.is_unproved() {
                 counted.unproved.get_or_insert((env.starts.saved.history.first_id(), 0)).1 += 1;
             }
+            waits.extend(replica.unsigned_wait(env));
+            counted.short_of_sources += u32::from(replica.lacks_a_source(env));
             counted.leaders += u32::from(copy.serves());
             counted.snapshots.extend(replica.open_snapshots());
             counted.restoring += u32::from(copy.serves() && !copy.summary.closed.is_empty());
@@ -397,6 +404,7 @@ impl Node {
         NodeStats {
             disk_full: env.local.disk_full,
             disputed_versions: env.local.versions.all().count() as u32,
+            single_source: single_source::ticket(waits.into_iter(), env),
             lacks_page: services.wal.page.is_none(),
             stored_bytes,
             free_bytes,
@@ -508,6 +516,14 @@ impl Node {
     /// What operators name to vouch for this start.
     pub fn start_id(&self) -> u64 {
         self.executor.env.starts.saved.history.first_id()
+    }
+
+    /// What operators name to let its waiting copies take their data from one source, and each one's range and source.
+    pub fn single_sources(&self) -> Option<(u64, Vec<(RangeId, ProcessId)>)> {
+        let Executor { env, replicas, .. } = &self.executor;
+        let waits = || replicas.all().filter_map(|it| Some((it.state.range(), it.unsigned_wait(env)?)));
+        let (ticket, _) = single_source::ticket(waits().map(|(_, wait)| wait), env)?;
+        Some((ticket, waits().map(|(range, wait)| (range, wait.source.node)).collect()))
     }
 
     /// Whether it has a version of a disputed row, which may have outlasted its copy.

@@ -115,13 +115,17 @@ fn pull_images(executor: &mut Executor, has_room: bool) {
 }
 
 /// Whether the first key of an empty copy belongs to another here that may yet split it off.
-fn awaits_parent(Executor { replicas, .. }: &Executor, range: RangeId) -> bool {
+fn awaits_parent(Executor { env, replicas, .. }: &Executor, range: RangeId) -> bool {
     let empty = replicas.state(range).filter(|copy| !copy.owns_keys());
     let owner = empty.and_then(|copy| replicas.route(range, Route::At(&copy.shape().span.start)));
-    owner.and_then(|owner| replicas.get(owner)).is_some_and(Replica::is_catching_up)
+    // One that waits for operators will split nothing off, and one signature should do for both.
+    let owner = owner.and_then(|owner| replicas.get(owner));
+    owner.is_some_and(|it| it.is_catching_up() && it.unsigned_wait(env).is_none())
 }
 
 /// Stores the applied entries that silent voters are missing, and deletes those that no voter needs any more.
+///
+/// A checkpoint `insists`, and stores those that any voter may lack, since a restart does not replay them.
 pub fn keep_missed(executor: &mut Executor, insists: bool) {
     let Executor { env, replicas, services, .. } = executor;
     let held = |range| replicas.get(range).map_or(Index::MAX, |replica| replica.unwanted_through());
@@ -132,7 +136,8 @@ pub fn keep_missed(executor: &mut Executor, insists: bool) {
     }
     let is_missed = |copy: &&State| {
         copy.raft.held_by_all() < copy.applied()
-            && (services.missed.has(copy.range())
+            && (insists
+                || services.missed.has(copy.range())
                 || copy.is_sole_holder(env)
                 || copy.latest().voters.iter().any(|seat| env.has_failed(seat.node)))
     };

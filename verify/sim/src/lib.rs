@@ -104,10 +104,9 @@ pub fn run(seed: u64, mode: Mode, tracer: Option<Tracer<'_>>) -> Result<Tally, F
         } else {
             world.weather_storms()?
         }
-        if mode == Mode::Fuzz {
+        if mode == Mode::Fuzz || !world.await_repair_or_refusal()? {
             return Ok(());
         }
-        world.await_repair()?;
         world.read_back()?;
         world.expect_a_lie_reported()?;
         if world.random.random_ratio(1, 3) { world.isolate_a_node() } else { Ok(()) }

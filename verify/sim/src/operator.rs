@@ -8,7 +8,9 @@ use countersign_types::command::Route;
 use countersign_types::order::Shape;
 use countersign_types::report::{Alert, Kind};
 use countersign_types::wire::control::{Answer, ControlMessage, Question};
-use countersign_types::{Bytes, Charter, Message, ProcessId, Role, SecretKey, Signable, Standing, codec};
+use countersign_types::{
+    Bytes, Charter, Message, ProcessId, RangeId, Role, SecretKey, Signable, Standing, codec,
+};
 use rand::RngExt;
 
 use crate::rotations::Rotation;
@@ -73,6 +75,9 @@ impl World<'_> {
         if self.mode != Mode::Outages && self.operator.is_idle() && !self.harm.lost.is_empty() {
             self.vouch();
         }
+        if self.mode != Mode::Outages && self.operator.is_idle() {
+            self.sign_for_single_sources();
+        }
         let is_stormy = !self.workload.closing && !self.harm.has_isolated;
         if self.scenario.churns && is_stormy && self.operator.is_idle() {
             self.operator.begin_decision();
@@ -122,6 +127,30 @@ impl World<'_> {
         }
         if charter.vouched_starts != self.log.map.charter().vouched_starts {
             self.note("operator: vouch", format_args!("{:?}", charter.vouched_starts));
+            self.operator.begin_decision();
+            self.submit_charter(charter);
+        }
+    }
+
+    /// Each node whose copies wait for a second source, with its ticket and whether all those sources are sound.
+    pub fn single_sources(&self) -> impl Iterator<Item = (ProcessId, u64, bool)> {
+        self.processes.iter().filter_map(|process| {
+            let (node, (ticket, sources)) = (process.node()?, process.node()?.single_sources()?);
+            let is_sound = |&(range, source): &(RangeId, ProcessId)| {
+                node.copy(range).is_some_and(|copy| !self.soundness.is_tainted(source, &copy.shape.span))
+            };
+            Some((process.id, ticket, sources.iter().all(is_sound)))
+        })
+    }
+
+    /// It knows which copies may have been altered, and signs for any other source.
+    fn sign_for_single_sources(&mut self) {
+        let sound = self.single_sources().filter(|&(.., is_sound)| is_sound);
+        let tickets: BTreeMap<_, _> = sound.map(|(node, ticket, _)| (node, ticket)).collect();
+        if tickets.iter().any(|(node, it)| self.log.map.charter().vouched_starts.get(node) != Some(it)) {
+            self.note("operator: single sources", format_args!("{tickets:?}"));
+            let mut charter = self.next_charter();
+            charter.vouched_starts.extend(tickets);
             self.operator.begin_decision();
             self.submit_charter(charter);
         }

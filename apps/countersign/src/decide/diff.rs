@@ -40,11 +40,18 @@ pub fn between(was: &Charter, next: &Charter) -> Vec<String> {
     for (node, start) in
         vouched_starts.iter().filter(|(node, start)| was.vouched_starts.get(node) != Some(start))
     {
-        lines.push(format!(
-            "+ {} goes on without silent voters, in its start {start:016x} only; any write that its disk has \
-             forgotten and that only they hold is lost",
-            next.name(*node)
-        ));
+        let name = next.name(*node);
+        lines.push(if countersign_types::vouch::is_ticket(*start) {
+            format!(
+                "+ {name} takes data from one source, for the copies that waited at its ticket {start:016x} only; \
+                 if a source is wrong or lies, clients are given its wrong data"
+            )
+        } else {
+            format!(
+                "+ {name} goes on without silent voters, in its start {start:016x} only; any write that its disk \
+                 has forgotten and that only they hold is lost"
+            )
+        });
     }
     for (index, member) in members.iter().enumerate() {
         let title = format!("{} {}:", word(&member.role), member.name);

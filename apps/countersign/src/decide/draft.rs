@@ -71,7 +71,8 @@ enum Change {
     },
     /// Decide what disputed rows hold
     Settle(settle::Args),
-    /// Let the ranges that wait for a silent node go on without it, on disks that may have lost their last writes
+    /// Let the copies that `status` shows as WAITING go on: on disks that may have lost their last writes, or with
+    /// data from one source
     Vouch,
     /// Let these nodes be declared dead, although too many are dead already
     Waiver(Selection),
@@ -154,9 +155,11 @@ impl Change {
     }
 }
 
-/// No start's id comes twice, so the decision says nothing of any later start.
+/// No start's id or ticket comes twice, so the decision says nothing of any later wait. A charter names one for each
+/// node. The start goes first, since a copy asks for no image before it has recovered.
 fn vouch(overview: &Overview, charter: &Charter) -> Result<Entry> {
-    let waiting = overview.unproved().filter_map(|(name, start, _)| Some((charter.by_name(name)?, start)));
+    let waiting = overview.single_sources().chain(overview.unproved());
+    let waiting = waiting.filter_map(|(name, vouched, _)| Some((charter.by_name(name)?, vouched)));
     let next = Charter { number: charter.number + 1, vouched_starts: waiting.collect(), ..charter.clone() };
     ensure!(
         !next.vouched_starts.is_empty(),

@@ -383,7 +383,7 @@ fn text(kind: Kind) -> Text {
         },
         Kind::SingleSource => Text {
             summary: "A range answers from copies that all have their data from one of them.",
-            effect: "Its other copies are lost, so nothing independent checks its answers.",
+            effect: "Nothing independent checks its answers until another copy is compared with them.",
             data: (AtRisk, "A fault in that one copy would go unnoticed."),
             next: "Bring back a lost node if you can. Otherwise check that range against a backup.",
         },

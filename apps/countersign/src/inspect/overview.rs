@@ -16,6 +16,7 @@ use countersign_types::status::{
     Failing, LISTEN_MS, MAX_RANGES_AT_RISK, NodeState, NodeStatus, ProcessStatus, RangeAtRisk, Status,
     count_failing,
 };
+use countersign_types::vouch::Ticket;
 use countersign_types::wire::control::{Answer, Question};
 use countersign_types::wire::routers::{MAX_RANGES_NAMED, Serving};
 use countersign_types::{Charter, Height, Millis, ProcessId, RangeId, Role, Span};
@@ -62,9 +63,18 @@ pub struct ApproverView {
 impl Overview {
     /// The running nodes that wait for operators' word: each one's name, its start, and how many copies wait.
     pub fn unproved(&self) -> impl Iterator<Item = (&String, StartId, u32)> {
-        let heard =
-            self.nodes.iter().filter(|node| matches!(node.state, NodeState::Live | NodeState::Draining));
-        heard.filter_map(|node| node.stats.unproved.map(|(start, copies)| (&node.name, start, copies)))
+        self.running()
+            .filter_map(|node| node.stats.unproved.map(|(start, copies)| (&node.name, start, copies)))
+    }
+
+    /// The same for copies that have only one source, with each node's ticket.
+    pub fn single_sources(&self) -> impl Iterator<Item = (&String, Ticket, u32)> {
+        self.running()
+            .filter_map(|it| it.stats.single_source.map(|(ticket, copies)| (&it.name, ticket, copies)))
+    }
+
+    pub fn running(&self) -> impl Iterator<Item = &NodeStatus> {
+        self.nodes.iter().filter(|node| matches!(node.state, NodeState::Live | NodeState::Draining))
     }
 
     /// The nodes that are not dead and have versions of disputed rows.

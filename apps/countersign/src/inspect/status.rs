@@ -91,6 +91,20 @@ fn show(overview: &Overview) {
              of its copies wait for a silent node; bring that back, or sign `countersign draft vouch`"
         ));
     }
+    for (name, ticket, copies) in overview.single_sources() {
+        say(format_args!(
+            "WAITING      {name} can get the data of {copies} of its copies from only one other copy, which nothing \
+             would check (ticket {ticket:016x}); `countersign alerts` names them. Bring back a node that has a second, \
+             or sign `countersign draft vouch`"
+        ));
+    }
+    for NodeStatus { name, stats, .. } in overview.running().filter(|node| node.stats.short_of_sources > 0) {
+        say(format_args!(
+            "no image     {name} needs one for {} of its copies, and an image takes two other voters; bring back \
+             the one that is silent",
+            stats.short_of_sources
+        ));
+    }
     for node in overview.nodes.iter().filter(|node| !node.unreachable_from.is_empty()) {
         say(format_args!("unreachable  {} from {}", node.name, node.unreachable_from.join(" ")));
     }

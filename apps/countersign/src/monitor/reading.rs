@@ -248,6 +248,11 @@ fn conditions(overview: &Overview, obstacles: &[&str]) -> Vec<Problem> {
             "Nodes whose copies wait after a restart",
         ),
         named(
+            listed(overview.single_sources().map(|(name, ..)| name)),
+            ONE_SOURCE_LEFT,
+            "Nodes whose copies can get their data from only one other",
+        ),
+        named(
             nodes(&|node| is_heard(node) && node.stats.lacks_page),
             NO_PAGE,
             "Nodes that cannot keep their page",
@@ -350,6 +355,7 @@ mod tests {
             ("nodes-full", Critical, |it| it.merged.nodes[0].stats.disk_full = true),
             ("certificate-expired", Critical, |it| serving(it).certificate_expires_unix_ms = Some(NOW_MS)),
             ("restart-unproved", Critical, |it| it.merged.nodes[0].stats.unproved = Some((1, 1))),
+            ("one-source-left", Critical, |it| it.merged.nodes[0].stats.single_source = Some((1, 1))),
             ("no-page", Warning, |it| it.merged.nodes[0].stats.lacks_page = true),
             ("router-full", Warning, |it| serving(it).clients = 9),
             ("routers-down", Warning, |it| it.merged.others[0].live = false),

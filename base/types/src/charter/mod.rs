@@ -155,7 +155,7 @@ pub struct Charter {
     /// The routers that may delete a whole span at once. Empty before [`RulesVersion::V3`], when any router may.
     #[serde(default)]
     pub purgers: BTreeSet<ProcessId>,
-    /// For some nodes, a start whose disk operators vouch for. Empty before [`RulesVersion::V3`].
+    /// For some nodes, a start whose disk operators vouch for, or a [ticket](crate::vouch). Empty before [`RulesVersion::V3`].
     #[serde(default)]
     pub vouched_starts: BTreeMap<ProcessId, u64>,
     /// The [hash](Self::hash) of the charter that the operators who signed this one took to be in force. Their

@@ -155,6 +155,10 @@ pub struct NodeStats {
     pub lacks_page: bool,
     /// Its start, and how many of its copies wait for a silent voter unless operators vouch for that start.
     pub unproved: Option<(StartId, u32)>,
+    /// Its copies that need an image, and wait for a silent voter to be one of its two sources.
+    pub short_of_sources: u32,
+    /// A [ticket](crate::vouch), and how many of its copies have only one source unless operators sign for that.
+    pub single_source: Option<(u64, u32)>,
     /// The disputed rows of which it has a version.
     pub disputed_versions: u32,
 }

@@ -22,6 +22,7 @@ use crate::replica::copy::Replica;
 use crate::replica::saved;
 use crate::replicas::Replicas;
 use crate::storage::walk;
+use crate::transfer::round::REBUILT_TERM;
 
 /// The new copies, and the old ones that can go.
 #[derive(Default)]
@@ -139,7 +140,7 @@ fn create(executor: &mut Executor, shape: Shape) -> Result<Option<Replica>, Disk
     let last = origin.iter().map(|it| it.last.index).max().unwrap_or(0);
     let mut summary = Summary {
         // Its log starts beyond the survivor's, so the other voters take an image, and do not serve before.
-        applied: Position { term: 1, index: last + 1 },
+        applied: Position { term: REBUILT_TERM, index: last + 1 },
         shape,
         clock: replicas
             .overlapping(&span)

@@ -37,6 +37,7 @@ use crate::range::tail::Tail;
 use crate::scrub::comparison::Comparison;
 use crate::split::Splits;
 use crate::transfer::pace::Pace;
+use crate::transfer::single_source::Wait;
 use crate::trust::{clock, lives};
 use crate::work::budget::{Class, bytes_work};
 use crate::work::scheduler::{Duties, Duty};
@@ -143,6 +144,15 @@ impl Replica {
 
     pub fn is_pulling(&self) -> bool {
         self.images.is_pulling()
+    }
+
+    /// See [`Images::unsigned_wait`].
+    pub fn unsigned_wait(&self, env: &Env) -> Option<&Wait> {
+        self.images.unsigned_wait(&self.state, env)
+    }
+
+    pub fn lacks_a_source(&self, env: &Env) -> bool {
+        self.images.lacks_a_source(&self.state, env)
     }
 
     pub fn needs_intake(&self) -> bool {

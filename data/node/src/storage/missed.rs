@@ -36,6 +36,9 @@ struct Stretch {
     /// The last index and the bytes of its older rows, which go together once every voter holds them.
     #[serde(skip)]
     older: (Index, u64),
+    /// That is what a checkpoint leaves of most busy ranges, and a row costs the store less to delete than a span.
+    #[serde(skip)]
+    is_one_row: bool,
 }
 
 /// A row is a [`Slice`], under the index of its last entry.
@@ -48,9 +51,18 @@ fn rows_after(range: RangeId, index: Index) -> Span {
 }
 
 impl Stretch {
+    fn delete_through(&self, range: RangeId, last: Index, store: &mut dyn Store) {
+        if self.is_one_row {
+            store.write(Space::Kept, &key(range, self.through), None);
+        } else {
+            let end = Some(key(range, last.saturating_add(1)));
+            store.delete_span(Space::Kept, &Span { end, ..rows_after(range, 0) });
+        }
+    }
+
     fn give_up(&mut self, range: RangeId, store: &mut dyn Store) {
         if std::mem::take(&mut self.bytes) > 0 {
-            store.delete_span(Space::Kept, &rows_after(range, 0));
+            self.delete_through(range, Index::MAX, store);
         }
         (self.is_given_up, self.older) = (true, (0, 0));
     }
@@ -63,8 +75,7 @@ impl Stretch {
         }
         if bytes > 0 {
             env.budgets.charge(Class::Upkeep, WRITE_WORK);
-            let end = Some(key(range, through.saturating_add(1)));
-            store.delete_span(Space::Kept, &Span { end, ..rows_after(range, 0) });
+            self.delete_through(range, through, store);
         }
         self.bytes -= bytes;
         self.older = (self.through, self.bytes);
@@ -101,6 +112,7 @@ impl MissedLogs {
         let row = codec::encode(&slice);
         env.budgets.charge(Class::Upkeep, WRITE_WORK + bytes_work(row.len()));
         store.write(Space::Kept, &key(range, last), Some(&row));
+        stretch.is_one_row = stretch.bytes == 0;
         (stretch.through, stretch.bytes) = (last, stretch.bytes + row.len() as u64);
         // However small the range, it keeps a piece's worth: entries need one other voter, and an image both.
         let most = MISSED_RANGE_SIZES.saturating_mul(env.limits().range_bytes).max(PIECE_BYTES as u64);

@@ -1,7 +1,8 @@
 //! Which image a copy may take, and what the other copies' manifests show about its own data.
 //!
-//! Two checked copies share no fault, so an image on which two of them agree is sound. Any other image rests on one
-//! copy's data. It is taken only if nothing better can come, and leaves the taker *unchecked*.
+//! Two checked copies share no fault, so an image on which two of them agree is sound. Any other image may rest on one
+//! copy's data. It is taken only if nothing better can come, and leaves the taker *unchecked*. It still needs two equal
+//! manifests, or operators' signatures.
 
 use countersign_types::wire::image::{Manifest, Offer};
 
@@ -13,11 +14,15 @@ pub struct Word {
     pub is_awaited: bool,
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Asker {
     pub has_data: bool,
     /// It is a voter that may have lost entries which it had acknowledged. No leader can bring that about.
     pub may_have_lost_entries: bool,
+    /// It has given up one of the voters, which may have been the only other one that could give an image.
+    pub has_lost_a_voter: bool,
+    /// Operators have signed for an image that has one source.
+    pub is_permitted: bool,
 }
 
 pub fn manifests(words: &[Word]) -> impl Iterator<Item = Manifest> + Clone {
@@ -43,21 +48,25 @@ pub fn is_final(words: &[Word]) -> bool {
 /// The image to take, given the other copies' words.
 ///
 /// A leader that lies can make a follower seem behind, and can keep a learner or a split's child empty. So none of
-/// those is a reason to take the leader's image alone.
+/// those is a reason even to ask operators for the leader's image alone.
 pub fn choose(asker: Asker, words: &[Word]) -> Option<Manifest> {
     if let Some(manifest) = proven(manifests(words)) {
         return Some(manifest);
     }
     // Among more than three voters, two can both be behind while the rest commit. They must not wait for each other.
     let is_seconded = manifests(words).count() >= 2;
+    if !is_seconded && !asker.is_permitted {
+        return None;
+    }
+    let is_stranded = asker.may_have_lost_entries || asker.has_lost_a_voter;
     let has_nothing_better = |word: &Word| match word.offer {
         Offer::Manifest(_) => true,
         _ if !word.is_awaited => true,
         Offer::NoData | Offer::Behind | Offer::OnlyLog if is_seconded => true,
         // The asker may be the sound one of the two that differ.
         Offer::OnlyLog => !asker.has_data,
-        Offer::NoData => !asker.has_data || asker.may_have_lost_entries,
-        Offer::Behind => asker.may_have_lost_entries,
+        Offer::NoData => !asker.has_data || is_stranded,
+        Offer::Behind => is_stranded,
         Offer::Waiting | Offer::Hashing | Offer::Refused => false,
     };
     let only = manifests(words).next().filter(|_| !differ(words) && words.iter().all(has_nothing_better))?;
@@ -94,7 +103,8 @@ mod tests {
     fn a_holder_keeps_its_data_beside_a_voter_that_has_seen_the_holders_differ() {
         let other = Offer::Manifest(Manifest { at: 1, hash: Hash::default(), bytes: 0, is_checked: true });
         let words = [other, Offer::OnlyLog].map(|offer| Word { offer, is_awaited: true });
-        let takes = |has_data| choose(Asker { has_data, may_have_lost_entries: true }, &words).is_some();
+        let asker = Asker { may_have_lost_entries: true, is_permitted: true, ..Asker::default() };
+        let takes = |has_data| choose(Asker { has_data, ..asker }, &words).is_some();
         assert_eq!([true, false].map(takes), [false, true]);
     }
 
@@ -127,7 +137,8 @@ mod tests {
             |is_checked| Offer::Manifest(Manifest { at: 1, hash: Hash::default(), bytes: 0, is_checked });
         let chosen = |offers: [Offer; 3]| {
             let words = offers.map(|offer| Word { offer, is_awaited: true });
-            choose(Asker { has_data: true, may_have_lost_entries: false }, &words).map(Offer::Manifest)
+            choose(Asker { has_data: true, is_permitted: true, ..Asker::default() }, &words)
+                .map(Offer::Manifest)
         };
         assert_eq!(chosen([held(true), held(false), Offer::Behind]), Some(held(false)));
         assert_eq!(chosen([held(true), Offer::Behind, Offer::Behind]), None);

@@ -1,7 +1,8 @@
 //! Copying a range's data.
 //!
 //! A copy's data comes only from its own evaluation of entries, or from an *image* that two other voters produced
-//! identically at one committed index. So no fault is ever copied, and a new copy is a full witness at once.
+//! identically at one committed index. So no fault is ever copied, and a new copy is a full witness at once. Only
+//! operators can make an exception, for a `single_source`.
 //!
 //! A copy that has fallen behind first tries to `catch_up` from the log. Otherwise it begins a `round`, in which each
 //! voter's `source` freezes and hashes an image. Once there is `agreement`, the `receiver` pulls a piece or two at a time,
@@ -15,4 +16,5 @@ pub mod intake;
 pub mod pace;
 pub mod receiver;
 pub mod round;
+pub mod single_source;
 pub mod source;

@@ -4,7 +4,7 @@
 //! the asker chooses the highest commit that it has heard of. So an image needs no entry, and a range that cannot
 //! commit can still be copied.
 
-use countersign_raft::{Data, Environment, Index, Position};
+use countersign_raft::{Data, Environment, Index, Position, Term};
 use countersign_types::Millis;
 use countersign_types::order::{Seat, Task, Voters};
 use countersign_types::wire::image::{Hold, ImageNote, Manifest, Offer};
@@ -15,6 +15,9 @@ use crate::action::Actions;
 use crate::env::Env;
 use crate::limits::*;
 use crate::range::state::State;
+
+/// The term in which a rebuilt range begins. Its first leader has a later one.
+pub const REBUILT_TERM: Term = 1;
 
 pub struct Round {
     pub hold: Hold,
@@ -47,11 +50,16 @@ fn others(copy: &State, env: &Env) -> Voters {
 }
 
 impl Round {
+    /// How many of the copies that it would ask can be heard.
+    pub fn heard(copy: &State, env: &Env) -> usize {
+        others(copy, env).iter().filter(|seat| env.hears(seat.node)).count()
+    }
+
     /// Whether enough voters can be heard. Otherwise those that can would hash their data for nothing.
     pub fn could_succeed(copy: &State, is_check: bool, env: &Env) -> bool {
         let is_awaited =
             |seat: &Seat| seat.node != env.me && !env.hears(seat.node) && !env.is_absent(seat.node);
-        match others(copy, env).iter().filter(|seat| env.hears(seat.node)).count() {
+        match Self::heard(copy, env) {
             0 => false,
             1 if is_check && (copy.is_checked() || !copy.is_accused()) => copy.is_checked(),
             1 => !voters(copy, env).iter().any(is_awaited),
@@ -148,7 +156,8 @@ impl Round {
         self.answers.iter().map(|(seat, _)| seat).chain(unasked).map(word).collect()
     }
 
-    pub fn choose(&self, copy: &State, env: &Env) -> Option<Manifest> {
+    /// `permitted` is a source for which operators have signed.
+    pub fn choose(&self, copy: &State, permitted: Option<Seat>, env: &Env) -> Option<Manifest> {
         let has_lost = match copy.raft.data() {
             Data::Partial => true,
             Data::Whole | Data::OnlyLog => !copy.raft.has_recovered(),
@@ -156,8 +165,36 @@ impl Round {
             // A leader can have a copy skip a split, but the child has then acknowledged nothing.
             Data::Absent => !env.local.skipped.iter().any(|span| span.overlaps(&copy.shape().span)),
         };
-        let may_have_lost_entries = has_lost && voters(copy, env).contains(&copy.raft.me());
-        agreement::choose(Asker { has_data: copy.is_whole(), may_have_lost_entries }, &self.words(copy, env))
+        let voters = voters(copy, env);
+        let asker = Asker {
+            has_data: copy.is_whole(),
+            // A move's destination that has lost its disk cannot know whether it had come to vote.
+            may_have_lost_entries: has_lost
+                && (voters.contains(&copy.raft.me()) || env.starts.is_fenced(copy.range())),
+            has_lost_a_voter: voters.iter().any(|seat| env.is_absent(seat.node)),
+            is_permitted: self
+                .manifests()
+                .any(|(seat, _)| Some(seat) == permitted || self.begins_rebuild(copy, seat, env)),
+        };
+        agreement::choose(asker, &self.words(copy, env))
+    }
+
+    /// Whether operators have named `source` the survivor of a range that has yet to get its second copy. The map goes
+    /// on naming it, so neither this copy nor any other may have had a part in the range, for all that is known.
+    fn begins_rebuild(&self, copy: &State, source: Seat, env: &Env) -> bool {
+        let is_empty = |seat: &Seat| {
+            *seat == source || env.role(seat.node).is_none() || self.offer_of(*seat) == Offer::NoData
+        };
+        env.chain.map().rebuilt_from(copy.range()).is_some_and(|(_, survivor)| survivor == source.node)
+            && copy.raft.log().last().term <= REBUILT_TERM
+            && !env.starts.is_fenced(copy.range())
+            && others(copy, env).iter().all(is_empty)
+    }
+
+    /// The copy whose image this one would take if operators signed for it.
+    pub fn single_source(&self, copy: &State, env: &Env) -> Option<Seat> {
+        let (source, _) = self.manifests().next()?;
+        self.choose(copy, Some(source), env).map(|_| source)
     }
 
     /// One of the manifests that differ in a range that cannot commit, if this voter's log could go on from there.
@@ -184,7 +221,8 @@ impl Round {
 
     /// Whether this is a check in which every voter that can give a manifest has given the copy's own.
     pub fn is_unopposed(&self, copy: &State, env: &Env) -> bool {
-        let (asker, words) = (Asker { has_data: true, may_have_lost_entries: false }, self.words(copy, env));
+        let asker = Asker { has_data: true, is_permitted: true, ..Asker::default() };
+        let words = self.words(copy, env);
         self.own(copy).is_some() && !agreement::differ(&words) && agreement::choose(asker, &words).is_some()
     }
 

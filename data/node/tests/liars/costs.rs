@@ -86,7 +86,8 @@ fn a_long_tail_is_set_aside_over_several_turns_and_none_of_it_is_missed() {
         rig.copy().last.term == 2
     });
     assert!(matches!(messages, Some(4..10)), "{messages:?}");
-    assert_eq!(rig.disk.contents(Space::Kept).len(), 20_000);
+    let is_missed_entries = |key: &[u8]| key[0] == 0xff;
+    assert_eq!(rig.disk.contents(Space::Kept).keys().filter(|key| !is_missed_entries(key)).count(), 20_000);
 }
 
 #[test]

@@ -546,6 +546,23 @@ impl Cluster {
         self.amend(|charter| _ = charter.vouched_starts.insert(node, start));
     }
 
+    /// What operators would sign for the copies that wait for a second source.
+    pub fn tickets(&self) -> Vec<(ProcessId, u64)> {
+        let ticket = |&id: &ProcessId| Some((id, self.node(id)?.single_sources()?.0));
+        self.running.keys().filter_map(ticket).collect()
+    }
+
+    /// Waits until just these nodes have such copies, and signs for them.
+    #[track_caller]
+    pub fn sign_for_single_sources(&mut self, nodes: &[ProcessId]) {
+        self.run_until("they waited for operators", |it| {
+            let waiting = it.tickets();
+            waiting.len() == nodes.len() && waiting.iter().all(|(node, _)| nodes.contains(node))
+        });
+        let tickets = self.tickets();
+        self.amend(|charter| charter.vouched_starts = tickets.into_iter().collect());
+    }
+
     pub fn start_on_operators_word(&mut self, node: ProcessId) {
         self.start(node);
         self.vouch_for(node);

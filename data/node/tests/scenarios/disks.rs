@@ -8,7 +8,7 @@ use countersign_types::report::Kind;
 use countersign_types::wire::health::HealthMessage::{HeartbeatAck, Pong};
 use countersign_types::{Message, ProcessId, RangeId, Span};
 
-use crate::cluster::{Cluster, FIRST, bytes};
+use crate::cluster::{Cluster, DEAD_AFTER_MS, FIRST, bytes};
 
 /// The node comes back with its disk as it was before the key `a` was written.
 fn roll_back(cluster: &mut Cluster, node: ProcessId) {
@@ -22,7 +22,7 @@ fn roll_back(cluster: &mut Cluster, node: ProcessId) {
 
 #[test]
 fn a_node_with_an_empty_disk_helps_no_voter_that_lacks_a_write() {
-    let mut cluster = Cluster::new(3, 1);
+    let mut cluster = Cluster::storing_missed(3, 1, u64::MAX);
     let [leader, emptied, behind] = cluster.voters();
     cluster.lose(move |sent| sent.touches(behind));
     cluster.write("a");
@@ -106,6 +106,8 @@ fn nor_is_a_child_whose_split_the_node_missed() {
     cluster.run_until("the map has the child", |cluster| cluster.map().version(child).is_some());
     cluster.crash(lost);
     cluster.start(restored);
+    cluster.run(2 * DEAD_AFTER_MS);
+    cluster.sign_for_single_sources(&[restored]);
     cluster.write("z");
 }
 

@@ -120,7 +120,7 @@ fn a_learner_takes_the_image_of_the_two_that_agree_and_the_third_is_rebuilt() {
     }
 }
 
-/// The laggard has had to take the leader's image alone, because the third voter was away for the charter's time.
+/// The laggard has had to take the leader's image alone, on operators' word, because the third voter was away.
 fn with_a_single_source(is_altered: bool) -> (Cluster, [ProcessId; 3]) {
     let (mut cluster, voters @ [leader, third, laggard]) = with_a_laggard();
     if is_altered {
@@ -128,7 +128,8 @@ fn with_a_single_source(is_altered: bool) -> (Cluster, [ProcessId; 3]) {
     }
     cluster.lose(move |sent| sent.touches(third));
     cluster.run(DEAD_AFTER_MS - 500);
-    assert_eq!(cluster.copy(laggard, FIRST).unwrap().imaged_at, 0, "it did not wait for the third voter");
+    assert!(cluster.tickets().is_empty(), "it did not wait for the third voter");
+    cluster.sign_for_single_sources(&[laggard]);
     await_image(&mut cluster, laggard);
     cluster.run(1_000);
     assert!(!cluster.copy(laggard, FIRST).unwrap().checked && cluster.reported.contains(&Kind::SingleSource));
@@ -192,6 +193,7 @@ fn a_damaged_copy_does_not_wait_for_a_voter_that_needs_an_image_itself() {
     cluster.disk(damaged).damage_span(Space::Data, Span::default());
     cluster.restart(damaged);
     cluster.heal();
+    cluster.sign_for_single_sources(&[damaged]);
     cluster.settle();
     assert_serves_within_two_seconds(&mut cluster);
     assert!(cluster.reported.contains(&Kind::SingleSource));
@@ -212,6 +214,7 @@ fn a_copy_applies_a_split_in_its_own_log_before_it_takes_an_image_from_past_it()
     assert!(cluster.copy(leader, child).is_some() && cluster.copy(second, child).is_none());
     cluster.crash(second);
     cluster.lose(move |sent| is_about_a_child(sent));
+    cluster.sign_for_single_sources(&[first]);
     await_image(&mut cluster, first);
     cluster.outrun_the_logs("a");
 
@@ -264,6 +267,7 @@ fn an_emptied_disk_passes_a_deposed_leader_whose_log_is_long_but_not_the_committ
     cluster.disk(emptied).wipe();
     cluster.start(emptied);
     cluster.heal();
+    cluster.sign_for_single_sources(&[emptied]);
     cluster.settle();
     cluster.assert_holds("a");
 }
@@ -282,6 +286,7 @@ fn an_emptied_disk_takes_its_nodes_latest_seat_beside_another_emptied_disk() {
         cluster.disk(node).wipe();
         cluster.start(node);
     }
+    cluster.sign_for_single_sources(&[other, returned]);
     cluster.settle();
     cluster.assert_holds("a");
 }

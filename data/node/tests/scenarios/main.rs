@@ -22,6 +22,7 @@ mod rebuilds;
 mod repairs;
 mod replies;
 mod slow_nodes;
+mod sources;
 mod splits;
 mod stalls;
 mod stand_ins;

@@ -189,6 +189,8 @@ fn a_copy_that_recovered_from_one_voter_turns_to_the_other_when_that_one_is_lost
 
     cluster.crash(leader);
     cluster.heal();
+    cluster.run(2 * DEAD_AFTER_MS);
+    cluster.sign_for_single_sources(&[behind]);
     cluster.run_until("it had its data", |cluster| cluster.copy(behind, FIRST).unwrap().ready);
 }
 

@@ -10,7 +10,7 @@ use countersign_types::wire::health::HealthMessage;
 use countersign_types::wire::image::ImageNote;
 use countersign_types::wire::replica::{Body, ReplicaMessage};
 
-use crate::cluster::{Cluster, FIRST, Sent, bytes};
+use crate::cluster::{Cluster, DEAD_AFTER_MS, FIRST, Sent, bytes};
 
 fn has_note(sent: &Sent, is_it: impl Fn(&Body) -> bool) -> bool {
     let Message::Replica(ReplicaMessage::Notes { notes, .. }) = &sent.message else { return false };
@@ -86,10 +86,14 @@ fn a_copy_that_has_missed_its_own_removal_holds_up_no_image() {
             && [laggard, leaving].contains(&sent.to)
             && matches!(sent.message, Message::Replica(_))
     });
+    // So no replay brings the entries back.
+    cluster.disk(leader).set_checkpoint_bytes(1);
     cluster.outrun_the_logs("a");
     [spare, laggard, leader].into_iter().for_each(|node| cluster.crash(node));
     cluster.heal();
     [laggard, leader].into_iter().for_each(|node| cluster.start(node));
+    cluster.run(2 * DEAD_AFTER_MS);
+    cluster.sign_for_single_sources(&[laggard, leaving]);
     cluster.run_until("the laggard recovered", |it| it.copy(laggard, FIRST).unwrap().ready);
     cluster.assert_holds("k");
 }

@@ -149,7 +149,7 @@ fn a_payment_whose_id_is_altered_beside_an_emptied_disk_applies_once_and_operato
 }
 
 #[test]
-fn a_copy_with_one_source_left_goes_on_and_keeps_its_old_data() {
+fn a_copy_with_one_source_left_goes_on_once_operators_sign_and_keeps_its_old_data() {
     let spec = Spec { nodes: 3, racks: 3, ranges: 4, arguments: arguments(SMALL_RANGES), ..Spec::default() };
     let mut rig = Rig::start(spec, LoadSpec { keys: 200, clients: 2, ..LoadSpec::default() }, 1);
     let [_, behind, lost] = voters(&rig);
@@ -160,6 +160,7 @@ fn a_copy_with_one_source_left_goes_on_and_keeps_its_old_data() {
     assert_eq!(rig.cluster.client().insist(&["SET", KEY, "new"]), Reply::ok());
     rig.inject(Fault::Kill, slice::from_ref(&lost));
     rig.cluster.resume(&[&behind]);
+    rig.cluster.vouch_for(&[&behind]);
 
     assert_eq!(rig.cluster.client().insist(&["GET", KEY]), Reply::bulk("new"));
     eventually("the copy says so", || {

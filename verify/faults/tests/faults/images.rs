@@ -162,6 +162,7 @@ fn a_voter_that_was_given_up_while_the_other_copied_the_leader_comes_back_by_its
     rig.cut(&others, &third);
     rig.cut(&third, &others);
     rig.cluster.resume(&[&heir]);
+    rig.cluster.vouch_for(&[&heir]);
     await_alert(&rig.cluster, "single-source");
     write_filler(&rig);
     assert_serves(&rig.cluster, "alone");

@@ -13,16 +13,30 @@ use crate::{MS, Micros, SECOND, Verdict};
 /// A stalled node is skipped for ten times the charter's time, and the moves home come after that.
 const PATIENCE: Micros = 120 * SECOND;
 const LOOK_EVERY: Micros = 250 * MS;
+const NO_REPAIR: &str = "no repair";
 
 impl World<'_> {
     pub fn await_repair(&mut self) -> Verdict {
         self.workload.closing = true;
         let deadline = self.time + PATIENCE;
         while let Err(lack) = self.check_settled() {
-            ensure!(self.time < deadline, "no repair: {lack}");
+            ensure!(self.time < deadline, "{NO_REPAIR}: {lack}");
             self.run_for(LOOK_EVERY)?;
         }
         Ok(())
+    }
+
+    /// The same after alterations. Returns false if a range rightly stays down, since its only source may be altered.
+    pub fn await_repair_or_refusal(&mut self) -> Verdict<bool> {
+        match self.await_repair() {
+            Err(lack)
+                if lack.starts_with(NO_REPAIR) && self.single_sources().any(|(.., is_sound)| !is_sound) =>
+            {
+                self.note("seeds that end with only an altered source", format_args!("{lack}"));
+                Ok(false)
+            }
+            verdict => verdict.map(|()| true),
+        }
     }
 
     fn check_settled(&self) -> Verdict {

@@ -138,6 +138,11 @@ impl Soundness {
         self.open_mut().into_iter().for_each(|episode| _ = episode.snapshots.insert((node, range)));
     }
 
+    /// Whether the node may hold altered data among these keys.
+    pub fn is_tainted(&self, node: ProcessId, keys: &Span) -> bool {
+        self.open().is_some_and(|episode| episode.tainted.has(node, |span| span.overlaps(keys)))
+    }
+
     pub fn doubts(&self, node: ProcessId, keys: &Span) -> bool {
         self.open().is_some_and(|episode| episode.doubted.has(node, |span| span.overlaps(keys)))
     }

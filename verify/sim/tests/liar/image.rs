@@ -121,6 +121,9 @@ impl Images {
         let asker = Asker {
             has_data: !own.lacks_data || !self.has(Guard::EmptyVotersPassEachOther),
             may_have_lost_entries: own.has_lost_its_disk && self.has(Guard::ALostDiskPassesALaggard),
+            has_lost_a_voter: state.voters.iter().any(|it| it.is_absent),
+            // These operators sign whatever they are asked to.
+            is_permitted: true,
         };
         let chosen = match words[0].offer {
             Offer::Manifest(first) if !self.has(Guard::TwoManifests) => Some(first),

@@ -1,12 +1,13 @@
 //! What a copy does for others that need an image, or the entries that they have missed.
 
-use countersign_raft::{Data, Index, Slice};
+use countersign_raft::{Data, Environment, Index, Slice};
 use countersign_types::disk::Queue;
 use countersign_types::order::Seat;
 use countersign_types::wire::image::{Hold, ImageNote, Offer};
 use countersign_types::wire::replica::Body;
 
 use super::{Images, Stage};
+use crate::env::Env;
 use crate::limits::*;
 use crate::range::state::State;
 use crate::replica::turn::{Finished, Turn};
@@ -28,10 +29,9 @@ impl Images {
         }
         self.hold(copy, asker, hold, turn);
         copy.raft.learn_commit(hold.committed, turn.env, &mut turn.out.raft);
-        // With no leader, nothing else would tell it that it is behind.
         if hold.committed.index > copy.raft.log().last().index
             && copy.raft.is_ready()
-            && copy.leader(turn.env).is_none()
+            && self.gets_no_entries(copy, turn.env)
         {
             copy.raft.fall_behind(asker, &mut turn.out.raft);
         }
@@ -54,6 +54,15 @@ impl Images {
             (offer, _) => offer,
         };
         Self::offer(copy, (asker, hold.nonce), offer, turn);
+    }
+
+    /// Whether nothing else would tell it that it is behind. It may have no leader, or one that has removed it.
+    fn gets_no_entries(&mut self, copy: &State, env: &Env) -> bool {
+        let last = copy.raft.log().last().index;
+        self.trailing.take_if(|(before, _)| *before != last);
+        let (_, since) = *self.trailing.get_or_insert((last, env.now()));
+        copy.leader(env).is_none()
+            || (!copy.raft.leads() && env.now() - since >= env.peers.patience(REACH_MS))
     }
 
     fn offer(copy: &State, (asker, nonce): (Seat, u64), offer: Offer, turn: &mut Turn) {

@@ -5,13 +5,14 @@ mod holding;
 use countersign_raft::{Environment, Index, Position, Slice};
 use countersign_types::disk::Pressure;
 use countersign_types::order::Seat;
-use countersign_types::report::Kind;
+use countersign_types::report::{Kind, Report};
 use countersign_types::wire::image::{ImageNote, Offer, Piece};
 use countersign_types::wire::replica::{Body, Summary};
 use countersign_types::{Millis, ProcessId};
 
 use super::turn::{Finished, Turn};
 use crate::action::Action;
+use crate::env::Env;
 use crate::limits::*;
 use crate::membership::verify;
 use crate::range::state::State;
@@ -21,6 +22,7 @@ use crate::transfer::catch_up::{CatchUp, Progress};
 use crate::transfer::intake::Lane;
 use crate::transfer::receiver::{Compared, Installed, Receiver};
 use crate::transfer::round::Round;
+use crate::transfer::single_source::Wait;
 use crate::transfer::source::Source;
 use crate::work::budget::{Class, bytes_work};
 use crate::work::scheduler::Duty;
@@ -31,11 +33,14 @@ pub struct Images {
     catch_up: Option<Box<CatchUp>>,
     stage: Stage,
     need: Option<Box<Need>>,
+    wait: Option<Box<Wait>>,
     /// Rounds in a row that have come to nothing, and when the next may begin.
     failures: u32,
     rests_until: Millis,
     /// The index at which the holders last differed with no leader's choice, and since when they have.
     contested: (Index, Millis),
+    /// Where its log ended when an asker first knew of a later commit, and when that was.
+    trailing: Option<(Index, Millis)>,
 }
 
 #[derive(Default)]
@@ -76,6 +81,22 @@ impl Images {
             || matches!(self.stage, Stage::Wanted { is_queued: true } | Stage::Asking(_) | Stage::Pulling(..))
     }
 
+    /// Its wait for a second source, unless operators have signed for the one or that is silent too.
+    pub fn unsigned_wait(&self, copy: &State, env: &Env) -> Option<&Wait> {
+        self.wait.as_deref().filter(|it| it.lasts(copy) && !it.is_permitted(env) && env.hears(it.source.node))
+    }
+
+    /// Whether it needs an image, and waits for a silent voter that it has not given up.
+    pub fn lacks_a_source(&self, copy: &State, env: &Env) -> bool {
+        self.need.as_ref().is_some_and(|need| need.commit == copy.raft.commit().index)
+            && !matches!(self.stage, Stage::Pulling(..))
+            && !Round::could_succeed(copy, false, env)
+    }
+
+    fn permitted_source(&self, copy: &State, env: &Env) -> Option<Seat> {
+        self.wait.as_ref().filter(|it| it.lasts(copy) && it.is_permitted(env)).map(|it| it.source)
+    }
+
     /// Raft cannot go on from what `origin` has in memory.
     pub fn fetch_from(&mut self, copy: &mut State, origin: Seat, turn: &mut Turn) {
         if copy.is_whole() {
@@ -110,8 +131,9 @@ impl Images {
     }
 
     fn queue(&mut self, copy: &mut State, turn: &mut Turn) {
+        let rests = self.unsigned_wait(copy, turn.env).is_some_and(|wait| wait.rests(copy, turn.env));
         let Stage::Wanted { is_queued: is_queued @ false } = &mut self.stage else { return };
-        if !Round::could_succeed(copy, false, turn.env) {
+        if rests || !Round::could_succeed(copy, false, turn.env) {
             self.abandon(copy, turn);
         } else if turn.env.now() >= self.rests_until {
             *is_queued = true;
@@ -196,10 +218,19 @@ impl Images {
     fn report_stall(&mut self, copy: &State, Turn { env, out, .. }: &mut Turn) {
         if let Some(need) = self.need.as_mut().filter(|need| env.now() - need.moved_at >= STALLED_IMAGE_MS) {
             need.moved_at = env.now();
-            let detail =
-                format!("its copy here has had no piece of an image for {} s", STALLED_IMAGE_MS / 1000);
-            out.report(copy.report(Kind::RepairHeld, None, detail));
+            out.report(self.held(copy, env));
         }
+    }
+
+    fn held(&self, copy: &State, env: &Env) -> Report {
+        let detail = match self.unsigned_wait(copy, env) {
+            Some(wait) => format!(
+                "its copy here can get its data only from {}, and waits for a second source or for `draft vouch`",
+                env.chain.charter().name(wait.source.node)
+            ),
+            None => format!("its copy here has had no piece of an image for {} s", STALLED_IMAGE_MS / 1000),
+        };
+        copy.report(Kind::RepairHeld, None, detail)
     }
 
     /// It has its turn at the node's intake.
@@ -259,8 +290,9 @@ impl Images {
 
     /// Acts on the offers so far.
     fn decide(&mut self, copy: &mut State, turn: &mut Turn) {
+        let permitted = self.permitted_source(copy, turn.env);
         let (env, Stage::Asking(round)) = (turn.env, &mut self.stage) else { return };
-        let (manifest, leader) = (round.choose(copy, env), copy.leader(env));
+        let (manifest, leader) = (round.choose(copy, permitted, env), copy.leader(env));
         if manifest.is_none() && round.goes_on(copy, env) {
             return round.ask(env, turn.out);
         }
@@ -274,7 +306,14 @@ impl Images {
             }
             env.now() - self.contested.1 >= env.learner_patience_ms()
         });
-        let Some(manifest) = manifest.or(contested) else { return self.fail(copy, turn) };
+        let Some(manifest) = manifest.or(contested) else {
+            let source = round.single_source(copy, env);
+            if source.is_some_and(|source| Wait::note(&mut self.wait, copy, source, round, env)) {
+                turn.out.report(self.held(copy, env));
+            }
+            return self.fail(copy, turn);
+        };
+        self.wait.take_if(|_| permitted.is_none());
         // The leader has the most else to do.
         let mut sources = Vec::from_iter(
             round.manifests().filter(|(_, it)| it.hash == manifest.hash).map(|(seat, _)| seat),
@@ -300,13 +339,15 @@ impl Images {
                 && (self.is_pulling() || copy.latest().has_voter(from))
                 && verify::is_genuine_image(from, summary, turn.env, &mut turn.out.list)
         });
+        let permitted = self.permitted_source(copy, turn.env);
         let Stage::Pulling(round, receiver) = &mut self.stage else { return false };
         turn.env.budgets.charge(Class::Upkeep, bytes_work(piece.items.len()));
         // One that has come early counts against the rate of repair too.
         let Some(mut piece) = receiver.admit(from, piece) else { return receiver.has_early_from(from) };
         if let Some(summary) = piece.summary.take() {
             // What let it take one source's image may have changed since it chose.
-            let chosen = round.choose(copy, turn.env).filter(|it| it.hash == receiver.manifest.hash);
+            let chosen =
+                round.choose(copy, permitted, turn.env).filter(|it| it.hash == receiver.manifest.hash);
             let is_chosen = chosen.map(|chosen| receiver.manifest = chosen).is_some();
             // One of two that differ cannot overrule what this copy has committed.
             let (at, commit) = (summary.applied, copy.raft.commit());
@@ -322,6 +363,7 @@ impl Images {
                 return false;
             }
             begin(copy, summary, receiver, turn);
+            self.wait.iter_mut().for_each(|wait| wait.last = copy.raft.log().last());
             if !is_chosen {
                 copy.raft.keep_only_log(&mut turn.out.raft);
                 self.fail(copy, turn);
@@ -349,7 +391,8 @@ impl Images {
             }
             Installed::Image => {
                 if let Stage::Pulling(round, _) = std::mem::take(&mut self.stage) {
-                    (self.stage, self.need, self.failures) = (Stage::Replaying(round, 0, 0), None, 0);
+                    (self.stage, self.failures) = (Stage::Replaying(round, 0, 0), 0);
+                    (self.need, self.wait) = (None, None);
                 }
                 tracing::info!(range = copy.range().0, "image taken");
                 copy.raft.finish_image(&mut turn.out.raft);

@@ -64,25 +64,6 @@ fn known_issue_a_lying_leader_cannot_serve_an_old_value() {
     assert_ne!(cluster.await_result(0), found("old"), "a read missed an acknowledged write");
 }
 
-/// The leader keeps entries from one follower, so that its own image is the only one.
-#[test]
-#[should_panic(expected = "a client got a value that no one wrote")]
-fn known_issue_a_lying_node_cannot_alter_a_range_when_another_loses_its_disk() {
-    let mut cluster = Cluster::new(3, 1);
-    let [liar, emptied, behind] = cluster.voters();
-    cluster.write("k");
-    cluster.run(200);
-    cluster.lose(move |sent| is_between_copies(sent, liar, behind));
-    cluster.outrun_the_logs("a");
-    cluster.lose_power(emptied);
-    cluster.disk(emptied).wipe();
-    alter(&cluster, liar);
-    cluster.start(emptied);
-    cluster.heal();
-    cluster.run(3 * DEAD_AFTER_MS);
-    assert_ne!(read(&mut cluster, "k"), found("altered"), "a client got a value that no one wrote");
-}
-
 #[test]
 #[should_panic(expected = "a client got a value that no one wrote")]
 fn known_issue_two_nodes_cannot_alter_a_range_that_they_share() {

@@ -1,13 +1,10 @@
 //! Ranges that stop or are disturbed, although a majority of their voters run and hear each other.
 
+use countersign_types::Role;
 use countersign_types::command::Op;
 use countersign_types::disk::{Space, Store};
-use countersign_types::order::Step;
-use countersign_types::wire::replica::Body;
-use countersign_types::{Message, ProcessId, Role, Standing};
 
-use crate::altered::bodies;
-use crate::cluster::{Cluster, DEAD_AFTER_MS, FIRST, Sent, bytes, found};
+use crate::cluster::{Cluster, DEAD_AFTER_MS, FIRST, bytes, found};
 
 /// A client tries for about 30 s.
 #[track_caller]
@@ -21,26 +18,6 @@ fn assert_serves(cluster: &mut Cluster) {
         assert!(cluster.now_ms() < deadline_ms, "the range does not serve");
         cluster.run(100);
     }
-}
-
-fn asks_for_removal(sent: &Sent) -> bool {
-    bodies(sent).iter().any(|body| matches!(body, Body::AskConsent { step: Step::Remove { .. }, .. }))
-}
-
-/// The leader, the voter that stays with it, the one that leaves and the new one. All four vote.
-fn in_the_middle_of_a_move() -> (Cluster, [ProcessId; 4]) {
-    let mut cluster = Cluster::new(6, 1);
-    let [leader, staying, leaving] = cluster.voters();
-    cluster.write("k");
-    cluster.lose(asks_for_removal);
-    cluster.drain(leaving);
-    cluster.run_until("the new copy votes", |it| it.copy(leader, FIRST).unwrap().shape.joint.is_some());
-    // By then no copy keeps entries for the new one.
-    cluster.run(10_000);
-    let has_copy =
-        |node: &ProcessId| !cluster.voters().contains(node) && cluster.copy(*node, FIRST).is_some();
-    let new = cluster.with_role(Role::Node).into_iter().find(has_copy).unwrap();
-    (cluster, [leader, staying, leaving, new])
 }
 
 #[test]
@@ -76,24 +53,6 @@ fn known_issue_a_node_is_let_back_while_two_approvers_and_the_third_voter_are_do
     cluster.run(2_000);
     [down, approvers[2], approvers[3]].into_iter().for_each(|id| cluster.crash(id));
     cluster.heal();
-    assert_serves(&mut cluster);
-}
-
-/// The leader gives its entries to one voter only. The other two are then behind, and each waits for the other.
-#[test]
-#[should_panic(expected = "the range does not serve")]
-fn known_issue_a_range_serves_once_its_lying_leader_is_retired() {
-    let (mut cluster, [liar, _, leaving, new]) = in_the_middle_of_a_move();
-    cluster.lose(move |sent| {
-        sent.from.id == liar
-            && (asks_for_removal(sent)
-                || ([leaving, new].contains(&sent.to) && matches!(sent.message, Message::Replica(_))))
-    });
-    cluster.outrun_the_logs("a");
-    cluster.crash(liar);
-    cluster.heal();
-    cluster.run_until("it died", |it| it.map().is_dead(liar));
-    cluster.amend(|charter| charter.members[usize::from(liar.0)].standing = Standing::Retired);
     assert_serves(&mut cluster);
 }
 

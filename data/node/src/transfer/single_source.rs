@@ -1,0 +1,58 @@
+//! A copy that can get its data from only one other waits, until a second can give it or operators sign for the one.
+//!
+//! The two would confirm each other's answers, so a wrong row on the source would be served. No time ends that wait.
+
+use countersign_raft::{Environment, Position};
+use countersign_types::Millis;
+use countersign_types::order::Seat;
+use countersign_types::vouch::{self, Ticket};
+
+use super::round::Round;
+use crate::env::Env;
+use crate::range::state::State;
+
+/// Each round has the source hash the range and takes a turn from other repairs, so a copy rests this many times as long.
+const REST_FACTOR: u64 = 20;
+const LONGEST_REST_MS: Millis = 20_000;
+
+pub struct Wait {
+    pub source: Seat,
+    /// How long the node had been running when it began.
+    since_ms: Millis,
+    /// The end of the copy's log. If that moves, this need is over.
+    pub last: Position,
+    /// How many other copies it heard in its latest round, and when it asks again if that stays so.
+    heard: usize,
+    rests_until: Millis,
+}
+
+impl Wait {
+    /// The round has found only this source. Returns whether that is news.
+    pub fn note(wait: &mut Option<Box<Self>>, copy: &State, source: Seat, round: &Round, env: &Env) -> bool {
+        let (now, last) = (env.now(), copy.raft.log().last());
+        let earlier = wait.take().filter(|it| it.source == source && it.lasts(copy)).map(|it| it.since_ms);
+        let rests_until = now + (REST_FACTOR * (now - round.began_at)).min(LONGEST_REST_MS);
+        let (since_ms, heard) = (earlier.unwrap_or(now - env.local.started_at), Round::heard(copy, env));
+        *wait = Some(Box::new(Self { source, since_ms, last, heard, rests_until }));
+        earlier.is_none()
+    }
+
+    pub fn lasts(&self, copy: &State) -> bool {
+        self.last == copy.raft.log().last()
+    }
+
+    pub fn is_permitted(&self, env: &Env) -> bool {
+        env.local.permit.covers(self.since_ms)
+    }
+
+    pub fn rests(&self, copy: &State, env: &Env) -> bool {
+        !self.is_permitted(env) && env.now() < self.rests_until && Round::heard(copy, env) == self.heard
+    }
+}
+
+/// What operators sign for all these waits, and how many they are.
+pub fn ticket<'a>(waits: impl Iterator<Item = &'a Wait>, env: &Env) -> Option<(Ticket, u32)> {
+    let (latest, count) =
+        waits.fold((None, 0), |(latest, count), it| (latest.max(Some(it.since_ms)), count + 1));
+    Some((vouch::ticket(env.starts.saved.history.first_id(), latest?), count))
+}
