@@ -195,6 +195,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [An approver that caught up reported drift](drift-after-catching-up.md)
 - [Dropped writes went unreported once their range had merged](dropped-after-merge.md)
 - [A dropped recipient could read balances from later backups](dropped-recipient-reads-backup.md)
+- [One duplicate failed most of an add-only user's pipeline](duplicate-record-fails-bulk-load.md)
 - [The embedded client refused a burst after a second](embedded-burst-refused.md)
 - [An emptied disk passed for a new one](emptied-disk-passes-for-new.md)
 - [An approver that caught up accused a new key of the old key's offence](ended-alert-comes-back.md)
@@ -207,6 +208,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [After an epoch, a merge took the keys of a range that the map had forgotten](epoch-voids-splits-wrong-answers.md)
 - [After an epoch that kept a discarded change of operators, `audit` failed for good](epoch-with-new-operator-fails-audit.md)
 - [A retired node's erasure left its map and its reports](erasure-leaves-small-files.md)
+- [A WATCH that was left behind spoiled a pooled connection for good](failed-read-spoils-node-pool.md)
 - [`restore --give-up` reported what it had not done](give-up-reports-unchanged.md)
 - [After an outage of two approvers, a slow date halted the log for as long again](halt-after-outage-with-slow-date.md)
 - [A wrong date at an approver's start prolonged a maintenance hold, or ended it](hold-outlives-wrong-date.md)

@@ -1,6 +1,6 @@
 # Commands of a pipeline were answered late, or refused for their size
 
-**Found by** the check of the promises under overload, and by fault tests on crowded machines. There were three causes.
+**Found by** the check of the promises under overload, and by fault tests on crowded machines. There were four causes.
 
 ## A pipeline that is deeper than the session
 
@@ -14,6 +14,12 @@ Counting all time in the socket would have been simpler, but would refuse every 
 **Tests.** `a_pipeline_that_is_deeper_than_the_session_is_answered_in_time_in_an_outage`, and `a_deep_pipeline_outlasts_a_failover`.
 
 **Cost.** After an outage of between 3.25 and 3.5 s, the rest of such a pipeline is refused where it would have run. A pipeline that keeps getting results still waits in its socket for as long as its earlier commands take.
+
+## A pipeline of many round trips
+
+The independent test of the core found replies after 4.8 to 5 s in an outage (`paced-pipeline-answered-late`), where the previous release took 3.8 s.
+Reading pauses at 128 queued round trips and goes on after a second with no result, and that second was not counted. Now it is, at the cost that a command which comes later in the stall has 2.5 s.
+The test is `the_time_for_which_a_stalled_pipeline_lay_unread_counts`.
 
 ## Replies after 4.35 s in an overload
 

@@ -15,4 +15,4 @@ counted, and no listing's pages excuse its own lateness. The late `SET`s were al
 
 **Cost.** A lane of alternating reads and writes idles for a moment every 128 round trips. With round trips of over 29 ms, such a pipeline still runs out of time.
 
-**Left.** In an outage or an overload, a pipeline of over 4,096 commands for many tags is still answered late, a share at a time. The test is in `known_issues.rs`.
+A pipeline of over 4,096 commands for many tags was [still answered late](deep-pipeline-late-in-outage.md).

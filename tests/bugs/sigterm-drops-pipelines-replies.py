@@ -32,8 +32,8 @@ with Cluster(nodes=3, racks=3, ranges=2, routers=2) as c:
             time.sleep(0.01)
         c.send(["router1"], signal.SIGTERM)
 
-    writer = threading.Thread(target=write)
-    threading.Thread(target=stop, daemon=True).start()
+    writer, stopper = threading.Thread(target=write), threading.Thread(target=stop, daemon=True)
+    stopper.start()
     writer.start()
     if not os.environ.get("CONTROL"):
         writer.join()
@@ -42,6 +42,8 @@ with Cluster(nodes=3, racks=3, ranges=2, routers=2) as c:
             replies.append(conn.read())
     except (OSError, ValueError) as error:
         ending = repr(error)
+    # After a write has failed, the rest are refused until the client reads. SIGTERM is then never sent.
+    assert not stopper.is_alive(), "set-up: the cluster was too slow, and failed a write early on"
     until(lambda: not c.runs("router1"), 20, "the router's end")
     applied, answered = (
         int(other("GET", "{a}count")),

@@ -116,7 +116,7 @@ pub struct Flight {
     /// How many of the largest values the reply could hold.
     values: u8,
     commands: u16,
-    /// Set once a batch has been too large.
+    /// Set once a batch has had to be divided. It doubles with each that succeeds.
     max_commands: u16,
     is_repeat: bool,
 }
@@ -350,10 +350,14 @@ impl Lanes {
         let front = self.place(number);
         let flight = self.land(front);
         self.read = MAX_IN_FLIGHT.min(self.read + usize::from(flight.values));
+        let was_cut_short = flight.max_commands > 0 && result.as_ref().is_ok_and(|it| it.fault().is_none());
         let next = match result {
             Ok(_) if flight.commands == 1 => self.settle_one(front, result, absorb),
             _ => self.settle_several(front, result, absorb),
         };
+        if let Some(next) = next.filter(|&next| was_cut_short && next != front) {
+            self[next].flight.max_commands = (2 * flight.max_commands).min(MAX_BATCH_COMMANDS as u16);
+        }
         self.list(next);
         flight
     }
@@ -474,8 +478,10 @@ impl Lanes {
             Some(last) => {
                 (self[last].next, *self.mark(last)) = ((place - last) as u32, 0);
                 let (commands, rides) = (self[last].command().zip(self[place].command()), self[last].rides);
-                let needs_trip =
-                    commands.is_some_and(|(first, second)| batch::needs_own_trip(first, rides, second));
+                // Each write that turns out to change a write-once key has to be found, and refused alone.
+                let may_be_denied = self[place].job.as_ref().is_some_and(|job| job.denial.is_some());
+                let needs_trip = may_be_denied
+                    || commands.is_some_and(|(first, second)| batch::needs_own_trip(first, rides, second));
                 self[place].rides =
                     commands.is_some_and(|(first, second)| batch::rides_with_writes(first, rides, second));
                 trips = trips.max(self[last].trips + u8::from(needs_trip));

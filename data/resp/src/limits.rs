@@ -25,6 +25,8 @@ pub(crate) const MAX_REQUESTS: usize = 4096;
 pub(crate) const MAX_QUEUED_TRIPS: usize = 128;
 /// With no result for this long it goes on, so that in an outage a pipeline's requests run out of time together.
 pub(crate) const STALLED_MS: Millis = 1_000;
+/// What it reads then may have waited for this long, with the two ticks that it takes to notice. That counts as its time.
+pub(crate) const HELD_BACK_MS: Millis = STALLED_MS + 200;
 /// A stalled connection that is too full to be read has its further input refused once its oldest request is this old.
 /// That input has waited too, and would otherwise begin its time only when those requests have used up theirs.
 pub(crate) const OVERDUE_MS: Millis = ANSWER_WITHIN_MS - 500;

@@ -73,6 +73,8 @@ impl Transaction {
             || self.failed_tags.len() + tags.len() > MAX_WATCHED_KEYS
         {
             self.watch_refused = true;
+            // They guard nothing now. If a pool's earlier borrower left them, they would refuse every later `WATCH`.
+            self.bytes -= std::mem::take(&mut self.watches).keys().map(|key| item_bytes(key)).sum::<usize>();
         } else {
             self.failed_tags.extend(tags);
         }

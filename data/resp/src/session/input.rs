@@ -14,7 +14,7 @@ use super::{Session, Waiting};
 use crate::frame::{Frame, OVERLOADED};
 use crate::lanes::{Entry, State};
 use crate::limits::{
-    LEAST_REQUEST_BYTES, MAX_HELD_BYTES, MAX_PARTS, MAX_QUEUED_TRIPS, MAX_REQUESTS,
+    HELD_BACK_MS, LEAST_REQUEST_BYTES, MAX_HELD_BYTES, MAX_PARTS, MAX_QUEUED_TRIPS, MAX_REQUESTS,
     MAX_UNAUTHENTICATED_BYTES, MAX_WRITING_BYTES, SHARE_REQUESTS,
 };
 use crate::parser::{Arguments, ParseError};
@@ -42,6 +42,8 @@ impl Session {
         arrived_ms: Millis,
         mut input: &'a [u8],
     ) -> &'a [u8] {
+        let is_held_back = self.is_stalled && self.is_deep();
+        let arrived_ms = arrived_ms.saturating_sub(if is_held_back { HELD_BACK_MS } else { 0 });
         let mut parser = std::mem::take(&mut self.parser);
         while !self.ending {
             let is_authenticated = self.is_authenticated();
@@ -134,7 +136,12 @@ impl Session {
     /// Whether further requests would use up their time behind those that it has.
     #[inline]
     fn is_paced(&self) -> bool {
-        (self.lanes.is_deep() || self.waiting.len() >= 2 * MAX_QUEUED_TRIPS) && !self.is_stalled
+        self.is_deep() && !self.is_stalled
+    }
+
+    #[inline]
+    fn is_deep(&self) -> bool {
+        self.lanes.is_deep() || self.waiting.len() >= 2 * MAX_QUEUED_TRIPS
     }
 
     /// Whether it takes no more input, after `QUIT` or a protocol error.

@@ -124,6 +124,45 @@ fn large_reads_that_left_together_all_succeed_on_a_slow_cluster() {
 }
 
 #[test]
+fn the_time_for_which_a_stalled_pipeline_lay_unread_counts() {
+    let mut world = World::new();
+    world.send(&["RANGE a b; INCR c"; 1_000].join(";"));
+    for now_ms in (0..4_000).step_by(100) {
+        world.wait_until(now_ms);
+        world.take_commands();
+    }
+    assert_eq!(world.take_first_words().len(), 2_000);
+}
+
+#[test]
+fn records_that_exist_already_fail_no_others_of_a_pipeline() {
+    for every in [1, 2, 1_000] {
+        let (mut world, sets) = (World::new(), (0..2_000).map(|at| format!("SET {{a}}{at} 1")));
+        world.call(&sets.clone().step_by(every).collect::<Vec<_>>().join(";"));
+        world.call("AUTH adder secret");
+        world.send(&sets.collect::<Vec<_>>().join(";"));
+        run_slowly(&mut world);
+        let expected: Vec<_> = (0..2_000).map(|at| if at % every == 0 { "-NOPERM" } else { "+OK" }).collect();
+        assert!(world.take_first_words() == expected, "with one in {every}");
+    }
+}
+
+#[test]
+fn a_lane_goes_back_to_full_batches_after_one_was_divided() {
+    let mut world = World::new();
+    world.send(&format!(
+        "SET {{a}}new 1{}",
+        (0..1_000).map(|at| format!("; DEL {{a}}{at}")).collect::<String>()
+    ));
+    for _batch_then_set in 0..2 {
+        let command = world.take_only_command();
+        world.fail(command, Failure::DiskFull);
+    }
+    world.run_commands();
+    assert!(world.cluster.commands_run <= 12 && world.take_first_words()[1..] == [":0"; 1_000]);
+}
+
+#[test]
 fn a_count_ends_in_time_however_large_its_pages_are_and_holds_none_of_them() {
     let mut world = World::new();
     world.send("DBSIZE");

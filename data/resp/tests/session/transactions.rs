@@ -158,3 +158,15 @@ fn a_refused_watch_aborts_its_own_transaction_and_no_later_one() {
         world.script(&format!("{refused} => -...\nWATCH k3; MULTI; INCR k3; EXEC => +OK +OK +QUEUED *1 :2"));
     }
 }
+
+#[test]
+fn a_watch_that_was_left_behind_does_not_spoil_a_pooled_connection_for_good() {
+    let mut world = World::new();
+    world.script(
+        "WATCH left => +OK
+        WATCH a => -CROSSSLOT...
+        WATCH b; MULTI; INCR b; EXEC => +OK +OK +QUEUED *-1
+        WATCH b; MULTI; INCR b; EXEC => +OK +OK +QUEUED *1 :1",
+    );
+    assert_eq!(world.session.buffered_bytes(), 0);
+}
