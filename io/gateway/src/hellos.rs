@@ -38,12 +38,15 @@ mod tests {
     use super::*;
 
     /// A handshake takes 5 ms, and its client needs 50 more to log in. It gives up after 2 s, and comes again.
+    /// They first came in the course of 2 s, so they do not give up in step.
     #[test]
     fn a_burst_of_impatient_clients_gets_in_as_fast_as_the_router_can_sign() {
         const CLIENTS: usize = 3_000;
-        let (mut hellos, mut began_ms) = (Hellos::default(), vec![Some(0); CLIENTS]);
-        (0..CLIENTS).for_each(|client| hellos.join(client, 0));
-        for now_ms in (0..6 * CLIENTS as Millis).step_by(5) {
+        let mut began_ms: Vec<_> =
+            (0..CLIENTS).map(|client| Some(2_000 * client as Millis / CLIENTS as Millis)).collect();
+        let mut hellos = Hellos::default();
+        began_ms.iter().flatten().enumerate().for_each(|(client, &began_ms)| hellos.join(client, began_ms));
+        for now_ms in (2_000..2_000 + 6 * CLIENTS as Millis).step_by(5) {
             let is_over = |began_ms: Option<Millis>| began_ms.is_some_and(|it| now_ms >= it + 2_000);
             hellos.retain(|client| !is_over(began_ms[client]));
             for (client, began_ms) in began_ms.iter_mut().enumerate().filter(|(_, it)| is_over(**it)) {
