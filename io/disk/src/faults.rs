@@ -12,6 +12,21 @@ pub const HANG_SYNC: &str = "hang-sync";
 pub const NEARLY_FULL: &str = "nearly-full";
 /// No file can be created while this file exists.
 pub const NO_SPACE: &str = "no-space";
+/// The disk seems to have as many bytes as this file says, and to hold only the data directory.
+pub const CAPACITY: &str = "capacity";
+
+/// The size of such a disk, and how much of it is used.
+pub fn small_disk(dir: &Path) -> Option<(u64, u64)> {
+    let capacity = is_set(dir, CAPACITY).then(|| fs::read_to_string(dir.join(CAPACITY)))?;
+    Some((capacity.ok()?.parse().ok()?, used_bytes(dir)))
+}
+
+fn used_bytes(path: &Path) -> u64 {
+    match fs::read_dir(path) {
+        Ok(entries) => entries.flatten().map(|entry| used_bytes(&entry.path())).sum(),
+        Err(_) => fs::metadata(path).map_or(0, |file| file.len()),
+    }
+}
 
 pub fn is_set(dir: &Path, fault: &str) -> bool {
     cfg!(test) && dir.join(fault).exists()

@@ -11,6 +11,11 @@ pub const LOCK_WAIT: Duration = Duration::from_secs(2);
 pub const MAX_OPEN_LISTS: usize = 8;
 /// The margin is an eighth of the file system, up to this much.
 pub const MARGIN_MAX_BYTES: u64 = 1 << 30;
+/// A buffer asks for a checkpoint at the first part of the [room](crate::reserve::Reserve::room_bytes), and takes no
+/// more at the second. So does a log that long, and released segments beyond that are deleted. Two full buffers and
+/// their log thus fit in what was free when they began.
+pub const CHECKPOINT_ROOM_PART: u64 = 8;
+pub const UNSAVED_ROOM_PART: u64 = 4;
 /// Each ballast is an eighth of the stored data within these bounds, so that an empty node stays small.
 pub const BALLAST_MIN_BYTES: u64 = 1 << 20;
 pub const BALLAST_MAX_BYTES: u64 = 512 << 20;
@@ -29,6 +34,8 @@ pub const LOG_BUFFER_BYTES: usize = 128 << 10;
 pub const KEPT_LOG_BUFFERS: usize = 8;
 /// Released segments beyond this much are deleted. It is more than one checkpoint normally releases.
 pub const FREE_MAX_BYTES: u64 = 512 << 20;
+/// Each start leaves the rest of a segment unused until the next checkpoint. This much is worth one.
+pub const STRANDED_MAX_BYTES: u64 = 1 << 20;
 
 // The store's memory.
 
@@ -53,6 +60,8 @@ pub const READ_AHEAD_BYTES: u32 = 128 << 10;
 
 /// A table is as large as a checkpoint, up to this. Merging one takes about a tenth of a second.
 pub const TABLE_MAX_BYTES: usize = 32 << 20;
+/// A merge holds on to one table of each run until it has passed all of it, and the margin must have room for those.
+pub const TABLES_PER_MARGIN: u64 = 8;
 /// Every checkpoint takes a few blocks, so deletes that are in a hurry are still gathered for this long.
 pub const HURRY_EVERY: Duration = Duration::from_secs(1);
 /// A deleted span may free any amount, and only a checkpoint does that. An idle node would take none.

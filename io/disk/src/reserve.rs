@@ -1,6 +1,7 @@
 //! What keeps a node going as its disk fills.
 //!
-//! First, writes are refused while there is still a margin for the log, a checkpoint and compaction.
+//! First, writes are refused while there is still a margin for the log, a checkpoint and compaction. Rows that wait
+//! for a checkpoint count as written, and they and the log are each kept to a part of the free space.
 //! Second, if the disk fills all the same, ballast files are deleted to make room for deletes and restarts.
 //! Last, background writes wait for space instead of failing, which looks to the node like a slow disk.
 //!
@@ -53,6 +54,9 @@ pub struct Reserve {
     /// The writes that are being repeated for want of space. Under a quota, the file system may show plenty.
     blocked: AtomicU64,
     free_bytes: AtomicU64,
+    room_bytes: AtomicU64,
+    /// The log holds space that only a checkpoint lets it give back.
+    pub is_log_long: AtomicBool,
 }
 
 impl Reserve {
@@ -64,6 +68,8 @@ impl Reserve {
             low: AtomicBool::new(false),
             blocked: AtomicU64::new(0),
             free_bytes: AtomicU64::new(0),
+            room_bytes: AtomicU64::new(u64::MAX),
+            is_log_long: AtomicBool::new(false),
         }
     }
 
@@ -76,8 +82,20 @@ impl Reserve {
         self.free_bytes.load(Ordering::Relaxed)
     }
 
+    /// What buffers and the log are measured by: the free space, or the margin if that is more.
+    pub fn room_bytes(&self) -> u64 {
+        self.room_bytes.load(Ordering::Relaxed)
+    }
+
+    pub fn margin_bytes(&self) -> io::Result<u64> {
+        Ok(self.measure()?.0)
+    }
+
     /// The margin, and the free space.
     fn measure(&self) -> io::Result<(u64, u64)> {
+        if let Some((capacity, used)) = faults::small_disk(&self.data_dir) {
+            return Ok((capacity / 8, capacity.saturating_sub(used)));
+        }
         let disk = statvfs(&self.data_dir)?;
         let free_blocks = if faults::is_set(&self.data_dir, faults::NO_SPACE) { 0 } else { disk.f_bavail };
         let margin = (disk.f_blocks.saturating_mul(disk.f_frsize) / 8).min(MARGIN_MAX_BYTES);
@@ -85,8 +103,9 @@ impl Reserve {
     }
 
     /// Decides whether space is low, and grows the ballasts if there is room.
-    pub fn refresh(&self, stored_bytes: u64) -> io::Result<()> {
-        let (margin, mut free) = self.measure()?;
+    pub fn refresh(&self, stored_bytes: u64, unsaved_bytes: u64) -> io::Result<()> {
+        let (margin, free) = self.measure()?;
+        let mut free = free.saturating_sub(unsaved_bytes);
         for ballast in [&self.for_writes, &self.for_compaction] {
             let missing = ballast.missing_bytes(stored_bytes);
             let growth = missing.min(free.saturating_sub(BALLAST_MIN_BYTES) / 2);
@@ -98,6 +117,7 @@ impl Reserve {
             free = free.saturating_sub(missing);
         }
         self.free_bytes.store(free, Ordering::Relaxed);
+        self.room_bytes.store(free.max(margin), Ordering::Relaxed);
         let low = free < margin
             || self.blocked.load(Ordering::Relaxed) > 0
             || faults::is_set(&self.data_dir, faults::NEARLY_FULL);

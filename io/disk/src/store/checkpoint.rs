@@ -19,10 +19,11 @@ use crate::worker::{Stop, lock};
 pub fn run(shared: &Shared, compactor: &Thread, stop: &Stop) -> io::Result<()> {
     let retired_buffers = Retired::default();
     while !stop.is_raised() {
-        let stored_bytes = shared.version().bytes;
-        shared.reserve.refresh(stored_bytes)?;
-
         let frozen = lock(&shared.view).frozen.clone();
+        let frozen_bytes = frozen.as_ref().map_or(0, |frozen| frozen.buffer.bytes() as u64);
+        let unsaved_bytes = frozen_bytes + shared.buffered_bytes.load(Ordering::Relaxed);
+        shared.reserve.refresh(shared.version().bytes, unsaved_bytes)?;
+
         // On a full disk it is compaction that waits, for the deletes in a checkpoint.
         if frozen.is_some() && shared.owed_steps.load(Ordering::Relaxed) > 0 && !shared.reserve.is_low() {
             thread::sleep(OWED_POLL);

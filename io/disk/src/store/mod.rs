@@ -119,9 +119,10 @@ impl DirStore {
         let memory_bytes = options.memory_bytes.max(MEMORY_MIN_BYTES);
         let share_bytes = (memory_bytes - FIXED_BYTES.min(memory_bytes / 4)) / SHARES;
         let table_bytes = (CHECKPOINT_SHARE * share_bytes).min(TABLE_MAX_BYTES) as u64;
+        let table_bytes = table_bytes.min(reserve.margin_bytes()? / TABLES_PER_MARGIN);
         let tables = Tables::new(folder, BLOCK_CACHE_SHARE * share_bytes)?;
         let version = reserve.persist(&Stop::raised(), || salvage::open(&tables))?;
-        reserve.refresh(version.bytes)?;
+        reserve.refresh(version.bytes, 0)?;
         let shared = Arc::new(Shared {
             tables,
             table_bytes,
@@ -442,6 +443,7 @@ impl Store for DirStore {
         drop(view);
         self.shared.met_tombstones.store(false, Ordering::Relaxed);
         self.shared.buffered_bytes.store(0, Ordering::Relaxed);
+        self.shared.reserve.is_log_long.store(false, Ordering::Relaxed);
         self.checkpointer.thread().unpark();
         self.checkpoints
     }
@@ -458,9 +460,14 @@ impl Store for DirStore {
 
     fn pressure(&self) -> Pressure {
         let share_bytes = self.share_bytes.min(BUFFER_MAX_BYTES / BUFFER_SHARE);
-        if self.buffer.bytes() >= BUFFER_SHARE * share_bytes {
+        let (bytes, reserve) = (self.buffer.bytes(), &self.shared.reserve);
+        let has = |shares, part| bytes >= shares * share_bytes || bytes as u64 >= reserve.room_bytes() / part;
+        if has(BUFFER_SHARE, UNSAVED_ROOM_PART) {
             Pressure::Stalled
-        } else if self.buffer.bytes() >= CHECKPOINT_SHARE * share_bytes || self.should_hurry() {
+        } else if has(CHECKPOINT_SHARE, CHECKPOINT_ROOM_PART)
+            || reserve.is_log_long.load(Ordering::Relaxed)
+            || self.should_hurry()
+        {
             Pressure::WantsCheckpoint.max(self.owed.1)
         } else {
             self.owed.1

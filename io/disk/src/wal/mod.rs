@@ -64,6 +64,7 @@ impl Shared {
         while !stop.is_raised() {
             mem::swap(&mut lock(&self.buffers).submitted, &mut batch);
             if batch.is_empty() {
+                writer.segments.collect()?;
                 thread::park();
                 continue;
             }
@@ -187,5 +188,6 @@ impl Wal for DirWal {
 
     fn release(&mut self, through: Lsn) {
         self.shared.released.fetch_max(through, Ordering::Relaxed);
+        self.syncer.iter().for_each(|syncer| syncer.thread().unpark());
     }
 }

@@ -25,6 +25,8 @@ use crate::worker::Stop;
 /// Beginning one holds up a sync for some milliseconds, so a busy node's are as large as they can be.
 const SEGMENT_MIN_BYTES: u64 = 256 << 10;
 const SEGMENT_MAX_BYTES: u64 = 32 << 20;
+/// On a disk with little room, it is at most twice this part of that.
+const SEGMENT_ROOM_PART: u64 = 32;
 const _: () = assert!(SEGMENT_MAX_BYTES / SECTOR_BYTES as u64 <= 1 << 16, "a sector's index has 16 bits");
 
 const ZEROS_BYTES: usize = 128 << 10;
@@ -140,9 +142,16 @@ impl Segments {
         self.folder.rename(&old.name(), &segment.name())?;
         self.folder.sync_names()?;
         self.push(segment);
+        let (length, room_bytes) = (start - self.live[0].start, self.reserve.room_bytes());
+        let ended = self.live.iter().rev().skip(1).map(|it| it.capacity() as u64);
+        if ended.sum::<u64>().saturating_sub(length) >= STRANDED_MAX_BYTES
+            || start.saturating_sub(self.released.load(Ordering::Relaxed)) >= room_bytes / UNSAVED_ROOM_PART
+        {
+            self.reserve.is_log_long.store(true, Ordering::Relaxed);
+        }
         if self.free.is_empty() && self.spare.is_none() {
-            let length = (start - self.live[0].start) / 2;
-            let bytes = length.clamp(SEGMENT_MIN_BYTES, SEGMENT_MAX_BYTES).next_power_of_two();
+            let bytes = (length / 2).min(room_bytes / SEGMENT_ROOM_PART);
+            let bytes = bytes.clamp(SEGMENT_MIN_BYTES, SEGMENT_MAX_BYTES).next_power_of_two();
             let (folder, (steps, pauses)) = (self.folder.clone(), mpsc::channel());
             let fill = move || create_spare(&folder, bytes, || _ = pauses.recv());
             let thread = thread::Builder::new().name("wal-spare".into()).spawn(fill)?;
@@ -161,15 +170,26 @@ impl Segments {
         }
     }
 
-    fn take_free(&mut self) -> io::Result<Segment> {
+    /// Sets the segments that are released aside for reuse, and deletes those that the disk cannot spare.
+    pub fn collect(&mut self) -> io::Result<()> {
         let released = self.released.load(Ordering::Relaxed);
         let done = self.live.windows(2).take_while(|pair| pair[1].start <= released).count();
         self.free.extend(self.live.drain(..done));
+        let most_bytes = FREE_MAX_BYTES.min(self.reserve.room_bytes() / UNSAVED_ROOM_PART);
+        while self.free.iter().map(|free| free.bytes).sum::<u64>() > most_bytes
+            && let Some(segment) = self.free.pop_front()
+        {
+            self.folder.remove(&segment.name())?;
+        }
+        Ok(())
+    }
+
+    fn take_free(&mut self) -> io::Result<Segment> {
+        self.collect()?;
         while let Some(segment) = self.free.pop_front() {
             let file = fs::metadata(self.folder.path(&segment.name()))?;
-            let surplus = self.free.iter().map(|free| free.bytes).sum::<u64>() > FREE_MAX_BYTES;
             // A file with a second name has been kept aside, and must not be overwritten.
-            if file.nlink() == 1 && file.len() == segment.bytes && !surplus {
+            if file.nlink() == 1 && file.len() == segment.bytes {
                 return Ok(segment);
             }
             self.folder.remove(&segment.name())?;

@@ -24,7 +24,7 @@ const BUFFER_SECTORS: usize = 1024;
 pub struct Writer {
     folder: Arc<Folder>,
     reserve: Arc<Reserve>,
-    segments: Segments,
+    pub segments: Segments,
     segment: Segment,
     file: File,
     /// Bytes of the stream in this segment, and how many of them are in the file, and durable.
