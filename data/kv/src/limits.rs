@@ -21,7 +21,7 @@ pub const MAX_EFFECTS: usize = 2 * MAX_COMMAND_KEYS;
 /// The most that one reply may hold, as [`value_bytes`] counts.
 pub const MAX_REPLY_BYTES: usize = 8 << 20;
 /// The most stored values that one command may read. Even a delete reads the value, to count the key.
-pub(crate) const MAX_READ_BYTES: usize = 16 << 20;
+pub const MAX_READ_BYTES: usize = 16 << 20;
 /// The memory that a key or value takes beyond its bytes. Counting it makes a bound on bytes bound work too.
 const ITEM_OVERHEAD_BYTES: usize = 32;
 /// The most that one entry's effects hold. A `ONCE` id keeps its reply.

@@ -1,6 +1,6 @@
 //! Faults that this crate's unit tests inject, by creating files in a data directory. No other build has them.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{fs, io, thread};
 
@@ -44,4 +44,10 @@ pub fn before_sync(dir: &Path) -> io::Result<()> {
 
 pub fn before_create(dir: &Path) -> io::Result<()> {
     if is_set(dir, NO_SPACE) { Err(io::ErrorKind::StorageFull.into()) } else { Ok(()) }
+}
+
+/// A table cannot be read while the store's folder has a file `ID.unreadable`.
+pub fn before_read(path: impl FnOnce(&str) -> PathBuf, table: u64) -> io::Result<()> {
+    let is_unreadable = cfg!(test) && path(&format!("{table}.unreadable")).exists();
+    if is_unreadable { Err(rustix::io::Errno::IO.into()) } else { Ok(()) }
 }

@@ -53,6 +53,8 @@ pub const MEMORY_MIN_BYTES: usize = 64 << 10;
 pub const BUFFER_MAX_BYTES: usize = 1 << 30;
 /// A lookup hands back up to this many of the rows that it has read.
 pub const FOUND_ROWS_MAX: usize = 256;
+/// All that lookups have yet to hand back takes at most this part of a table's size.
+pub const FOUND_PART: u64 = 4;
 /// A scan reads one block at first, or a walk several, and four times as much each time, up to this.
 pub const READ_AHEAD_BYTES: u32 = 128 << 10;
 
@@ -66,6 +68,8 @@ pub const TABLES_PER_MARGIN: u64 = 8;
 pub const HURRY_EVERY: Duration = Duration::from_secs(1);
 /// A deleted span may free any amount, and only a checkpoint does that. An idle node would take none.
 pub const ERASED_WAITS: Duration = Duration::from_secs(10);
+/// So may a few rows that replace large ones.
+pub const WRITTEN_WAITS: Duration = Duration::from_secs(60);
 /// The disk's room for old values is looked at again after so many notes.
 pub const NOTES_PER_LOOK: u64 = 64;
 /// A checkpoint reads this many old values at once. Each may be a MiB.
@@ -88,6 +92,9 @@ pub const TIER_RATIO: u64 = 3;
 pub const TIGHT_PART: u64 = 6;
 pub const LOOSE_PART: u64 = 2;
 pub const LOOSE_FOR: Duration = Duration::from_secs(60);
+/// This many of the oldest run's rows are looked up in the newer ones, at most this often, to see how much is hidden.
+pub const HIDDEN_SAMPLES: u64 = 128;
+pub const SAMPLE_EVERY: Duration = Duration::from_secs(5);
 /// With this part dead the store may be past its target, so a long merge stops resting.
 pub const OVERDUE_PART: u64 = 5;
 /// A small store's merge ends within this time anyway.

@@ -127,14 +127,14 @@ impl Reserve {
         Ok(())
     }
 
-    /// How many bytes a merge may write now. One with no deletes to act on may free nothing, so it leaves
+    /// How many bytes a merge may write now. One that is not known to free any leaves
     /// half the margin to the writes that are already under way.
-    pub fn room_for_merge(&self, stored_bytes: u64, has_deletes: bool) -> io::Result<u64> {
+    pub fn room_for_merge(&self, stored_bytes: u64, frees_space: bool) -> io::Result<u64> {
         let (margin, free) = self.measure()?;
         let left_alone =
-            self.for_writes.missing_bytes(stored_bytes) + if has_deletes { 0 } else { margin / 2 };
-        if has_deletes && free <= left_alone && self.for_compaction.give_up() {
-            return self.room_for_merge(stored_bytes, has_deletes);
+            self.for_writes.missing_bytes(stored_bytes) + if frees_space { 0 } else { margin / 2 };
+        if frees_space && free <= left_alone && self.for_compaction.give_up() {
+            return self.room_for_merge(stored_bytes, frees_space);
         }
         Ok(free.saturating_sub(left_alone))
     }

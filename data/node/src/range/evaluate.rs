@@ -58,8 +58,13 @@ pub fn rehearse(it: &Command, bounds: &Span, rows: &mut dyn Rows) -> Result<(), 
         _ => &[],
     };
     // A command that stops early now may go further then, as when its id has expired.
-    let mut keys = ops.iter().filter(|op| !matches!(op, Op::Set { .. })).flat_map(|op| op.keys());
-    keys.try_for_each(|key| rows.get(Space::Data, key).map(drop))?;
+    let mut read_bytes = 0;
+    for key in ops.iter().filter(|op| !matches!(op, Op::Set { .. })).flat_map(|op| op.keys()) {
+        read_bytes += rows.get(Space::Data, key)?.map_or(0, |value| value.len());
+        if read_bytes > kv::MAX_READ_BYTES {
+            break;
+        }
+    }
     match it.writes() {
         true => kv::write(it, bounds, clock, rows, effects).map(drop),
         false => kv::read(it, bounds, 0, rows).map(drop),

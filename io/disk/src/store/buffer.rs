@@ -16,6 +16,8 @@ use super::table::Entry;
 
 /// What a span weighs besides its bounds.
 const SPAN_BYTES: usize = 256;
+/// A deleted span cuts a piece in several runs, and the manifest lists each new piece with twice a span's bounds.
+const CUT_PER_SPAN: usize = 8;
 
 #[derive(Clone, Default)]
 pub struct Buffer {
@@ -25,6 +27,8 @@ pub struct Buffer {
     /// The spans that were copied here in bulk, by their starts, with their ends and their rows' weights.
     copied: OrdMap<(Space, Bytes), (Option<Bytes>, usize)>,
     span_bytes: usize,
+    /// About what its checkpoint must write besides: old values that it has only noted, and cuts in the manifest.
+    pub owed_bytes: usize,
 }
 
 impl Buffer {
@@ -37,6 +41,11 @@ impl Buffer {
         self.rows.bytes + self.deferred.notes.bytes + self.span_bytes
     }
 
+    /// About what its checkpoint has to write.
+    pub fn unsaved_bytes(&self) -> usize {
+        self.bytes() + self.owed_bytes
+    }
+
     /// A buffer that reads alike within these spans, and has no other row. No span may be empty.
     pub fn within(&self, spans: &[(Space, Span)]) -> Self {
         let [rows, notes] = [&self.rows, &self.deferred.notes].map(|log| log.within(spans.iter()));
@@ -46,6 +55,7 @@ impl Buffer {
     /// The span must not be empty.
     pub fn erase(&mut self, space: Space, span: &Span) {
         self.span_bytes += weight(span);
+        self.owed_bytes += CUT_PER_SPAN * weight(span);
         self.erased.add(space, span);
     }
 

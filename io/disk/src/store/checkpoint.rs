@@ -13,6 +13,7 @@ use super::merge::Merged;
 use super::rest::Rest;
 use super::run::{Run, RunWriter};
 use super::shared::{Frozen, Retired, Shared};
+use super::trim;
 use crate::limits::*;
 use crate::worker::{Stop, lock};
 
@@ -20,7 +21,7 @@ pub fn run(shared: &Shared, compactor: &Thread, stop: &Stop) -> io::Result<()> {
     let retired_buffers = Retired::default();
     while !stop.is_raised() {
         let frozen = lock(&shared.view).frozen.clone();
-        let frozen_bytes = frozen.as_ref().map_or(0, |frozen| frozen.buffer.bytes() as u64);
+        let frozen_bytes = frozen.as_ref().map_or(0, |frozen| frozen.buffer.unsaved_bytes() as u64);
         let unsaved_bytes = frozen_bytes + shared.buffered_bytes.load(Ordering::Relaxed);
         shared.reserve.refresh(shared.version().bytes, unsaved_bytes)?;
 
@@ -32,7 +33,9 @@ pub fn run(shared: &Shared, compactor: &Thread, stop: &Stop) -> io::Result<()> {
         if let Some(frozen) = frozen {
             write(shared, &frozen, stop)?;
             let runs = shared.version().spaces.iter().map(Vec::len).max().unwrap_or(0);
-            shared.owed_steps.store(runs.saturating_sub(RUNS_UNPACED), Ordering::Relaxed);
+            let cuts = SPACES.map(|space| trim::tables_too_cut(shared, space));
+            let owed_steps = runs.saturating_sub(RUNS_UNPACED) + cuts.into_iter().max().unwrap_or(0);
+            shared.owed_steps.store(owed_steps, Ordering::Relaxed);
             lock(&shared.view).frozen = None;
             shared.checkpointed.store(frozen.number, Ordering::Release);
             (shared.wake)();

@@ -12,7 +12,7 @@ use std::{io, thread};
 use countersign_types::disk::Space;
 use countersign_types::{Bytes, Span};
 
-use super::dead::deleted_bytes;
+use super::dead::{deleted_bytes, hidden_bytes};
 use super::hollow::cut_hollows;
 use super::manifest::SPACES;
 use super::merge::Merged;
@@ -22,7 +22,7 @@ use super::run::{Run, RunWriter};
 use super::shared::Shared;
 use super::sink::sink;
 use super::table::Tables;
-use super::trim::trim;
+use super::trim::{mend, trim};
 use crate::limits::*;
 use crate::reserve::is_full;
 use crate::worker::Stop;
@@ -33,12 +33,19 @@ struct Merge {
     /// Keys before this one have been merged.
     next: Bytes,
     began: Instant,
+    /// It is known to drop rows, so it may use the disk's margin.
+    frees_space: bool,
 }
 
 pub fn run(shared: &Shared, stop: &Stop) -> io::Result<()> {
     let uncached = shared.tables.uncached();
-    let mut work =
-        SPACES.map(|space| Work { space, merges: Vec::new(), seen_runs: 0, merged_all_at: Instant::now() });
+    let mut work = SPACES.map(|space| Work {
+        space,
+        merges: Vec::new(),
+        seen_runs: 0,
+        merged_all_at: Instant::now(),
+        sampled: None,
+    });
     while !stop.is_raised() {
         let mut idle = true;
         for work in &mut work {
@@ -71,6 +78,14 @@ struct Work {
     seen_runs: usize,
     /// When the last merge into the oldest run began.
     merged_all_at: Instant,
+    sampled: Option<Sampled>,
+}
+
+/// How much of the oldest run was hidden, when the runs were of these sizes.
+struct Sampled {
+    run_bytes: Vec<u64>,
+    at: Instant,
+    hidden_bytes: u64,
 }
 
 impl Work {
@@ -80,7 +95,10 @@ impl Work {
         let space = self.space;
         let runs = cut_hollows(shared, uncached, space, self.seen_runs, stop)?;
         self.seen_runs = sink(shared, uncached, space, self.seen_runs..runs, stop)?;
-        self.plan_merge(shared);
+        if mend(shared, uncached, space, stop)? {
+            return Ok(true);
+        }
+        self.plan_merge(shared, uncached)?;
         let Some(merge) = self.merges.pop() else {
             return trim(shared, uncached, space, stop);
         };
@@ -90,20 +108,29 @@ impl Work {
         Ok(true)
     }
 
-    fn plan_merge(&mut self, shared: &Shared) {
+    fn plan_merge(&mut self, shared: &Shared, uncached: &Tables) -> io::Result<()> {
         let version = shared.version();
         let runs = &version.spaces[self.space as usize][..self.seen_runs];
-        let Some((oldest, newer @ [_, ..])) = runs.split_first() else { return };
+        let Some((oldest, newer @ [_, ..])) = runs.split_first() else { return Ok(()) };
         let free = self.merges.last().map_or(0, |merge| merge.runs.end);
         let (bytes, floor_bytes) = (runs.iter().map(Run::bytes).collect::<Vec<_>>(), shared.floor_bytes());
+        let may_merge_all = self.merges.first().is_none_or(|merge| merge.runs.start > 0);
+        let is_stale = |it: &Sampled| it.run_bytes != bytes && it.at.elapsed() >= SAMPLE_EVERY;
+        if may_merge_all && bytes[0] >= floor_bytes && self.sampled.as_ref().is_none_or(is_stale) {
+            let hidden_bytes = hidden_bytes(uncached, oldest, newer)?;
+            self.sampled = Some(Sampled { run_bytes: bytes.clone(), at: Instant::now(), hidden_bytes });
+        }
+        let hidden_bytes = self.sampled.as_ref().map_or(0, |it| it.hidden_bytes);
         let frees_enough = || {
-            let deleted_bytes = deleted_bytes(oldest, newer);
+            // The plan takes the newer runs to replace as much as they weigh in any case.
+            let beyond_bytes = hidden_bytes.saturating_sub(bytes[1..].iter().sum());
+            let deleted_bytes = deleted_bytes(oldest, newer).max(beyond_bytes);
             // A kept row is written once, so newer ones replace nothing.
             (self.space != Space::Kept || has_deletes(newer))
                 && plan::should_merge_all(&bytes, deleted_bytes, floor_bytes, self.merged_all_at.elapsed())
         };
-        let may_merge_all = self.merges.first().is_none_or(|merge| merge.runs.start > 0);
-        let first = if may_merge_all && (shared.reserve.is_low() && has_deletes(newer) || frees_enough()) {
+        let is_needed = shared.reserve.is_low() && (has_deletes(newer) || hidden_bytes > 0);
+        let first = if may_merge_all && (is_needed || frees_enough()) {
             // It takes over the merges of newer runs, which may stop at any step.
             self.merges.clear();
             self.merged_all_at = Instant::now();
@@ -115,7 +142,12 @@ impl Work {
             runs: first..runs.len(),
             next: Bytes::new(),
             began: Instant::now(),
+            frees_space: first == 0 && hidden_bytes > 0,
         }));
+        if first == Some(0) {
+            self.sampled.iter_mut().for_each(|it| it.hidden_bytes = 0);
+        }
+        Ok(())
     }
 }
 
@@ -179,7 +211,7 @@ fn merge_slice(
     let mut merged = Merged::new(sources, false)?;
     let mut upcoming: Vec<_> = runs.iter().map(|run| run.count_before(&merge.next)).collect();
     let mut writer = RunWriter::new(&shared.tables, space, shared.table_bytes);
-    let room_bytes = shared.reserve.room_for_merge(version.bytes, has_deletes(runs))?;
+    let room_bytes = shared.reserve.room_for_merge(version.bytes, merge.frees_space || has_deletes(runs))?;
     let (mut rows, mut rest) = (0, Rest::new());
     let is_overdue = drops_deletes && {
         let runs = &version.spaces[space as usize];

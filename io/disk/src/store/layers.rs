@@ -11,7 +11,7 @@ use super::deferred::Beneath;
 use super::key::Key;
 use super::merge::{Source, around, merged};
 use super::shared::View;
-use super::table::Tables;
+use super::table::{Probe, Tables};
 
 #[derive(Clone, Copy)]
 pub struct Layers<'a> {
@@ -36,6 +36,16 @@ impl Layers<'_> {
             Some(value) => Ok(value),
             None => frozen.buffer.deferred.get(key, |key| self.in_runs(key)),
         }
+    }
+
+    /// About what that row takes.
+    pub fn about_saved_bytes(self, key: Key<'_>) -> usize {
+        if let Some(value) = self.view.frozen.as_ref().and_then(|frozen| frozen.buffer.get(key)) {
+            return value.map_or(0, |value| value.len());
+        }
+        let (probe, runs) = (Probe::new(key.bytes), &self.view.version.spaces[key.space as usize]);
+        let mut pieces = runs.iter().rev().filter_map(|run| run.piece_around(key.bytes));
+        pieces.find_map(|piece| self.tables.about_row_bytes(&piece.table, &probe)).unwrap_or(0)
     }
 
     fn in_runs(self, key: Key<'_>) -> io::Result<Option<ByteView>> {

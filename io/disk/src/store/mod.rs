@@ -91,6 +91,8 @@ pub struct DirStore {
     /// Whether the buffer holds a delete of a client's key.
     frees_space: bool,
     deletes: u64,
+    /// When the buffer took its first write of a client's key.
+    written_at: Option<Instant>,
     cache: RowCache,
     /// The old values that the buffer owes, and how those stand to the disk's room.
     owed: (u64, Pressure),
@@ -156,6 +158,7 @@ impl DirStore {
             last_moment: Weak::new(),
             frees_space: false,
             deletes: 0,
+            written_at: None,
             cache,
             owed: (0, Pressure::Low),
             share_bytes,
@@ -181,6 +184,7 @@ impl DirStore {
         let is_urgent = || self.nearly_full() || self.shared.met_tombstones.load(Ordering::Relaxed);
         self.frees_space && is_urgent() && has_waited(HURRY_EVERY)
             || (self.buffer.erased.now() > 0 || self.deletes >= MANY_DELETES) && has_waited(ERASED_WAITS)
+            || self.written_at.is_some_and(|at| at.elapsed() >= WRITTEN_WAITS)
     }
 
     /// A key that is too long for a table fails the store.
@@ -376,6 +380,9 @@ impl Store for DirStore {
         }
         self.frees_space |= value.is_none() && space != Space::Meta;
         self.deletes += u64::from(value.is_none() && space == Space::Data);
+        if space == Space::Data {
+            self.written_at.get_or_insert_with(Instant::now);
+        }
         if self.buffer.rows.push(Key::new(space, key), value, self.buffer.erased.now()) {
             self.file_puts();
         }
@@ -390,7 +397,13 @@ impl Store for DirStore {
         match self.buffer.get(past) {
             None if !self.buffer.deferred.holds(past) => {
                 self.cache.forget(past);
-                self.buffer.deferred.add(past, row, self.buffer.get(row));
+                let buffered = self.buffer.get(row);
+                if buffered.is_none() {
+                    let view = &lock(&self.shared.view);
+                    let layers = Layers { buffer: &self.buffer, view, tables: &self.unwaiting };
+                    self.buffer.owed_bytes += layers.about_saved_bytes(row);
+                }
+                self.buffer.deferred.add(past, row, buffered);
                 self.owed.0 += 1;
                 if self.owed.0.is_multiple_of(NOTES_PER_LOOK) {
                     self.owed.1 = deferred::pressure(self.owed.0, self.usage());
@@ -435,7 +448,7 @@ impl Store for DirStore {
         assert!(view.frozen.is_none(), "the last checkpoint is not durable yet");
         self.checkpoints += 1;
         self.last_moment = Weak::new();
-        self.owed = (0, Pressure::Low);
+        (self.owed, self.written_at) = ((0, Pressure::Low), None);
         (self.frees_space, self.deletes, self.last_checkpoint) = (false, 0, Some(Instant::now()));
         let buffer = mem::replace(&mut self.buffer, next);
         view.frozen =
@@ -449,7 +462,7 @@ impl Store for DirStore {
     }
 
     fn checkpointed(&mut self) -> Result<u64, DiskError> {
-        self.shared.buffered_bytes.store(self.buffer.bytes() as u64, Ordering::Relaxed);
+        self.shared.buffered_bytes.store(self.buffer.unsaved_bytes() as u64, Ordering::Relaxed);
         // A small store has few indexes and filters, and rows get the room that those leave.
         self.cache.resize(ROW_CACHE_SHARE * self.share_bytes + self.shared.tables.unused_cache_bytes());
         match self.shared.failure.get() {
@@ -460,7 +473,7 @@ impl Store for DirStore {
 
     fn pressure(&self) -> Pressure {
         let share_bytes = self.share_bytes.min(BUFFER_MAX_BYTES / BUFFER_SHARE);
-        let (bytes, reserve) = (self.buffer.bytes(), &self.shared.reserve);
+        let (bytes, reserve) = (self.buffer.unsaved_bytes(), &self.shared.reserve);
         let has = |shares, part| bytes >= shares * share_bytes || bytes as u64 >= reserve.room_bytes() / part;
         if has(BUFFER_SHARE, UNSAVED_ROOM_PART) {
             Pressure::Stalled

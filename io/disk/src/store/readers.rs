@@ -79,6 +79,12 @@ struct Results {
     finished: Mutex<Vec<Finished>>,
     /// The batches in each queue.
     unfinished: [AtomicUsize; Queue::COUNT],
+    /// Of the rows that jobs have found, and the event loop has not taken.
+    found_bytes: AtomicUsize,
+}
+
+fn weight(row: &Effect) -> usize {
+    size_of::<Effect>() + row.key.len() + row.value.as_ref().map_or(0, Bytes::len)
 }
 
 /// Counts one thread's steps. It is odd while the thread runs a job.
@@ -175,7 +181,10 @@ impl Readers {
 
     pub fn take_finished(&mut self) -> Vec<Finished> {
         self.start_lookups();
-        mem::take(&mut lock(&self.results.finished))
+        let finished = mem::take(&mut *lock(&self.results.finished));
+        let bytes = finished.iter().flat_map(|(_, found)| &found.rows).map(weight).sum();
+        self.results.found_bytes.fetch_sub(bytes, Ordering::Relaxed);
+        finished
     }
 
     /// It moves on only when every thread that was in a job has, so that reads which work hide none that hangs.
@@ -222,8 +231,10 @@ fn run(
                     tasks.give(Batch { tasks: mem::take(&mut rest), missed: Vec::new() });
                 }
             };
+            let (found, room) =
+                (Vec::new(), (&results.found_bytes, (shared.table_bytes / FOUND_PART) as usize));
             let mut reader =
-                Reader { layers, queue, found: Vec::new(), gets: 0, tombstones: 0, hand_on, pulse, stop };
+                Reader { layers, queue, found, room, gets: 0, tombstones: 0, hand_on, pulse, stop };
             let result = job(&mut reader);
             if reader.tombstones >= MANY_TOMBSTONES {
                 shared.met_tombstones.store(true, Ordering::Relaxed);
@@ -248,6 +259,8 @@ struct Reader<'a> {
     layers: Layers<'a>,
     queue: Queue,
     found: Vec<Effect>,
+    /// What all jobs have found, and the most that they may.
+    room: (&'a AtomicUsize, usize),
     gets: usize,
     tombstones: usize,
     hand_on: &'a mut dyn FnMut(),
@@ -277,7 +290,12 @@ impl Rows for Reader<'_> {
         let value =
             self.checked(self.layers.get(Key::new(space, key)))?.as_deref().map(Bytes::copy_from_slice);
         if self.queue == Queue::Lookup && RowCache::takes(space) && self.found.len() < FOUND_ROWS_MAX {
-            self.found.push(Effect { space, key: key.into(), value: value.clone() });
+            let (row, (bytes, most_bytes)) =
+                (Effect { space, key: key.into(), value: value.clone() }, self.room);
+            let with_row = |bytes| Some(bytes + weight(&row)).filter(|&bytes| bytes <= most_bytes);
+            if bytes.fetch_update(Ordering::Relaxed, Ordering::Relaxed, with_row).is_ok() {
+                self.found.push(row);
+            }
         }
         Ok(value)
     }

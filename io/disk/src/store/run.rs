@@ -76,7 +76,7 @@ impl Run {
         pieces.map(|piece| &piece.table)
     }
 
-    fn piece_around(&self, key: &[u8]) -> Option<&Piece> {
+    pub fn piece_around(&self, key: &[u8]) -> Option<&Piece> {
         self.0.get(self.count_before(key)).filter(|piece| *piece.start <= *key)
     }
 

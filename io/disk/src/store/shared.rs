@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::io;
-use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
 use countersign_types::disk::{DiskError, Space};
@@ -80,6 +80,7 @@ impl Shared {
     /// Whether checkpoints have got far ahead of merges or wait for one, or writers wait for space.
     pub fn is_awaited(&self, space: Space) -> bool {
         self.version().spaces[space as usize].len() > RUNS_CROWDED
+            || self.owed_steps.load(Ordering::Relaxed) > 0
             || self.next_to_reshape.try_lock().is_err()
             || self.reserve.is_low()
     }

@@ -5,6 +5,7 @@ mod full;
 mod hangs;
 mod kill;
 mod sample;
+mod store_bounds;
 mod store_faults;
 mod store_model;
 mod store_space;

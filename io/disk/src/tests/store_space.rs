@@ -176,3 +176,13 @@ fn a_deleted_span_asks_for_a_checkpoint() {
     checked.store.delete_span(Space::Data, &Span::default());
     assert_eq!(checked.store.pressure(), Pressure::WantsCheckpoint);
 }
+
+#[test]
+fn rows_that_shorter_ones_replace_free_their_space_after_a_restart_too() {
+    for restarts in [false, true] {
+        let mut checked = Checked::new(8 << 20, 0);
+        checked.write(0..200, 50_000);
+        checked.write(0..200, 50);
+        if restarts { checked.reopened() } else { checked }.wait_for_space();
+    }
+}

@@ -15,6 +15,10 @@ use super::{Entry, Facts, Format, Reader, Table, Tables, file_name, filter};
 const ROW_BYTES_MIN: usize = 64;
 /// A section's index and its filter each take a few KiB.
 const SECTION_BLOCKS: usize = if cfg!(test) { 8 } else { 256 };
+/// Long keys end a section sooner, since a lookup that misses the cache decodes the whole index.
+const SECTION_STARTS_BYTES: usize = 128 << 10;
+/// A block is at least this many times as large as its start, so that indexes stay a small part of a table.
+const BLOCK_PER_START: usize = 8;
 /// After a block that would not compress, this many are not tried.
 const BLOCKS_UNTRIED: usize = 15;
 
@@ -38,6 +42,7 @@ pub struct Builder<'a> {
     blocks_untried: usize,
     /// The start and the offset of each block in this section.
     blocks: Vec<(Vec<u8>, u32)>,
+    starts_bytes: usize,
     hashes: Vec<u64>,
     sections: Vec<Ended>,
     tombstones: Sample,
@@ -57,6 +62,7 @@ impl<'a> Builder<'a> {
             block_rows: 0,
             blocks_untried: if tables.is_worth_compressing() { 0 } else { usize::MAX },
             blocks: Vec::new(),
+            starts_bytes: 0,
             hashes: Vec::new(),
             sections: Vec::new(),
             tombstones: Sample::default(),
@@ -67,8 +73,10 @@ impl<'a> Builder<'a> {
     pub fn add(&mut self, entry: &Entry) -> io::Result<()> {
         let key = entry.key();
         // A large row begins a block, so that its small neighbours are read without it.
+        let start_bytes = self.blocks.last().map_or(0, |(start, _)| start.len());
+        let most_bytes = self.block_bytes.max(BLOCK_PER_START * start_bytes);
         if self.block_rows == self.block_bytes / ROW_BYTES_MIN
-            || self.block_rows > 0 && self.block.len() + entry.bytes() > self.block_bytes
+            || self.block_rows > 0 && self.block.len() + entry.bytes() > most_bytes
         {
             self.end_block()?;
         }
@@ -76,6 +84,7 @@ impl<'a> Builder<'a> {
         if self.block_rows == 0 {
             // The shortest start that lies above the block before.
             self.blocks.push((key[..key.len().min(shared + 1)].to_vec(), self.output.end));
+            self.starts_bytes += shared;
             shared = 0;
         }
         block::push_row(&mut self.block, shared, key, entry.value.as_deref());
@@ -101,7 +110,7 @@ impl<'a> Builder<'a> {
         self.block.clear();
         self.block.shrink_to(2 * self.block_bytes);
         self.block_rows = 0;
-        if self.blocks.len() == SECTION_BLOCKS {
+        if self.blocks.len() == SECTION_BLOCKS || self.starts_bytes >= SECTION_STARTS_BYTES {
             self.end_section();
         }
         Ok(())
@@ -112,6 +121,7 @@ impl<'a> Builder<'a> {
         let start = mem::take(&mut self.blocks[0].0);
         self.sections.push(Ended { start, rows_end: self.output.end, index, filter });
         self.blocks.clear();
+        self.starts_bytes = 0;
         self.hashes.clear();
     }
 

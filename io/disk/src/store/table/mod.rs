@@ -26,6 +26,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use byteview::ByteView;
 use countersign_types::disk::{Space, open_tables};
 use countersign_types::{Bytes, Span};
+use rustix::io::Errno;
 use rustix::process::{Resource, getrlimit};
 use serde::{Deserialize, Serialize};
 
@@ -122,14 +123,13 @@ pub fn suspect_mark(id: u64) -> String {
     format!("{id}.suspect")
 }
 
-/// A file that is missing or short is damaged too.
+/// A file that is missing or short is damaged too, and so is one of which the disk or the file system cannot read a
+/// part. A salvage reads it once more before it gives anything up.
 fn read_error(id: u64, error: io::Error) -> io::Error {
-    match error.kind() {
-        ErrorKind::NotFound | ErrorKind::UnexpectedEof | ErrorKind::InvalidData => {
-            damaged(format!("{}: {error}", file_name(id)))
-        }
-        _ => error,
-    }
+    let is_unreadable = matches!(Errno::from_io_error(&error), Some(Errno::IO | Errno::BADMSG));
+    let is_spoilt =
+        matches!(error.kind(), ErrorKind::NotFound | ErrorKind::UnexpectedEof | ErrorKind::InvalidData);
+    if is_unreadable || is_spoilt { damaged(format!("{}: {error}", file_name(id))) } else { error }
 }
 
 /// A handle on the tables of one folder. All handles share their caches.
@@ -321,6 +321,26 @@ impl Tables {
         };
         let bytes = offset(end).and_then(|end| Ok(end - offset(start)?));
         Ok(f64::from(bytes.map_err(|error| self.suspect(table.facts.id, error))?) / f64::from(rows_end))
+    }
+
+    /// About what a key's row takes, unless the table is known not to have it. It reads no block of rows.
+    pub fn about_row_bytes(&self, table: &Table, probe: &Probe) -> Option<usize> {
+        let mean_bytes = (table.facts.bytes / table.facts.rows) as usize;
+        let Reader::Current(sections) = &table.reader else { return Some(mean_bytes) };
+        // A large row has a block to itself. Whoever reads the row meets any error again.
+        let row_bytes =
+            |block: usize| if block > 2 * self.block_bytes() { block } else { block.min(mean_bytes) };
+        let block = self.reading(&table.facts).block_bytes(sections, probe.key, probe.filter_hash);
+        block.map_or(Some(mean_bytes), |block| block.map(row_bytes))
+    }
+
+    /// The key of a row that lies about this far into a table, from 0 up to 1. An outdated table cannot tell.
+    pub fn key_at(&self, table: &Table, part: f64) -> io::Result<Option<Bytes>> {
+        let Reader::Current(sections) = &table.reader else { return Ok(None) };
+        let offset = part * f64::from(sections.places[sections.places.len() - 1].rows_end - 1);
+        let rows = self.reading(&table.facts).rows_at(sections, offset as u32);
+        let rows = rows.map_err(|error| self.suspect(table.facts.id, error))?;
+        Ok(rows.get((offset.fract() * rows.len() as f64) as usize).map(|row| row.key.clone()))
     }
 
     /// Reads from the start of the file, and relies on no index.

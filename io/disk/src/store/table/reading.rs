@@ -10,6 +10,7 @@ use std::{iter, mem};
 use byteview::ByteView;
 use countersign_types::disk::OPEN_TABLES_MIN;
 use countersign_types::{Bytes, Span, codec};
+use quick_cache::OptionsBuilder;
 use quick_cache::sync::Cache;
 use serde::de::DeserializeOwned;
 
@@ -18,6 +19,7 @@ use super::block::{Address, Cursor, unpack};
 use super::index::{Index, Section};
 use super::warmth::{Warmth, read_once};
 use super::{Entry, Facts, Tables, file_name, filter};
+use crate::faults;
 use crate::folder::damaged;
 use crate::limits::*;
 
@@ -26,6 +28,9 @@ const CACHED_OVERHEAD_BYTES: usize = 256;
 const CACHED_TYPICAL_BYTES: usize = 4 << 10;
 /// Blocks of rows have this part of the cache to themselves, so that they push out no index.
 const ROWS_PART: usize = 8;
+/// The cache turns away whatever outweighs a shard, and an index that an earlier release wrote may take 2 MiB.
+const LEAST_SHARD_BYTES: usize = 4 << 20;
+const MOST_SHARDS: usize = 64;
 
 #[derive(Clone)]
 enum Cached {
@@ -62,8 +67,13 @@ pub struct Caches {
 impl Caches {
     pub fn new(bytes: usize, open_files: usize) -> Self {
         let blocks = |bytes: usize| {
-            let items = bytes.div_ceil(CACHED_TYPICAL_BYTES);
-            Cache::with(items, bytes as u64, Weigher, Default::default(), Default::default())
+            let options = OptionsBuilder::new()
+                .shards(1 << (bytes / LEAST_SHARD_BYTES).clamp(1, MOST_SHARDS).ilog2())
+                .estimated_items_capacity(bytes.div_ceil(CACHED_TYPICAL_BYTES))
+                .weight_capacity(bytes as u64)
+                .build()
+                .expect("both capacities are set");
+            Cache::with_options(options, Weigher, Default::default(), Default::default())
         };
         Self {
             bytes: (bytes - bytes / ROWS_PART) as u64,
@@ -130,6 +140,7 @@ impl<'a> Reading<'a> {
             return Err(ErrorKind::WouldBlock.into());
         }
         let (file, mut bytes) = (self.file()?, ByteView::builder(range.len()));
+        faults::before_read(|name| self.tables.folder.path(name), self.id)?;
         if !may_wait {
             caches.warmth.try_read(&file, &mut bytes, at)?;
         } else if !fills_cache {
@@ -179,8 +190,22 @@ impl<'a> Reading<'a> {
 
     fn locate_in(self, section: Section, key: &[u8]) -> io::Result<Range<u32>> {
         let blocks = self.blocks_of(section)?;
-        let at = blocks.find(key);
-        Ok(blocks.places[at]..blocks.places.get(at + 1).copied().unwrap_or(section.rows_end))
+        Ok(extent(&blocks, blocks.find(key), section))
+    }
+
+    /// The size of the block that holds a key, unless the filter rules the key out.
+    pub fn block_bytes(self, sections: &Index<Section>, key: &[u8], hash: u64) -> io::Result<Option<usize>> {
+        let section = sections.places[sections.find(key)];
+        let may_hold = filter::may_hold(&self.filter_of(section)?, hash);
+        may_hold.then(|| Ok(self.locate_in(section, key)?.len())).transpose()
+    }
+
+    /// The rows of the block that lies at this offset.
+    pub fn rows_at(self, sections: &Index<Section>, offset: u32) -> io::Result<Vec<Entry>> {
+        let section = sections.places[sections.places.partition_point(|it| it.rows_end <= offset)];
+        let blocks = self.blocks_of(section)?;
+        let at = blocks.places.partition_point(|&start| start <= offset) - 1;
+        decode(self.block(extent(&blocks, at, section))?, &Span::default())
     }
 
     /// The filter is asked first if there is a hash for it.
@@ -235,7 +260,11 @@ impl<'a> Reading<'a> {
     }
 
     fn whole_file(self) -> io::Result<ByteView> {
-        Ok(std::fs::read(self.tables.folder.path(&file_name(self.id)))?.into())
+        faults::before_read(|name| self.tables.folder.path(name), self.id)?;
+        let file = File::open(self.tables.folder.path(&file_name(self.id)))?;
+        let mut bytes = ByteView::builder(file.metadata()?.len() as usize);
+        file.read_exact_at(&mut bytes, 0)?;
+        Ok(bytes.freeze())
     }
 
     /// Every byte of a file belongs to a block.
@@ -246,6 +275,11 @@ impl<'a> Reading<'a> {
         }
         Ok(())
     }
+}
+
+/// Where one of a section's blocks lies.
+fn extent(blocks: &Index<u32>, at: usize, section: Section) -> Range<u32> {
+    blocks.places[at]..blocks.places.get(at + 1).copied().unwrap_or(section.rows_end)
 }
 
 /// The rows of each block in turn, up to the first error.
