@@ -27,6 +27,9 @@ const PREFETCHED_EFFECTS: usize = 4;
 const SEARCHED_PER_WORK: usize = 64;
 /// A follower is seldom more of its leader's messages ahead of what it has applied.
 const STOPS: usize = 6;
+/// A copy with nothing under way keeps room for this many entries and rows, whatever it has needed before.
+pub const KEPT_PLACES: usize = 16;
+const KEPT_ROWS: usize = 64;
 
 /// Some of the effects, each with its entry, oldest first.
 pub type Changes<'a> = SmallVec<[(Index, &'a Effect); 4]>;
@@ -206,10 +209,14 @@ impl Ahead {
         if self.outcomes.is_empty() {
             // The queue starts from its first place again, which is likelier to be cached.
             self.outcomes.clear();
+            self.outcomes.shrink_to(KEPT_PLACES);
             self.sessions.clear();
             self.hashes = 0;
         }
         while self.overwrites.pop_front_if(|[(newer, _), _]| *newer <= index).is_some() {}
+        if self.overwrites.is_empty() {
+            self.overwrites.shrink_to(KEPT_PLACES);
+        }
         if let Outcome::Write(written) = &outcome {
             self.reply_bytes -= written.client.as_ref().map_or(0, |(_, reply)| sessions::cost(reply));
             for effect in &written.effects {
@@ -218,6 +225,9 @@ impl Ahead {
                     place.remove();
                 }
             }
+        }
+        if self.outcomes.is_empty() && self.newest.capacity() > KEPT_ROWS {
+            self.newest = HashTable::new();
         }
         Some((Position { term, index }, outcome))
     }
@@ -352,4 +362,20 @@ impl Rows for Newest<'_> {
         let ahead = effects.filter(|it| it.space == space && span.contains(&it.key)).map(|it| it.key.clone());
         Ok(self.1.keys_at_hand(space, span, most)?.map(|stored| stored.into_iter().chain(ahead).collect()))
     }
+}
+
+#[test]
+fn a_copy_keeps_little_memory_once_its_large_entries_are_applied() {
+    let mut ahead = Ahead::default();
+    for _ in 0..100 {
+        let effect =
+            |number: usize| Effect { space: Space::Data, key: number.to_string().into(), value: None };
+        ahead.push(
+            1,
+            Outcome::Write(Written { client: None, clock_ms: 0, effects: (0..500).map(effect).collect() }),
+        );
+    }
+    while ahead.pop().is_some() {}
+    let capacities = [ahead.outcomes.capacity(), ahead.newest.capacity(), ahead.overwrites.capacity()];
+    assert!(capacities.iter().all(|&places| places <= KEPT_ROWS), "{capacities:?}");
 }

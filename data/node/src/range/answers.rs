@@ -11,6 +11,7 @@ use countersign_types::wire::replica::Matched;
 use countersign_types::{Millis, Peer, ProcessId, prefetch};
 use smallvec::SmallVec;
 
+use super::ahead::KEPT_PLACES;
 use super::call::Call;
 use super::state::State;
 use crate::action::{Action, Actions};
@@ -174,6 +175,7 @@ impl Answers {
         if self.held.is_empty() {
             // The queue starts from its first place again, which is likelier to be cached.
             self.held.clear();
+            self.held.shrink_to(KEPT_PLACES);
         }
         held
     }
