@@ -77,8 +77,8 @@ impl Teller {
             self.repeat_at = env.after_about(SPACINGS_PER_REPEAT * spacing_ms);
             due.append(&mut self.unheard);
             statements = self.outlines.statements(replicas, env);
-            let silent = env.peers.silent().filter(|&node| approvers_hear(node));
-            silent.for_each(|node| attest_stalled(node, replicas, env, &mut statements));
+            let stalled = env.peers.silent().filter(|&node| is_stalled(node, approvers_hear(node), env));
+            stalled.for_each(|node| attest_stalled(node, replicas, env, &mut statements));
             attest_full(replicas, env, &mut statements);
         }
         for range in due.into_iter().filter(|&range| !env.local.partners.is_namesake(range, env.chain.map()))
@@ -114,11 +114,17 @@ impl Teller {
     }
 }
 
-/// A node that approvers hear never dies, so only its ranges can say that they cannot work with it.
+/// A node that approvers hear never dies, even if they hear it only between its crashes. So only its ranges can say that
+/// they cannot work with it. Under a hold, operators may restart it as often as they like.
+fn is_stalled(node: ProcessId, do_approvers_hear: bool, env: &Env) -> bool {
+    let is_held =
+        env.chain.charter().member(node).is_some_and(|it| it.maintenance_until_ms > env.clock.unix_ms);
+    let silent_ms = if do_approvers_hear { env.silent_for(node) } else { 0 };
+    let looping_ms = if is_held { 0 } else { env.peers.looping_for(node, env.now()) };
+    silent_ms.max(looping_ms) >= 2 * env.limits().dead_after_ms && !env.is_dead(node)
+}
+
 fn attest_stalled(node: ProcessId, replicas: &Replicas, env: &Env, statements: &mut Vec<Statement>) {
-    if env.silent_for(node) < 2 * env.limits().dead_after_ms || env.is_dead(node) {
-        return;
-    }
     for copy in replicas
         .all()
         .map(|replica| &replica.state)

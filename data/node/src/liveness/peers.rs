@@ -11,6 +11,10 @@ use countersign_types::{Millis, ProcessId};
 
 use crate::limits::*;
 
+/// A node is in a loop of failures once it has come back this often, never for this long, and has mostly been away.
+const LOOP_RETURNS: u32 = 3;
+const LOOP_LIFE_MS: Millis = 60_000;
+
 #[derive(Default)]
 struct State {
     wanted: bool,
@@ -21,6 +25,8 @@ struct State {
     /// When it last answered as healthy, and since when it has done so without a break.
     heard_at: Option<Millis>,
     steady_since: Millis,
+    /// How often it has come back since it was last well, and by how much its silences have outlasted its lives.
+    relapses: (u32, Millis),
     shunned_until: Millis,
     /// Since when approvers have heard it although this node does not.
     cut_off_since: Option<Millis>,
@@ -31,6 +37,16 @@ struct State {
     /// By the map. Neither one's silence is a sign of congestion, and a retired node never answers again.
     is_dead: bool,
     is_retired: bool,
+}
+
+impl State {
+    /// With the present silence, and the life before it.
+    fn relapses_at(&self, now: Millis) -> (u32, Millis) {
+        let Some(since) = self.silent_since else { return (0, 0) };
+        let ((count, away_ms), life_ms) = (self.relapses, since.saturating_sub(self.steady_since));
+        let was_well = life_ms >= LOOP_LIFE_MS.min(away_ms);
+        if was_well { (0, now - since) } else { (count, away_ms - life_ms + now - since) }
+    }
 }
 
 #[derive(Default)]
@@ -88,6 +104,12 @@ impl Peers {
 
     pub fn silent_for(&self, node: ProcessId, now: Millis) -> Millis {
         self.get(node).and_then(|state| state.silent_since).map_or(0, |since| now - since)
+    }
+
+    /// For a silent node that keeps coming back only to fail again: by how much it has been away more than here.
+    pub fn looping_for(&self, node: ProcessId, now: Millis) -> Millis {
+        let relapses = self.get(node).map(|state| state.relapses_at(now));
+        relapses.filter(|(count, _)| *count >= LOOP_RETURNS).map_or(0, |(_, away_ms)| away_ms)
     }
 
     pub fn steady_for(&self, node: ProcessId, now: Millis) -> Millis {
@@ -239,9 +261,10 @@ impl Peers {
         if !healthy || now < state.shunned_until {
             return self.lose(node, now);
         }
-        let returned = state.silent_since.take().is_some();
+        let returned = state.silent_since.is_some();
         if returned {
-            state.steady_since = now;
+            let (count, away_ms) = state.relapses_at(now);
+            (state.relapses, state.silent_since, state.steady_since) = ((count + 1, away_ms), None, now);
         }
         state.heard_at = Some(now);
         self.changed.extend(returned.then_some(node));

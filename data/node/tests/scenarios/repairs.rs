@@ -145,3 +145,32 @@ fn a_follower_that_holds_every_entry_but_cannot_work_them_out_says_that_it_is_be
     cluster.run(1_200);
     assert_eq!(*behind.borrow(), []);
 }
+
+/// The node is down for `down_ms`, which is too short for a death, and then runs for `up_ms`, again and again.
+fn is_replaced_in_a_loop(cluster: &mut Cluster, (down_ms, up_ms): (u64, u64)) -> bool {
+    let [.., node] = cluster.voters();
+    cluster.write("a");
+    for _ in 0..15 {
+        cluster.crash(node);
+        cluster.run(down_ms);
+        cluster.start(node);
+        cluster.run(up_ms);
+        assert!(!cluster.map().is_dead(node) && !cluster.reported.contains(&Kind::DeathDisputed));
+    }
+    cluster.assert_holds("a");
+    !cluster.voters().contains(&node)
+}
+
+#[test]
+fn a_node_that_crashes_soon_after_each_start_is_replaced() {
+    assert!(is_replaced_in_a_loop(&mut Cluster::new(4, 1), (2_000, 400)));
+}
+
+#[test]
+fn one_that_mostly_runs_or_is_under_a_hold_is_not() {
+    assert!(!is_replaced_in_a_loop(&mut Cluster::new(4, 1), (1_000, 2_000)));
+    let mut cluster = Cluster::new(4, 1);
+    let [.., node] = cluster.voters();
+    cluster.amend(|charter| charter.members[usize::from(node.0)].maintenance_until_ms = u64::MAX);
+    assert!(!is_replaced_in_a_loop(&mut cluster, (2_000, 400)));
+}
