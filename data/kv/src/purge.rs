@@ -3,10 +3,13 @@
 //! An open snapshot still needs their values. Keeping a row's present value as its old one changes nothing that
 //! anyone can read, so that is done first, a [`Piece`] to a command, and the command that keeps the last piece
 //! deletes the whole span. A key that is written meanwhile keeps its old value as in any write.
+//!
+//! What has been kept serves only the snapshots that were open then. So a piece ends between two tags where it can, and
+//! the purge then goes [`through`] it as if the range ended there. Only a tag of several pieces ever begins again.
 
 use countersign_types::command::{Effect, Reply};
 use countersign_types::disk::{DiskError, Rows, Space, old_value};
-use countersign_types::{Bytes, Span};
+use countersign_types::{Bytes, Span, keys};
 
 use crate::limits::{MAX_COMMAND_KEYS, PIECE_BYTES};
 use crate::snapshot::{List, versions};
@@ -50,8 +53,17 @@ pub fn next_piece(
             edge.is_none()
         })?;
     }
-    piece.end = edge.or(piece.end);
+    let between_tags = edge.as_deref().map(keys::group).filter(|tag| **tag > *piece.start);
+    piece.end = between_tags.map(Bytes::copy_from_slice).or(edge).or(piece.end);
     list_piece(&piece, bounds, rows)
+}
+
+/// The bounds within which a purge of `span` deletes all up to the end of `piece`, unless that would divide a tag.
+pub fn through(piece: &Span, span: &Span, bounds: &Span) -> Option<Span> {
+    let is_fit = |edge: &Bytes| {
+        keys::group(edge) == edge && *edge > span.start && span.contains(edge) && bounds.contains(edge)
+    };
+    Some(Span { start: bounds.start.clone(), end: Some(piece.end.clone().filter(is_fit)?) })
 }
 
 /// Lists the piece that a leader chose, and brings its rows into the caches. `None` if it is more than one may be.

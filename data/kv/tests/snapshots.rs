@@ -52,10 +52,14 @@ impl Range {
 
     /// Runs one command of a purge, two keys to a piece. Returns whether it was the last.
     fn purge(&mut self, span: &Span) -> bool {
+        self.purge_within(span, &self.bounds.clone())
+    }
+
+    fn purge_within(&mut self, span: &Span, within: &Span) -> bool {
         let (clock, bounds, mut effects) =
             (Clock { now_ms: self.now_ms, once_ms: 1, slack_ms: 0 }, &self.bounds, Vec::new());
         let piece = purge::next_piece(span, bounds, 2, &mut self.store).unwrap();
-        let reply = purge::run(span, bounds, clock, piece.as_ref(), &mut self.store, &mut effects);
+        let reply = purge::run(span, within, clock, piece.as_ref(), &mut self.store, &mut effects);
         assert!(effects.iter().all(|effect| effect.space == Space::Past), "{effects:?}");
         self.apply(&effects);
         let deleted = purge::deleted(span, &self.bounds, &reply.unwrap().expect("the piece is fresh"));
@@ -286,15 +290,39 @@ fn a_page_of_a_snapshot_ends_among_the_keys_that_a_tag_has_gained_since() {
     assert_eq!(page, Reply::Page { pairs: Vec::new(), rest: Some(rest.into()) });
 }
 
+/// Runs a purge of everything, with a new snapshot before each command. Each must show whole tags, as they were.
+fn purge_beside_new_snapshots(tags: usize, keys_each: usize) {
+    let mut range = Range::new();
+    let key = |number: usize| format!("{{{}}}{number}", number / keys_each);
+    (0..tags * keys_each).for_each(|number| range.set(key(number), "v"));
+    let all = || Command::Page { span: Span::default(), reverse: false, limit: 100, values: true };
+    assert!(range.open(1));
+    let at_first = range.read(all(), None);
+    for id in 2..40 {
+        assert!(range.open(id));
+        let before = range.read(all(), None);
+        let piece = purge::next_piece(&Span::default(), &range.bounds, 2, &mut range.store).unwrap().unwrap();
+        let through = purge::through(&piece.span, &Span::default(), &range.bounds);
+        range.purge_within(&Span::default(), &through.unwrap_or_default());
+
+        let left = range.disk.contents(Space::Data).len();
+        assert!(left.is_multiple_of(keys_each));
+        assert_eq!([range.read(all(), Some(1)), range.read(all(), Some(id))], [at_first.clone(), before]);
+        range.step(id, Phase::Drop);
+        if left == 0 {
+            return;
+        }
+    }
+    panic!("the purge never ends");
+}
+
+#[test]
+fn new_snapshots_do_not_make_a_purge_of_many_tags_begin_again() {
+    [1, 2].into_iter().for_each(|keys_each| purge_beside_new_snapshots(6, keys_each));
+}
+
 #[test]
 #[should_panic(expected = "the purge never ends")]
-fn known_issue_each_new_snapshot_makes_a_purge_begin_again() {
-    let mut range = Range::new();
-    (0..6).for_each(|number| range.set(number.to_string(), "v"));
-    let ends_beside_a_new_snapshot = |id| {
-        assert!(range.open(id));
-        range.step(id - 1, Phase::Drop);
-        range.purge(&Span::default())
-    };
-    assert!((1..20).any(ends_beside_a_new_snapshot), "the purge never ends");
+fn known_issue_each_new_snapshot_makes_the_purge_of_one_large_tag_begin_again() {
+    purge_beside_new_snapshots(1, 6);
 }

@@ -109,6 +109,9 @@ pub struct Purge {
     pub span: crate::Span,
     /// While a snapshot is open: the part in which every copy keeps the old values of the keys that it finds.
     pub piece: Option<crate::Span>,
+    /// Everything up to the end of that part is deleted. Only a sealed entry can say so.
+    #[serde(skip)]
+    pub deletes_piece: bool,
 }
 
 impl<W> Action<W> {

@@ -108,6 +108,8 @@ pub enum Decision {
     Abort,
     /// A purge runs while a snapshot is open, and every copy keeps the old values that it finds in this part.
     Piece(Box<Span>),
+    /// The same, but the part ends between two tags, and everything up to there is deleted.
+    Tags(Box<Span>),
 }
 
 /// Stands for a copy's result. The leader's is in the entry, and a follower gives a confirmation only if its own is equal.

@@ -275,7 +275,16 @@ pub fn work_out(
         Job::Purge(purge) if closed.iter().any(|it| it.span.overlaps(&purge.span)) => None,
         Job::Purge(purge) => {
             // If this copy's snapshots are not the leader's, it deletes nothing that they need, and so dissents.
-            let reply = kv::purge::run(&purge.span, bounds, clock, piece, newest, effects)?;
+            let chosen = purge.piece.as_ref().filter(|_| purge.deletes_piece);
+            let through = chosen.and_then(|chosen| kv::purge::through(chosen, &purge.span, bounds));
+            let reply = kv::purge::run(
+                &purge.span,
+                through.as_ref().unwrap_or(bounds),
+                clock,
+                piece,
+                newest,
+                effects,
+            )?;
             *deleted = purge::deleted(&work.job, bounds, reply.as_ref());
             Some(reply.unwrap_or_else(|| kv::purge::unfinished(&purge.span)))
         }

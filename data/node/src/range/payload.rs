@@ -63,9 +63,14 @@ impl Payload {
         let job = match (decision, sealed.command) {
             (Decision::Abort, command) => Job::Abort(command),
             (Decision::Piece(piece), Command::Purge { span }) => {
-                Job::Purge(Purge { span, piece: Some(*piece) }.into())
+                Job::Purge(Purge { span, piece: Some(*piece), deletes_piece: false }.into())
             }
-            (_, Command::Purge { span }) => Job::Purge(Purge { span, piece: None }.into()),
+            (Decision::Tags(piece), Command::Purge { span }) => {
+                Job::Purge(Purge { span, piece: Some(*piece), deletes_piece: true }.into())
+            }
+            (_, Command::Purge { span }) => {
+                Job::Purge(Purge { span, piece: None, deletes_piece: false }.into())
+            }
             (_, command) => Job::Write(command),
         };
         let clock = Clock { now_ms: clock_ms, once_ms, slack_ms: 0 };

@@ -183,13 +183,16 @@ impl Writes {
         let piece = call.listed.as_ref().and_then(|listed| listed.unchanged(copy.range(), &copy.ahead));
         let piece = piece.as_ref();
         let limits = (call.class, usize::MAX, call.is_fetched);
+        let through = piece.and_then(|piece| kv::purge::through(&piece.span, span, &bounds));
+        let within = through.as_ref().unwrap_or(&bounds);
         let run =
-            |newest: &mut ahead::Newest| kv::purge::run(span, &bounds, clock, piece, newest, &mut effects);
+            |newest: &mut ahead::Newest| kv::purge::run(span, within, clock, piece, newest, &mut effects);
         let Ok(Some(reply)) = evaluate::on_newest(&copy.ahead, store, limits, env, run)? else {
             return Ok(Attempt::Blocked(Blocked::Cold));
         };
         let deleted = kv::purge::deleted(span, &bounds, &reply);
-        let decision = piece.map_or(Decision::Run, |piece| Decision::Piece(piece.span.clone().into()));
+        let of_piece = if through.is_some() { Decision::Tags } else { Decision::Piece };
+        let decision = piece.map_or(Decision::Run, |piece| of_piece(piece.span.clone().into()));
         self.awaited = piece.map(|_| copy.raft.log().last().index).filter(|&index| index > copy.applied());
         out.stats.writes += 1;
         self.log_write(copy, call, (decision, reply, effects), env, out);

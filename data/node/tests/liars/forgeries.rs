@@ -131,8 +131,11 @@ fn a_copy_stores_its_own_result_and_gives_a_confirmation_only_for_a_true_claim()
 #[test]
 fn a_purge_is_not_logged_though_it_is_sealed_if_the_charter_does_not_let_that_router_purge() {
     let (mut rig, span) = (Rig::with_data(), countersign_types::Span::prefixed(b"k"));
-    let job =
-        Job::Purge(Box::new(countersign_types::wire::replica::Purge { span: span.clone(), piece: None }));
+    let job = Job::Purge(Box::new(countersign_types::wire::replica::Purge {
+        span: span.clone(),
+        piece: None,
+        deletes_piece: false,
+    }));
     let run = rig.run(job, &Subject::write(TICKET, None, &Command::Purge { span }), None);
     let written =
         Written { client: Some((TICKET, Reply::Purged { rest: None })), clock_ms: 0, effects: Vec::new() };

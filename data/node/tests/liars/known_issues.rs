@@ -95,7 +95,7 @@ fn known_issue_a_routers_replaced_key_seals_no_purge() {
     replace_routers_key(&mut range);
 
     let (mut rig, span) = (range.rig, Span::prefixed(b"k"));
-    let job = Job::Purge(Box::new(Purge { span: span.clone(), piece: None }));
+    let job = Job::Purge(Box::new(Purge { span: span.clone(), piece: None, deletes_piece: false }));
     let run = rig.run(job, &Subject::write(TICKET, None, &Command::Purge { span }), None);
     let client = Some((TICKET, Reply::Purged { rest: None }));
     rig.log(&Action::Run(Written { client, clock_ms: 0, effects: Vec::new() }, run));
