@@ -172,17 +172,20 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [New approvers knew nothing of earlier alerts](alerts-lost-with-disks.md)
 - [Past 256 alerts of a kind, new ones were hidden](alerts-past-256-hidden.md)
 - [`backup create` exited 0 with no backup](backup-exits-0-unfinished.md)
+- [One unreadable sector kept a node restarting for ever](bad-sector-never-repaired.md)
 - [An honest coordinator signed too large a batch, and never balanced](balance-batch-too-large.md)
 - [A batch of writes ran twice](batch-applied-twice.md)
 - [A repair skipped its only destination for ten times `dead_after`](blamed-learner-skipped.md)
 - [`can-stop` called a node safe to stop with two approvers and no coordinator](can-stop-ignores-other-roles.md)
 - [A clean stop proved nothing after two approvers were replaced](clean-stop-unproved-after-new-approvers.md)
 - [A reader could stall a router, or fill its memory](config-get-stalls-router.md)
+- [Each copy kept memory in the size of its largest command](copies-keep-tables.md)
 - [After 1,024 starts, a vouch covered an old disk again](crash-loop-ends-fencing.md)
 - [Each DEL across tags took a round trip of its own](cross-tag-deletes-serialize.md)
 - [Damage before a split left the upper half trusted](damaged-before-split.md)
 - [Commands of a pipeline were answered late, or refused for their size](deep-pipeline-late-in-outage.md)
 - [Deep pipelines and large counts ran out of time in a healthy cluster](deep-pipeline-refused.md)
+- [Deletes of cold, large values took a node to twice its memory](delete-memory.md)
 - [Nodes on a fork's discarded side refused to start, and advised emptying their disks](discarded-branch-node-refuses-start.md)
 - [A process that only the approvers told of another went on voting](displaced-by-approvers-goes-on.md)
 - [A displaced process confirmed an old value](displaced-process-confirms-read.md)
@@ -209,6 +212,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [After an epoch that kept a discarded change of operators, `audit` failed for good](epoch-with-new-operator-fails-audit.md)
 - [A retired node's erasure left its map and its reports](erasure-leaves-small-files.md)
 - [A WATCH that was left behind spoiled a pooled connection for good](failed-read-spoils-node-pool.md)
+- [The node that filled first never applied the deletes](full-node-never-purges.md)
 - [`restore --give-up` reported what it had not done](give-up-reports-unchanged.md)
 - [After an outage of two approvers, a slow date halted the log for as long again](halt-after-outage-with-slow-date.md)
 - [A wrong date at an approver's start prolonged a maintenance hold, or ended it](hold-outlives-wrong-date.md)
@@ -224,6 +228,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [The example ledger made a debit whose credit it could never post](ledger-long-id-strands-credit.md)
 - [A burst of TLS clients let almost none log in](login-storm-livelock.md)
 - [An epoch on a lone approver's log could be signed, and never submitted](lone-approver-epoch-refused.md)
+- [One tag with a long name let a neighbour's command stall every copy](long-keys-stall.md)
 - [`health` said ok about a router that had trouble with its files](long-reload-error-hides-router.md)
 - [A range that lost every copy could never be restored](lost-range-ends-backups.md)
 - [A range with no copy left held up the rebuild of all others](lost-range-with-open-repair.md)
@@ -242,9 +247,11 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [Reads that worked hid one that hung](one-table-hangs.md)
 - [After an outage, a long pipeline hung on its own refusals](outage-hangs-long-pipeline.md)
 - [A long pipeline of transactions hung after a short outage](outage-hangs-pipeline-of-transactions.md)
+- [Rows that shorter ones replaced kept their space](overwritten-space.md)
 - [A write took effect with some of its keys missing from the access log](paused-log-loses-writes.md)
 - [With two approvers down, woken nodes ignored routers for a minute](paused-nodes-shut-out-routers.md)
 - [The check of a certificate chain refused good ones, and passed bad ones](pss-chain-refused.md)
+- [Many small purges swelled the manifest](purge-pieces-memory.md)
 - [COMMAND in a full transaction stalled a router](queued-command-stalls-router.md)
 - [A range stopped for good in or after a move](range-stops-after-move.md)
 - [A pipeline that read each key before and after writing it was refused](read-back-pipeline-refused.md)
@@ -276,7 +283,9 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [A slow backup lacked the ids of its moment](slow-backup-lacks-ids.md)
 - [A log that was read slowly stalled all of a router's clients](slow-log-stalls-router.md)
 - [Listings of a snapshot that never answered](snapshot-listing-scans-old-values.md)
+- [Small writes over large values stopped a node's writes under a snapshot](snapshot-overwrites-stall-writes.md)
 - [An open snapshot saturated nodes with many ranges](snapshot-saturates-nodes.md)
+- [New snapshots made a purge begin again](snapshots-restart-purge.md)
 - [Regular short snapshots kept ids from expiring](snapshots-stop-id-clock.md)
 - [Reverse listings kept a range from splitting](split-at-range-end.md)
 - [After a split, `disputes` invented the version "absent"](split-shows-absent-version.md)
@@ -301,3 +310,4 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [A waiver could not be submitted twice](waiver-not-repeatable.md)
 - [A former survivor with a new disk made its range again, empty](wiped-survivor-rebuilds-again.md)
 - [Three small faults of a session](write-once-refusal-unlogged.md)
+- [A bulk load left small disks full for good](writes-use-up-reserve.md)

@@ -85,7 +85,7 @@ pub fn start_walks(executor: &mut Executor) {
         executor.run(Duty::SweepPast, |_| true);
     }
     // What is left of a filling buffer is for clients' writes.
-    pull_images(executor, pressure == Pressure::Low && !executor.env.local.disk_full);
+    pull_images(executor, pressure == Pressure::Low);
     let Executor { env, replicas, services, .. } = executor;
     if pressure == Pressure::Low {
         services.trash.delete_next(|span| replicas.owned(span), &mut *services.store, env);

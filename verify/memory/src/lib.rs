@@ -49,6 +49,7 @@ struct State {
     /// A checkpoint that is only slow is taken to make progress all the time.
     written: u64,
     full: bool,
+    capacity_bytes: Option<u64>,
     cold: bool,
     keeps_log: bool,
     fail_next_sync: bool,
@@ -236,6 +237,11 @@ impl MemoryDisk {
     /// While full, the store says that it is nearly full. Writes still succeed, as in the real reserve.
     pub fn set_full(&self, full: bool) {
         self.state().full = full;
+    }
+
+    /// The store says that it is nearly full while its rows take over three quarters of this.
+    pub fn set_capacity(&self, bytes: u64) {
+        self.state().capacity_bytes = Some(bytes);
     }
 
     /// While cold, a row is in memory only if it is newer than the last checkpoint, or a job has read it.

@@ -327,7 +327,8 @@ impl Store for MemoryStore {
     }
 
     fn nearly_full(&self) -> bool {
-        self.0.state().full
+        let super::State { full, capacity_bytes, .. } = *self.0.state();
+        full || capacity_bytes.is_some_and(|bytes| self.usage().free_bytes < bytes / 4)
     }
 
     fn usage(&self) -> Usage {
@@ -338,10 +339,11 @@ impl Store for MemoryStore {
                 .filter_map(|(key, value)| Some(key.len() + value.as_ref()?.len()))
         };
         let stored_bytes = Space::ALL.into_iter().flat_map(rows).sum::<usize>() as u64;
+        let free_bytes = state.capacity_bytes.map_or(u32::MAX.into(), |it| it.saturating_sub(stored_bytes));
         Usage {
             stored_bytes,
             row_bytes: stored_bytes - rows(Space::Kept).sum::<usize>() as u64,
-            free_bytes: if state.full { 0 } else { u32::MAX.into() },
+            free_bytes: if state.full { 0 } else { free_bytes },
             keys: rows(Space::Data).count() as u64,
         }
     }

@@ -205,6 +205,14 @@ impl State {
         self.latest().is_quorum(|node| !env.is_full(node))
     }
 
+    /// Whether, with some voter silent, there is a quorum only with those whose disks are full.
+    pub fn needs_full_voters(&self, env: &Env) -> bool {
+        let (shape, is_silent) = (self.latest(), |node| env.silent_for(node) >= STEADY_MS);
+        shape.voters.iter().any(|seat| env.is_full(seat.node))
+            && shape.voters.iter().any(|seat| is_silent(seat.node))
+            && !shape.is_quorum(|node| !env.is_full(node) && !is_silent(node))
+    }
+
     /// Whether it knows of no other voter that has all it has applied. The range then commits nothing.
     pub fn is_sole_holder(&self, env: &Env) -> bool {
         let holds = |seat: &Seat| env.hears(seat.node) && self.raft.follower_holds(seat.node, self.applied());

@@ -109,7 +109,7 @@ impl Writes {
         if let Some(refusal) = seals::refusal(copy, call, env) {
             return Ok(Attempt::Answered(refusal));
         }
-        let is_disk_full = env.local.disk_full || !copy.has_room(env);
+        let is_disk_full = env.local.disk_full || !copy.has_room(env) || copy.needs_full_voters(env);
         if (is_disk_full || is_tag_full) && !kv::only_deletes(&call.command) {
             return Ok(Attempt::Answered(if is_disk_full { Outcome::DiskFull } else { Outcome::TagFull }));
         }

@@ -492,16 +492,25 @@ impl Replica {
             self.consents.note_request(env);
         }
         // A full disk sits out while the others can commit without it. Otherwise the leader takes only deletes.
+        let sits_out = env.local.disk_full
+            && copy.has_room(env)
+            && !(copy.needs_full_voters(env) && turn.store.usage().free_bytes > 0);
         let is_swamped = env.is_swamped(turn.store)
             || (copy.applied() < copy.raft.commit().index
                 && copy.is_whole()
                 && env.local.memory.log > PINNED_LOG_FACTOR * env.options.log_bytes)
-            || (env.local.disk_full && copy.has_room(env));
+            || sits_out;
         let offered = Offered { commit: slice.commit, is_author: slice.after.term == term, is_swamped };
         let append = |raft: &mut Raft<_>, check: &mut EntryCheck, out: &mut _| {
             raft.append(sender, slice, |shape, entry| check.check(shape, entry), env, out)
         };
-        if self.take_entries(sender, offered, turn, append) {
+        let is_stuck = self.take_entries(sender, offered, turn, append);
+        // The deletes that it waits for may lie behind an entry that it has no room for.
+        let is_left_behind = sits_out
+            && !slice.entries.is_empty()
+            && slice.commit > slice.after.index
+            && self.state.raft.log().last() == slice.after;
+        if is_stuck || (is_left_behind && self.images.wants_smaller(&self.state, env)) {
             self.state.raft.fall_behind(from, &mut turn.out.raft);
         }
         turn.out.decoded.prefetch(turn.store);
@@ -583,7 +592,7 @@ impl Replica {
     }
 
     pub fn pull(&mut self, turn: &mut Turn) {
-        self.images.pull(&self.state, turn);
+        self.images.pull(&mut self.state, turn);
     }
 
     /// Returns the bytes taken in. `is_blocked` says that another copy here still owns some of the keys.
@@ -728,6 +737,7 @@ impl Replica {
             (Finished::Gauged(gauged), _) => {
                 self.consents.note_measured(&gauged, turn.out);
                 self.candidate.finish(copy, &gauged, env, turn.out);
+                self.images.note_gauged(copy, &gauged, turn);
             }
             (Finished::Fetched(fetched), _) => self.checker.handle_fetched(fetched),
             (Finished::TurnedDown(rows), _) => turn.out.given_up.extend(rows),

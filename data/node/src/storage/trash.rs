@@ -37,16 +37,19 @@ impl Trash {
         match owned(&span) {
             // A copy that has since come here has replaced whatever lay in its bounds.
             Some(bounds) => span.minus(&bounds).for_each(|part| self.spans.push_front((part, at))),
-            None => {
-                for (space, rows) in walk::spans(&span, &Cursor::START, None) {
-                    let versions = env.local.versions.within(&span).filter(|it| it.row.space == space);
-                    let parts = versions.fold(vec![rows], |parts, Dispute { row, .. }| {
-                        let hole = Span { start: row.key.clone(), end: Some(keys::successor(&row.key)) };
-                        parts.iter().flat_map(|part| part.minus(&hole)).collect()
-                    });
-                    parts.iter().for_each(|part| store.delete_span(space, part));
-                }
-            }
+            None => erase(&span, store, env),
         }
+    }
+}
+
+/// Deletes what a range with these bounds stores, but for the node's versions of disputed rows.
+pub fn erase(bounds: &Span, store: &mut dyn Store, env: &Env) {
+    for (space, rows) in walk::spans(bounds, &Cursor::START, None) {
+        let versions = env.local.versions.within(bounds).filter(|it| it.row.space == space);
+        let parts = versions.fold(vec![rows], |parts, Dispute { row, .. }| {
+            let hole = Span { start: row.key.clone(), end: Some(keys::successor(&row.key)) };
+            parts.iter().flat_map(|part| part.minus(&hole)).collect()
+        });
+        parts.iter().for_each(|part| store.delete_span(space, part));
     }
 }

@@ -16,5 +16,6 @@ pub mod intake;
 pub mod pace;
 pub mod receiver;
 pub mod round;
+pub mod sidelined;
 pub mod single_source;
 pub mod source;

@@ -8,6 +8,7 @@ mod decisions;
 mod disks;
 mod disputes;
 mod epochs;
+mod full_disks;
 mod hot_spots;
 mod ids;
 mod images;

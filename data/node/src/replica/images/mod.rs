@@ -1,5 +1,6 @@
 //! How a copy that needs data gets it: from missed entries if it can, and otherwise in an image.
 
+mod full;
 mod holding;
 
 use countersign_raft::{Environment, Index, Position, Slice};
@@ -17,11 +18,13 @@ use crate::limits::*;
 use crate::membership::verify;
 use crate::range::state::State;
 use crate::range::tail::Tail;
+use crate::storage::trash;
 use crate::transfer::agreement;
 use crate::transfer::catch_up::{CatchUp, Progress};
 use crate::transfer::intake::Lane;
 use crate::transfer::receiver::{Compared, Installed, Receiver};
 use crate::transfer::round::Round;
+use crate::transfer::sidelined::Sidelined;
 use crate::transfer::single_source::Wait;
 use crate::transfer::source::Source;
 use crate::work::budget::{Class, bytes_work};
@@ -34,6 +37,7 @@ pub struct Images {
     stage: Stage,
     need: Option<Box<Need>>,
     wait: Option<Box<Wait>>,
+    sidelined: Option<Box<Sidelined>>,
     /// Rounds in a row that have come to nothing, and when the next may begin.
     failures: u32,
     rests_until: Millis,
@@ -186,6 +190,7 @@ impl Images {
     pub fn tick(&mut self, copy: &mut State, turn: &mut Turn) {
         let (env, commit) = (turn.env, copy.raft.commit().index);
         self.source.expire(env);
+        self.stand_aside(copy, turn);
         let progress = self.catch_up.as_mut().map(|catch_up| catch_up.tick(copy, env));
         self.follow_catch_up(copy, progress, turn);
         match &mut self.stage {
@@ -234,8 +239,12 @@ impl Images {
     }
 
     /// It has its turn at the node's intake.
-    pub fn pull(&mut self, copy: &State, turn: &mut Turn) {
+    pub fn pull(&mut self, copy: &mut State, turn: &mut Turn) {
         let env = turn.env;
+        let is_agreed = matches!(self.stage, Stage::Pulling(..));
+        if self.stand_aside(copy, turn) || (is_agreed && self.goes_on_weighing(turn)) {
+            return;
+        }
         self.catch_up.iter_mut().for_each(|catch_up| catch_up.pull(copy, env, turn.out));
         match &mut self.stage {
             Stage::Wanted { .. } => {
@@ -243,6 +252,7 @@ impl Images {
                 let mut round = Box::new(Round::new(copy, false, env));
                 round.ask(env, turn.out);
                 self.stage = Stage::Asking(round);
+                self.note_asked(env);
                 turn.out.need(Duty::Tick);
             }
             Stage::Pulling(_, receiver) => {
@@ -322,6 +332,7 @@ impl Images {
         let receiver = Box::new(Receiver::new(round.hold.nonce, manifest, sources));
         if let Stage::Asking(round) = std::mem::take(&mut self.stage) {
             self.stage = Stage::Pulling(round, receiver);
+            self.weigh(copy, manifest, turn);
         }
     }
 
@@ -362,6 +373,10 @@ impl Images {
                 self.fail(copy, turn);
                 return false;
             }
+            let is_sidelined = self.sidelined.as_ref().is_some_and(|it| it.explains(copy));
+            if is_sidelined && is_chosen && receiver.manifest.is_checked {
+                trash::erase(&copy.shape().span, turn.store, turn.env);
+            }
             begin(copy, summary, receiver, turn);
             self.wait.iter_mut().for_each(|wait| wait.last = copy.raft.log().last());
             if !is_chosen {
@@ -394,6 +409,7 @@ impl Images {
                     (self.stage, self.failures) = (Stage::Replaying(round, 0, 0), 0);
                     (self.need, self.wait) = (None, None);
                 }
+                self.sidelined = None;
                 tracing::info!(range = copy.range().0, "image taken");
                 copy.raft.finish_image(&mut turn.out.raft);
             }

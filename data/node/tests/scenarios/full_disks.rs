@@ -1,0 +1,104 @@
+//! A node whose disk fills before the others' sits out their writes, and must still come to their deletes.
+
+use countersign_router::Failure;
+use countersign_types::command::{Command, Op};
+use countersign_types::disk::{Space, Store};
+use countersign_types::report::Kind;
+use countersign_types::{ProcessId, Span};
+
+use crate::cluster::{Cluster, FIRST, bytes};
+
+const CAPACITY_BYTES: u64 = 100_000;
+const VALUE_BYTES: usize = 1_000;
+
+fn key(number: usize) -> String {
+    format!("k{number:03}")
+}
+
+/// Fills the last voter's disk, and then writes `more` values. Returns that voter, and the number of keys.
+fn fill(cluster: &mut Cluster, more: usize) -> (ProcessId, usize) {
+    let ([.., small], value) = (cluster.voters(), "x".repeat(VALUE_BYTES));
+    cluster.disk(small).set_capacity(CAPACITY_BYTES);
+    cluster.write("a");
+    let mut count = 0;
+    while !is_full(cluster, small) {
+        cluster.set(&key(count), &value);
+        cluster.run(20);
+        count += 1;
+    }
+    cluster.run(1_000);
+    (count..count + more).for_each(|number| cluster.set(&key(number), &value));
+    cluster.run(10_000);
+    assert_eq!(keys_on(cluster, small), count + 1);
+    (small, count + more)
+}
+
+fn is_full(cluster: &Cluster, node: ProcessId) -> bool {
+    cluster.disk(node).store().nearly_full()
+}
+
+fn keys_on(cluster: &Cluster, node: ProcessId) -> usize {
+    cluster.disk(node).contents(Space::Data).len()
+}
+
+fn purge_from(cluster: &mut Cluster, first: usize) {
+    let span = Span { start: bytes(&key(first)), end: Some(bytes("l")) };
+    assert!(cluster.ask(0, Command::Purge { span }).is_ok());
+}
+
+#[test]
+fn a_full_node_frees_its_space_however_much_it_has_missed_before_the_deletes() {
+    for (more, missed_bytes) in [(1, 0), (200, 0), (200, u64::MAX)] {
+        let mut cluster = Cluster::storing_missed(3, 1, missed_bytes);
+        let (small, _) = fill(&mut cluster, more);
+        purge_from(&mut cluster, 40);
+        cluster.settle();
+        assert!(!is_full(&cluster, small) && cluster.copy(small, FIRST).unwrap().checked);
+
+        cluster.crash(cluster.voters()[0]);
+        cluster.write("b");
+        cluster.assert_holds("a");
+    }
+}
+
+#[test]
+fn so_it_does_after_a_restart_and_a_split_that_it_has_missed() {
+    let mut cluster = Cluster::new(3, 1);
+    let (small, _) = fill(&mut cluster, 50);
+    cluster.split(&key(20));
+    cluster.restart(small);
+    cluster.run(5_000);
+    purge_from(&mut cluster, 40);
+    cluster.settle();
+    assert_eq!(keys_on(&cluster, small), 41);
+}
+
+#[test]
+fn a_full_node_keeps_its_rows_while_only_one_other_voter_could_replace_them() {
+    let mut cluster = Cluster::new(3, 1);
+    let (small, count) = fill(&mut cluster, 50);
+    cluster.lose(move |sent| sent.touches(small));
+    purge_from(&mut cluster, 40);
+    cluster.crash(cluster.voters()[1]);
+    cluster.heal();
+    cluster.run(20_000);
+    assert_eq!(keys_on(&cluster, small), count - 50 + 1);
+    assert!(!cluster.reported.contains(&Kind::SingleSource));
+}
+
+#[test]
+fn a_full_node_that_is_a_little_behind_makes_a_majority_for_reads_and_deletes() {
+    for more in [1, 8] {
+        let mut cluster = Cluster::storing_missed(3, 1, u64::MAX);
+        fill(&mut cluster, more);
+        cluster.crash(cluster.voters()[1]);
+        cluster.run(5_000);
+
+        cluster.assert_holds("a");
+        cluster.submit(0, Op::Set { key: bytes("b"), value: bytes("b") });
+        assert_eq!(cluster.await_result(0), Err(Failure::DiskFull));
+        purge_from(&mut cluster, 0);
+        cluster.run(1_000);
+        cluster.write("b");
+    }
+}
