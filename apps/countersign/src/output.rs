@@ -3,18 +3,37 @@
 use std::fmt::Display;
 use std::io::{self, Write};
 use std::process::ExitCode;
+use std::sync::OnceLock;
 use std::time::{Duration, SystemTime};
 
-use anyhow::Result;
+use anyhow::{Result, anyhow};
 use countersign_types::{Millis, Span};
 use serde::Serialize;
 
 /// The last second of the year 9999, beyond which RFC 3339 has no spelling.
 const LAST_PRINTABLE_MS: Millis = 253_402_300_799_000;
 
-/// Prints a line. If no one reads standard output any more, the work still goes on to its end and exit status.
+/// Why a line of the result could not be written.
+static LOST: OnceLock<io::Error> = OnceLock::new();
+
+/// Prints a line. The work goes on to its end even if that fails, and then the command fails, unless the reader has
+/// only stopped reading.
 pub fn say(line: impl Display) {
-    let _ = writeln!(io::stdout(), "{line}");
+    if let Err(error) = try_say(line)
+        && error.kind() != io::ErrorKind::BrokenPipe
+    {
+        _ = LOST.set(error);
+    }
+}
+
+/// For a line without which the work must not go on.
+pub fn try_say(line: impl Display) -> io::Result<()> {
+    writeln!(io::stdout(), "{line}")
+}
+
+/// Fails if a part of the result could not be written.
+pub fn check_written() -> Result<()> {
+    LOST.get().map_or(Ok(()), |error| Err(anyhow!("the command ran, but cannot write its result: {error}")))
 }
 
 /// Prints progress or a warning, apart from the result.
@@ -27,7 +46,7 @@ pub fn say_json(value: &impl Serialize) {
 }
 
 pub fn exit_status(outcome: Result<()>) -> ExitCode {
-    let Err(error) = outcome else { return ExitCode::SUCCESS };
+    let Err(error) = outcome.and_then(|()| check_written()) else { return ExitCode::SUCCESS };
     note(format_args!("error: {error:#}"));
     ExitCode::FAILURE
 }

@@ -10,7 +10,7 @@ use countersign_gateway::{User, users};
 use serde_json::json;
 
 use crate::limits::*;
-use crate::output::{note, say, say_json, say_table};
+use crate::output::{note, say_json, say_table, try_say};
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -114,12 +114,16 @@ pub fn run(Args { users: path, json, action }: Args) -> Result<()> {
             (name, None)
         }
     };
-    users::save(&path, &all)?;
+    let result = json!({ "name": name, "password": password });
+    // A new password is shown only this once, so it takes effect only after that.
+    if let Some(password) = &password {
+        if json { try_say(&result) } else { try_say(password) }
+            .context("cannot print the new password, so nothing was changed")?;
+    }
+    users::save(&path, &all).context("the change is not in force")?;
     note(format_args!("wrote {}; routers read it again on SIGHUP", path.display()));
-    if json {
-        say_json(&json!({ "name": name, "password": password }));
-    } else if let Some(password) = password {
-        say(password);
+    if json && password.is_none() {
+        say_json(&result);
     }
     Ok(())
 }

@@ -6,7 +6,7 @@ use super::limits::APPROVER_PATIENCE;
 use super::problem::Health;
 use super::reading::{self, Reading, Recent};
 use crate::inspect::Access;
-use crate::output::{plain, say, say_json, word};
+use crate::output::{check_written, note, plain, say, say_json, word};
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -42,5 +42,6 @@ pub fn run(Args { json, recent, access }: Args) -> Result<()> {
             alike[0].advice.lines().iter().for_each(|line| say(format_args!("{:<9} {line}", "")));
         }
     }
-    std::process::exit(health as i32)
+    let is_lost = check_written().inspect_err(|error| note(format_args!("error: {error}"))).is_err();
+    std::process::exit(if is_lost && problems.is_empty() { Health::Unknown } else { health } as i32)
 }
