@@ -10,4 +10,4 @@
 
 **Tests.** `a_secret_that_is_given_in_place_of_its_file_is_not_printed` and `only_secrets_are_left_out_as_names_of_files`.
 
-**Cost.** None. A password cannot be told from a file's name, so one that is given to `--password-file` is still taken for that.
+**Cost.** None. A password cannot be told from a file's name, so one that is given to `--password-file` is still taken for that, but [no longer quoted](password-as-argument-printed.md).

@@ -33,6 +33,8 @@ pub fn password_in(text: &str) -> Result<String, &'static str> {
 }
 
 pub fn read_password(path: &Path) -> Result<String, FileError> {
+    // A name that leads nowhere may be the password itself.
+    fs::metadata(path).map_err(|error| FileError::new(Path::new("the password file"), error))?;
     password_in(&read_text(path)?).map_err(|reason| FileError::new(path, reason))
 }
 
@@ -57,6 +59,14 @@ pub fn parse_toml<T: DeserializeOwned>(path: &Path, text: &str) -> Result<T, Fil
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_password_that_is_given_in_place_of_its_file_is_not_quoted() {
+        for password in ["correct horse battery", "dGhp/cyBp+cyBpdA=="] {
+            let said = read_password(password.as_ref()).unwrap_err().to_string();
+            assert!(said.contains("password file") && !said.contains(password), "{said}");
+        }
+    }
 
     #[test]
     fn a_password_is_one_line_however_it_was_saved() {

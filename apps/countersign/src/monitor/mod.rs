@@ -100,7 +100,11 @@ pub fn run(args: Args) -> Result<()> {
         let (status_panel, log_panel) =
             (access.connect()?.with_patience(limits::APPROVER_PATIENCE), access.connect()?);
         let webhook = webhook_file.map(|path| Webhook::load(&path, proxy.as_ref())).transpose()?;
-        let password_file = password_file.unwrap_or(Folder::new(&access.dir)?.console_password());
+        let usual = Folder::new(&access.dir)?.console_password();
+        // What was given as a name may be the password itself.
+        let place =
+            password_file.as_ref().map_or(usual.display().to_string(), |_| "the --password-file".into());
+        let password_file = password_file.unwrap_or(usual);
         let (tls, own) = (TlsArgs { tls_certificate, tls_key }.files(), Arc::<SelfReport>::default());
         let server = Server::bind(listen, secrets::load(password_file.clone(), tls, own.clone())?)?;
 
@@ -116,10 +120,7 @@ pub fn run(args: Args) -> Result<()> {
                 &serde_json::json!({ "url": url, "user": user, "password_file": password_file.display().to_string() }),
             );
         } else {
-            say(format_args!(
-                "ready at {url} for the user {user}, whose password is in {}",
-                password_file.display()
-            ));
+            say(format_args!("ready at {url} for the user {user}, whose password is in {place}"));
         }
         server.serve(feed, replay, spare_descriptors, &own).await
     })

@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, anyhow, ensure};
 use countersign_credentials::{read_password, write_private};
 use countersign_gateway::{Tls, TlsFiles, users};
 use signal_hook::consts::SIGHUP;
@@ -30,7 +30,13 @@ pub fn load(
     own: Arc<SelfReport>,
 ) -> Result<watch::Receiver<Secrets>> {
     if !password_file.exists() {
-        write_private(&password_file, users::random_password().as_bytes())?;
+        // Its name is left out, since it may be a password that was given by mistake.
+        write_private(&password_file, users::random_password().as_bytes()).map_err(|error| {
+            anyhow!(
+                "cannot make the password file: {}",
+                error.reason.split(" at path ").next().unwrap_or_default()
+            )
+        })?;
     }
     let tls = move || anyhow::Ok(tls_files.as_ref().map(TlsFiles::load).transpose()?);
     let (sender, receiver) = watch::channel(Secrets { login: login(&password_file)?, tls: tls()? });
