@@ -1,14 +1,11 @@
 //! The files that an operator names for a command's result.
 
 use std::fs::{self, File};
-use std::io::{self, BufWriter, Read, Write};
+use std::io::{self, BufWriter, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use tempfile::{NamedTempFile, TempPath};
-
-/// Keys, charter files, proposals, manifests and exports all begin with this word.
-const OUR_HEADINGS: &[u8] = b"countersign";
 
 /// Has `write` fill a file that did not exist. Of two commands that name one file, one is refused.
 pub fn write_new(path: &Path, write: impl FnOnce() -> Result<()>) -> Result<()> {
@@ -19,7 +16,7 @@ pub fn write_new(path: &Path, write: impl FnOnce() -> Result<()>) -> Result<()> 
     write().inspect_err(|_| drop(fs::remove_file(path)))
 }
 
-/// A file for its owner only, which takes the place of an earlier one once it is whole.
+/// A file for its owner only, which gets its name once it is whole. It replaces none but an empty file.
 pub struct ExportFile {
     path: PathBuf,
     writer: BufWriter<File>,
@@ -28,24 +25,16 @@ pub struct ExportFile {
 }
 
 impl ExportFile {
-    /// `heading` marks files of this kind. A file of any other of our kinds is never replaced.
-    pub fn create(path: &Path, heading: &[u8]) -> Result<Self> {
-        Self::open(path, heading).with_context(|| cannot_write(path))
+    pub fn create(path: &Path) -> Result<Self> {
+        check_free(path)?;
+        Self::open(path).with_context(|| cannot_write(path))
     }
 
-    fn open(path: &Path, heading: &[u8]) -> Result<Self> {
+    fn open(path: &Path) -> Result<Self> {
         if fs::metadata(path).is_ok_and(|found| !found.is_file()) {
             let writer = BufWriter::new(File::options().write(true).open(path)?);
             return Ok(Self { path: path.to_owned(), writer, draft: None });
         }
-        let mut start = Vec::new();
-        if path.exists() {
-            File::open(path)?.take(heading.len() as u64).read_to_end(&mut start)?;
-        }
-        ensure!(
-            start == heading || !start.starts_with(OUR_HEADINGS),
-            "it is a key, a charter or another of the cluster's files; choose a new name"
-        );
         let path = fs::canonicalize(path).or_else(|_| std::path::absolute(path))?;
         let (file, draft) = NamedTempFile::new_in(path.parent().unwrap_or(&path))?.into_parts();
         Ok(Self { path, writer: BufWriter::new(file), draft: Some(draft) })
@@ -61,19 +50,44 @@ impl ExportFile {
             writer.flush()?;
             let Some(draft) = draft else { return Ok(()) };
             writer.get_ref().sync_all()?;
-            draft.persist(&path)?;
+            // Another command may have taken the name meanwhile.
+            let is_empty = fs::metadata(&path).is_ok_and(|found| found.len() == 0);
+            if is_empty { draft.persist(&path) } else { draft.persist_noclobber(&path) }?;
             File::open(path.parent().unwrap_or(&path))?.sync_all()
         };
         publish().with_context(|| cannot_write(&path))
     }
 
-    pub fn write(path: &Path, heading: &[u8], contents: &[u8]) -> Result<()> {
-        let mut file = Self::create(path, heading)?;
+    pub fn write(path: &Path, contents: &[u8]) -> Result<()> {
+        let mut file = Self::create(path)?;
         file.push(contents)?;
         file.finish()
     }
 }
 
+/// Lets a long command refuse its file's name before it begins.
+pub fn check_free(path: &Path) -> Result<()> {
+    let is_taken = fs::metadata(path).is_ok_and(|found| found.is_file() && found.len() > 0);
+    ensure!(!is_taken, "{} exists; remove it, or choose a new name", path.display());
+    Ok(())
+}
+
 fn cannot_write(path: &Path) -> String {
     format!("cannot write {}", path.display())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn of_two_exports_to_one_name_the_first_to_end_is_kept() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("export");
+        let mut slow = ExportFile::create(&path).unwrap();
+        slow.push(b"slow").unwrap();
+        ExportFile::write(&path, b"quick").unwrap();
+        assert!(slow.finish().is_err());
+        assert_eq!(fs::read(&path).unwrap(), b"quick");
+    }
 }

@@ -115,8 +115,7 @@ fn verify_export(folder: &Path, alert: &Alert) -> Output {
 }
 
 #[test]
-#[should_panic(expected = "the approver is not named")]
-fn known_issue_the_text_of_an_invented_alert_names_the_approver_that_showed_it() {
+fn the_text_of_an_invented_alert_names_the_approver_that_showed_it() {
     let scratch = tempfile::tempdir().unwrap();
     let invented = Alert { kind: Kind::Fork, reporters: vec!["a3".into()], ..genuine_alert(scratch.path()) };
     let text = String::from_utf8(verify_export(scratch.path(), &invented).stdout).unwrap();

@@ -29,6 +29,7 @@ pub struct Args {
 }
 
 pub async fn run(Args { place, origin, identities, split_keys, common }: Args) -> Result<()> {
+    split_keys.as_deref().map(crate::export_file::check_free).transpose()?;
     let (identities, vault) = (identities.load()?, Vault::open(&place, &common.s3)?);
     let (newest, has_identities) = (origin.load(&vault).await?, !identities.is_empty());
     let chain = Chain::load(vault, newest, identities).await?;

@@ -19,7 +19,7 @@ use super::agreement::Needed;
 use super::{Access, Panel};
 use crate::export_file::ExportFile;
 use crate::limits::ENOUGH_APPROVERS;
-use crate::output::{date, say, say_json, say_table, word};
+use crate::output::{date, plain, say, say_json, say_table, word};
 
 const EXPORT_HEADING: &[u8] = b"countersign alerts 1\n";
 
@@ -28,7 +28,7 @@ pub struct Args {
     /// Print JSON
     #[arg(long)]
     json: bool,
-    /// Also save the alerts, with their signed evidence, in this file
+    /// Also save the alerts, with their signed evidence, in this new file
     #[arg(long, value_name = "FILE")]
     export: Option<PathBuf>,
     /// Check an exported file with nothing but the charter file, and fail if any evidence is false
@@ -90,6 +90,9 @@ impl Checked {
             Some(_) => Advice::for_alert(shown.kind, shown.culprit.as_deref()),
             None => Advice::for_false_evidence(),
         };
+        if shown.evidence.is_none() && !witness.is_empty() {
+            advice.summary = format!("{} It was shown by {}.", advice.summary, plain(&witness));
+        }
         let role = report.culprit.and_then(|id| lineage.newest().role(id));
         if shown.kind == Kind::KeyShared && matches!(role, Some(Role::Coordinator | Role::Observer)) {
             (advice.safety, advice.data) = (Safety::Safe, "This key can neither read nor harm data.".into());
@@ -272,7 +275,7 @@ pub fn run(args: Args) -> Result<()> {
     if let Some(path) = &args.export {
         let mut bytes = EXPORT_HEADING.to_vec();
         codec::encode_into(&(lineage.successions().collect::<Vec<_>>(), &alerts), &mut bytes);
-        ExportFile::write(path, EXPORT_HEADING, &bytes)?;
+        ExportFile::write(path, &bytes)?;
     }
 
     if args.json {
@@ -319,9 +322,8 @@ fn show(alerts: &[Checked]) {
 
     // A rack's nodes often raise one kind of alert together, and its advice is given once.
     let mut explained = BTreeSet::new();
-    for alert in
-        alerts.iter().filter(|alert| !alert.ended && explained.insert(alert.evidence.map(|_| alert.kind)))
-    {
+    let subject = |alert: &Checked| alert.evidence.map(|_| alert.kind).ok_or(alert.witness.clone());
+    for alert in alerts.iter().filter(|alert| !alert.ended && explained.insert(subject(alert))) {
         say(format_args!("\n{}: {}", word(&alert.kind), alert.advice.summary));
         alert.advice.lines().iter().for_each(|line| say(format_args!("  {line}")));
     }

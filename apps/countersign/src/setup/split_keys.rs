@@ -49,7 +49,7 @@ pub fn write(path: &Path, keys: &[Bytes]) -> Result<()> {
     let lines = (plain.collect::<Option<Vec<_>>>().filter(|lines| !lines.is_empty())).unwrap_or_else(|| {
         [HEX_HEADING.to_owned()].into_iter().chain(keys.iter().map(hex::encode)).collect()
     });
-    ExportFile::write(path, HEX_HEADING.as_bytes(), (lines.join("\n") + "\n").as_bytes())
+    ExportFile::write(path, (lines.join("\n") + "\n").as_bytes())
 }
 
 fn is_bare(line: &str) -> bool {

@@ -137,7 +137,7 @@ fn every_file_that_a_command_writes_is_for_its_owner_only() {
     assert_done(cluster.run(&["backup", "create", "--to", text(&place)]));
     let stored = ["manifest", "parts", &object(&place, "parts", 0)].map(|name| place.join(name));
     let exports = [&log, &alerts, &splits];
-    // The second time, each export takes the place of one that anyone could read.
+    // The second time, each export takes the place of an empty file that anyone could read.
     for _ in 0..2 {
         assert_done(cluster.run(&["audit", "--export", text(&log)]));
         assert_done(cluster.run(&["alerts", "--export", text(&alerts)]));
@@ -145,7 +145,13 @@ fn every_file_that_a_command_writes_is_for_its_owner_only() {
         for path in stored.iter().chain(exports).chain([&cluster.member("router1").log]) {
             assert_eq!(fs::metadata(path).unwrap().mode() & 0o077, 0, "{path:?}");
         }
-        exports.iter().for_each(|path| fs::set_permissions(path, Permissions::from_mode(0o644)).unwrap());
+        assert_refused(cluster.run(&["audit", "--export", text(&log)]), "choose a new name");
+        assert_refused(cluster.run(&["alerts", "--export", text(&alerts)]), "choose a new name");
+        assert_refused(verify(&[text(&place), "--split-keys", text(&splits)]), "choose a new name");
+        for path in exports {
+            fs::write(path, "").unwrap();
+            fs::set_permissions(path, Permissions::from_mode(0o644)).unwrap();
+        }
     }
 
     let (charter, key) = cluster.credentials("n1");
@@ -193,13 +199,14 @@ fn a_download_that_breaks_goes_on_from_where_it_was_and_is_never_called_damage()
 }
 
 #[test]
-#[should_panic(expected = "the earlier file is gone")]
-fn known_issue_an_export_takes_the_place_of_any_file_that_is_not_the_clusters() {
+fn an_export_takes_the_place_of_no_earlier_file() {
     let (cluster, scratch) = (cluster(1, &[]), tempfile::tempdir().unwrap());
     let export = scratch.path().join("export");
     let earlier = b"an operator's notes";
     fs::write(&export, earlier).unwrap();
-    cluster.run(&["alerts", "--export", text(&export)]);
+    for command in ["alerts", "audit"] {
+        assert_refused(cluster.run(&[command, "--export", text(&export)]), "choose a new name");
+    }
     drop(cluster);
     assert!(fs::read(&export).unwrap() == earlier, "the earlier file is gone");
 }

@@ -23,7 +23,7 @@ pub struct Writer(ExportFile);
 
 impl Writer {
     pub fn create(path: &Path) -> Result<Self> {
-        let mut file = ExportFile::create(path, HEADING)?;
+        let mut file = ExportFile::create(path)?;
         file.push(HEADING)?;
         Ok(Self(file))
     }

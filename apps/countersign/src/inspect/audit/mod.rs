@@ -30,7 +30,7 @@ pub struct Args {
     /// Report how many ranges these nodes hold, could come to hold and have ever held
     #[arg(long, value_name = "NODE,...", value_delimiter = ',')]
     exposure: Vec<String>,
-    /// Also save the log in this file
+    /// Also save the log in this new file
     #[arg(long, value_name = "FILE")]
     export: Option<PathBuf>,
     /// Audit an exported log instead, with nothing but the charter file
