@@ -1,13 +1,13 @@
 //! `countersign charter`.
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use countersign_credentials::CharterFile;
 use countersign_types::{Charter, Member, Role};
 use serde_json::json;
 
 use super::diff;
 use crate::inspect::{Access, Panel};
-use crate::output::{say, say_json, say_table, word};
+use crate::output::{note, say, say_json, say_table, word};
 use crate::setup::limits;
 
 #[derive(Debug, clap::Args)]
@@ -45,15 +45,14 @@ pub fn run(Args { fetch, names, json, access }: Args) -> Result<()> {
 
 fn fetch_newest(access: &Access) -> Result<CharterFile> {
     let mut panel = access.connect()?;
-    let is_confirmed = panel.learn_charters()?;
+    if let Some(lineage) = panel.mended_charters()? {
+        CharterFile { lineage, ..panel.charters().clone() }.save(&access.charter_path()?)?;
+        note("the charter file had an amendment that the log did not take; it now has the log's");
+        panel = access.connect()?;
+    }
+    let confirmed = panel.confirm_charters();
     panel.charters().save(&access.charter_path()?)?;
-    ensure!(
-        is_confirmed,
-        "only one approver of charter {} answered, and it may be hiding a newer one; \
-         start another, or copy the charter file from a host that is up to date",
-        panel.charter().number
-    );
-    Ok(panel.charters().clone())
+    confirmed.map(|()| panel.charters().clone())
 }
 
 pub(super) fn update_file(access: &Access, panel: &mut Panel) -> Result<CharterFile> {

@@ -84,7 +84,11 @@ enum Change {
 
 pub fn run(Args { change, out, json, allowed, access }: Args) -> Result<()> {
     let mut panel = access.connect()?;
-    panel.learn_charters()?;
+    match change {
+        // It is the way on when approvers are lost.
+        Change::Epoch(_) => _ = panel.learn_charters()?,
+        _ => panel.confirm_charters()?,
+    }
     let mut base = match &change {
         Change::Epoch(epoch::Args { branch: Some(name), .. }) => {
             panel.branch_of(serving(panel.charter(), name)?)?

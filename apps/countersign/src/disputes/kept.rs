@@ -1,6 +1,6 @@
 //! `countersign kept`.
 
-use anyhow::{Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use countersign_types::Role;
 use countersign_types::disk::Space;
 use countersign_types::dispute::{Disclosure, GivenUp, Inquiry, Kept, Series};
@@ -30,8 +30,8 @@ pub struct Args {
 
 pub fn run(Args { node: name, rows, json, access }: Args) -> Result<()> {
     let mut panel = access.connect()?;
-    // The charter file will do if the approvers are down.
-    _ = panel.learn_charters();
+    // Nodes answer though the approvers are down, but the charter file may lack a node, or have a replaced key.
+    let confirmed = panel.confirm_charters().context("these nodes may not be today's");
     let node = serving(panel.charter(), &name)?;
     ensure!(panel.charter().role(node) == Some(Role::Node), "{name} is not a storage node");
     let (mut nodes, series) =
@@ -63,7 +63,7 @@ pub fn run(Args { node: name, rows, json, access }: Args) -> Result<()> {
     if count == 0 && !json {
         note(format_args!("{name} keeps no {}", if rows { "replaced rows" } else { "dropped writes" }));
     }
-    Ok(())
+    confirmed
 }
 
 /// A node that restarts before the entries have left its log keeps them again, perhaps without their results. Listing

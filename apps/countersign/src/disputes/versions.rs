@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use countersign_types::dispute::{Disclosure, Dispute, Inquiry, Shown};
 use countersign_types::wire::replica::Cursor;
 use countersign_types::{Bytes, Hash, ProcessId, RangeId, Role};
@@ -81,8 +81,8 @@ impl Versions {
 
 pub fn run(Args { json, access }: Args) -> Result<()> {
     let mut panel = access.connect()?;
-    // The charter file will do if the approvers are down.
-    _ = panel.learn_charters();
+    // Nodes answer though the approvers are down, but the charter file may lack a node, or have a replaced key.
+    let confirmed = panel.confirm_charters().context("these nodes may not be today's");
     let Versions { disputes, unheard } = Versions::gather(&mut Nodes::connect(&access, &panel)?)?;
     let name = |node: &ProcessId| panel.charter().name(*node);
     let spelled = |dispute: &Dispute, held: &Held| -> BTreeMap<_, _> {
@@ -97,7 +97,7 @@ pub fn run(Args { json, access }: Args) -> Result<()> {
         });
         let unheard: Vec<_> = unheard.keys().map(name).collect();
         say_json(&json!({ "disputes": disputes.collect::<Vec<_>>(), "unheard": unheard }));
-        return Ok(());
+        return confirmed;
     }
     for (dispute, held) in &disputes {
         let range = held.range().expect("a copy has it open");
@@ -115,5 +115,5 @@ pub fn run(Args { json, access }: Args) -> Result<()> {
     unheard
         .iter()
         .for_each(|(node, why)| note(format_args!("{} may hold other versions: {why}", name(node))));
-    Ok(())
+    confirmed
 }

@@ -5,7 +5,7 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Context, Result, ensure};
 use countersign_chain::{Lineage, SuccessionError};
 use countersign_types::ProcessId;
 use countersign_types::charter::UnknownRules;
@@ -28,21 +28,10 @@ impl Panel {
                 (answers.len() >= ENOUGH_APPROVERS, answers.len() > ENOUGH_APPROVERS);
             let shown: Vec<_> =
                 answers.into_iter().filter_map(|(id, answer)| self.read_charters(id, answer)).collect();
-            let in_force = |lineage: &Lineage| {
-                let backers = |&number: &u32| {
-                    shown
-                        .iter()
-                        .filter(|(_, it)| it.knows(number) && it.digest(number) == lineage.digest(number))
-                        .count()
-                };
-                let numbers = lineage.revisions().into_iter().rev();
-                let proven = numbers
-                    .map(|it| (it.number(), it.is_epoch()))
-                    .find(|(number, is_epoch)| *is_epoch || backers(number) >= ENOUGH_APPROVERS);
-                proven.map_or(0, |(number, _)| number)
-            };
-            if let Some((_, best)) = shown.iter().max_by_key(|(_, lineage)| in_force(lineage)) {
-                self.adopt(&best.through(in_force(best)))?;
+            let lineages: Vec<_> = shown.iter().map(|(_, lineage)| lineage.clone()).collect();
+            let backed = lineages.iter().map(|it| (in_force(it, &lineages).unwrap_or(0), it));
+            if let Some((number, best)) = backed.max_by_key(|&(number, _)| number) {
+                self.adopt(&best.through(number))?;
             }
             for (approver, lineage) in &shown {
                 if self.charter().number == known {
@@ -57,6 +46,55 @@ impl Panel {
                 return Ok(is_confirmed);
             }
         }
+    }
+
+    /// Like [`Self::learn_charters`], but fails unless they are confirmed.
+    pub fn confirm_charters(&mut self) -> Result<()> {
+        ensure!(
+            self.learn_charters()?,
+            "only one approver of charter {} answered, and it may be hiding a newer one; \
+             start another, or copy the charter file from a host that is up to date",
+            self.charter().number
+        );
+        Ok(())
+    }
+
+    /// The log's own charters, if the charter file has an amendment in whose place the log took another. Fails if
+    /// the log has nothing in its place, since then either the file is wrong or the approvers have lost blocks.
+    pub fn mended_charters(&mut self) -> Result<Option<Lineage>> {
+        let filed = self.charters().lineage.clone();
+        let last_epoch = filed.epochs_after(0).last().map_or(0, |epoch| epoch.value.charter.number);
+        let (mut agreed, newest) = (filed.through(last_epoch), filed.newest().number);
+        while agreed.newest().number < newest {
+            let known = agreed.newest().number;
+            let answers = self.ask_these(&self.approvers(), Question::Charters { known }, STRAGGLER_GRACE)?;
+            let read = |answer| {
+                let (Answer::Charters(steps), mut lineage) = (answer, agreed.clone()) else { return None };
+                lineage.admit_newer(&steps).ok().map(|()| lineage)
+            };
+            let shown: Vec<_> = answers.into_values().filter_map(read).collect();
+            let backed = shown.iter().filter_map(|it| Some((in_force(it, &shown)?, it)));
+            // In a fork, each branch may have two approvers.
+            let best = backed.max_by_key(|(number, it)| (it.digest(newest) == filed.digest(newest), *number));
+            let Some((number, best)) = best.filter(|&(number, _)| number > known) else {
+                ensure!(
+                    shown.len() < ENOUGH_APPROVERS || shown.iter().any(|it| it.newest().number > known),
+                    "the charter file goes on to charter {newest}, but the approvers' log ends at charter {known}; \
+                     unless they have lost blocks, the log never took it, so copy the file from another host"
+                );
+                return Ok(None);
+            };
+            agreed = best.through(number);
+            // An epoch may follow either branch, and is learnt as any newer charter is.
+            if agreed.epochs_after(last_epoch).next().is_some() {
+                return Ok(None);
+            }
+        }
+        if agreed.includes(&filed) {
+            return Ok(None);
+        }
+        filed.check_line(&agreed).context("the charter file is not the log's; copy it from another host")?;
+        Ok(Some(agreed))
     }
 
     /// `None` unless it has newer charters that operators signed.
@@ -95,4 +133,13 @@ impl Panel {
         }
         Ok(())
     }
+}
+
+/// The number of its last charter that is an epoch's, or that enough of the approvers have shown.
+fn in_force(lineage: &Lineage, shown: &[Lineage]) -> Option<u32> {
+    let backers = |number| {
+        shown.iter().filter(|it| it.knows(number) && it.digest(number) == lineage.digest(number)).count()
+    };
+    let mut revisions = lineage.revisions().into_iter().rev();
+    revisions.find(|it| it.is_epoch() || backers(it.number()) >= ENOUGH_APPROVERS).map(|it| it.number())
 }

@@ -1,6 +1,7 @@
 //! `health`, and the console's metrics, webhook and guards, on running clusters. `.ci/console` tests the page.
 
 mod age;
+mod charter_file;
 mod console;
 mod doubt;
 mod liar;
