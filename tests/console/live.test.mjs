@@ -42,7 +42,7 @@ test("the page follows the repair of a rack under load", async (context) => {
   rig.kill(({ rack }) => rack === "r3");
   await shows(page, "problems", "Rack r3 is down, with all its nodes (n3, n9)");
   await shows(page, "problems", /r3: silent for at least \d/);
-  await shows(page, "repair", /About \d+ (s|min) left[\d.]+ .iB left at/);
+  await shows(page, "repair", /Up to \d+ (s|min) leftUp to [\d.]+ .iB left at/);
   await shows(page, "data", "Safe, with no margin");
   await shows(page, "at-risk", "key:");
   await assertLegible(page, "repair");

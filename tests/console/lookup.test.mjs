@@ -44,3 +44,13 @@ test("a hold is no failure, a shared rack is listed, and every name and list lea
   await shows(page, "results", /Holds two copies of\d+/);
   await assertLegible(page, "shared-racks");
 });
+
+test("a key's spaces are shown, so that the key can be copied", async (context) => {
+  const rig = await Rig.start(context, ["--nodes=3", "--racks=3"], ["a  b", "a b"]);
+  const page = await rig.page();
+  await page.goto(rig.url);
+  await find(page, "key a  c ");
+  await shows(page, "results", "This key belongs to range");
+  const keys = await page.locator("#results dd code").allInnerTexts();
+  assert.deepEqual(keys, ["a  c\\x20", "a  b", "a b"]);
+});

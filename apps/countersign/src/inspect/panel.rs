@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail};
 use countersign_chain::{INCIDENT_MS, Lineage};
 use countersign_credentials::{CharterFile, Credentials};
-use countersign_net::{Heard, Observer};
+use countersign_net::{Heard, LinkError, Observer};
 use countersign_types::block::QUORUM;
 use countersign_types::rate::Bucket;
 use countersign_types::report::{Kind, Notice, Report};
@@ -26,7 +26,7 @@ pub struct Panel {
     charters: CharterFile,
     last_query: u64,
     patience: Duration,
-    /// Approvers that let the whole wait pass, and have sent nothing since.
+    /// Approvers that let the whole wait pass or their link fall silent, and have sent nothing since.
     hung: BTreeSet<ProcessId>,
     /// What was heard while something else was awaited.
     put_aside: VecDeque<Heard>,
@@ -233,8 +233,10 @@ impl Panel {
         while !awaited.is_empty()
             && let Some(heard) = self.observer.hear(deadline)
         {
-            let (Heard::Message(from, _) | Heard::LinkDown(from, _)) = &heard;
-            self.hung.remove(from);
+            match &heard {
+                Heard::LinkDown(from, LinkError::Silent) => self.hung.insert(*from),
+                Heard::Message(from, _) | Heard::LinkDown(from, _) => self.hung.remove(from),
+            };
             match heard {
                 Heard::Message(from, Message::Control(ControlMessage::Answer { id, answer }))
                     if id == self.last_query && awaited.contains(&from) =>

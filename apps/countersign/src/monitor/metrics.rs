@@ -51,7 +51,7 @@ pub fn render(problems: &[Problem], current: Option<(&Reading, &Repair)>, own: &
         if let Some(seconds) = repair.seconds_left {
             metrics.single(
                 "repair_seconds_left",
-                "Until the repair ends, while that can be estimated",
+                "Until the repair ends, while that can be estimated. It errs high",
                 seconds,
             );
         }

@@ -1,7 +1,7 @@
 //! Replays the log from before the checkpoint at which the console began, and then gives the search its history.
 
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use countersign_chain::{Ledger, Prepared};
@@ -13,6 +13,7 @@ use crate::inspect::audit::export;
 use crate::inspect::{Panel, old_log};
 
 /// An approver that holds more of the log may have been down, and a damaged archive may have been replaced.
+/// The first pauses are shorter, since an attempt may have failed only because its links were old.
 const TRY_AGAIN_AFTER: Duration = Duration::from_secs(30);
 
 pub struct Past {
@@ -32,9 +33,14 @@ impl Past {
 
     pub fn follow(mut self, shown: SharedReplay) {
         std::thread::spawn(move || {
+            let (mut tried, mut pause, mut due) = (0, READ_LOG_EVERY, Instant::now());
             loop {
                 let after = shown.lock().history.after;
-                if after == 0 {
+                // After an epoch the history begins anew, and so do the attempts.
+                if std::mem::replace(&mut tried, after) != after {
+                    (pause, due) = (READ_LOG_EVERY, Instant::now());
+                }
+                if after == 0 || Instant::now() < due {
                     std::thread::sleep(READ_LOG_EVERY);
                     continue;
                 }
@@ -44,7 +50,7 @@ impl Past {
                     Err(error) => format!("could not be checked: {error:#}"),
                 };
                 shown.lock().earlier = why;
-                std::thread::sleep(TRY_AGAIN_AFTER);
+                (due, pause) = (Instant::now() + pause, TRY_AGAIN_AFTER.min(2 * pause));
             }
         });
     }

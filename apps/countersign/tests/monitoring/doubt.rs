@@ -3,6 +3,7 @@
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
+use countersign::inspect::Access;
 use countersign_testkit::{Cluster, Load, LoadSpec, PATIENCE, Spec};
 use rustix::process::Signal;
 
@@ -73,4 +74,24 @@ fn approvers_that_return_raise_no_false_alarm() {
     let calls: Vec<_> = calls.try_iter().collect();
     assert!(calls.iter().any(|call| lists(&call["began"], "no-answer")));
     assert!(calls.iter().all(|call| call["health"] != "critical"), "{calls:#?}");
+}
+
+#[test]
+fn hung_approvers_are_waited_for_only_once() {
+    let cluster = Cluster::start(Spec { nodes: 3, racks: 3, ranges: 4, ..Spec::default() });
+    let access = Access { dir: cluster.dir().into(), charter: None, key: None };
+    let mut panel = access.connect().unwrap().with_patience(PATIENCE);
+    cluster.pause(&["a1", "a2"]);
+    // Their links time out long before the question does, and each later question dials them again.
+    let mut ask = || {
+        let began = Instant::now();
+        panel.learn_charters().unwrap();
+        began.elapsed()
+    };
+    let first = ask();
+    let quickest = (0..5).map(|_| ask()).min().unwrap();
+    assert!(
+        quickest < first / 2,
+        "the first question took {first:?}, and the quickest after it {quickest:?}"
+    );
 }

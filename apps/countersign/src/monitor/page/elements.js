@@ -75,9 +75,12 @@ export function links(kind, names, most = LIST_LENGTH) {
   return names.length > 0 && span(...spaced(names.slice(0, most)), more);
 }
 
+/** A space at either end could be neither seen nor pasted into the search, so it is escaped. @param {string} key */
+export const keyText = (key) => element("code", "whole", key.replace(/^ | $/g, "\\x20"));
+
 /** @param {{ start: string, end: string | null }} keys */
 export function keySpan({ start, end }) {
-  const [first, last] = [start, end].map((key) => key && element("code", "whole", key));
+  const [first, last] = [start, end].map((key) => key && keyText(key));
   return span(first || "the start", " to ", last || "the end");
 }
 

@@ -113,9 +113,10 @@ function repair(progress) {
   const { stage, ranges_left, moves_done, bytes_done, bytes_left, bytes_per_s } = progress;
   const { seconds_left: seconds, seconds_to_death } = progress;
   const tally = `${counted(moves_done, "move")} done, ${count(ranges_left)} to go`;
+  // Nodes know only an upper bound of the bytes, and the time follows from that.
   const copying = [
     bar(bytes_done / (bytes_done + bytes_left)),
-    quiet(bytes_left > 0 && `${bytes(bytes_left)} left at ${bytes(bytes_per_s)}/s`),
+    quiet(bytes_left > 0 && `Up to ${bytes(bytes_left)} left at ${bytes(bytes_per_s)}/s`),
     quiet(tally),
   ];
   switch (stage) {
@@ -131,14 +132,18 @@ function repair(progress) {
       return ["busy", "On hold", quiet(`${counted(ranges_left, "range")} waiting for maintenance to end.`)];
     case "blocked": {
       const others = bytes_per_s > 0 && ` Other ranges are being copied at ${bytes(bytes_per_s)}/s.`;
-      return ["critical", "Blocked", quiet("It will not end without help.", others)];
+      return [
+        "critical",
+        "Blocked",
+        quiet("It cannot go on as things stand. The problems say what it waits for.", others),
+      ];
     }
     case "stalled":
       return ["warning", "No progress", quiet(`Nothing has been copied lately · ${tally}`)];
     case "balancing":
       return ["ok", "Balancing", quiet(`No copy is missing. ${counted(ranges_left, "move")} open.`)];
     case "copying":
-      return ["busy", seconds === null ? "No estimate yet" : `About ${duration(seconds)} left`, ...copying];
+      return ["busy", seconds === null ? "No estimate yet" : `Up to ${duration(seconds)} left`, ...copying];
   }
 }
 

@@ -4,7 +4,19 @@
 /** @import { Child } from "./elements.js" */
 
 import { condition, nodeFigures } from "./cluster.js";
-import { element, facts, keyed, keySpan, link, links, quiet, searchUrl, span, tag } from "./elements.js";
+import {
+  element,
+  facts,
+  keyed,
+  keySpan,
+  keyText,
+  link,
+  links,
+  quiet,
+  searchUrl,
+  span,
+  tag,
+} from "./elements.js";
 import { count, counted, date } from "./format.js";
 import { accusedIn, alertLine } from "./incident.js";
 import { deeds, recordLine } from "./records.js";
@@ -41,7 +53,7 @@ function describe(subject, state) {
         return keyed(name, span(links("node", [name]), rack && ` in ${rack} `, stateOf(name, state)));
       };
       const where = facts([
-        ["Key", key !== null && element("code", "whole", key)],
+        ["Key", key !== null && keyText(key)],
         ["Range holds", place ? keySpan(place.span) : fate],
         ["Copies", place && element("span", "tags wide", ...place.voters.map(copy))],
         ["Moving to", place?.moving_to && copy(place.moving_to)],
