@@ -179,6 +179,10 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [`can-stop` called a node safe to stop with two approvers and no coordinator](can-stop-ignores-other-roles.md)
 - [A clean stop proved nothing after two approvers were replaced](clean-stop-unproved-after-new-approvers.md)
 - [A reader could stall a router, or fill its memory](config-get-stalls-router.md)
+- [After an epoch the console's search lacked its history for 30 s](console-history-after-epoch.md)
+- [Two hung approvers made the console blame itself](console-hung-approvers.md)
+- [The console drew a key's spaces as one](console-key-spaces.md)
+- [The console said more of a repair than it knew](console-says-too-much.md)
 - [Each copy kept memory in the size of its largest command](copies-keep-tables.md)
 - [After 1,024 starts, a vouch covered an old disk again](crash-loop-ends-fencing.md)
 - [Each DEL across tags took a round trip of its own](cross-tag-deletes-serialize.md)
@@ -211,7 +215,9 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [After an epoch, a merge took the keys of a range that the map had forgotten](epoch-voids-splits-wrong-answers.md)
 - [After an epoch that kept a discarded change of operators, `audit` failed for good](epoch-with-new-operator-fails-audit.md)
 - [A retired node's erasure left its map and its reports](erasure-leaves-small-files.md)
+- [An export replaced an earlier file](export-replaces-file.md)
 - [A WATCH that was left behind spoiled a pooled connection for good](failed-read-spoils-node-pool.md)
+- [`charter --fetch` kept an amendment that the log had refused](fetch-keeps-refused-amendment.md)
 - [The node that filled first never applied the deletes](full-node-never-purges.md)
 - [`restore --give-up` reported what it had not done](give-up-reports-unchanged.md)
 - [After an outage of two approvers, a slow date halted the log for as long again](halt-after-outage-with-slow-date.md)
@@ -219,6 +225,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [A voter with a hung disk was let back in again and again](hung-voter-let-back.md)
 - [A crowd of silent connections kept operators out](idle-crowd-keeps-members-out.md)
 - [Restored ids expired before their keys were served](ids-expire-in-unfinished-restore.md)
+- [The text of an invented alert named no approver](invented-alert-names-no-one.md)
 - [A chain that no client could use replaced a good one](joined-chain-loses-intermediate.md)
 - [A key that was given in place of its file was printed](key-as-argument-printed.md)
 - [Ids ended early after `keep_once` was cut](known-a7.md)
@@ -230,6 +237,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [An epoch on a lone approver's log could be signed, and never submitted](lone-approver-epoch-refused.md)
 - [One tag with a long name let a neighbour's command stall every copy](long-keys-stall.md)
 - [`health` said ok about a router that had trouble with its files](long-reload-error-hides-router.md)
+- [A command whose result was lost exited with 0](lost-output-exits-0.md)
 - [A range that lost every copy could never be restored](lost-range-ends-backups.md)
 - [A range with no copy left held up the rebuild of all others](lost-range-with-open-repair.md)
 - [A machine that is put back with its memory](machine-put-back-with-memory.md)
@@ -248,6 +256,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [After an outage, a long pipeline hung on its own refusals](outage-hangs-long-pipeline.md)
 - [A long pipeline of transactions hung after a short outage](outage-hangs-pipeline-of-transactions.md)
 - [Rows that shorter ones replaced kept their space](overwritten-space.md)
+- [A password that was given in place of its file was printed](password-as-argument-printed.md)
 - [A write took effect with some of its keys missing from the access log](paused-log-loses-writes.md)
 - [With two approvers down, woken nodes ignored routers for a minute](paused-nodes-shut-out-routers.md)
 - [The check of a certificate chain refused good ones, and passed bad ones](pss-chain-refused.md)
@@ -301,6 +310,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [Errors quoted secrets](tls-key-in-log.md)
 - [After a fork, `audit --verify` called a true export a violation](true-export-fails-after-fork.md)
 - [Writes overtook one that had failed](tryagain-leaves-a-gap.md)
+- [`draft` and `disputes` went on with one approver's word](unconfirmed-charter.md)
 - [A purge that got UNKNOWN deleted later writes](unknown-delrange-lands-late.md)
 - [A restart stopped a split's upper half while the log was stopped](unmapped-child-lacks-copy.md)
 - [An upgrade beside a down node stopped its ranges, and every advised command was refused](upgrade-beside-down-node-stalls.md)
