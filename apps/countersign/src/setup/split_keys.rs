@@ -82,9 +82,9 @@ mod tests {
 
     #[test]
     fn whatever_is_written_is_read_back() {
-        let file = tempfile::NamedTempFile::new().unwrap();
         let awkward = [&b"plain"[..], b"\xff", b"a\nb", b"a ", b"\xef\xbb\xbfa", HEX_HEADING.as_bytes()];
         for keys in awkward.map(|key| vec![Bytes::from(key)]).into_iter().chain([Vec::new()]) {
+            let file = tempfile::NamedTempFile::new().unwrap();
             write(file.path(), &keys).unwrap();
             assert_eq!(read(file.path()).unwrap(), keys);
         }
