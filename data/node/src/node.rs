@@ -378,7 +378,8 @@ impl Node {
     fn stats(&mut self) -> NodeStats {
         let mut counted = self.executor.stats().clone();
         let Executor { env, replicas, services, .. } = &self.executor;
-        let Usage { stored_bytes, free_bytes, keys, .. } = services.store.usage();
+        let Usage { stored_bytes, free_bytes, row_bytes, keys } = services.store.usage();
+        let mut estimated_bytes = 0_u64;
         let last = std::mem::take(&mut self.survey);
         let mut waits = Vec::new();
         // One pass, since each copy is a miss in the processor's cache.
@@ -396,7 +397,13 @@ impl Node {
             self.survey.add(replica, &last, env, &mut counted);
             if env.chain.map().orders().len() > 0 {
                 counted.bytes_to_copy = counted.bytes_to_copy.saturating_add(replica.bytes_to_copy(env));
+                estimated_bytes = estimated_bytes.saturating_add(copy.estimated_bytes());
             }
+        }
+        // The copies' estimates count overwrites as growth, and the store knows what all of them come to.
+        if estimated_bytes > row_bytes {
+            let scaled = u128::from(counted.bytes_to_copy) * u128::from(row_bytes);
+            counted.bytes_to_copy = scaled.div_ceil(estimated_bytes.into()) as u64;
         }
         counted.snapshots = snapshot::gather(counted.snapshots);
         counted.snapshots.truncate(2 * snapshot::MAX_OPEN);

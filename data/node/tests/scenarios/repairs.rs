@@ -174,3 +174,25 @@ fn one_that_mostly_runs_or_is_under_a_hold_is_not() {
     cluster.amend(|charter| charter.members[usize::from(node.0)].maintenance_until_ms = u64::MAX);
     assert!(!is_replaced_in_a_loop(&mut cluster, (2_000, 400)));
 }
+
+/// The console shows this figure as what is left, and works out the time from it.
+#[test]
+fn what_a_repair_has_left_to_copy_does_not_grow_with_overwrites() {
+    const VALUE_BYTES: u64 = 100_000;
+    let mut cluster = Cluster::new(4, 1);
+    let [leader, _, lost] = cluster.voters();
+    (0..100).for_each(|_| cluster.set("k", &"x".repeat(VALUE_BYTES as usize)));
+    let bytes_to_copy = |sent: &Sent| match &sent.message {
+        Message::Health(HealthMessage::Heartbeat(beat)) if beat.stats.bytes_to_copy > 0 => {
+            Some(beat.stats.bytes_to_copy)
+        }
+        _ => None,
+    };
+    cluster.lose(move |sent| {
+        bytes_to_copy(sent).is_some() || matches!(sent.message, Message::Replica(ReplicaMessage::Piece(_)))
+    });
+    cluster.crash(lost);
+    let stated = |it: &Cluster| it.lost.iter().filter(|sent| sent.from.id == leader).find_map(bytes_to_copy);
+    cluster.run_until("the leader gave a figure", |it| stated(it).is_some());
+    assert!(stated(&cluster) < Some(2 * VALUE_BYTES), "the repair is overstated: {:?}", stated(&cluster));
+}

@@ -4,7 +4,6 @@ use countersign_types::disk::{Space, Store};
 use countersign_types::report::Kind;
 use countersign_types::wire::control::{Answer, ControlMessage, Question};
 use countersign_types::wire::health::{DiskMark, HealthMessage};
-use countersign_types::wire::replica::ReplicaMessage;
 use countersign_types::{Message, Millis, Peer, Role};
 
 use crate::cluster::{Cluster, DEAD_AFTER_MS, FIRST, Sent, bytes};
@@ -98,27 +97,4 @@ fn known_issue_a_range_is_not_called_whole_once_a_follower_has_fallen_behind() {
     cluster.run(2_000);
     assert!(!is_called_whole(&mut cluster));
     assert!(!was_called_whole, "it is called whole");
-}
-
-/// The console shows this figure as what is left, and works out the time from it.
-#[test]
-#[should_panic(expected = "the repair is overstated")]
-fn known_issue_what_a_repair_has_left_to_copy_does_not_grow_with_overwrites() {
-    const VALUE_BYTES: u64 = 100_000;
-    let mut cluster = Cluster::new(4, 1);
-    let [leader, _, lost] = cluster.voters();
-    (0..100).for_each(|_| cluster.set("k", &"x".repeat(VALUE_BYTES as usize)));
-    let bytes_to_copy = |sent: &Sent| match &sent.message {
-        Message::Health(HealthMessage::Heartbeat(beat)) if beat.stats.bytes_to_copy > 0 => {
-            Some(beat.stats.bytes_to_copy)
-        }
-        _ => None,
-    };
-    cluster.lose(move |sent| {
-        bytes_to_copy(sent).is_some() || matches!(sent.message, Message::Replica(ReplicaMessage::Piece(_)))
-    });
-    cluster.crash(lost);
-    let stated = |it: &Cluster| it.lost.iter().filter(|sent| sent.from.id == leader).find_map(bytes_to_copy);
-    cluster.run_until("the leader gave a figure", |it| stated(it).is_some());
-    assert!(stated(&cluster) < Some(2 * VALUE_BYTES), "the repair is overstated: {:?}", stated(&cluster));
 }
