@@ -4,7 +4,8 @@
 //! bounded without a clock: whatever it drops, it remembers having dropped, and never applies again.
 //!
 //! A node that is short of memory moves replies to its store as [`Page`]s. That is its own affair, and changes no
-//! answer. Only the [whole](Sessions::whole) form is the same on every copy.
+//! answer. Only the [whole](Sessions::whole) form is the same on every copy. An image has that in parts: the sessions
+//! [without their replies](Sessions::bare), and then [the replies](Sessions::replies_from) a few at a time.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -16,7 +17,7 @@ use crate::{codec, prefetch};
 
 /// Far more than the routers of one cluster, so that only those of the past are dropped.
 const MAX_SESSIONS: usize = 256;
-/// Keeps a snapshot's summary well inside one message.
+/// What a range remembers must fit in a node's memory now and then.
 const MAX_REPLY_BYTES: usize = 16 << 20;
 /// What a kept reply, and each value in it, costs beyond its encoding.
 const REPLY_OVERHEAD_BYTES: usize = 64;
@@ -24,6 +25,8 @@ const VALUE_OVERHEAD_BYTES: usize = 32;
 /// Copies differ in a few sessions at most, and each one that is named costs a search.
 const MAX_FORGOTTEN: usize = 2 * MAX_SESSIONS;
 const PREFETCHED_SESSIONS: usize = 4;
+/// A page ends with the reply that takes it to this cost.
+const PAGE_BYTES: usize = 256 << 10;
 /// Sets pages apart from the other series of [`Space::Kept`].
 pub const PAGE_SERIES: u8 = 0xfe;
 
@@ -42,6 +45,11 @@ impl Ticket {
         (self.session, self.number) == (other.session, other.number)
     }
 }
+
+/// A reply's session and number.
+pub type ReplyId = (u64, u64);
+/// Replies in the order of their ids.
+pub type Replies = Vec<(ReplyId, Reply)>;
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum Recall {
@@ -117,6 +125,36 @@ impl Floors {
     }
 }
 
+/// The first replies of those that it is shown, in any order.
+#[derive(Default)]
+struct Stretch {
+    first: ReplyId,
+    bytes: usize,
+    replies: BTreeMap<ReplyId, Reply>,
+    cost: usize,
+    next: Option<ReplyId>,
+}
+
+impl Stretch {
+    fn overlaps(&self, low: ReplyId, high: ReplyId) -> bool {
+        high >= self.first && self.next.is_none_or(|next| low < next)
+    }
+
+    fn add(&mut self, session: &Session, number: u64, reply: &Reply) {
+        let id = (session.id, number);
+        if number < session.floor || !self.overlaps(id, id) || self.replies.contains_key(&id) {
+            return;
+        }
+        self.cost += cost(reply);
+        self.replies.insert(id, reply.clone());
+        while let Some(last) = self.replies.last_entry().filter(|it| self.cost - cost(it.get()) >= self.bytes)
+        {
+            let (id, reply) = last.remove_entry();
+            (self.cost, self.next) = (self.cost - cost(&reply), Some(id));
+        }
+    }
+}
+
 /// What it takes to remember a reply, in bytes.
 #[inline]
 pub fn cost(reply: &Reply) -> usize {
@@ -185,18 +223,63 @@ impl Sessions {
     /// Moves the replies out of memory. `store` keeps a page's contents, and returns its row.
     pub fn page_out(&mut self, mut store: impl FnMut(&[u8]) -> u64) {
         for session in self.sessions.iter_mut().filter(|session| !session.replies.is_empty()) {
-            let replies = std::mem::take(&mut session.replies);
-            let numbers =
-                replies.iter().fold((u64::MAX, 0), |(low, high), it| (it.0.min(low), it.0.max(high)));
-            let cost = replies.iter().map(|(_, reply)| cost(reply)).sum();
-            self.pages.push(Page {
-                row: store(&codec::encode(&replies)),
-                session: session.id,
-                numbers,
-                cost,
-            });
+            let mut left = std::mem::take(&mut session.replies);
+            while !left.is_empty() {
+                let (mut replies, mut bytes) = (Vec::new(), 0);
+                while let Some((number, reply)) = left.pop_front_if(|_| bytes < PAGE_BYTES) {
+                    bytes += cost(&reply);
+                    replies.push((number, reply));
+                }
+                let numbers =
+                    replies.iter().fold((u64::MAX, 0), |(low, high), it| (it.0.min(low), it.0.max(high)));
+                let row = store(&codec::encode(&replies));
+                self.pages.push(Page { row, session: session.id, numbers, cost: bytes });
+            }
         }
         self.reply_bytes = 0;
+    }
+
+    /// The same with no replies.
+    pub fn bare(&self) -> Self {
+        let bare = |session: &Session| Session { replies: VecDeque::new(), ..*session };
+        Self { sessions: self.sessions.iter().map(bare).collect(), floor: self.floor, ..Self::default() }
+    }
+
+    /// The replies from `first` on, up to the one that takes their [`cost`] to `bytes`, and the id of the next. They are
+    /// the same however they are paged, and it holds only those and one page at a time.
+    pub fn replies_from(
+        &self,
+        first: ReplyId,
+        bytes: usize,
+        rows: &mut dyn Rows,
+    ) -> Result<(Replies, Option<ReplyId>), DiskError> {
+        let mut stretch = Stretch { first, bytes, ..Stretch::default() };
+        let mut sessions = Vec::from_iter(&self.sessions);
+        sessions.sort_unstable_by_key(|session| session.id);
+        for session in sessions {
+            // The latest counts, as it does for a retry.
+            session.replies.iter().rev().for_each(|(number, reply)| stretch.add(session, *number, reply));
+            for page in self.pages.iter().rev().filter(|page| page.session == session.id) {
+                if stretch.overlaps((session.id, page.numbers.0), (session.id, page.numbers.1)) {
+                    page.read(rows)?
+                        .iter()
+                        .rev()
+                        .for_each(|(number, reply)| stretch.add(session, *number, reply));
+                }
+            }
+        }
+        Ok((stretch.replies.into_iter().collect(), stretch.next))
+    }
+
+    /// Gives a [bare](Self::bare) form its next replies. Returns false if no range could have had them.
+    pub fn take_back(&mut self, replies: Replies) -> bool {
+        replies.into_iter().all(|((id, number), reply)| {
+            let (bytes, fits) = (cost(&reply), !self.may_overflow(cost(&reply)));
+            let Some(session) = self.sessions.iter_mut().find(|it| it.id == id && fits) else { return false };
+            session.replies.push_back((number, reply));
+            self.reply_bytes += bytes;
+            true
+        })
     }
 
     /// The same with no pages, in the form that copies compare and send.

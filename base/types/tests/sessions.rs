@@ -113,6 +113,14 @@ fn paging_changes_no_answer_even_where_sessions_are_dropped_for_their_size() {
             });
             assert_eq!(paged.bytes_in_memory(), 0);
             assert!(paged.whole(&mut pages) == plain.whole(&mut pages));
+            let (mut copied, mut next) = (paged.bare(), Some((0, 0)));
+            while let Some(first) = next {
+                let part = paged.replies_from(first, 1 << 20, &mut pages).unwrap();
+                assert!(Ok(&part) == plain.replies_from(first, 1 << 20, &mut pages).as_ref());
+                assert!(copied.take_back(part.0));
+                next = part.1;
+            }
+            assert!(Ok(copied) == plain.whole(&mut pages));
         }
         let retry = ticket(step % 3, 100 + step.saturating_sub(step % 11), 0);
         assert!(paged.recall(retry, &mut pages) == Ok(recall(&plain, retry)));

@@ -81,11 +81,13 @@ pub struct Piece {
     pub range: RangeId,
     pub nonce: u64,
     pub number: u32,
-    /// Only in the first piece.
+    /// Only in the first piece, and without the replies that its sessions remember.
     pub summary: Option<Summary>,
     /// Encoded [`Item`]s in order. Packed, because allocating each would cost more than sending it.
     #[serde(with = "serde_bytes")]
     pub items: Vec<u8>,
+    /// They follow the last row, at cursors of [`Space::Kept`].
+    pub replies: crate::sessions::Replies,
     pub next: Option<Cursor>,
     /// The link of the next piece.
     pub rest: Hash,
@@ -106,7 +108,7 @@ impl Piece {
                 .filter(|_| summary.disputes.iter().all(|it| it.row.space != Space::Past)),
             ..summary.clone()
         });
-        let head = codec::encode(&(summary, &self.next));
+        let head = codec::encode(&(summary, &self.replies, &self.next));
         Hash(blake3::Hasher::new().update(&head).update(&self.items).finalize().into())
     }
 

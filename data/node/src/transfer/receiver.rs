@@ -6,6 +6,7 @@ use std::ops::Range;
 use countersign_raft::Environment;
 use countersign_types::disk::{Queue, Store};
 use countersign_types::order::Seat;
+use countersign_types::sessions::{self, Replies};
 use countersign_types::wire::image::{ImageNote, Manifest, Piece};
 use countersign_types::wire::replica::{Body, Cursor};
 use countersign_types::{Hash, Millis, ProcessId};
@@ -26,6 +27,8 @@ pub struct Receiver {
     pub sources: Vec<Seat>,
     /// Disputed rows, of which the copy keeps its own version.
     pub spared: Vec<Cursor>,
+    /// The remembered replies that have come, for the copy to take.
+    pub replies: Replies,
     nonce: u64,
     /// Where the next piece begins, if there is one, and its link.
     cursor: Option<Cursor>,
@@ -69,7 +72,19 @@ impl Receiver {
     pub fn new(nonce: u64, manifest: Manifest, sources: Vec<Seat>) -> Self {
         let (cursor, link) = (Some(Cursor::START), manifest.hash);
         let (spared, fetch, received, rest, comparing) = Default::default();
-        Self { manifest, sources, spared, nonce, cursor, link, fetch, received, rest, comparing }
+        Self {
+            manifest,
+            sources,
+            spared,
+            replies: Vec::new(),
+            nonce,
+            cursor,
+            link,
+            fetch,
+            received,
+            rest,
+            comparing,
+        }
     }
 
     /// Keeps a piece on its way, or two if they are slow, unless the store is two behind.
@@ -138,8 +153,10 @@ impl Receiver {
     }
 
     /// Keeps a piece that it has admitted. Returns the size of that, and of the next if it has come already.
-    pub fn receive(&mut self, Piece { items, next, rest, .. }: Piece, env: &Env) -> usize {
-        let (from, bytes) = (std::mem::replace(&mut self.cursor, next), items.len());
+    pub fn receive(&mut self, Piece { items, replies, next, rest, .. }: Piece, env: &Env) -> usize {
+        let bytes = items.len() + replies.iter().map(|(_, reply)| sessions::cost(reply)).sum::<usize>();
+        let from = std::mem::replace(&mut self.cursor, next);
+        self.replies.extend(replies);
         match &mut self.received {
             Some((_, earlier)) => earlier.extend(items),
             none => *none = from.zip(Some(items)),

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use countersign_raft::{Environment, Index};
 use countersign_types::disk::{DiskError, Frozen, Queue, Rows, Space, Store};
 use countersign_types::order::Seat;
-use countersign_types::sessions::PAGE_SERIES;
+use countersign_types::sessions::{PAGE_SERIES, ReplyId};
 use countersign_types::wire::image::{Hold, Item, Listing, Manifest, Offer, Piece};
 use countersign_types::wire::replica::{Cursor, Summary};
 use countersign_types::{Bytes, Hash, Millis, Span, codec};
@@ -69,16 +69,29 @@ pub enum Hashing {
 
 impl Contents {
     /// Gives the piece, and what its rows come to.
-    fn read(
+    fn read(&self, rows: &mut dyn Rows, from: &Cursor, items: Vec<u8>) -> Result<(Piece, u64), DiskError> {
+        let (mut piece, bytes) = self.read_rows(rows, (from, self.piece_bytes), items)?;
+        if piece.next.is_none() {
+            let id = from.key.first_chunk().filter(|_| from.space == Space::Kept).copied();
+            let id = id.map_or(0, u128::from_be_bytes);
+            let (first, room) =
+                (((id >> 64) as u64, id as u64), self.piece_bytes.saturating_sub(bytes as usize));
+            let (replies, next) = self.summary.sessions.replies_from(first, room, rows)?;
+            let key = |(session, number): ReplyId| [session.to_be_bytes(), number.to_be_bytes()].concat();
+            (piece.replies, piece.next) =
+                (replies, next.map(|id| Cursor { space: Space::Kept, key: key(id).into() }));
+        }
+        Ok((piece, bytes))
+    }
+
+    fn read_rows(
         &self,
         rows: &mut dyn Rows,
         (from, bytes): (&Cursor, usize),
         mut items: Vec<u8>,
     ) -> Result<(Piece, u64), DiskError> {
-        let mut summary = (*from == Cursor::START).then(|| self.summary.clone());
-        if let Some(summary) = &mut summary {
-            summary.sessions = summary.sessions.whole(rows)?;
-        }
+        let bare = || Summary { sessions: self.summary.sessions.bare(), ..self.summary.clone() };
+        let summary = (*from == Cursor::START).then(bare);
         let (bounds, rows) = (&self.summary.shape.span, &mut Undisputed(rows, &self.summary.disputes));
         items.clear();
         let walked = walk::piece(rows, bounds, from, Size::Live(bytes), |space, key, value| {
@@ -94,7 +107,7 @@ impl Contents {
         let hash = move |rows: &mut dyn Rows| {
             let (mut pieces, mut bytes, mut next, mut buffer) = (Vec::new(), 0, Some(from), Vec::new());
             while let Some(from) = next.take_if(|_| pieces.len() < PIECES_HASHED_AT_ONCE) {
-                let (piece, more) = contents.read(rows, (&from, contents.piece_bytes), buffer)?;
+                let (piece, more) = contents.read(rows, &from, buffer)?;
                 pieces.push((from, piece.contents_hash()));
                 (bytes, next, buffer) = (bytes + more, piece.next, piece.items);
             }
@@ -242,7 +255,7 @@ impl Source {
         let read = move |rows: &mut dyn Rows| {
             // Growing the buffer of a full piece would copy it twice over.
             let items = Vec::with_capacity(rest.map_or(0, |_| contents.piece_bytes));
-            let (piece, _) = contents.read(rows, (&from, contents.piece_bytes), items)?;
+            let (piece, _) = contents.read(rows, &from, items)?;
             Ok(Piece { nonce, number, rest: rest.unwrap_or_default(), ..piece })
         };
         Some(Task::new(Queue::Comparison, read).at(&image.contents.view))
@@ -253,14 +266,16 @@ impl Source {
         let (contents, bytes) = (image.contents.clone(), (16 * env.options.piece_bytes).min(WALK_BYTES));
         image.reads += 1;
         let list = move |rows: &mut dyn Rows| {
-            let (Piece { summary, items, next, .. }, _) = contents.read(rows, (&from, bytes), Vec::new())?;
+            let (Piece { summary, items, next, .. }, _) =
+                contents.read_rows(rows, (&from, bytes), Vec::new())?;
+            let sessions = summary.as_ref().map(|_| contents.summary.sessions.whole(rows)).transpose()?;
             let listed = |Item { space, key, value }| {
                 (Cursor { space, key: Bytes::copy_from_slice(key) }, Hash(blake3::hash(value).into()))
             };
             let rows =
                 codec::decode_each(&items).expect("it was encoded here").into_iter().map(listed).collect();
             let (ceilings, keeping) =
-                summary.map(|it| (it.sessions.ceilings(), it.keeping)).unwrap_or_default();
+                (sessions.map(|it| it.ceilings()).unwrap_or_default(), summary.and_then(|it| it.keeping));
             Ok(Listing { nonce, from, rows, next, ceilings, keeping })
         };
         Some(Task::new(Queue::Comparison, list).at(&image.contents.view))

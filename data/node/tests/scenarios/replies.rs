@@ -7,9 +7,10 @@ use countersign_types::report::Kind;
 use countersign_types::sessions::PAGE_SERIES;
 use countersign_types::snapshot::{At, Manage, Managed, Read};
 use countersign_types::wire::client::ClientMessage;
-use countersign_types::{Message, Millis, Span};
+use countersign_types::wire::replica::ReplicaMessage;
+use countersign_types::{Message, Millis, Span, codec};
 
-use crate::cluster::{Cluster, FIRST, LOG_BYTES, bytes, found};
+use crate::cluster::{Cluster, FIRST, LOG_BYTES, Sent, bytes, found};
 
 /// Every copy has paged out a reply that its router has not had.
 fn with_a_lost_reply() -> (Cluster, String) {
@@ -43,6 +44,32 @@ fn a_copy_keeps_its_pages_when_the_nodes_own_records_are_damaged() {
     }
     cluster.heal();
     assert_eq!(cluster.await_result(0), found(&value));
+}
+
+#[test]
+fn an_image_brings_large_replies_a_few_at_a_time() {
+    const VALUE_BYTES: usize = 300_000;
+    let mut cluster = Cluster::new(3, 1);
+    let ([leader, _, emptied], value) = (cluster.voters(), "v".repeat(VALUE_BYTES));
+    let keys: Vec<_> = (0..6).map(|number| format!("k{number}")).collect();
+    keys.iter().for_each(|key| cluster.set(key, &value));
+    cluster.crash(emptied);
+    cluster.disk(emptied).wipe();
+    cluster.lose(|sent| matches!(sent.message, Message::Client(ClientMessage::Responses { .. })));
+    keys.iter().for_each(|key| cluster.submit(0, Write::Take { key: bytes(key) }.into()));
+    cluster.run(100);
+    cluster.start(emptied);
+    cluster.run_until("it had an image", |it| it.copy(emptied, FIRST).is_some_and(|copy| copy.ready));
+
+    let is_piece = |sent: &&Sent| matches!(sent.message, Message::Replica(ReplicaMessage::Piece(_)));
+    let sizes: Vec<_> =
+        cluster.history.iter().filter(is_piece).map(|sent| codec::size(&sent.message)).collect();
+    assert!(sizes.iter().sum::<usize>() > 6 * VALUE_BYTES, "{sizes:?}");
+    assert!(sizes.iter().all(|&size| size < 2 * VALUE_BYTES), "{sizes:?}");
+    // The new copy must now confirm each reply.
+    cluster.crash(leader);
+    cluster.heal();
+    keys.iter().for_each(|_| assert_eq!(cluster.await_result(0), found(&value)));
 }
 
 const LIFE_MS: Millis = 20_000;

@@ -391,6 +391,10 @@ impl Images {
             }
         }
         round.hold.pulled_bytes += receiver.receive(piece, turn.env) as u64;
+        if !copy.summary.sessions.take_back(std::mem::take(&mut receiver.replies)) {
+            self.fail(copy, turn);
+            return false;
+        }
         turn.spawn(receiver.compare(copy, turn.env), Finished::Compared);
         let (commit, moved_at) = (copy.raft.commit().index, turn.env.now());
         self.need = Some(Box::new(Need { commit, has_asked: true, moved_at }));
