@@ -275,6 +275,8 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [A failed WATCH was forgotten, or never let go](refused-watch-forgotten.md)
 - [A refused WATCH aborted a pooled connection's next transaction](refused-watch-spoils-pool.md)
 - [Removed operators' keys and one approver captured a starting router](removed-operators-capture-new-router.md)
+- [Remembered replies took a repairing node far past its memory](repair-memory-old-replies.md)
+- [The console overstated a repair of overwritten data](repair-overstated.md)
 - [A restore dropped keys that begin `countersign:unfinished-restore`](reserved-prefix-dropped.md)
 - [Restarts amid purges had a node accused of `flood`](restarts-during-purges-flood.md)
 - [A resumed restore kept rows from a damaged download](resumed-restore-keeps-damaged-rows.md)

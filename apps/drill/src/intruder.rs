@@ -54,6 +54,7 @@ impl Impostor {
                             disk_full,
                             isolation: Default::default(),
                             cost_ms: 0,
+                            pending_bytes: u64::MAX,
                         },
                     );
                 }

@@ -26,7 +26,12 @@ pub struct Memory {
     /// All that is held or taken, and the same by the node that leads it.
     pending: usize,
     by_leader: Vec<usize>,
+    /// The least that another node has for such entries.
+    least_pending: Option<usize>,
 }
+
+/// What a node with the least `--memory` has for unapplied entries. No peer is believed to have less.
+const LEAST_PENDING_BYTES: usize = 48 << 20;
 
 impl Memory {
     /// `counted` is what the copy said before.
@@ -53,16 +58,25 @@ impl Memory {
         (self.pending, self.by_leader[at]) = (self.pending + more - less, self.by_leader[at] + more - less);
     }
 
+    pub fn note_least(&mut self, pending_bytes: u64) {
+        self.least_pending = usize::try_from(pending_bytes).ok().map(|bytes| bytes.max(LEAST_PENDING_BYTES));
+    }
+
     /// What one of `leader`'s ranges may hold. It is a part of what is still free, and a leader's own count twice against
     /// it. So however many ranges cannot commit, each of the others gets as much as they did, and so do other leaders.
     ///
     /// Another leader that has little here may always send one more entry. Otherwise nodes that each held a large one of
     /// their own would refuse each other's for ever.
+    ///
+    /// A node logs no more than its smallest peer could hold. After a restart that peer votes only once it has all of it.
     pub fn room(&self, leader: ProcessId, me: ProcessId, options: &Options) -> Room {
         let led = self.by_leader.get(usize::from(leader.0)).copied().unwrap_or(0);
         let free = options.pending_bytes.saturating_sub(self.pending + led);
         let has_little = leader != me && led < options.pending_bytes / 8;
-        Room { bytes: free / RANGE_SHARE, takes_any: has_little || free >= options.pending_bytes / 2 }
+        let least = self.least_pending.filter(|_| leader == me).unwrap_or(usize::MAX);
+        let peers_free = least.saturating_sub(2 * led);
+        let has_half = free >= options.pending_bytes / 2 && peers_free >= least / 2;
+        Room { bytes: free.min(peers_free) / RANGE_SHARE, takes_any: has_little || has_half }
     }
 }
 

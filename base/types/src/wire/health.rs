@@ -48,6 +48,8 @@ pub enum HealthMessage {
         isolation: Isolation,
         /// How long a request has lately waited at the node, on average.
         cost_ms: Millis,
+        /// Its memory for entries that are not yet applied.
+        pending_bytes: u64,
     },
     Heartbeat(Box<Heartbeat>),
     /// An approver's answer to a heartbeat. It asks the node to probe `suspects`, dead nodes included.

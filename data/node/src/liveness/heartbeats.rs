@@ -70,10 +70,14 @@ impl Heartbeats {
                 }
                 Some(Heard { head: Some(head), remembered: None })
             }
-            (Role::Node, HealthMessage::Pong { nonce, head, healthy, disk_full, isolation, cost_ms }) => {
+            (
+                Role::Node,
+                HealthMessage::Pong { nonce, head, healthy, disk_full, isolation, cost_ms, pending_bytes },
+            ) => {
                 if is_own(nonce, env) {
                     env.peers.hear(from.id, healthy, disk_full, now);
                     env.peers.note_cost(cost_ms);
+                    env.local.memory.note_least(env.peers.note_pending(from.id, pending_bytes));
                     env.peers.note_isolation(from.id, isolation);
                     // So that its first notes need not wait for that.
                     if env.hears(from.id) {
@@ -114,6 +118,7 @@ impl Heartbeats {
             disk_full: env.local.disk_full,
             isolation: env.local.isolation.clone(),
             cost_ms: self.cost.told_ms(env.peers.least_round_trip_ms),
+            pending_bytes: env.options.pending_bytes as u64,
         };
         out.send(to, pong);
     }

@@ -34,6 +34,7 @@ struct State {
     /// Its last answer was that it is both full and unhealthy.
     has_no_room_to_log: bool,
     isolation: Isolation,
+    pending_bytes: Option<u64>,
     /// By the map. Neither one's silence is a sign of congestion, and a retired node never answers again.
     is_dead: bool,
     is_retired: bool,
@@ -140,6 +141,12 @@ impl Peers {
 
     pub fn note_cost(&mut self, cost_ms: Millis) {
         follow(&mut self.usual_cost_ms, cost_ms);
+    }
+
+    /// Takes note of a node's memory for unapplied entries, and returns the least that any has.
+    pub fn note_pending(&mut self, node: ProcessId, bytes: u64) -> u64 {
+        self.entry(node).pending_bytes = Some(bytes);
+        self.states.iter().filter(|it| !it.is_retired).filter_map(|it| it.pending_bytes).fold(bytes, u64::min)
     }
 
     pub fn note_isolation(&mut self, node: ProcessId, mut isolation: Isolation) {

@@ -181,8 +181,15 @@ impl Rig {
 
     fn hear(&mut self, node: ProcessId, nonce: u64) {
         let (head, isolation) = (self.node.chain().head(), Default::default());
-        let pong =
-            HealthMessage::Pong { nonce, head, healthy: true, disk_full: false, isolation, cost_ms: 0 };
+        let pong = HealthMessage::Pong {
+            nonce,
+            head,
+            healthy: true,
+            disk_full: false,
+            isolation,
+            cost_ms: 0,
+            pending_bytes: u64::MAX,
+        };
         self.node.handle_message(self.now, node.into(), pong.into(), &mut Outbox::default());
     }
 

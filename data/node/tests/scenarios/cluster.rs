@@ -100,6 +100,8 @@ pub struct Cluster {
     /// How far processes' steady clocks are ahead, or behind.
     pub ahead_ms: BTreeMap<ProcessId, Millis>,
     pub behind_ms: BTreeMap<ProcessId, Millis>,
+    /// The memory for unapplied entries that nodes get at their next start, where that is not the usual.
+    pub pending_bytes: BTreeMap<ProcessId, usize>,
     /// The range whose receipts reach no approver.
     pub lost_receipts: Option<RangeId>,
     pub reported: BTreeSet<Kind>,
@@ -150,6 +152,7 @@ impl Cluster {
             paused: BTreeSet::new(),
             ahead_ms: BTreeMap::new(),
             behind_ms: BTreeMap::new(),
+            pending_bytes: BTreeMap::new(),
             lost_receipts: None,
             reported: BTreeSet::new(),
         };
@@ -180,8 +183,9 @@ impl Cluster {
             Some(Role::Node) => {
                 let page = Some(Box::new(disk.page()) as _);
                 let disks = Disks { wal: Box::new(disk.wal()), store: Box::new(disk.store()), files, page };
-                let options =
+                let mut options =
                     Options { log_bytes: LOG_BYTES, missed_bytes: self.missed_bytes, ..Options::default() };
+                options.pending_bytes = self.pending_bytes.get(&id).copied().unwrap_or(options.pending_bytes);
                 Program::Node(Node::open(start, disks, options, now)?.into())
             }
             Some(Role::Approver) => Program::Approver(Approver::open(start, files, now).unwrap().into()),

@@ -203,6 +203,7 @@ impl Rig {
                 disk_full: false,
                 isolation: Default::default(),
                 cost_ms: 0,
+                pending_bytes: u64::MAX,
             },
         );
     }

@@ -57,7 +57,22 @@ fn load_a_lone_leader(cluster: &mut Cluster, followers: [ProcessId; 2]) {
 
 #[test]
 fn a_range_serves_again_however_often_its_leader_has_logged_writes_that_it_could_not_commit() {
+    assert_serves_behind_a_long_log(Cluster::new(3, 1));
+}
+
+#[test]
+fn it_does_when_its_followers_have_far_less_memory_than_its_leader() {
     let mut cluster = Cluster::new(3, 1);
+    for (node, mib) in cluster.voters().into_iter().zip([256, 48, 48]) {
+        cluster.pending_bytes.insert(node, mib << 20);
+        cluster.restart(node);
+    }
+    cluster.run(5_000);
+    assert!(cluster.copy(cluster.voters()[0], FIRST).unwrap().leads);
+    assert_serves_behind_a_long_log(cluster);
+}
+
+fn assert_serves_behind_a_long_log(mut cluster: Cluster) {
     let [leader, followers @ ..] = cluster.voters();
     cluster.amend(|charter| charter.limits.dead_after_ms = 600_000);
     cluster.write("a");
