@@ -176,6 +176,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [An honest coordinator signed too large a batch, and never balanced](balance-batch-too-large.md)
 - [A batch of writes ran twice](batch-applied-twice.md)
 - [A repair skipped its only destination for ten times `dead_after`](blamed-learner-skipped.md)
+- [A value that was altered in the leader's cache made its key unreadable](cached-row-altered.md)
 - [`can-stop` called a node safe to stop with two approvers and no coordinator](can-stop-ignores-other-roles.md)
 - [A clean stop proved nothing after two approvers were replaced](clean-stop-unproved-after-new-approvers.md)
 - [A reader could stall a router, or fill its memory](config-get-stalls-router.md)
@@ -200,6 +201,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [A drained node that was killed as soon as `wait` ended never erased its data](drained-node-killed-keeps-data.md)
 - [A revoked approver's share blocked every later draw](draw-stuck-after-revoke.md)
 - [An approver that caught up reported drift](drift-after-catching-up.md)
+- [A copy that was away for over 32 terms did not report the writes that it dropped](dropped-after-many-terms.md)
 - [Dropped writes went unreported once their range had merged](dropped-after-merge.md)
 - [A dropped recipient could read balances from later backups](dropped-recipient-reads-backup.md)
 - [One duplicate failed most of an add-only user's pipeline](duplicate-record-fails-bulk-load.md)
@@ -232,7 +234,10 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [A run that woke late rewrote a finished backup](late-run-rewrites-finished-backup.md)
 - [A leader could end ids early](leader-ends-ids-early.md)
 - [A leader said that all held entries which its own disk lacked](leader-tail-not-kept.md)
+- [What is still the leader's word](leaders-word.md)
 - [The example ledger made a debit whose credit it could never post](ledger-long-id-strands-credit.md)
+- [A lying node could stop a range for good](left-by-a-liar.md)
+- [`SNAPSHOT LIST` made open snapshots last several times as long](listing-stretches-snapshots.md)
 - [A burst of TLS clients let almost none log in](login-storm-livelock.md)
 - [An epoch on a lone approver's log could be signed, and never submitted](lone-approver-epoch-refused.md)
 - [One tag with a long name let a neighbour's command stall every copy](long-keys-stall.md)
@@ -243,6 +248,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [A machine that is put back with its memory](machine-put-back-with-memory.md)
 - [After years of maintenance holds, no map could be opened again](many-holds-break-maps.md)
 - [A merge during a backup let the upper range's ids expire](merge-during-backup-drops-ids.md)
+- [A range that kept absorbing its neighbours never ticked](merges-stop-id-clock.md)
 - [A move never ended beside a third voter that was stalled or full](move-waits-for-stalled-voter.md)
 - [A new accusation was shown as ended](new-accusation-shown-as-ended.md)
 - [A node erased its disk at a rotation of its key, while a range needed it](new-voter-erases-itself.md)
@@ -275,10 +281,12 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [A failed WATCH was forgotten, or never let go](refused-watch-forgotten.md)
 - [A refused WATCH aborted a pooled connection's next transaction](refused-watch-spoils-pool.md)
 - [Removed operators' keys and one approver captured a starting router](removed-operators-capture-new-router.md)
+- [A write ran twice under a new number](renumbered-write.md)
 - [Remembered replies took a repairing node far past its memory](repair-memory-old-replies.md)
 - [The console overstated a repair of overwritten data](repair-overstated.md)
 - [A restore dropped keys that begin `countersign:unfinished-restore`](reserved-prefix-dropped.md)
 - [Restarts amid purges had a node accused of `flood`](restarts-during-purges-flood.md)
+- [Nodes that restarted often never compared their large ranges](restarts-starve-comparison.md)
 - [A resumed restore kept rows from a damaged download](resumed-restore-keeps-damaged-rows.md)
 - [Retired nodes that woke after a rebuild went on serving](retired-majority-serves.md)
 - [A drained node could not erase its data with the current charter file](retired-node-keeps-data.md)
@@ -286,6 +294,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [A dispute could not be settled through a copy with no version](settle-misses-leader.md)
 - [A node that missed a settlement kept its version for good](settled-version-blocks-erasure.md)
 - [The example settlement account lost a posting with a fractional date](settlement-float-date.md)
+- [A lying leader could use a settlement twice](settlement-used-twice.md)
 - [A users file that was cut short widened rights](short-users-file-widens-rights.md)
 - [A leader committed before its own sync](shut-out-proof.md)
 - [`sign` showed a hold, and the signatures gave the cluster to removed operators](sign-reviews-against-rival-charter.md)
@@ -312,6 +321,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [Errors quoted secrets](tls-key-in-log.md)
 - [After a fork, `audit --verify` called a true export a violation](true-export-fails-after-fork.md)
 - [Writes overtook one that had failed](tryagain-leaves-a-gap.md)
+- [A copy ran entries that it could not check](unchecked-entries.md)
 - [`draft` and `disputes` went on with one approver's word](unconfirmed-charter.md)
 - [A purge that got UNKNOWN deleted later writes](unknown-delrange-lands-late.md)
 - [A restart stopped a split's upper half while the log was stopped](unmapped-child-lacks-copy.md)
@@ -323,3 +333,4 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [A former survivor with a new disk made its range again, empty](wiped-survivor-rebuilds-again.md)
 - [Three small faults of a session](write-once-refusal-unlogged.md)
 - [A bulk load left small disks full for good](writes-use-up-reserve.md)
+- [A key that was wrong on the leader waited for its whole range to be hashed](wrong-leader-holds-its-key.md)

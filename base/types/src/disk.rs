@@ -205,6 +205,10 @@ pub trait Store: Rows {
     /// Says that these keys of [`Space::Data`] are about to be read. It changes nothing but speed.
     fn prefetch(&mut self, _keys: &mut dyn Iterator<Item = &[u8]>) {}
 
+    /// Drops any rows of this span that it keeps only for speed. A [view](Self::freeze) does not show those, so
+    /// no comparison would find one that has been altered.
+    fn forget_cached(&mut self, _space: Space, _span: &Span) {}
+
     /// Runs a job on another thread, against the store as it is now. The call takes constant time.
     fn spawn_read(&mut self, queue: Queue, job: Job);
 

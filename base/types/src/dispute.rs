@@ -20,7 +20,7 @@ pub const MAX_SETTLEMENT_BYTES: usize = 16 << 20;
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Dispute {
     pub row: Cursor,
-    /// The entry at which they were compared. It tells this dispute from any other about the same row, so no
+    /// The entry that began it. It tells this dispute from any other about the same row, so no
     /// settlement can be used twice.
     pub since: Position,
 }
@@ -41,10 +41,12 @@ impl Signable for Settlement {
 /// An entry that begins or ends a dispute.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum DisputeStep {
+    /// As earlier releases logged it. A leader could so name a dispute that has been settled.
     Open(Vec<Dispute>),
     Settle(Endorsed<Settlement>),
     /// The copies differ only in their sessions. That needs no operator, since an unknown outcome is never wrong.
     Forget(Floors),
+    Begin(Vec<Cursor>),
 }
 
 /// What a copy that has been away needs, to tell what became of the entries that it holds.

@@ -30,6 +30,10 @@ const PAGE_BYTES: usize = 256 << 10;
 /// Sets pages apart from the other series of [`Space::Kept`].
 pub const PAGE_SERIES: u8 = 0xfe;
 
+/// Routers' numbers follow the Unix time in microseconds. A range may push them a century ahead of a router's date,
+/// which allows for any wrong one, but not so far that they overflow.
+pub const NUMBER_LEAD_US: u64 = 100 * 365 * 86_400 * 1_000_000;
+
 /// Identifies a write across its retries.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Ticket {
@@ -114,6 +118,16 @@ impl Floors {
     /// No reply at or above this number is forgotten on their account.
     pub fn highest(&self) -> u64 {
         self.sessions.values().copied().max().unwrap_or(0)
+    }
+
+    /// Whether none lies above this number.
+    pub fn are_within(&self, most: u64) -> bool {
+        self.highest().max(self.others) <= most
+    }
+
+    /// Lowers those that lie above this number.
+    pub fn limit(&mut self, most: u64) {
+        self.sessions.values_mut().chain([&mut self.others]).for_each(|floor| *floor = most.min(*floor));
     }
 
     /// Takes in another copy's.

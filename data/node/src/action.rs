@@ -28,10 +28,10 @@ pub enum Action {
     PromiseForNode(Seat, Body),
     SendPiece(ProcessId, Box<Piece>),
     Respond(Peer, u64, Outcome),
+    /// Copies have answered differently, so this one reads its rows anew.
+    ForgetCached,
     /// Find out whether this node is there.
     Probe(ProcessId),
-    /// The copy has logged a write whose seal it cannot verify, so it is unchecked until it has been compared.
-    TookUnverified,
     /// Count this node as silent for the charter's time, so that its ranges replace it as leader.
     Shun(ProcessId),
     Report(Box<Report>),

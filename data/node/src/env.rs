@@ -21,6 +21,7 @@ use crate::memory::{Memory, Room};
 use crate::partners::Partners;
 use crate::permit::Permit;
 use crate::storage::versions::Versions;
+use crate::trust::lapse::Lapse;
 use crate::work::budget::Budgets;
 
 pub struct Env {
@@ -45,6 +46,7 @@ pub struct Local {
     pub is_stopping: bool,
     pub isolation: Isolation,
     pub cuts: Cuts,
+    pub lapse: Lapse,
 
     pub disk_full: bool,
     pub disk_has_passed: bool,
@@ -72,7 +74,7 @@ pub struct Local {
 impl Env {
     pub fn new(chain: ChainClient, options: Options, seed: u64, clock: Now) -> Self {
         let random = Xoshiro256PlusPlus::seed_from_u64(seed);
-        let me = chain.identity().id;
+        let (me, lapse) = (chain.identity().id, Lapse::new(chain.charter().number));
         Self {
             me,
             clock,
@@ -80,7 +82,7 @@ impl Env {
             chain,
             peers: Peers::new(me),
             starts: Starts::default(),
-            local: Local { is_replaying: true, started_at: clock.steady_ms, ..Local::default() },
+            local: Local { is_replaying: true, started_at: clock.steady_ms, lapse, ..Local::default() },
             budgets: Budgets::new(options.turn_work),
             keys: RefCell::default(),
             random: random.into(),
@@ -93,6 +95,11 @@ impl Env {
 
     pub fn role(&self, id: ProcessId) -> Option<Role> {
         self.chain.charter().role(id)
+    }
+
+    /// The oldest charter before today's whose keys and rights have yet to lapse.
+    pub fn oldest_charter(&self) -> Option<u32> {
+        self.local.lapse.oldest(self.now())
     }
 
     /// The key that this node shares with a router.

@@ -494,13 +494,6 @@ fn carry_out_actions(
             }
             Action::SendPiece(to, piece) => services.outgoing.piece(to, piece),
             Action::Respond(to, number, outcome) => services.outgoing.respond(to, number, outcome),
-            Action::TookUnverified if state.is_checked() => {
-                tracing::warn!(%range, "took a write whose seal it cannot verify, and will compare its copy");
-                state.is_unchecked = true;
-                [Duty::Save, Duty::Tick].into_iter().for_each(|duty| actions.duties.insert(duty));
-                services.checkpoints.request();
-            }
-            Action::TookUnverified => {}
             Action::Probe(node) => env.peers.probe(node),
             Action::Shun(node) => env.peers.shun(node, now, dead_after_ms),
             Action::Report(report) => {
@@ -512,6 +505,11 @@ fn carry_out_actions(
             }
             Action::Refuse(from, denial) => env.chain.refuse(env.clock, from, denial),
             Action::Discard(span) => services.trash.add(span, now),
+            Action::ForgetCached => {
+                for space in countersign_kv::SPACES {
+                    services.store.forget_cached(space, &countersign_kv::span_in(space, &state.shape().span));
+                }
+            }
             Action::NoteSkipped(span) => {
                 env.local.skipped.retain(|old| !span.covers(old));
                 env.local.skipped.push(span)

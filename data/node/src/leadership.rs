@@ -36,7 +36,7 @@ impl Handicap {
 /// Why a leader hands over.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Reason {
-    /// It is stopping, its disk has stalled, or a move is about to remove it.
+    /// It is stopping, its disk has stalled, the others outvote it, or a move is about to remove it.
     Leaving,
     /// The other voter has a smaller [`Handicap`].
     Handicapped,

@@ -377,7 +377,8 @@ pub const GAUGES: Rate = Rate { per_s: 16, burst: 4 };
 /// so this must be far rarer than ticks.
 pub const LATER_MS: Millis = 250;
 /// Pieces compared a minute, over all the ranges that the node leads: about 35 GB a day.
-pub const SCRUBS: Rate = Rate { per_s: 100, burst: 60 };
+pub const SCRUBS: Rate = Rate { per_s: 100, burst: SCRUB_COST };
+pub const SCRUB_COST: u64 = 60;
 /// Pieces of surveys, and ranges asked whether their ids are due for a pass.
 pub const ONCE_A_TICK: Rate = Rate { per_s: 50, burst: 2 };
 /// Bytes read to find what to delete, which keeps that to a modest part of the disk.
@@ -413,3 +414,10 @@ pub const RENEWED_WITHIN_MS: (Millis, Millis) = (10_000, 4);
 /// A tick is at most this much if a snapshot may have been opened or renewed since the one before.
 /// Every copy applies this and the bounds on ticks above, so they are part of the log's meaning.
 pub const SNAPSHOT_TICK_MS: Millis = 4000;
+
+/// A key or a right that an amendment takes away counts in entries for this long after the node has learned of that.
+pub const LAPSE_MS: Millis = 10_000;
+/// A copy waits this long for a second voter to get an entry that it cannot check, before it does without the first.
+pub const SECOND_MS: Millis = 500;
+/// How many such entries it compares at a time.
+pub const SHOWN_ENTRIES: usize = 1024;

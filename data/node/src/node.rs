@@ -34,6 +34,7 @@ use crate::storage::record::Record;
 use crate::storage::wal::SharedWal;
 use crate::strays::{self, Strays};
 use crate::transfer::single_source;
+use crate::trust::signers;
 use crate::unread::Unread;
 use crate::work::budget::Class;
 use crate::work::scheduler::Duty;
@@ -357,11 +358,24 @@ impl Node {
         if !std::mem::replace(&mut self.is_drained, is_drained) && is_drained {
             env.chain.save();
         }
+        let earlier = env.local.lapse.follow(env.chain.charter().number, env.now());
         let ranges = match env.chain.take_touched() {
             Touched::All => placement::all_ranges(&self.executor),
             Touched::Ranges(ranges) => ranges,
         };
         placement::reconcile(&mut self.executor, &ranges);
+        // A copy that is recovering may wait for a log or a voter that a liar has made up.
+        if let Some(earlier) = earlier {
+            self.executor.call_all(|Replica { state, .. }, turn| {
+                if state
+                    .latest()
+                    .members()
+                    .any(|seat| signers::is_revoked_since(earlier, seat.node, turn.env))
+                {
+                    state.raft.ask_anew();
+                }
+            });
+        }
     }
 
     fn note_head(&mut self, from: Peer, head: Head) {

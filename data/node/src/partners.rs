@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use countersign_rules::Map;
+use countersign_types::clock::RangeClock;
 use countersign_types::order::Order;
 use countersign_types::wire::replica::Summary;
 use countersign_types::{Bytes, Millis, RangeId};
@@ -22,7 +23,7 @@ pub enum Stand {
     Freezing,
     /// The upper copy holds its range's final state, and this is what the store lacks of it. It is not saved if it
     /// came in an image that a restart would lose.
-    Frozen { summary: Arc<Summary>, is_saved: bool },
+    Frozen { summary: Arc<Summary>, is_saved: bool, clock_seen: Option<(RangeClock, Millis)> },
 }
 
 #[derive(Default)]

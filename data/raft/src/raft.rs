@@ -166,11 +166,6 @@ impl<C: Change> Raft<C> {
         self.recovery.is_done()
     }
 
-    /// Whether an honest `from` may yet send it entries that were made before its start.
-    pub fn lacks_older_entries(&self, from: Seat) -> bool {
-        self.state.data != Data::Whole || self.recovery.lacks_older_entries(from, self.state.commit.index)
-    }
-
     /// Whether it is at the first step of its recovery.
     pub fn is_asking(&self) -> bool {
         self.recovery.is_asking()
@@ -277,6 +272,9 @@ impl<C: Change> Raft<C> {
         out: &mut Vec<Output>,
     ) {
         use RaftMessage::*;
+        if self.spurns(from) && matches!(message, RequestVote { .. } | Status { .. } | Fetched { .. }) {
+            return;
+        }
         // Pre-votes and questions say nothing about who leads.
         let is_termless = matches!(
             message,
@@ -616,6 +614,9 @@ impl<C: Change> Raft<C> {
         if !self.observe_term(term, env) {
             return self.reply(from, RaftMessage::StaleTerm, out);
         }
+        if self.spurns(from) {
+            return;
+        }
         // Either the sender lies, or a voter has voted for both.
         if self.leads() {
             return self.resign(env, out);
@@ -708,6 +709,28 @@ impl<C: Change> Raft<C> {
             Fit::TooFar => self.state.request_image(from, out),
             Fit::Through(_) | Fit::Gap(_) => self.recovery.check_caught_up(&self.state),
         }
+    }
+
+    /// A copy that has not recovered yet gives up the answers that it has had, and asks again.
+    pub fn ask_anew(&mut self) {
+        if !self.recovery.is_done() {
+            self.recovery.restart();
+        }
+    }
+
+    /// The owner cannot take an entry that only the copy on `node` holds. So until this is called with `None`, it does not
+    /// follow that copy, vote for it or wait for its log, as if its messages were lost.
+    pub fn do_without(&mut self, node: Option<ProcessId>) {
+        if let Some(node) = node.filter(|&node| self.recovery.spurned != Some(node)) {
+            self.forget_leader(node);
+            self.ask_anew();
+        }
+        self.recovery.spurned = node;
+    }
+
+    #[inline]
+    fn spurns(&self, seat: Seat) -> bool {
+        self.recovery.spurned == Some(seat.node)
     }
 
     /// Another process may have made promises in this copy's name, so it begins again as after a start.

@@ -17,9 +17,9 @@
 //! approvers, or all who answered, have recorded it. So one that has promised anything is known to an honest approver
 //! of any quorum, or to each voter of the time. A voter that has joined since cannot tell.
 
-use countersign_types::Millis;
 use countersign_types::order::{Seat, Voters};
 use countersign_types::wire::raft::{Index, Position, RaftMessage, Status, Term};
+use countersign_types::{Millis, ProcessId};
 
 use crate::environment::{Environment, Output, Trust};
 use crate::limits::{MAX_ANSWERS, MAX_STATUS_VOTERS, Timer};
@@ -60,8 +60,8 @@ pub(crate) struct Recovery {
     phase: Phase,
     /// While it asks: only operators' word is lacking for it to go on.
     pub is_unproved: bool,
-    /// The voters that it went on without.
-    unheard: Voters,
+    /// The owner has it take this node for silent.
+    pub spurned: Option<ProcessId>,
 }
 
 impl Recovery {
@@ -71,13 +71,6 @@ impl Recovery {
 
     pub fn is_done(&self) -> bool {
         matches!(self.phase, Phase::Done { .. })
-    }
-
-    /// Whether `from` may hold entries from before this start that the copy has yet to see: it has not recovered, or
-    /// has done so without that voter and has committed nothing new.
-    pub fn lacks_older_entries(&self, from: Seat, commit: Index) -> bool {
-        let Phase::Done { known } = self.phase else { return true };
-        commit <= known && self.unheard.contains(&from)
     }
 
     pub fn restart(&mut self) {
@@ -140,7 +133,9 @@ impl Recovery {
         let own = state.members.committed();
         let trust = if missing.is_empty() {
             Trust::Proved
-        } else if !is_minority || missing.iter().any(|seat| env.hears(seat.node)) {
+        } else if !is_minority
+            || missing.iter().any(|seat| env.hears(seat.node) && self.spurned != Some(seat.node))
+        {
             Trust::Never
         } else if is_voter {
             let witnesses: Voters = answered.copied().filter(|seat| own.voters.contains(seat)).collect();
@@ -154,7 +149,6 @@ impl Recovery {
             answers.retain(|answer| others.contains(&answer.from));
             let answers = std::mem::take(answers);
             out.extend((trust == Trust::Decided).then_some(Output::RecoveredAlone));
-            self.unheard = missing;
             return Some(self.adopt(state, answers, env));
         }
 

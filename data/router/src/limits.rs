@@ -100,11 +100,7 @@ pub const OUTAGE_OVER_MS: Millis = DEADLINE_MS + 1_500;
 /// Without any request to go by, it is forgotten after this long.
 pub const OUTAGE_FORGOTTEN_MS: Millis = 15_000;
 
-/// Request numbers follow the Unix time in microseconds. A node may push them a century ahead of this
-/// router's clock, which allows for any wrong date, but not so far that they overflow.
-pub const NUMBER_LEAD_US: u64 = 100 * 365 * 86_400 * 1_000_000;
-
-/// How often they catch up with the clock. Each time costs the requests in flight a timer.
+/// How often request numbers catch up with the clock. Each time costs the requests in flight a timer.
 pub const NUMBER_TICKS: u32 = ticks(1_000);
 
 /// One thread's part of the bounds on a process's requests.

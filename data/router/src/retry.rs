@@ -1,5 +1,6 @@
 //! What the router does when a request is refused, goes unanswered, or loses its node.
 
+use countersign_types::sessions::NUMBER_LEAD_US;
 use countersign_types::wire::MAX_MESSAGE_BYTES;
 use countersign_types::wire::client::Outcome;
 use countersign_types::wire::client::Wanted;
@@ -7,7 +8,7 @@ use countersign_types::{Failure, Now, ProcessId, RangeId};
 
 use crate::Router;
 use crate::leaders::candidates;
-use crate::limits::{MAX_HOPS, NUMBER_LEAD_US, OVERLOAD_WAIT_MS, RESEND, REST_MS};
+use crate::limits::{MAX_HOPS, OVERLOAD_WAIT_MS, RESEND, REST_MS};
 use crate::queue::Size;
 use crate::table::{Pending, Stage};
 

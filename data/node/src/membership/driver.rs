@@ -17,6 +17,7 @@ use crate::env::Env;
 use crate::limits::*;
 use crate::merge;
 use crate::range::state::State;
+use crate::trust::signers;
 use crate::work::scheduler::Duty;
 
 #[derive(Default)]
@@ -266,7 +267,9 @@ impl Work {
         let Some((pending, _)) = &self.pending else { return Next::Wait };
         if let Ok(verified) = pending.finish() {
             self.pending = None;
-            return Next::Propose(verified.into());
+            // A key that has consented may have been replaced since. Then it asks again.
+            let is_current = signers::check_step(copy.shape(), verified.change(), None, env).is_ok();
+            return if is_current { Next::Propose(verified.into()) } else { Next::Wait };
         }
         if env.now() < self.ask_at {
             return Next::Wait;

@@ -5,6 +5,7 @@ use countersign_chain::{Claim, Denial, Excuse, StepError, WarrantError};
 use countersign_kv as kv;
 use countersign_raft::Verdict;
 use countersign_rules::step::StepRefusal;
+use countersign_types::clock::RangeClock;
 use countersign_types::command::Command;
 use countersign_types::dispute::DisputeStep;
 use countersign_types::order::{Change, Consent, Shape};
@@ -20,8 +21,8 @@ use crate::range::decoded::Decoded;
 use crate::range::payload::Payload;
 use crate::range::state::Verified;
 use crate::range::{disputed, evaluate};
-use crate::trust::seals::{self, Flaw};
-use crate::trust::{clock, lives};
+use crate::trust::signers::{self, Flaw};
+use crate::trust::{clock, lives, seals};
 
 /// Why something is not accepted.
 enum Objection {
@@ -71,8 +72,8 @@ pub struct Sender {
     pub node: ProcessId,
     /// It made the entry, so it cannot have been deceived by an earlier leader.
     pub is_author: bool,
-    /// The receiver has yet to catch up with it since it started.
-    pub is_recovering: bool,
+    /// A second voter holds the same entries.
+    pub is_seconded: bool,
 }
 
 /// Checks the entries of one message.
@@ -84,6 +85,10 @@ pub struct EntryCheck<'a> {
     pub is_swamped: bool,
     /// Set at an entry that this copy can never take, although the range may have committed it.
     pub is_stuck: bool,
+    /// Set at an entry that this copy can take only if a second voter holds it.
+    pub needs_second: bool,
+    /// The range's, as far as the copy has applied its log.
+    pub clock: RangeClock,
     pub env: &'a Env,
     pub out: &'a mut Vec<Action>,
     pub decoded: &'a mut Decoded,
@@ -126,8 +131,10 @@ impl EntryCheck<'_> {
             }
             _ if self.is_swamped && adds_data(&entry) => Verdict::Refuse,
             Payload::Work(work) => {
-                let seal = seals::check(shape, work, write, self.env);
-                self.judge_seal(shape, seal.and_then(|()| lives::check(shape, work, self.env)))
+                let seal = seals::check(shape, work, write, self.env)
+                    .and_then(|()| lives::check(shape, work, self.env))
+                    .and_then(|()| clock::check_stated(self.clock, work.clock.now_ms));
+                self.judge_seal(shape, seal)
             }
             Payload::Other(other) => self.judge(shape, other),
         };
@@ -141,17 +148,28 @@ impl EntryCheck<'_> {
     fn judge(&mut self, shape: &Shape, entry: &Entry<Written>) -> Verdict<Verified> {
         let report = |kind, detail| Report::observed(kind, self.from.node, Some(shape.range), detail);
         match entry {
-            Entry::Open | Entry::Doubt(_) | Entry::Unanswered(_) | Entry::Inspect(_) => {
-                return Verdict::Accept;
+            Entry::Open | Entry::Doubt(_) | Entry::Unanswered(_) => return Verdict::Accept,
+            Entry::Inspect(inspection) => {
+                return self.judge_seal(shape, clock::check_stated(self.clock, inspection.clock_ms));
             }
             Entry::Tick(tick) | Entry::Leap(tick) => {
                 return self.judge_seal(shape, clock::check(shape, tick, self.env));
             }
             Entry::Dispute(step) => {
-                let DisputeStep::Settle(settlement) = &**step else { return Verdict::Accept };
+                let settlement = match &**step {
+                    DisputeStep::Begin(_) => return Verdict::Accept,
+                    DisputeStep::Open(_) => return self.judge_seal(shape, Err(Flaw::Old)),
+                    DisputeStep::Forget(floors) if disputed::may_forget(floors, self.env) => {
+                        return Verdict::Accept;
+                    }
+                    DisputeStep::Forget(_) => return Verdict::Refuse,
+                    DisputeStep::Settle(settlement) => settlement,
+                };
                 let charter = settlement.value.charter;
                 let objection = if self.env.chain.ledger().lineage().knows(charter) {
-                    let Err(why) = disputed::check(settlement, self.env) else { return Verdict::Accept };
+                    let Err(why) = disputed::check(settlement, self.env) else {
+                        return self.judge_seal(shape, signers::check_settlement(settlement, self.env));
+                    };
                     Objection::Forged(why.into())
                 } else {
                     Objection::Ahead(Claim::Charter(charter))
@@ -162,9 +180,14 @@ impl EntryCheck<'_> {
                 return self.judge_seal(shape, seals::check_route(shape, read.command.route()));
             }
             Entry::Query(_) => return self.refuse_malformed(shape, "a read that no router may send"),
-            Entry::Write(_) => return self.judge_seal(shape, seals::check_unsealed(self.env)),
+            Entry::Write(_) => return self.judge_seal(shape, Err(seals::unsealed(self.env))),
             Entry::Change(change) => match self.env.chain.verify_step(shape, change, self.own) {
-                Ok(step) => return Verdict::Change(Verified(step)),
+                Ok(step) => {
+                    let keys = signers::check_step(shape, change, self.env.oldest_charter(), self.env);
+                    if matches!(self.judge_seal(shape, keys), Verdict::Accept) {
+                        return Verdict::Change(Verified(step));
+                    }
+                }
                 Err(error) => {
                     let evidence =
                         Evidence::Change { shape: shape.clone(), change: Box::new(Change::clone(change)) };
@@ -182,11 +205,8 @@ impl EntryCheck<'_> {
     fn judge_seal(&mut self, shape: &Shape, seal: Result<(), Flaw>) -> Verdict<Verified> {
         match seal {
             Ok(()) => return Verdict::Accept,
-            // If several nodes restart with new keys, no one could lead until they had taken it.
-            Err(Flaw::Old) if self.from.is_recovering => {
-                self.out.push(Action::TookUnverified);
-                return Verdict::Accept;
-            }
+            Err(Flaw::Newer) => {}
+            Err(_) if self.from.is_seconded => return Verdict::Accept,
             Err(Flaw::Forged) if self.from.is_author => {
                 let report =
                     |detail| Report::observed(Kind::ForgedWrite, self.from.node, Some(shape.range), detail);
@@ -195,8 +215,7 @@ impl EntryCheck<'_> {
                 )
                 .raise(self.from.node, report, self.out);
             }
-            Err(Flaw::Old | Flaw::Forged) => self.is_stuck = true,
-            Err(Flaw::Ahead) => {}
+            Err(Flaw::Ahead | Flaw::Old | Flaw::Forged) => self.needs_second = true,
         }
         Verdict::Refuse
     }

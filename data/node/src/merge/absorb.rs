@@ -9,6 +9,7 @@ use countersign_types::{RangeId, RulesVersion};
 use crate::env::Env;
 use crate::partners::Stand;
 use crate::range::state::State;
+use crate::trust::clock;
 
 /// The most entries of [`countersign_types::wire::replica::Summary::absorbed`].
 const REMEMBERED_MERGES: usize = 64;
@@ -26,7 +27,8 @@ pub fn lacks_partner(copy: &State, env: &Env) -> bool {
 pub fn finish(copy: &mut State, store: &mut dyn Store, env: &Env) -> Result<Option<RangeId>, DiskError> {
     let last = copy.summary.steps.last().filter(|change| change.step == Step::Absorb);
     let Some(change) = last else { return Ok(None) };
-    let Some(Stand::Frozen { summary: upper, .. }) = env.local.partners.of(&change.warrant.order) else {
+    let Some(Stand::Frozen { summary: upper, clock_seen, .. }) = env.local.partners.of(&change.warrant.order)
+    else {
         unreachable!("a copy without its partner does not apply the step")
     };
     // A step that 0.3.0 logged must still give what it gave there.
@@ -42,7 +44,8 @@ pub fn finish(copy: &mut State, store: &mut dyn Store, env: &Env) -> Result<Opti
     summary.disputes.extend_from_slice(&upper.disputes);
     summary.closed = restore::within(&summary.shape.span, summary.closed.iter().chain(&upper.closed));
     let clocks = [summary.clock.ms(), upper.clock.ms()];
-    (summary.clock, copy.clock_seen) = (summary.clock.joined(upper.clock), None);
+    let counted = clock::seen_joined([(summary.clock, copy.clock_seen), (upper.clock, clock_seen)], env);
+    summary.clock = summary.clock.joined(upper.clock);
     summary.surveyed_bytes = summary.surveyed_bytes.saturating_add(upper.surveyed_bytes);
     summary.written_bytes = summary.written_bytes.saturating_add(upper.written_bytes);
 
@@ -53,6 +56,8 @@ pub fn finish(copy: &mut State, store: &mut dyn Store, env: &Env) -> Result<Opti
         clocks.map(|clock_ms| if is_new { clock_ms - summary.clock.ms() } else { 0 });
     let joined = own.clone().set_back(own_lead).joined(&other.set_back(other_lead));
     summary.keeping = joined.keeping();
+    // A snapshot may have been renewed since either half began to count.
+    copy.clock_seen = counted.filter(|_| summary.keeping.is_none());
     if joined != own {
         let row = joined.effect(bounds);
         store.write(row.space, &row.key, row.value.as_deref());

@@ -44,7 +44,11 @@ impl Poster {
             }
             (_, Some(change)) if change.step == Step::Freeze && is_sound => Some((
                 change.warrant.order.clone(),
-                Stand::Frozen { summary: Arc::new(copy.summary.clone()), is_saved },
+                Stand::Frozen {
+                    summary: Arc::new(copy.summary.clone()),
+                    is_saved,
+                    clock_seen: copy.clock_seen,
+                },
             )),
             (Some((order, _)), _) if copy.latest().is_frozen => Some((order.clone(), Stand::Freezing)),
             (_, Some(change))
@@ -73,7 +77,7 @@ pub fn agrees(copy: &State, (order, stage): (&Order, Stage), step: Step, is_fit:
         // A replay must find it frozen too.
         Step::Absorb => {
             is_fit
-                && matches!(partner, Some(Stand::Frozen { is_saved: true, summary }) if is_rest_of_span(&summary.shape.span))
+                && matches!(partner, Some(Stand::Frozen { is_saved: true, summary, .. }) if is_rest_of_span(&summary.shape.span))
         }
         Step::Abandon { stalled: false } => stage == Stage::Waiting || has_partner_given_up(order, env),
         _ => false,

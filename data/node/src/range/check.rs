@@ -4,7 +4,7 @@
 //! gets no quorum for its answer.
 
 use countersign_kv as kv;
-use countersign_raft::{Entry, Index, Position};
+use countersign_raft::{Entry, Environment, Index, Position};
 use countersign_types::command::{Command, Effect, Reply, Route};
 use countersign_types::disk::{DiskError, Queue, Space, Store};
 use countersign_types::order::{Seat, Step};
@@ -14,7 +14,7 @@ use countersign_types::wire::image::ImageNote;
 use countersign_types::wire::replica::{
     Action as Entered, Body, Job, Matched, Summary, Written, spell_confirmation,
 };
-use countersign_types::{Hash, Span};
+use countersign_types::{Hash, Millis, Span};
 use serde::Serialize;
 use smallvec::SmallVec;
 
@@ -49,6 +49,8 @@ pub struct Checker {
     matched_after: Index,
     told: Index,
     confirmations: Confirmations,
+    /// A leader that lies can make it dissent at will, so it drops its cached rows for that no sooner than this.
+    forgets_at: Millis,
 }
 
 /// The last entry whose rows are in the caches, and its keys if it is a purge that needs them.
@@ -168,6 +170,10 @@ impl Checker {
                         }
                         (self.matched_after, self.told) = (index, index);
                         dissent(copy, work, env, out);
+                        if env.now() >= self.forgets_at {
+                            self.forgets_at = env.now() + ROUND_RETRY.most_ms;
+                            out.push(Action::ForgetCached);
+                        }
                         // Only the size that the leader claimed was weighed when the entry was taken.
                         if memory::entry_weight(own.bytes as usize, effects.len()) > LEAST_RANGE_BYTES {
                             self.waits_for = index;

@@ -11,6 +11,7 @@ use countersign_types::disk::{DiskError, Queue, Rows, Space, Visit};
 use countersign_types::dispute::{
     Dispute, DisputeStep, GivenUp, MAX_DISPUTES, MAX_SETTLEMENT_BYTES, Settlement,
 };
+use countersign_types::sessions::{Floors, NUMBER_LEAD_US};
 use countersign_types::wire::replica::{Cursor, Summary};
 use countersign_types::{Bytes, Span};
 
@@ -52,21 +53,41 @@ pub fn check(settlement: &Endorsed<Settlement>, env: &Env) -> Result<(), &'stati
     if is_endorsed { Ok(()) } else { Err("the settlement lacks its operators' signatures") }
 }
 
+/// The number that routers will have reached this much later.
+fn number_in(lead_us: u64, env: &Env) -> u64 {
+    env.clock.unix_ms.max(env.chain.map().time_ms()).saturating_mul(1_000).saturating_add(lead_us)
+}
+
+/// A range that forgot numbers which no router will skip past would take no write again.
+pub fn may_forget(floors: &Floors, env: &Env) -> bool {
+    floors.are_within(number_in(NUMBER_LEAD_US / 2, env))
+}
+
+/// For a leader. A follower may have listed any floors, and another's date may be years behind.
+pub fn forgettable(mut floors: Floors, env: &Env) -> Floors {
+    floors.limit(number_in(NUMBER_LEAD_US / 4, env));
+    floors
+}
+
 /// Returns the rows that a settlement has decided, which the caller must write.
 pub fn apply(
     step: &DisputeStep,
-    Summary { disputes, shape, sessions, history, .. }: &mut Summary,
+    Summary { applied, disputes, shape, sessions, history, .. }: &mut Summary,
     out: &mut Actions,
 ) -> Vec<Ruling> {
-    match step {
-        DisputeStep::Open(opened) => {
-            for dispute in within(&shape.span, &opened[..opened.len().min(2 * MAX_DISPUTES)]) {
-                if disputes.len() < MAX_DISPUTES && disputes.iter().all(|open| open.row != dispute.row) {
-                    out.push(Action::MarkVersion(Box::new(dispute.clone())));
-                    disputes.push(dispute);
-                }
+    let mut open = |opened: &mut dyn Iterator<Item = Dispute>| {
+        for dispute in opened.take(2 * MAX_DISPUTES).filter(|it| is_within(&shape.span, &it.row)) {
+            if disputes.len() < MAX_DISPUTES && disputes.iter().all(|open| open.row != dispute.row) {
+                out.push(Action::MarkVersion(Box::new(dispute.clone())));
+                disputes.push(dispute);
             }
-            Vec::new()
+        }
+        Vec::new()
+    };
+    match step {
+        DisputeStep::Open(opened) => open(&mut opened.iter().cloned()),
+        DisputeStep::Begin(rows) => {
+            open(&mut rows.iter().map(|row| Dispute { row: row.clone(), since: *applied }))
         }
         DisputeStep::Forget(floors) => {
             sessions.forget(floors);

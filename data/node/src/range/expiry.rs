@@ -80,14 +80,17 @@ impl Expiry {
             self.next = Some(Cursor { space: Space::Once, key: Bytes::new() });
             (self.asked, self.permit) = (None, None);
         }
-        if self.next.is_some() && self.permit_for(copy).is_none() && copy.may_log_upkeep(env) {
+        if self.next.is_some() && self.permit_for(copy, env).is_none() && copy.may_log_upkeep(env) {
             self.ask(copy, env, out);
         }
         out.need(Duty::CheckExpiry);
     }
 
-    fn permit_for(&self, copy: &State) -> Option<Permit> {
-        self.permit.filter(|it| it.outlived.version == copy.shape().version)
+    /// An amendment may have replaced the keys that signed it.
+    fn permit_for(&self, copy: &State, env: &Env) -> Option<Permit> {
+        self.permit.filter(|it| {
+            (it.outlived.version, it.charter) == (copy.shape().version, env.chain.charter().number)
+        })
     }
 
     /// It asks for no more when it asks again, so a follower that is always a tick behind signs in the end.
@@ -114,7 +117,7 @@ impl Expiry {
         env: &Env,
         out: &mut Actions,
     ) {
-        if self.permit_for(copy).is_none() && self.asked.is_some_and(|(asked, _)| asked == outlived) {
+        if self.permit_for(copy, env).is_none() && self.asked.is_some_and(|(asked, _)| asked == outlived) {
             self.permit = lives::countersign(copy, outlived, (from.node, signature), env);
             out.need(Duty::Expire);
         }
@@ -123,7 +126,7 @@ impl Expiry {
     /// Starts to look through the next piece, if it can.
     pub fn read(&self, copy: &State, env: &Env, out: &mut Actions) -> Option<Task<Expired>> {
         let (began_ms, from, changed_at) = (self.pass_began_ms?, self.next.clone()?, self.changed_at);
-        let permit = self.permit_for(copy);
+        let permit = self.permit_for(copy, env);
         let Some(permit) = permit.filter(|_| copy.may_log_upkeep(env) && copy.applied() >= changed_at) else {
             out.push(Action::Refund(Duty::Expire, WALK_BYTES as u64));
             permit.into_iter().for_each(|_| out.need(Duty::Expire));
@@ -164,7 +167,7 @@ impl Expiry {
         out: &mut Actions,
     ) -> Option<(Vec<Effect>, Permit)> {
         out.push(Action::Refund(Duty::Expire, WALK_BYTES.saturating_sub(expired.paced_bytes) as u64));
-        let permit = self.permit_for(copy)?;
+        let permit = self.permit_for(copy, env)?;
         let is_valid = may_log && copy.may_log_upkeep(env) && self.changed_at == expired.changed_at;
         if is_valid {
             self.next = expired.next;

@@ -90,10 +90,6 @@ impl Sweeper {
         (self.stepped_at, self.progress.is_idle) = (copy.raft.log().last().index, false);
     }
 
-    pub fn stepped_at(&self) -> Index {
-        self.stepped_at
-    }
-
     /// What it has passed over may have to go after all.
     pub fn start_over(&mut self) {
         self.progress = Progress::default();

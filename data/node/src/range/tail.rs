@@ -26,6 +26,8 @@ use crate::env::Env;
 use crate::limits::*;
 use crate::work::scheduler::Duty;
 
+const UNTRACED: &str = "may have lost, or may still hold (check before you apply them again)";
+
 #[derive(Default)]
 pub struct Tail {
     /// It has recovered without some voter, with an entry of this term committed, and has yet to see that in the log.
@@ -155,11 +157,25 @@ impl Tail {
 
     /// Takes in what another copy knows. Returns false if some entries are left to keep.
     pub fn handle_history(&mut self, copy: &State, history: &History, out: &mut Actions) -> bool {
-        let is_all_kept = self.keep(copy, |at| history.supersedes(at), out);
+        // The range remembers only where its latest terms began. What it doubts of earlier ones may be lost.
+        let oldest = history.starts.first().filter(|_| history.starts.len() >= REMEMBERED_TERMS);
+        let is_in_doubt = |at: Position| {
+            oldest.is_some_and(|it| at.term < it.term)
+                && history.doubts(&(at.term..at.term.saturating_add(1)))
+        };
+        let is_all_kept = self.keep(copy, |at| history.supersedes(at) || is_in_doubt(at), out);
+        let is_known = self.dropped.as_ref().is_some_and(|it| {
+            copy.raft
+                .log()
+                .term_at(it.first)
+                .is_none_or(|term| history.supersedes(Position { term, index: it.first }))
+        });
         if copy.owns_keys() && history.supersedes(copy.raft.commit()) {
             self.report(copy, "had committed", out);
         } else if self.is_doubted(history) {
-            self.report(copy, "may have acknowledged", out);
+            self.report(copy, if is_known { "may have acknowledged" } else { UNTRACED }, out);
+        } else if copy.owns_keys() && is_in_doubt(copy.raft.commit()) {
+            self.report(copy, UNTRACED, out);
         }
         is_all_kept
     }

@@ -1,6 +1,8 @@
 //! Hands each of a copy's inputs to the job that it concerns.
 
-use countersign_raft::{Index, NextTick, Output, Raft, RaftMessage, Slice, SliceView, Term};
+use countersign_raft::{
+    Index, NextTick, Output, Position, Raft, RaftMessage, Slice, SliceView, Term, Verdict,
+};
 use countersign_types::charter::Endorsed;
 use countersign_types::command::Route;
 use countersign_types::disk::{DiskError, Lsn, Store};
@@ -38,6 +40,7 @@ use crate::scrub::comparison::Comparison;
 use crate::split::Splits;
 use crate::transfer::pace::Pace;
 use crate::transfer::single_source::Wait;
+use crate::trust::seconds::Seconds;
 use crate::trust::{clock, lives};
 use crate::work::budget::{Class, bytes_work};
 use crate::work::scheduler::{Duties, Duty};
@@ -58,6 +61,7 @@ pub struct Replica {
     images: Images,
     tail: Tail,
     hoard: Hoard,
+    seconds: Seconds,
     comparison: Comparison,
 }
 
@@ -78,12 +82,9 @@ pub struct Books {
     pub pinged: Option<Version>,
 }
 
-/// How a message's entries come.
+/// How a message's entries come, as in [`Sender`] and [`EntryCheck`].
 #[derive(Default)]
 struct Offered {
-    /// How far their sender says that the log is committed.
-    commit: Index,
-    /// As in [`Sender`] and [`EntryCheck`].
     is_author: bool,
     is_swamped: bool,
 }
@@ -105,6 +106,7 @@ impl Replica {
             images: Images::default(),
             tail: Tail::default(),
             hoard: Hoard::default(),
+            seconds: Seconds::default(),
             comparison: Comparison::default(),
         }
     }
@@ -146,9 +148,10 @@ impl Replica {
         self.images.is_pulling()
     }
 
-    /// See [`Images::unsigned_wait`].
+    /// Its latest wait for a second source, of an image or of entries, for which operators have not signed.
     pub fn unsigned_wait(&self, env: &Env) -> Option<&Wait> {
-        self.images.unsigned_wait(&self.state, env)
+        let waits = [self.images.unsigned_wait(&self.state, env), self.seconds.unsigned_wait(env)];
+        waits.into_iter().flatten().max_by_key(|wait| wait.since_ms)
     }
 
     pub fn lacks_a_source(&self, env: &Env) -> bool {
@@ -364,6 +367,9 @@ impl Replica {
         let env = turn.env;
         match body {
             Body::Raft(RaftMessage::Append(slice)) => return self.append((from, term), &slice.view(), turn),
+            Body::Raft(RaftMessage::Fetched { slice, last }) => {
+                return self.take_fetched((from, term), &slice.view(), last, turn);
+            }
             Body::Raft(message) => return self.step(from, term, message, turn),
             Body::Matched(matched) => return self.handle_matched((from, term), &matched, turn),
             Body::Image(note) => return self.handle_image(from, note, turn),
@@ -406,13 +412,9 @@ impl Replica {
             (Body::AskElapsed(asked), _) if is_from_leader => {
                 clock::sign(&mut self.state, from, *asked, env, turn.out)
             }
-            (Body::Elapsed(signed), Some(leader)) => leader.ticker.tick(
-                &mut self.state,
-                (from, leader.sweeper.stepped_at()),
-                *signed,
-                env,
-                turn.out,
-            ),
+            (Body::Elapsed(signed), Some(leader)) => {
+                leader.ticker.tick(&mut self.state, from, *signed, env, turn.out)
+            }
             (Body::AskOutlived(asked), _) if is_from_leader => {
                 lives::sign(&self.state, from, *asked, env, turn.out)
             }
@@ -457,7 +459,7 @@ impl Replica {
                 }
                 images.handle_release(copy, (from, nonce), replayed, turn)
             }
-            ImageNote::Differ => leader.iter().for_each(|_| comparison.suspect(turn.out)),
+            ImageNote::Differ => leader.iter().for_each(|_| comparison.note_dissent(from.node, turn.out)),
         }
     }
 
@@ -473,12 +475,19 @@ impl Replica {
             }
             _ => {}
         }
+        // None of these has entries.
+        self.state.raft.step((from, term), message, |_, _| Verdict::Refuse, turn.env, &mut turn.out.raft);
+    }
+
+    fn take_fetched(&mut self, sender: (Seat, Term), slice: &SliceView, last: Position, turn: &mut Turn) {
         let env = turn.env;
-        let step = |raft: &mut Raft<_>, check: &mut EntryCheck, out: &mut _| {
-            raft.step((from, term), message, |shape, entry| check.check(shape, entry), env, out)
+        self.seconds.note_last(sender.0, last);
+        let take = |raft: &mut Raft<_>, slice: &SliceView, check: &mut EntryCheck, out: &mut _| {
+            let fetched = RaftMessage::Fetched { slice: slice.to_slice(), last };
+            raft.step(sender, fetched, |shape, entry| check.check(shape, entry), env, out)
         };
-        if self.take_entries((from, term), Offered::default(), turn, step) {
-            self.state.raft.fall_behind(from, &mut turn.out.raft);
+        if self.take_entries(sender, slice, Offered::default(), turn, take) {
+            self.state.raft.fall_behind(sender.0, &mut turn.out.raft);
         }
     }
 
@@ -500,11 +509,11 @@ impl Replica {
                 && copy.is_whole()
                 && env.local.memory.log > PINNED_LOG_FACTOR * env.options.log_bytes)
             || sits_out;
-        let offered = Offered { commit: slice.commit, is_author: slice.after.term == term, is_swamped };
-        let append = |raft: &mut Raft<_>, check: &mut EntryCheck, out: &mut _| {
+        let offered = Offered { is_author: slice.after.term == term, is_swamped };
+        let append = |raft: &mut Raft<_>, slice: &SliceView, check: &mut EntryCheck, out: &mut _| {
             raft.append(sender, slice, |shape, entry| check.check(shape, entry), env, out)
         };
-        let is_stuck = self.take_entries(sender, offered, turn, append);
+        let is_stuck = self.take_entries(sender, slice, offered, turn, append);
         // The deletes that it waits for may lie behind an entry that it has no room for.
         let is_left_behind = sits_out
             && !slice.entries.is_empty()
@@ -522,41 +531,45 @@ impl Replica {
             return;
         }
         let (env, before) = (turn.env, self.state.raft.commit().index);
-        let offered = Offered { commit: slice.commit, ..Offered::default() };
-        self.take_entries(sender, offered, turn, |raft, check, out| {
-            raft.take_committed(sender, slice, |shape, entry| check.check(shape, entry), env, out)
+        self.take_entries(sender, &slice.view(), Offered::default(), turn, |raft, slice, check, out| {
+            raft.take_committed(sender, &slice.to_slice(), |shape, entry| check.check(shape, entry), env, out)
         });
         self.images.note_missed(&mut self.state, before, slice, turn);
     }
 
-    /// Has Raft `take` a message, with the check for any entries in it. Returns whether the copy is stuck at one.
+    /// Has Raft `take` a slice, with the check for its entries. Returns whether the copy is stuck at one.
     #[inline]
     fn take_entries(
         &mut self,
         (from, term): (Seat, Term),
-        Offered { commit, is_author, is_swamped }: Offered,
+        slice: &SliceView,
+        Offered { is_author, is_swamped }: Offered,
         Turn { env, store, out, .. }: &mut Turn,
-        take: impl FnOnce(&mut Raft<Verified>, &mut EntryCheck, &mut Vec<Output>),
+        take: impl FnOnce(&mut Raft<Verified>, &SliceView, &mut EntryCheck, &mut Vec<Output>),
     ) -> bool {
+        let seconded = self.seconds.seconded(&self.state, from, slice, env, out);
         let raft = &mut self.state.raft;
         // Without a leader nothing is committed before the copy has the whole of the best log, and can vote.
         let may_commit = raft.log().last().term == term && raft.following(*env).is_some();
-        let burden = self.hoard.burden(commit, may_commit, env.room(from.node, *store));
+        let burden = self.hoard.burden(slice.commit, may_commit, env.room(from.node, *store));
         let mut check = EntryCheck {
-            from: Sender { node: from.node, is_author, is_recovering: raft.lacks_older_entries(from) },
+            from: Sender { node: from.node, is_author, is_seconded: seconded.is_some() },
             own: self.consents.given.as_deref(),
             is_swamped,
             is_stuck: false,
+            needs_second: false,
+            clock: self.state.summary.clock,
             env,
             out: &mut out.list,
             decoded: &mut out.decoded,
             burden,
         };
-        take(raft, &mut check, &mut out.raft);
+        take(raft, seconded.as_ref().unwrap_or(slice), &mut check, &mut out.raft);
         self.hoard.add(from.node, raft.log(), &check.burden);
         out.work += check.burden.work;
         check.decoded.end_at(raft.log().last().index);
-        check.is_stuck
+        let EntryCheck { is_stuck, needs_second, .. } = check;
+        is_stuck || (needs_second && self.seconds.note_refused(&mut self.state, from, slice, env, out))
     }
 
     /// Not before it has kept what the slice would replace, and not if it has committed any of that.
@@ -679,6 +692,7 @@ impl Replica {
 
     fn tick(&mut self, turn: &mut Turn) {
         let env = turn.env;
+        self.seconds.tick(&mut self.state, env, turn.out);
         self.state.raft.tick(env, &mut turn.out.raft);
         self.removal.tick(env, turn.out);
         self.images.tick(&mut self.state, turn);
@@ -687,6 +701,8 @@ impl Replica {
         if let Some(leader) = &mut self.leader {
             Tail::give_up_answers(&mut self.state, &mut leader.writes.answers, env, turn.out);
             leader.drive(&mut self.state, &mut self.consents, turn);
+            leader.is_outvoted = self.comparison.is_outvoted(&self.state, env);
+            leader.is_comparing = self.comparison.is_suspicious();
             leader.give_way(&mut self.state, false, turn);
             leader.ticker.ask_if_due(&mut self.state, false, env, turn.out);
             leader.writes.answers.tick(self.state.applied(), env, turn.out);

@@ -5,6 +5,7 @@ use countersign_raft::{Environment, Index, Term};
 use countersign_types::command::{Command, Mark, Op, Reply};
 use countersign_types::disk::{DiskError, Store};
 use countersign_types::order::{Seat, Step};
+use countersign_types::snapshot::Phase;
 use countersign_types::wire::client::Outcome;
 use countersign_types::wire::replica::{Action, Job, Written};
 
@@ -55,6 +56,9 @@ pub struct Leader {
     pub sweeper: Box<Sweeper>,
     leadership: Leadership,
     pub pace: Option<Pace>,
+    /// As the copy's comparison last said: a quorum of the others have got other results, or any has.
+    pub is_outvoted: bool,
+    pub is_comparing: bool,
 }
 
 impl Leader {
@@ -77,6 +81,8 @@ impl Leader {
             sweeper: Box::default(),
             leadership: Leadership::new(turn.env.now()),
             pace: None,
+            is_outvoted: false,
+            is_comparing: false,
         }
     }
 
@@ -171,8 +177,11 @@ impl Leader {
         let Turn { env, store, out, .. } = turn;
         let is_tag_full = self.splits.is_full(route, env) && call.command.changes_data();
         let attempt = self.writes.write(copy, (call, is_tag_full), *store, env, out)?;
-        if matches!((&call.command, &attempt), (Command::Snapshot(_), Attempt::Logged)) {
+        if let (Command::Snapshot(step), Attempt::Logged) = (&call.command, &attempt) {
             self.sweeper.note_step(copy);
+            if matches!(step.phase, Phase::Keep { .. } | Phase::Renew) {
+                self.ticker.note_renewal(copy);
+            }
         }
         Ok(Served::Write(attempt))
     }
@@ -185,6 +194,7 @@ impl Leader {
     ) -> Result<Result<(), Blocked>, DiskError> {
         let opened = self.opener.open(copy, &mut self.writes, may_wait, *store, env, out);
         self.sweeper.note_step(copy);
+        self.ticker.note_renewal(copy);
         opened
     }
 
@@ -255,7 +265,10 @@ impl Leader {
     }
 
     pub fn better_leader(&self, copy: &State, env: &Env) -> Option<(Seat, Reason)> {
-        self.leadership.better_leader(copy, |node| self.driver.should_not_lead(copy, node, env), env)
+        let is_unfit =
+            |node| (node == env.me && self.is_outvoted) || self.driver.should_not_lead(copy, node, env);
+        let better = self.leadership.better_leader(copy, is_unfit, env);
+        better.filter(|(_, reason)| *reason != Reason::Balance || !self.is_comparing)
     }
 
     /// Steps down or hands over, if it should. For balance alone, it waits until the scheduler `allows` it.

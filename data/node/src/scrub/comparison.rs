@@ -6,12 +6,12 @@
 use std::sync::Arc;
 
 use countersign_raft::{Environment, Index, Position};
-use countersign_types::Millis;
 use countersign_types::dispute::MAX_DISPUTES;
 use countersign_types::order::Seat;
 use countersign_types::report::Kind;
 use countersign_types::wire::image::{Hold, ImageNote, Listing, Offer};
 use countersign_types::wire::replica::{Action, Body, Cursor, Inspection};
+use countersign_types::{Millis, ProcessId, RangeId};
 
 use super::disputes::Disputes;
 use super::search::Search;
@@ -28,11 +28,14 @@ pub struct Comparison {
     running: Option<Box<Running>>,
     /// Some copies have differed, and no comparison that began since has come to an end.
     is_suspicious: bool,
+    /// The copies that have told it so as their leader, and whether it has passed that on to a later one.
+    dissenters: Vec<ProcessId>,
+    has_told: bool,
     /// The comparisons that have followed each other closely, and when the next may begin.
     repeats: u32,
     rests_until: Millis,
     /// What it has saved up of the node's rate for comparisons that have no cause.
-    earned_bytes: u64,
+    earned_bytes: Option<u64>,
 }
 
 struct Running {
@@ -49,14 +52,27 @@ impl Comparison {
         out.need(Duty::Tick);
     }
 
+    pub fn note_dissent(&mut self, from: ProcessId, out: &mut Actions) {
+        self.dissenters.extend((!self.dissenters.contains(&from)).then_some(from));
+        self.has_told = false;
+        self.suspect(out);
+    }
+
+    /// Whether a quorum of other voters have differed from it. They can answer together while the copies are compared.
+    pub fn is_outvoted(&self, copy: &State, env: &Env) -> bool {
+        copy.latest().is_quorum(|node| node != env.me && self.dissenters.contains(&node))
+    }
+
     pub fn is_suspicious(&self) -> bool {
         self.is_suspicious || self.running.as_ref().is_some_and(|it| it.is_suspicious)
     }
 
     /// The leader has its turn at that rate. `node_bytes` bounds the range's size, whose estimate may be far too high.
     pub fn earn(&mut self, copy: &mut State, node_bytes: u64, env: &Env, out: &mut Actions) {
-        self.earned_bytes += WALK_BYTES as u64;
-        if self.earned_bytes >= copy.estimated_bytes().min(node_bytes) {
+        let bytes = copy.estimated_bytes().min(node_bytes);
+        let earned_bytes = self.earned_bytes.get_or_insert_with(|| head_start(copy.range(), bytes, env));
+        *earned_bytes += WALK_BYTES as u64;
+        if *earned_bytes >= bytes {
             self.begin(copy, env, out);
         }
     }
@@ -76,7 +92,10 @@ impl Comparison {
             let (mut round, is_suspicious) =
                 (Round::new(copy, true, env), std::mem::take(&mut self.is_suspicious));
             round.ask(env, out);
-            self.earned_bytes = 0;
+            if is_suspicious {
+                out.push(crate::action::Action::ForgetCached);
+            }
+            self.earned_bytes = Some(0);
             let _slot = env.local.views.clone();
             self.running = Some(Box::new(Running { round, search: None, is_suspicious, _slot }));
             out.need(Duty::Tick);
@@ -84,6 +103,14 @@ impl Comparison {
     }
 
     pub fn tick(&mut self, copy: &mut State, is_pulling: bool, env: &Env, out: &mut Actions) {
+        if !self.is_suspicious() {
+            self.dissenters.clear();
+        } else if let Some(leader) = copy.raft.following(env).filter(|_| self.is_outvoted(copy, env))
+            && !std::mem::replace(&mut self.has_told, true)
+        {
+            // Its successor then keeps the lead until it has compared the copies.
+            out.send(leader, Body::Image(ImageNote::Differ));
+        }
         // Manifests leave out the rows in dispute, so they can make no copy checked until those are settled.
         let is_wanted = self.is_suspicious
             || copy.is_accused()
@@ -143,6 +170,7 @@ impl Comparison {
 
     /// Acts on the offers so far.
     fn judge(&mut self, copy: &mut State, env: &Env, out: &mut Actions) {
+        let has_led = self.is_outvoted(copy, env);
         let Some(Running { round, search, is_suspicious, .. }) = self.running.as_deref_mut() else { return };
         let (is_sound, leads, me) = (round.is_sound(copy, env), copy.raft.leads(), copy.raft.me());
         // A leader hears the others out, since one of them may be wrong.
@@ -161,7 +189,7 @@ impl Comparison {
         *is_suspicious |= !others.is_empty();
         match is_sound {
             Some(false) => {
-                leads.then(|| blame(copy, me, own.at, out));
+                (leads || has_led).then(|| blame(copy, me, own.at, out));
                 copy.raft.discard_data(env, &mut out.raft);
             }
             _ if others.is_empty() => {}
@@ -196,6 +224,15 @@ impl Comparison {
             self.rests_until = env.after_about(ROUND_RETRY.wait_ms(self.repeats));
         }
     }
+}
+
+/// What a copy has saved is lost at a restart. So it begins at a point that the date carries round at the node's rate,
+/// and that differs from range to range. A node then compares as much after a start as at any time, however large its ranges.
+fn head_start(range: RangeId, bytes: u64, env: &Env) -> u64 {
+    let offset = xxhash_rust::xxh3::xxh3_64(&range.0.to_le_bytes());
+    let saved = u128::from(env.clock.unix_ms) * u128::from(SCRUBS.per_s * WALK_BYTES as u64)
+        / u128::from(1_000 * SCRUB_COST);
+    (saved + u128::from(offset)).checked_rem(bytes.into()).unwrap_or(0) as u64
 }
 
 fn blame(copy: &State, seat: Seat, index: Index, out: &mut Actions) {

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use countersign_kv as kv;
-use countersign_raft::{Environment, Index, Position};
+use countersign_raft::{Environment, Index};
 use countersign_types::Millis;
 use countersign_types::charter::Endorsed;
 use countersign_types::command::Command;
@@ -61,14 +61,13 @@ impl Disputes {
             disputed::is_within(&copy.shape().span, row) && open.iter().all(|it| it.row != *row)
         });
         rows.truncate(MAX_DISPUTES.saturating_sub(open.len()));
-        let since = Position { term: copy.raft.term(), index: at };
         let still = rows.iter().filter(|row| at >= self.suspected_at && self.suspects.contains(row));
-        let opened = Vec::from_iter(still.map(|row| Dispute { row: row.clone(), since }));
+        let opened = Vec::from_iter(still.cloned());
         if !opened.is_empty() {
-            self.log(copy, DisputeStep::Open(opened), out);
+            self.log(copy, DisputeStep::Begin(opened), out);
         } else if rows.is_empty() && ceilings != Floors::default() {
             out.report(check::difference(copy, "repeated writes, whose replies they now forget"));
-            self.log(copy, DisputeStep::Forget(ceilings), out);
+            self.log(copy, DisputeStep::Forget(disputed::forgettable(ceilings, env)), out);
         }
         (self.suspects, self.suspected_at) = (rows, copy.raft.log().last().index);
         out.need(Duty::TickLater);

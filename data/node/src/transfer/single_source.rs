@@ -18,7 +18,7 @@ const LONGEST_REST_MS: Millis = 20_000;
 pub struct Wait {
     pub source: Seat,
     /// How long the node had been running when it began.
-    since_ms: Millis,
+    pub since_ms: Millis,
     /// The end of the copy's log. If that moves, this need is over.
     pub last: Position,
     /// How many other copies it heard in its latest round, and when it asks again if that stays so.
@@ -27,6 +27,12 @@ pub struct Wait {
 }
 
 impl Wait {
+    /// For a copy that needs no image, but entries that only `source` holds and that it cannot check.
+    pub fn for_entries(copy: &State, source: Seat, env: &Env) -> Self {
+        let (since_ms, last) = (env.now() - env.local.started_at, copy.raft.log().last());
+        Self { source, since_ms, last, heard: 0, rests_until: 0 }
+    }
+
     /// The round has found only this source. Returns whether that is news.
     pub fn note(wait: &mut Option<Box<Self>>, copy: &State, source: Seat, round: &Round, env: &Env) -> bool {
         let (now, last) = (env.now(), copy.raft.log().last());

@@ -6,12 +6,12 @@
 
 use countersign_kv::Clock;
 use countersign_raft::{Environment, Index};
-use countersign_types::clock::{Elapsed, Tick};
+use countersign_types::clock::{Elapsed, RangeClock, Tick};
 use countersign_types::order::{Seat, Shape};
 use countersign_types::wire::replica::{Action, Body, Summary};
-use countersign_types::{Millis, ProcessId, Signable, Signature, Signed};
+use countersign_types::{Millis, ProcessId, Signature};
 
-use super::seals::Flaw;
+use super::signers::{self, Flaw, is_signed};
 use crate::action::Actions;
 use crate::env::Env;
 use crate::limits::*;
@@ -49,39 +49,19 @@ pub fn for_ids(clock: Clock) -> Clock {
     Clock { slack_ms: most_ms(clock.once_ms), ..clock }
 }
 
-pub fn is_signed<T: Signable>(
-    shape: &Shape,
-    value: T,
-    (signer, signature): (ProcessId, Signature),
-    env: &Env,
-) -> bool {
-    shape.voters.iter().any(|voter| voter.node == signer)
-        && env.chain.ledger().lineage().was_signed(&Signed { signer, value, signature })
-}
-
-pub fn is_signed_by_two<T: Signable + Copy>(
-    shape: &Shape,
-    value: T,
-    both: [(ProcessId, Signature); 2],
-    env: &Env,
-) -> bool {
-    both[0].0 != both[1].0 && both.into_iter().all(|it| is_signed(shape, value, it, env))
-}
-
-/// What is wrong with an entry whose signatures do not fit, if it names this charter.
-pub fn flaw(charter: u32, env: &Env) -> Flaw {
-    // A node may start from a charter file that is newer than its log.
-    if env.chain.ledger().lineage().knows(charter) { Flaw::Forged } else { Flaw::Ahead }
-}
-
-/// It goes by the log and the charters alone, so no delay can make a copy refuse an honest leader's tick.
 pub fn check(shape: &Shape, &Tick { elapsed, charter, signatures }: &Tick, env: &Env) -> Result<(), Flaw> {
-    let is_valid = match signatures {
-        None => elapsed.by_ms == 0 && !elapsed.from.is_agreed(),
-        Some(both) => is_signed_by_two(shape, elapsed, both, env),
-    };
-    let is_here = (elapsed.range, elapsed.version) == (shape.range, shape.version);
-    if is_valid && is_here { Ok(()) } else { Err(flaw(charter, env)) }
+    match signatures {
+        _ if (elapsed.range, elapsed.version) != (shape.range, shape.version) => Err(Flaw::Forged),
+        None if elapsed.by_ms == 0 && !elapsed.from.is_agreed() => Ok(()),
+        None => Err(Flaw::Forged),
+        Some(both) => signers::check_two(shape, elapsed, (both, charter), env),
+    }
+}
+
+/// Until its first tick, a range goes by the time that entries state. Only an earlier release stated a time of its own.
+#[inline]
+pub fn check_stated(applied: RangeClock, stated_ms: Millis) -> Result<(), Flaw> {
+    if applied.is_agreed() || stated_ms == applied.ms() { Ok(()) } else { Err(Flaw::Old) }
 }
 
 pub fn apply(
@@ -129,6 +109,20 @@ fn counted_ms(copy: &mut State, env: &Env) -> Millis {
     env.now() - copy.clock_seen.get_or_insert((clock, env.now())).1
 }
 
+/// What a copy has counted of the clock of two ranges that become one, given each one's clock and
+/// [`State::clock_seen`]. That is as far as both would have got with a tick now.
+pub fn seen_joined(
+    halves: [(RangeClock, Option<(RangeClock, Millis)>); 2],
+    env: &Env,
+) -> Option<(RangeClock, Millis)> {
+    let [lower_ms, upper_ms] = halves.map(|(clock, seen)| {
+        let (_, since) = seen.filter(|(seen, _)| *seen == clock && clock.is_agreed())?;
+        Some(clock.ms() + (env.now() - since).min(most_ms(env.limits().once_ms)))
+    });
+    let joined = halves[0].0.joined(halves[1].0);
+    Some((joined, env.now() - (lower_ms?.min(upper_ms?) - joined.ms())))
+}
+
 /// What the copy could sign for now.
 fn elapsed(copy: &mut State, env: &Env) -> Elapsed {
     let owed_ms = if copy.summary.keeping.is_some() { 0 } else { owed_ms(copy) };
@@ -163,6 +157,8 @@ pub struct Ticker {
     asked_at: Option<Millis>,
     /// The entry of its latest tick.
     ticked_at: Index,
+    /// The last entry that may have opened a snapshot, or set how long one lasts.
+    renewed_at: Index,
 }
 
 impl Ticker {
@@ -192,12 +188,16 @@ impl Ticker {
         }
     }
 
-    /// Logs what a follower has signed, if it has counted as much itself. A snapshot was last opened or renewed at
-    /// the entry `stepped_at`.
+    /// For the entry that has just been logged.
+    pub fn note_renewal(&mut self, copy: &State) {
+        self.renewed_at = copy.raft.log().last().index;
+    }
+
+    /// Logs what a follower has signed, if it has counted as much itself.
     pub fn tick(
         &mut self,
         copy: &mut State,
-        (from, stepped_at): (Seat, Index),
+        from: Seat,
         (elapsed, signature): (Elapsed, Signature),
         env: &Env,
         out: &mut Actions,
@@ -210,8 +210,8 @@ impl Ticker {
         {
             let own = (env.me, env.chain.identity().sign(elapsed).signature);
             let tick = entry(elapsed, Some([own, theirs]), env);
-            let may_leap =
-                stepped_at < self.ticked_at && within_snapshots(&copy.summary, elapsed.by_ms) < elapsed.by_ms;
+            let may_leap = self.renewed_at < self.ticked_at
+                && within_snapshots(&copy.summary, elapsed.by_ms) < elapsed.by_ms;
             self.ticked_at =
                 copy.propose(&if may_leap { Action::Leap(tick) } else { Action::Tick(tick) }, out).0;
         }

@@ -9,7 +9,7 @@ use countersign_types::wire::replica::{Body, Job};
 use countersign_types::{Millis, ProcessId, RulesVersion, Signature};
 
 use super::clock;
-use super::seals::Flaw;
+use super::signers::{self, Flaw};
 use crate::action::Actions;
 use crate::env::Env;
 use crate::range::payload::Work;
@@ -78,7 +78,7 @@ pub fn countersign(
     theirs: (ProcessId, Signature),
     env: &Env,
 ) -> Option<Permit> {
-    let is_sound = theirs.0 != env.me && clock::is_signed(copy.shape(), outlived, theirs, env);
+    let is_sound = theirs.0 != env.me && signers::is_signed(copy.shape(), outlived, theirs, env);
     let own = (env.me, is_sound.then(|| signature(copy, outlived, env))??);
     Some(Permit { outlived, charter: env.chain.charter().number, signatures: [own, theirs] })
 }
@@ -89,9 +89,12 @@ pub fn check(shape: &Shape, work: &Work, env: &Env) -> Result<(), Flaw> {
     match &work.job {
         Job::ExpireBy(permit) => {
             let Permit { outlived, charter, signatures } = **permit;
-            let is_valid = (outlived.range, outlived.version) == (shape.range, shape.version)
-                && clock::is_signed_by_two(shape, outlived, signatures, env);
-            if is_valid { Ok(()) } else { Err(clock::flaw(charter, env)) }
+            let is_here = (outlived.range, outlived.version) == (shape.range, shape.version);
+            if is_here {
+                signers::check_two(shape, outlived, (signatures, charter), env)
+            } else {
+                Err(Flaw::Forged)
+            }
         }
         Job::Expire => check_stated(work.clock.once_ms, env),
         _ => Ok(()),
@@ -100,15 +103,8 @@ pub fn check(shape: &Shape, work: &Work, env: &Env) -> Result<(), Flaw> {
 
 /// Releases before version 4 of the rules only stated a life, which may be that of any charter of their time.
 fn check_stated(life_ms: Millis, env: &Env) -> Result<(), Flaw> {
-    let present_ms = env.limits().once_ms;
-    if life_ms >= every_life(env).fold(present_ms, Millis::max) {
+    if life_ms >= every_life(env).fold(env.limits().once_ms, Millis::max) {
         Ok(())
-    } else if env.chain.charter().rules < RulesVersion::V4 {
-        if life_ms >= present_ms || every_life(env).any(|it| it == life_ms) {
-            Ok(())
-        } else {
-            Err(Flaw::Ahead)
-        }
     } else if env.chain.ledger().lineage().first().rules < RulesVersion::V4 {
         Err(Flaw::Old)
     } else {

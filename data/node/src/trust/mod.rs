@@ -1,5 +1,8 @@
 //! What a copy does not take on its leader's word, since the leader may lie.
 
 pub mod clock;
+pub mod lapse;
 pub mod lives;
 pub mod seals;
+pub mod seconds;
+pub mod signers;

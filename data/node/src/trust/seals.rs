@@ -12,20 +12,11 @@ use countersign_types::wire::replica::{Job, Summary};
 use countersign_types::wire::write::{InPlace, SealedWrite};
 use countersign_types::{ProcessId, Role, RulesVersion};
 
+use super::signers::{self, Flaw};
 use crate::env::Env;
 use crate::range::call::Call;
 use crate::range::payload::Work;
 use crate::range::state::State;
-
-/// Why an entry may not be a router's.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Flaw {
-    /// It names a charter that this node does not have yet.
-    Ahead,
-    /// It dates from a key that this node has since given up, or from a release without seals.
-    Old,
-    Forged,
-}
 
 /// What a leader says in place of logging a write that some copy could not take.
 pub fn refusal(copy: &State, call: &Call, env: &Env) -> Option<Outcome> {
@@ -55,15 +46,20 @@ pub fn refusal(copy: &State, call: &Call, env: &Env) -> Option<Outcome> {
     untagged.or_else(|| (!is_rid_of(call.former, call.ticket, &copy.summary)).then_some(Outcome::Interrupted))
 }
 
-/// Copies may be at different charters, so they all go by the one that the seal names.
+/// Copies may be at different charters, so they go by the one that the seal names, until that has lapsed.
 fn may_purge_as_sealed(sender: ProcessId, number: u32, env: &Env) -> Result<(), Flaw> {
     let (charter, lineage) = (env.chain.charter(), env.chain.ledger().lineage());
-    let may = match number.cmp(&charter.number) {
-        Ordering::Greater => return Err(Flaw::Ahead),
-        Ordering::Equal => charter.may_purge(sender),
-        Ordering::Less => lineage.as_of(number).may_purge(sender),
-    };
-    if may { Ok(()) } else { Err(Flaw::Forged) }
+    let may_under = |number| lineage.as_of(number).may_purge(sender);
+    match number.cmp(&charter.number) {
+        Ordering::Greater => Err(Flaw::Ahead),
+        Ordering::Equal if charter.may_purge(sender) => Ok(()),
+        Ordering::Less if may_under(number) => {
+            let still_may =
+                charter.may_purge(sender) || env.oldest_charter().is_some_and(|it| may_under(it.max(number)));
+            if still_may { Ok(()) } else { Err(Flaw::Old) }
+        }
+        _ => Err(Flaw::Forged),
+    }
 }
 
 /// Whether the write has not run under an earlier number, and never will. Its router gave it a new one on a leader's
@@ -81,7 +77,7 @@ pub fn is_rid_of(former: Option<(u64, u64)>, ticket: Ticket, summary: &Summary) 
 pub fn check(shape: &Shape, work: &Work, write: Option<SealedWrite<InPlace>>, env: &Env) -> Result<(), Flaw> {
     let made;
     let command = match (&work.job, work.ticket, work.rows()) {
-        _ if work.meaning != kv::MEANING => return Err(Flaw::Ahead),
+        _ if work.meaning != kv::MEANING => return Err(Flaw::Newer),
         (Job::Repeat, Some(_), [])
         | (Job::Expire | Job::ExpireBy(_) | Job::Sweep | Job::Open(_), None, _) => return Ok(()),
         (Job::Read(read, ..), None, []) => return check_route(shape, read.route()),
@@ -111,12 +107,8 @@ pub fn check_route(shape: &Shape, route: Route<'_>) -> Result<(), Flaw> {
 }
 
 /// For an entry that holds only effects, as those of earlier releases do.
-pub fn check_unsealed(env: &Env) -> Result<(), Flaw> {
-    match env.chain.ledger().lineage().first().rules {
-        _ if env.chain.charter().rules == RulesVersion::V1 => Ok(()),
-        RulesVersion::V1 => Err(Flaw::Old),
-        _ => Err(Flaw::Forged),
-    }
+pub fn unsealed(env: &Env) -> Flaw {
+    if env.chain.ledger().lineage().first().rules == RulesVersion::V1 { Flaw::Old } else { Flaw::Forged }
 }
 
 /// `is_its` says whether the entry has this node's tag under a key.
@@ -126,13 +118,15 @@ fn check_tag(work: &Work, changes_data: bool, is_its: impl Fn(&Key) -> bool, env
     let role = charter.member(work.sender).map(|member| member.role);
     let may_send = role == Some(Role::Router) || (role == Some(Role::Reader) && !changes_data);
     let fits = |key: Key| may_send && is_its(&key);
-    if env.key_with(work.sender).is_some_and(fits) {
+    if env.role(work.sender).is_some() && env.key_with(work.sender).is_some_and(fits) {
         return Ok(());
     }
-    let lineage = env.chain.ledger().lineage();
-    let mut former_keys = lineage.keys_since(work.charter, work.sender);
-    if former_keys.any(|public| fits(Key::between(env.chain.identity(), &public))) {
+    let (lineage, fits) =
+        (env.chain.ledger().lineage(), |public| fits(Key::between(env.chain.identity(), &public)));
+    if signers::keys(work.sender, env.oldest_charter(), env).any(fits) {
         Ok(())
+    } else if lineage.keys_since(work.charter, work.sender).any(fits) {
+        Err(Flaw::Old)
     } else if work.charter > charter.number {
         Err(Flaw::Ahead)
     } else if lineage.keys_since(work.charter, env.me).any(|key| key != env.chain.identity().key.public()) {

@@ -60,7 +60,7 @@ impl Duty {
     /// The rate of a background duty in a cluster of this many members, and what each step takes of it.
     fn pace(self, members: u64) -> Option<(Rate, u64)> {
         Some(match self {
-            Self::Scrub => (SCRUBS, 60),
+            Self::Scrub => (SCRUBS, SCRUB_COST),
             Self::Survey | Self::CheckExpiry | Self::ConsiderMerge => (ONCE_A_TICK, 1),
             Self::Gauge => (GAUGES, 1),
             Self::Expire | Self::SweepPast => (SWEEP_BYTES, WALK_BYTES as u64),

@@ -10,6 +10,17 @@ use super::*;
 
 const HOUR_MS: u64 = 3_600_000;
 
+/// The entries by which a leader moves the clock years ahead, and ends the id.
+fn expiry(job: Job, once_ms: u64) -> [Action<Written>; 2] {
+    let (clock_ms, (authors, seal)) = (99_999 * HOUR_MS, Default::default());
+    let run = Run { authors, meaning: countersign_kv::MEANING, once_ms, job, seal };
+    let effects = vec![Effect { space: Space::Once, key: once::key(b"n", b"id"), value: None }];
+    [
+        Action::Inspect(Inspection { from: Cursor::START, clock_ms }.into()),
+        Action::Run(Written { client: None, clock_ms, effects }, run),
+    ]
+}
+
 impl Rig {
     /// Its cluster was made by an earlier release, and its range has had no tick.
     fn upgraded() -> Self {
@@ -91,11 +102,7 @@ impl Rig {
     }
 
     fn expires_by(&mut self, job: Job, once_ms: u64) -> bool {
-        let (clock_ms, (authors, seal)) = (99_999 * HOUR_MS, Default::default());
-        self.log(&Action::Inspect(Inspection { from: Cursor::START, clock_ms }.into()));
-        let run = Run { authors, meaning: countersign_kv::MEANING, once_ms, job, seal };
-        let effects = vec![Effect { space: Space::Once, key: once::key(b"n", b"id"), value: None }];
-        self.log(&Action::Run(Written { client: None, clock_ms, effects }, run));
+        expiry(job, once_ms).iter().for_each(|action| _ = self.log(action));
         self.disk.contents(Space::Once).is_empty()
     }
 }
@@ -117,10 +124,12 @@ fn an_id_goes_by_ticks_whatever_time_the_entries_state() {
 }
 
 #[test]
-fn an_entry_of_an_earlier_release_goes_by_the_time_that_it_states() {
+fn an_entry_of_an_earlier_release_that_two_voters_hold_goes_by_the_time_that_it_states() {
     let mut rig = Rig::upgraded();
     rig.pay();
-    assert!(!rig.disk.contents(Space::Once).is_empty() && rig.expires(72 * HOUR_MS));
+    assert!(!rig.disk.contents(Space::Once).is_empty());
+    expiry(Job::Expire, 72 * HOUR_MS).iter().for_each(|action| rig.log_seconded(action));
+    assert!(rig.disk.contents(Space::Once).is_empty());
 }
 
 #[test]
@@ -174,8 +183,7 @@ fn a_new_clusters_range_takes_no_leaders_time_before_its_first_tick() {
 }
 
 #[test]
-#[should_panic(expected = "the id is gone")]
-fn known_issue_an_older_clusters_range_takes_its_leaders_time_until_its_first_tick() {
+fn an_older_clusters_range_takes_no_leaders_time_before_its_first_tick() {
     let mut rig = Rig::upgraded();
     rig.pay();
     assert!(!rig.expires(72 * HOUR_MS), "the id is gone");

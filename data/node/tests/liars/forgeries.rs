@@ -177,3 +177,12 @@ fn a_copy_gives_no_confirmation_for_another_ranges_key() {
     let run = rig.run(job, &Subject::set(TICKET, None, b"", b""), None);
     assert!(!rig.log(&Action::Run(Written { client: None, clock_ms: 0, effects: Vec::new() }, run)));
 }
+
+/// No router would skip so far, so the range would take no write again, whoever led it.
+#[test]
+fn a_leader_cannot_have_a_range_forget_all_numbers_to_come() {
+    let (mut rig, mut sessions) = (Rig::with_data(), Sessions::default());
+    sessions.record(Ticket { number: u64::MAX - 1, ..TICKET }, Reply::Aborted);
+    rig.log(&Action::Dispute(DisputeStep::Forget(sessions.ceilings()).into()));
+    assert!(rig.log(&counted(&rig, TICKET, None, 1)));
+}

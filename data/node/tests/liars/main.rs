@@ -7,6 +7,7 @@ mod costs;
 mod forgeries;
 mod images;
 mod known_issues;
+mod unchecked;
 
 use std::sync::Arc;
 
@@ -299,7 +300,10 @@ fn a_forged_warrant_is_reported_although_it_names_a_charter_yet_to_come() {
 #[test]
 fn a_leader_cannot_settle_a_dispute_without_the_operators() {
     let mut rig = Rig::with_data();
-    let dispute = Dispute { row: Cursor { space: Space::Data, key: "k".into() }, since: rig.copy().applied };
+    let dispute = Dispute {
+        row: Cursor { space: Space::Data, key: "k".into() },
+        since: Position { term: 1, index: 2 },
+    };
     let settlement =
         Settlement { charter: rig.genesis.charter.number, rulings: vec![(dispute.clone(), None)] };
     let mut forged = Testbed::from_genesis(&rig.genesis).endorse(settlement);
@@ -308,7 +312,7 @@ fn a_leader_cannot_settle_a_dispute_without_the_operators() {
         Entry::new(Position { term: 1, index }, <Action>::Dispute(Arc::new(step)).to_payload().into())
     };
     let entries =
-        (2..).zip([DisputeStep::Open(vec![dispute]), DisputeStep::Settle(forged)]).map(entry).collect();
+        (2..).zip([DisputeStep::Begin(vec![dispute.row]), DisputeStep::Settle(forged)]).map(entry).collect();
     let slice = Slice { after: rig.copy().applied, entries, commit: 3, held: 0, oldest: false };
     rig.tell(rig.shape.voters[1], 1, [Body::Raft(RaftMessage::Append(slice))]);
     assert_eq!((rig.copy().last.index, rig.copy().disputes.len()), (2, 1));

@@ -9,6 +9,7 @@ use countersign_types::snapshot::{
 use countersign_types::wire::replica::{Body, Cursor, ReplicaMessage};
 use countersign_types::{Message, Millis, ProcessId, Span};
 
+use crate::altered::bodies;
 use crate::cluster::{Cluster, FIRST, Sent, bytes};
 
 const LIFE_MS: Millis = 20_000;
@@ -184,6 +185,15 @@ fn ids_expire_on_time_although_a_short_snapshot_comes_before_each_tick_is_due() 
 
 #[test]
 fn a_snapshot_ends_on_time_although_its_range_seldom_has_a_turn_to_tick() {
+    assert_snapshot_ends_on_time(|_, _| {});
+}
+
+#[test]
+fn nor_does_listing_it_make_it_last_longer() {
+    assert_snapshot_ends_on_time(|cluster, snapshot| _ = step(cluster, snapshot, Phase::List));
+}
+
+fn assert_snapshot_ends_on_time(between_turns: impl Fn(&mut Cluster, SnapshotId)) {
     const SNAPSHOT_MS: Millis = 100_000;
     let asks_time = |sent: &Sent| {
         let Message::Replica(ReplicaMessage::Notes { notes, .. }) = &sent.message else { return false };
@@ -199,6 +209,7 @@ fn a_snapshot_ends_on_time_although_its_range_seldom_has_a_turn_to_tick() {
     while cluster.ask(0, read.clone()) == Ok(Reply::One(Value::Nil)) {
         assert!(cluster.now_ms() - began_ms < SNAPSHOT_MS / 2 * 3, "it is still open");
         cluster.run(14_000);
+        between_turns(&mut cluster, snapshot);
         cluster.heal();
         cluster.run(1000);
         cluster.lose(asks_time);
@@ -237,4 +248,19 @@ fn a_cut_of_the_period_takes_no_id_from_a_backup_that_is_under_way() {
     assert!(step(&mut cluster, snapshot, Phase::Drop));
     cluster.run(LIFE_MS / 4);
     assert!(ids(&mut cluster, None).is_empty());
+}
+
+#[test]
+fn a_range_that_keeps_absorbing_its_neighbours_loses_no_time() {
+    const TICK_MS: Millis = 10_000;
+    let mut cluster = keeping_ids_for(64 * TICK_MS);
+    while cluster.now_ms() < 10 * TICK_MS {
+        cluster.split("~");
+        cluster.settle();
+        cluster.order_merge();
+        cluster.settle();
+    }
+    let clock_ms = |body| if let Body::AskElapsed(asked) = body { Some(asked.from.ms()) } else { None };
+    let reached_ms = cluster.history.iter().flat_map(bodies).filter_map(clock_ms).max().unwrap();
+    assert!((cluster.now_ms() - 2 * TICK_MS..cluster.now_ms()).contains(&reached_ms), "{reached_ms}");
 }

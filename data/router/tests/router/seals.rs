@@ -7,7 +7,7 @@ use countersign_types::wire::client::{Outcome, Response, Wanted};
 use countersign_types::wire::write::Sealed;
 use countersign_types::{Failure, ProcessId};
 
-use crate::rig::{NODES, OK, Rig, done, set};
+use crate::rig::{NODES, OK, Rig, set};
 
 const ONE: Reply = Reply::One(Value::Integer(1));
 

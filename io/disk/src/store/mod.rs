@@ -327,6 +327,12 @@ impl Store for DirStore {
         self.cache.prefetch(hashes.iter().copied(), usize::MAX);
     }
 
+    fn forget_cached(&mut self, space: Space, span: &Span) {
+        if !span.is_empty() {
+            self.cache.erase(space, span);
+        }
+    }
+
     fn lend<'a>(&'a mut self, keys: &[&[u8]], values: &mut [AtHand<'a>]) {
         self.file_puts();
         let keys: SmallVec<[_; USUAL_KEYS]> = keys.iter().map(|key| Key::new(Space::Data, key)).collect();

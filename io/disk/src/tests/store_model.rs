@@ -138,6 +138,7 @@ fn compare_with_model(seed: u64) {
                 };
                 store.delete_span(space, &span);
                 model.delete_span(space, &span);
+                store.forget_cached(Space::Data, &Span { start: key(first / 2), end: Some(key(first)) });
             }
             858..983 => {
                 let span = Span { start: at, end: random.random_bool(0.8).then(|| random_key(random)) };

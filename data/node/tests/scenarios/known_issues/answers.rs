@@ -3,7 +3,7 @@
 use countersign_router::Failure;
 use countersign_types::command::{Op, Reply, Value};
 use countersign_types::disk::{RunPage, Space, Store};
-use countersign_types::wire::client::{ClientMessage, Response};
+use countersign_types::wire::client::{ClientMessage, Outcome, Response};
 use countersign_types::{Message, ProcessId, Role};
 
 use crate::cluster::{Cluster, DEAD_AFTER_MS, Sent, bytes, found};
@@ -146,4 +146,22 @@ fn known_issue_a_disputed_version_outlasts_its_node() {
     cluster.disk(sound).wipe();
     cluster.run(3 * DEAD_AFTER_MS);
     assert!(is_held(&cluster), "no node has the version");
+}
+
+#[test]
+#[should_panic(expected = "a write that was refused has taken effect")]
+fn known_issue_a_write_that_a_leader_refuses_has_no_effect() {
+    let mut cluster = Cluster::new(3, 1);
+    cluster.write("a");
+    cluster.lose(|sent| matches!(sent.message, Message::Client(ClientMessage::Responses { .. })));
+    cluster.submit(0, Op::Set { key: bytes("k"), value: bytes("k") });
+    cluster.run_until("the leader answered", |it| !it.lost.is_empty());
+    let mut answer = cluster.lost.remove(0);
+    if let Message::Client(ClientMessage::Responses { responses, .. }) = &mut answer.message {
+        *responses = responses.iter().map(|it| Response { outcome: Outcome::DiskFull, ..it }).collect();
+    }
+    cluster.deliver_again(&[answer]);
+    cluster.heal();
+    assert_eq!(cluster.await_result(0), Err(Failure::DiskFull));
+    assert_ne!(read(&mut cluster, "k"), found("k"), "a write that was refused has taken effect");
 }

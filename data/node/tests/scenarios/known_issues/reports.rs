@@ -1,57 +1,10 @@
 //! What operators are not told, or are told wrongly.
 
-use countersign_types::disk::{Space, Store};
-use countersign_types::report::Kind;
 use countersign_types::wire::control::{Answer, ControlMessage, Question};
 use countersign_types::wire::health::{DiskMark, HealthMessage};
-use countersign_types::{Message, Millis, Peer, Role};
+use countersign_types::{Message, Peer, Role};
 
-use crate::cluster::{Cluster, DEAD_AFTER_MS, FIRST, Sent, bytes};
-use crate::disputes::strand_a_write;
-
-#[test]
-#[should_panic(expected = "the dropped write was not reported")]
-fn known_issue_a_copy_reports_its_dropped_writes_however_many_terms_it_was_away() {
-    let is_reported_after = |terms| {
-        let (mut cluster, [away, followers @ ..]) = strand_a_write(3, 0);
-        followers.into_iter().for_each(|node| cluster.lose_power(node));
-        followers.into_iter().for_each(|node| cluster.start_on_operators_word(node));
-        cluster.run(3 * DEAD_AFTER_MS);
-        while cluster.copy(followers[0], FIRST).unwrap().term < terms {
-            followers.into_iter().for_each(|node| cluster.restart(node));
-            cluster.write("other");
-        }
-        cluster.start(away);
-        cluster.settle();
-        cluster.run(10_000);
-        cluster.reported.contains(&Kind::WritesDropped)
-    };
-    assert!(is_reported_after(20));
-    assert!(is_reported_after(40), "the dropped write was not reported");
-}
-
-#[test]
-#[should_panic(expected = "the altered row was not found")]
-fn known_issue_an_altered_row_is_found_however_often_nodes_restart() {
-    const WATCHED_MS: Millis = 60_000;
-    let is_found_with_lives_of = |life_ms| {
-        let mut cluster = Cluster::new(3, 1);
-        let voters @ [.., altered] = cluster.voters();
-        (0..16).for_each(|key| cluster.set(&key.to_string(), &"x".repeat(1 << 20)));
-        cluster.run(5_000);
-        cluster.disk(altered).store().put(Space::Data, bytes("k"), Some(bytes("altered")));
-        cluster.disk(altered).store().checkpoint();
-        cluster.disk(altered).complete_all();
-        for _ in 0..WATCHED_MS / life_ms {
-            voters.into_iter().for_each(|node| cluster.stop(node));
-            voters.into_iter().for_each(|node| cluster.start(node));
-            cluster.run(life_ms);
-        }
-        cluster.reported.contains(&Kind::CopyDiverged)
-    };
-    assert!(is_found_with_lives_of(WATCHED_MS));
-    assert!(is_found_with_lives_of(2_000), "the altered row was not found");
-}
+use crate::cluster::{Cluster, Sent};
 
 #[test]
 #[should_panic(expected = "the false mark was not reported")]

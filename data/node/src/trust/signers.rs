@@ -1,0 +1,97 @@
+//! Whose signatures count in an entry. A key that has been replaced can sign any past, so it proves nothing here.
+
+use countersign_rules::step;
+use countersign_types::charter::Endorsed;
+use countersign_types::dispute::Settlement;
+use countersign_types::order::{Change, Consent, Shape};
+use countersign_types::{ProcessId, PublicKey, Signable, Signature, Signed};
+
+use crate::env::Env;
+
+/// Why a copy cannot take an entry by itself.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Flaw {
+    /// This program cannot work it out.
+    Newer,
+    /// It names a charter that this node does not have yet.
+    Ahead,
+    /// It rests on a key or a right that has lapsed, or only an earlier release logged such entries.
+    Old,
+    Forged,
+}
+
+/// A member's key, and those that it has had since the `oldest` charter.
+pub fn keys(id: ProcessId, oldest: Option<u32>, env: &Env) -> impl Iterator<Item = PublicKey> {
+    let (charter, lineage) = (env.chain.charter(), env.chain.ledger().lineage());
+    let today = charter.role(id).and(charter.member(id)).map(|member| member.key);
+    let recent = oldest.into_iter().flat_map(move |number| lineage.keys_since(number, id));
+    today.into_iter().chain(recent.filter(move |key| Some(*key) != today))
+}
+
+/// Whether a key that the member had under that charter has been replaced or retired.
+pub fn is_revoked_since(charter: u32, id: ProcessId, env: &Env) -> bool {
+    keys(id, Some(charter), env).count() > keys(id, None, env).count()
+}
+
+fn has_signed<T: Signable>(value: &T, by: (ProcessId, Signature), oldest: Option<u32>, env: &Env) -> bool {
+    keys(by.0, oldest, env).any(|key| key.verifies(&env.chain.identity().cluster, value, &by.1))
+}
+
+/// For a leader, which logs nothing that is about to lapse.
+pub fn is_signed<T: Signable>(shape: &Shape, value: T, by: (ProcessId, Signature), env: &Env) -> bool {
+    shape.has_voter(by.0) && has_signed(&value, by, None, env)
+}
+
+/// Checks two voters' signatures, in an entry that names this `charter`.
+pub fn check_two<T: Signable + Copy>(
+    shape: &Shape,
+    value: T,
+    (both, charter): ([(ProcessId, Signature); 2], u32),
+    env: &Env,
+) -> Result<(), Flaw> {
+    let lineage = env.chain.ledger().lineage();
+    let was_signed = |(signer, signature)| lineage.was_signed(&Signed { signer, value, signature });
+    if both[0].0 == both[1].0 || !both.iter().all(|(signer, _)| shape.has_voter(*signer)) {
+        Err(Flaw::Forged)
+    } else if both.into_iter().all(|by| has_signed(&value, by, env.oldest_charter(), env)) {
+        Ok(())
+    } else if both.into_iter().all(was_signed) {
+        Err(Flaw::Old)
+    } else {
+        // A node may start from a charter file that is newer than its log.
+        Err(if lineage.knows(charter) { Flaw::Forged } else { Flaw::Ahead })
+    }
+}
+
+/// For a step that is sound by the keys of its order's time. Keys count as in [`keys`].
+pub fn check_step(shape: &Shape, change: &Change, oldest: Option<u32>, env: &Env) -> Result<(), Flaw> {
+    let (warrant, first) = (&change.warrant, oldest.unwrap_or(env.chain.charter().number));
+    if warrant.header.charter >= first {
+        return Ok(());
+    }
+    let consent = Consent::to(&warrant.order, change.version, change.step);
+    let consents = |node| {
+        let given = change.consents.iter().find(|(signer, _)| *signer == node);
+        given.is_some_and(|&by| has_signed(&consent, by, oldest, env))
+    };
+    // A range must end an order that an epoch has made void, but has no cause to begin one.
+    let is_void = change.version == warrant.order.version
+        && env.chain.ledger().lineage().through(first).is_void(&warrant.header);
+    if is_void || step::check_consents(shape, change.step, consents).is_err() {
+        Err(Flaw::Old)
+    } else {
+        Ok(())
+    }
+}
+
+/// For a settlement that the operators of its own charter have signed.
+pub fn check_settlement(settlement: &Endorsed<Settlement>, env: &Env) -> Result<(), Flaw> {
+    let (lineage, today) = (env.chain.ledger().lineage(), env.chain.charter());
+    let is_recent = |oldest| {
+        settlement.value.charter >= oldest
+            || settlement.is_endorsed(&lineage.cluster(), &lineage.as_of(oldest))
+    };
+    let counts =
+        settlement.is_endorsed(&lineage.cluster(), today) || env.oldest_charter().is_some_and(is_recent);
+    if counts { Ok(()) } else { Err(Flaw::Old) }
+}

@@ -1,0 +1,138 @@
+//! Honest ranges go on when their logs hold entries that some copies can no longer check.
+
+use countersign_rules::Entry;
+use countersign_types::command::{Op, Reply, Value};
+use countersign_types::disk::Space;
+use countersign_types::report::Kind;
+use countersign_types::wire::replica::ReplicaMessage;
+use countersign_types::{Message, ProcessId, Role};
+
+use crate::cluster::{Cluster, FIRST, Sent, bytes};
+
+/// Longer than a replaced key goes on counting.
+const LAPSED_MS: u64 = 11_000;
+
+/// The process goes on with its old key until it restarts.
+fn replace_key(cluster: &mut Cluster, id: ProcessId) {
+    let amendment = cluster.keys.rotation(id);
+    cluster.decide(&Entry::Amendment(amendment.clone()));
+    cluster.run_until("the key was replaced", |it| it.map().charter().number == amendment.value.number);
+    cluster.keys.map = cluster.map().clone();
+    cluster.run(1_000);
+}
+
+pub fn is_notes(sent: &Sent, from: ProcessId, to: &[ProcessId]) -> bool {
+    sent.from.id == from && to.contains(&sent.to) && matches!(sent.message, Message::Replica(_))
+}
+
+/// The second router's write reaches the leader's log, and no other.
+fn strand_a_write(cluster: &mut Cluster) {
+    let [leader, followers @ ..] = cluster.voters();
+    cluster.write("a");
+    cluster.lose(move |sent| is_notes(sent, leader, &followers));
+    let before = cluster.copy(leader, FIRST).unwrap().last;
+    cluster.submit(1, Op::Set { key: bytes("stranded"), value: bytes("stranded") });
+    cluster.run_until("the leader logged it", |it| it.copy(leader, FIRST).unwrap().last > before);
+    cluster.crash(cluster.with_role(Role::Router)[1]);
+}
+
+#[track_caller]
+fn assert_goes_on_without_it(cluster: &mut Cluster) {
+    cluster.write("b");
+    cluster.settle();
+    cluster.assert_holds("a");
+    cluster.submit(0, Op::Get { key: bytes("stranded") });
+    assert_eq!(cluster.await_result(0), Ok(Reply::One(Value::Nil)));
+    assert!(!cluster.reported.contains(&Kind::ForgedWrite));
+}
+
+fn has_sent_an_image(cluster: &Cluster) -> bool {
+    cluster.history.iter().any(|sent| matches!(sent.message, Message::Replica(ReplicaMessage::Piece(_))))
+}
+
+#[test]
+fn a_node_with_a_new_key_catches_up_from_the_logs_of_two_voters() {
+    let mut cluster = Cluster::storing_missed(3, 1, 1 << 20);
+    let [.., node] = cluster.voters();
+    cluster.lose(move |sent| sent.to == node && matches!(sent.message, Message::Replica(_)));
+    cluster.outrun_the_logs("a");
+    cluster.write("b");
+    replace_key(&mut cluster, node);
+    cluster.stop(node);
+    cluster.heal();
+    cluster.start(node);
+    cluster.settle();
+    assert!(cluster.disk(node).contents(Space::Data).contains_key(&b"b"[..]));
+    assert!(!has_sent_an_image(&cluster));
+}
+
+#[test]
+fn followers_go_on_without_a_leader_that_alone_holds_a_write_of_a_replaced_key() {
+    let mut cluster = Cluster::new(3, 1);
+    strand_a_write(&mut cluster);
+    let router = cluster.with_role(Role::Router)[1];
+    replace_key(&mut cluster, router);
+    cluster.run(LAPSED_MS);
+    cluster.heal();
+    assert_goes_on_without_it(&mut cluster);
+}
+
+#[test]
+fn two_nodes_that_restart_with_new_keys_recover_without_a_write_that_was_sealed_for_the_old_ones() {
+    let mut cluster = Cluster::new(3, 1);
+    let [_, followers @ ..] = cluster.voters();
+    strand_a_write(&mut cluster);
+    followers.into_iter().for_each(|node| replace_key(&mut cluster, node));
+    followers.into_iter().for_each(|node| cluster.stop(node));
+    cluster.heal();
+    followers.into_iter().for_each(|node| cluster.start(node));
+    assert_goes_on_without_it(&mut cluster);
+}
+
+#[test]
+fn a_write_that_was_on_its_way_as_its_routers_key_was_replaced_needs_no_third_voter() {
+    let mut cluster = Cluster::new(3, 1);
+    let ([.., down], router) = (cluster.voters(), cluster.with_role(Role::Router)[1]);
+    strand_a_write(&mut cluster);
+    cluster.crash(down);
+    replace_key(&mut cluster, router);
+    cluster.heal();
+    cluster.write("b");
+}
+
+#[test]
+fn an_acknowledged_write_outlasts_its_leader_though_the_third_voter_cannot_check_it() {
+    let mut cluster = Cluster::new(3, 1);
+    let ([leader, _, behind], router) = (cluster.voters(), cluster.with_role(Role::Router)[1]);
+    cluster.lose(move |sent| sent.to == behind && matches!(sent.message, Message::Replica(_)));
+    cluster.submit(1, Op::Set { key: bytes("k"), value: bytes("k") });
+    assert!(cluster.await_result(1).is_ok());
+    replace_key(&mut cluster, router);
+    cluster.run(LAPSED_MS);
+    cluster.crash(leader);
+    cluster.heal();
+    cluster.run(2_000);
+    assert!(cluster.disk(behind).contents(Space::Data).is_empty());
+    cluster.start(leader);
+    cluster.settle();
+    cluster.assert_holds("k");
+}
+
+#[test]
+fn a_node_with_a_new_key_takes_the_word_of_the_only_voter_left_once_operators_have_signed() {
+    let mut cluster = Cluster::new(3, 1);
+    let [_, lost, node] = cluster.voters();
+    cluster.lose(move |sent| sent.to == node && matches!(sent.message, Message::Replica(_)));
+    cluster.write("k");
+    cluster.crash(lost);
+    cluster.submit(1, Op::Set { key: bytes("uncommitted"), value: bytes("") });
+    replace_key(&mut cluster, node);
+    cluster.stop(node);
+    cluster.heal();
+    cluster.start(node);
+    cluster.run(3 * LAPSED_MS);
+    assert!(cluster.disk(node).contents(Space::Data).is_empty());
+    cluster.sign_for_single_sources(&[node]);
+    cluster.write("b");
+    cluster.assert_holds("k");
+}

@@ -1,0 +1,38 @@
+# A copy ran entries that it could not check
+
+**Found by** the authors, who listed each case in the threat model as an exception. No script shows them, since each takes a node whose program lies.
+
+**How it showed.** A lying leader could have an honest copy take:
+
+- any write, while the copy recovered from a start, on a node whose key had ever been replaced or in a cluster that began under the first rules;
+- a write or a purge that was sealed with a router's replaced or retired key, or under a right that had been withdrawn;
+- a step of an open order with a voter's replaced key, or a new order of a branch that an epoch had made void;
+- any time, in an upgraded range that had had no tick, and before `draft upgrade` the `keep_once` of any earlier charter. Both end `ONCE` ids early.
+
+Looking for the same mistake, we found three more: ticks and permits to delete ids that a voter's replaced key had signed, and settlements by operators who had been replaced.
+
+**Cause.** An honest leader can send every one of those: it logged the entry before the key changed, or an earlier release did. A copy that refused them could stop its range, so it took them, and the leader chose which charter an entry named.
+
+**Fix.** A copy takes an entry that it cannot check by today's keys only if two other voters show it the same bytes at the same place in their logs. An honest copy holds only what it could check when it took it, so one of the two has reason to.
+That needs no new message and nothing stored. It asks the others with Raft's `Fetch`, and catching up already turns from one source to the next.
+
+An honest leader may be the only holder. If the voters that lack the entry are a majority, they treat the holder as silent: they elect one of themselves, and recover without it by the usual proofs. Raft bears any lost message, so that is safe, and the
+holder drops the entry like any other that was never committed. A leader itself logs no consent, tick or permit that rests on a replaced key.
+
+**Options that fell on paper.**
+
+| Option | Why not |
+|---|---|
+| Refuse old keys after a grace time | Alone, it strands every copy that lags, and any leader with such an entry in flight |
+| A floor of charters in the range's log | A liar never raises it |
+| Take such entries only in the first recovery under a new key | That recovery is still exposed, and it does nothing for a router's key |
+| Routers seal the write again | The router has restarted with its new key, and knows nothing of the write |
+| The leader drops its own entry | After a restart it cannot tell whether a silent voter and it had committed the entry |
+
+We kept a grace time of 10 s from when a running node learns of an amendment. Without it, every rotation of a busy router would depose the leaders that got the amendment last, and stop the ranges that had a voter down.
+
+**What no rule can do.** With the third voter silent, a copy cannot tell a liar from an honest leader that committed the entry with that voter. So it waits, until that voter is back or operators sign for the one holder, as for an image. The simulator met this within ten seeds (`disks` 8): a rack was lost, and a node restarted with a new key.
+
+**Tests.** `data/node/tests/liars/unchecked.rs` has the lies, and `data/node/tests/scenarios/keys.rs` the honest ranges that must go on. Planted bugs: `own-second`, `no-lapse` and `stated-time`.
+
+**Cost.** Availability: a range waits if one voter needs such an entry and another is down, as when a node restarts with a new key while its partner is away. A node with a new key catches up from two voters and not one, but is no longer unchecked afterwards.
