@@ -134,7 +134,7 @@ impl<'a> Placement<'a> {
     }
 
     /// The destinations once some have stalled. Skipping one gives no new choice while an old one is left, and
-    /// lifts no cap: a repair rather goes on down the ranking, to the first nodes that have room.
+    /// lifts no cap: a move that must end rather goes on down the ranking, to the first nodes that have room.
     fn despite_skips(&self, remove: Option<ProcessId>, cause: Cause) -> Nodes {
         let (layout, mut passed) = (self.shares.layout, self.range.skipped());
         let without = |passed: &[ProcessId]| {
@@ -150,7 +150,9 @@ impl<'a> Placement<'a> {
         if !left.is_empty() || cause == Cause::Balance {
             return left;
         }
-        if cause != Cause::Repair {
+        // A stalled node keeps its share, so the others may all be at their caps.
+        let must_end = cause == Cause::Repair || (cause != Cause::Stray && layout.rules >= RulesVersion::V4);
+        if !must_end {
             return capped(nearest, false);
         }
         // With no other node to try, a copy short is worse than another stall.

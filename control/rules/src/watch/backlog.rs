@@ -6,13 +6,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use countersign_types::order::Cause;
-use countersign_types::{Millis, RangeId};
+use countersign_types::{Height, Millis, RangeId};
 
 use crate::layout::Layout;
 use crate::{Map, Obstacle, Refusal};
 
 /// The ranges that one call of [`Backlog::refresh`] looks at: a few milliseconds' work.
 const RANGES_PER_REFRESH: usize = 4_096;
+/// And of those, how many it looks at only because other ranges have changed.
+const DOUBTED_PER_REFRESH: usize = 256;
 
 /// Not part of the map: only coordinators and approvers need one.
 #[derive(Clone, Debug, Default)]
@@ -25,6 +27,9 @@ pub struct Backlog {
     /// The sum of what [`Backlog::age`] was given.
     clock_ms: Millis,
     unchecked: BTreeSet<RangeId>,
+    /// Other ranges' moves fill and free nodes, which can block a move or let it go on. So after any block it goes through
+    /// these again: the height at which it last began, and those that are left.
+    doubted: (Height, Vec<RangeId>),
     /// The layout that the sweep is for, and the ranges that it has yet to reach.
     layout: Option<Layout>,
     sweep: std::ops::Range<u32>,
@@ -48,6 +53,13 @@ impl Backlog {
             self.unchecked.extend(map.degraded().chain(self.due.keys().copied()));
             self.sweep = 0..map.next_range_id().0;
         }
+        if self.doubted.1.is_empty() && self.doubted.0 != map.height() {
+            let due = self.due().filter(|&(_, cause)| cause != Cause::Repair).map(|(id, _)| id);
+            let blocked = self.blocked.iter().filter(|(_, why)| **why != Obstacle::NoMajority);
+            self.doubted = (map.height(), due.chain(blocked.map(|(&id, _)| id)).collect());
+        }
+        let left = self.doubted.1.len().saturating_sub(DOUBTED_PER_REFRESH);
+        self.unchecked.extend(self.doubted.1.drain(left..));
         let deaths_due = map.silent_nodes().any(|life| map.check_death(life).is_ok());
         self.deaths_since_ms = deaths_due.then(|| self.deaths_since_ms.unwrap_or(self.clock_ms));
 

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use countersign_rules::bounds::MAX_SKIPS;
+use countersign_types::Standing;
 
 use super::*;
 
@@ -99,4 +100,29 @@ fn a_repair_with_nowhere_else_to_go_tries_a_skipped_node_again_soon() {
         [waits(RulesVersion::V3, 4), waits(RulesVersion::V4, 4), waits(RulesVersion::V4, 5)],
         [10, 1, 10]
     );
+}
+
+/// Drains a node beside one that stalls every move to it. Returns the copies that are left.
+fn drain_beside_a_stalled_node(rules: RulesVersion) -> u32 {
+    let (mut log, mut backlog) = (under(rules, 6, 6, 240), countersign_rules::Backlog::default());
+    let [stalled, drained] = [0, 1].map(ProcessId);
+    log.amend(|charter| {
+        (charter.members[0].weight, charter.members[1].standing) =
+            (3 * charter.members[0].weight, Standing::Draining)
+    });
+    loop {
+        while !backlog.refresh(&log.map) {}
+        let Some((range, _)) = backlog.due().next() else { return log.map.copies_on(drained) };
+        assert!(log.map.due(range).is_some_and(|due| due.is_ok()), "a move that is blocked counts as due");
+        let request = due_move(&log, range);
+        let order = order(&mut log, request.clone());
+        log.close([if request.add[0] == stalled { log.abandoned(&order, true) } else { log.done(&order) }]);
+        backlog.note(&[range]);
+    }
+}
+
+#[test]
+fn a_drain_ends_though_a_stalled_node_keeps_its_share() {
+    assert!(drain_beside_a_stalled_node(RulesVersion::V3) > 0);
+    assert_eq!(drain_beside_a_stalled_node(RulesVersion::V4), 0);
 }
