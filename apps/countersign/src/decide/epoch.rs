@@ -41,7 +41,25 @@ pub fn draft(args: &Args, panel: &mut Panel, base: &Ledger) -> Result<(Proposal,
     let beyond = Beyond::survey(panel, base, Vec::from_iter(longest));
     let epoch = beyond.draft(args, base)?;
     let slips = beyond.check(panel, base, &epoch.charter)?;
+    if args.branch.is_none() {
+        check_longest(panel, base, &epoch.charter)?;
+    }
     Ok((Proposal::of_epoch(base, &beyond.charters, epoch), slips))
+}
+
+/// Fails if an approver that stays has blocks which no other confirms. Only operators can say whether to keep them.
+fn check_longest(panel: &mut Panel, base: &Ledger, next: &Charter) -> Result<()> {
+    let (heights, mut confirmed) = (panel.heights()?, base.clone());
+    panel.catch_up(&mut confirmed)?;
+    for (approver, height) in heights.into_iter().filter(|&(id, _)| next.role(id).is_some()) {
+        let (name, reached) = (next.name(approver), confirmed.head().height);
+        ensure!(
+            height <= reached,
+            "{name} says that its log has reached block {height}, but no other approver confirms any beyond {reached}; \
+             name the approver whose log to keep, as with `--branch {name}`"
+        );
+    }
+    Ok(())
 }
 
 /// What is known of the log beyond the block that an epoch goes on from.
