@@ -47,12 +47,14 @@ impl Kept {
 /// What is due for a stored id, in a range that has these keys `closed`: its deletion, its first date, or nothing.
 pub fn upkeep(id_key: &[u8], stored: &[u8], closed: &[Closed], clock: Clock) -> Option<Effect> {
     let change = |value| Effect { space: Space::Once, key: Bytes::copy_from_slice(id_key), value };
+    let redate = |since_ms| Some(change(Some(Kept { since_ms, ..Kept::decode(stored)? }.encode())));
+    let is_open = || !closed.iter().any(|it| is_within(id_key, &it.span));
     if crate::is_expired(Space::Once, stored, clock) {
-        return Some(change(None));
+        // A restore that began before format 5 dated its ids as it loaded them.
+        return if is_open() { Some(change(None)) } else { redate(UNDATED) };
     }
-    let kept = Kept::decode(stored).filter(|kept| kept.since_ms == UNDATED)?;
-    let is_open = !closed.iter().any(|it| is_within(id_key, &it.span));
-    is_open.then(|| change(Some(Kept { since_ms: clock.now_ms, ..kept }.encode())))
+    let is_undated = Kept::decode(stored).is_some_and(|kept| kept.since_ms == UNDATED);
+    if is_undated && is_open() { redate(clock.now_ms) } else { None }
 }
 
 /// Where `id` is kept for the group of `data_key`.
@@ -122,4 +124,21 @@ pub(crate) fn unescape(mut text: &[u8]) -> (Vec<u8>, &[u8]) {
 
 pub(crate) fn escaped(group: &[u8]) -> impl Iterator<Item = u8> {
     group.iter().flat_map(|byte| if *byte == 0 { &ESCAPED_ZERO } else { std::slice::from_ref(byte) }).copied()
+}
+
+#[cfg(test)]
+mod tests {
+    use countersign_types::restore::{Restore, Stage};
+
+    use super::*;
+
+    #[test]
+    fn an_id_that_an_earlier_release_restored_does_not_expire_while_its_keys_are_closed() {
+        let (id, kept) = (key(b"a", b"1"), Kept { since_ms: 5, fingerprint: 0, result: Value::Ok });
+        let closed = [Closed { span: Span::default(), restore: Restore::default(), stage: Stage::Writing }];
+        let clock = Clock { now_ms: 1_000, once_ms: 10, slack_ms: 0 };
+        let after = |closed| upkeep(&id, &kept.encode(), closed, clock).unwrap().value;
+        assert_eq!(after(&[]), None);
+        assert_eq!(after(&closed), Some(Kept { since_ms: UNDATED, ..kept.clone() }.encode()));
+    }
 }
