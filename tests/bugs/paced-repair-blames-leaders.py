@@ -3,64 +3,30 @@ many ranges.
 
 Trigger: a loss whose repairs take longer than 15 s to start at the cluster's own pace of 1,500 a second. At
 the brief's size that is two racks, or one rack when nodes are busy and halve the pace. Each leader starts
-1,500 / members a second. So the script puts the brief's 450 nodes in the charter, runs 12 (the others are
-retired, and still count as members), and gives each as many repairs to lead as two racks would: 85.
+1,500 / members a second. So the script puts 450 members in the charter, of which 12 are nodes (the others
+are observers), and gives each as many repairs to lead as two racks would: 85.
 Expected: no node is blamed, since all are idle and honest.
 Got: followers name every leader in `repair-held`, for orders that wait in its own pacing queue, and `health`
 advises revoking each.
 CONTROL=1 leaves the charter at 12 nodes, so that nothing is paced.
 """
 
-import itertools
 import os
 import time
 from concurrent.futures import ThreadPoolExecutor
-from typing import Any
 
 from kit import Cluster, isolate, until, verdict
 
 isolate()
 
 with Cluster(nodes=12, racks=12, ranges=3740, dead_after="5s", balance_moves_per_minute=0) as c:
-    allow: list[str] = []
 
-    def enact(*change: object) -> Any:
-        while True:
-            try:
-                return c.enact(*change, allow=allow)
-            except RuntimeError as error:
-                words = str(error).split()
-                slips = {
-                    word.strip("`;,.")
-                    for before, word in itertools.pairwise(words)
-                    if before.endswith("--allow")
-                }
-                if not slips - set(allow):
-                    raise
-                allow.extend(slips - set(allow))
-
-    def enrol(i: int) -> Any:
-        return c.cli(
-            "enrol",
-            "node",
-            f"n{i + 1}",
-            "--key",
-            c.scratch / f"n{i + 1}.key",
-            "--rack",
-            f"r{i % 30 + 1}",
-            "--address",
-            f"127.0.0.1:{20000 + i}",
-        ).stdout
+    def enrol(number: int) -> str:
+        return c.cli("enrol", "observer", f"o{number}", "--key", c.scratch / f"o{number}.key").stdout
 
     if not os.environ.get("CONTROL"):
         (c.scratch / "more.toml").write_text("\n".join(ThreadPoolExecutor(4).map(enrol, range(12, 450))))
-        more = [f"n{i + 1}" for i in range(12, 450)]
-        c.stop(coordinators := c.named(role="coordinator"))  # So that no copy is sent to them meanwhile.
-        enact("add", c.scratch / "more.toml")
-        enact("drain", *more)
-        enact("retire", *more)
-        for name in coordinators:
-            c.start(name)
+        c.enact("add", c.scratch / "more.toml")
     time.sleep(8)
     assert c.cli("wait", "--within", "60s").returncode == 0
     c.stop(["n1"])

@@ -168,6 +168,10 @@ impl Map {
         self.state.history.layout_changed_at
     }
 
+    pub fn serving_members(&self) -> u64 {
+        self.layout.members as u64
+    }
+
     pub fn range_count(&self) -> usize {
         self.ranges.routes().len()
     }
@@ -378,6 +382,12 @@ impl Map {
     /// Whether the log has lately begun an epoch, so that ranges may still be ending orders of a void branch.
     pub fn is_adopting(&self) -> bool {
         self.state.time_ms < self.state.adopting_until_ms
+    }
+
+    /// Whether it is a node, present or former, that has had so many deaths and revivals.
+    pub fn has_reached(&self, life: Incarnation) -> bool {
+        self.charter.member(life.node).is_some_and(|member| member.role == Role::Node)
+            && life.epoch <= self.incarnation(life.node).epoch
     }
 
     /// Whether nodes' [outlines](countersign_types::order::Outline) count: an epoch has been, however long ago.

@@ -244,7 +244,7 @@ impl Node {
         services.scheduler.begin_turn(
             now.steady_ms,
             self.heartbeats.cost.late_ms,
-            env.chain.charter().members.len() as u64,
+            env.chain.map().serving_members(),
         );
         env.local.piece_bytes = services.scheduler.piece_bytes(env.options.piece_bytes);
     }

@@ -61,6 +61,8 @@ struct Rack {
 pub(crate) struct Layout {
     pub rules: RulesVersion,
     pub copies: usize,
+    /// Of all roles, apart from retired ones.
+    pub members: usize,
     /// Of all active nodes.
     pub total_weight: u64,
     /// Of the dead nodes that would be active if they returned.
@@ -76,6 +78,7 @@ impl Layout {
     pub fn new(charter: &Charter, is_dead: impl Fn(ProcessId) -> bool) -> Self {
         let mut layout = Self {
             rules: charter.rules,
+            members: charter.serving().count(),
             copies: usize::from(charter.limits.copies),
             total_weight: 0,
             dead_weight: 0,

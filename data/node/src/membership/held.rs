@@ -4,8 +4,10 @@
 //! nothing. Only the other one sees that. The time in which a new copy takes in its data is not
 //! counted here, since the transfer reports its own lack of progress.
 
+use std::cell::LazyCell;
 use std::collections::BTreeMap;
 
+use countersign_rules::Map;
 use countersign_rules::step::Stage;
 use countersign_types::report::{Kind, Report};
 use countersign_types::{Millis, ProcessId, RangeId};
@@ -14,28 +16,52 @@ use crate::env::Env;
 use crate::limits::*;
 use crate::range::state::State;
 use crate::replicas::Replicas;
+use crate::work::scheduler::time_to_start_ms;
 
-/// For each range: who could have moved its repair on, at which stage, and since when.
+#[derive(Clone, Copy)]
+struct Wait {
+    /// Who could have moved the repair on, and at which stage.
+    holder: (ProcessId, Stage),
+    since: Millis,
+    /// The most that the cluster's own pace could account for.
+    paced_ms: Millis,
+}
+
 #[derive(Default)]
-pub struct HeldRepairs(BTreeMap<RangeId, ((ProcessId, Stage), Millis)>);
+pub struct HeldRepairs(BTreeMap<RangeId, Wait>);
 
 impl HeldRepairs {
     pub fn review(&mut self, replicas: &Replicas, env: &Env) -> Vec<Report> {
         let (map, now) = (env.chain.map(), env.clock.steady_ms);
         let (earlier, mut reports) = (std::mem::take(&mut self.0), Vec::new());
         let is_ordered = |range: &RangeId| map.order(*range).is_some() && env.chain.is_fresh(env.clock);
+        let open = LazyCell::new(|| open_orders(map));
         for copy in map.degraded().filter(is_ordered).filter_map(|range| replicas.state(range)) {
             let Some(holder) = holder(copy, env) else { continue };
-            let since = earlier.get(&copy.range()).filter(|it| it.0 == holder).map_or(now, |it| it.1);
-            if now - since >= REPAIR_HELD_MS {
+            let wait = earlier.get(&copy.range()).copied().filter(|it| it.holder == holder);
+            let Wait { since, paced_ms, .. } = wait.unwrap_or(Wait { holder, since: now, paced_ms: 0 });
+            // The leader may lead every range that it votes in, and start this one's move last.
+            let leader = copy.leader(env).filter(|_| holder.1 == Stage::Waiting);
+            let ahead = leader.and_then(|seat| open.get(&seat.node).copied()).unwrap_or(0);
+            let paced_ms = paced_ms.max(time_to_start_ms(ahead, map.serving_members()));
+            if now - since >= REPAIR_HELD_MS + paced_ms {
                 let detail =
                     format!("the repair has waited {} s for it to take the next step", (now - since) / 1_000);
                 reports.push(copy.report(Kind::RepairHeld, holder.0, detail));
             }
-            self.0.insert(copy.range(), (holder, since));
+            self.0.insert(copy.range(), Wait { holder, since, paced_ms });
         }
         reports
     }
+}
+
+/// How many open orders each node votes on.
+fn open_orders(map: &Map) -> BTreeMap<ProcessId, u64> {
+    let mut counts = BTreeMap::new();
+    for seat in map.orders().flat_map(|order| map.voters(order.range)) {
+        *counts.entry(seat.node).or_default() += 1;
+    }
+    counts
 }
 
 /// The one other node for which this copy is waiting, if it has no reason of its own to wait.

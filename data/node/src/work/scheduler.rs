@@ -56,6 +56,11 @@ pub enum Duty {
 
 const DUTIES: usize = Duty::StartMove as usize + 1;
 
+/// How long a busy node in a cluster of this many members may take to start so many moves.
+pub fn time_to_start_ms(moves: u64, members: u64) -> Millis {
+    Duty::StartMove.pace(members).map_or(0, |(rate, cost)| 2 * moves * cost * 1_000 / rate.per_s)
+}
+
 impl Duty {
     /// The rate of a background duty in a cluster of this many members, and what each step takes of it.
     fn pace(self, members: u64) -> Option<(Rate, u64)> {

@@ -11,7 +11,7 @@ use countersign_types::wire::chain::ChainMessage;
 use countersign_types::wire::health::HealthMessage;
 use countersign_types::wire::image::ImageNote;
 use countersign_types::wire::replica::{Body, ReplicaMessage};
-use countersign_types::{Message, ProcessId};
+use countersign_types::{Message, Millis, ProcessId, Role, Standing};
 
 use crate::cluster::{Cluster, FIRST, Sent, bytes};
 
@@ -53,6 +53,36 @@ fn a_repair_that_one_voter_holds_up_stays_ordered_and_that_voter_is_named() {
     assert_eq!(*named.borrow(), [(follower, Some(leader)), (leader, Some(follower))].into());
     cluster.heal();
     cluster.run_until("the repair was done", |cluster| cluster.map().moves_done() == 1);
+}
+
+/// A cluster of four nodes and 446 members of this standing loses a node. Returns how long the repair took.
+fn paced_repair_ms(standing: Standing) -> Millis {
+    let mut cluster = Cluster::new(4, 600);
+    cluster.amend(|charter| {
+        let observer =
+            |number| countersign_testbed::member(format!("w{number}"), Role::Observer, String::new());
+        charter.members.extend((0..446).map(observer));
+    });
+    cluster.amend(|charter| charter.members.iter_mut().rev().take(446).for_each(|it| it.standing = standing));
+    cluster.crash(ProcessId(0));
+    cluster.run_until("repairs were ordered", |cluster| cluster.map().orders().len() > 0);
+    let ordered_ms = cluster.now_ms();
+    while cluster.map().copies_on(ProcessId(0)) > 0 {
+        assert!(cluster.now_ms() < ordered_ms + 120_000);
+        cluster.run(1_000);
+    }
+    assert!(!cluster.reported.contains(&Kind::RepairHeld));
+    cluster.now_ms() - ordered_ms
+}
+
+#[test]
+fn the_clusters_own_pace_of_repair_blames_no_leader() {
+    assert!(paced_repair_ms(Standing::Active) > 30_000);
+}
+
+#[test]
+fn retired_members_do_not_slow_a_repair() {
+    assert!(paced_repair_ms(Standing::Retired) < 15_000);
 }
 
 #[test]
