@@ -136,6 +136,10 @@ impl Batches {
             None if is_affordable => None,
             None => Some((Kind::Malformed, "has too many deaths or amendments to be examined".to_owned())),
         };
+        if refusal.is_none() && batch.value.commands.is_empty() {
+            let detail = format!("batch {number} has no commands, and only makes the log longer");
+            chain.report(now, Report::observed(Kind::Flood, from, None, detail));
+        }
         let others = self.waiting.entry(from).or_default();
         if objection.is_none() && others.iter().any(|other| other.signature == batch.signature) {
             // An honest coordinator gets here only by planning the same again, after seconds without a verdict.

@@ -2,7 +2,7 @@
 
 use countersign_chain::limits::{MAX_ENTRY_MEMORY, MAX_SIGNED_BATCH_BYTES};
 use countersign_chain::{
-    ChainClient, Denial, Excuse, FalseEvidence, Handled, Rejection, check_notice, check_size,
+    ChainClient, Claim, Denial, Excuse, FalseEvidence, Handled, Rejection, check_notice, check_size,
 };
 use countersign_rules::bounds::TESTIMONY_LIFETIME_MS;
 use countersign_rules::{Batch, Command, Entry, Refusal, Testimony};
@@ -56,7 +56,7 @@ pub fn too_many_statements(from: ProcessId) -> Denial {
 }
 
 pub fn testimony(
-    chain: &ChainClient,
+    chain: &mut ChainClient,
     now: Now,
     time_ms: Millis,
     from: ProcessId,
@@ -64,6 +64,12 @@ pub fn testimony(
 ) -> Handled<Entry> {
     let signed = decode::<Signed<Testimony>>(bytes)
         .map_err(|error| Denial::of(Kind::Malformed, from, format!("sent testimony with {error}")))?;
+    let (Testimony { silent, heard, idle, .. }, map) = (&signed.value, chain.map());
+    let life =
+        silent.iter().chain(heard).find(|&&life| !map.has_reached(life)).map(|&life| Claim::Life(life));
+    if let Some(claim) = life.or(idle.filter(|&term| term > map.term()).map(Claim::Term)) {
+        chain.doubt(now, from, claim);
+    }
     // Approvers' estimates of the log's time can differ by much, but never lag its last block.
     let is_old = signed.value.time_ms.saturating_add(TESTIMONY_LIFETIME_MS) < chain.map().time_ms();
     let is_early = signed.value.time_ms > time_ms.max(now.unix_ms) + TESTIMONY_LIFETIME_MS;

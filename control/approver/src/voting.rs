@@ -6,6 +6,7 @@
 use std::cmp::Ordering;
 use std::sync::Arc;
 
+use countersign_chain::limits::ROUNDS_APART;
 use countersign_chain::{ChainClient, Claim, Denial, Excuse, Handled, Rejection, read_saved};
 use countersign_rules::Entry;
 use countersign_types::block::{Block, Head, Phase, Vote};
@@ -187,6 +188,10 @@ impl Voting {
             if chain.charter().member(vote.signer).is_none_or(|member| member.role != Role::Approver) {
                 return Err(malformed("the vote of a member that has none"));
             }
+        }
+        let own = votes.iter().filter(|vote| vote.signer == from).map(|vote| vote.value.round).max();
+        if let Some(round) = own.filter(|&round| round > ballots.step().0.saturating_add(ROUNDS_APART)) {
+            chain.doubt(now, from, Claim::Round(height, round));
         }
         let timing = check_timing(now, from, (charter, height), ballots, chain);
         if height > open {

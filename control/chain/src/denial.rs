@@ -5,6 +5,7 @@
 //! passed over for one of the reasons in [`Excuse`]. There is no fourth way, and no excuse covers a
 //! forgery: `client/screen.rs` has what is checked of a message that has no effect.
 
+use countersign_rules::Incarnation;
 use countersign_types::block::Head;
 use countersign_types::report::{Kind, Report};
 use countersign_types::{Height, ProcessId, RangeId, Version};
@@ -30,6 +31,12 @@ pub enum Claim {
     Height(Height),
     /// The range has reached this membership version. At 0, its id has been given out.
     Version(RangeId, Version),
+    /// The node has reached this epoch of its deaths and revivals.
+    Life(Incarnation),
+    /// Coordinators' turns have reached this term.
+    Term(u32),
+    /// Approvers came near this round before they decided the block of this height.
+    Round(Height, u32),
     /// A draw of this round is due, or has been since the block of this height.
     Draw {
         round: u64,
@@ -43,6 +50,9 @@ impl std::fmt::Display for Claim {
             Self::Charter(number) => write!(f, "charter {number}"),
             Self::Block(head) => write!(f, "a block {}", head.height),
             Self::Draw { round, .. } => write!(f, "draw {round}"),
+            Self::Life(Incarnation { node, epoch }) => write!(f, "epoch {epoch} of a node {}", node.0),
+            Self::Term(term) => write!(f, "term {term}"),
+            Self::Round(height, round) => write!(f, "round {round} of block {height}"),
             Self::Height(height) => write!(f, "a block {height}"),
             Self::Version(range, version) => write!(f, "version {version} of range {range}"),
         }

@@ -125,6 +125,9 @@ pub const AUDIT_BYTES: Rate = Rate { per_s: 100 << 20, burst: 1 << 20 };
 
 // Reports.
 
+/// A round ends only once three approvers have voted in it, and a block that three have signed is soon known. So no honest
+/// approver gets further than this past the round that decides.
+pub const ROUNDS_APART: u32 = 8;
 /// Reports of one kind and culprit that are further apart than this are of different incidents.
 pub const INCIDENT_MS: Millis = 10_000;
 pub const MAX_DETAIL_BYTES: usize = 512;

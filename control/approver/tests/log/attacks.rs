@@ -113,7 +113,8 @@ fn a_replay_that_poses_as_a_retransmission_is_noticed_once_it_is_too_late_for_on
 #[test]
 fn a_replay_is_an_accusation_and_a_slow_link_is_not() {
     let mut cluster = Cluster::without_coordinators(1);
-    let (batch, head) = (cluster.batch(Vec::new()), cluster.ledger().head());
+    let commands = cluster.harmless();
+    let (batch, head) = (cluster.batch(commands), cluster.ledger().head());
     for seats in [0..3, 3..4] {
         for seat in seats {
             let message = ControlMessage::Batch { batch: batch.clone(), head };

@@ -124,13 +124,14 @@ fn an_approver_with_an_empty_disk_fetches_the_whole_log() {
 fn a_restarted_approver_does_not_contradict_its_votes() {
     for is_rolled_back in [false, true] {
         let mut cluster = Cluster::without_coordinators(1);
+        let commands = cluster.harmless();
         let proposer = cluster.approvers[(cluster.map().height() as usize + 1) % 4];
         let others: Vec<_> = cluster.approvers.iter().copied().filter(|&id| id != proposer).collect();
         let before = cluster.disks[&proposer].image();
         // The others hear the proposer, but not each other, so the round stays open.
         cluster.separate(&others, &others);
         cluster.cut.extend(others.iter().map(|&id| (id, proposer)));
-        cluster.send_batch(cluster.batch(Vec::new()));
+        cluster.send_batch(cluster.batch(commands.clone()));
         cluster.run(50);
         cluster.crash(proposer);
         if is_rolled_back {
@@ -139,7 +140,7 @@ fn a_restarted_approver_does_not_contradict_its_votes() {
         cluster.cut.retain(|&(_, to)| to != proposer);
         cluster.start(proposer);
         // It alone has lost the batch. The others would report a second copy.
-        let (batch, head) = (cluster.batch(Vec::new()), cluster.ledger().head());
+        let (batch, head) = (cluster.batch(commands), cluster.ledger().head());
         cluster.send(cluster.coordinators[0], proposer, ControlMessage::Batch { batch, head });
         cluster.run(1_000);
         cluster.cut.clear();

@@ -3,20 +3,19 @@
 use std::sync::Arc;
 
 use countersign_chain::{ChainClient, Lineage, Start};
-use countersign_rules::{Command, Entry, Incarnation, Testimony};
+use countersign_rules::{Command, Entry};
 use countersign_types::block::{Epoch, Phase, Vote};
 use countersign_types::order::{Order, Task};
 use countersign_types::report::Kind;
 use countersign_types::wire::chain::ChainMessage;
 use countersign_types::wire::control::ControlMessage;
-use countersign_types::{Bytes, Identity, Message, Millis, ProcessId, codec};
+use countersign_types::{Millis, ProcessId};
 
 use crate::checkpoints::{aged, assert_whole, start_empty};
 use crate::harness::{Cluster, Process};
+use crate::inventions::{assert_reported, silent, tell_the_others, testify};
 use crate::old_keys::{amend, false_past, offer, rotated};
 use crate::script::{N0, next_block};
-
-const REPORTED_WITHIN_MS: Millis = 10_000;
 
 #[test]
 #[should_panic(expected = "it took a map that the log never had")]
@@ -146,88 +145,6 @@ fn known_issue_an_approver_that_gives_nothing_does_not_slow_a_newcomers_replay()
     assert!(slowed_ms < 2 * usual_ms, "one approver slowed the replay from {usual_ms} ms to {slowed_ms}");
 }
 
-/// Gives the sender, which no alert names yet, the time that a report may take.
-#[track_caller]
-fn assert_reported(cluster: &mut Cluster, sender: ProcessId) {
-    cluster.run(REPORTED_WITHIN_MS);
-    let name = cluster.map().charter().name(sender);
-    assert!(
-        cluster.alerts().iter().any(|it| it.culprit.as_deref() == Some(name)),
-        "no alert names the sender"
-    );
-}
-
-/// The first approver sends the others one message.
-#[track_caller]
-fn from_an_approver<M: Into<Message>>(make: impl FnOnce(&Cluster, &Identity) -> M) {
-    let mut cluster = Cluster::running(1);
-    let liar = cluster.keys.identity(cluster.approvers[0]);
-    let message = make(&cluster, &liar).into();
-    tell_the_others(&mut cluster, message);
-    assert_reported(&mut cluster, liar.id);
-}
-
-fn tell_the_others(cluster: &mut Cluster, message: Message) {
-    (1..4).for_each(|seat| cluster.send(cluster.approvers[0], cluster.approvers[seat], message.clone()));
-}
-
-fn testify(cluster: &Cluster, witness: &Identity, testimony: Testimony) -> Message {
-    let signed = witness.sign(Testimony { time_ms: cluster.now(witness.id).unix_ms, ..testimony });
-    ControlMessage::Testimony(Bytes::from(codec::encode(&signed))).into()
-}
-
-fn silent(node: Incarnation) -> Testimony {
-    Testimony { silent: vec![node], ..Testimony::default() }
-}
-
-#[test]
-#[should_panic(expected = "no alert names the sender")]
-fn known_issue_a_vote_for_the_last_round_is_reported() {
-    from_an_approver(|cluster, liar| {
-        let (height, phase) = (cluster.map().height() + 1, Phase::Prevote);
-        ControlMessage::Votes(vec![liar.sign(Vote {
-            charter: 0,
-            height,
-            round: u32::MAX,
-            phase,
-            block: None,
-        })])
-    });
-}
-
-#[test]
-#[should_panic(expected = "no alert names the sender")]
-fn known_issue_a_poll_that_names_an_invented_charter_is_reported() {
-    from_an_approver(|cluster, _| ChainMessage::Poll {
-        nonce: 0,
-        head: cluster.ledger().head(),
-        charter: 99,
-        subscribe: false,
-    });
-}
-
-#[test]
-#[should_panic(expected = "no alert names the sender")]
-fn known_issue_testimony_about_an_invented_process_is_reported() {
-    from_an_approver(|cluster, liar| {
-        testify(cluster, liar, silent(Incarnation { node: ProcessId(999), ..cluster.map().incarnation(N0) }))
-    });
-}
-
-#[test]
-#[should_panic(expected = "no alert names the sender")]
-fn known_issue_testimony_about_an_invented_epoch_of_a_node_is_reported() {
-    from_an_approver(|cluster, liar| testify(cluster, liar, silent(Incarnation { node: N0, epoch: 77 })));
-}
-
-#[test]
-#[should_panic(expected = "no alert names the sender")]
-fn known_issue_testimony_about_an_invented_term_is_reported() {
-    from_an_approver(|cluster, liar| {
-        testify(cluster, liar, Testimony { idle: Some(77), ..Testimony::default() })
-    });
-}
-
 #[test]
 #[should_panic(expected = "no alert names the sender")]
 fn known_issue_testimony_that_calls_one_healthy_node_after_another_silent_is_reported() {
@@ -239,21 +156,6 @@ fn known_issue_testimony_that_calls_one_healthy_node_after_another_silent_is_rep
         cluster.run(250);
     }
     assert_reported(&mut cluster, liar.id);
-}
-
-#[test]
-#[should_panic(expected = "no alert names the sender")]
-fn known_issue_a_receipt_for_notices_that_were_never_sent_is_reported() {
-    from_an_approver(|_, _| ChainMessage::Noted(vec![(Kind::Malformed, Some(N0), u64::MAX)]));
-}
-
-#[test]
-#[should_panic(expected = "no alert names the sender")]
-fn known_issue_a_batch_with_no_commands_is_reported() {
-    let mut cluster = Cluster::without_coordinators(1);
-    let coordinator = cluster.coordinators[0];
-    cluster.send_batch(cluster.batch(Vec::new()));
-    assert_reported(&mut cluster, coordinator);
 }
 
 #[test]

@@ -9,6 +9,7 @@ mod forks;
 mod growth;
 mod harness;
 mod incidents;
+mod inventions;
 mod known_issues;
 mod lost_logs;
 mod neglect;

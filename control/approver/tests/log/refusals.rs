@@ -63,11 +63,11 @@ fn a_harmless_batch_that_is_never_logged_is_noticed() {
 fn a_batch_that_is_repeated_before_or_just_after_its_verdict_is_noticed() {
     for gap_ms in [0, 100] {
         let mut cluster = Cluster::without_coordinators(1);
-        let head = cluster.ledger().head();
-        send(&mut cluster, 1, head, Vec::new());
+        let (commands, head) = (cluster.harmless(), cluster.ledger().head());
+        send(&mut cluster, 1, head, commands.clone());
         cluster.run(gap_ms);
         assert_eq!(cluster.alerts(), []);
-        send(&mut cluster, 1, head, Vec::new());
+        send(&mut cluster, 1, head, commands);
         cluster.expect_alert(Kind::LateBatch, "c0");
     }
 }

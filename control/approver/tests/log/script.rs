@@ -5,8 +5,9 @@ use std::sync::Arc;
 
 use countersign_approver::Approver;
 use countersign_chain::{Auditor, Finding, Ledger, check_notice};
-use countersign_rules::{Batch, Command, Entry};
+use countersign_rules::{Batch, Command, Entry, Move};
 use countersign_types::block::{Block, Certificate, CertifiedBlock, CertifiedHeader, Phase, Vote};
+use countersign_types::order::Cause;
 use countersign_types::report::{Alert, Kind};
 use countersign_types::wire::control::{Answer, ControlMessage, Question};
 use countersign_types::{Bytes, Height, Message, Millis, ProcessId, codec};
@@ -137,6 +138,26 @@ impl Cluster {
         let mut auditor = Auditor::new(&self.genesis).unwrap();
         self.log_of(approver).into_iter().for_each(|block| _ = auditor.replay(block).unwrap());
         auditor
+    }
+
+    /// Allows balance moves, and returns one, such as an honest coordinator might plan.
+    pub fn harmless(&mut self) -> Vec<Command> {
+        let budget = self.keys.amendment(|charter| charter.limits.balance_moves_per_minute = 6_000);
+        crate::old_keys::amend(self, budget);
+        self.run(100);
+        let map = self.map();
+        let moves = map.ranges().flat_map(|range| {
+            let (version, remove) = (map.version(range).unwrap(), [map.voters(range)[0].node]);
+            let to = move |to| Move {
+                range,
+                version,
+                add: [to][..].into(),
+                remove: remove[..].into(),
+                cause: Cause::Balance,
+            };
+            map.window(range).into_iter().map(to)
+        });
+        moves.filter(|request| map.check_move(request).is_ok()).take(1).map(Command::Move).collect()
     }
 
     /// The next batch of the first coordinator's key.

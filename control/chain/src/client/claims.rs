@@ -11,7 +11,7 @@ use countersign_types::{Millis, ProcessId};
 
 use super::store::Store;
 use crate::Claim;
-use crate::limits::{CLAIM_MS, MAX_CLAIMS_PER_SENDER, POLL_MS};
+use crate::limits::{CLAIM_MS, MAX_CLAIMS_PER_SENDER, POLL_MS, ROUNDS_APART};
 
 struct Pending {
     claim: Claim,
@@ -38,6 +38,11 @@ fn holds(claim: Claim, store: &mut Store) -> bool {
         Claim::Draw { round, since } => {
             map.draw_due() == Some(round) || store.draws.get(&round).is_some_and(|&last| last >= since)
         }
+        Claim::Life(life) => map.has_reached(life),
+        Claim::Term(term) => term <= map.term(),
+        Claim::Round(height, round) => store
+            .header_at(height)
+            .is_none_or(|it| round <= it.certificate.round.saturating_add(ROUNDS_APART)),
         Claim::Height(height) => height <= store.head().height,
         Claim::Version(range, version) => {
             range < map.next_range_id() && map.version(range).is_none_or(|reached| reached >= version)

@@ -267,6 +267,12 @@ impl ChainClient {
         }
     }
 
+    /// For a message that is acted on all the same. Its sender is reported unless the log bears it out.
+    pub fn doubt(&mut self, now: Now, from: ProcessId, claim: Claim) {
+        let detail = format!("names {claim}, which the log does not bear out");
+        self.refuse(now, from, Denial::unless(claim, Report::observed(Kind::RivalHead, from, None, detail)));
+    }
+
     /// Compares the head that a message carried with this chain. It is cheap when they are equal.
     #[inline]
     pub fn note_head(&mut self, now: Now, from: Peer, head: Head, out: &mut Outbox) {
@@ -365,6 +371,9 @@ impl ChainClient {
                     with.out.send(from, ChainMessage::Fresh { nonce, head: with.store.head() });
                 }
                 self.forks.offer_epoch(with, charter);
+                if charter > self.store.lineage().newest().number {
+                    self.doubt(now, from.id, Claim::Charter(charter));
+                }
                 self.note_head(now, from, head, out);
             }
             // The sender may be an approver under a charter that has not arrived yet.
@@ -379,9 +388,11 @@ impl ChainClient {
                 self.note_head(now, from, head, out);
             }
             ChainMessage::Noted(counts) => {
-                counts
-                    .into_iter()
-                    .for_each(|(kind, culprit, n)| self.reports.noted(from.id, kind, culprit, n));
+                let is_false = |&(kind, culprit, n): &_| !self.reports.noted(from.id, kind, culprit, n);
+                if counts.into_iter().filter(is_false).count() > 0 && !self.questions.has_just_started(now_ms)
+                {
+                    Err(Denial::of(Kind::SlowSource, from.id, "acknowledged a report that was never made"))?
+                }
             }
             ChainMessage::Fetch { .. } | ChainMessage::FetchMap { .. } | ChainMessage::Notices(_)
                 if role != Role::Approver && sender == Some(Role::Coordinator) =>

@@ -96,10 +96,10 @@ impl Reports {
         }
     }
 
-    pub fn noted(&mut self, approver: ProcessId, kind: Kind, culprit: Option<ProcessId>, count: u64) {
-        if let Some(position) = self.position(kind, culprit) {
-            self.deliveries[position].noted.insert(approver, count);
-        }
+    /// Returns whether this process has made so many such reports.
+    pub fn noted(&mut self, approver: ProcessId, kind: Kind, culprit: Option<ProcessId>, count: u64) -> bool {
+        let position = self.position(kind, culprit).filter(|&at| count <= self.notices[at].count);
+        position.inspect(|&at| _ = self.deliveries[at].noted.insert(approver, count)).is_some()
     }
 
     /// Sends what is due to those of the `reachable` approvers that lack it, and to `own`, which is this process

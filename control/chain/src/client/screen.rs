@@ -49,6 +49,10 @@ impl Questions {
         }
     }
 
+    pub fn has_just_started(&self, now_ms: Millis) -> bool {
+        self.started_ms.is_none_or(|ms| now_ms < ms + PART_TIMEOUT_MS)
+    }
+
     /// Ask only while the head is fresh, since a process that was paused reads every answer late.
     pub fn check(&self, now_ms: Millis, from: ProcessId, message: &ChainMessage) -> Handled {
         let (topic, what) = match message {
@@ -58,7 +62,7 @@ impl Questions {
             _ => return Ok(()),
         };
         if self.asked_ms.get(&(from, topic)).is_some_and(|ms| now_ms < ms + ANSWER_WITHIN_MS)
-            || self.started_ms.is_none_or(|ms| now_ms < ms + PART_TIMEOUT_MS)
+            || self.has_just_started(now_ms)
         {
             return Ok(());
         }
