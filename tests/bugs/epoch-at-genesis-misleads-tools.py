@@ -24,7 +24,7 @@ with Cluster(nodes=3, racks=3, ranges=2, memory="128MiB") as c:
     replace_operator(c, 1)
     time.sleep(2)
     lost = ["a2", "a3", "a4"]
-    c.stop([name for name in c.processes])
+    c.stop(list(c.processes))
     if not os.environ.get("CONTROL"):
         shutil.rmtree(c.processes["a1"]["data_dir"])
     for name in [name for name in c.processes if name not in lost]:

@@ -305,7 +305,8 @@ impl Approver {
             let events = &replayed.applied.events;
             // What an approver replays as it catches up is no news, and those who certified it have reported it.
             let signatures = &replayed.block.certified.certificate.signatures;
-            let is_live = was_current || signatures.iter().any(|(id, _)| *id == chain.identity().id);
+            let has_signed = signatures.iter().any(|(id, _)| *id == chain.identity().id);
+            let is_live = was_current || (has_signed && self.current_ms.is_some());
             self.alerts.note_block(now, replayed, is_live, chain);
             self.decisions.note_block(replayed);
             self.neglect.note_orders(&replayed.applied.orders);

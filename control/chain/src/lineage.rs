@@ -315,6 +315,11 @@ impl Lineage {
         self.epochs_after(charter).next().is_some()
     }
 
+    /// The charter that the latest epoch replaced.
+    pub fn before_last_epoch(&self) -> Option<Charter> {
+        self.epochs_after(0).next_back().map(|epoch| self.as_of(epoch.value.charter.number - 1))
+    }
+
     /// Whether an epoch has cut this header off from the log.
     pub fn is_void(&self, header: &Header) -> bool {
         self.epochs_after(header.charter).any(|epoch| {

@@ -1,7 +1,7 @@
 //! An approver that was away, or is new, learns from the others which alerts there are and how old.
 //!
 //! Whatever reaches it meanwhile looks new to it, and reporters that have been retired tell it nothing. It takes
-//! only what two others say, so that one liar can neither invent an alert nor change its age.
+//! only what two others say, so that one liar can neither invent an alert nor change its age. The exception is an epoch that keeps a single approver.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -80,8 +80,12 @@ impl Alerts {
         let mut offers = std::mem::take(&mut self.handover.offers);
         offers.insert(from, held.into_iter().map(|offer| (subject(&offer.shown), offer)).collect());
         let is_complete = offers.len() + 1 >= chain.charter().with_role(Role::Approver).count();
+        let elder = only_elder(chain);
         for subject in offers[&from].keys() {
-            let offered: Vec<_> = offers.values().filter_map(|held| held.get(subject)).collect();
+            let offered = match elder.and_then(|elder| offers.get(&elder)?.get(subject)) {
+                Some(offer) => vec![offer; 3],
+                None => offers.values().filter_map(|held| held.get(subject)).collect(),
+            };
             self.merge(now, *subject, &offered, chain);
         }
         self.handover.has_heard_two |= offers.len() >= 2;
@@ -123,8 +127,9 @@ impl Alerts {
         if age_ms < group.age_ms(now) || (knows_no_more && offered.len() > 2) {
             group.date(now, age_ms);
         }
-        for (id, tally) in tallies {
-            group.tallies.entry(id).or_insert(tally);
+        for (id, (count, last_ms)) in tallies {
+            // No tally may keep the reporter's next report from being news.
+            group.tallies.entry(id).or_insert((count, last_ms.min(now.unix_ms)));
         }
         group.logged |= two_say(|offer| offer.logged);
         if knows_no_more && two_say(|offer| offer.is_ended) {
@@ -134,6 +139,15 @@ impl Alerts {
         }
         Some(())
     }
+}
+
+/// For an approver that an epoch has just brought in: the one other that the epoch has kept, if it is alone. Operators
+/// have taken its word for the whole log, and no one else knows the alerts.
+fn only_elder(chain: &ChainClient) -> Option<ProcessId> {
+    let is_recent = chain.ledger().due_epoch().is_some() || chain.map().is_adopting();
+    let before = is_recent.then(|| chain.ledger().lineage().before_last_epoch())??;
+    let mut elders = chain.charter().with_role(Role::Approver).filter(|&id| before.role(id).is_some());
+    elders.next().filter(|&elder| elder != chain.identity().id && elders.next().is_none())
 }
 
 /// Anyone may sign with a key that has been replaced, so its reporter must be one that two approvers name.

@@ -131,6 +131,18 @@ fn an_approver_that_catches_up_does_not_report_old_offences_against_a_new_key() 
 }
 
 #[test]
+fn an_approver_on_an_empty_disk_does_not_report_the_blocks_that_it_once_signed() {
+    let mut cluster = Cluster::without_coordinators(1);
+    offend(&mut cluster);
+    cluster.run(2 * INCIDENT_MS);
+    for approver in cluster.approvers.clone() {
+        start_empty(&mut cluster, approver);
+        cluster.run(3_000);
+    }
+    assert_eq!(ages(&mut cluster, Kind::IllegalCommand), [Some(3); 4]);
+}
+
+#[test]
 fn an_offence_under_a_new_key_is_not_ended_though_the_logs_time_is_ahead() {
     let mut cluster = Cluster::without_coordinators(1);
     let offence = (Kind::WrongRole, cluster.coordinators[0]);
