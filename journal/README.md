@@ -196,6 +196,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [A displaced process confirmed an old value](displaced-process-confirms-read.md)
 - [An image past a split deleted a version of a disputed row](disputed-version-lost-in-split.md)
 - [Running processes did not outlast an outage of DNS](dns-outage-stops-running-router.md)
+- [A drain never ended beside a node that its peers could not reach](drain-blocked-beside-cut-node.md)
 - [A retirement took a disputed version from a node that had been repaired around](drain-retires-disputed-version.md)
 - [A drain took the only right version of a disputed row](drain-takes-disputed-version.md)
 - [A drained node that was killed as soon as `wait` ended never erased its data](drained-node-killed-keeps-data.md)
@@ -209,6 +210,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [An emptied disk passed for a new one](emptied-disk-passes-for-new.md)
 - [An approver that caught up accused a new key of the old key's offence](ended-alert-comes-back.md)
 - [Tools overlooked an epoch that went on from an empty log](epoch-at-genesis-misleads-tools.md)
+- [An epoch was drafted on an empty log, beside an approver that had all of it](epoch-draft-drops-whole-log.md)
 - [After an epoch, the map lacked ranges for good](epoch-forgets-split-ranges.md)
 - [An epoch on a log with no block could not be signed](epoch-from-the-genesis.md)
 - [An epoch that replaced all four approvers stopped the log for good](epoch-of-four-dead-end.md)
@@ -228,6 +230,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [A crowd of silent connections kept operators out](idle-crowd-keeps-members-out.md)
 - [Restored ids expired before their keys were served](ids-expire-in-unfinished-restore.md)
 - [The text of an invented alert named no approver](invented-alert-names-no-one.md)
+- [Messages about things that do not exist raised no alert](invented-things-unreported.md)
 - [A chain that no client could use replaced a good one](joined-chain-loses-intermediate.md)
 - [A key that was given in place of its file was printed](key-as-argument-printed.md)
 - [Ids ended early after `keep_once` was cut](known-a7.md)
@@ -262,6 +265,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [After an outage, a long pipeline hung on its own refusals](outage-hangs-long-pipeline.md)
 - [A long pipeline of transactions hung after a short outage](outage-hangs-pipeline-of-transactions.md)
 - [Rows that shorter ones replaced kept their space](overwritten-space.md)
+- [The cluster's own pace of repair had every leader blamed](paced-repair-blames-leaders.md)
 - [A password that was given in place of its file was printed](password-as-argument-printed.md)
 - [A write took effect with some of its keys missing from the access log](paused-log-loses-writes.md)
 - [With two approvers down, woken nodes ignored routers for a minute](paused-nodes-shut-out-routers.md)
@@ -327,6 +331,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [A restart stopped a split's upper half while the log was stopped](unmapped-child-lacks-copy.md)
 - [An upgrade beside a down node stopped its ranges, and every advised command was refused](upgrade-beside-down-node-stalls.md)
 - [An upgrade beside a down node had a sound disk called old](upgrade-calls-sound-disk-old.md)
+- [Ids that an earlier release had restored expired before their keys opened](upgrade-in-restore-expires-ids.md)
 - [A lying node could stop a range for good by using up its terms](used-up-terms.md)
 - [`verify` passed a backup whose signature was damaged](verify-skips-signature.md)
 - [A waiver could not be submitted twice](waiver-not-repeatable.md)

@@ -25,7 +25,7 @@ with Cluster(nodes=3, racks=3, ranges=2, memory="128MiB") as c:
     c.stop(["a2", "a3"])
     new = {f"a{n}": enrol(c, "approver", f"a{n}", f"control{n}", 7100 + n) for n in (5, 6, 7)}
     proposal, _ = draft(c, "epoch", "--retire", "a2", "a3", "a4", "--add", *new.values(), "--branch", "a1")
-    for _ in range(3):
+    for _attempt in range(3):
         if (done := c.cli("submit", proposal)).returncode == 0:
             break
         time.sleep(3)

@@ -342,7 +342,9 @@ mod tests {
 
     fn copy(map: &Map, term: u64, index: u64) -> Holding {
         let (span, last) = (map.span(RANGE).unwrap(), Position { term, index });
-        let (version, voters) = (0, map.voters(RANGE));
+        // Its fellows are lost.
+        let retired = [7, 8].map(|copy| Seat { node: ProcessId(90 + copy), copy: CopyId(copy.into()) });
+        let (version, voters) = (0, map.voters(RANGE).into_iter().take(1).chain(retired).collect());
         Holding { range: RANGE, span, version, voters, last, is_whole: true, is_doubted: false, disputes: 0 }
     }
 
@@ -383,8 +385,7 @@ mod tests {
         let half_an_image = Some(vec![Holding { is_whole: false, ..copy(map, 9, 99) }]);
         let mut lower_half = copy(map, 9, 99);
         lower_half.span.end = Some(Bytes::from([&lower_half.span.start[..], b"m"].concat()));
-        let (range, span, voters) = (RangeId(0), Span::default(), Default::default());
-        let parent = Some(vec![Holding { range, span, voters, ..copy(map, 1, 1) }]);
+        let parent = Some(vec![Holding { range: RangeId(0), span: Span::default(), ..copy(map, 1, 1) }]);
         let lower_half = Some(vec![lower_half]);
         assert_eq!(judge(map, &[half_an_image.clone(), lower_half.clone(), parent], None), (2, vec![]));
         assert_eq!(judge(map, &[half_an_image, lower_half, Some(vec![])], None), (1, vec!["empty".into()]));
@@ -394,11 +395,10 @@ mod tests {
     fn a_range_that_lives_on_beyond_the_map_stops_the_rebuild() {
         let map = &Testbed::new(6, 6, 3).map;
         let slips = |later: Holding| judge(map, &[Some(vec![later]), Some(vec![]), Some(vec![])], None).1;
-        let retired = [7, 8].map(|copy| Seat { node: ProcessId(90 + copy), copy: CopyId(copy.into()) });
-        let lost = map.voters(RANGE).into_iter().take(1).chain(retired).collect();
-        assert_eq!(slips(Holding { range: RangeId(9), ..copy(map, 1, 1) }), ["alive"]);
-        assert_eq!(slips(Holding { version: 3, ..copy(map, 1, 1) }), ["alive"]);
-        assert_eq!(slips(Holding { range: RangeId(9), voters: lost, ..copy(map, 1, 1) }), [""; 0]);
+        let with_majority = || Holding { voters: map.voters(RANGE), ..copy(map, 1, 1) };
+        assert_eq!(slips(Holding { range: RangeId(9), ..with_majority() }), ["alive"]);
+        assert_eq!(slips(Holding { version: 3, ..with_majority() }), ["alive"]);
+        assert_eq!(slips(Holding { range: RangeId(9), ..copy(map, 1, 1) }), [""; 0]);
     }
 
     #[test]
