@@ -254,6 +254,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [A range that kept absorbing its neighbours never ticked](merges-stop-id-clock.md)
 - [A move never ended beside a third voter that was stalled or full](move-waits-for-stalled-voter.md)
 - [A new accusation was shown as ended](new-accusation-shown-as-ended.md)
+- [A new node's copy waited for good beside a lost voter](new-disk-waits-for-good.md)
 - [A node erased its disk at a rotation of its key, while a range needed it](new-voter-erases-itself.md)
 - [A write overtook one that got NOLOG](nolog-leaves-a-gap.md)
 - [A restart forgot that a witness had called the disk old](objections-lost-in-restart.md)

@@ -137,7 +137,11 @@ impl World<'_> {
         self.processes.iter().filter_map(|process| {
             let (node, (ticket, sources)) = (process.node()?, process.node()?.single_sources()?);
             let is_sound = |&(range, source): &(RangeId, ProcessId)| {
-                node.copy(range).is_some_and(|copy| !self.soundness.is_tainted(source, &copy.shape.span))
+                // A liar can give no other copy false data, and the clients' histories would show if it had.
+                self.scenario.lying_node.is_some_and(|liar| liar != source)
+                    || node
+                        .copy(range)
+                        .is_some_and(|copy| !self.soundness.is_tainted(source, &copy.shape.span))
             };
             Some((process.id, ticket, sources.iter().all(is_sound)))
         })

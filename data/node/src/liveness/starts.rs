@@ -231,10 +231,12 @@ impl Starts {
         let vouches =
             |id| self.heard.get(&id).is_some_and(|&(held, _)| history.is_vouched_since(since, held));
         let has_kept = silent.iter().all(|seat| history.has_kept_since(since, seat.node));
-        let is_vouched = charter.with_role(Role::Approver).filter(|&id| vouches(id)).count() >= QUORUM
-            && witnesses.iter().any(|seat| vouches(seat.node));
+        let is_witnessed = witnesses.iter().any(|seat| vouches(seat.node));
+        let is_vouched =
+            is_witnessed && charter.with_role(Role::Approver).filter(|&id| vouches(id)).count() >= QUORUM;
         match since {
-            0 if self.is_fenced(range) || !is_vouched => Trust::Never,
+            // Approvers that came late cannot tell whether a blank disk is new, but operators can.
+            0 if self.is_fenced(range) || !is_witnessed => Trust::Never,
             _ if (is_vouched && has_kept) || since == history.number => Trust::Proved,
             _ => Trust::Unproved,
         }

@@ -4,7 +4,7 @@ use countersign_types::report::Kind;
 use countersign_types::{ProcessId, Role};
 
 use super::{assert_awaits, take_checkpoint};
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, FIRST};
 use crate::stops::{carries_mark, is_health_with};
 
 fn empty(cluster: &mut Cluster, id: ProcessId) {
@@ -41,6 +41,24 @@ fn an_approver_that_came_late_vouches_for_new_disks_once_all_the_others_have_sai
     }
     cluster.crash(approvers[0]);
     voters[1..].iter().for_each(|&id| cluster.start(id));
+    cluster.write("a");
+}
+
+#[test]
+fn operators_can_vouch_for_a_new_disk_for_which_approvers_came_too_late() {
+    let mut cluster = Cluster::new(3, 1);
+    let (voters, approvers) = (cluster.voters(), cluster.with_role(Role::Approver));
+    approvers.iter().chain(&voters).for_each(|&id| empty(&mut cluster, id));
+    approvers[..3].iter().for_each(|&id| cluster.start(id));
+    cluster.run_until("the log began", |it| it.map().height() > 0);
+    cluster.crash(approvers[0]);
+    cluster.start(approvers[0]);
+    voters[1..].iter().for_each(|&id| cluster.start(id));
+    for node in voters[1..].iter().copied() {
+        cluster
+            .run_until("it waited for operators", |it| it.copy(node, FIRST).is_some_and(|it| it.is_unproved));
+        cluster.vouch_for(node);
+    }
     cluster.write("a");
 }
 
