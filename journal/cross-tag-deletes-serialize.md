@@ -14,3 +14,4 @@ Held entries count towards the round trips at which the router stops reading, so
 **Tests.** `a_delete_across_tags_holds_up_only_writes_to_its_own`, and the property test beside it.
 
 **Cost.** A delete behind one that fails may now run in its other tags, and get `UNKNOWN` where it got `TRYAGAIN`. `DEL {a}n {b}n; SET {a}n` on the same two tags still takes round trips for each `n`, as the order within a tag demands.
+So do deletes that share only some of their tags, such as `DEL {index}:n item:n` (`deletes-sharing-a-tag-serialize`, still open): each must fail with the one before, which may fail in a tag that it does not have.

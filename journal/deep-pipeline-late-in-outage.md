@@ -15,6 +15,9 @@ Counting all time in the socket would have been simpler, but would refuse every 
 
 **Cost.** After an outage of between 3.25 and 3.5 s, the rest of such a pipeline is refused where it would have run. A pipeline that keeps getting results still waits in its socket for as long as its earlier commands take.
 
+**The first version refused sound work,** as its independent test showed. It took any full session without results for an outage: also one whose client had stopped reading (`paused-reader-loses-large-reads`), and one full of finished commands behind a single stuck one (`one-down-range-refuses-pipeline`).
+Now commands must be in flight, no large replies may be coming, and most of the session must be unfinished. So a pipeline with one stuck command in every few thousand is served, and late.
+
 ## A pipeline of many round trips
 
 The independent test of the core found replies after 4.8 to 5 s in an outage (`paced-pipeline-answered-late`), where the previous release took 3.8 s.

@@ -11,6 +11,8 @@ A write whose lines are not out by then is held in its lane, and its thread goes
 
 **A wrong guess.** Ending the turn after one slow write is not enough. Each kind of reading in a turn can meet one, and a `GET` needs two turns.
 
-**Tests.** `a_write_waits_for_a_slow_log_and_is_refused_when_its_time_is_up`, and `a_log_that_is_slow_holds_no_one_up_and_says_when_it_has_taken_a_line`.
+**A mistake in the first version.** The waiting had also been what slowed a bulk load to the log's pace. Without it the lines piled up, and a steady log counted as failing (`bulk-load-outruns-log`, from the independent test of this fix). A connection with a held write is now not read while the log has a backlog.
+
+**Tests.** `a_bulk_load_is_slowed_to_the_pace_of_its_log`, `a_write_waits_for_a_slow_log_and_is_refused_when_its_time_is_up`, and `a_log_that_is_slow_holds_no_one_up_and_says_when_it_has_taken_a_line`.
 
 **Cost.** A held write is looked at again within 100 ms. The first writes that meet a hung log get `NOLOG` after 3.75 s and not 2 s. While the log is slow, a crash can lose more lines of logins and refusals, though none of a write that ran.

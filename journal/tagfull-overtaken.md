@@ -19,4 +19,7 @@ A delete that does name one is refused, and its own keys are noted.
 **Tests.** `data/resp/tests/session/resending.rs`. Its property test fails commands at random, resends what failed, and compares the data with a run that had no failure. The planted bug is `delete-passes-its-key`.
 
 **Cost.** A small write that travels alone is now copied once, and a large one's keys are, so that they are known if it is refused. Copying the large ones too raised a router's peak in an overload from 440 to 610 MB. Reads behind a `DISPUTED` write of their tag get `TRYAGAIN`.
-A connection that writes to a full tag without any pause has all its commands refused for a moment each second, as with a tag that is down.
+On a connection whose writes to that tag never pause, each refusal bars the next, so they go on failing after there is room, until one pause.
+
+**Two mistakes in the first version,** both found by its independent test. Past the bound on keys, queued writes were refused without renewing the bar, so one could still be overtaken (`barred-write-overtaken`).
+And a bar that was renewed for a second had everything refused, as for a tag that is down. On a connection that streams, that never ended, and it stopped other tags and the deletes too (`full-tag-stops-stream`).

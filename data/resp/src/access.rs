@@ -76,6 +76,11 @@ pub trait Sink: Debug + Send + Sync {
         true
     }
 
+    /// Whether it takes records, but so many wait that further writes would use up their time behind them.
+    fn is_behind(&self) -> bool {
+        false
+    }
+
     /// How many records it has had to leave out, ever.
     fn lost(&self) -> u64 {
         0
@@ -130,6 +135,10 @@ impl AccessLog {
 
     pub(crate) fn flush(&self) -> Result<Option<Position>, String> {
         self.sink.as_ref().map_or(Ok(None), |sink| sink.flush())
+    }
+
+    pub(crate) fn is_behind(&self) -> bool {
+        self.sink.as_ref().is_some_and(|sink| sink.is_behind())
     }
 
     pub(crate) fn has_written(&self, end: Position) -> bool {

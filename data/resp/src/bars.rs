@@ -183,13 +183,17 @@ impl Bars {
     ///
     /// On a connection that never pauses, a busy tag's next write comes while the last one's refusal still waits behind
     /// other tags' replies, so its bar would be renewed for ever. Refusing everything lets all replies leave at once.
+    /// That is not done for want of room, which may last for hours, since it would refuse the deletes that end it.
     pub(crate) fn lift(&mut self, now_ms: Millis) {
         while let Some((_, Replied(end))) = self.ends.pop_front_if(|(due, _)| *due <= self.started) {
             self.bars.retain(|_, bar| !is_before(bar.last, end));
             let ended = self.keys.extract_if(.., |_, last| is_before(*last, end));
             self.key_bytes -= ended.map(|(key, _)| key_bytes(&key)).sum::<usize>();
-            let renewed = self.bars.values_mut().filter(|bar| is_before(bar.first, end));
-            let stuck = renewed.filter_map(|bar| {
+            let renewed = self
+                .bars
+                .iter_mut()
+                .filter(|(scope, bar)| !matches!(scope, Scope::Growth(..)) && is_before(bar.first, end));
+            let stuck = renewed.filter_map(|(_, bar)| {
                 (*bar.renewed_ms.get_or_insert(now_ms) + RENEWED_BAR_MS <= now_ms).then_some(bar.last)
             });
             if let Some(last) = stuck.max_by_key(|last| last.wrapping_sub(end)) {

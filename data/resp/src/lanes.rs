@@ -256,6 +256,10 @@ impl Lanes {
         }
     }
 
+    pub(crate) fn has_flights(&self) -> bool {
+        self.weight > 0
+    }
+
     /// Whether a further command might have to wait for very many round trips.
     #[inline]
     pub(crate) fn is_deep(&self) -> bool {

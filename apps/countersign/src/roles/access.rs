@@ -34,6 +34,10 @@ impl Sink for Log {
         self.written() >= end
     }
 
+    fn is_behind(&self) -> bool {
+        self.has_backlog()
+    }
+
     fn lost(&self) -> u64 {
         self.lost_ever()
     }

@@ -27,6 +27,9 @@ const MAX_UNWRITTEN_BYTES: usize = 8 << 20;
 const FREE_WAIT: Duration = Duration::from_micros(250);
 /// The microseconds that threads wait beyond that, all together. The burst is too short for a failover.
 const WAITING: Rate = Rate { per_s: 100_000, burst: 200_000 };
+/// With this much to write, or a write that has taken this long, a router stops reading the clients that wait for it.
+const BACKLOG_BYTES: usize = 128 << 10;
+const BACKLOG_TIME: Duration = Duration::from_millis(200);
 /// A write that has taken this long counts as failed.
 const FLUSH_PATIENCE: Duration = Duration::from_secs(2);
 const HANGS: &str = "it has stopped taking lines";
@@ -108,6 +111,13 @@ impl Log {
     pub fn try_flush(&self) -> Result<Option<u64>, String> {
         let (state, own) = self.ask_briefly(self.lock());
         if state.written >= own { Ok(None) } else { self.failure_in(&state).map_or(Ok(Some(own)), Err) }
+    }
+
+    /// A log that fails has none, since commands are then refused at once.
+    pub fn has_backlog(&self) -> bool {
+        let state = self.lock();
+        let is_slow = state.busy_since.is_some_and(|since| since.elapsed() >= BACKLOG_TIME);
+        (is_slow || state.unwritten.len() >= BACKLOG_BYTES) && self.failure_in(&state).is_none()
     }
 
     pub fn written(&self) -> u64 {

@@ -27,8 +27,9 @@ impl Session {
         self.is_stalled = now_ms >= self.moved_ms + STALLED_MS;
         let is_old = |oldest: &Entry| now_ms >= oldest.arrived_ms + OVERDUE_MS;
         self.is_overdue = self.is_stalled
-            && (self.is_overdue || self.is_full())
-            && self.lanes.unanswered().next().is_some_and(is_old);
+            && now_ms >= self.flowing_until_ms
+            && self.lanes.unanswered().next().is_some_and(is_old)
+            && (self.is_overdue || self.is_full() && self.waits_for_cluster());
         self.advance(service);
         while self.must_give_up(now_ms) {
             let (mut has_left, mut is_advancing) = (self.joined.has_left, self.joined.is_advancing);
@@ -53,6 +54,13 @@ impl Session {
             self.answer(service, frame);
             self.advance(service);
         }
+    }
+
+    /// Whether the cluster is what holds up most of its requests, and not its own client, its log or one that is stuck.
+    fn waits_for_cluster(&self) -> bool {
+        let open = self.lanes.unanswered().filter(|entry| entry.is_open()).count();
+        let finished = self.lanes.unanswered().filter(|entry| entry.has_left && !entry.is_open()).count();
+        self.lanes.has_flights() && open > finished + self.waiting.len()
     }
 
     /// Whether the oldest request is out of time. A read may outlast its own while large replies keep coming, since

@@ -73,10 +73,11 @@ impl Session {
             let Some(write) = entry.command().filter(|it| it.writes && entry.barred.is_none()) else {
                 continue;
             };
-            self.lanes[later].barred = match self.bars.covers(lane) {
-                true => Some(Barred::Failure),
-                false => self.bar_for_room(self.lanes.number(later), lane, &write.decode()),
-            };
+            if self.bars.covers(lane) {
+                self.bar_entries([later]);
+            } else {
+                self.lanes[later].barred = self.bar_for_room(self.lanes.number(later), lane, &write.decode());
+            }
         }
     }
 
@@ -122,7 +123,7 @@ impl Session {
         self.bar_entries(behind);
     }
 
-    fn bar_entries(&mut self, places: Vec<usize>) {
+    fn bar_entries(&mut self, places: impl IntoIterator<Item = usize>) {
         for later in places {
             self.lanes[later].barred = Some(Barred::Failure);
             if self.lanes[later].writes() {

@@ -136,7 +136,7 @@ impl Session {
     /// Whether further requests would use up their time behind those that it has.
     #[inline]
     fn is_paced(&self) -> bool {
-        self.is_deep() && !self.is_stalled
+        (self.is_deep() && !self.is_stalled) || self.outruns_log
     }
 
     #[inline]

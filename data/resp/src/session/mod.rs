@@ -107,6 +107,8 @@ pub struct Session {
     deletes: Deletes,
     /// The numbers of the entries that are held for the access log, in order, and where their lines end.
     unlogged: VecDeque<(u32, Position)>,
+    /// Whether it has such entries, and the log has much to write.
+    outruns_log: bool,
     /// Whether the last request started must finish before another may.
     running_alone: bool,
     starting: Starting,
@@ -139,6 +141,7 @@ impl Session {
             bars: Bars::default(),
             deletes: Deletes::default(),
             unlogged: VecDeque::new(),
+            outruns_log: false,
             running_alone: false,
             starting: Starting::default(),
             pending_bytes: 0,

@@ -67,6 +67,7 @@ impl Session {
         while let Some((number, _)) = self.unlogged.pop_front_if(is_due) {
             self.lanes.release(number);
         }
+        self.outruns_log = !self.unlogged.is_empty() && service.access.is_behind();
     }
 
     pub(super) fn note_writes(&mut self, service: &mut Service, ops: &[Op]) -> Result<(), Frame> {

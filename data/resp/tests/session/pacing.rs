@@ -85,6 +85,44 @@ fn a_pipeline_that_is_deeper_than_the_session_is_answered_in_time_in_an_outage()
 }
 
 #[test]
+fn one_command_that_is_stuck_has_no_others_refused() {
+    for first in ["GET down", "WATCH down"] {
+        let (mut world, mut sent) = (World::new(), 0);
+        world.send(first);
+        let mut stuck = Some(world.take_only_command());
+        for now_ms in (0..5_000).step_by(50) {
+            world.wait_until(now_ms);
+            stuck
+                .take_if(|_| now_ms >= 3_500)
+                .into_iter()
+                .for_each(|it| world.fail(it, Failure::Unavailable));
+            while sent < 10_000 && world.session.wanted_bytes() > 0 {
+                world.send(&format!("SET k{sent} 1"));
+                sent += 1;
+            }
+            world.run_commands();
+        }
+        assert!(world.take_first_words()[1..] == ["+OK"; 10_000], "{first}");
+    }
+}
+
+#[test]
+fn a_client_that_stops_reading_for_a_while_loses_no_large_read() {
+    let mut world = World::new();
+    world.call(&format!("SET a {}", "v".repeat(50_000)));
+    world.send(&["GET a"; 8_000].join(";"));
+    let mut values = 0;
+    for now_ms in (0..8_000).step_by(500) {
+        world.wait_until(now_ms);
+        world.run_commands();
+        if now_ms == 2_000 || now_ms >= 4_500 {
+            values += world.take_first_words().iter().filter(|word| *word == "$50000").count();
+        }
+    }
+    assert_eq!(values, 8_000);
+}
+
+#[test]
 fn a_deep_pipeline_outlasts_a_failover() {
     let (mut world, mut sent) = (World::new(), 0);
     for now_ms in (0..5_000).step_by(50) {

@@ -84,6 +84,42 @@ fn the_keys_of_refused_writes_take_bounded_memory() {
 }
 
 #[test]
+fn a_write_that_is_barred_past_that_bound_is_not_overtaken_while_its_reply_waits() {
+    let mut world = World::new();
+    world.send(&(0..1_100).map(|at| format!("SET {{a}}{at:04000} 1")).collect::<Vec<_>>().join(";"));
+    world.send("GET slow; SET {a}hold 1");
+    let mut slow = None;
+    while let Some(command) = world.poll_command() {
+        match command.1.writes() {
+            true => world.fail(command, Failure::TagFull),
+            false => slow = Some(command),
+        }
+    }
+    assert_eq!(world.take_first_words().len(), 1_100);
+    world.send("DEL {a}hold");
+    world.complete(slow.unwrap());
+    world.run_commands();
+    assert_eq!(world.take_first_words(), ["$-1", "-TRYAGAIN", "-TRYAGAIN"]);
+}
+
+#[test]
+fn a_full_tag_stops_no_other_on_a_connection_that_never_pauses() {
+    let mut world = World::new();
+    world.send("INCR {a}1");
+    let mut in_flight = world.take_commands();
+    world.send("INCR other; INCR {a}1");
+    world.fail(in_flight.remove(0), Failure::TagFull);
+    for step in 1..=30 {
+        world.service.now_ms = 100 * step;
+        world.wait_until(100 * step);
+        world.send(&format!("INCR other{step}; INCR {{a}}1; DEL {{a}}old{step}"));
+        let earlier = std::mem::replace(&mut in_flight, world.take_commands());
+        earlier.into_iter().for_each(|command| world.complete(command));
+        assert!(!world.take_output().contains("TRYAGAIN"));
+    }
+}
+
+#[test]
 fn a_delete_across_tags_holds_up_only_writes_to_its_own() {
     for (requests, most_trips) in [("DEL aN bN; SET aN 1; SET bN 1; GET cN", 4), ("DEL {a}N {b}N", 1)] {
         let mut world = World::new();

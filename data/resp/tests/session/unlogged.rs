@@ -69,6 +69,10 @@ impl Sink for Slow {
         Ok(Some(Position(self.given.load(Relaxed))))
     }
 
+    fn is_behind(&self) -> bool {
+        self.given.load(Relaxed).saturating_sub(self.written.load(Relaxed)) >= 100
+    }
+
     fn has_written(&self, Position(end): Position) -> bool {
         self.written.load(Relaxed) >= end
     }
@@ -94,4 +98,17 @@ fn a_write_waits_for_a_slow_log_and_is_refused_when_its_time_is_up() {
         assert_eq!(replies[replies.len() - 2..], ["-NOLOG", "-TRYAGAIN"], "{late}");
         world.script("GET {a}1; SET {a}1 again => $5 early +OK");
     }
+}
+
+#[test]
+fn a_bulk_load_is_slowed_to_the_pace_of_its_log() {
+    let (mut world, log) = (World::new(), Arc::<Slow>::default());
+    world.service.access = AccessLog::new(log.clone(), true);
+    world.send(&(0..3_000).map(|at| format!("SET k{at} 1")).collect::<Vec<_>>().join(";"));
+    for tick in 0..=60 {
+        log.written.store(50 * tick, Relaxed);
+        world.wait_until(100 * tick);
+        world.run_commands();
+    }
+    assert!(world.take_first_words() == ["+OK"; 3_000]);
 }

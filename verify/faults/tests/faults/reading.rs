@@ -38,12 +38,14 @@ fn strings(reply: &Reply) -> Vec<String> {
 }
 
 fn fixed_keys_by_range(client: &mut Client) -> Vec<String> {
-    let (mut keys, mut from) = (Vec::new(), "key:".to_owned());
+    let (mut keys, mut from, mut partials) = (Vec::new(), "key:".to_owned(), 0);
     loop {
         let page = match client.insist(&["RANGE", &from, "key;", "LIMIT", "300"]) {
             // A failover can use up its time between two ranges. What it says to pass over must be empty.
             Reply::Error(error) if error.starts_with("PARTIAL ") => {
                 from = error.rsplit('"').nth(1).unwrap().replace("\\x00", "\0");
+                partials += 1;
+                assert!(partials <= 3, "more listings ran out of time than there were faults: {error}");
                 continue;
             }
             reply => strings(&reply),
