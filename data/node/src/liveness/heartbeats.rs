@@ -12,6 +12,7 @@ use countersign_types::{Millis, Outbox, Peer, ProcessId, Role, Signed};
 use super::cost::Cost;
 use crate::env::Env;
 use crate::limits::*;
+use crate::storage::age::check_mark;
 
 #[derive(Default)]
 pub struct Heartbeats {
@@ -89,6 +90,8 @@ impl Heartbeats {
             (Role::Approver, HealthMessage::HeartbeatAck { nonce, head, your_mark, suspects }) => {
                 if is_own(nonce, env) {
                     self.note_suspects(from.id, suspects, env);
+                } else if let Some(mark) = &your_mark {
+                    check_mark(from.id, mark, env);
                 }
                 Some(Heard { head: Some(head), remembered: is_own(nonce, env).then_some(your_mark) })
             }

@@ -82,22 +82,24 @@ impl DiskAge {
             self.approvers.insert(approver);
             return false;
         };
-        let is_genuine = mark.signer == env.me
-            && mark.was_ever_authentic(&env.chain.identity().cluster, env.chain.charter());
-        let report = if is_genuine {
-            (self.state.epoch, self.state.untested) =
-                (self.state.epoch.max(mark.value.epoch.saturating_add(1)), None);
-            let detail = format!("its log ends at {}, but once reached {}", own.synced, mark.value.synced);
-            Report::observed(Kind::DiskOld, env.me, None, detail)
-        } else {
-            Report::observed(
-                Kind::Malformed,
-                approver,
-                None,
-                "it showed a disk mark that the node never signed".into(),
-            )
-        };
-        env.chain.report(env.clock, report);
-        is_genuine
+        if !check_mark(approver, &mark, env) {
+            return false;
+        }
+        (self.state.epoch, self.state.untested) =
+            (self.state.epoch.max(mark.value.epoch.saturating_add(1)), None);
+        let detail = format!("its log ends at {}, but once reached {}", own.synced, mark.value.synced);
+        env.chain.report(env.clock, Report::observed(Kind::DiskOld, env.me, None, detail));
+        true
     }
+}
+
+/// Whether this node signed the mark. If not, the approver that showed it is reported.
+pub fn check_mark(approver: ProcessId, mark: &Signed<DiskMark>, env: &mut Env) -> bool {
+    let is_genuine =
+        mark.signer == env.me && mark.was_ever_authentic(&env.chain.identity().cluster, env.chain.charter());
+    if !is_genuine {
+        let detail = "it showed a disk mark that the node never signed".into();
+        env.chain.report(env.clock, Report::observed(Kind::Malformed, approver, None, detail));
+    }
+    is_genuine
 }

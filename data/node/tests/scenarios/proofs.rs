@@ -9,7 +9,7 @@ use countersign_types::command::{Op, Reply, Value, Write};
 use countersign_types::disk::Space;
 use countersign_types::report::Kind;
 use countersign_types::starts::{Between, StartId};
-use countersign_types::wire::health::HealthMessage;
+use countersign_types::wire::health::{DiskMark, HealthMessage};
 use countersign_types::wire::raft::RaftMessage;
 use countersign_types::wire::replica::{Body, Note, ReplicaMessage};
 use countersign_types::{Message, ProcessId, RangeId, Role, Span};
@@ -358,4 +358,22 @@ fn a_process_that_only_the_approvers_tell_of_another_makes_no_majority() {
         cluster.heal();
         assert_awaits(&mut cluster, leader, "b");
     }
+}
+
+#[test]
+fn a_false_disk_mark_is_reported_whatever_heartbeat_it_answers() {
+    let is_reported = |answers_a_heartbeat: bool| {
+        let mut cluster = Cluster::new(3, 1);
+        let ([node, ..], liar) = (cluster.voters(), cluster.with_role(Role::Approver)[0]);
+        let mut mark = cluster.keys.identity(liar).sign(DiskMark { epoch: 9, ..DiskMark::default() });
+        mark.signer = node;
+        let nonce = if answers_a_heartbeat { cluster.start_id(node) } else { 0 };
+        let head = cluster.node(node).unwrap().chain().head();
+        let ack = HealthMessage::HeartbeatAck { nonce, head, your_mark: Some(mark), suspects: Vec::new() };
+        cluster.deliver_again(&[Sent { from: liar.into(), to: node, message: ack.into() }]);
+        cluster.run(10_000);
+        !cluster.reported.is_empty()
+    };
+    assert!(is_reported(true));
+    assert!(is_reported(false), "the false mark was not reported");
 }

@@ -1,29 +1,9 @@
 //! What operators are not told, or are told wrongly.
 
 use countersign_types::wire::control::{Answer, ControlMessage, Question};
-use countersign_types::wire::health::{DiskMark, HealthMessage};
 use countersign_types::{Message, Peer, Role};
 
 use crate::cluster::{Cluster, Sent};
-
-#[test]
-#[should_panic(expected = "the false mark was not reported")]
-fn known_issue_a_false_disk_mark_is_reported_whatever_heartbeat_it_answers() {
-    let is_reported = |answers_a_heartbeat: bool| {
-        let mut cluster = Cluster::new(3, 1);
-        let ([node, ..], liar) = (cluster.voters(), cluster.with_role(Role::Approver)[0]);
-        let mut mark = cluster.keys.identity(liar).sign(DiskMark { epoch: 9, ..DiskMark::default() });
-        mark.signer = node;
-        let nonce = if answers_a_heartbeat { cluster.start_id(node) } else { 0 };
-        let head = cluster.node(node).unwrap().chain().head();
-        let ack = HealthMessage::HeartbeatAck { nonce, head, your_mark: Some(mark), suspects: Vec::new() };
-        cluster.deliver_again(&[Sent { from: liar.into(), to: node, message: ack.into() }]);
-        cluster.run(10_000);
-        !cluster.reported.is_empty()
-    };
-    assert!(is_reported(true));
-    assert!(is_reported(false), "the false mark was not reported");
-}
 
 #[test]
 #[should_panic(expected = "it is called whole")]
