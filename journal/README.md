@@ -195,6 +195,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [A process that only the approvers told of another went on voting](displaced-by-approvers-goes-on.md)
 - [A displaced process confirmed an old value](displaced-process-confirms-read.md)
 - [An image past a split deleted a version of a disputed row](disputed-version-lost-in-split.md)
+- [A disputed version was lost with its node](disputed-version-lost.md)
 - [Running processes did not outlast an outage of DNS](dns-outage-stops-running-router.md)
 - [A drain never ended beside a node that its peers could not reach](drain-blocked-beside-cut-node.md)
 - [A retirement took a disputed version from a node that had been repaired around](drain-retires-disputed-version.md)

@@ -9,7 +9,7 @@ use crate::command::Command;
 use crate::sessions::Floors;
 use crate::wire::raft::{Position, Term};
 use crate::wire::replica::{Cursor, Written};
-use crate::{Bytes, Millis, RangeId, Signable};
+use crate::{Bytes, Millis, ProcessId, RangeId, Signable};
 
 /// The most rows that one range has in dispute, or that one settlement decides. Any others wait their turn.
 pub const MAX_DISPUTES: usize = 256;
@@ -94,11 +94,12 @@ impl History {
     }
 }
 
-/// The two series in which a node keeps what its copies have given up.
+/// The series in which a node keeps what its copies have given up, and other nodes' versions of disputed rows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Series {
     Writes,
     Rows,
+    Versions,
 }
 
 /// Something that a copy has given up on others' word. Its node keeps it for the charter's grace time.
@@ -118,11 +119,17 @@ pub enum GivenUp {
     Row(Cursor, Bytes),
     /// A write that the range went on without, and whose result the copy did not have at hand.
     Command(Position, Command),
+    /// What another node has given as its version of a disputed row.
+    Version(ProcessId, Cursor, Bytes),
 }
 
 impl GivenUp {
     pub fn series(&self) -> Series {
-        if matches!(self, Self::Row(..)) { Series::Rows } else { Series::Writes }
+        match self {
+            Self::Write(..) | Self::Command(..) => Series::Writes,
+            Self::Row(..) => Series::Rows,
+            Self::Version(..) => Series::Versions,
+        }
     }
 }
 

@@ -1,11 +1,11 @@
 //! `countersign kept`.
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use countersign_types::Role;
 use countersign_types::disk::Space;
 use countersign_types::dispute::{Disclosure, GivenUp, Inquiry, Kept, Series};
 use countersign_types::wire::raft::Position;
 use countersign_types::wire::replica::{Cursor, Written};
+use countersign_types::{Charter, Role};
 use serde_json::json;
 
 use super::nodes::Nodes;
@@ -21,6 +21,9 @@ pub struct Args {
     /// List the rows that snapshots and settlements have replaced, instead of the writes that were dropped
     #[arg(long)]
     rows: bool,
+    /// List other nodes' versions of disputed rows instead
+    #[arg(long, conflicts_with = "rows")]
+    versions: bool,
     /// Print a line of JSON for each, with whole values
     #[arg(long)]
     json: bool,
@@ -28,14 +31,18 @@ pub struct Args {
     access: Access,
 }
 
-pub fn run(Args { node: name, rows, json, access }: Args) -> Result<()> {
+pub fn run(Args { node: name, rows, versions, json, access }: Args) -> Result<()> {
     let mut panel = access.connect()?;
     // Nodes answer though the approvers are down, but the charter file may lack a node, or have a replaced key.
     let confirmed = panel.confirm_charters().context("these nodes may not be today's");
     let node = serving(panel.charter(), &name)?;
     ensure!(panel.charter().role(node) == Some(Role::Node), "{name} is not a storage node");
-    let (mut nodes, series) =
-        (Nodes::connect(&access, &panel)?, if rows { Series::Rows } else { Series::Writes });
+    let (series, what) = match (rows, versions) {
+        (true, _) => (Series::Rows, "replaced rows"),
+        (_, true) => (Series::Versions, "other node's version of a disputed row"),
+        _ => (Series::Writes, "dropped writes"),
+    };
+    let mut nodes = Nodes::connect(&access, &panel)?;
     let (mut page, mut count, mut writes) = (Some(0), 0, Vec::new());
     while let Some(from) = page {
         let answer =
@@ -50,7 +57,7 @@ pub fn run(Args { node: name, rows, json, access }: Args) -> Result<()> {
                 GivenUp::Write(entry, _) | GivenUp::Command(entry, _) => {
                     writes.push(((kept.range, entry), kept))
                 }
-                GivenUp::Row(..) => show(kept, json),
+                GivenUp::Row(..) | GivenUp::Version(..) => show(kept, panel.charter(), json),
             }
         }
     }
@@ -59,9 +66,9 @@ pub fn run(Args { node: name, rows, json, access }: Args) -> Result<()> {
     writes.dedup_by(|(place, kept), (first_place, first)| {
         place == first_place && repeats(&kept.what, &first.what)
     });
-    writes.into_iter().for_each(|(_, kept)| show(kept, json));
+    writes.into_iter().for_each(|(_, kept)| show(kept, panel.charter(), json));
     if count == 0 && !json {
-        note(format_args!("{name} keeps no {}", if rows { "replaced rows" } else { "dropped writes" }));
+        note(format_args!("{name} keeps no {what}"));
     }
     confirmed
 }
@@ -77,9 +84,10 @@ fn repeats(later: &GivenUp, first: &GivenUp) -> bool {
     }
 }
 
-fn show(Kept { range, unix_ms, what }: Kept, json: bool) {
+fn show(Kept { range, unix_ms, what }: Kept, charter: &Charter, json: bool) {
+    let holder = if let GivenUp::Version(node, ..) = what { Some(plain(charter.name(node))) } else { None };
     let (entry, reply, rows) = match what {
-        GivenUp::Row(row, value) => (None, None, vec![(row, Some(value))]),
+        GivenUp::Row(row, value) | GivenUp::Version(_, row, value) => (None, None, vec![(row, Some(value))]),
         GivenUp::Command(entry, command) if json => {
             let command = plain(&format!("{command:?}"));
             return say_json(
@@ -103,11 +111,11 @@ fn show(Kept { range, unix_ms, what }: Kept, json: bool) {
     if json {
         let rows: Vec<_> = rows.map(|(row, value)| json!({ "row": row, "value": value })).collect();
         return say_json(
-            &json!({ "time_ms": unix_ms, "range": range, "entry": entry, "reply": reply, "rows": rows }),
+            &json!({ "time_ms": unix_ms, "range": range, "entry": entry, "reply": reply, "version_of": holder, "rows": rows }),
         );
     }
-    let entry =
-        entry.map_or(String::new(), |entry| format!(", entry {} of term {}", entry.index, entry.term));
+    let entry = entry.map(|entry| format!(", entry {} of term {}", entry.index, entry.term));
+    let entry = entry.or(holder.map(|holder| format!(", {holder}'s version"))).unwrap_or_default();
     for (row, value) in rows {
         say(format_args!("{}  range {range}{entry}: {row} = {}", date(unix_ms), abridge(value.as_deref())));
     }

@@ -376,6 +376,9 @@ pub enum Body {
     AskAbsorbed(RangeId, Version),
     /// That range's history. It is empty if the range had no doubts.
     Absorbed(Box<History>),
+    /// For the receiver's version of a disputed row.
+    AskVersion(Box<Dispute>),
+    Version(Box<(Dispute, Option<Bytes>)>),
 }
 
 /// What one copy made of a logged read.

@@ -37,6 +37,7 @@ use crate::range::query::{self, Query, Read};
 use crate::range::state::{Applied, State, Verified};
 use crate::range::tail::Tail;
 use crate::scrub::comparison::Comparison;
+use crate::scrub::versions::{self, Exchange};
 use crate::split::Splits;
 use crate::transfer::pace::Pace;
 use crate::transfer::single_source::Wait;
@@ -63,6 +64,7 @@ pub struct Replica {
     hoard: Hoard,
     seconds: Seconds,
     comparison: Comparison,
+    exchange: Exchange,
 }
 
 /// What the node notes about a copy, and keeps here to save a search.
@@ -108,6 +110,7 @@ impl Replica {
             hoard: Hoard::default(),
             seconds: Seconds::default(),
             comparison: Comparison::default(),
+            exchange: Exchange::default(),
         }
     }
 
@@ -382,6 +385,13 @@ impl Replica {
             Body::AskListing(nonce, place) => {
                 let task = self.images.source.list(from, nonce, *place, env);
                 return turn.spawn(task, move |listing| Finished::Listed(from, Box::new(listing)));
+            }
+            Body::AskVersion(dispute) => {
+                let task = versions::read(&self.state, *dispute, env);
+                return turn.spawn(task, move |version| Finished::Version(from, Box::new(version)));
+            }
+            Body::Version(version) => {
+                return self.exchange.handle(&self.state, from, *version, env, turn.out);
             }
             Body::AskHistory => return self.tell_history(from, turn),
             Body::History(history) => {
@@ -697,6 +707,7 @@ impl Replica {
         self.removal.tick(env, turn.out);
         self.images.tick(&mut self.state, turn);
         self.comparison.tick(&mut self.state, self.images.is_pulling(), env, turn.out);
+        self.exchange.tick(&self.state, env, turn.out);
         self.tail.tick(&self.state, env, turn.out);
         if let Some(leader) = &mut self.leader {
             Tail::give_up_answers(&mut self.state, &mut leader.writes.answers, env, turn.out);
@@ -756,6 +767,7 @@ impl Replica {
                 self.images.note_gauged(copy, &gauged, turn);
             }
             (Finished::Fetched(fetched), _) => self.checker.handle_fetched(fetched),
+            (Finished::Version(to, version), _) => turn.out.send(to, Body::Version(version)),
             (Finished::TurnedDown(rows), _) => turn.out.given_up.extend(rows),
             (Finished::Queried(queried), _) => self.scrubbing().handle_read(queried, turn),
         }

@@ -84,6 +84,7 @@ impl Scrubbing<'_> {
         for (Cursor { space, key }, value) in rulings {
             past::settle(Effect { space, key, value }, &mut copy.summary, turn.store);
         }
+        turn.out.need(Duty::Tick);
         if let Some(leader) = leader {
             leader.sweeper.start_over();
             // Commands that ran on disputed rows may have written others.

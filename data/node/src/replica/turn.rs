@@ -18,6 +18,7 @@ use crate::range::expiry::Expired;
 use crate::range::past::Swept;
 use crate::range::query::Queried;
 use crate::range::state::State;
+use crate::scrub::versions::Version;
 use crate::split::Surveyed;
 use crate::storage::aside;
 use crate::transfer::receiver::Compared;
@@ -96,6 +97,7 @@ pub enum Finished {
     Fetched(Fetched),
     Queried(Queried),
     TurnedDown(Vec<GivenUp>),
+    Version(Seat, Box<Version>),
 }
 
 impl Turn<'_> {

@@ -8,3 +8,4 @@ pub mod comparison;
 pub mod disputes;
 pub mod results;
 pub mod search;
+pub mod versions;

@@ -16,11 +16,11 @@ use crate::limits::*;
 use crate::work::background::Task;
 use crate::work::budget::{Class, WRITE_WORK, bytes_work};
 
-const SERIES: [Series; 2] = [Series::Writes, Series::Rows];
+const SERIES: [Series; 3] = [Series::Writes, Series::Rows, Series::Versions];
 
 #[derive(Default)]
 pub struct Keep {
-    runs: [Run; 2],
+    runs: [Run; SERIES.len()],
     reported: BTreeSet<RangeId>,
     pub aside: Aside,
 }
@@ -82,11 +82,13 @@ impl Keep {
         }
     }
 
-    /// Deletes what has had its time.
+    /// Deletes what has had its time. Others' versions stay for as long as this node has any of its own.
     pub fn expire(&mut self, store: &mut dyn Store, env: &Env) {
         let is_due =
             |(_, at): &mut (u64, Millis)| env.now() >= at.saturating_add(env.limits().delete_after_ms);
-        for (series, run) in SERIES.into_iter().zip(&mut self.runs) {
+        let is_wanted = |series| series == Series::Versions && env.local.versions.all().next().is_some();
+        for (series, run) in SERIES.into_iter().zip(&mut self.runs).filter(|(series, _)| !is_wanted(*series))
+        {
             if let Some((end, _)) = run.added.pop_front_if(is_due).filter(|&(end, _)| end > run.pinned) {
                 store.delete_span(Space::Kept, &between(series, run.pinned, end));
             }

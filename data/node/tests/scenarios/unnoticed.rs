@@ -1,13 +1,13 @@
 //! A loss or an alteration comes to light in time, however long a copy is away, nodes run or a comparison takes.
 
-use countersign_types::Millis;
 use countersign_types::command::Op;
 use countersign_types::disk::{Space, Store};
 use countersign_types::report::Kind;
+use countersign_types::{Millis, Role};
 
 use crate::altered::has_manifest;
 use crate::cluster::{Cluster, DEAD_AFTER_MS, FIRST, bytes, found};
-use crate::disputes::strand_a_write;
+use crate::disputes::{dispute, strand_a_write};
 
 #[test]
 fn a_copy_reports_its_dropped_writes_however_many_terms_it_was_away() {
@@ -73,4 +73,23 @@ fn a_key_that_is_wrong_on_the_leader_does_not_wait_for_the_whole_range_to_be_has
     cluster.run_until("the leader's copy was found wrong", |it| it.reported.contains(&Kind::CopyDiverged));
     cluster.settle();
     cluster.run_until("it led again", |it| it.copy(leader, FIRST).unwrap().leads);
+}
+
+#[test]
+fn a_disputed_version_outlasts_its_node() {
+    let mut cluster = Cluster::new(4, 1);
+    let [.., sound] = cluster.voters();
+    let is_held = |cluster: &Cluster| {
+        let spaces = |node| [Space::Data, Space::Kept].map(|space| cluster.disk(node).contents(space));
+        let mut rows = cluster.with_role(Role::Node).into_iter().flat_map(spaces).flatten();
+        rows.any(|(_, value)| value.ends_with(b"the true value"))
+    };
+    cluster.set("k", "the true value");
+    dispute(&mut cluster, Space::Data, b"k");
+    cluster.run(10_000);
+    assert!(is_held(&cluster));
+    cluster.lose_power(sound);
+    cluster.disk(sound).wipe();
+    cluster.run(3 * DEAD_AFTER_MS);
+    assert!(is_held(&cluster), "no node has the version");
 }

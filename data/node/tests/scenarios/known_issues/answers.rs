@@ -4,10 +4,9 @@ use countersign_router::Failure;
 use countersign_types::command::{Op, Reply, Value};
 use countersign_types::disk::{RunPage, Space, Store};
 use countersign_types::wire::client::{ClientMessage, Outcome, Response};
-use countersign_types::{Message, ProcessId, Role};
+use countersign_types::{Message, ProcessId};
 
 use crate::cluster::{Cluster, DEAD_AFTER_MS, Sent, bytes, found};
-use crate::disputes::dispute;
 use crate::rebuilds::rebuild;
 
 fn read(cluster: &mut Cluster, key: &str) -> Result<Reply, Failure> {
@@ -126,26 +125,6 @@ fn known_issue_a_rebuild_from_the_last_copy_loses_no_write() {
     lose_a_write_from(&mut cluster, &[]);
     rebuild(&mut cluster, &lost, survivor);
     assert_not_lost(&mut cluster, "a");
-}
-
-#[test]
-#[should_panic(expected = "no node has the version")]
-fn known_issue_a_disputed_version_outlasts_its_node() {
-    let mut cluster = Cluster::new(4, 1);
-    let [.., sound] = cluster.voters();
-    let is_held = |cluster: &Cluster| {
-        let spaces = |node| [Space::Data, Space::Kept].map(|space| cluster.disk(node).contents(space));
-        let mut rows = cluster.with_role(Role::Node).into_iter().flat_map(spaces).flatten();
-        rows.any(|(_, value)| value.ends_with(b"the true value"))
-    };
-    cluster.set("k", "the true value");
-    dispute(&mut cluster, Space::Data, b"k");
-    cluster.run(10_000);
-    assert!(is_held(&cluster));
-    cluster.lose_power(sound);
-    cluster.disk(sound).wipe();
-    cluster.run(3 * DEAD_AFTER_MS);
-    assert!(is_held(&cluster), "no node has the version");
 }
 
 #[test]
