@@ -41,7 +41,7 @@ pub enum Action {
     /// A sound copy of these keys has taken an image from past a split.
     NoteSkipped(Span),
     /// The row, as it is now, is this node's version.
-    MarkVersion(Box<Dispute>),
+    MarkVersion(Box<(Dispute, Span)>),
     /// The dispute is over, and the row is about to be replaced or has been.
     UnmarkVersion(Box<Dispute>),
     /// It has taken in this many bytes of entries that it had missed.

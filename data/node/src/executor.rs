@@ -514,7 +514,7 @@ fn carry_out_actions(
                 env.local.skipped.retain(|old| !span.covers(old));
                 env.local.skipped.push(span)
             }
-            Action::MarkVersion(dispute) => env.local.versions.mark(*dispute, &state.shape().span),
+            Action::MarkVersion(marked) => env.local.versions.mark(marked.0, &marked.1),
             Action::UnmarkVersion(dispute) => _ = env.local.versions.unmark(&dispute),
             Action::CaughtUp(bytes) => actions.stats.copied_bytes += bytes as u64,
             Action::AwaitIntake(lane) => services.intake.add(lane, range, state.healthy_voters(env)),

@@ -24,6 +24,7 @@ use crate::limits::*;
 use crate::liveness::heartbeats::{Heard, Heartbeats};
 use crate::liveness::starts::{Admission, SavedStarts};
 use crate::liveness::unrecorded::{Batch, Unrecorded};
+use crate::membership::lag::Lags;
 use crate::rebuild::{holdings, leftovers, origins};
 use crate::replica::copy::Replica;
 use crate::replica::turn::Done;
@@ -48,6 +49,7 @@ pub struct Node {
     unrecorded: Unrecorded,
     heartbeats: Heartbeats,
     survey: Survey,
+    lags: Lags,
     strays: Strays,
     teller: Teller,
     load_counted_at: Millis,
@@ -228,6 +230,7 @@ impl Node {
             unrecorded: Unrecorded::default(),
             heartbeats,
             survey: Survey::default(),
+            lags: Lags::default(),
             strays: Strays::default(),
             teller,
             load_counted_at: 0,
@@ -328,7 +331,10 @@ impl Node {
         let stats = self.heartbeats.is_due(now).then(|| self.stats());
         restart::note_recoveries(&mut self.executor, stats.is_some());
         restart::shut_out_the_silent(&mut self.executor, self.heartbeats.answered_at());
-        let Executor { env, services, .. } = &mut self.executor;
+        let Executor { env, replicas, services, .. } = &mut self.executor;
+        if stats.is_some() {
+            env.local.isolation.lagging = self.lags.review(|range| replicas.state(range), env);
+        }
         self.age.tick(&mut services.wal, env);
         self.heartbeats.tick(env, &mut services.outgoing.out);
         if let Some(stats) = stats {

@@ -13,7 +13,7 @@ use countersign_types::{Millis, Outbox, ProcessId, RangeId, Role, RulesVersion};
 use crate::acts::Acts;
 use crate::env::Env;
 use crate::limits::*;
-use crate::membership::consent::has_stayed_full;
+use crate::membership::consent::cannot_consent;
 use crate::membership::held::HeldRepairs;
 use crate::outlines::Outlines;
 use crate::range::state::State;
@@ -79,7 +79,7 @@ impl Teller {
             statements = self.outlines.statements(replicas, env);
             let stalled = env.peers.silent().filter(|&node| is_stalled(node, approvers_hear(node), env));
             stalled.for_each(|node| attest_stalled(node, replicas, env, &mut statements));
-            attest_full(replicas, env, &mut statements);
+            attest_unable(replicas, env, &mut statements);
         }
         for range in due.into_iter().filter(|&range| !env.local.partners.is_namesake(range, env.chain.map()))
         {
@@ -134,8 +134,8 @@ fn attest_stalled(node: ProcessId, replicas: &Replicas, env: &Env, statements: &
     }
 }
 
-/// A full voter sits out, and so never gives the consent that the removal of a healthy one needs.
-fn attest_full(replicas: &Replicas, env: &Env, statements: &mut Vec<Statement>) {
+/// A voter that answers pings may still never give the consent that the removal of a healthy one needs.
+fn attest_unable(replicas: &Replicas, env: &Env, statements: &mut Vec<Statement>) {
     for copy in env.chain.map().orders().filter_map(|order| replicas.state(order.range)) {
         let Some((Order { task: Task::Move { add, remove, .. }, .. }, stage)) = copy.open_order(env) else {
             continue;
@@ -143,8 +143,8 @@ fn attest_full(replicas: &Replicas, env: &Env, statements: &mut Vec<Statement>) 
         let is_removal_due = add.is_none() || stage >= Stage::Joint;
         if is_removal_due && copy.raft.is_ready() && copy.has_room(env) && copy.summary.disputes.is_empty() {
             let others = copy.shape().voters.iter().filter(|&&seat| ![*add, *remove].contains(&Some(seat)));
-            let full = others.filter(|seat| has_stayed_full(seat.node, env));
-            statements.extend(full.filter_map(|seat| stalled(copy, seat.node, env)));
+            let unable = others.filter(|seat| cannot_consent(copy, seat.node, env));
+            statements.extend(unable.filter_map(|seat| stalled(copy, seat.node, env)));
         }
     }
 }

@@ -102,6 +102,8 @@ pub struct Isolation {
     pub on_probation: bool,
     /// Nodes that approvers hear and it does not.
     pub nodes: Vec<ProcessId>,
+    /// Ranges that move, and in which it applies committed entries more than `dead_after` late.
+    pub lagging: Vec<RangeId>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

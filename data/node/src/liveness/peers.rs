@@ -152,6 +152,8 @@ impl Peers {
     pub fn note_isolation(&mut self, node: ProcessId, mut isolation: Isolation) {
         isolation.nodes.truncate(MAX_CUT_OFF);
         isolation.nodes.shrink_to_fit();
+        isolation.lagging.truncate(MAX_CUT_OFF);
+        isolation.lagging.shrink_to_fit();
         if self.entry(node).isolation != isolation {
             self.entry(node).isolation = isolation;
             self.changed.insert(node);

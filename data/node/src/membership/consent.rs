@@ -7,6 +7,7 @@ use countersign_rules::step::{self, Stage};
 use countersign_types::order::{Cause, Consent, Order, Seat, Step, Task};
 use countersign_types::rate::{Bucket, Rate};
 use countersign_types::report::Kind;
+use countersign_types::wire::health::Isolation;
 use countersign_types::{Bytes, Millis, ProcessId, RulesVersion, Signature, Signed, Span, Version};
 
 use crate::action::{Action, Actions};
@@ -205,11 +206,19 @@ pub fn lost_voter(copy: &State, order: &Order, env: &Env, out: &mut Actions) -> 
 pub fn is_given_up(copy: &State, node: ProcessId, env: &Env) -> bool {
     let is_stalled = env.chain.map().is_stalled(copy.range(), node);
     (env.has_failed(node) && (env.is_dead(node) || is_stalled))
-        || (is_stalled && has_stayed_full(node, env) && copy.summary.disputes.is_empty())
+        || (is_stalled && cannot_consent(copy, node, env) && copy.summary.disputes.is_empty())
 }
 
-pub fn has_stayed_full(node: ProcessId, env: &Env) -> bool {
-    node != env.me && env.is_full(node) && env.is_absent(node)
+/// Whether a voter says itself that it will give no consent: it has stayed full, applies its entries far too late, or
+/// is cut off from more of its fellows than one liar could arrange.
+pub fn cannot_consent(copy: &State, node: ProcessId, env: &Env) -> bool {
+    let says_so = |word: &Isolation| {
+        word.lagging.contains(&copy.range())
+            || word.nodes.iter().filter(|&&other| copy.shape().has_voter(other)).count() >= 2
+    };
+    node != env.me
+        && ((env.is_full(node) && env.is_absent(node))
+            || (env.hears(node) && env.isolation(node).is_some_and(says_so)))
 }
 
 /// Whether a voter is lost that the move has no step left to name. Its destination must then leave, so that a repair can

@@ -44,6 +44,8 @@ struct Work {
     pulled_bytes: u64,
     /// The step that it asks consent for, and since when.
     pending: Option<(PendingStep, Millis)>,
+    /// What it had applied then. A voter that trails by a steady time would never reach its latest entry.
+    through: Index,
     ask_at: Millis,
     merge: merge::steps::Attempt,
 }
@@ -83,6 +85,7 @@ impl Driver {
         if step != work.pending.as_ref().map(|(pending, _)| pending.step()) {
             let pending = step.and_then(|step| env.chain.begin_step(copy.shape(), step));
             (work.pending, work.ask_at) = (pending.map(|pending| (pending, now)), 0);
+            work.through = copy.applied();
         }
         work.gather(copy, env, out)
     }
@@ -285,7 +288,7 @@ impl Work {
         for seat in
             shape.members().filter(counts).filter(|seat| !pending.has(seat.node) && env.hears(seat.node))
         {
-            out.send(seat, Body::AskConsent { version: self.version, step, through: copy.applied() });
+            out.send(seat, Body::AskConsent { version: self.version, step, through: self.through });
         }
         Next::Asked(step)
     }

@@ -5,5 +5,6 @@
 pub mod consent;
 pub mod driver;
 pub mod held;
+pub mod lag;
 pub mod removal;
 pub mod verify;

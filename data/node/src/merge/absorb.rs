@@ -6,8 +6,10 @@ use countersign_types::disk::{DiskError, Space, Store};
 use countersign_types::order::Step;
 use countersign_types::{RangeId, RulesVersion};
 
+use crate::action::Actions;
 use crate::env::Env;
 use crate::partners::Stand;
+use crate::range::past;
 use crate::range::state::State;
 use crate::trust::clock;
 
@@ -24,9 +26,14 @@ pub fn lacks_partner(copy: &State, env: &Env) -> bool {
 }
 
 /// If the step that has just been applied absorbs a range, takes over the rest of its state, and names it.
-pub fn finish(copy: &mut State, store: &mut dyn Store, env: &Env) -> Result<Option<RangeId>, DiskError> {
+pub fn finish(
+    copy: &mut State,
+    store: &mut dyn Store,
+    env: &Env,
+    out: &mut Actions,
+) -> Result<Option<RangeId>, DiskError> {
     let last = copy.summary.steps.last().filter(|change| change.step == Step::Absorb);
-    let Some(change) = last else { return Ok(None) };
+    let Some(change) = last.cloned() else { return Ok(None) };
     let Some(Stand::Frozen { summary: upper, clock_seen, .. }) = env.local.partners.of(&change.warrant.order)
     else {
         unreachable!("a copy without its partner does not apply the step")
@@ -42,6 +49,7 @@ pub fn finish(copy: &mut State, store: &mut dyn Store, env: &Env) -> Result<Opti
     summary.absorbed.extend(upper.absorbed.iter().cloned().chain(doubted));
     summary.absorbed.drain(..summary.absorbed.len().saturating_sub(REMEMBERED_MERGES));
     summary.disputes.extend_from_slice(&upper.disputes);
+    past::pass_on_dispute(&upper, summary, &change.warrant, env, out);
     summary.closed = restore::within(&summary.shape.span, summary.closed.iter().chain(&upper.closed));
     let clocks = [summary.clock.ms(), upper.clock.ms()];
     let counted = clock::seen_joined([(summary.clock, copy.clock_seen), (upper.clock, clock_seen)], env);

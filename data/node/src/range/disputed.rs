@@ -78,7 +78,7 @@ pub fn apply(
     let mut open = |opened: &mut dyn Iterator<Item = Dispute>| {
         for dispute in opened.take(2 * MAX_DISPUTES).filter(|it| is_within(&shape.span, &it.row)) {
             if disputes.len() < MAX_DISPUTES && disputes.iter().all(|open| open.row != dispute.row) {
-                out.push(Action::MarkVersion(Box::new(dispute.clone())));
+                out.push(Action::MarkVersion(Box::new((dispute.clone(), shape.span.clone()))));
                 disputes.push(dispute);
             }
         }

@@ -5,11 +5,13 @@
 use countersign_kv::snapshot::{List, epoch_of, list_key};
 use countersign_kv::{self as kv, Clock};
 use countersign_raft::{Environment, Index};
+use countersign_types::block::Warrant;
 use countersign_types::command::Effect;
 use countersign_types::disk::{DiskError, Queue, Rows, Space, Store};
+use countersign_types::dispute::Dispute;
 use countersign_types::snapshot::Listed;
 use countersign_types::wire::replica::{Cursor, Summary};
-use countersign_types::{Bytes, Millis, Span};
+use countersign_types::{Bytes, Millis, RulesVersion, Span};
 
 use super::state::State;
 use crate::action::{Action, Actions};
@@ -26,6 +28,24 @@ pub fn copy_list(lower: &Span, upper: &Span, store: &mut dyn Store) -> Result<()
         store.write(Space::Past, &list_key(upper), Some(&list));
     }
     Ok(())
+}
+
+/// The step with this warrant has made the list of snapshots in `made` from that of `from`. If that was in dispute, the copies
+/// differ in the new one too, and one with no version of it could side with a wrong one.
+pub fn pass_on_dispute(from: &Summary, made: &mut Summary, warrant: &Warrant, env: &Env, out: &mut Actions) {
+    let list =
+        |of: &Summary| Cursor { space: Space::Past, key: Bytes::copy_from_slice(&list_key(&of.shape.span)) };
+    let (old, row) = (list(from), list(made));
+    let Some(dispute) = from.disputes.iter().find(|it| it.row == old) else { return };
+    // A step that an earlier release logged must still give what it gave there.
+    let is_new = env.chain.ledger().lineage().as_of(warrant.header.charter).rules >= RulesVersion::V4;
+    if is_new && made.disputes.iter().all(|it| it.row != row) {
+        let passed = Dispute { row, since: dispute.since };
+        if env.local.versions.has(dispute) {
+            out.push(Action::MarkVersion(Box::new((passed.clone(), made.shape.span.clone()))));
+        }
+        made.disputes.push(passed);
+    }
 }
 
 /// Writes a row as operators have decided it. That corrects the row in the snapshots that share it, too.

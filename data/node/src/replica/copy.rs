@@ -7,7 +7,7 @@ use countersign_types::charter::Endorsed;
 use countersign_types::command::Route;
 use countersign_types::disk::{DiskError, Lsn, Store};
 use countersign_types::dispute::{History, Settlement};
-use countersign_types::order::{Ending, Seat, Shape, Statement, Step};
+use countersign_types::order::{Ending, Seat, Shape, Statement, Step, Task};
 use countersign_types::wire::client::{Basis, Outcome, Wanted};
 use countersign_types::wire::image::{ImageNote, Offer, Piece};
 use countersign_types::wire::replica::{Body, Matched, Usual, UsualRaft};
@@ -719,8 +719,13 @@ impl Replica {
             leader.writes.answers.tick(self.state.applied(), env, turn.out);
             leader.results.tick(&self.state, env, turn.out);
             leader.disputes.tick(&self.state, self.comparison.is_suspicious(), env, turn.out);
-        } else if self.state.raft.following(env).is_some() && self.state.open_order(env).is_some() {
-            self.state.raft.check_leader(env, &mut turn.out.raft);
+        } else if let Some((order, _)) = self.state.open_order(env) {
+            if self.state.raft.following(env).is_some() {
+                self.state.raft.check_leader(env, &mut turn.out.raft);
+            } else if let Task::Move { add: Some(seat), .. } = order.task {
+                // Its fellows need to know whether it is cut off from the destination too.
+                turn.out.push(Action::Probe(seat.node));
+            }
             turn.out.need(Duty::TickLater);
         }
     }
@@ -924,7 +929,7 @@ impl Replica {
     fn follow_step(&mut self, child: Option<Shape>, turn: &mut Turn) {
         let shapes = child.iter().chain([self.state.shape()]);
         shapes.filter(|_| !turn.env.local.is_replaying).for_each(|shape| log_membership(shape, turn.env));
-        match absorb::finish(&mut self.state, turn.store, turn.env) {
+        match absorb::finish(&mut self.state, turn.store, turn.env, turn.out) {
             Ok(Some(upper)) => {
                 turn.spawned.absorbed.push(upper);
                 self.leader.iter_mut().for_each(|leader| leader.follow_merge(&self.state));
@@ -936,10 +941,11 @@ impl Replica {
             if let Err(error) = past::copy_list(&self.state.shape().span, &shape.span, turn.store) {
                 turn.out.push(Action::Halt(error));
             }
-            turn.spawned.children.push(Child {
-                state: self.state.split_off(shape, turn.env),
-                awaits_save: self.state.raft.awaits_save(),
-            });
+            let (mut state, parent) = (self.state.split_off(shape, turn.env), &self.state.summary);
+            if let Some(split) = parent.steps.last() {
+                past::pass_on_dispute(parent, &mut state.summary, &split.warrant, turn.env, turn.out);
+            }
+            turn.spawned.children.push(Child { state, awaits_save: self.state.raft.awaits_save() });
             // The old measurements are of another span.
             self.leader.iter_mut().for_each(|leader| leader.splits = Splits::default());
             turn.out.need(Duty::CountLoad);

@@ -5,6 +5,7 @@ use countersign_types::order::Step;
 use countersign_types::wire::replica::{Body, ReplicaMessage};
 use countersign_types::{Message, ProcessId, Role};
 
+use crate::altered::bodies;
 use crate::cluster::{Cluster, DEAD_AFTER_MS, FIRST, Sent};
 
 /// Approvers still hear it, so it never dies.
@@ -91,4 +92,36 @@ fn a_move_that_has_used_up_its_steps_is_undone_for_a_dead_voter() {
     cluster.heal();
     cluster.run_until("the dead voter was replaced", |it| !it.voters().contains(&dead));
     cluster.assert_holds("a");
+}
+
+#[test]
+fn a_move_ends_beside_a_voter_that_hears_only_its_source() {
+    let mut cluster = Cluster::new(5, 1);
+    let [_, source, third] = cluster.voters();
+    cluster.write("a");
+    let others = Vec::from_iter(cluster.with_role(Role::Node).into_iter().filter(|&node| node != source));
+    cluster
+        .lose(move |sent| sent.touches(third) && others.contains(&sent.from.id) && others.contains(&sent.to));
+    cluster.drain(source);
+    cluster.run_until("both had left", |it| !it.voters().contains(&source) && !it.voters().contains(&third));
+    cluster.assert_holds("a");
+}
+
+/// A voter that trails by a steady time would never have applied the latest.
+#[test]
+fn a_leader_asks_for_a_consent_at_one_entry_however_many_follow() {
+    let mut cluster = Cluster::new(5, 1);
+    let [_, source, third] = cluster.voters();
+    let consents = |body: &Body| matches!(body, Body::Consent { step: Step::Remove { .. }, .. });
+    cluster.lose(move |sent| sent.from.id == third && bodies(sent).iter().any(consents));
+    cluster.drain(source);
+    cluster.run_until("it consented", |it| !it.lost.is_empty());
+    cluster.history.clear();
+    for _ in 0..3 {
+        cluster.write("a");
+        cluster.run(1_000);
+    }
+    let through = |body| if let Body::AskConsent { through, .. } = body { Some(through) } else { None };
+    let asked = Vec::from_iter(cluster.history.iter().flat_map(bodies).filter_map(through));
+    assert!(asked.len() >= 3 && asked.iter().all(|&it| it == asked[0]), "{asked:?}");
 }

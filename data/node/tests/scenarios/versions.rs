@@ -123,3 +123,16 @@ fn a_drain_waits_though_another_voter_has_been_given_up() {
     settle(&mut cluster, settlement);
     cluster.run_until("the drain ended", |cluster| cluster.copy(drained, FIRST).is_none());
 }
+
+#[test]
+fn a_split_passes_on_the_dispute_about_a_list_of_snapshots() {
+    let mut cluster = Cluster::new(3, 1);
+    let voters = cluster.voters();
+    dispute(&mut cluster, Space::Past, b"");
+    let child = cluster.split("m");
+    cluster.run_until("it had the child", |it| it.copy(voters[2], child).is_some());
+    let listed = cluster.copy(voters[2], child).unwrap().disputes.to_vec();
+    assert!(listed.len() == 1 && listed[0].row.key == "m", "{listed:?}");
+    cluster.run(1_000);
+    assert_eq!(shown(&mut cluster, voters[0]), (true, version("first")));
+}
