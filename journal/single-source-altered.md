@@ -13,7 +13,7 @@ A second cause made the case commoner. A checkpoint stored missed entries only f
 
 - The decision is `draft vouch`. In place of a start's id, the charter names a *ticket*: a moment of that start. It covers the waits that had begun by then, each for the source that it had. A node judges a ticket once, as it arrives, so one for a later moment never comes into force.
 - A vouched start admits no source, and a ticket vouches for no disk. The review tells them apart by their highest bits.
-- A rebuild names its survivor, which is a signature too. But the map goes on naming it for as long as the range does not change. So that counts only while no other copy has had a part in the range: the taker has no entry of a leader, has lost no disk, and every other voter says that it has no data.
+- A rebuild names its survivor, which is a signature too. But the map goes on naming it for as long as the range does not change. So that counts only for a copy that has had no part in the range: it has lost no disk, and neither has nor hears of an entry that a leader made.
 - Every checkpoint stores the entries that some voter may lack. For most busy ranges that is one row, which is deleted as a row and not as a span.
 - A copy that waits rests between its rounds, since each has the source hash the range.
 

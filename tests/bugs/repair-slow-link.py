@@ -3,8 +3,8 @@
 Trigger: the link into the only node that can take copies carries 40 Mbit/s. Another node dies, and about four
 ranges of 12 MB must go there, which takes 10 s at that speed.
 Expected: the repair ends, and sends little more than the data.
-Got: three or four times the data is sent, and the repair takes several times as long, or the node is called
-stalled and the repair is blocked.
+The bug: three or four times the data was sent, and the repair took several times as long, or the node was called
+stalled and the repair was blocked.
 CONTROL=1 gives the link 400 Mbit/s.
 """
 

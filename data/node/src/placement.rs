@@ -8,14 +8,18 @@ use countersign_raft::{Data, Environment};
 use countersign_types::charter::RulesVersion;
 use countersign_types::order::{Seat, Shape};
 use countersign_types::wire::replica::Summary;
-use countersign_types::{CopyId, RangeId};
+use countersign_types::{CopyId, Millis, RangeId};
 
 use crate::executor::Executor;
 use crate::merged;
+use crate::range::state::State;
 use crate::rebuild::{self, Rebuilt};
 use crate::replica::copy::Replica;
 use crate::replica::saved;
 use crate::storage::record::Tombstone;
+
+/// Time for a first copy to begin to catch up from the log, which takes only one other voter's entries.
+const FIRST_COPY_WAITS_MS: Millis = 5000;
 
 /// The ranges that this node holds, or should.
 pub fn all_ranges(executor: &Executor) -> Vec<RangeId> {
@@ -77,6 +81,22 @@ pub fn create_first_copies(executor: &mut Executor, genesis_ranges: usize) {
             }
             executor.insert(saved::create(seat.copy, summary, Data::Whole, &executor.env), true);
         }
+    }
+}
+
+/// On an emptied disk, a first copy claims all the keys that its range had at the genesis, and cannot recover while one
+/// of its voters is silent. If it still has nothing after some seconds, it gives way to a range that has some of those keys
+/// by now.
+pub fn make_way_for(executor: &mut Executor, range: RangeId) {
+    let Executor { env, replicas, .. } = &*executor;
+    let Some(empty) = replicas.state(range).filter(|copy| !copy.owns_keys()) else { return };
+    let is_late = env.now() - env.local.started_at >= FIRST_COPY_WAITS_MS;
+    let is_hollow =
+        |copy: &&State| is_late && copy.raft.log().last().index == 0 && env.starts.is_fenced(copy.range());
+    let hollow = replicas.overlapping(&empty.shape().span).filter(is_hollow);
+    for first in hollow.map(State::range).collect::<Vec<_>>() {
+        drop_copy(executor, first);
+        create_if_voter(executor, first);
     }
 }
 

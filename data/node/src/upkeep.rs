@@ -13,6 +13,7 @@ use countersign_types::{Bytes, Millis, Peer, RangeId, codec};
 
 use crate::executor::{Executor, Services};
 use crate::limits::*;
+use crate::placement;
 use crate::range::opening;
 use crate::range::state::State;
 use crate::replica::copy::Replica;
@@ -109,6 +110,7 @@ fn pull_images(executor: &mut Executor, has_room: bool) {
         pulls = allowance.div_ceil(env.options.piece_bytes as u64) as usize;
     }
     for range in catching_up.into_iter().chain(imaging.into_iter().take(pulls)).filter(|_| has_room) {
+        placement::make_way_for(executor, range);
         executor
             .call(range, if awaits_parent(executor, range) { Replica::postpone_pull } else { Replica::pull });
     }

@@ -5,7 +5,7 @@
 //! Only a whole copy counts. Where there is none, the new range begins empty, and whatever rows lay there are kept.
 
 use countersign_kv::{self as kv, restore};
-use countersign_raft::{Data, Position};
+use countersign_raft::{Data, Environment, Position, Trust};
 use countersign_types::clock::RangeClock;
 use countersign_types::disk::{DiskError, Space};
 use countersign_types::holding::{self, Holding};
@@ -110,16 +110,26 @@ fn prepare(executor: &mut Executor, shapes: &[Shape], leftovers: &mut Leftovers)
 }
 
 /// The map names the survivor until the range next changes, and an earlier disk of this node may have made the range
-/// long ago. So every other voter must say that it has none of it, and they must be enough to serve it.
+/// long ago. So every other voter must say that it has none of it, and they must be enough to serve it. A silent one is
+/// passed only on the proof with which a copy would recover without it.
 fn may_begin_empty(Executor { env, services, .. }: &mut Executor, shape: &Shape) -> bool {
-    let others =
-        shape.voters.iter().map(|seat| seat.node).filter(|&it| it != env.me && env.role(it).is_some());
-    let answers: Vec<_> = others.map(|node| origins::ask(shape.range, node, env, services)).collect();
-    if answers.iter().flatten().any(|holdings| !holdings.is_empty()) {
-        origins::save(shape.range, &[], &mut *services.store);
-        return false;
+    let (mut answered, mut silent) = (Vec::new(), Vec::new());
+    for &seat in shape.voters.iter().filter(|it| it.node != env.me && env.role(it.node).is_some()) {
+        match origins::ask(shape.range, seat.node, env, services) {
+            Some(holdings) if holdings.is_empty() => answered.push(seat),
+            Some(_) => {
+                origins::save(shape.range, &[], &mut *services.store);
+                return false;
+            }
+            None => silent.push(seat),
+        }
     }
-    answers.iter().all(Option::is_some) && shape.is_quorum(|node| env.role(node).is_some())
+    let is_proved = || {
+        silent.iter().all(|seat| !env.hears(seat.node))
+            && env.trust(shape.range, &silent, &answered) == Trust::Proved
+    };
+    (silent.is_empty() || is_proved())
+        && shape.is_quorum(|node| node == env.me || answered.iter().any(|seat| seat.node == node))
 }
 
 fn create(executor: &mut Executor, shape: Shape) -> Result<Option<Replica>, DiskError> {

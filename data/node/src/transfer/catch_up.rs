@@ -12,6 +12,7 @@ use countersign_types::order::Seat;
 use countersign_types::wire::MAX_BATCH_ITEMS;
 use countersign_types::wire::replica::Body;
 
+use super::round;
 use crate::action::Actions;
 use crate::env::Env;
 use crate::limits::*;
@@ -42,9 +43,9 @@ pub enum Progress {
 }
 
 impl CatchUp {
-    pub fn new(copy: &State, origin: Seat) -> Self {
-        let others = copy.latest().voters.iter().filter(|&&seat| seat != origin && seat != copy.raft.me());
-        let sources = [origin].into_iter().chain(others.copied()).collect();
+    pub fn new(copy: &State, origin: Seat, env: &Env) -> Self {
+        let others = round::voters(copy, env).into_iter().filter(|&it| it != origin && it.node != env.me);
+        let sources = [origin].into_iter().chain(others).collect();
         Self { origin, sources, refusals: 0, asked: None, attempts: 0, working_after: 0, declined: None }
     }
 

@@ -7,7 +7,7 @@ use countersign_raft::Environment;
 use countersign_types::disk::{Queue, Store};
 use countersign_types::order::Seat;
 use countersign_types::sessions::{self, Replies};
-use countersign_types::wire::image::{ImageNote, Manifest, Piece};
+use countersign_types::wire::image::{ImageNote, Manifest, Offer, Piece};
 use countersign_types::wire::replica::{Body, Cursor};
 use countersign_types::{Hash, Millis, ProcessId};
 
@@ -21,10 +21,15 @@ use crate::work::background::Task;
 /// The pieces that one transfer has on their way. Each more would hide more of the holder's disk, and take its memory.
 pub const PULLED_AT_ONCE: usize = 2;
 
+/// A copy waits up to 16 s for a piece.
+const MOST_DOUBLINGS: u32 = 4;
+
 pub struct Receiver {
     pub manifest: Manifest,
     /// The holders that are left to try. It pulls from the last.
     pub sources: Vec<Seat>,
+    /// Those that have sent a false piece.
+    cheats: Vec<ProcessId>,
     /// Disputed rows, of which the copy keeps its own version.
     pub spared: Vec<Cursor>,
     /// The remembered replies that have come, for the copy to take.
@@ -48,7 +53,9 @@ struct Fetch {
     since: Millis,
     /// How long it has waited for that piece at other holders.
     waited_ms: Millis,
-    /// The last piece took so long that the rate of repair would have allowed another.
+    /// How often it has doubled its wait. On a slow link, a piece that is asked for again queues behind the first.
+    doublings: u32,
+    /// The last piece took so long that the rate of repair would have allowed another, and yet was far from overdue.
     is_slow: bool,
     /// The second, if that came first.
     early: Option<(ProcessId, Piece)>,
@@ -71,10 +78,11 @@ pub enum Installed {
 impl Receiver {
     pub fn new(nonce: u64, manifest: Manifest, sources: Vec<Seat>) -> Self {
         let (cursor, link) = (Some(Cursor::START), manifest.hash);
-        let (spared, fetch, received, rest, comparing) = Default::default();
+        let (cheats, spared, fetch, received, rest, comparing) = Default::default();
         Self {
             manifest,
             sources,
+            cheats,
             spared,
             replies: Vec::new(),
             nonce,
@@ -84,6 +92,17 @@ impl Receiver {
             received,
             rest,
             comparing,
+        }
+    }
+
+    /// A holder that hashed more slowly than the first two can take over from them.
+    pub fn note_offer(&mut self, from: Seat, offer: Offer) {
+        let is_new = !self.sources.contains(&from) && !self.cheats.contains(&from.node);
+        match offer {
+            // One that has restarted may have gone past the index.
+            Offer::Refused => self.sources.retain(|seat| *seat != from),
+            Offer::Manifest(it) if it.hash == self.manifest.hash && is_new => self.sources.insert(0, from),
+            _ => {}
         }
     }
 
@@ -115,13 +134,15 @@ impl Receiver {
     /// Turns to another holder if this one is slow or silent. Returns whether the transfer goes on.
     pub fn tick(&mut self, env: &Env) -> bool {
         let Some(source) = self.sources.last() else { return self.cursor.is_none() };
-        let wait_ms = if env.hears(source.node) { env.peers.patience(PULL_AGAIN_MS) } else { ASK_HOLD_MS };
-        let Fetch { asked, since, waited_ms, .. } = &mut self.fetch;
+        let Fetch { asked, since, waited_ms, doublings, is_slow, .. } = &mut self.fetch;
+        let is_heard = env.hears(source.node);
+        let wait_ms = if is_heard { env.peers.patience(PULL_AGAIN_MS) << *doublings } else { ASK_HOLD_MS };
         if asked.start < asked.end && self.cursor.is_some() && env.now() - *since >= wait_ms {
             (asked.end, *waited_ms) = (asked.start, *waited_ms + wait_ms);
+            (*doublings, *is_slow) = ((*doublings + u32::from(is_heard)).min(MOST_DOUBLINGS), false);
             self.sources.rotate_left(1);
         }
-        *waited_ms < env.peers.patience(HOLD_MS)
+        *waited_ms < env.peers.patience(HOLD_MS).max(PULL_AGAIN_MS << *doublings)
     }
 
     /// Gives back the next piece of the agreed image, and keeps the one after it. A holder that sends a false piece is
@@ -143,6 +164,7 @@ impl Receiver {
             return Some(piece);
         } else if is_awaited {
             self.sources.retain(|seat| seat.node != from);
+            self.cheats.push(from);
             asked.end = asked.start;
         }
         None
@@ -161,8 +183,11 @@ impl Receiver {
             Some((_, earlier)) => earlier.extend(items),
             none => *none = from.zip(Some(items)),
         }
-        let Fetch { asked, since, waited_ms, is_slow, early } = &mut self.fetch;
-        *is_slow = (env.now() - *since).saturating_mul(env.limits().repair_bytes_per_s) > 1000 * bytes as u64;
+        let Fetch { asked, since, waited_ms, doublings, is_slow, early } = &mut self.fetch;
+        let took_ms = env.now() - *since + *waited_ms;
+        *is_slow = took_ms.saturating_mul(env.limits().repair_bytes_per_s) > 1000 * bytes as u64
+            && took_ms < env.peers.patience(PULL_AGAIN_MS) / 2;
+        *doublings -= u32::from(*doublings > 0 && 8 * took_ms < PULL_AGAIN_MS << *doublings);
         (self.link, asked.start, *since, *waited_ms) = (rest, asked.start + 1, env.now(), 0);
         let was_slow = *is_slow;
         let next = early.take().and_then(|(from, piece)| self.admit(from, piece));

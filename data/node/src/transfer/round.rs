@@ -33,7 +33,7 @@ pub struct Round {
 }
 
 /// A copy that is far behind knows only voters that may have left, so the map's count if they are newer.
-fn voters(copy: &State, env: &Env) -> Voters {
+pub fn voters(copy: &State, env: &Env) -> Voters {
     let recorded = env.recorded_voters(copy.range()).filter(|(version, _)| *version > copy.latest().version);
     recorded.map_or_else(|| copy.latest().voters.clone(), |(_, voters)| voters)
 }
@@ -84,9 +84,13 @@ impl Round {
 
     /// The voters may change while the asker replays the log.
     pub fn include(&mut self, seat: Seat) {
-        if self.answers.iter().all(|(other, _)| *other != seat) {
+        if !self.asks(seat) {
             self.answers.push((seat, None));
         }
+    }
+
+    pub fn asks(&self, seat: Seat) -> bool {
+        self.answers.iter().any(|(other, _)| *other == seat)
     }
 
     /// Ends the holding of its image. The voters keep the entries after `replayed`.
@@ -180,15 +184,11 @@ impl Round {
     }
 
     /// Whether operators have named `source` the survivor of a range that has yet to get its second copy. The map goes
-    /// on naming it, so neither this copy nor any other may have had a part in the range, for all that is known.
+    /// on naming it, so this copy must never have had a part in the range, and no one may tell of a leader's entry.
     fn begins_rebuild(&self, copy: &State, source: Seat, env: &Env) -> bool {
-        let is_empty = |seat: &Seat| {
-            *seat == source || env.role(seat.node).is_none() || self.offer_of(*seat) == Offer::NoData
-        };
         env.chain.map().rebuilt_from(copy.range()).is_some_and(|(_, survivor)| survivor == source.node)
-            && copy.raft.log().last().term <= REBUILT_TERM
+            && copy.raft.log().last().max(self.hold.committed).term <= REBUILT_TERM
             && !env.starts.is_fenced(copy.range())
-            && others(copy, env).iter().all(is_empty)
     }
 
     /// The copy whose image this one would take if operators signed for it.

@@ -61,7 +61,9 @@ fn a_copy_gives_up_its_data_only_for_an_image_that_the_third_voter_holds_too() {
         let mut rig = Rig::with_data();
         let nonce = rig.leave_behind();
         let piece = rig.empty_image(nonce);
+        // Nor does it ask operators to sign for one.
         rig.takes([manifest(&piece, true), third(manifest(&piece, true))], piece)
+            || rig.node.single_sources().is_some()
     };
     assert!(takes(&|same| same));
     let other = Offer::Manifest(Manifest { at: 0, hash: Hash::default(), bytes: 0, is_checked: false });

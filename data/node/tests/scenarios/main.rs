@@ -21,6 +21,7 @@ mod outages;
 mod proofs;
 mod reads;
 mod rebuilds;
+mod refills;
 mod repairs;
 mod replies;
 mod revoked;

@@ -233,3 +233,17 @@ fn a_removed_copy_that_still_hears_its_leader_holds_up_no_image() {
     cluster.sign_for_single_sources(&[new]);
     assert_serves(&mut cluster);
 }
+
+#[test]
+fn a_range_serves_when_the_two_copies_that_are_left_of_a_move_differ() {
+    for (one, other) in [(0, 1), (0, 2), (0, 3), (1, 2), (1, 3), (2, 3)] {
+        let (mut cluster, mut nodes) = in_the_middle_of_a_move(u64::MAX);
+        nodes.swap(0, one);
+        nodes.swap(1, other);
+        cluster.disk(nodes[2]).store().put(Space::Data, bytes("n"), Some(bytes("invented")));
+        nodes[..2].iter().for_each(|&node| empty(&mut cluster, node));
+        cluster.heal();
+        cluster.run(30_000);
+        assert_serves(&mut cluster);
+    }
+}

@@ -438,8 +438,10 @@ impl World<'_> {
             }
             if !copy.consistent {
                 let before = self.soundness.seen.remove(&(node, range));
-                let is_kept =
-                    |(life, id, index)| (life, id) == (process.life, copy.copy) && copy.imaged_at <= index;
+                // A first copy that has applied no entry has nothing to give up.
+                let is_kept = |(life, id, index)| {
+                    (life, id) == (process.life, copy.copy) && copy.imaged_at <= index && index > 0
+                };
                 let has_given_up = before.is_some_and(is_kept);
                 let verdict = self.soundness.verdicts.get(&(node, range)).filter(|_| has_given_up);
                 let is_told = verdict.is_some_and(|&(index, told_at)| {

@@ -24,6 +24,13 @@ pub struct Transfers {
     stormed_at: Micros,
 }
 
+impl Transfers {
+    /// A node has failed outside a storm. It may have taken an image, or have been the last to hold what one needs.
+    pub fn note_failure(&mut self) {
+        self.open.clear();
+    }
+}
+
 impl World<'_> {
     pub fn note_first_piece(&mut self, node: ProcessId, range: RangeId) {
         self.soundness.note_snapshot(node, range);

@@ -123,6 +123,7 @@ impl World<'_> {
         let (node, failed_at) = (self.any_living_node(), self.time);
         self.harm.expect_deaths(Micros::MAX);
         self.silence(node)?;
+        self.transfers.note_failure();
         if let Some(lack) = self.probe(|range| whole.contains(&range), FAILOVER)? {
             return Err(format!("W1: 2 s after a whole range lost node {}, {lack}", node.0));
         }

@@ -107,7 +107,7 @@ impl Images {
             if !matches!(self.stage, Stage::Replaying(..)) {
                 self.enter(Stage::Idle, turn);
             }
-            self.catch_up = Some(Box::new(CatchUp::new(copy, origin)));
+            self.catch_up = Some(Box::new(CatchUp::new(copy, origin, turn.env)));
             turn.out.push(Action::AwaitIntake(Lane::Entries));
             turn.out.need(Duty::Tick);
         } else {
@@ -275,12 +275,11 @@ impl Images {
                 round.note_offer(from, commit, offer, turn.env);
                 self.decide(copy, turn);
             }
-            // A holder that has restarted may have gone past the index.
-            Stage::Pulling(round, receiver) if round.hold.nonce == nonce && offer == Offer::Refused => {
-                receiver.sources.retain(|seat| *seat != from)
-            }
-            Stage::Pulling(round, _) if round.hold.nonce == nonce => {
-                round.note_offer(from, commit, offer, turn.env)
+            Stage::Pulling(round, receiver) if round.hold.nonce == nonce && round.asks(from) => {
+                receiver.note_offer(from, offer);
+                if offer != Offer::Refused {
+                    round.note_offer(from, commit, offer, turn.env)
+                }
             }
             Stage::Replaying(round, ..) if round.hold.nonce == nonce => {
                 let is_newest = copy.raft.following(turn.env).is_none_or(|leader| leader == from);

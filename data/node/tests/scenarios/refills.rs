@@ -1,0 +1,114 @@
+//! Copies that get their data again, and what must not hold them up.
+
+use countersign_types::disk::{Space, Store};
+use countersign_types::wire::image::ImageNote;
+use countersign_types::wire::replica::{Body, ReplicaMessage};
+use countersign_types::{Message, ProcessId, Role};
+
+use crate::altered::bodies;
+use crate::cluster::{Cluster, FIRST, Sent};
+use crate::rebuilds::rebuild;
+
+fn empty(cluster: &mut Cluster, node: ProcessId) {
+    cluster.crash(node);
+    cluster.disk(node).wipe();
+    cluster.start(node);
+}
+
+#[test]
+fn an_emptied_disk_asks_no_voter_that_has_left() {
+    let mut cluster = Cluster::new(4, 1);
+    let [_, left, emptied] = cluster.voters();
+    cluster.move_off(left);
+    cluster.settle();
+    cluster.outrun_the_logs("a");
+    cluster.history.clear();
+    empty(&mut cluster, emptied);
+    cluster.settle();
+    let asks = |sent: &&Sent| bodies(sent).iter().any(|it| matches!(it, Body::AskMissed { .. }));
+    let asked = Vec::from_iter(cluster.history.iter().filter(asks).map(|sent| sent.to));
+    assert!(!asked.is_empty() && !asked.contains(&left), "{asked:?}");
+}
+
+/// The first range's notes are lost, so its copy on the emptied disk cannot recover.
+#[test]
+fn a_first_copy_that_waits_holds_up_no_range_that_has_split_from_it() {
+    let mut cluster = Cluster::new(3, 1);
+    let [.., emptied] = cluster.voters();
+    let child = cluster.split("m");
+    cluster.write("z");
+    cluster.settle();
+    cluster.lose(move |sent| match &sent.message {
+        Message::Replica(ReplicaMessage::Notes { notes, .. }) => {
+            sent.touches(emptied) && notes.iter().all(|note| note.range == FIRST)
+        }
+        _ => false,
+    });
+    empty(&mut cluster, emptied);
+    cluster.run_until("the child was refilled", |it| it.copy(emptied, child).is_some_and(|it| it.ready));
+    assert!(!cluster.copy(emptied, FIRST).unwrap().ready);
+    cluster.heal();
+    cluster.settle();
+}
+
+/// The link passes on one piece every 1.5 s, in the order in which they were sent.
+#[test]
+fn a_slow_link_carries_few_pieces_twice() {
+    const PIECES: usize = 12;
+    let mut cluster = Cluster::new(3, 1);
+    let [holders @ .., slow] = cluster.voters();
+    cluster.lose(move |sent| sent.touches(slow));
+    cluster.outrun_the_logs("a");
+    for (node, key) in holders.into_iter().flat_map(|node| (0..PIECES as u8).map(move |key| (node, key))) {
+        cluster.disk(node).store().put(Space::Data, vec![key].into(), Some(vec![0; 1 << 20].into()));
+    }
+    cluster.lost.clear();
+    cluster.lose(|sent| matches!(sent.message, Message::Replica(ReplicaMessage::Piece(_))));
+    for _ in 0..PIECES * 3 / 2 {
+        cluster.run(1_500);
+        let next = Vec::from_iter((!cluster.lost.is_empty()).then(|| cluster.lost.remove(0)));
+        cluster.deliver_again(&next);
+    }
+    assert!(cluster.copy(slow, FIRST).is_some_and(|it| it.ready && it.imaged_at > 0), "it has no image yet");
+}
+
+#[test]
+fn a_rebuilt_range_serves_with_no_signature_beside_a_new_voter_that_is_down() {
+    for is_empty in [false, true] {
+        let mut cluster = Cluster::new(5, 1);
+        let [survivor, lost @ ..] = cluster.voters();
+        let down =
+            cluster.with_role(Role::Node).into_iter().find(|it| !cluster.voters().contains(it)).unwrap();
+        cluster.write("k");
+        lost.into_iter().for_each(|node| cluster.crash(node));
+        if is_empty {
+            empty(&mut cluster, survivor);
+        }
+        rebuild(&mut cluster, &lost, survivor);
+        cluster.crash(down);
+        cluster.run(10_000);
+        cluster.write("later");
+    }
+}
+
+#[test]
+fn a_transfer_goes_on_from_a_holder_whose_manifest_came_late() {
+    let mut cluster = Cluster::new(4, 1);
+    let ([first, second, late], new) = (cluster.voters(), cluster.spare());
+    cluster.write("k");
+    for (node, key) in [first, second, late].into_iter().flat_map(|node| (0..3).map(move |key| (node, key))) {
+        cluster.disk(node).store().put(Space::Data, vec![key].into(), Some(vec![0; 1 << 20].into()));
+    }
+    let is_later_piece =
+        |sent: &Sent| matches!(&sent.message, Message::Replica(ReplicaMessage::Piece(it)) if it.number > 0);
+    let is_offer =
+        |sent: &Sent| bodies(sent).iter().any(|it| matches!(it, Body::Image(ImageNote::Offer { .. })));
+    cluster.lose(move |sent| is_later_piece(sent) || (sent.from.id == late && is_offer(sent)));
+    cluster.drain(second);
+    cluster.run_until("the image began", |it| it.lost.iter().any(is_later_piece));
+    let begun_at = cluster.copy(new, FIRST).unwrap().imaged_at;
+    cluster.lose(move |sent| is_later_piece(sent) && sent.from.id != late);
+    cluster.write("k");
+    cluster.run_until("it had its image", |it| it.copy(new, FIRST).is_some_and(|it| it.ready));
+    assert_eq!(cluster.copy(new, FIRST).unwrap().imaged_at, begun_at);
+}
