@@ -208,7 +208,9 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [A dropped recipient could read balances from later backups](dropped-recipient-reads-backup.md)
 - [One duplicate failed most of an add-only user's pipeline](duplicate-record-fails-bulk-load.md)
 - [The embedded client refused a burst after a second](embedded-burst-refused.md)
+- [One waiting range kept an emptied disk from all its others](emptied-disk-blocked-by-first-range.md)
 - [An emptied disk passed for a new one](emptied-disk-passes-for-new.md)
+- [A range that was rebuilt empty waited for all its new voters](empty-rebuild-waits-for-down-voter.md)
 - [An approver that caught up accused a new key of the old key's offence](ended-alert-comes-back.md)
 - [Tools overlooked an epoch that went on from an empty log](epoch-at-genesis-misleads-tools.md)
 - [An epoch was drafted on an empty log, beside an approver that had all of it](epoch-draft-drops-whole-log.md)
@@ -253,6 +255,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [After years of maintenance holds, no map could be opened again](many-holds-break-maps.md)
 - [A merge during a backup let the upper range's ids expire](merge-during-backup-drops-ids.md)
 - [A range that kept absorbing its neighbours never ticked](merges-stop-id-clock.md)
+- [A removal waited for ever for a voter that answered pings](move-waits-for-partly-cut-voter.md)
 - [A move never ended beside a third voter that was stalled or full](move-waits-for-stalled-voter.md)
 - [A new accusation was shown as ended](new-accusation-shown-as-ended.md)
 - [A new node's copy waited for good beside a lost voter](new-disk-waits-for-good.md)
@@ -290,6 +293,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [A write ran twice under a new number](renumbered-write.md)
 - [Remembered replies took a repairing node far past its memory](repair-memory-old-replies.md)
 - [The console overstated a repair of overwritten data](repair-overstated.md)
+- [A repair over a slow link sent its data six times](repair-slow-link.md)
 - [A restore dropped keys that begin `countersign:unfinished-restore`](reserved-prefix-dropped.md)
 - [Restarts amid purges had a node accused of `flood`](restarts-during-purges-flood.md)
 - [Nodes that restarted often never compared their large ranges](restarts-starve-comparison.md)
@@ -297,6 +301,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [Retired nodes that woke after a rebuild went on serving](retired-majority-serves.md)
 - [A drained node could not erase its data with the current charter file](retired-node-keeps-data.md)
 - [Retired nodes stretched every timeout](retired-nodes-slow-failover.md)
+- [Why repairs took a second image](second-images.md)
 - [A dispute could not be settled through a copy with no version](settle-misses-leader.md)
 - [A node that missed a settlement kept its version for good](settled-version-blocks-erasure.md)
 - [The example settlement account lost a posting with a fractional date](settlement-float-date.md)
@@ -308,12 +313,14 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [One copy's altered value was served](single-source-altered.md)
 - [A slow backup lacked the ids of its moment](slow-backup-lacks-ids.md)
 - [A log that was read slowly stalled all of a router's clients](slow-log-stalls-router.md)
+- [An emptied disk regained four copies in three seconds](slow-refill.md)
 - [Listings of a snapshot that never answered](snapshot-listing-scans-old-values.md)
 - [Small writes over large values stopped a node's writes under a snapshot](snapshot-overwrites-stall-writes.md)
 - [An open snapshot saturated nodes with many ranges](snapshot-saturates-nodes.md)
 - [New snapshots made a purge begin again](snapshots-restart-purge.md)
 - [Regular short snapshots kept ids from expiring](snapshots-stop-id-clock.md)
 - [Reverse listings kept a range from splitting](split-at-range-end.md)
+- [A split made a sound copy lose a vote](split-copies-disputed-list.md)
 - [After a split, `disputes` invented the version "absent"](split-shows-absent-version.md)
 - [A queue's range never split again](stale-split-key.md)
 - [A log that no one read hung the router](stalled-log-hangs-router.md)
@@ -339,5 +346,6 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [A waiver could not be submitted twice](waiver-not-repeatable.md)
 - [A former survivor with a new disk made its range again, empty](wiped-survivor-rebuilds-again.md)
 - [Three small faults of a session](write-once-refusal-unlogged.md)
+- [Writers outrun a very slow new copy](writers-outrun-repair.md)
 - [A bulk load left small disks full for good](writes-use-up-reserve.md)
 - [A key that was wrong on the leader waited for its whole range to be hashed](wrong-leader-holds-its-key.md)

@@ -365,6 +365,17 @@ fn a_manifest_covers_the_keys_that_a_restore_has_closed() {
 
 #[test]
 fn writers_do_not_outrun_a_copy_that_replays_at_a_small_part_of_their_rate() {
+    replay_under_load(20, 3_000);
+}
+
+#[test]
+#[should_panic(expected = "it was outrun")]
+fn known_issue_writers_do_not_outrun_a_copy_that_takes_seconds_for_a_slice() {
+    replay_under_load(200, 650);
+}
+
+/// The laggard gets a slice of 1 MiB once in this many ticks of 20 ms. Writers could fill one in two.
+fn replay_under_load(slice_ticks: usize, most_ticks: usize) {
     let (mut cluster, [.., slow]) = with_a_laggard();
     let is_slice = |sent: &Sent| match &sent.message {
         Message::Replica(ReplicaMessage::Notes { notes, .. }) => {
@@ -376,8 +387,7 @@ fn writers_do_not_outrun_a_copy_that_replays_at_a_small_part_of_their_rate() {
     cluster.lose(is_piece);
     cluster.run_until("a piece was sent", |cluster| cluster.lost.iter().any(is_piece));
     cluster.lose(move |sent| is_piece(sent) || is_slice(sent));
-    // It gets a slice of 1 MiB every 400 ms. They could write ten times that.
-    for tick in 1..3_000 {
+    for tick in 1..most_ticks {
         while let Some(result) = cluster.poll_result(0) {
             let waited_ms = cluster.now_ms() - open.remove(0);
             assert!(result.is_ok() && waited_ms < 2_000, "{result:?} after {waited_ms} ms");
@@ -388,14 +398,14 @@ fn writers_do_not_outrun_a_copy_that_replays_at_a_small_part_of_their_rate() {
         }
         cluster.run(20);
         cluster.history.clear();
-        if tick % 20 == 0 {
+        if tick % slice_ticks == 0 {
             let late = std::mem::take(&mut cluster.lost);
             cluster.deliver_again(&late);
             let applied = cluster.voters().map(|node| cluster.copy(node, FIRST).unwrap().applied.index);
             if cluster.copy(slow, FIRST).unwrap().applied.index + 32 >= applied[0] {
-                return assert!(tick > 20);
+                return assert!(tick > slice_ticks);
             }
         }
     }
-    panic!("it was outrun for a minute");
+    panic!("it was outrun for {most_ticks} ticks");
 }

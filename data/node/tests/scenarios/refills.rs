@@ -30,11 +30,22 @@ fn an_emptied_disk_asks_no_voter_that_has_left() {
     assert!(!asked.is_empty() && !asked.contains(&left), "{asked:?}");
 }
 
-/// The first range's notes are lost, so its copy on the emptied disk cannot recover.
 #[test]
 fn a_first_copy_that_waits_holds_up_no_range_that_has_split_from_it() {
+    refill_beside_a_waiting_parent(false);
+}
+
+#[test]
+#[should_panic(expected = "the child was refilled")]
+fn known_issue_an_old_copy_that_waits_holds_up_no_range_that_has_split_from_it() {
+    refill_beside_a_waiting_parent(true);
+}
+
+/// A disk is emptied, or put back to before a split. The first range's notes are lost, so its copy cannot recover.
+fn refill_beside_a_waiting_parent(is_old: bool) {
     let mut cluster = Cluster::new(3, 1);
     let [.., emptied] = cluster.voters();
+    let backup = cluster.disk(emptied).image();
     let child = cluster.split("m");
     cluster.write("z");
     cluster.settle();
@@ -44,7 +55,13 @@ fn a_first_copy_that_waits_holds_up_no_range_that_has_split_from_it() {
         }
         _ => false,
     });
-    empty(&mut cluster, emptied);
+    cluster.lose_power(emptied);
+    if is_old {
+        cluster.disk(emptied).restore(&backup)
+    } else {
+        cluster.disk(emptied).wipe()
+    }
+    cluster.start(emptied);
     cluster.run_until("the child was refilled", |it| it.copy(emptied, child).is_some_and(|it| it.ready));
     assert!(!cluster.copy(emptied, FIRST).unwrap().ready);
     cluster.heal();
