@@ -79,3 +79,15 @@ We had blamed the last row. But two such entries overfill the logs' share, so th
 | No missed entries go into a full buffer | 149 to 153, 137 to 171 |
 
 None of those stands out of the noise. It would take missed entries that are cut into small rows, which changes their format, and links that send an entry from where it lies in the log.
+
+## A third try
+
+Debug builds, on a crowded machine, with `large-commands-memory`. Before these, one run gave 140 to 187 MiB.
+
+| Tried. The second builds on the first | Highest peak in each run, MiB |
+|---|---|
+| A large entry that voters who answer are only about to get stays in memory, and does not go to the store | 179, 152, 152, 143 |
+| Writes stall while both buffers together are past their share | 185, 159, 149, 162, 228, 180 |
+
+Neither was kept. With the first, the `MGET`s alone stayed within 130, and the `MSET`s alone reached 145 and 174. So it is the write path: a node may have one such entry from each leader, and holds each
+about five times over, in the link, the log, its decoded form, the write-ahead log's buffer and the store's.

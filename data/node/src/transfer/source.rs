@@ -3,12 +3,13 @@
 //! A voter freezes a view of its store when it has applied exactly the index that was asked for, hashes the view, and
 //! then reads pieces from it on request. It keeps the entries after that index until the asker has replayed them.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use countersign_raft::{Environment, Index};
 use countersign_types::disk::{DiskError, Frozen, Queue, Rows, Space, Store};
 use countersign_types::order::Seat;
-use countersign_types::sessions::{PAGE_SERIES, ReplyId};
+use countersign_types::sessions::{Page, ReplyId};
 use countersign_types::wire::image::{Hold, Item, Listing, Manifest, Offer, Piece};
 use countersign_types::wire::replica::{Cursor, Summary};
 use countersign_types::{Bytes, Hash, Millis, Span, codec};
@@ -207,8 +208,9 @@ impl Source {
             if held.index < copy.applied() || !copy.is_whole() || !has_room {
                 return false;
             }
-            let pages = Span { start: vec![PAGE_SERIES].into(), end: Some(vec![PAGE_SERIES + 1].into()) };
-            let pages = (!copy.summary.sessions.pages.is_empty()).then_some((Space::Kept, pages));
+            // Only its own, since a view copies what is buffered in its spans.
+            let pages = BTreeSet::from_iter(copy.summary.sessions.pages.iter().map(|page| page.row));
+            let pages = pages.into_iter().map(|row| (Space::Kept, Span::prefixed(&Page::key(row))));
             let view = store
                 .freeze(&Vec::from_iter(walk::spans(&copy.shape().span, &Cursor::START, None).chain(pages)));
             let (summary, _slot) = (copy.summary.clone(), env.local.views.clone());
