@@ -271,6 +271,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [A long pipeline of transactions hung after a short outage](outage-hangs-pipeline-of-transactions.md)
 - [Rows that shorter ones replaced kept their space](overwritten-space.md)
 - [The cluster's own pace of repair had every leader blamed](paced-repair-blames-leaders.md)
+- [Read errors that passed made nodes throw sound tables away](passing-read-errors.md)
 - [A password that was given in place of its file was printed](password-as-argument-printed.md)
 - [A write took effect with some of its keys missing from the access log](paused-log-loses-writes.md)
 - [With two approvers down, woken nodes ignored routers for a minute](paused-nodes-shut-out-routers.md)

@@ -57,8 +57,7 @@ with Cluster(nodes=5, racks=5, ranges=8, dead_after="10s", memory="128MiB", bala
 
     threading.Thread(target=supervise, daemon=True).start()
     threading.Thread(target=read, daemon=True).start()
-    salvaged = Path(c.processes[victim]["data_dir"]) / "damaged"
-    until(lambda: lives or salvaged.exists(), 30, "the first exit or salvage")
+    until(lambda: lives, 30, "the first exit")
     start, whole_since = now(), now()
     while now() - start < float(os.environ.get("WAIT", 70)) and now() - whole_since < 12:
         if c.ask("status")["under_replicated"]:

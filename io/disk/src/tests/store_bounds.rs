@@ -86,19 +86,16 @@ fn small_deleted_spans_with_long_bounds_leave_the_manifest_small() {
 }
 
 #[test]
-fn a_table_that_the_disk_cannot_read_is_given_up_unless_it_can_be_read_again() {
-    for is_lasting in [true, false] {
-        let dir = tempfile::tempdir().unwrap();
-        let mut store = with_rows(dir.path(), (0..100).map(|number| (key(number), 10)));
-        let fault = files_in(&dir.path().join("store"), ".table")[0].with_extension("unreadable");
-        File::create(&fault).unwrap();
-        assert!(matches!(store.get(Space::Data, &key(0)), Err(DiskError::Damaged(_))));
-        drop(store);
-        if !is_lasting {
-            fs::remove_file(fault).unwrap();
-        }
-        let mut store = open(dir.path());
-        assert_eq!(store.take_damage().iter().any(|(_, span)| span.contains(&key(0))), is_lasting);
-        assert_eq!(store.get(Space::Data, &key(0)).unwrap().is_none(), is_lasting);
-    }
+fn no_table_is_given_up_for_an_error_in_reading_it() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut store = with_rows(dir.path(), (0..100).map(|number| (key(number), 10)));
+    let fault = files_in(&dir.path().join("store"), ".table")[0].with_extension("unreadable");
+    File::create(&fault).unwrap();
+    assert!(matches!(store.get(Space::Data, &key(0)), Err(DiskError::Failed(_))));
+    drop(store);
+    assert!(matches!(try_open(dir.path()), Err(DiskError::Failed(_))));
+
+    fs::remove_file(fault).unwrap();
+    let mut store = open(dir.path());
+    assert_eq!((store.take_damage(), contents(&mut store, Space::Data).unwrap().len()), (Vec::new(), 100));
 }

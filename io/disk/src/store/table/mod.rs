@@ -26,7 +26,6 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use byteview::ByteView;
 use countersign_types::disk::{Space, open_tables};
 use countersign_types::{Bytes, Span};
-use rustix::io::Errno;
 use rustix::process::{Resource, getrlimit};
 use serde::{Deserialize, Serialize};
 
@@ -123,13 +122,15 @@ pub fn suspect_mark(id: u64) -> String {
     format!("{id}.suspect")
 }
 
-/// A file that is missing or short is damaged too, and so is one of which the disk or the file system cannot read a
-/// part. A salvage reads it once more before it gives anything up.
+/// A file that is missing or short is damaged too. An I/O error proves nothing: it may pass, and may strike every copy
+/// of a range at once.
 fn read_error(id: u64, error: io::Error) -> io::Error {
-    let is_unreadable = matches!(Errno::from_io_error(&error), Some(Errno::IO | Errno::BADMSG));
-    let is_spoilt =
-        matches!(error.kind(), ErrorKind::NotFound | ErrorKind::UnexpectedEof | ErrorKind::InvalidData);
-    if is_unreadable || is_spoilt { damaged(format!("{}: {error}", file_name(id))) } else { error }
+    match error.kind() {
+        ErrorKind::NotFound | ErrorKind::UnexpectedEof | ErrorKind::InvalidData => {
+            damaged(format!("{}: {error}", file_name(id)))
+        }
+        _ => error,
+    }
 }
 
 /// A handle on the tables of one folder. All handles share their caches.
