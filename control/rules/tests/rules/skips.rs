@@ -108,11 +108,13 @@ fn drain_beside_a_stalled_node(rules: RulesVersion) -> u32 {
     let [stalled, drained] = [0, 1].map(ProcessId);
     log.amend(|charter| {
         (charter.members[0].weight, charter.members[1].standing) =
-            (3 * charter.members[0].weight, Standing::Draining)
+            (2 * charter.members[0].weight, Standing::Draining)
     });
     loop {
         while !backlog.refresh(&log.map) {}
-        let Some((range, _)) = backlog.due().next() else { return log.map.copies_on(drained) };
+        // Each range gets its first try before any gets a second.
+        let next = backlog.due().min_by_key(|&(range, _)| log.map.version(range));
+        let Some((range, _)) = next else { return log.map.copies_on(drained) };
         assert!(log.map.due(range).is_some_and(|due| due.is_ok()), "a move that is blocked counts as due");
         let request = due_move(&log, range);
         let order = order(&mut log, request.clone());
