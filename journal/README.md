@@ -302,6 +302,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [Retired nodes that woke after a rebuild went on serving](retired-majority-serves.md)
 - [A drained node could not erase its data with the current charter file](retired-node-keeps-data.md)
 - [Retired nodes stretched every timeout](retired-nodes-slow-failover.md)
+- [Retiring a node erased the dropped writes that it kept](retirement-erases-kept-writes.md)
 - [Why repairs took a second image](second-images.md)
 - [A dispute could not be settled through a copy with no version](settle-misses-leader.md)
 - [A node that missed a settlement kept its version for good](settled-version-blocks-erasure.md)

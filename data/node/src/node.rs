@@ -430,6 +430,7 @@ impl Node {
         let (cost, now) = (&self.heartbeats.cost, env.now());
         NodeStats {
             disk_full: env.local.disk_full,
+            keeps_dropped_writes: services.keep.has_pinned(),
             disputed_versions: env.local.versions.all().count() as u32,
             single_source: single_source::ticket(waits.into_iter(), env),
             lacks_page: services.wal.page.is_none(),

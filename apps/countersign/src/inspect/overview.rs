@@ -77,12 +77,6 @@ impl Overview {
         self.nodes.iter().filter(|node| matches!(node.state, NodeState::Live | NodeState::Draining))
     }
 
-    /// The nodes that are not dead and have versions of disputed rows.
-    pub fn holders_of_versions(&self) -> impl Iterator<Item = String> {
-        let living = self.nodes.iter().filter(|node| node.state != NodeState::Dead);
-        living.filter(|node| node.stats.disputed_versions > 0).map(|node| node.name.clone())
-    }
-
     /// Waits for approvers that have just started.
     pub fn ask(panel: &mut Panel) -> Result<Self> {
         let accounts = await_accounts(panel)?;

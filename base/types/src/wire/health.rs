@@ -165,4 +165,6 @@ pub struct NodeStats {
     pub single_source: Option<(u64, u32)>,
     /// The disputed rows of which it has a version.
     pub disputed_versions: u32,
+    /// Whether it keeps writes that a range went on without, and that a client may have been told of.
+    pub keeps_dropped_writes: bool,
 }

@@ -82,6 +82,10 @@ impl Keep {
         }
     }
 
+    pub fn has_pinned(&self) -> bool {
+        self.runs.iter().any(|run| run.pinned > 0)
+    }
+
     /// Deletes what has had its time. Others' versions stay for as long as this node has any of its own.
     pub fn expire(&mut self, store: &mut dyn Store, env: &Env) {
         let is_due =

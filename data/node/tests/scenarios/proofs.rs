@@ -330,6 +330,15 @@ fn writes_that_a_range_went_on_without_are_reported_and_kept_after_it_has_merged
         cluster.run(1_000);
         assert!(cluster.reported.contains(&Kind::WritesDropped));
         assert!(cluster.disk(dark).contents(Space::Kept).values().any(|kept| kept.ends_with(b"dropped")));
+
+        // Operators must hear of them before they retire the node.
+        cluster.lose(|sent| matches!(sent.message, Message::Health(HealthMessage::Heartbeat(_))));
+        cluster.lost.clear();
+        cluster.run(1_000);
+        let keepers = cluster.lost.iter().filter(|sent| {
+            matches!(&sent.message, Message::Health(HealthMessage::Heartbeat(it)) if it.stats.keeps_dropped_writes)
+        });
+        assert!(keepers.map(|sent| sent.from.id).any(|node| node == dark));
     }
 }
 

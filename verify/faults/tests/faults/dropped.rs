@@ -56,6 +56,13 @@ fn lose_acknowledged_writes(nodes: usize, keeper: Keeper, values: &[&str]) {
     assert_eq!(kept_values(&cluster, &[&keeper], KEY), values);
     assert_eq!(cluster.client().insist(&["GET", KEY]), Reply::bulk("before"));
     cluster.assert_clean();
+    if nodes > 3 {
+        cluster.enact(&format!("drain {keeper}"));
+        eventually("the drained node's retirement stops at what it keeps", || {
+            let refusal = cluster.try_enact(&format!("retire {keeper}")).expect_err("it would erase them");
+            refusal.contains("--allow kept").then_some(()).ok_or(refusal)
+        });
+    }
 }
 
 #[test]
