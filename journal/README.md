@@ -214,6 +214,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [An approver that caught up accused a new key of the old key's offence](ended-alert-comes-back.md)
 - [Tools overlooked an epoch that went on from an empty log](epoch-at-genesis-misleads-tools.md)
 - [An epoch was drafted on an empty log, beside an approver that had all of it](epoch-draft-drops-whole-log.md)
+- [An epoch was drafted although no node had answered](epoch-drafted-unheard.md)
 - [After an epoch, the map lacked ranges for good](epoch-forgets-split-ranges.md)
 - [An epoch on a log with no block could not be signed](epoch-from-the-genesis.md)
 - [An epoch that replaced all four approvers stopped the log for good](epoch-of-four-dead-end.md)
@@ -253,6 +254,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [A range with no copy left held up the rebuild of all others](lost-range-with-open-repair.md)
 - [A machine that is put back with its memory](machine-put-back-with-memory.md)
 - [After years of maintenance holds, no map could be opened again](many-holds-break-maps.md)
+- [A start with 36,000 copies on a node took up to minutes](many-ranges-start-slowly.md)
 - [A merge during a backup let the upper range's ids expire](merge-during-backup-drops-ids.md)
 - [A range that kept absorbing its neighbours never ticked](merges-stop-id-clock.md)
 - [A removal waited for ever for a voter that answered pings](move-waits-for-partly-cut-voter.md)
@@ -296,11 +298,13 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [The console overstated a repair of overwritten data](repair-overstated.md)
 - [A repair over a slow link sent its data six times](repair-slow-link.md)
 - [A restore dropped keys that begin `countersign:unfinished-restore`](reserved-prefix-dropped.md)
+- [Ordinary restarts raised `late-statement` against honest nodes](restart-raises-late-statement.md)
 - [Restarts amid purges had a node accused of `flood`](restarts-during-purges-flood.md)
 - [Nodes that restarted often never compared their large ranges](restarts-starve-comparison.md)
 - [A resumed restore kept rows from a damaged download](resumed-restore-keeps-damaged-rows.md)
 - [Retired nodes that woke after a rebuild went on serving](retired-majority-serves.md)
 - [A drained node could not erase its data with the current charter file](retired-node-keeps-data.md)
+- [Retired nodes that were cut off went on serving](retired-nodes-cut-off.md)
 - [Retired nodes stretched every timeout](retired-nodes-slow-failover.md)
 - [Retiring a node erased the dropped writes that it kept](retirement-erases-kept-writes.md)
 - [Why repairs took a second image](second-images.md)
@@ -315,6 +319,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [One copy's altered value was served](single-source-altered.md)
 - [A slow backup lacked the ids of its moment](slow-backup-lacks-ids.md)
 - [A log that was read slowly stalled all of a router's clients](slow-log-stalls-router.md)
+- [A leader whose disk read slowly went on leading](slow-reads-keep-leader.md)
 - [An emptied disk regained four copies in three seconds](slow-refill.md)
 - [Listings of a snapshot that never answered](snapshot-listing-scans-old-values.md)
 - [Small writes over large values stopped a node's writes under a snapshot](snapshot-overwrites-stall-writes.md)
@@ -333,6 +338,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [`TAGFULL` outlasted both of its cures](tagfull-sticks.md)
 - [A range never served again behind a long uncommitted log](tails-deadlock.md)
 - [Three approvers on empty disks began the log again, and `audit` passed it](three-empty-approvers-restart-log.md)
+- [Three approvers on old disks forked the log](three-old-approvers-fork-log.md)
 - [Errors quoted secrets](tls-key-in-log.md)
 - [After a fork, `audit --verify` called a true export a violation](true-export-fails-after-fork.md)
 - [Writes overtook one that had failed](tryagain-leaves-a-gap.md)

@@ -25,4 +25,4 @@ A leader now [waits for its own sync](shut-out-proof.md), but these nodes shared
 That, separate machines, failover, restarts, repairs and backups were not measured, nor were the fixes that followed `9b2b9efe`.
 
 **One cost was found elsewhere.** A new cluster of three nodes and 36,000 ranges became ready in 24 s at `80371e06`, and in 14 s at `ef283585`. That is one run of each, side by side on a
-busy machine. The cause is untraced.
+busy machine. [It has been traced since](many-ranges-start-slowly.md).

@@ -16,7 +16,6 @@ twice. A first answer may have lain in a socket since before the pause.
 
 **Cost.** After a pause of `dead_after`, a node serves routers about a second later. With fewer than three approvers up it waits for 5 s.
 
-**What is left.** Two running nodes and a router that are cut off from the approvers together cannot tell that from an outage of the approvers, in which ranges must serve. Only a lease could stop them, and it would stop the whole cluster in such an
-outage. The same goes for a virtual machine whose clock stands still while it is paused, until it is refused.
+**What was left.** Nodes that run on while they are cut off have [their own page](retired-nodes-cut-off.md).
 
 **Not chosen.** Restarting the node after a long pause also works, but makes every copy recover, which can wait for operators.

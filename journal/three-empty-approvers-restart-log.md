@@ -22,4 +22,4 @@ Two stolen keys of nodes can hold up a new cluster's first block.
 
 **What was not built.** Asking all four approvers to agree before the first block would need no witnesses, but a new cluster could then not start with one approver down.
 
-**What is left.** Three approvers that all go back to *old* disks, with no amendment since, can still fork the log. That is proven and reported as a fork.
+**What was left.** Approvers on *old* disks have [their own page](three-old-approvers-fork-log.md).

@@ -10,6 +10,7 @@ What happens: `wait` never ends, and the map keeps the old voters. A race: it sh
 CONTROL=1: the voter is lost only after the map has caught up.
 """
 
+import contextlib
 import json
 import os
 import signal
@@ -23,7 +24,12 @@ isolate()
 
 CONTROL = os.environ.get("CONTROL")
 
-with Cluster(nodes=9, racks=9, ranges=1, dead_after="8s", memory="128MiB") as c:
+
+class NoMoveError(Exception):
+    """The child drew a window that holds its voters already, or the paused nodes were found silent first."""
+
+
+def attempt(c: Cluster) -> None:
     fill(c.conn(), [("account", 100), ("balance", 100)])
     old = c.ask("locate", "balance")["voters"]
     others = [name for name in c.named(role="node") if name not in old]
@@ -49,7 +55,12 @@ with Cluster(nodes=9, racks=9, ranges=1, dead_after="8s", memory="128MiB") as c:
     split, _ = draft(c, "split", "b")
     c.send(others, signal.SIGSTOP)
     must(c.cli("submit", split))
-    until(lambda: said(2), 10, "the first step of the child's move")
+    try:
+        until(lambda: said(2), 10, "the first step of the child's move")
+    except TimeoutError:
+        if c.ask("status")["moves_open"]:
+            raise
+        raise NoMoveError from None
     c.stop(["a3"])
     c.send(others, signal.SIGCONT)
     until(lambda: said(4), 10, "the move's end")
@@ -83,3 +94,12 @@ with Cluster(nodes=9, racks=9, ranges=1, dead_after="8s", memory="128MiB") as c:
         done.returncode == 0,
         f"{done.stderr.splitlines()[-1:]}; the map: {c.ask('locate', 'balance')}; GET gives {patiently(c, 1, 'GET', 'balance')}",
     )
+
+
+for _ in range(5):
+    with (
+        contextlib.suppress(NoMoveError),
+        Cluster(nodes=9, racks=9, ranges=1, dead_after="8s", memory="128MiB") as cluster,
+    ):
+        attempt(cluster)
+raise TimeoutError("set-up: no move was ordered in five clusters")

@@ -226,7 +226,7 @@ impl Voting {
         // again, with no memory of its votes there.
         let may_sign = self.arrived_ms.is_some_and(|ms| now.steady_ms >= ms + ECHO_MS)
             && !cx.chain.forked()
-            && !cx.chain.has_lost_log()
+            && cx.chain.may_extend()
             && !cx.chain.ledger().lineage().is_superseded(contest.ballots.charter);
         let mut messages = Vec::new();
         if may_sign && contest.is_due(cx) {

@@ -150,3 +150,6 @@ pub const MAX_CLAIMS_PER_SENDER: usize = 16;
 pub const REMEMBERED_DRAWS: usize = 1_024;
 /// An answer that comes later than this is reported like one that was never asked for.
 pub const ANSWER_WITHIN_MS: Millis = 10_000;
+
+/// After its start an approver waits this long at most to be shown a longer log. Others dial it twice a second.
+pub const LISTEN_MS: Millis = 3 * POLL_MS;

@@ -112,6 +112,11 @@ impl Env {
     }
 
     pub fn is_healthy(&self) -> bool {
+        self.is_sound() && !self.peers.is_out_of_touch
+    }
+
+    /// Whether nothing is wrong with the node itself. Approvers judge its links for themselves.
+    pub fn is_sound(&self) -> bool {
         let stall_ms = self.peers.patience(DISK_STALL_MS);
         let is_recent = |since: Option<Millis>| since.is_none_or(|since| self.now() - since < stall_ms);
         let local = &self.local;

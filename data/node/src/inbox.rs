@@ -111,7 +111,12 @@ fn is_within_reach(term: Term, copy: &State, env: &Env) -> bool {
 fn can_bind(body: &Body) -> bool {
     let is_about_committed = matches!(
         body,
-        Body::Image(_) | Body::AskListing(..) | Body::Listing(_) | Body::AskHistory | Body::History(_)
+        Body::Image(_)
+            | Body::AskMissed { .. }
+            | Body::AskListing(..)
+            | Body::Listing(_)
+            | Body::AskHistory
+            | Body::History(_)
     );
     !is_about_committed && !matches!(body, Body::Raft(RaftMessage::AskStatus { .. }))
 }

@@ -171,6 +171,12 @@ pub const MOST_SILENT_IN_CALM: Millis = 32;
 pub const RETRY_MS_PER_SILENT: Millis = 20;
 /// Copies are then ticked only this often in that extra time. Nearly all would ask at every tick, for nothing.
 pub const CONGESTED_TICKS: Millis = 8;
+/// So many copies can recover or stand for election at once within the usual timeouts. With more, answers would come
+/// after their questions had lapsed, so timeouts grow by a millisecond for each few.
+pub const MOST_BUSY_IN_CALM: u64 = 4096;
+pub const BUSY_COPIES_PER_MS: u64 = 32;
+/// A disk reads for this many lookups at once. Any others queue.
+pub const LOOKUPS_AT_ONCE: u64 = 16;
 /// A longer gap between ticks means that this node was the one not listening.
 pub const OWN_PAUSE_MS: Millis = 200;
 /// A node that approvers hear, and that stays silent here for this long, is cut off and not just starting.
@@ -179,6 +185,9 @@ pub const CUT_OFF_AFTER_MS: Millis = 4 * LONG_SILENT_PROBE_MS;
 pub const SUSPECTS_MS: Millis = 4 * HEARTBEAT_MS;
 /// One of them is honest. A liar alone could have every node probe every other, or shield a stalled node.
 pub const ENOUGH_APPROVERS: usize = 2;
+/// Bounds on how long a node goes without hearing from the cluster, before it takes itself for cut off.
+pub const LEAST_TOUCH_MS: Millis = 2500;
+pub const MOST_TOUCH_MS: Millis = 30_000;
 /// A router's complaint lapses. Several repeats may be lost, or be given to a node that cannot pass them on.
 pub const COMPLAINT_LAPSE_MS: Millis = 6 * COMPLAINT_MS;
 /// Status needs no more than these to show that a node is busy.

@@ -66,6 +66,8 @@ impl Machine for Node {
         env.clock = now;
         let Some(role) = env.role(from.id).filter(|_| fault.is_none()) else { return };
         match (role, message) {
+            (_, Message::Client(ClientMessage::Requests { .. } | ClientMessage::Writes { .. }))
+                if env.peers.is_out_of_touch => {}
             (
                 Role::Router | Role::Reader,
                 Message::Client(ClientMessage::Requests { head, session, floor, requests }),
@@ -207,6 +209,7 @@ impl Machine for Node {
         services.wal.submit(now.steady_ms);
         env.local.sync_waiting_since = services.wal.waiting_since;
         services.store.start_reads();
+        self.heartbeats.cost.note_lookups(now.steady_ms, services.background.lookups);
         env.budgets.end_turn();
         fault.clone().map_or(Ok(()), Err)?;
         services.outgoing.drain_into(|peer| env.starts.between(peer), out);
@@ -338,7 +341,6 @@ impl Node {
         self.age.tick(&mut services.wal, env);
         self.heartbeats.tick(env, &mut services.outgoing.out);
         if let Some(stats) = stats {
-            self.age.exercise(&mut services.wal, env);
             self.heartbeats.beat(
                 self.age.mark(services.wal.synced, env),
                 &stats,

@@ -23,8 +23,8 @@ pub struct Teller {
     pub acts: Acts,
     held: HeldRepairs,
     outlines: Outlines,
-    /// How many batches it has signed.
-    signed: u32,
+    /// Counts the batches that it has signed. It begins at the date, to be above the count of the start before.
+    signed: Option<u32>,
     /// Ranges that may have something new to say.
     pub news: BTreeSet<RangeId>,
     /// Ranges that have said something that the map may not show yet.
@@ -51,10 +51,10 @@ impl Teller {
         self.acts.save_if_due(env);
         self.outlines.remember_discarded_map(env);
         let now = env.now();
-        // The log would take what is dated by an old head for a replay.
+        // The log would take what is dated by an old head for a replay. A saved one may be older than the last start's.
         let is_datable = || {
-            env.chain.is_fresh(env.clock)
-                || env.clock.unix_ms.abs_diff(env.chain.map().time_ms()) < DATABLE_HEAD_MS
+            let recent_ms = DATABLE_HEAD_MS.min(now - env.local.started_at);
+            env.chain.is_fresh(env.clock) || env.clock.unix_ms.abs_diff(env.chain.map().time_ms()) < recent_ms
         };
         if now < self.send_at || !is_datable() {
             return;
@@ -108,8 +108,9 @@ impl Teller {
         if env.chain.map().charter().rules < RulesVersion::V3 {
             return ControlMessage::Statements(identity.sign(Statements(statements)));
         }
-        self.signed = self.signed.wrapping_add(1);
-        let (head, part) = (env.chain.head(), self.signed);
+        let part = self.signed.map_or(env.clock.unix_ms as u32, |last| last.wrapping_add(1));
+        self.signed = Some(part);
+        let head = env.chain.head();
         ControlMessage::DatedStatements(identity.sign(DatedStatements { head, part, statements, record }))
     }
 }

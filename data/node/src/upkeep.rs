@@ -31,6 +31,7 @@ pub fn tick_copies(executor: &mut Executor) {
     let (is_all, changed) =
         (std::mem::take(&mut env.peers.has_changed), std::mem::take(&mut env.peers.changed));
     services.checkpoints.extra_spacing_ms = (env.peers.thinning() - 1) * THINNED_CHECKPOINT_MS;
+    env.peers.busy_copies = services.scheduler.waiting(Duty::Tick) as u64;
     services.scheduler.round_trip_ms = env.peers.round_trip_ms;
     services.scheduler.notice_ms = env.timeout(Timer::Notice);
     if is_all || !changed.is_empty() {

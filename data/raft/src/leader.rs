@@ -234,10 +234,17 @@ impl Leader {
         voters.map(|it| it.matched).fold(state.commit.index.min(self.durable), Index::min)
     }
 
-    /// Tells the followers the commit index now, rather than with the next entry.
-    pub fn announce_commit<C: Change>(&mut self, state: &State<C>, now: Millis, out: &mut Vec<Output>) {
-        for progress in self.followers.iter_mut().filter(|progress| progress.commit < state.commit.index) {
-            progress.send(state, self.flushed, 0, now, out);
+    /// Tells the followers the commit index now, rather than with the next entry. One whose disk has hung would answer,
+    /// and so never stay shut out.
+    pub fn announce_commit<C: Change>(
+        &mut self,
+        state: &State<C>,
+        env: &dyn Environment,
+        out: &mut Vec<Output>,
+    ) {
+        let is_due = |it: &&mut Progress| it.commit < state.commit.index && env.hears(it.seat.node);
+        for progress in self.followers.iter_mut().filter(is_due) {
+            progress.send(state, self.flushed, 0, env.now(), out);
         }
     }
 

@@ -553,7 +553,7 @@ impl<C: Change> Raft<C> {
     /// Tells the followers the commit index now, for whoever is waiting on what they apply.
     pub fn announce_commit(&mut self, env: &dyn Environment, out: &mut Vec<Output>) {
         if let Role::Leader(leader) = &mut self.role {
-            leader.announce_commit(&self.state, env.now(), out);
+            leader.announce_commit(&self.state, env, out);
         }
     }
 
@@ -591,7 +591,7 @@ impl<C: Change> Raft<C> {
         self.state.held.raise(leader.held_by_all(&self.state));
         leader.continue_transfer(&self.state, env, out);
         if is_news {
-            leader.announce_commit(&self.state, env.now(), out);
+            leader.announce_commit(&self.state, env, out);
             out.push(Output::Progress);
         }
         if has_changed && !self.state.members.latest().has_voter(self.state.me.node) {

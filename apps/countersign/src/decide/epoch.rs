@@ -69,6 +69,8 @@ pub struct Beyond {
     charters: Lineage,
     /// The newest charters of other branches.
     rivals: Vec<Charter>,
+    /// Unless most nodes have answered.
+    unchecked: Option<Slip>,
 }
 
 impl Beyond {
@@ -76,9 +78,15 @@ impl Beyond {
     pub fn survey(panel: &mut Panel, base: &Ledger, mut ledgers: Vec<Ledger>) -> Self {
         let (of_nodes, answers) = panel.nodes_ledgers(base.head());
         let nodes = panel.charter().with_role(Role::Node).count();
+        let heard = format!("only {answers} of {nodes} nodes said how far their logs go");
         if answers < nodes {
-            note(format_args!("only {answers} of {nodes} nodes said how far their logs go"));
+            note(format_args!("{heard}"));
         }
+        let reason = format!(
+            "{heard}, so the epoch may undo amendments that only the others know, such as a revoked key. Start the \
+             nodes, or use the newest charter file"
+        );
+        let unchecked = (2 * answers <= nodes).then(|| Slip::new("silent", reason));
         ledgers.extend(of_nodes);
         let mut lineages: Vec<_> =
             ledgers.iter().map(Ledger::lineage).chain([&panel.charters().lineage]).collect();
@@ -92,7 +100,7 @@ impl Beyond {
         }
         let is_rival = |it: &&Charter| !charters.holds(it) && !charters.is_superseded(it.number);
         let rivals = lineages.iter().map(|lineage| lineage.newest()).filter(is_rival).cloned().collect();
-        Self { ledgers, charters, rivals }
+        Self { ledgers, charters, rivals, unchecked }
     }
 
     fn highest_number(&self) -> u32 {
@@ -153,6 +161,7 @@ impl Beyond {
              draft it again"
         );
         let mut slips = Vec::from_iter(self.rivals.iter().filter_map(|rival| undone(rival, next)));
+        slips.extend(self.unchecked.clone());
         let changes = |ledger: &Ledger| {
             let is_new = |order: &&_| {
                 map.orders().all(|own| own != *order) && ledger.head().height > base.head().height

@@ -17,15 +17,20 @@ use crate::limits::*;
 const MOST_MAPS: usize = 6;
 
 impl Panel {
-    /// The certified ledgers of the nodes that are furthest on, apart from those at `known`. Also how many nodes answered.
+    /// The certified ledgers of the nodes that are furthest on, apart from those at `known`. Also how many nodes
+    /// answered, less those whose ledger could not be read.
     pub fn nodes_ledgers(&mut self, known: Head) -> (Vec<Ledger>, usize) {
         let heads = self.nodes_heads();
         let mut holders = BTreeMap::<_, Vec<_>>::new();
         for (&node, head) in heads.iter().filter(|(_, head)| **head != known && head.height > 0) {
             holders.entry((Reverse(head.height), head.hash)).or_default().push((node, Wanted::Unconfirmed));
         }
-        let ledgers = holders.into_values().filter_map(|offers| self.first_map(offers).ok());
-        (ledgers.take(MOST_MAPS).collect(), heads.len())
+        let mut answers = heads.len();
+        let ledgers = holders.into_values().filter_map(|offers| {
+            let count = offers.len();
+            self.first_map(offers).inspect_err(|_| answers -= count).ok()
+        });
+        (ledgers.take(MOST_MAPS).collect(), answers)
     }
 
     /// Gives approvers those after `logged`. They take them if they end in an epoch.

@@ -41,7 +41,10 @@ fn lose_all_approvers_but_a_laggard(before_its_return: &str) {
         if notes.contains(words) { Ok(()) } else { Err(notes) }
     };
     eventually("a1 answers", || says(&format!("{draft} --out early"), "only 0 of 10 nodes"));
-    reader.run("sign early; each 'start node' n{1..10}; start_router 1");
+    reader.is_refused(&format!("{draft} --out early"), "--allow silent");
+    reader.run(&format!("{draft} --out early --allow silent; sign early"));
+    reader.is_refused("countersign submit early", "--allow silent");
+    reader.run("each 'start node' n{1..10}; start_router 1");
     eventually("the nodes answer", || says(draft, "--allow discard"));
     reader.is_refused("countersign submit early", "draft it again");
 

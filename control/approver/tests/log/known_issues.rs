@@ -50,7 +50,7 @@ fn known_issue_a_router_with_an_old_charter_file_takes_no_log_from_replaced_keys
 
 #[test]
 #[should_panic(expected = "the log has forked")]
-fn known_issue_three_approvers_on_old_disks_do_not_fork_the_log() {
+fn known_issue_three_approvers_on_old_disks_that_reach_no_one_who_knows_better_do_not_fork_the_log() {
     let mut cluster = Cluster::running(1);
     let restored = cluster.approvers[1..].to_vec();
     let images: Vec<_> = restored.iter().map(|id| cluster.disks[id].image()).collect();

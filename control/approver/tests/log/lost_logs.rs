@@ -1,9 +1,9 @@
-//! Three approvers that lose their disks at once are a quorum with no log. They must not begin another.
+//! Three approvers that lose their disks at once are a quorum with no log, or an old one. They must not begin another.
 
 use countersign_types::wire::chain::ChainMessage;
 use countersign_types::{ProcessId, Role};
 
-use crate::harness::Cluster;
+use crate::harness::{Cluster, Process};
 use crate::old_keys::amend;
 
 /// The first approver keeps the log, and nothing that it or a router says arrives.
@@ -50,4 +50,48 @@ fn approvers_begin_no_log_once_two_nodes_have_named_a_block() {
         cluster.tell_approvers(*node, ChainMessage::Poll { nonce: 0, head, charter: 0, subscribe: false });
     }
     assert_they_wait_for_the_log(&mut cluster, &lost);
+}
+
+/// The nodes are heard only a second after the three are back. Those that have restarted hold no blocks to give.
+#[test]
+fn approvers_on_old_disks_certify_nothing_below_the_head_of_a_node() {
+    for do_nodes_restart in [false, true] {
+        let mut cluster = Cluster::running(1);
+        let (restored, nodes) = (cluster.approvers[1..].to_vec(), cluster.keys.with_role(Role::Node));
+        let images: Vec<_> = restored.iter().map(|id| cluster.disks[id].image()).collect();
+        nodes.iter().for_each(|&node| cluster.start(node));
+        // Nodes save no empty block.
+        cluster.lose_node(nodes[0]);
+        cluster.run(30_000);
+        cluster.coordinators.clone().into_iter().for_each(|id| cluster.crash(id));
+        for (&id, image) in restored.iter().zip(&images) {
+            cluster.crash(id);
+            cluster.disks[&id].restore(image);
+        }
+        for &node in &nodes {
+            // That ends the scripted heartbeats, which name no block.
+            cluster.lose_node(node);
+            if do_nodes_restart {
+                let Some(Process::ChainClient(chain)) = cluster.processes.get_mut(&node) else { panic!() };
+                chain.save();
+                cluster.disks[&node].complete_files();
+                cluster.start(node);
+            }
+        }
+        let (head, others) = (cluster.ledger().head(), [cluster.approvers[0], cluster.routers[0]]);
+        cluster.separate(&restored, &[&others[..], &nodes].concat());
+        restored.iter().for_each(|&id| cluster.start(id));
+        assert!(cluster.height(restored[0]) + 1 < cluster.height(nodes[1]));
+        cluster.run(1_000);
+        cluster.cut.clear();
+        cluster.separate(&restored, &others);
+        cluster.run(15_000);
+        assert_eq!(cluster.chain(restored[0]).is_fresh(cluster.now(restored[0])), !do_nodes_restart);
+
+        cluster.cut.clear();
+        cluster.within(15_000, "next block", |cluster| cluster.map().height() > head.height + 1);
+        assert!(cluster.log_of(restored[0]).iter().any(|block| block.certified.header.head() == head));
+        assert!(cluster.processes.keys().all(|&id| !cluster.chain(id).forked()));
+        cluster.assert_no_accusation();
+    }
 }

@@ -10,6 +10,7 @@
 //! | `serve` | Subscribers, and the checkpoint on offer |
 //! | `forks` | Certified headers that differ from this chain's, and the proof that halts it |
 //! | `screen` | The checks of every message, even one that has no effect |
+//! | `standing` | Whether an approver's log may be older than the cluster's |
 //! | `scrub` | An approver's pass over its old blocks |
 //! | `backfill` | A new approver's replay of the blocks that it skipped |
 //! | `links` | The builds that peers run |
@@ -28,6 +29,7 @@ mod reports;
 mod screen;
 mod scrub;
 mod serve;
+mod standing;
 mod store;
 
 use std::collections::BTreeMap;
@@ -60,6 +62,7 @@ use self::reports::Reports;
 use self::screen::Questions;
 use self::scrub::Scrubber;
 use self::serve::Server;
+use self::standing::Standing;
 use self::store::Store;
 pub use self::store::Touched;
 use crate::evidence::fits;
@@ -118,6 +121,8 @@ pub struct ChainClient {
     questions: Questions,
     /// The last height that each peer has claimed while that was beyond the head here.
     ahead: BTreeMap<ProcessId, Height>,
+    /// Only an approver has one.
+    standing: Option<Standing>,
     reports: Reports,
 }
 
@@ -142,6 +147,7 @@ impl ChainClient {
             claims: Claims::default(),
             questions: Questions::default(),
             ahead: BTreeMap::new(),
+            standing: (role == Role::Approver).then(Standing::default),
             reports: Reports::open(&mut *store.files),
             identity,
             store,
@@ -188,14 +194,20 @@ impl ChainClient {
         self.freshness.is_fresh(now.steady_ms) && !self.has_lost_log()
     }
 
-    /// Whether this chain is empty though the log has begun. Approvers on empty disks cannot tell that from each
-    /// other, but of two nodes or approvers that name a block, one is honest.
-    pub fn has_lost_log(&self) -> bool {
+    /// Whether an approver may sign for the height after its head, for all that others have shown it since its start.
+    pub fn may_extend(&self) -> bool {
+        self.standing.as_ref().is_some_and(|it| it.has_listened) && !self.has_lost_log()
+    }
+
+    /// Whether this chain is proved to lack blocks, or is empty though the log has begun. Approvers on empty disks cannot
+    /// tell that from each other, but of two nodes or approvers that name a block, one is honest.
+    fn has_lost_log(&self) -> bool {
         let is_witness =
             |id: &&ProcessId| matches!(self.charter().role(**id), Some(Role::Node | Role::Approver));
-        self.head().height == 0
+        let is_emptied = self.head().height == 0
             && self.ledger().due_epoch().is_none()
-            && self.ahead.keys().filter(is_witness).count() >= 2
+            && self.ahead.keys().filter(is_witness).count() >= 2;
+        is_emptied || self.standing.as_ref().is_some_and(|it| it.is_behind(&self.store))
     }
 
     /// The time since the head was last known to be current, if it ever was.
@@ -278,6 +290,9 @@ impl ChainClient {
     pub fn note_head(&mut self, now: Now, from: Peer, head: Head, out: &mut Outbox) {
         if self.reports.relay.is_none() && self.charter().role(from.id) == Some(Role::Node) {
             self.reports.relay = Some(from);
+        }
+        if let Some(standing) = self.standing.as_mut().filter(|it| !it.has_listened) {
+            standing.note_height(from.id, head.height, &self.store);
         }
         if head != self.head() || self.forks.is_halted() {
             let (now_ms, store) = (now.steady_ms, &mut self.store);
@@ -401,6 +416,11 @@ impl ChainClient {
             }
             ChainMessage::Fetch { after } => {
                 let (blocks, head) = (with.store.blocks_after(after, REPLY_BYTES), with.store.head());
+                // An approver must not vote below a block that it cannot get from here, or not at once.
+                let reached = blocks.last().map_or(after, |block| block.certified.header.height);
+                let is_short = reached < head.height && (blocks.is_empty() || role != Role::Approver);
+                let proof = with.store.ledger.certified.clone().filter(|_| is_short && is_from_approver);
+                out.send_any(from, proof.map(|certified| ChainMessage::Compare(Box::new(certified))));
                 out.send(from, ChainMessage::Blocks { blocks, head });
             }
             ChainMessage::FetchMap { height, offset } => {
@@ -443,7 +463,10 @@ impl ChainClient {
                     self.receive_checkpoint(now_ms, lead, &whole)?
                 }
             }
-            ChainMessage::Compare(certified) => self.forks.compare_header(with, &certified)?,
+            ChainMessage::Compare(certified) => {
+                self.standing.iter_mut().for_each(|it| it.note_header(&certified, with.store));
+                self.forks.compare_header(with, &certified)?
+            }
             ChainMessage::Fork(fork) => self.forks.receive_fork(with, &fork)?,
             ChainMessage::Charters(steps) => match with.store.receive_charters(&steps) {
                 Ok(newest) if newest > with.store.lineage().newest().number => {
@@ -525,6 +548,9 @@ impl ChainClient {
             self.freshness.poll_in_turn(now_ms, self.random.random(), &self.store, out);
         }
         self.catch_up.has_arrived |= is_fresh;
+        if let Some(standing) = self.standing.as_mut().filter(|it| is_fresh && !it.has_listened) {
+            standing.listen(now_ms, &self.store);
+        }
         self.follow_sources(now, out);
         let store = &mut self.store;
         self.server.expire(now_ms);
@@ -561,6 +587,7 @@ impl ChainClient {
             self.freshness.keep_only(&self.store.approvers);
             self.server.withdraw_checkpoint();
             self.forks.follow_lineage(&self.store);
+            self.standing.iter_mut().for_each(|it| it.follow_lineage(&self.store));
         }
         self.catch_up.is_halted = self.forks.is_halted();
         if changes.charters || !changes.blocks.is_empty() {

@@ -142,10 +142,15 @@ fn keys_join_a_window_that_never_had_them_only_by_a_draw_that_they_pay_for() {
     assert!((2..=DRAW_BURST).contains(&drawn), "{drawn} draws");
 }
 
-/// The cluster's id seeds its draws, and covers the version of the rules. Some other draws reach a cap.
+/// The cluster's id seeds its draws, and covers the version of the rules. These sizes draw no nodes that are at a cap.
 #[test]
 fn ranges_that_were_split_off_downward_merge_after_a_draw() {
-    let mut log = under(RulesVersion::V3, 24, 8, 240);
+    [under(RulesVersion::V3, 24, 8, 240), Testbed::new(24, 8, 3_600)]
+        .into_iter()
+        .for_each(merge_after_a_draw);
+}
+
+fn merge_after_a_draw(mut log: Testbed) {
     let elder = split(&mut log, "b");
     let younger = split(&mut log, "a");
     assert!(!pairs(&mut log, younger, elder));
@@ -190,7 +195,12 @@ fn keys_with_no_draw_left_enter_no_new_window_through_the_child_of_a_neighbour_t
 
 #[test]
 fn operators_can_order_a_merge_that_lacks_a_draw_and_a_replay_of_that_prolongs_nothing() {
-    let mut log = under(RulesVersion::V3, 24, 8, 2_400);
+    [under(RulesVersion::V3, 24, 8, 2_400), Testbed::new(24, 8, 3_600)]
+        .into_iter()
+        .for_each(order_a_merge_without_a_draw);
+}
+
+fn order_a_merge_without_a_draw(mut log: Testbed) {
     let keys = without_draws(&mut log, "d");
     let below = split(&mut log, "a");
     assert!(!pairs(&mut log, below, keys));

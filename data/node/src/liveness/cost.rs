@@ -23,6 +23,21 @@ pub struct Cost {
     sync_ms: f64,
     syncs: f64,
     synced_at: Millis,
+    lookups: Lookups,
+    /// A mean of what a lookup takes, which stays while there are none.
+    lookup_ms: f64,
+}
+
+/// Reads of the disk that clients wait for.
+#[derive(Default)]
+struct Lookups {
+    at: Millis,
+    running: u64,
+    ended: u64,
+    /// Since they were last counted: for how long any ran, the sum of their times, and how many had ended before.
+    busy_ms: Millis,
+    summed_ms: Millis,
+    counted: u64,
 }
 
 /// What is left of a sum after this long.
@@ -38,6 +53,7 @@ impl Cost {
         let stall_ms = self.note_stall(late_ms);
         self.late_ms += (stall_ms - self.late_ms) / LATE_TICKS;
         self.mean_ms += (stall_ms + outside_ms as f64) * TICK_MS as f64 / COST_WINDOW_MS as f64;
+        self.count_lookups();
         self.mean_ms *= fade(gap_ms);
         // A loop that is merely busy may miss one tick.
         self.paused_ms = (self.paused_ms + late_ms.saturating_sub(TICK_MS) as f64) * fade(gap_ms);
@@ -47,6 +63,26 @@ impl Cost {
         self.note_stall(took_ms);
         self.syncs = self.syncs * fade(now - std::mem::replace(&mut self.synced_at, now)) + 1.0;
         self.sync_ms += (took_ms as f64 - self.sync_ms) / self.syncs;
+    }
+
+    /// For the end of each turn. Those that only queue do not count, since a load is no reason to move leaders.
+    pub fn note_lookups(&mut self, now: Millis, [begun, ended]: [u64; 2]) {
+        let lookups = &mut self.lookups;
+        let elapsed_ms = now - std::mem::replace(&mut lookups.at, now);
+        lookups.busy_ms += elapsed_ms * lookups.running.min(1);
+        lookups.summed_ms += elapsed_ms * lookups.running.min(LOOKUPS_AT_ONCE);
+        (lookups.running, lookups.ended) = (begun - ended, ended);
+    }
+
+    fn count_lookups(&mut self) {
+        let Lookups { ended, busy_ms, summed_ms, counted, .. } = &mut self.lookups;
+        if ended > counted {
+            let took_ms = (std::mem::take(summed_ms) / (*ended - *counted)).min(SILENT_AFTER_MS) as f64;
+            self.mean_ms +=
+                took_ms * std::mem::take(busy_ms).min(SILENT_AFTER_MS) as f64 / COST_WINDOW_MS as f64;
+            self.lookup_ms += (took_ms - self.lookup_ms) / LATE_TICKS;
+            *counted = *ended;
+        }
     }
 
     /// Returns the part that counts. In a longer stall peers take the node's ranges, and clients wait no more for it.
@@ -65,7 +101,7 @@ impl Cost {
     /// For peers to compare theirs with. Where all disks or links are slow, a node that has been busy must not stand
     /// out from one that is idle or has just started.
     pub fn told_ms(&self, network_ms: Millis) -> Millis {
-        network_ms.max(self.mean_ms.max(self.sync_ms / 2.0) as Millis)
+        network_ms.max(self.mean_ms.max(self.sync_ms.max(self.lookup_ms) / 2.0) as Millis)
     }
 
     pub fn recent_sync_ms(&self, now: Millis) -> Millis {
@@ -103,6 +139,26 @@ mod tests {
     #[test]
     fn a_rare_hitch_is_no_cause_and_nor_are_stalls_that_peers_share() {
         assert_eq!([changes(100, 2_000, 0), changes(5_000, 60_000, 0), changes(200, 220, 40)], [[0; 0]; 3]);
+    }
+
+    /// Whether ten seconds bring probation, if this many lookups always wait for a disk that takes so long for each.
+    fn is_slow_with(waiting: u64, each_ms: u64) -> bool {
+        let mut cost = Cost::default();
+        for now in 0..10_000 {
+            let ended = now * waiting.min(LOOKUPS_AT_ONCE) / each_ms;
+            cost.note_lookups(now, [ended + waiting, ended]);
+            (now % TICK_MS == 0).then(|| cost.note_tick(now, 0));
+        }
+        cost.judge(0);
+        cost.on_probation
+    }
+
+    #[test]
+    fn a_disk_that_reads_slowly_is_a_cause_and_a_long_queue_at_a_quick_one_is_not() {
+        assert_eq!(
+            [is_slow_with(1, 100), is_slow_with(200, 100), is_slow_with(4_000, 5)],
+            [true, true, false]
+        );
     }
 
     #[test]

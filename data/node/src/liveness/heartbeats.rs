@@ -10,6 +10,7 @@ use countersign_types::wire::health::{
 use countersign_types::{Millis, Outbox, Peer, ProcessId, Role, Signed};
 
 use super::cost::Cost;
+use super::touch::Touch;
 use crate::env::Env;
 use crate::limits::*;
 use crate::storage::age::check_mark;
@@ -25,6 +26,7 @@ pub struct Heartbeats {
     /// that it dials still work.
     complaints: BTreeMap<ProcessId, Millis>,
     pub cost: Cost,
+    touch: Touch,
 }
 
 /// What a message says that concerns the rest of the node.
@@ -77,6 +79,7 @@ impl Heartbeats {
             ) => {
                 if is_own(nonce, env) {
                     env.peers.hear(from.id, healthy, disk_full, now);
+                    self.touch.note_answer(from.id, env);
                     env.peers.note_cost(cost_ms);
                     env.local.memory.note_least(env.peers.note_pending(from.id, pending_bytes));
                     env.peers.note_isolation(from.id, isolation);
@@ -90,6 +93,7 @@ impl Heartbeats {
             (Role::Approver, HealthMessage::HeartbeatAck { nonce, head, your_mark, suspects }) => {
                 if is_own(nonce, env) {
                     self.note_suspects(from.id, suspects, env);
+                    self.touch.note_answer(from.id, env);
                 } else if let Some(mark) = &your_mark {
                     check_mark(from.id, mark, env);
                 }
@@ -168,6 +172,7 @@ impl Heartbeats {
     ) {
         let (now, charter) = (env.now(), env.chain.charter().clone());
         self.due = now + HEARTBEAT_MS;
+        self.touch.tick(env);
         self.suspects.retain(|_, (at, _)| now - *at < SUSPECTS_MS);
         // The next pong restores it. A node without partners gets none.
         env.peers.least_round_trip_ms /= 2;
@@ -187,7 +192,7 @@ impl Heartbeats {
             let heartbeat = Heartbeat {
                 nonce: env.starts.id(),
                 head: env.chain.head(),
-                healthy: env.is_healthy(),
+                healthy: env.is_sound(),
                 mark: mark.clone(),
                 silences: suspects.iter().map(|&node| (node, env.silent_for(node))).collect(),
                 cut_off: cut_off.clone(),

@@ -4,4 +4,5 @@ pub mod cost;
 pub mod heartbeats;
 pub mod peers;
 pub mod starts;
+pub mod touch;
 pub mod unrecorded;

@@ -61,11 +61,15 @@ pub struct Peers {
     watched: BTreeSet<ProcessId>,
     /// As of the last tick.
     silent_count: u64,
+    /// The copies that have asked for the next tick.
+    pub busy_copies: u64,
     ticked_at: Option<Millis>,
     pings: Bucket,
     routine_pings: Bucket,
     /// Something has changed that any copy may have been waiting for.
     pub has_changed: bool,
+    /// This node may have been retired. See `touch`.
+    pub is_out_of_touch: bool,
     /// The nodes whose health has changed, which concerns only the copies that share a range with them.
     pub changed: BTreeSet<ProcessId>,
     /// Medians, so that a few slow peers do not move them.
@@ -235,9 +239,10 @@ impl Peers {
         1 + self.partners.len() as u64 / MANY_PARTNERS
     }
 
-    /// Stands in for the round trips that never end.
+    /// Stands in for the round trips that never end, and for the notes that queue behind thousands of others.
     pub fn congestion_ms(&self) -> Millis {
         self.silent_count.saturating_sub(MOST_SILENT_IN_CALM) * RETRY_MS_PER_SILENT
+            + self.busy_copies.saturating_sub(MOST_BUSY_IN_CALM) / BUSY_COPIES_PER_MS
     }
 
     /// Its link closed, or it says that it is unhealthy.

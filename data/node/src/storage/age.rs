@@ -26,8 +26,6 @@ pub struct DiskAge {
     approvers: BTreeSet<ProcessId>,
     /// The end of the record that says that the test is over.
     passed_at: Lsn,
-    /// Where the log last ended, and for how many heartbeats it has ended there.
-    idle: (Lsn, u64),
 }
 
 impl DiskAge {
@@ -60,13 +58,6 @@ impl DiskAge {
             self.state.untested = None;
             self.passed_at = self.log(wal);
         }
-    }
-
-    /// Writes to an idle log, at a heartbeat. A disk that has hung then shows, and peers shut this node out.
-    pub fn exercise(&mut self, wal: &mut SharedWal, env: &Env) {
-        let beats = if self.idle.0 == wal.end() { self.idle.1 + 1 } else { 0 };
-        let is_due = beats >= env.peers.thinning() && wal.waiting_since.is_none() && !env.local.disk_full;
-        self.idle = if is_due { (self.log(wal), 0) } else { (wal.end(), beats) };
     }
 
     /// Takes in what an approver remembers of this disk. Returns whether that shows the disk old.

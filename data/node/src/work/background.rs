@@ -45,18 +45,21 @@ pub struct Background<T> {
     /// The store's count of progress, and since when running tasks have not advanced it.
     progress: u64,
     pub waiting_since: Option<Millis>,
+    /// How many lookups have begun, and how many have ended.
+    pub lookups: [u64; 2],
 }
 
 impl<T> Default for Background<T> {
     fn default() -> Self {
         let (urgent, upkeep) = Default::default();
-        Self { counts: [0; Queue::COUNT], urgent, upkeep, progress: 0, waiting_since: None }
+        Self { counts: [0; Queue::COUNT], urgent, upkeep, progress: 0, waiting_since: None, lookups: [0; 2] }
     }
 }
 
 impl<T: Send + 'static> Background<T> {
     pub fn spawn(&mut self, store: &mut dyn Store, Task { queue, read, view }: Task<T>) {
         self.counts[queue as usize] += 1;
+        self.lookups[0] += u64::from(matches!(queue, Queue::Lookup));
         let job: Job = Box::new(move |rows| Box::new((queue, read(rows))));
         match view {
             Some(view) => store.spawn_read_at(&view, queue, job),
@@ -71,6 +74,7 @@ impl<T: Send + 'static> Background<T> {
         for finished in store.take_finished() {
             let (queue, result): (Queue, Result<T, DiskError>) =
                 *finished.downcast().expect("all return this");
+            self.lookups[1] += u64::from(matches!(queue, Queue::Lookup));
             let is_urgent = matches!(queue, Queue::Lookup | Queue::Listing);
             if is_urgent { &mut self.urgent } else { &mut self.upkeep }.push_back((queue, result?));
         }

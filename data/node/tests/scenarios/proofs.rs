@@ -2,6 +2,7 @@
 
 mod doubles;
 mod hangs;
+mod statements;
 mod waits;
 mod witnesses;
 

@@ -20,12 +20,20 @@ fn a_leader_whose_checkpoints_hang_gives_way_once_it_has_no_room_for_writes() {
 
 #[test]
 fn a_voter_whose_log_hangs_stays_shut_out_although_it_answers_comparisons() {
+    stays_shut_out_although_it_sends(Body::Image(ImageNote::Release { nonce: 0, replayed: None }));
+}
+
+#[test]
+fn and_although_it_asks_for_the_entries_that_it_has_missed() {
+    stays_shut_out_although_it_sends(Body::AskMissed { nonce: 0, commit: 0, last: 0 });
+}
+
+fn stays_shut_out_although_it_sends(body: Body) {
     let mut cluster = Cluster::new(3, 1);
     let [node, _, hung] = cluster.voters();
     cluster.slow_logs.insert(hung);
     cluster.write("a");
     let [from, to] = [hung, node].map(|id| cluster.copy(id, FIRST).unwrap().copy);
-    let body = Body::Image(ImageNote::Release { nonce: 0, replayed: None });
     let notes = vec![Note { range: FIRST, from, to, term: 0, body }].into();
     let starts = countersign_types::starts::Between { from: cluster.start_id(hung), to: None };
     let message = ReplicaMessage::Notes { head: Default::default(), starts, notes }.into();
@@ -93,27 +101,29 @@ fn assert_serves_behind_a_long_log(mut cluster: Cluster) {
     cluster.assert_holds("a");
 }
 
-fn reboot_after_an_idle_log_has_hung_for(hung_ms: Millis) {
+fn reboot_after_an_idle_log_has_hung_for(ranges: usize, hung_ms: Millis) {
     for quiet_ms in (1_000..20_000).step_by(1_020) {
-        let mut cluster = Cluster::new(3, 1);
+        let mut cluster = Cluster::new(3, ranges);
         let [_, node, hung] = cluster.voters();
+        cluster.amend(|charter| charter.limits.dead_after_ms = 600_000);
         cluster.write("a");
         cluster.run(quiet_ms);
         cluster.slow_logs.insert(hung);
         cluster.run(hung_ms);
         cluster.lose_power(node);
         cluster.start(node);
-        cluster.run_until("it recovered", |it| it.copy(node, FIRST).unwrap().ready);
+        cluster.run_until("it recovered", |it| it.node(node).unwrap().copies().all(|copy| copy.ready));
     }
 }
 
 #[test]
 fn a_reboot_does_not_wait_for_a_voter_whose_log_hung_while_it_was_idle() {
-    reboot_after_an_idle_log_has_hung_for(2_500);
+    reboot_after_an_idle_log_has_hung_for(1, 2_500);
+    reboot_after_an_idle_log_has_hung_for(30, 2_500);
 }
 
 #[test]
 #[should_panic(expected = "it never happened that it recovered")]
 fn known_issue_a_reboot_waits_beside_a_voter_whose_log_hung_only_a_second_before() {
-    reboot_after_an_idle_log_has_hung_for(1_000);
+    reboot_after_an_idle_log_has_hung_for(1, 1_000);
 }

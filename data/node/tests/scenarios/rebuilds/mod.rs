@@ -1,6 +1,7 @@
 //! Operators rebuild a range from its one surviving copy.
 
 mod churned;
+mod cut_off;
 
 use countersign_node::Options;
 use countersign_router::Failure;
@@ -351,20 +352,4 @@ fn a_node_saves_its_map_as_soon_as_it_is_drained() {
     cluster.run_until("it saw the end of its drain", |it| held(it) == 0);
     cluster.restart(drained);
     assert_eq!(held(&cluster), 0);
-}
-
-/// They cannot tell this from an outage of the approvers, in which they must serve.
-#[test]
-#[should_panic(expected = "a replaced range gave an old value")]
-fn known_issue_retired_nodes_serve_a_router_that_is_cut_off_with_them() {
-    let mut cluster = Cluster::new(5, 1);
-    let [lost @ .., survivor] = cluster.voters();
-    cluster.set("k", "old");
-    cluster.run(1_000);
-    let apart = [lost[0], lost[1], cluster.with_role(Role::Router)[1]];
-    cluster.lose(move |sent| apart.contains(&sent.from.id) != apart.contains(&sent.to));
-    rebuild_without(&mut cluster, &lost, survivor);
-    cluster.set("k", "new");
-    let reply = cluster.ask(1, Command::One(Op::Get { key: bytes("k") }));
-    assert!(reply != found("old"), "a replaced range gave an old value");
 }
