@@ -26,8 +26,11 @@ The test is `the_time_for_which_a_stalled_pipeline_lay_unread_counts`.
 
 ## Replies after 4.35 s in an overload
 
-The judge timed only the first command of each flooder's pipeline, because later ones took up to 4.4 s. That was the harness. A flooder stops for half a second in mid-pipeline, and the commands after the stop were recorded as sent before it.
+The judge timed only the first command of each flooder's pipeline, because later ones took up to 4.4 s. Part of that was the harness. A flooder stops for half a second in mid-pipeline, and the commands after the stop were recorded as sent before it.
 Each command now has the time at which its last piece began to be sent, and the judge times all of them.
+
+**That was not all, and this is still open.** At load averages of 42 to 78 on 32 cores, a debug build answered 8 pipelines after 4.0 to 4.11 s. At 100 to 162, an optimised one answered about 90 after 4.0 to 4.72 s, most of them while a majority was down.
+By reading, the router gives up at the first tick after 3.75 s, and counts from the turn that notices the input, so it has 150 ms for two turns. A flooded router that is short of cores takes longer over them. It was not run on a quiet machine.
 
 ## Large reads after small ones
 

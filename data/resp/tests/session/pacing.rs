@@ -143,8 +143,7 @@ fn a_deep_pipeline_outlasts_a_failover() {
 fn large_reads_that_left_together_all_succeed_on_a_slow_cluster() {
     let mut world = World::new();
     let reads = |name: &str| (0..256).map(|at| format!("GET {name}{at}")).collect::<Vec<_>>().join(";");
-    (0..256)
-        .for_each(|at| drop(world.call_elsewhere(&format!("SET k{at} {}", "v".repeat(MAX_VALUE_BYTES / 8)))));
+    (0..256).for_each(|at| drop(world.call_elsewhere(&format!("SET k{at} {}", "v".repeat(MAX_VALUE_BYTES)))));
     world.call(&reads("small"));
     world.send(&reads("k"));
     let (mut in_flight, mut replies) = (std::collections::VecDeque::new(), Vec::new());
@@ -158,7 +157,7 @@ fn large_reads_that_left_together_all_succeed_on_a_slow_cluster() {
         in_flight.pop_front().into_iter().for_each(|(_, command)| world.complete(command));
         replies.extend(world.take_first_words().into_iter().filter(|word| !word.starts_with('v')));
     }
-    assert_eq!(replies, ["$131072"; 256]);
+    assert_eq!(replies, ["$1048576"; 256]);
 }
 
 #[test]
