@@ -225,6 +225,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [A retired node's erasure left its map and its reports](erasure-leaves-small-files.md)
 - [An export replaced an earlier file](export-replaces-file.md)
 - [A WATCH that was left behind spoiled a pooled connection for good](failed-read-spoils-node-pool.md)
+- [False entries in a block beyond a gap raised no alert](false-entries-beyond-a-gap.md)
 - [`charter --fetch` kept an amendment that the log had refused](fetch-keeps-refused-amendment.md)
 - [The node that filled first never applied the deletes](full-node-never-purges.md)
 - [`restore --give-up` reported what it had not done](give-up-reports-unchanged.md)

@@ -24,7 +24,7 @@ A handler had to end in an action, a report or an excuse, and we had taken that 
 Most of these reports are notices, since a paused approver sends old votes too. A restarted one no longer repeats the votes on its disk until it has heard from the others, or
 each restart could raise one. `strays.rs` has eleven tests.
 
-**Still silent:** a false map that was asked for and comes after another has been taken, the entries of a block beyond a gap, a key that was replaced in the last 10 to 15 s,
+**Still silent:** a false map that was asked for and comes after another has been taken, a key that was replaced in the last 10 to 15 s,
 and headers from before an epoch. An honest member sends each of those shapes, and none has an effect.
 
 ## One source's word

@@ -207,15 +207,10 @@ impl Ledger {
     }
 
     /// Checks that a block is certified and whole, which takes no replay.
-    pub(crate) fn authenticate(
-        &self,
-        CertifiedBlock { certified, entries }: &CertifiedBlock,
-    ) -> Result<(), Rejection> {
-        check_size(entries)?;
-        self.lineage.verify(&certified.header, &certified.certificate)?;
-        (Tree::of(entries).root() == certified.header.entries_root)
-            .then_some(())
-            .ok_or(Rejection::OtherEntries)
+    pub(crate) fn authenticate(&self, block: &CertifiedBlock) -> Result<(), Rejection> {
+        check_size(&block.entries)?;
+        self.lineage.verify(&block.certified.header, &block.certified.certificate)?;
+        check_entries(block)
     }
 
     /// Does nothing unless the head is remembered.
@@ -336,6 +331,12 @@ pub fn check_size(entries: &[Bytes]) -> Result<(), Rejection> {
     let fits = entries.len() <= MAX_BLOCK_ENTRIES
         && entries.iter().map(Bytes::len).sum::<usize>() <= MAX_BLOCK_BYTES;
     fits.then_some(()).ok_or(Rejection::TooLarge)
+}
+
+/// What can be checked of a block without those before it, and without its keys.
+pub(crate) fn check_entries(CertifiedBlock { certified, entries }: &CertifiedBlock) -> Result<(), Rejection> {
+    check_size(entries)?;
+    (Tree::of(entries).root() == certified.header.entries_root).then_some(()).ok_or(Rejection::OtherEntries)
 }
 
 fn due_epoch<'a>(lineage: &'a Lineage, map: &Map, head: Head) -> Option<&'a Endorsed<Epoch>> {

@@ -101,3 +101,19 @@ fn a_batch_with_no_commands_is_reported() {
     cluster.send_batch(cluster.batch(Vec::new()));
     assert_reported(&mut cluster, coordinator);
 }
+
+#[test]
+fn false_entries_in_a_block_beyond_a_gap_are_reported() {
+    let mut cluster = Cluster::running(1);
+    let (liar, router) = (cluster.approvers[0], cluster.routers[1]);
+    cluster.start(router);
+    cluster.run(1_000);
+    cluster.separate(&[router], &cluster.approvers.clone());
+    cluster.within(20_000, "gap", |cluster| cluster.map().height() >= cluster.height(router) + 2);
+    let mut block = cluster.log_of(liar).pop().unwrap();
+    std::sync::Arc::make_mut(&mut block).entries.push("rubbish".into());
+    let head = block.certified.header.head();
+    cluster.cut.clear();
+    cluster.send(liar, router, ChainMessage::Blocks { blocks: vec![block], head });
+    assert_reported(&mut cluster, liar);
+}

@@ -176,23 +176,6 @@ fn known_issue_the_use_of_a_key_that_was_just_replaced_is_reported() {
 
 #[test]
 #[should_panic(expected = "no alert names the sender")]
-fn known_issue_false_entries_in_a_block_beyond_a_gap_are_reported() {
-    let mut cluster = Cluster::running(1);
-    let (liar, router) = (cluster.approvers[0], cluster.routers[1]);
-    cluster.start(router);
-    cluster.run(1_000);
-    cluster.separate(&[router], &cluster.approvers.clone());
-    cluster.within(20_000, "gap", |cluster| cluster.map().height() >= cluster.height(router) + 2);
-    let mut block = cluster.log_of(liar).pop().unwrap();
-    std::sync::Arc::make_mut(&mut block).entries.push("rubbish".into());
-    let head = block.certified.header.head();
-    cluster.cut.clear();
-    cluster.send(liar, router, ChainMessage::Blocks { blocks: vec![block], head });
-    assert_reported(&mut cluster, liar);
-}
-
-#[test]
-#[should_panic(expected = "no alert names the sender")]
 fn known_issue_a_command_that_was_legal_a_few_seconds_ago_is_reported() {
     let mut cluster = Cluster::without_coordinators(1);
     let coordinator = cluster.coordinators[0];

@@ -10,6 +10,7 @@ use super::ChainClient;
 use super::catch_up::Lead;
 use super::confirming::{Fetched, Held};
 use super::forks::Exchange;
+use crate::ledger::check_entries;
 use crate::limits::REPLY_BYTES;
 use crate::volumes::weight;
 use crate::{CheckpointError, Claim, Confirmation, Denial, Excuse, Handled, Ledger, Rejection};
@@ -97,7 +98,11 @@ impl ChainClient {
         }
         match &added {
             Ok(()) => Ok(()),
-            Err((_, Rejection::Detached)) if is_gap => Err(Excuse::CannotJudge.into()),
+            Err((_, Rejection::Detached)) if is_gap => {
+                let faulty = blocks.iter().find_map(|it| Some((&it.certified, check_entries(it).err()?)));
+                let (certified, why) = faulty.ok_or(Excuse::CannotJudge)?;
+                self.forks.examine(&mut Exchange { now_ms, peer: lead.peer, store, out }, certified, &why)
+            }
             Err((certified, why)) => {
                 self.forks.examine(&mut Exchange { now_ms, peer: lead.peer, store, out }, certified, why)
             }
