@@ -192,6 +192,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [Deep pipelines and large counts ran out of time in a healthy cluster](deep-pipeline-refused.md)
 - [Deletes of cold, large values took a node to twice its memory](delete-memory.md)
 - [Nodes on a fork's discarded side refused to start, and advised emptying their disks](discarded-branch-node-refuses-start.md)
+- [A file system that reports no size took no write](disk-without-size-stalls.md)
 - [A process that only the approvers told of another went on voting](displaced-by-approvers-goes-on.md)
 - [A displaced process confirmed an old value](displaced-process-confirms-read.md)
 - [An image past a split deleted a version of a disputed row](disputed-version-lost-in-split.md)
@@ -268,8 +269,10 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [A disk that a witness knew to be old could be vouched for](old-disk-vouched.md)
 - [Two processes counted as one node](old-host-returns.md)
 - [A range forgot the router that had run longest](old-router-forgotten.md)
+- [A copy that had once been full kept nothing at a later rebuild](once-full-keeps-nothing.md)
 - [One failed request stopped a backup to S3](one-s3-fault-stops-backup.md)
 - [Reads that worked hid one that hung](one-table-hangs.md)
+- [A sound node was replaced for an outage that was not its own](outage-counts-as-crash-loop.md)
 - [After an outage, a long pipeline hung on its own refusals](outage-hangs-long-pipeline.md)
 - [A long pipeline of transactions hung after a short outage](outage-hangs-pipeline-of-transactions.md)
 - [Rows that shorter ones replaced kept their space](overwritten-space.md)

@@ -6,10 +6,10 @@
 
 **Cause.** Both ways of giving a node up need an unbroken silence, which each start ended.
 
-**Fix.** Each node keeps, for each peer, by how much its silences have outlasted its lives. After three returns that counts like one silence, and the peer's ranges call it stalled. A life of a minute clears the account, and a hold suspends it.
+**Fix.** Each node keeps, for each peer, the sum of its silences. After three starts that counts like one silence, and the peer's ranges call it stalled. A life as long as `dead_after` clears the account, and a hold suspends it.
 
 **Tests.** `a_node_that_crashes_soon_after_each_start_is_replaced` among the node's scenarios, and the script.
 
 **Cost.** One sector costs the moving of all the node's copies, and needs a node to spare.
 
-**What failed.** Salvaging a table that gives an I/O error, as one that fails its checksum is. That [lost data](passing-read-errors.md), and was undone.
+**What failed.** Salvaging a table that gives an I/O error, as one that fails its checksum is. That [lost data](passing-read-errors.md), and was undone. Setting the time that a node has run against its silences: this one served for 3 to 6 s in each life, and so was never replaced.

@@ -13,6 +13,7 @@ use countersign_types::{Millis, Outbox, ProcessId, RangeId, Role, RulesVersion};
 use crate::acts::Acts;
 use crate::env::Env;
 use crate::limits::*;
+use crate::liveness::heartbeats::is_held;
 use crate::membership::consent::cannot_consent;
 use crate::membership::held::HeldRepairs;
 use crate::outlines::Outlines;
@@ -118,10 +119,8 @@ impl Teller {
 /// A node that approvers hear never dies, even if they hear it only between its crashes. So only its ranges can say that
 /// they cannot work with it. Under a hold, operators may restart it as often as they like.
 fn is_stalled(node: ProcessId, do_approvers_hear: bool, env: &Env) -> bool {
-    let is_held =
-        env.chain.charter().member(node).is_some_and(|it| it.maintenance_until_ms > env.clock.unix_ms);
     let silent_ms = if do_approvers_hear { env.silent_for(node) } else { 0 };
-    let looping_ms = if is_held { 0 } else { env.peers.looping_for(node, env.now()) };
+    let looping_ms = if is_held(node, env) { 0 } else { env.peers.looping_for(node, env.now()) };
     silent_ms.max(looping_ms) >= 2 * env.limits().dead_after_ms && !env.is_dead(node)
 }
 

@@ -11,6 +11,8 @@ pub const LOCK_WAIT: Duration = Duration::from_secs(2);
 pub const MAX_OPEN_LISTS: usize = 8;
 /// The margin is an eighth of the file system, up to this much.
 pub const MARGIN_MAX_BYTES: u64 = 1 << 30;
+/// A file system that reports no size is taken to have this much free, until a write fails.
+pub const UNSIZED_FREE_BYTES: u64 = 1 << 40;
 /// A buffer asks for a checkpoint at the first part of the [room](crate::reserve::Reserve::room_bytes), and takes no
 /// more at the second. So does a log that long, and released segments beyond that are deleted. Two full buffers and
 /// their log thus fit in what was free when they began.

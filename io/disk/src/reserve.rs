@@ -97,6 +97,9 @@ impl Reserve {
             return Ok((capacity / 8, capacity.saturating_sub(used)));
         }
         let disk = statvfs(&self.data_dir)?;
+        if disk.f_blocks == 0 {
+            return Ok((MARGIN_MAX_BYTES, UNSIZED_FREE_BYTES));
+        }
         let free_blocks = if faults::is_set(&self.data_dir, faults::NO_SPACE) { 0 } else { disk.f_bavail };
         let margin = (disk.f_blocks.saturating_mul(disk.f_frsize) / 8).min(MARGIN_MAX_BYTES);
         Ok((margin, free_blocks.saturating_mul(disk.f_frsize)))

@@ -37,6 +37,11 @@ pub struct Heard {
     pub remembered: Option<Option<Signed<DiskMark>>>,
 }
 
+/// Whether operators have put off the node's death, by this node's date.
+pub fn is_held(node: ProcessId, env: &Env) -> bool {
+    env.chain.charter().member(node).is_some_and(|it| it.maintenance_until_ms > env.clock.unix_ms)
+}
+
 impl Heartbeats {
     /// When a quorum of approvers had last answered.
     pub fn answered_at(&self) -> Option<Millis> {
@@ -80,6 +85,8 @@ impl Heartbeats {
                 if is_own(nonce, env) {
                     env.peers.hear(from.id, healthy, disk_full, now);
                     self.touch.note_answer(from.id, env);
+                    let most_ms = if is_held(from.id, env) { 0 } else { env.limits().dead_after_ms };
+                    env.peers.note_start(from.id, env.starts.between(from.id).to, most_ms);
                     env.peers.note_cost(cost_ms);
                     env.local.memory.note_least(env.peers.note_pending(from.id, pending_bytes));
                     env.peers.note_isolation(from.id, isolation);

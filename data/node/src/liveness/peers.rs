@@ -6,14 +6,14 @@
 use std::collections::BTreeSet;
 
 use countersign_types::rate::{Bucket, Rate};
+use countersign_types::starts::StartId;
 use countersign_types::wire::health::{Isolation, MAX_CUT_OFF};
 use countersign_types::{Millis, ProcessId};
 
 use crate::limits::*;
 
-/// A node is in a loop of failures once it has come back this often, never for this long, and has mostly been away.
+/// A node is in a loop of failures once it has started this often, and has never run for as long as a death takes.
 const LOOP_RETURNS: u32 = 3;
-const LOOP_LIFE_MS: Millis = 60_000;
 
 #[derive(Default)]
 struct State {
@@ -25,8 +25,11 @@ struct State {
     /// When it last answered as healthy, and since when it has done so without a break.
     heard_at: Option<Millis>,
     steady_since: Millis,
-    /// How often it has come back since it was last well, and by how much its silences have outlasted its lives.
+    /// How often it has started since it was last well, and how long its silences have been in all.
     relapses: (u32, Millis),
+    start: Option<StartId>,
+    /// The most that one silence counts towards that, and the life after which it is well.
+    most_charged_ms: Millis,
     shunned_until: Millis,
     /// Since when approvers have heard it although this node does not.
     cut_off_since: Option<Millis>,
@@ -45,8 +48,8 @@ impl State {
     fn relapses_at(&self, now: Millis) -> (u32, Millis) {
         let Some(since) = self.silent_since else { return (0, 0) };
         let ((count, away_ms), life_ms) = (self.relapses, since.saturating_sub(self.steady_since));
-        let was_well = life_ms >= LOOP_LIFE_MS.min(away_ms);
-        if was_well { (0, now - since) } else { (count, away_ms - life_ms + now - since) }
+        let silent_ms = self.most_charged_ms.min(now - since);
+        if life_ms >= self.most_charged_ms { (0, silent_ms) } else { (count, away_ms + silent_ms) }
     }
 }
 
@@ -111,7 +114,15 @@ impl Peers {
         self.get(node).and_then(|state| state.silent_since).map_or(0, |since| now - since)
     }
 
-    /// For a silent node that keeps coming back only to fail again: by how much it has been away more than here.
+    /// The node has answered, and this start of it is on record. A silence that is long enough for a death and has led
+    /// to none was an outage or a hold, so `most_charged_ms` is no more than that.
+    pub fn note_start(&mut self, node: ProcessId, start: Option<StartId>, most_charged_ms: Millis) {
+        let state = self.entry(node);
+        state.relapses.0 += u32::from(std::mem::replace(&mut state.start, start) != start);
+        state.most_charged_ms = most_charged_ms;
+    }
+
+    /// For a silent node that keeps coming back only to fail again: how long it has been away in all.
     pub fn looping_for(&self, node: ProcessId, now: Millis) -> Millis {
         let relapses = self.get(node).map(|state| state.relapses_at(now));
         relapses.filter(|(count, _)| *count >= LOOP_RETURNS).map_or(0, |(_, away_ms)| away_ms)
@@ -277,8 +288,7 @@ impl Peers {
         }
         let returned = state.silent_since.is_some();
         if returned {
-            let (count, away_ms) = state.relapses_at(now);
-            (state.relapses, state.silent_since, state.steady_since) = ((count + 1, away_ms), None, now);
+            (state.relapses, state.silent_since, state.steady_since) = (state.relapses_at(now), None, now);
         }
         state.heard_at = Some(now);
         self.changed.extend(returned.then_some(node));

@@ -24,8 +24,10 @@ pub struct Sidelined {
 }
 
 impl Sidelined {
-    /// Whether it is for want of space that the copy is where it is.
+    /// Whether the image that it is about to take is only for want of space: it is the smaller, or the copy is sound
+    /// and has stood still since its disk was full.
     pub fn explains(&self, copy: &State) -> bool {
-        copy.owns_keys() && (!copy.is_whole() || copy.raft.commit().index == self.commit)
+        self.gauge.as_ref().is_some_and(|gauge| gauge.has_enough() == Some(true))
+            || (copy.is_whole() && copy.raft.commit().index == self.commit)
     }
 }

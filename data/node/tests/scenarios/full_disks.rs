@@ -1,8 +1,9 @@
 //! A node whose disk fills before the others' sits out their writes, and must still come to their deletes.
 
 use countersign_router::Failure;
-use countersign_types::command::{Command, Op};
+use countersign_types::command::{Command, Op, Write};
 use countersign_types::disk::{Space, Store};
+use countersign_types::dispute::Series;
 use countersign_types::report::Kind;
 use countersign_types::{ProcessId, Span};
 
@@ -101,4 +102,20 @@ fn a_full_node_that_is_a_little_behind_makes_a_majority_for_reads_and_deletes() 
         cluster.run(1_000);
         cluster.write("b");
     }
+}
+
+#[test]
+fn a_copy_that_has_caught_up_since_its_disk_was_full_keeps_what_a_later_image_replaces() {
+    let mut cluster = Cluster::storing_missed(3, 1, u64::MAX);
+    let (small, _) = fill(&mut cluster, 1);
+    cluster.disk(small).set_capacity(100 * CAPACITY_BYTES);
+    cluster.settle();
+
+    cluster.disk(small).store().put(Space::Data, bytes("a"), Some(bytes("altered")));
+    assert!(cluster.ask(0, Command::One(Write::Take { key: bytes("a") }.into())).is_ok());
+    cluster.disk(small).store().put(Space::Data, bytes(&key(0)), Some(bytes("altered")));
+    cluster.run_until("it had an image", |it| {
+        it.disk(small).contents(Space::Data)[key(0).as_bytes()] != "altered"
+    });
+    assert!(cluster.disk(small).contents(Space::Kept).keys().any(|key| key[0] == Series::Rows as u8));
 }

@@ -193,12 +193,14 @@ fn is_replaced_in_a_loop(cluster: &mut Cluster, (down_ms, up_ms): (u64, u64)) ->
 
 #[test]
 fn a_node_that_crashes_soon_after_each_start_is_replaced() {
-    assert!(is_replaced_in_a_loop(&mut Cluster::new(4, 1), (2_000, 400)));
+    for times in [(2_000, 400), (1_500, 2_000)] {
+        assert!(is_replaced_in_a_loop(&mut Cluster::new(4, 1), times));
+    }
 }
 
 #[test]
-fn one_that_mostly_runs_or_is_under_a_hold_is_not() {
-    assert!(!is_replaced_in_a_loop(&mut Cluster::new(4, 1), (1_000, 2_000)));
+fn one_that_runs_for_long_or_is_under_a_hold_is_not() {
+    assert!(!is_replaced_in_a_loop(&mut Cluster::new(4, 1), (1_000, 4_000)));
     let mut cluster = Cluster::new(4, 1);
     let [.., node] = cluster.voters();
     cluster.amend(|charter| charter.members[usize::from(node.0)].maintenance_until_ms = u64::MAX);
@@ -225,4 +227,21 @@ fn what_a_repair_has_left_to_copy_does_not_grow_with_overwrites() {
     let stated = |it: &Cluster| it.lost.iter().filter(|sent| sent.from.id == leader).find_map(bytes_to_copy);
     cluster.run_until("the leader gave a figure", |it| stated(it).is_some());
     assert!(stated(&cluster) < Some(2 * VALUE_BYTES), "the repair is overstated: {:?}", stated(&cluster));
+}
+
+#[test]
+fn nor_is_one_that_is_restarted_a_few_times_after_an_outage_of_everything() {
+    let mut cluster = Cluster::new(4, 1);
+    cluster.lose(|_| true);
+    cluster.run(50_000);
+    cluster.heal();
+    cluster.run(5_000);
+    let voters @ [.., node] = cluster.voters();
+    for _ in 0..4 {
+        cluster.crash(node);
+        cluster.run(1_200);
+        cluster.start(node);
+        cluster.run(2_000);
+    }
+    assert_eq!(cluster.voters(), voters);
 }
