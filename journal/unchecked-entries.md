@@ -33,6 +33,10 @@ We kept a grace time of 10 s from when a running node learns of an amendment. Wi
 
 **What no rule can do.** With the third voter silent, a copy cannot tell a liar from an honest leader that committed the entry with that voter. So it waits, until that voter is back or operators sign for the one holder, as for an image. The simulator met this within ten seeds (`disks` 8): a rack was lost, and a node restarted with a new key.
 
+**What the fix broke.** The independent test of this fix stopped ranges with every machine up (`lone-entry-stops-whole-cluster`). We had written that the others recover without the holder "by the usual proofs". After a power cut, or an upgrade from 0.3.0 after a crash, they have none.
+Either may have acknowledged the entry and lost it, so they may not drop it, and the holder may lie, so they may not take it unchecked. But they can mostly still check it as they would have when they stopped. Such a copy now counts the routers' keys of the log that it had saved, and a stated time up to one tick past its own, until it has recovered.
+That leaves two nodes that return from one power cut with new keys, and writes of 0.2.0, which have no seal. Nothing tells the cases apart there, so the range waits for `draft vouch`, and an alert names the holder.
+
 **Tests.** `data/node/tests/liars/unchecked.rs` has the lies, and `data/node/tests/scenarios/keys.rs` the honest ranges that must go on. Planted bugs: `own-second`, `no-lapse` and `stated-time`.
 
 **Cost.** Availability: a range waits if one voter needs such an entry and another is down, as when a node restarts with a new key while its partner is away. A node with a new key catches up from two voters and not one, but is no longer unchecked afterwards.

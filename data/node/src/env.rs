@@ -74,7 +74,8 @@ pub struct Local {
 impl Env {
     pub fn new(chain: ChainClient, options: Options, seed: u64, clock: Now) -> Self {
         let random = Xoshiro256PlusPlus::seed_from_u64(seed);
-        let (me, lapse) = (chain.identity().id, Lapse::new(chain.charter().number));
+        let (me, lapse) =
+            (chain.identity().id, Lapse::new(chain.map().charter().number, chain.charter().number));
         Self {
             me,
             clock,

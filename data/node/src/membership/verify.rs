@@ -21,6 +21,7 @@ use crate::range::decoded::Decoded;
 use crate::range::payload::Payload;
 use crate::range::state::Verified;
 use crate::range::{disputed, evaluate};
+use crate::trust::seconds::Leeway;
 use crate::trust::signers::{self, Flaw};
 use crate::trust::{clock, lives, seals};
 
@@ -89,6 +90,7 @@ pub struct EntryCheck<'a> {
     pub needs_second: bool,
     /// The range's, as far as the copy has applied its log.
     pub clock: RangeClock,
+    pub leeway: Leeway,
     pub env: &'a Env,
     pub out: &'a mut Vec<Action>,
     pub decoded: &'a mut Decoded,
@@ -131,9 +133,9 @@ impl EntryCheck<'_> {
             }
             _ if self.is_swamped && adds_data(&entry) => Verdict::Refuse,
             Payload::Work(work) => {
-                let seal = seals::check(shape, work, write, self.env)
+                let seal = seals::check(shape, work, write, self.leeway.oldest_charter, self.env)
                     .and_then(|()| lives::check(shape, work, self.env))
-                    .and_then(|()| clock::check_stated(self.clock, work.clock.now_ms));
+                    .and_then(|()| clock::check_stated(self.clock, work.clock.now_ms, self.leeway.latest_ms));
                 self.judge_seal(shape, seal)
             }
             Payload::Other(other) => self.judge(shape, other),
@@ -150,7 +152,10 @@ impl EntryCheck<'_> {
         match entry {
             Entry::Open | Entry::Doubt(_) | Entry::Unanswered(_) => return Verdict::Accept,
             Entry::Inspect(inspection) => {
-                return self.judge_seal(shape, clock::check_stated(self.clock, inspection.clock_ms));
+                return self.judge_seal(
+                    shape,
+                    clock::check_stated(self.clock, inspection.clock_ms, self.leeway.latest_ms),
+                );
             }
             Entry::Tick(tick) | Entry::Leap(tick) => {
                 return self.judge_seal(shape, clock::check(shape, tick, self.env));

@@ -558,7 +558,7 @@ impl Replica {
         take: impl FnOnce(&mut Raft<Verified>, &SliceView, &mut EntryCheck, &mut Vec<Output>),
     ) -> bool {
         let seconded = self.seconds.seconded(&self.state, from, slice, env, out);
-        let raft = &mut self.state.raft;
+        let (leeway, raft) = (self.seconds.leeway(&self.state, env), &mut self.state.raft);
         // Without a leader nothing is committed before the copy has the whole of the best log, and can vote.
         let may_commit = raft.log().last().term == term && raft.following(*env).is_some();
         let burden = self.hoard.burden(slice.commit, may_commit, env.room(from.node, *store));
@@ -568,6 +568,7 @@ impl Replica {
             is_swamped,
             is_stuck: false,
             needs_second: false,
+            leeway,
             clock: self.state.summary.clock,
             env,
             out: &mut out.list,

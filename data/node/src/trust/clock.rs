@@ -58,10 +58,15 @@ pub fn check(shape: &Shape, &Tick { elapsed, charter, signatures }: &Tick, env: 
     }
 }
 
-/// Until its first tick, a range goes by the time that entries state. Only an earlier release stated a time of its own.
+/// Until its first tick, a range goes by the time that entries state. Only an earlier release stated a time of its own,
+/// and that counts only up to `latest_ms`.
 #[inline]
-pub fn check_stated(applied: RangeClock, stated_ms: Millis) -> Result<(), Flaw> {
-    if applied.is_agreed() || stated_ms == applied.ms() { Ok(()) } else { Err(Flaw::Old) }
+pub fn check_stated(applied: RangeClock, stated_ms: Millis, latest_ms: Millis) -> Result<(), Flaw> {
+    if applied.is_agreed() || (applied.ms()..=applied.ms().max(latest_ms)).contains(&stated_ms) {
+        Ok(())
+    } else {
+        Err(Flaw::Old)
+    }
 }
 
 pub fn apply(

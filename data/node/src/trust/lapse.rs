@@ -11,14 +11,16 @@ use crate::limits::LAPSE_MS;
 
 #[derive(Default)]
 pub struct Lapse {
+    /// The charter of the log that the node had saved when it started.
+    pub at_start: u32,
     newest: u32,
     /// The charters that this process has gone by before that one, oldest first, each with the time when it lapses.
     earlier: VecDeque<(u32, Millis)>,
 }
 
 impl Lapse {
-    pub fn new(charter: u32) -> Self {
-        Self { newest: charter, earlier: VecDeque::new() }
+    pub fn new(at_start: u32, charter: u32) -> Self {
+        Self { at_start, newest: charter, earlier: VecDeque::new() }
     }
 
     /// Takes the number of the node's charter, and returns the one before if that has changed.

@@ -38,7 +38,7 @@ pub fn refusal(copy: &State, call: &Call, env: &Env) -> Option<Outcome> {
             return Some(Outcome::Invalid(why));
         }
         // The router or this node has yet to see the amendment that gives the right.
-        if may_purge_as_sealed(call.from.id, write.charter, env).is_err() {
+        if may_purge_as_sealed(call.from.id, write.charter, env.oldest_charter(), env).is_err() {
             return Some(Outcome::Overloaded);
         }
     }
@@ -47,15 +47,14 @@ pub fn refusal(copy: &State, call: &Call, env: &Env) -> Option<Outcome> {
 }
 
 /// Copies may be at different charters, so they go by the one that the seal names, until that has lapsed.
-fn may_purge_as_sealed(sender: ProcessId, number: u32, env: &Env) -> Result<(), Flaw> {
+fn may_purge_as_sealed(sender: ProcessId, number: u32, oldest: Option<u32>, env: &Env) -> Result<(), Flaw> {
     let (charter, lineage) = (env.chain.charter(), env.chain.ledger().lineage());
     let may_under = |number| lineage.as_of(number).may_purge(sender);
     match number.cmp(&charter.number) {
         Ordering::Greater => Err(Flaw::Ahead),
         Ordering::Equal if charter.may_purge(sender) => Ok(()),
         Ordering::Less if may_under(number) => {
-            let still_may =
-                charter.may_purge(sender) || env.oldest_charter().is_some_and(|it| may_under(it.max(number)));
+            let still_may = charter.may_purge(sender) || oldest.is_some_and(|it| may_under(it.max(number)));
             if still_may { Ok(()) } else { Err(Flaw::Old) }
         }
         _ => Err(Flaw::Forged),
@@ -72,9 +71,15 @@ pub fn is_rid_of(former: Option<(u64, u64)>, ticket: Ticket, summary: &Summary) 
 }
 
 /// Checks an entry for a range of this shape. The range's own upkeep needs no seal, since each copy works out from its
-/// own data what that may delete.
+/// own data what that may delete. Routers' keys and rights count from the `oldest` charter on.
 #[inline]
-pub fn check(shape: &Shape, work: &Work, write: Option<SealedWrite<InPlace>>, env: &Env) -> Result<(), Flaw> {
+pub fn check(
+    shape: &Shape,
+    work: &Work,
+    write: Option<SealedWrite<InPlace>>,
+    oldest: Option<u32>,
+    env: &Env,
+) -> Result<(), Flaw> {
     let made;
     let command = match (&work.job, work.ticket, work.rows()) {
         _ if work.meaning != kv::MEANING => return Err(Flaw::Newer),
@@ -84,7 +89,7 @@ pub fn check(shape: &Shape, work: &Work, write: Option<SealedWrite<InPlace>>, en
         (Job::Write(command), ..) => command,
         (Job::Abort(command @ Command::Atomic { watches, .. }), ..) if !watches.is_empty() => command,
         (Job::Purge(purge), ..) => {
-            may_purge_as_sealed(work.sender, work.charter, env)?;
+            may_purge_as_sealed(work.sender, work.charter, oldest, env)?;
             made = Command::Purge { span: purge.span.clone() };
             &made
         }
@@ -98,7 +103,7 @@ pub fn check(shape: &Shape, work: &Work, write: Option<SealedWrite<InPlace>>, en
         }
         _ => false,
     };
-    check_tag(work, command.changes_data(), fits, env)
+    check_tag(work, command.changes_data(), fits, oldest, env)
 }
 
 /// Another range would not know that it had run, and would find its keys absent.
@@ -113,7 +118,13 @@ pub fn unsealed(env: &Env) -> Flaw {
 
 /// `is_its` says whether the entry has this node's tag under a key.
 #[inline]
-fn check_tag(work: &Work, changes_data: bool, is_its: impl Fn(&Key) -> bool, env: &Env) -> Result<(), Flaw> {
+fn check_tag(
+    work: &Work,
+    changes_data: bool,
+    is_its: impl Fn(&Key) -> bool,
+    oldest: Option<u32>,
+    env: &Env,
+) -> Result<(), Flaw> {
     let charter = env.chain.charter();
     let role = charter.member(work.sender).map(|member| member.role);
     let may_send = role == Some(Role::Router) || (role == Some(Role::Reader) && !changes_data);
@@ -123,7 +134,7 @@ fn check_tag(work: &Work, changes_data: bool, is_its: impl Fn(&Key) -> bool, env
     }
     let (lineage, fits) =
         (env.chain.ledger().lineage(), |public| fits(Key::between(env.chain.identity(), &public)));
-    if signers::keys(work.sender, env.oldest_charter(), env).any(fits) {
+    if signers::keys(work.sender, oldest, env).any(fits) {
         Ok(())
     } else if lineage.keys_since(work.charter, work.sender).any(fits) {
         Err(Flaw::Old)

@@ -7,6 +7,9 @@
 //! If the other voters lack the entry, they go on as if its holder were silent, which is always safe. One of them is
 //! elected, and the holder drops the entry like any other that was never committed. If they cannot, the copy
 //! waits, until operators sign for the one holder as they would for an image.
+//!
+//! After a power cut they cannot, since either may have lost the entry from its own disk. Such a copy first checks it
+//! again as it would have before it stopped, with a [`Leeway`].
 
 use countersign_raft::{Environment, Position, RaftMessage, SliceView};
 use countersign_types::order::Seat;
@@ -14,6 +17,7 @@ use countersign_types::report::Kind;
 use countersign_types::wire::replica::Body;
 use countersign_types::{Hash, Millis, ProcessId};
 
+use super::clock;
 use crate::action::Actions;
 use crate::env::Env;
 use crate::limits::*;
@@ -26,6 +30,15 @@ pub struct Seconds {
     wait: Option<Box<Wait>>,
     /// The holder that operators have signed for, and until when the copy takes its word.
     permitted: Option<(Seat, Millis)>,
+    /// Its recovery has needed the only holder of an entry.
+    leeway: Option<Leeway>,
+}
+
+/// How old a sealed write may be, and how late a time an earlier release may have stated in it.
+#[derive(Clone, Copy)]
+pub struct Leeway {
+    pub oldest_charter: Option<u32>,
+    pub latest_ms: Millis,
 }
 
 struct Wait {
@@ -40,6 +53,8 @@ struct Wait {
     shown: Vec<(ProcessId, Vec<(Position, Hash)>)>,
     /// The voters whose logs end before the entry.
     lacking: Vec<ProcessId>,
+    /// The copy takes the holder for silent.
+    is_spurned: bool,
     /// Once no second can be expected.
     unsigned: Option<single_source::Wait>,
 }
@@ -86,7 +101,8 @@ impl Wait {
     fn is_stranded(&self, copy: &State, env: &Env) -> bool {
         let mut others =
             copy.latest().voters.iter().filter(|it| ![env.me, self.holder.node].contains(&it.node));
-        let is_hopeless = others.all(|seat| env.is_absent(seat.node));
+        let is_hopeless =
+            others.all(|seat| env.is_absent(seat.node)) || (self.is_spurned && copy.raft.is_unproved());
         let patience_ms = if is_hopeless { SECOND_MS } else { env.learner_patience_ms() };
         env.hears(self.holder.node) && env.now() - self.since >= patience_ms
     }
@@ -97,6 +113,12 @@ impl Wait {
 }
 
 impl Seconds {
+    #[inline]
+    pub fn leeway(&self, copy: &State, env: &Env) -> Leeway {
+        let usual = || Leeway { oldest_charter: env.oldest_charter(), latest_ms: 0 };
+        self.leeway.filter(|_| !copy.raft.has_recovered()).unwrap_or_else(usual)
+    }
+
     /// Takes note of entries that a voter has sent. Returns the first of them, if a second voter holds those too.
     #[inline]
     pub fn seconded<'a>(
@@ -159,6 +181,7 @@ impl Seconds {
                     last,
                     ask_at: 0,
                     unsigned: None,
+                    is_spurned: false,
                     shown,
                     lacking: Vec::new(),
                 })
@@ -173,6 +196,7 @@ impl Seconds {
                 "going on without a copy that alone holds an unchecked entry"
             );
             copy.raft.do_without(Some(holder.node));
+            wait.is_spurned = true;
         }
         self.tick(copy, env, out);
         entry.index <= slice.commit
@@ -184,7 +208,15 @@ impl Seconds {
             self.permitted = Some((wait.holder, env.now() + LAPSE_MS));
         }
         self.wait.take_if(|wait| !lacks(copy, wait.entry) || copy.raft.log().last() != wait.last);
+        self.leeway.take_if(|_| copy.raft.has_recovered());
+        if self.leeway.is_none()
+            && self.wait.take_if(|wait| wait.is_spurned && copy.raft.is_unproved()).is_some()
+        {
+            let latest_ms = copy.summary.clock.ms() + clock::most_ms(env.limits().once_ms);
+            self.leeway = Some(Leeway { oldest_charter: Some(env.local.lapse.at_start), latest_ms });
+        }
         if !self.wait.as_ref().is_some_and(|wait| wait.can_do_without_holder(copy, env)) {
+            self.wait.iter_mut().for_each(|wait| wait.is_spurned = false);
             copy.raft.do_without(None);
         }
         let Some(wait) = &mut self.wait else { return };

@@ -136,3 +136,36 @@ fn a_node_with_a_new_key_takes_the_word_of_the_only_voter_left_once_operators_ha
     cluster.write("b");
     cluster.assert_holds("k");
 }
+
+/// The followers cannot prove that their disks never held the write, so they cannot do without it.
+#[test]
+fn a_range_needs_no_operator_after_a_power_cut_in_which_a_routers_key_was_replaced() {
+    let mut cluster = Cluster::new(3, 1);
+    let (voters @ [leader, followers @ ..], router) = (cluster.voters(), cluster.with_role(Role::Router)[1]);
+    cluster.amend(|charter| charter.limits.dead_after_ms = 600_000);
+    cluster.keys.map = cluster.map().clone();
+    strand_a_write(&mut cluster);
+    voters.into_iter().for_each(|node| cluster.lose_power(node));
+    cluster.heal();
+    followers.into_iter().for_each(|node| cluster.start(node));
+    replace_key(&mut cluster, router);
+    cluster.run(LAPSED_MS);
+    cluster.start(leader);
+    cluster.write("b");
+    cluster.assert_holds("stranded");
+}
+
+/// Either follower may have acknowledged the write and lost it, or the leader may have forged it.
+#[test]
+#[should_panic(expected = "b cannot be written")]
+fn known_issue_a_range_needs_no_operator_after_a_power_cut_from_which_two_nodes_return_with_new_keys() {
+    let mut cluster = Cluster::new(3, 1);
+    let voters @ [_, followers @ ..] = cluster.voters();
+    strand_a_write(&mut cluster);
+    voters.into_iter().for_each(|node| cluster.lose_power(node));
+    cluster.heal();
+    followers.into_iter().for_each(|node| replace_key(&mut cluster, node));
+    voters.into_iter().for_each(|node| cluster.start(node));
+    cluster.run_until("operators were told", |it| it.reported.contains(&Kind::RepairHeld));
+    cluster.write("b");
+}
