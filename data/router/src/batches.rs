@@ -96,7 +96,7 @@ impl Router {
                 let passed_over =
                     if let Wanted::AgreedWithout(node) = pending.wanted { Some(node) } else { None };
                 codec::with_buffer(|bytes| {
-                    codec::encode_into(&Sealed::new(ticket, None, ()), bytes);
+                    codec::encode_into(&Sealed::new(ticket, trouble.former, ()), bytes);
                     bytes.extend_from_slice(&pending.command);
                     let sealable = Sealable::new(bytes);
                     self.tags.clear();

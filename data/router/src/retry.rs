@@ -105,7 +105,7 @@ impl Router {
             Outcome::Disputed(row) => self.fail(now, from, number, range, Failure::Disputed(row)),
             Outcome::Restoring => self.fail(now, from, number, range, Failure::Restoring),
             Outcome::Invalid(reason) => self.give_up(now, number, Failure::Invalid(reason)),
-            Outcome::Forgotten(through) => self.pass_forgotten(now, from, number, through),
+            Outcome::Forgotten(through) => self.renumber(now, from, number, through),
             Outcome::NeedsRoom(bytes) => self.make_room(now, from, number, bytes as usize),
         }
     }
@@ -258,14 +258,23 @@ impl Router {
         self.found_leader(now, range, from);
     }
 
-    /// The range has lost track of numbers up to `through`, so later requests get higher ones. This one keeps its own:
-    /// a leader that lies may have run it, and no copy could tell any more.
-    fn pass_forgotten(&mut self, now: Now, from: ProcessId, number: u64, through: u64) {
+    /// The range has lost track of numbers up to `through`. A write that was never in doubt loses nothing
+    /// by that, and starts again under a higher number.
+    fn renumber(&mut self, now: Now, from: ProcessId, number: u64, through: u64) {
         if through < number || through > now.unix_ms.saturating_mul(1_000).saturating_add(NUMBER_LEAD_US) {
             return self.handle_refusal(now, from, number, Outcome::Interrupted);
         }
         self.skip_past(now, through);
-        self.abandon(number);
-        self.give_up(now, number, Failure::Unavailable);
+        if self.withdraw(number).is_some_and(|pending| pending.in_doubt()) {
+            return self.give_up(now, number, Failure::Unknown);
+        }
+        let Some(mut pending) = self.table.remove(number).and_then(Option::take) else { return };
+        let (hops, first) = (pending.hops, pending.trouble().former.map_or(number, |(first, _)| first));
+        pending.trouble_mut().former = Some((first, number));
+        self.floor.renumbered.remove(&number);
+        let number = self.table.next_number();
+        self.floor.renumbered.insert(number, first);
+        self.table.insert(|| pending);
+        if hops < MAX_HOPS { self.dispatch(now, number, hops + 1) } else { self.place(now, number, None) }
     }
 }

@@ -17,7 +17,7 @@ use countersign_types::{
 };
 
 use crate::cuts::CutMail;
-use crate::floor::Fence;
+use crate::floor::Floor;
 use crate::leaders::Leaders;
 use crate::limits::{DEADLINE_MS, HINT_TICKS, NUMBER_TICKS, OVERLOAD_WAIT_MS, Share};
 use crate::link::{Check, Links};
@@ -69,7 +69,7 @@ pub struct Router {
     pub(crate) tags: Vec<u8>,
     /// The next number at the last flush that left no request waiting.
     pub(crate) flushed: u64,
-    pub(crate) fences: Vec<Fence>,
+    pub(crate) floor: Floor,
     pub(crate) searches: Searches,
     pub(crate) latest_reads: LatestReads,
     /// The nodes whose queues are not empty.
@@ -122,7 +122,7 @@ impl Router {
             charter_since: (0, 0),
             tags: Vec::new(),
             flushed: 0,
-            fences: Vec::new(),
+            floor: Floor::default(),
             searches: Searches::default(),
             latest_reads: LatestReads::default(),
             backlog: Vec::new(),
@@ -163,7 +163,7 @@ impl Router {
         if !self.join(tag, &command, now.steady_ms.saturating_add(patience_ms)) {
             let number = self.table.next_number();
             self.table.insert(|| make(command));
-            if self.fences.is_empty() || !self.wait_at_fence(now, number) {
+            if self.floor.fences.is_empty() || !self.wait_at_fence(now, number) {
                 self.place(now, number, node);
             }
         }
@@ -258,6 +258,9 @@ impl Router {
         let Some(place) = self.table.remove(number) else { return };
         let Some(pending) = place else { return };
         self.links.release(pending);
+        if pending.trouble().former.is_some() {
+            self.floor.renumbered.remove(&number);
+        }
         pending.sharers.iter().for_each(|&tag| self.done.push_back((tag, None)));
         self.done.push_back((pending.tag, Some(Ok(reply))));
         let range = pending.range;
@@ -436,7 +439,7 @@ impl Machine for Router {
 
     fn flush(&mut self, now: Now, out: &mut Outbox) -> Result<(), DiskError> {
         self.table.advance(now.steady_ms);
-        let floor = self.table.floor();
+        let floor = self.write_floor();
         self.lift_fences(now, floor);
         self.cut_mail.send(out);
         self.evacuate(now);

@@ -86,6 +86,8 @@ pub struct Trouble {
     pub unmapped: Vec<ProcessId>,
     /// The leader that last passed on a confirmation that did not fit, and whose that was.
     pub spoiled: Option<(ProcessId, ProcessId)>,
+    /// The first and the last of the numbers that it has had before.
+    pub former: Option<(u64, u64)>,
 }
 
 static NO_TROUBLE: Trouble = Trouble {
@@ -94,6 +96,7 @@ static NO_TROUBLE: Trouble = Trouble {
     expected_reply_bytes: 0,
     unmapped: Vec::new(),
     spoiled: None,
+    former: None,
 };
 
 /// Against the bounds on memory.
@@ -217,6 +220,7 @@ impl Table {
         });
         self.ring.push_back(Some(place));
         let pending = self.requests[place as usize].get_or_insert_with(make);
+        pending.straggles = false;
         self.bytes += pending.bytes;
         self.count += 1 + pending.sharers.len();
         self.free.last().inspect(|&&next| prefetch::value(&self.requests[next as usize]));

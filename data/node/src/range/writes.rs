@@ -90,7 +90,11 @@ impl Writes {
             return Ok(Attempt::Blocked(Blocked::Cold));
         };
         let first_reply = match recall {
-            Recall::Forgotten(through) => return Ok(Attempt::Answered(Outcome::Forgotten(through))),
+            // A liar may have left made-up sessions far ahead. Routers must pass those, or only theirs would be dropped.
+            Recall::Forgotten(through) => {
+                let through = through.max(copy.summary.history.forgot_below.saturating_sub(1));
+                return Ok(Attempt::Answered(Outcome::Forgotten(through)));
+            }
             _ if ticket.number < floor => return Ok(Attempt::Answered(Outcome::Forgotten(floor - 1))),
             Recall::Applied(reply) => Some(reply),
             Recall::New => copy.ahead.recall(ticket).cloned(),

@@ -1,7 +1,9 @@
 //! Whatever a lying node has left behind, its ranges come back once operators have retired it.
 
-use countersign_types::command::Op;
+use countersign_types::command::{Op, Reply};
+use countersign_types::dispute::DisputeStep;
 use countersign_types::order::{Seat, Step};
+use countersign_types::sessions::{Sessions, Ticket};
 use countersign_types::wire::raft::{Entry, Position, RaftMessage, Status};
 use countersign_types::wire::replica::{Action, Body, Note, ReplicaMessage};
 use countersign_types::wire::write::push_tag;
@@ -109,4 +111,33 @@ fn a_range_that_a_node_has_left_frozen_takes_writes_once_that_is_cut_off() {
         cluster.heal();
         ["a", "z"].into_iter().for_each(|key| cluster.write(key));
     }
+}
+
+#[test]
+fn routers_pass_the_sessions_that_a_retired_node_has_made_up() {
+    let mut cluster = Cluster::new(4, 1);
+    let [liar, followers @ ..] = cluster.voters();
+    cluster.write("k");
+    cluster.run(3_000);
+    let (mut sessions, year_us) = (Sessions::default(), 365 * 86_400 * 1_000_000);
+    let number = cluster.map().time_ms() * 1_000 + year_us;
+    (0..256).for_each(|session| sessions.record(Ticket { session, number, floor: 0 }, Reply::Aborted));
+    let forget = <Action>::Dispute(DisputeStep::Forget(sessions.ceilings()).into()).to_payload();
+    let is_entry = move |sent: &Sent| is_notes(sent, liar, &followers);
+    cluster.lose(is_entry);
+    cluster.submit(1, Op::Set { key: bytes("replaced"), value: bytes("") });
+    lie(&mut cluster, is_entry, |body| {
+        if let Body::Raft(RaftMessage::Append(slice)) = body {
+            let at = Position { index: slice.after.index + 1, ..slice.after };
+            slice.entries = vec![Entry::new(at, forget.clone().into())].into();
+        }
+    });
+    retire(&mut cluster, liar);
+    cluster.settle();
+    cluster.await_result(1).ok();
+    let results = (0..40).map(|turn| {
+        cluster.submit(turn % 2, Op::Set { key: bytes("k"), value: bytes("k") });
+        cluster.await_result(turn % 2)
+    });
+    assert!(results.filter(Result::is_err).count() <= 2, "more than one write of each router failed");
 }

@@ -7,7 +7,7 @@ use countersign_types::wire::client::{Outcome, Response, Wanted};
 use countersign_types::wire::write::Sealed;
 use countersign_types::{Failure, ProcessId};
 
-use crate::rig::{NODES, OK, Rig, set};
+use crate::rig::{NODES, OK, Rig, done, set};
 
 const ONE: Reply = Reply::One(Value::Integer(1));
 
@@ -69,4 +69,19 @@ fn a_write_is_sealed_for_every_voter_and_for_a_copy_that_the_map_lacks() {
         let tag = rig.keys[usize::from(node.0)].seal(&bytes);
         assert_eq!(batch.writes[0].tag_for(node), Some(tag));
     }
+}
+
+#[test]
+fn a_write_under_a_new_number_names_the_old_ones_and_holds_the_floor_below_them() {
+    let mut rig = Rig::new();
+    rig.submit(set("a"));
+    let (leader, first) = rig.only_request();
+    rig.respond(leader, first, Outcome::Forgotten(first + 9));
+    rig.sent();
+    rig.respond(leader, first + 10, Outcome::Forgotten(first + 19));
+    let [batch] = &rig.sent()[..] else { panic!("it asks again") };
+    assert_eq!((batch.floor, batch.writes[0].open().unwrap().former), (first, Some((first, first + 10))));
+    rig.answer(batch, &done(OK));
+    rig.submit(set("a"));
+    assert_eq!(rig.sent()[0].floor, first + 21);
 }

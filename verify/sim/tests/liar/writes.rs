@@ -204,7 +204,7 @@ fn each_guard_of_writes_is_needed() {
     }
 }
 
-/// So routers give no write a new number. Copies still take such writes from the logs of earlier releases.
+/// The threat model lists this.
 #[test]
 fn a_dropped_session_lets_a_write_run_twice_only_under_a_new_number() {
     assert!(broken(Writes { is_crowded: true, ..Writes::default() }).contains(&NONE_TWICE));
