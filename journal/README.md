@@ -297,7 +297,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [A failed WATCH was forgotten, or never let go](refused-watch-forgotten.md)
 - [A refused WATCH aborted a pooled connection's next transaction](refused-watch-spoils-pool.md)
 - [Removed operators' keys and one approver captured a starting router](removed-operators-capture-new-router.md)
-- [A write ran twice under a new number](renumbered-write.md)
+- [A write can run twice under a new number](renumbered-write.md)
 - [Remembered replies took a repairing node far past its memory](repair-memory-old-replies.md)
 - [The console overstated a repair of overwritten data](repair-overstated.md)
 - [A repair over a slow link sent its data six times](repair-slow-link.md)

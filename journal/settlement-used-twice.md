@@ -8,6 +8,8 @@
 
 **Fix.** A dispute is named by the place of the entry that begins it. The old kind of entry is taken only [from two holders](unchecked-entries.md).
 
+**What is left,** by reading: a merged or rebuilt range goes on in another log, which a liar may be able to bring to the same place.
+
 **Test.** `a_settlement_cannot_be_used_again`.
 
 **Cost.** One more kind of entry. Old logs replay as before.

@@ -37,6 +37,9 @@ We kept a grace time of 10 s from when a running node learns of an amendment. Wi
 Either may have acknowledged the entry and lost it, so they may not drop it, and the holder may lie, so they may not take it unchecked. But they can mostly still check it as they would have when they stopped. Such a copy now counts the routers' keys of the log that it had saved, and a stated time up to one tick past its own, until it has recovered.
 That leaves two nodes that return from one power cut with new keys, and writes of 0.2.0, which have no seal. Nothing tells the cases apart there, so the range waits for `draft vouch`, and an alert names the holder.
 
+The same test found a range that one signature did not bring back (`new-keys-beside-empty-disk`). A copy took its leader for silent because an emptied voter lacked the entry too, and so never asked again for the image that operators had signed for.
+A holder is now never ignored for an entry that it calls committed, nor on an empty copy's account. A wait beside voters that all run is shown to operators after 10 s, and not after `dead_after`.
+
 **Tests.** `data/node/tests/liars/unchecked.rs` has the lies, and `data/node/tests/scenarios/keys.rs` the honest ranges that must go on. Planted bugs: `own-second`, `no-lapse` and `stated-time`.
 
 **Cost.** Availability: a range waits if one voter needs such an entry and another is down, as when a node restarts with a new key while its partner is away. A node with a new key catches up from two voters and not one, but is no longer unchecked afterwards.

@@ -4,7 +4,7 @@
 //! logged it, or an earlier leader spoiled this copy's tag. But an honest copy holds only what it could check when it
 //! took it, or took in this way. So of two holders, one has reason to.
 //!
-//! If the other voters lack the entry, they go on as if its holder were silent, which is always safe. One of them is
+//! If the others lack an entry that is not committed, they go on as if its holder were silent, which is always safe. One of them is
 //! elected, and the holder drops the entry like any other that was never committed. If they cannot, the copy
 //! waits, until operators sign for the one holder as they would for an image.
 //!
@@ -98,12 +98,17 @@ impl Wait {
         own.is_some_and(|(_, own)| hashes().any(|(by, hash)| by != node && hash == own))
     }
 
+    /// Whether operators should be asked. A voter that is silent may yet bring the entry, until it is given up.
     fn is_stranded(&self, copy: &State, env: &Env) -> bool {
-        let mut others =
-            copy.latest().voters.iter().filter(|it| ![env.me, self.holder.node].contains(&it.node));
-        let is_hopeless =
-            others.all(|seat| env.is_absent(seat.node)) || (self.is_spurned && copy.raft.is_unproved());
-        let patience_ms = if is_hopeless { SECOND_MS } else { env.learner_patience_ms() };
+        let voters = copy.latest().voters.iter().map(|seat| seat.node);
+        let others =
+            voters.filter(|&node| ![env.me, self.holder.node].contains(&node) && !env.is_absent(node));
+        let patience_ms = match others.map(|node| env.hears(node)).min() {
+            _ if self.is_spurned && copy.raft.is_unproved() => SECOND_MS,
+            None => SECOND_MS,
+            Some(true) => LEAST_PATIENCE_MS,
+            Some(false) => env.learner_patience_ms(),
+        };
         env.hears(self.holder.node) && env.now() - self.since >= patience_ms
     }
 
@@ -146,11 +151,11 @@ impl Seconds {
         is_any.then(|| slice.with(slice.entries[..bytes].into()))
     }
 
-    /// Takes note of where a voter's log ends.
+    /// Takes note of where a voter's log ends. An empty copy could help to elect no one.
     pub fn note_last(&mut self, from: Seat, last: Position) {
         if let Some(wait) = self.wait.as_mut().filter(|wait| wait.holder.node != from.node) {
             wait.lacking.retain(|node| *node != from.node);
-            wait.lacking.extend((last < wait.entry).then_some(from.node));
+            wait.lacking.extend((last < wait.entry && last.index > 0).then_some(from.node));
         }
     }
 
@@ -190,7 +195,8 @@ impl Seconds {
         let wait = self.wait.insert(wait);
         wait.note(copy, holder, slice, env, out);
         let is_overdue = env.now() - wait.since >= env.peers.patience(SECOND_MS);
-        if is_overdue && wait.holder == holder && wait.can_do_without_holder(copy, env) {
+        let is_committed = entry.index <= slice.commit;
+        if is_overdue && !is_committed && wait.holder == holder && wait.can_do_without_holder(copy, env) {
             tracing::warn!(
                 range = copy.range().0,
                 "going on without a copy that alone holds an unchecked entry"
@@ -199,7 +205,7 @@ impl Seconds {
             wait.is_spurned = true;
         }
         self.tick(copy, env, out);
-        entry.index <= slice.commit
+        is_committed
     }
 
     pub fn tick(&mut self, copy: &mut State, env: &Env, out: &mut Actions) {
