@@ -136,10 +136,6 @@ impl Batches {
             None if is_affordable => None,
             None => Some((Kind::Malformed, "has too many deaths or amendments to be examined".to_owned())),
         };
-        if refusal.is_none() && batch.value.commands.is_empty() {
-            let detail = format!("batch {number} has no commands, and only makes the log longer");
-            chain.report(now, Report::observed(Kind::Flood, from, None, detail));
-        }
         let others = self.waiting.entry(from).or_default();
         if objection.is_none() && others.iter().any(|other| other.signature == batch.signature) {
             // An honest coordinator gets here only by planning the same again, after seconds without a verdict.
@@ -237,6 +233,10 @@ impl Batches {
             let awaited_until_ms = (!has_come).then_some(now.steady_ms + SLOW_LINK_MS);
             latest.push_back(Logged { number, signature, height, awaited_until_ms });
 
+            if is_live && batch.value.commands.is_empty() {
+                let detail = format!("batch {number} has no commands, and only makes the log longer");
+                chain.report(now, Report::observed(Kind::Flood, batch.signer, None, detail));
+            }
             if is_live {
                 outcomes::of_verdict(batch, verdict).into_iter().for_each(|charge| chain.report(now, charge));
             }
