@@ -235,6 +235,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [A voter with a hung disk was let back in again and again](hung-voter-let-back.md)
 - [A crowd of silent connections kept operators out](idle-crowd-keeps-members-out.md)
 - [Restored ids expired before their keys were served](ids-expire-in-unfinished-restore.md)
+- [A refill near the margin began again without end](image-restarts-near-full.md)
 - [The text of an invented alert named no approver](invented-alert-names-no-one.md)
 - [Messages about things that do not exist raised no alert](invented-things-unreported.md)
 - [A chain that no client could use replaced a good one](joined-chain-loses-intermediate.md)

@@ -13,3 +13,5 @@
 **Cost.** One sector costs the moving of all the node's copies, and needs a node to spare.
 
 **What failed.** Salvaging a table that gives an I/O error, as one that fails its checksum is. That [lost data](passing-read-errors.md), and was undone. Setting the time that a node has run against its silences: this one served for 3 to 6 s in each life, and so was never replaced.
+
+**What is left.** A node that runs for `dead_after` or longer between its crashes is not replaced. The script's node often lives for 10 s, until it leads the range again, and its `dead_after` is 10 s. So it held in only two runs of seven, and stays among the known issues.

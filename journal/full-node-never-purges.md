@@ -12,7 +12,7 @@ Otherwise it ends the round, so that no voter keeps entries for it. While a vote
 
 **Tests.** `full_disks.rs` among the node's scenarios, and the script `full-node-never-purges`.
 
-**Cost.** Eight bytes in a manifest. The voters hash a range each time that a full copy asks. A copy that was behind for want of space does not keep the rows that its image replaces. An image that is under way when its disk fills begins again later.
+**Cost.** Eight bytes in a manifest. The voters hash a range each time that a full copy asks. A copy that was behind for want of space does not keep the rows that its image replaces. An image that has had no room for 10 s begins again later.
 
 **What was rejected.** Dropping a full copy's rows without knowing the image's size: it would fill again, and repeat the transfer for ever. Replacing rows piece by piece, as other images do: that takes space long before it frees any.
 

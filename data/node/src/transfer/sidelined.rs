@@ -13,6 +13,9 @@ use crate::range::state::State;
 pub const REST_PER_WEIGHING: Millis = 2;
 pub const SMALLER_AGAIN_MS: RangeInclusive<Millis> = 2_000..=300_000;
 
+/// An image waits this long for room before it is given up. Rows take less in a table than they count for before.
+pub const FULL_PAUSE_MS: Millis = 10_000;
+
 pub struct Sidelined {
     /// The copy has caught up in some other way once it has committed more than this.
     pub commit: Index,

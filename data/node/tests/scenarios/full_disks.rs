@@ -5,9 +5,10 @@ use countersign_types::command::{Command, Op, Write};
 use countersign_types::disk::{Space, Store};
 use countersign_types::dispute::Series;
 use countersign_types::report::Kind;
-use countersign_types::{ProcessId, Span};
+use countersign_types::wire::replica::ReplicaMessage;
+use countersign_types::{Message, ProcessId, Span};
 
-use crate::cluster::{Cluster, FIRST, bytes};
+use crate::cluster::{Cluster, FIRST, Sent, bytes};
 
 const CAPACITY_BYTES: u64 = 100_000;
 const VALUE_BYTES: usize = 1_000;
@@ -118,4 +119,25 @@ fn a_copy_that_has_caught_up_since_its_disk_was_full_keeps_what_a_later_image_re
         it.disk(small).contents(Space::Data)[key(0).as_bytes()] != "altered"
     });
     assert!(cluster.disk(small).contents(Space::Kept).keys().any(|key| key[0] == Series::Rows as u8));
+}
+
+#[test]
+fn an_image_goes_on_after_its_disk_has_been_full_for_a_moment() {
+    let mut cluster = Cluster::new(3, 1);
+    let ([.., emptied], value) = (cluster.voters(), "x".repeat(100_000));
+    (0..30).for_each(|number| cluster.set(&key(number), &value));
+    cluster.crash(emptied);
+    cluster.disk(emptied).wipe();
+    cluster.start(emptied);
+    cluster.run_until("its image had begun", |it| keys_on(it, emptied) > 0);
+    cluster.slow_checkpoints.insert(emptied);
+    cluster.disk(emptied).set_full(true);
+    cluster.run(2_000);
+    assert!(keys_on(&cluster, emptied) < 30);
+    cluster.slow_checkpoints.clear();
+    cluster.disk(emptied).set_full(false);
+    cluster.settle();
+    let is_first =
+        |sent: &&Sent| matches!(&sent.message, Message::Replica(ReplicaMessage::Piece(it)) if it.number == 0);
+    assert_eq!(cluster.history.iter().filter(is_first).count(), 1);
 }

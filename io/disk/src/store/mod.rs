@@ -182,7 +182,9 @@ impl DirStore {
     fn should_hurry(&self) -> bool {
         let has_waited = |time| self.last_checkpoint.is_none_or(|last| last.elapsed() >= time);
         let is_urgent = || self.nearly_full() || self.shared.met_tombstones.load(Ordering::Relaxed);
-        self.frees_space && is_urgent() && has_waited(HURRY_EVERY)
+        // Buffered rows count for more than they will take.
+        let is_overstated = || self.nearly_full() && self.buffer.bytes() as u64 >= self.shared.floor_bytes();
+        (self.frees_space && is_urgent() || is_overstated()) && has_waited(HURRY_EVERY)
             || (self.buffer.erased.now() > 0 || self.deletes >= MANY_DELETES) && has_waited(ERASED_WAITS)
             || self.written_at.is_some_and(|at| at.elapsed() >= WRITTEN_WAITS)
     }

@@ -15,7 +15,7 @@ use crate::gauge::{Gauge, Gauged};
 use crate::limits::*;
 use crate::range::state::State;
 use crate::replica::turn::{Finished, Turn};
-use crate::transfer::sidelined::{REST_PER_WEIGHING, SMALLER_AGAIN_MS, Sidelined};
+use crate::transfer::sidelined::{FULL_PAUSE_MS, REST_PER_WEIGHING, SMALLER_AGAIN_MS, Sidelined};
 
 impl Images {
     /// Whether a copy that cannot take its leader's entries should see if an image would free space.
@@ -23,7 +23,7 @@ impl Images {
         copy.owns_keys() && self.sidelined.as_ref().is_none_or(|it| env.now() >= it.ask_at)
     }
 
-    /// Gives up whatever a full disk has no room for. Returns whether it did.
+    /// Pauses or gives up whatever a full disk has no room for. Returns whether it did.
     pub(super) fn stand_aside(&mut self, copy: &mut State, turn: &mut Turn) -> bool {
         let env = turn.env;
         if !env.local.disk_full || !self.is_pulling() {
@@ -42,6 +42,10 @@ impl Images {
             }
             _ => is_due,
         };
+        let has_moved = self.need.as_ref().is_some_and(|need| now - need.moved_at < FULL_PAUSE_MS);
+        if has_moved && matches!(self.stage, Stage::Pulling(..)) {
+            return !may_go_on;
+        }
         if !may_go_on && is_due && self.catch_up.is_some() {
             self.want(copy, turn);
         } else if !may_go_on {
