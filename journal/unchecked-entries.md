@@ -38,7 +38,7 @@ Either may have acknowledged the entry and lost it, so they may not drop it, and
 That leaves two nodes that return from one power cut with new keys, and writes of 0.2.0, which have no seal. Nothing tells the cases apart there, so the range waits for `draft vouch`, and an alert names the holder.
 
 The same test found a range that one signature did not bring back (`new-keys-beside-empty-disk`). A copy took its leader for silent because an emptied voter lacked the entry too, and so never asked again for the image that operators had signed for.
-A holder is now never ignored for an entry that it calls committed, nor on an empty copy's account. A wait beside voters that all run is shown to operators after 10 s, and not after `dead_after`.
+A holder is now never ignored for an entry that it calls committed, nor on an empty copy's account. A wait beside voters that all run is shown to operators after 10 s, and not after `dead_after`. Only the script shows this: a scenario that we wrote for it passed without the fix too.
 
 **Tests.** `data/node/tests/liars/unchecked.rs` has the lies, and `data/node/tests/scenarios/keys.rs` the honest ranges that must go on. Planted bugs: `own-second`, `no-lapse` and `stated-time`.
 

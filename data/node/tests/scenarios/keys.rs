@@ -169,22 +169,3 @@ fn known_issue_a_range_needs_no_operator_after_a_power_cut_from_which_two_nodes_
     cluster.run_until("operators were told", |it| it.reported.contains(&Kind::RepairHeld));
     cluster.write("b");
 }
-
-#[test]
-fn one_signature_brings_back_a_range_with_a_new_key_beside_an_empty_disk() {
-    let mut cluster = Cluster::new(3, 1);
-    let [_, emptied, node] = cluster.voters();
-    cluster.amend(|charter| charter.limits.dead_after_ms = 600_000);
-    cluster.keys.map = cluster.map().clone();
-    cluster.write("a");
-    cluster.stop(node);
-    cluster.write("k");
-    cluster.lose_power(emptied);
-    cluster.disk(emptied).wipe();
-    [node, emptied].into_iter().for_each(|id| replace_key(&mut cluster, id));
-    [node, emptied].into_iter().for_each(|id| cluster.start(id));
-    cluster.run(2 * LAPSED_MS);
-    cluster.sign_for_single_sources(&[node, emptied]);
-    cluster.write("b");
-    cluster.assert_holds("k");
-}
