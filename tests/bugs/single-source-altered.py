@@ -1,4 +1,4 @@
-"""An altered row on a range's only source is not served, and reaches no other copy.
+"""An altered row on a range's only source is not served.
 
 Trigger: one voter is stopped and falls behind all the entries that are kept for it. A second copy's disk is
 emptied. On the third, a value changes under a valid checksum. Expected: the true value or an error, for as long
@@ -9,33 +9,12 @@ must then serve. The bug: the other two took the third's image as their single s
 import os
 import shutil
 import signal
-import struct
 import time
-import zlib
-from pathlib import Path
-from typing import Any
 
-from kit import Cluster, isolate, now, until, verdict
+from kit import Cluster, Err, isolate, now, until, verdict
+from kit_tables import alter
 
 isolate()
-
-
-def alter(store: Any, old: bytes, new: bytes) -> Any:
-    for table in Path(store).glob("*.table"):
-        data, offset = bytearray(table.read_bytes()), 0
-        if (at := data.find(old)) < 0:
-            continue
-        while (end := offset + 12 + struct.unpack_from("<I", data, offset + 4)[0]) <= at:
-            offset = end
-        number = int(table.stem)
-        checksum = lambda: struct.pack(
-            "<I", zlib.crc32(data[offset + 4 : end], (number << 24 | number >> 8) & 0xFFFFFFFF ^ offset)
-        )
-        assert data[offset : offset + 4] == checksum()
-        data[at : at + len(new)] = new
-        data[offset : offset + 4] = checksum()
-        return table.write_bytes(data)
-    raise RuntimeError("the row is in no table")
 
 
 with Cluster(nodes=3, racks=3, ranges=1, dead_after="5s", range_bytes="1MiB", memory="128MiB") as c:
@@ -55,8 +34,8 @@ with Cluster(nodes=3, racks=3, ranges=1, dead_after="5s", range_bytes="1MiB", me
     start = now()
     while now() - start < 25:
         reply = r("GET", "balance")
-        if isinstance(reply, bytes) and reply.startswith(b"=9000="):
-            verdict(False, f"GET -> {reply[:6]!r}; alerts {sorted({a['kind'] for a in c.ask('alerts')})}")
+        if not isinstance(reply, Err) and reply != b"=1000=" + padding:
+            verdict(False, f"GET -> {reply!r:.40}; alerts {sorted({a['kind'] for a in c.ask('alerts')})}")
         time.sleep(0.5)
     says = "draft vouch" in c.cli("status").stdout and "one-source-left" in c.cli("health").stdout
     if is_control and says:

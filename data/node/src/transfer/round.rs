@@ -184,11 +184,13 @@ impl Round {
     }
 
     /// Whether operators have named `source` the survivor of a range that has yet to get its second copy. The map goes
-    /// on naming it, so this copy must never have had a part in the range, and no one may tell of a leader's entry.
+    /// on naming it, so this copy must be one of the first voters and never have had a part in the range, and no one
+    /// may tell of a leader's entry.
     fn begins_rebuild(&self, copy: &State, source: Seat, env: &Env) -> bool {
         env.chain.map().rebuilt_from(copy.range()).is_some_and(|(_, survivor)| survivor == source.node)
             && copy.raft.log().last().max(self.hold.committed).term <= REBUILT_TERM
             && !env.starts.is_fenced(copy.range())
+            && env.recorded_voters(copy.range()).is_some_and(|(_, voters)| voters.contains(&copy.raft.me()))
     }
 
     /// The copy whose image this one would take if operators signed for it.

@@ -234,7 +234,8 @@ impl Seconds {
             let fetch = || Body::Raft(RaftMessage::Fetch { after: wait.entry.index - 1 });
             copy.latest().voters.iter().filter(is_asked).for_each(|seat| out.send(*seat, fetch()));
         }
-        if wait.unsigned.is_none() && wait.is_stranded(copy, env) {
+        wait.unsigned.take_if(|it| !it.has_source(env));
+        if wait.unsigned.is_none() && env.hears(wait.holder.node) && wait.is_stranded(copy, env) {
             wait.unsigned = Some(single_source::Wait::for_entries(copy, wait.holder, env));
             let detail = format!(
                 "its copy here cannot check an entry that only {} holds, and waits for a second or for `draft vouch`",
@@ -245,6 +246,6 @@ impl Seconds {
     }
 
     pub fn unsigned_wait(&self, env: &Env) -> Option<&single_source::Wait> {
-        self.wait.as_ref()?.unsigned.as_ref().filter(|it| !it.is_permitted(env) && env.hears(it.source.node))
+        self.wait.as_ref()?.unsigned.as_ref().filter(|it| it.is_unsigned(env))
     }
 }

@@ -247,3 +247,21 @@ fn a_range_serves_when_the_two_copies_that_are_left_of_a_move_differ() {
         assert_serves(&mut cluster);
     }
 }
+
+/// Operators would have been shown only some later wait, whose ticket names a later moment.
+#[test]
+fn a_signature_covers_no_wait_whose_source_was_silent() {
+    let (mut cluster, [source, silent, behind]) = with_one_source();
+    cluster.run_until("it waited for operators", |it| !it.tickets().is_empty());
+    let (_, ticket) = cluster.tickets()[0];
+    cluster.lose(move |sent| sent.touches(silent) || sent.touches(source));
+    cluster.run(2_000);
+    assert!(cluster.tickets().is_empty());
+    cluster.amend(|charter| _ = charter.vouched_starts.insert(behind, ticket + 1_500));
+    cluster.run(100);
+    cluster.disk(source).store().put(Space::Data, bytes("k"), Some(bytes("altered")));
+    cluster.lose(move |sent| sent.touches(silent));
+    assert_waits_for(&mut cluster, source);
+    cluster.sign_for_single_sources(&[behind]);
+    assert_serves(&mut cluster);
+}

@@ -7,6 +7,7 @@ use countersign_types::order::Shape;
 use countersign_types::{Bytes, ProcessId, Role};
 
 use crate::faults::is_marked;
+use crate::process::Process;
 use crate::world::World;
 use crate::{MS, Micros, SECOND, Verdict};
 
@@ -33,10 +34,21 @@ impl World<'_> {
                 if lack.starts_with(NO_REPAIR) && self.single_sources().any(|(.., is_sound)| !is_sound) =>
             {
                 self.note("seeds that end with only an altered source", format_args!("{lack}"));
-                Ok(false)
+                self.check_ranges_that_do_not_wait().map(|()| false)
             }
             verdict => verdict.map(|()| true),
         }
+    }
+
+    fn check_ranges_that_do_not_wait(&self) -> Verdict {
+        let mut waiting = Vec::new();
+        for node in self.processes.iter().filter_map(Process::node) {
+            let ranges = node.single_sources().into_iter().flat_map(|(_, waits)| waits);
+            waiting.extend(ranges.filter_map(|(range, _)| Some(node.copy(range)?.shape.span.clone())));
+        }
+        let shapes = self.log.map.ranges().filter_map(|range| self.log.map.shape(range));
+        let mut others = shapes.filter(|shape| waiting.iter().all(|span| !span.overlaps(&shape.span)));
+        others.try_for_each(|shape| self.check_equal_copies(&shape))
     }
 
     fn check_settled(&self) -> Verdict {

@@ -87,7 +87,7 @@ impl Images {
 
     /// Its wait for a second source, unless operators have signed for the one or that is silent too.
     pub fn unsigned_wait(&self, copy: &State, env: &Env) -> Option<&Wait> {
-        self.wait.as_deref().filter(|it| it.lasts(copy) && !it.is_permitted(env) && env.hears(it.source.node))
+        self.wait.as_deref().filter(|it| it.lasts(copy) && it.is_unsigned(env))
     }
 
     /// Whether it needs an image, and waits for a silent voter that it has not given up.
@@ -317,6 +317,7 @@ impl Images {
         });
         let Some(manifest) = manifest.or(contested) else {
             let source = round.single_source(copy, env);
+            source.iter().for_each(|source| turn.out.push(Action::Probe(source.node)));
             if source.is_some_and(|source| Wait::note(&mut self.wait, copy, source, round, env)) {
                 turn.out.report(self.held(copy, env));
             }
