@@ -68,3 +68,35 @@ fn a_process_that_is_put_back_with_its_memory_makes_no_majority_once_an_approver
     cluster.heal();
     assert_awaits(&mut cluster, leader, "a");
 }
+
+/// A follower's disk is cloned while it is cut off with the leader and a router, and operators vouch for the clone.
+fn vouch_for_a_clone_among(nodes: usize) {
+    let (mut cluster, mut other) = (Cluster::new(nodes, 1), Host::default());
+    let ([leader, node, _], stale) = (cluster.voters(), cluster.with_role(Role::Router)[1]);
+    cluster.amend(|charter| charter.limits.dead_after_ms = 600_000);
+    cluster.write("a");
+    other.disk.restore(&cluster.disk(node).image());
+    cluster.swap_host(node, &mut other);
+    cluster.paused.extend([leader, stale]);
+    cluster.start_on_operators_word(node);
+    cluster.set("a", "new");
+
+    cluster.swap_host(node, &mut other);
+    cluster.paused.clear();
+    let apart = [leader, node, stale];
+    cluster.lose(move |sent| apart.contains(&sent.from.id) != apart.contains(&sent.to));
+    cluster.run(31_000);
+    cluster.submit(1, Op::Get { key: bytes("a") });
+    assert!(cluster.await_result(1) != found("a"), "an old value was read");
+}
+
+#[test]
+fn a_process_that_is_cut_off_stops_within_half_a_minute_beside_a_clone_that_operators_vouch_for() {
+    vouch_for_a_clone_among(5);
+}
+
+#[test]
+#[should_panic(expected = "an old value was read")]
+fn known_issue_it_goes_on_if_most_nodes_are_cut_off_with_it() {
+    vouch_for_a_clone_among(3);
+}
