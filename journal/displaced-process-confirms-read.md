@@ -7,7 +7,7 @@
 **Cause.** A read passes no note between its two copies, so the check of starts never ran. The router compared terms, and both were in the old one.
 
 **Fix.** Each claim and opinion has a word of `Pairs`. A leader fills a part for each follower, and a follower its own part: a hash of the two ids that the two nodes have on record for each other. The router pairs
-two answers only if the parts are equal. A clone can go on in only two ways. Either the voter has recorded it, and then the hashes differ. Or the disk had shut that voter out, and then the first process leaves its part empty
+two answers only if the parts are equal. Unless [operators vouch for it](vouched-clone-old-read.md), a clone can go on in only two ways. Either the voter has recorded it, and then the hashes differ. Or the disk had shut that voter out, and then the first process leaves its part empty
 until witnesses have recorded that it let the voter back.
 
 The ids are the exact ones, and not each start's first. A displaced process takes its place back under its next id, and an opinion from before that must not fit a claim from after it.

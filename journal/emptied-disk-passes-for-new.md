@@ -17,3 +17,6 @@ if an approver is down and another has restarted since, or came late.
 **Not chosen.** A signed "first start" in the command log needs a new rule and entry, and would make every new range wait for the log.
 
 **A mistake.** At first approvers asked each other only after the first block. A new cluster then had no proofs for 5 s, which ten scenarios showed.
+
+**Another,** found by an independent test (`founding-after-approvers-restart`). An approver that recorded a blank disk before the others had answered never took it for new, so a new cluster whose approvers had restarted
+waited for a node that never came. It now goes on asking, and ends its doubt once each of the others has no record, or had none before this very start.

@@ -154,7 +154,8 @@ impl Approver {
                 let your_mark = self.watch.note_heartbeat(now, from.id, *heartbeat, chain.map());
                 let suspects = self.watch.suspects().to_vec();
                 out.send(from, HealthMessage::HeartbeatAck { nonce, head, your_mark, suspects });
-                let held = Some(self.starts.of(from.id)).filter(|held| held.latest != nonce);
+                let held = Some(self.starts.of(from.id))
+                    .filter(|held| held.latest != nonce || self.starts.is_cleared(from.id));
                 out.send_any(from, held.map(HealthMessage::Witnessed));
             }
             (Role::Node, Message::Health(HealthMessage::NewStart(start))) => {

@@ -33,6 +33,8 @@ pub struct Starts {
     pub is_awaited: bool,
     /// The nodes of which no other approver had a record.
     unknown_to_all: BTreeSet<ProcessId>,
+    /// The blank disks that it recorded before it knew that, and so not as new.
+    doubted: BTreeSet<ProcessId>,
 }
 
 impl Starts {
@@ -48,7 +50,18 @@ impl Starts {
     }
 
     pub fn of(&self, node: ProcessId) -> Witnessed {
-        self.register.of(node, self.own)
+        self.on_record(node, self.is_cleared(node))
+    }
+
+    /// `is_new` takes a doubted disk for new.
+    fn on_record(&self, node: ProcessId, is_new: bool) -> Witnessed {
+        let held = self.register.of(node, self.own);
+        Witnessed { since: if is_new && self.doubted.contains(&node) { 0 } else { held.since }, ..held }
+    }
+
+    /// Whether its doubt about the node's disk has ended, of which the node may not have heard.
+    pub fn is_cleared(&self, node: ProcessId) -> bool {
+        self.doubted.contains(&node) && self.unknown_to_all.contains(&node)
     }
 
     /// Takes a node's request. Until there is a block, a blank disk's waits for that or for the others' answers.
@@ -57,6 +70,9 @@ impl Starts {
             self.is_awaited = true;
             (height > 0).then_some(())?;
             start.since = Some(1);
+            self.doubted.extend(self.of(node).id().is_none().then_some(node));
+        } else if start.since.is_some() && start.replaces == self.of(node).latest {
+            self.doubted.remove(&node);
         }
         Some(self.record(node, start))
     }
@@ -66,13 +82,16 @@ impl Starts {
         self.of(node)
     }
 
-    fn unrecorded(&self, charter: &Charter) -> Vec<ProcessId> {
-        let is_open = |node: &ProcessId| self.of(*node).id().is_none() && !self.unknown_to_all.contains(node);
+    fn unsettled(&self, charter: &Charter) -> Vec<ProcessId> {
+        let is_open = |node: &ProcessId| {
+            (self.of(*node).id().is_none() || self.doubted.contains(node))
+                && !self.unknown_to_all.contains(node)
+        };
         charter.with_role(Role::Node).filter(is_open).collect()
     }
 
     pub fn ask(&mut self, now: Millis, me: ProcessId, charter: &Charter, out: &mut Outbox) {
-        let nodes = if now >= self.ask_at { self.unrecorded(charter) } else { Vec::new() };
+        let nodes = if now >= self.ask_at { self.unsettled(charter) } else { Vec::new() };
         if !nodes.is_empty() {
             (self.ask_at, self.told) = (now + ASK_EVERY_MS, BTreeMap::new());
             let others = charter.with_role(Role::Approver).filter(|&id| id != me);
@@ -83,7 +102,7 @@ impl Starts {
     pub fn tell(&self, to: ProcessId, mut nodes: Vec<ProcessId>, out: &mut Outbox) {
         nodes.sort_unstable();
         nodes.dedup();
-        let records = nodes.into_iter().map(|node| (node, self.of(node)));
+        let records = nodes.into_iter().map(|node| (node, self.on_record(node, true)));
         out.send(to, HealthMessage::Starts(records.collect()));
     }
 
@@ -95,13 +114,14 @@ impl Starts {
         charter: &Charter,
     ) {
         self.told.insert(from, told.into_iter().collect());
-        for node in self.unrecorded(charter) {
+        for node in self.unsettled(charter) {
             let others = charter.with_role(Role::Approver).filter(|&id| id != me);
             let records: Option<Vec<_>> = others.map(|id| self.told.get(&id)?.get(&node).copied()).collect();
             let Some(records @ [first, ..]) = records.as_deref() else { continue };
-            if records.iter().all(|it| it.id().is_none()) {
+            let own = self.of(node).id();
+            if records.iter().all(|it| it.id().is_none() || (it.id() == own && it.since == 0)) {
                 self.unknown_to_all.insert(node);
-            } else if records.iter().all(|it| it.id() == Some(first.latest)) {
+            } else if own.is_none() && records.iter().all(|it| it.id() == Some(first.latest)) {
                 let since = records.iter().map(|it| it.since).max();
                 self.record(node, NewStart { id: first.latest, replaces: self.own, since });
             }

@@ -63,6 +63,21 @@ fn operators_can_vouch_for_a_new_disk_for_which_approvers_came_too_late() {
 }
 
 #[test]
+fn so_do_approvers_that_have_restarted_and_come_one_by_one_after_the_nodes() {
+    let mut cluster = Cluster::new(3, 1);
+    let (voters, approvers) = (cluster.voters(), cluster.with_role(Role::Approver));
+    approvers.iter().chain(&voters).for_each(|&id| empty(&mut cluster, id));
+    approvers.iter().for_each(|&id| cluster.start(id));
+    cluster.run_until("there was a block", |it| it.map().height() > 1);
+    approvers.iter().for_each(|&id| cluster.stop(id));
+    for &id in voters[1..].iter().chain(&approvers) {
+        cluster.start(id);
+        cluster.run(3_000);
+    }
+    cluster.write("a");
+}
+
+#[test]
 fn two_approvers_show_a_disk_old_although_it_restarts_between_their_answers() {
     for is_checkpointed in [false, true] {
         let mut cluster = Cluster::new(3, 1);
