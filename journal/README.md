@@ -267,6 +267,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [A node erased its disk at a rotation of its key, while a range needed it](new-voter-erases-itself.md)
 - [A write overtook one that got NOLOG](nolog-leaves-a-gap.md)
 - [A restart forgot that a witness had called the disk old](objections-lost-in-restart.md)
+- [An empty router with an old charter file takes a rival log](old-charter-file-takes-rival-log.md)
 - [A disk that a witness knew to be old could be vouched for](old-disk-vouched.md)
 - [Two processes counted as one node](old-host-returns.md)
 - [A range forgot the router that had run longest](old-router-forgotten.md)
@@ -356,6 +357,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [Ids that an earlier release had restored expired before their keys opened](upgrade-in-restore-expires-ids.md)
 - [A lying node could stop a range for good by using up its terms](used-up-terms.md)
 - [`verify` passed a backup whose signature was damaged](verify-skips-signature.md)
+- [Operators vouched for a clone whose original still served](vouched-clone-old-read.md)
 - [A waiver could not be submitted twice](waiver-not-repeatable.md)
 - [A former survivor with a new disk made its range again, empty](wiped-survivor-rebuilds-again.md)
 - [Three small faults of a session](write-once-refusal-unlogged.md)
