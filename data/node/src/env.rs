@@ -49,6 +49,8 @@ pub struct Local {
     pub lapse: Lapse,
 
     pub disk_full: bool,
+    /// When it last was.
+    pub disk_full_at: Option<Millis>,
     pub disk_has_passed: bool,
     pub unsynced_bytes: Lsn,
     /// Since when the log's syncs, and the store's reads and writes, have been waiting with no progress.

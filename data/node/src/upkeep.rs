@@ -70,6 +70,7 @@ pub fn admit_moves(executor: &mut Executor, at_least: usize) {
 
 pub fn watch_space(Executor { env, services, .. }: &mut Executor) {
     let is_full = services.store.nearly_full();
+    env.local.disk_full_at = is_full.then(|| env.now()).or(env.local.disk_full_at);
     if std::mem::replace(&mut env.local.disk_full, is_full) != is_full {
         env.peers.has_changed = true;
         if is_full {

@@ -2,9 +2,10 @@
 
 use std::ops::RangeInclusive;
 
-use countersign_raft::Index;
+use countersign_raft::Environment;
 use countersign_types::Millis;
 
+use crate::env::Env;
 use crate::gauge::Gauge;
 use crate::range::state::State;
 
@@ -16,9 +17,10 @@ pub const SMALLER_AGAIN_MS: RangeInclusive<Millis> = 2_000..=300_000;
 /// An image waits this long for room before it is given up. Rows take less in a table than they count for before.
 pub const FULL_PAUSE_MS: Millis = 10_000;
 
+/// Time enough for the copies of a node that has found room to begin their images.
+const LATELY_FULL_MS: Millis = 300_000;
+
 pub struct Sidelined {
-    /// The copy has caught up in some other way once it has committed more than this.
-    pub commit: Index,
     /// When it last began to ask, and when it may again.
     pub asked_at: Millis,
     pub ask_at: Millis,
@@ -26,11 +28,10 @@ pub struct Sidelined {
     pub gauge: Option<Gauge>,
 }
 
-impl Sidelined {
-    /// Whether the image that it is about to take is only for want of space: it is the smaller, or the copy is sound
-    /// and has stood still since its disk was full.
-    pub fn explains(&self, copy: &State) -> bool {
-        self.gauge.as_ref().is_some_and(|gauge| gauge.has_enough() == Some(true))
-            || (copy.is_whole() && copy.raft.commit().index == self.commit)
-    }
+/// Whether the image that the copy is about to take is only for want of space: it is the smaller, or the copy is sound
+/// and its node has lately been full. Such a copy may have caught up in part, or been split off one that has.
+pub fn explains(sidelined: Option<&Sidelined>, copy: &State, env: &Env) -> bool {
+    let gauge = sidelined.and_then(|it| it.gauge.as_ref());
+    let was_full = env.local.disk_full_at.is_some_and(|at| env.now() - at < LATELY_FULL_MS);
+    gauge.is_some_and(|gauge| gauge.has_enough() == Some(true)) || (copy.is_whole() && was_full)
 }

@@ -30,10 +30,9 @@ impl Images {
             return false;
         }
         let (is_due, has_margin) = (self.wants_smaller(copy, env), turn.store.usage().free_bytes > 0);
-        let (now, commit) = (env.now(), copy.raft.commit().index);
-        let new = || Box::new(Sidelined { commit, asked_at: now, ask_at: now, gauge: None });
+        let now = env.now();
+        let new = || Box::new(Sidelined { asked_at: now, ask_at: now, gauge: None });
         let sidelined = self.sidelined.get_or_insert_with(new);
-        sidelined.commit = commit;
         let may_go_on = match &self.stage {
             _ if self.catch_up.is_some() => has_margin && copy.needs_full_voters(env),
             Stage::Asking(_) => true,

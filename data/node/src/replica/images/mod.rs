@@ -24,7 +24,7 @@ use crate::transfer::catch_up::{CatchUp, Progress};
 use crate::transfer::intake::Lane;
 use crate::transfer::receiver::{Compared, Installed, Receiver};
 use crate::transfer::round::Round;
-use crate::transfer::sidelined::Sidelined;
+use crate::transfer::sidelined::{self, Sidelined};
 use crate::transfer::single_source::Wait;
 use crate::transfer::source::Source;
 use crate::work::budget::{Class, bytes_work};
@@ -373,7 +373,7 @@ impl Images {
                 self.fail(copy, turn);
                 return false;
             }
-            let is_sidelined = self.sidelined.as_ref().is_some_and(|it| it.explains(copy));
+            let is_sidelined = sidelined::explains(self.sidelined.as_deref(), copy, turn.env);
             if is_sidelined && is_chosen && receiver.manifest.is_checked {
                 trash::erase(&copy.shape().span, turn.store, turn.env);
             }
