@@ -97,19 +97,20 @@ pub fn run(seed: u64, mode: Mode, tracer: Option<Tracer<'_>>) -> Result<Tally, F
         if let Some(liar) = world.scenario.lying_node {
             world.endure_a_lying_node(liar)?;
             world.await_repair()?;
-            return world.read_back();
+            return world.read_back(&[]);
         }
         if mode == Mode::Outages {
             world.endure_outages()?
         } else {
             world.weather_storms()?
         }
-        if mode == Mode::Fuzz || !world.await_repair_or_refusal()? {
+        if mode == Mode::Fuzz {
             return Ok(());
         }
-        world.read_back()?;
+        let waiting = world.await_repair_or_refusal()?;
+        world.read_back(&waiting)?;
         world.expect_a_lie_reported()?;
-        if world.random.random_ratio(1, 3) { world.isolate_a_node() } else { Ok(()) }
+        if waiting.is_empty() && world.random.random_ratio(1, 3) { world.isolate_a_node() } else { Ok(()) }
     }));
     let verdict = verdict.unwrap_or_else(|panic| {
         let text = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref().copied());

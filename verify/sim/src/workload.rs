@@ -128,6 +128,8 @@ pub struct Workload {
     unique: u64,
     /// Clients finish what they have begun, and begin nothing.
     pub closing: bool,
+    /// Some keys stay down, so they repeat no command that fails.
+    pub gives_up: bool,
     pub last_failure: Option<Failure>,
 }
 
@@ -145,6 +147,7 @@ impl Workload {
             drivers: BTreeMap::new(),
             unique: ABSENT,
             closing: false,
+            gives_up: false,
             last_failure: None,
         }
     }
@@ -435,6 +438,7 @@ impl World<'_> {
         {
             self.judge::<()>(format!("a page lists {row:?}, which no client wrote"))?;
         }
+        let goes_on = result.is_ok() || !self.workload.gives_up;
         let next = match task {
             Task::Moments(task) => {
                 let next = self.workload.moments.finish(task, result, &mut self.random);
@@ -444,7 +448,7 @@ impl World<'_> {
             }
             task => self.workload.finish(task, result),
         };
-        self.workload.clients[index].next = next.or_else(|why| self.judge(why))?;
+        self.workload.clients[index].next = next.or_else(|why| self.judge(why))?.filter(|_| goes_on);
         let rest = self.random.random_range(0..self.scenario.think_time);
         self.schedule(rest, Event::Client(index));
         Ok(())
@@ -479,23 +483,36 @@ impl World<'_> {
     }
 
     /// Reads every checked key and writes every range. The cluster is whole, so nothing may fail.
-    pub fn read_back(&mut self) -> Verdict {
-        self.workload.payments.clone().into_iter().try_for_each(|payment| self.demand(|_| pay(payment)))?;
+    pub fn read_back(&mut self, waiting: &[Span]) -> Verdict {
+        self.workload
+            .payments
+            .clone()
+            .into_iter()
+            .try_for_each(|payment| self.demand(waiting, |_| pay(payment)))?;
         for letter in 0..LETTERS {
-            self.demand(|workload| workload.get(letter))?;
-            self.demand(|workload| workload.increment(letter))?;
+            self.demand(waiting, |workload| workload.get(letter))?;
+            self.demand(waiting, |workload| workload.increment(letter))?;
             let ledger = Op::GetMany { keys: vec![key(letter, "ledger")] };
-            self.demand(|_| (Task::Reconcile(letter), Command::One(ledger)))?;
+            self.demand(waiting, |_| (Task::Reconcile(letter), Command::One(ledger)))?;
         }
-        self.demand(|workload| workload.list(false))?;
-        (0..BANKS).try_for_each(|bank| self.demand(|_| (Task::Audit(bank), Command::One(accounts(bank)))))
+        self.demand(waiting, |workload| workload.list(false))?;
+        (0..BANKS)
+            .try_for_each(|bank| self.demand(waiting, |_| (Task::Audit(bank), Command::One(accounts(bank)))))
     }
 
-    fn demand(&mut self, begin: impl FnOnce(&mut Workload) -> (Task, Command)) -> Verdict {
+    /// It may fail only if it needs some of the `waiting` keys, as a listing does.
+    fn demand(&mut self, waiting: &[Span], begin: impl FnOnce(&mut Workload) -> (Task, Command)) -> Verdict {
         self.workload.last_failure = None;
-        self.workload.clients[0].next = Some(begin(&mut self.workload));
+        let (task, command) = begin(&mut self.workload);
+        let may_fail =
+            waiting.iter().any(|span| matches!(task, Task::Purges(_)) || command.route().lies_in(span));
+        self.workload.clients[0].next = Some((task, command));
         self.schedule(0, Event::Client(0));
         ensure!(self.run_until(5 * SECOND, |world| world.workload.is_idle())?, "a command got no result");
-        self.workload.last_failure.take().map_or(Ok(()), |why| Err(format!("the read-back failed: {why}")))
+        self.workload
+            .last_failure
+            .take()
+            .filter(|_| !may_fail)
+            .map_or(Ok(()), |why| Err(format!("the read-back failed: {why}")))
     }
 }

@@ -4,10 +4,9 @@ use std::collections::BTreeMap;
 
 use countersign_types::disk::Space;
 use countersign_types::order::Shape;
-use countersign_types::{Bytes, ProcessId, Role};
+use countersign_types::{Bytes, ProcessId, Role, Span};
 
 use crate::faults::is_marked;
-use crate::process::Process;
 use crate::world::World;
 use crate::{MS, Micros, SECOND, Verdict};
 
@@ -27,28 +26,33 @@ impl World<'_> {
         Ok(())
     }
 
-    /// The same after alterations. Returns false if a range rightly stays down, since its only source may be altered.
-    pub fn await_repair_or_refusal(&mut self) -> Verdict<bool> {
-        match self.await_repair() {
-            Err(lack)
-                if lack.starts_with(NO_REPAIR) && self.single_sources().any(|(.., is_sound)| !is_sound) =>
-            {
-                self.note("seeds that end with only an altered source", format_args!("{lack}"));
-                self.check_ranges_that_do_not_wait().map(|()| false)
-            }
-            verdict => verdict.map(|()| true),
-        }
+    /// The same after alterations, when a range may rightly stay down. All others must then have equal copies. Returns
+    /// the keys that wait.
+    pub fn await_repair_or_refusal(&mut self) -> Verdict<Vec<Span>> {
+        let Err(lack) = self.await_repair() else { return Ok(Vec::new()) };
+        let waiting = self.keys_with_an_altered_source();
+        ensure!(lack.starts_with(NO_REPAIR) && !waiting.is_empty(), "{lack}");
+        self.note("seeds that end with only an altered source", format_args!("{lack}"));
+        let shapes = self.log.map.ranges().filter_map(|range| self.log.map.shape(range));
+        let others = shapes.filter(|shape| waiting.iter().all(|span| !span.overlaps(&shape.span)));
+        Vec::from_iter(others).iter().try_for_each(|shape| self.check_equal_copies(shape))?;
+        self.workload.gives_up = true;
+        ensure!(self.run_until(PATIENCE, |world| world.workload.is_idle())?, "a client is still waiting");
+        Ok(waiting)
     }
 
-    fn check_ranges_that_do_not_wait(&self) -> Verdict {
-        let mut waiting = Vec::new();
-        for node in self.processes.iter().filter_map(Process::node) {
-            let ranges = node.single_sources().into_iter().flat_map(|(_, waits)| waits);
-            waiting.extend(ranges.filter_map(|(range, _)| Some(node.copy(range)?.shape.span.clone())));
+    /// A ticket covers all of a node's waits, so one source that may be altered holds up the rest.
+    fn keys_with_an_altered_source(&self) -> Vec<Span> {
+        let unsigned = self.single_sources().filter(|&(.., is_sound)| !is_sound);
+        let mut spans = Vec::new();
+        for node in unsigned.filter_map(|(id, ..)| self.process(id).node()) {
+            let waits = node.single_sources().into_iter().flat_map(|(_, waits)| waits);
+            // A copy from before a split still owns the child's keys on its node.
+            let copies = waits
+                .flat_map(|(range, _)| self.processes.iter().filter_map(move |it| it.node()?.copy(range)));
+            spans.extend(copies.map(|copy| copy.shape.span.clone()));
         }
-        let shapes = self.log.map.ranges().filter_map(|range| self.log.map.shape(range));
-        let mut others = shapes.filter(|shape| waiting.iter().all(|span| !span.overlaps(&shape.span)));
-        others.try_for_each(|shape| self.check_equal_copies(&shape))
+        spans
     }
 
     fn check_settled(&self) -> Verdict {

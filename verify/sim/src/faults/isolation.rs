@@ -69,7 +69,7 @@ impl World<'_> {
         }
         (self.network, self.harm.isolated) = (Network::default(), Some((node, self.time + LEAST_CALM)));
         self.await_repair()?;
-        self.read_back()
+        self.read_back(&[])
     }
 
     /// Waits until the storms' probations and outages have ended, as they must.
