@@ -140,5 +140,5 @@ Changed tests that are not listed were judged as strict, or stricter, but for th
 | The judge of the 4 s in `tests/promises` | It times every command of a pipeline again | Stricter. `--strain overload` fails it on a crowded machine |
 | The expected failure of a fast coordinator | Its set-up counts all orders, and not each second's | Looser, in the set-up only |
 
-No one else has checked these: three tests of the approvers that sent an empty batch as an honest one, and now send a legal move; `paced-repair-blames-leaders`, which fills its charter with observers; the rules' `merges.rs` and `starts.rs`, as they were made strict again;
+No one else has checked these: three tests of the approvers that sent an empty batch as an honest one, and now send a legal move; `paced-repair-blames-leaders`, which fills its charter with observers; the rules' `merges.rs` and `starts.rs`, as they were made strict again; three of Raft's scripts, which each lose a message to a follower that is not heard; the tests of crash loops and of epochs that no node answers; `epoch-never-adopts-last-move`, which tries its set-up up to five times;
 and whatever changed in answer to the verdicts above.
