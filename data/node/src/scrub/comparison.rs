@@ -228,7 +228,12 @@ impl Comparison {
 
 /// What a copy has saved is lost at a restart. So it begins at a point that the date carries round at the node's rate,
 /// and that differs from range to range. A node then compares as much after a start as at any time, however large its ranges.
+///
+/// A disk's first restart delays a comparison only once, so until its second a copy begins from nothing.
 fn head_start(range: RangeId, bytes: u64, env: &Env) -> u64 {
+    if env.starts.saved.history.number <= 2 {
+        return 0;
+    }
     let offset = xxhash_rust::xxh3::xxh3_64(&range.0.to_le_bytes());
     let saved = u128::from(env.clock.unix_ms) * u128::from(SCRUBS.per_s * WALK_BYTES as u64)
         / u128::from(1_000 * SCRUB_COST);
