@@ -303,6 +303,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [Remembered replies took a repairing node far past its memory](repair-memory-old-replies.md)
 - [The console overstated a repair of overwritten data](repair-overstated.md)
 - [A repair over a slow link sent its data six times](repair-slow-link.md)
+- [An alert lost the key on which copies differed](repeat-hides-the-key.md)
 - [A restore dropped keys that begin `countersign:unfinished-restore`](reserved-prefix-dropped.md)
 - [Ordinary restarts raised `late-statement` against honest nodes](restart-raises-late-statement.md)
 - [Restarts amid purges had a node accused of `flood`](restarts-during-purges-flood.md)

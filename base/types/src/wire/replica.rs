@@ -77,7 +77,7 @@ pub enum Job {
     Write(Command),
     /// A transaction that its `WATCH` stops. The leader judges that from the log.
     Abort(Command),
-    /// The ticket's write has run before, and its reply is recalled.
+    /// A [`Self::RepeatAt`] that names no key, as earlier releases logged it.
     Repeat,
     /// Deletes those of the effects' `ONCE` ids that have expired by the life that it states, as earlier releases logged it.
     Expire,
@@ -92,9 +92,15 @@ pub enum Job {
     Purge(Box<Purge>),
     /// Deletes those of the effects' `ONCE` ids that the permit covers, and dates those that a restore has brought.
     ExpireBy(Box<Permit>),
+    /// The ticket's write has run before, and its reply is recalled. The write's key serves only to report a difference.
+    RepeatAt(crate::Bytes),
 }
 
 impl Job {
+    pub fn is_repeat(&self) -> bool {
+        matches!(self, Self::Repeat | Self::RepeatAt(_))
+    }
+
     pub fn command(&self) -> Option<&Command> {
         match self {
             Self::Write(command) | Self::Abort(command) | Self::Read(command, ..) => Some(command),

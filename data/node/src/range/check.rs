@@ -248,7 +248,7 @@ pub fn decode(copy: &State, index: Index, entry: &Entry<&[u8]>) -> Result<Payloa
 
 /// Reads and repeats change nothing.
 fn outcome(job: &Job, written: Written) -> Outcome {
-    if matches!(job, Job::Read(..) | Job::Repeat) { Outcome::Nothing } else { Outcome::Write(written) }
+    if matches!(job, Job::Read(..)) || job.is_repeat() { Outcome::Nothing } else { Outcome::Write(written) }
 }
 
 /// Returns its reply, if it has one.
@@ -312,7 +312,7 @@ pub fn work_out(
             *effects = past::confirm(work.rows(), bounds, clock, newest)?;
             None
         }
-        Job::Set | Job::Import | Job::Repeat => None,
+        Job::Set | Job::Import | Job::Repeat | Job::RepeatAt(_) => None,
     })
 }
 
@@ -326,6 +326,7 @@ fn subject(work: &Work) -> String {
     match (&work.job, work.rows().first()) {
         (job, _) if let Some(command) = job.command() => command_subject(command),
         (Job::Purge(purge), _) => kv::describe_row(Space::Data, &purge.span.start),
+        (Job::RepeatAt(key), _) => kv::describe_row(Space::Data, key),
         (_, Some(effect)) => kv::describe_row(effect.space, &effect.key),
         (_, None) => "a repeated write".into(),
     }
@@ -351,7 +352,7 @@ fn dissent(copy: &State, work: &Work, env: &Env, out: &mut Actions) {
     // A copy that has applied more than its leader had may have dropped the session, and cannot judge a repeat.
     let is_forgotten = |ticket| copy.summary.sessions.forgotten(ticket).is_some();
     // In a replay, it has said so before it restarted.
-    if env.local.is_replaying || (work.job == Job::Repeat && work.ticket.is_some_and(is_forgotten)) {
+    if env.local.is_replaying || (work.job.is_repeat() && work.ticket.is_some_and(is_forgotten)) {
         return;
     }
     differ(copy, &subject(work), out);

@@ -2,7 +2,7 @@
 
 use countersign_kv::{self as kv, Clock};
 use countersign_raft::Index;
-use countersign_types::command::{Command, Effect, Op, Reply};
+use countersign_types::command::{Command, Effect, Op, Reply, Route};
 use countersign_types::disk::{DiskError, Store};
 use countersign_types::seal::Seal;
 use countersign_types::sessions::Recall;
@@ -107,7 +107,11 @@ impl Writes {
             return Ok(Attempt::Answered(Outcome::Overloaded));
         }
         if let Some(reply) = first_reply {
-            self.log_reply(copy, call, (Job::Repeat, reply), env, out);
+            let job = match call.command.route() {
+                Route::At(key) | Route::Below(Some(key)) => Job::RepeatAt(Bytes::copy_from_slice(key)),
+                Route::Below(None) => Job::Repeat,
+            };
+            self.log_reply(copy, call, (job, reply), env, out);
             return Ok(Attempt::Logged);
         }
         if let Some(refusal) = seals::refusal(copy, call, env) {
@@ -247,7 +251,7 @@ impl Writes {
         env: &Env,
         out: &mut Actions,
     ) {
-        let client = (job == Job::Repeat).then(|| (call.ticket, reply.clone()));
+        let client = job.is_repeat().then(|| (call.ticket, reply.clone()));
         let reply_bytes = if client.is_none() { kv::reply_bytes(&reply) } else { 0 };
         let (clock, seal) = (clock::now(copy, env), Seal { sender: call.from.id, ..Seal::default() });
         let run = Run { authors: Default::default(), meaning: kv::MEANING, once_ms: 0, job, seal };

@@ -83,7 +83,7 @@ pub fn check(
     let made;
     let command = match (&work.job, work.ticket, work.rows()) {
         _ if work.meaning != kv::MEANING => return Err(Flaw::Newer),
-        (Job::Repeat, Some(_), [])
+        (Job::Repeat | Job::RepeatAt(_), Some(_), [])
         | (Job::Expire | Job::ExpireBy(_) | Job::Sweep | Job::Open(_), None, _) => return Ok(()),
         (Job::Read(read, ..), None, []) => return check_route(shape, read.route()),
         (Job::Write(command), ..) => command,

@@ -117,6 +117,19 @@ fn a_reply_that_only_the_leader_remembers_is_not_repeated() {
 }
 
 #[test]
+fn a_repeat_on_which_copies_differ_is_reported_with_its_key() {
+    let mut cluster = Cluster::new(3, 1);
+    cluster.set("n", "1");
+    let (request, ticket) = intercept(&mut cluster);
+    cluster.sessions(cluster.voters()[0]).record(ticket, count(9).unwrap());
+    cluster.deliver_again(&[request]);
+    cluster.run(1_000);
+    let details = cluster.details.iter().filter(|(kind, _)| *kind == Kind::AnswersDiffer);
+    let details = Vec::from_iter(details.map(|(_, detail)| detail));
+    assert_eq!(details, ["its copies answer differently for the key \"n\""]);
+}
+
+#[test]
 fn a_settled_write_does_not_run_again_for_a_leader_that_has_lost_its_session() {
     let mut cluster = Cluster::new(3, 1);
     let (request, _) = intercept(&mut cluster);

@@ -105,6 +105,7 @@ pub struct Cluster {
     /// The range whose receipts reach no approver.
     pub lost_receipts: Option<RangeId>,
     pub reported: BTreeSet<Kind>,
+    pub details: BTreeSet<(Kind, String)>,
 }
 
 /// Processes and time.
@@ -155,6 +156,7 @@ impl Cluster {
             pending_bytes: BTreeMap::new(),
             lost_receipts: None,
             reported: BTreeSet::new(),
+            details: BTreeSet::new(),
         };
         (0..cluster.disks.len() as u16).for_each(|id| cluster.start(ProcessId(id)));
         cluster.run(2_000);
@@ -341,7 +343,10 @@ impl Cluster {
     fn send(&mut self, mut sent: Sent) {
         match &mut sent.message {
             Message::Chain(ChainMessage::Notices(notices)) => {
-                self.reported.extend(notices.iter().map(|notice| notice.value.report.kind))
+                for report in notices.iter().map(|notice| &notice.value.report) {
+                    self.reported.insert(report.kind);
+                    self.details.insert((report.kind, report.detail.clone()));
+                }
             }
             Message::Control(ControlMessage::DatedStatements(signed)) => {
                 let mut statements = signed.value.clone();
