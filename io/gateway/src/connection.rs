@@ -9,7 +9,8 @@ use countersign_types::Millis;
 
 use crate::gauges::Counts;
 use crate::limits::{
-    HANDSHAKE_BYTES, LINGER_MS, LOGIN_WITHIN_MS, MOST_BYTES_OF_ONE_ANONYMOUS, PROMPT_MS, WRITES_PER_VISIT,
+    HANDSHAKE_BYTES, LINGER_MS, LOGIN_WITHIN_MS, MOST_BYTES_OF_ONE_ANONYMOUS, PROMPT_MS, STALLED_INPUT_MS,
+    WRITES_PER_VISIT,
 };
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -44,6 +45,10 @@ pub struct Connection {
     /// When it was accepted, or last seen logged in.
     trusted_ms: Millis,
     written_ms: Millis,
+    read_ms: Millis,
+    /// Since when the session has refused everything, and whether its replies were held back at the last visit.
+    refusing_ms: Option<Millis>,
+    holds_replies: bool,
 }
 
 impl Connection {
@@ -58,6 +63,9 @@ impl Connection {
             horizons,
             trusted_ms: now_ms,
             written_ms: now_ms,
+            read_ms: now_ms,
+            refusing_ms: None,
+            holds_replies: false,
         }
     }
 
@@ -77,7 +85,7 @@ impl Connection {
     }
 
     pub fn can_write(&self) -> bool {
-        self.stream.is_writable() && !self.session.output().is_empty()
+        self.stream.is_writable() && !self.session.output().is_empty() && !self.holds_replies
     }
 
     /// Whether input that comes now was not set off by the last reply: another is owed, or it lay idle in a pool.
@@ -135,6 +143,9 @@ impl Connection {
             Ok(!self.has_ended)
         };
         self.has_ended |= matches!(more, Ok(false));
+        if count > 0 {
+            self.read_ms = service.now_ms;
+        }
         match (more, self.phase) {
             (Err(_), _) | (Ok(false), Phase::Lingering { .. }) => self.phase = Phase::Closed,
             // A user who is still writing has not read the last replies yet.
@@ -160,11 +171,24 @@ impl Connection {
 
     pub fn write(&mut self, service: &mut Service, counts: &mut Counts, now_ms: Millis) {
         self.session.advance(service);
+        self.refusing_ms = self.session.refuses_everything().then(|| self.refusing_ms.unwrap_or(now_ms));
+        self.holds_replies = self.refusing_ms.is_some_and(|since_ms| self.awaits_pause(since_ms, now_ms));
         if matches!(self.phase, Phase::Open | Phase::Finishing)
+            && !self.holds_replies
             && self.try_write(service, counts, now_ms).is_err()
         {
             self.phase = Phase::Closed;
         }
+    }
+
+    /// A write that has begun to arrive when a refusal leaves is refused too, and on a full link there always is one. So
+    /// refusals wait until the client has sent all that it will without them. Each wait may be twice as long as the last.
+    fn awaits_pause(&self, refusing_ms: Millis, now_ms: Millis) -> bool {
+        self.phase == Phase::Open
+            && self.session.is_midway()
+            && self.session.wanted_bytes() > 0
+            && now_ms < self.read_ms + STALLED_INPUT_MS
+            && now_ms < self.written_ms + self.written_ms.saturating_sub(refusing_ms)
     }
 
     /// Takes no more commands, and closes once those already taken are answered.
@@ -297,6 +321,38 @@ mod tests {
         pair.send("SET a older\r\n");
         pair.read();
         assert_eq!(pair.take_keys(), [b"a"]);
+    }
+
+    #[test]
+    fn a_client_that_waits_for_replies_is_served_again_though_it_fills_its_link() {
+        const WAITING: usize = 8;
+        let mut pair = Pair::new();
+        pair.write();
+        pair.client.read_exact(&mut [0; 5]).unwrap();
+        pair.client.set_nonblocking(true).unwrap();
+        pair.send("SET a 1\r\n");
+        pair.connection.read(&mut pair.service, Admission::Refuse, 0, READ_BYTES);
+        // Each reply sets off another write, and the link has always just begun one if any is left to send.
+        pair.send("SET a");
+        let (mut sent, mut answered) = (1, 0);
+        for now_ms in (0..5_000).step_by(10) {
+            pair.service.now_ms = now_ms;
+            pair.read();
+            pair.connection.write(&mut pair.service, &mut Counts::default(), now_ms);
+            if !pair.take_keys().is_empty() {
+                return;
+            }
+            let (mut replies, was_dry) = (Vec::new(), sent == answered + WAITING);
+            _ = pair.client.read_to_end(&mut replies);
+            answered += replies.iter().filter(|&&byte| byte == b'\n').count();
+            if was_dry && sent < answered + WAITING {
+                pair.send("SET a");
+            } else if !was_dry {
+                sent += 1;
+                pair.send(if sent < answered + WAITING { " 1\r\nSET a" } else { " 1\r\n" });
+            }
+        }
+        panic!("all {sent} writes were refused");
     }
 
     #[test]

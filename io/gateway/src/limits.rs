@@ -45,6 +45,8 @@ pub(crate) const READING_TIME_PER_TURN: Duration = Duration::from_millis(50);
 /// Memory is counted at once after a result this large, and otherwise at the end of the turn.
 pub(crate) const COUNTED_RESULT_BYTES: usize = 1 << 10;
 pub(crate) const SWEEP_EVERY_MS: Millis = 100;
+/// A client that stops for this long within a request may be waiting for replies. It outlasts a lost packet.
+pub(crate) const STALLED_INPUT_MS: Millis = 500;
 
 /// It leaves a command the time to outlast a failover and still be answered within 4 s.
 pub(crate) const MAX_QUEUE_WAIT_MS: Millis = 1_000;

@@ -29,6 +29,11 @@ impl Session {
         self.bars.has(Scope::Everything)
     }
 
+    /// Whether only a part of a request has come.
+    pub fn is_midway(&self) -> bool {
+        self.parser.is_midway()
+    }
+
     /// What becomes of input that is `offered` so.
     #[inline]
     pub fn admission(&self, offered: Admission) -> Admission {
