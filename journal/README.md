@@ -176,6 +176,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [An honest coordinator signed too large a batch, and never balanced](balance-batch-too-large.md)
 - [A batch of writes ran twice](batch-applied-twice.md)
 - [A repair skipped its only destination for ten times `dead_after`](blamed-learner-skipped.md)
+- [After an outage, a connection that filled its link was refused for good](busy-connection-refused-for-good.md)
 - [A value that was altered in the leader's cache made its key unreadable](cached-row-altered.md)
 - [`can-stop` called a node safe to stop with two approvers and no coordinator](can-stop-ignores-other-roles.md)
 - [A clean stop proved nothing after two approvers were replaced](clean-stop-unproved-after-new-approvers.md)
@@ -339,6 +340,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [A queue's range never split again](stale-split-key.md)
 - [A log that no one read hung the router](stalled-log-hangs-router.md)
 - [Stopped backups ended a running one's snapshot](stopped-backups-evict-running-one.md)
+- [A drained node that was down at its retirement erased the writes that it kept](stopped-node-erases-kept-writes.md)
 - [A lost or old store passed for a sound disk](store-folder-lost.md)
 - [A leader whose checkpoint hung refused writes for good](store-sync-hangs.md)
 - [A write overtook one that got DISKFULL, TAGFULL or DISPUTED](tagfull-overtaken.md)

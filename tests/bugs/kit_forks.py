@@ -46,7 +46,7 @@ def fork(c: Cluster, on_discarded: Any, on_kept: Any, nodes: Any) -> Any:
 
 
 def settle(c: Cluster) -> Any:
-    new, allow = ["a5", "a6"], ["undo", "discard"]
+    new, allow = ["a5", "a6"], ["undo", "discard", "silent"]
     proposal = prepare(
         c,
         "epoch",
@@ -59,9 +59,7 @@ def settle(c: Cluster) -> Any:
         "a1",
         allow=allow,
     )
-    options = (
-        ["--allow", "undo", "--allow", "discard"] if "--allow" in c.cli("submit", "--help").stdout else []
-    )
+    options = [f"--allow={slip}" for slip in allow] if "--allow" in c.cli("submit", "--help").stdout else []
     must(c.cli("submit", proposal, *options))
     for name in new:
         c.start(name)

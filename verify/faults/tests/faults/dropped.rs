@@ -58,10 +58,20 @@ fn lose_acknowledged_writes(nodes: usize, keeper: Keeper, values: &[&str]) {
     cluster.assert_clean();
     if nodes > 3 {
         cluster.enact(&format!("drain {keeper}"));
-        eventually("the drained node's retirement stops at what it keeps", || {
+        let stops = |cluster: &Cluster| {
             let refusal = cluster.try_enact(&format!("retire {keeper}")).expect_err("it would erase them");
             refusal.contains("--allow kept").then_some(()).ok_or(refusal)
+        };
+        eventually("the drained node's retirement stops at what it keeps", || stops(&cluster));
+        // Approvers that restart know nothing of its heartbeats.
+        let approvers = ["a1", "a2", "a3", "a4"];
+        cluster.terminate(&[&keeper]);
+        cluster.terminate(&approvers);
+        cluster.restart(&approvers);
+        cluster.wait_for_status("it is declared dead", |status| {
+            status.nodes.iter().any(|node| node.name == keeper && node.state == "dead")
         });
+        stops(&cluster).expect("it would erase them at its next start");
     }
 }
 
