@@ -315,6 +315,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [Retired nodes that were cut off went on serving](retired-nodes-cut-off.md)
 - [Retired nodes stretched every timeout](retired-nodes-slow-failover.md)
 - [Retiring a node erased the dropped writes that it kept](retirement-erases-kept-writes.md)
+- [Two of three nodes stopped serving while the approvers were down](returned-node-not-counted.md)
 - [Why repairs took a second image](second-images.md)
 - [A dispute could not be settled through a copy with no version](settle-misses-leader.md)
 - [A node that missed a settlement kept its version for good](settled-version-blocks-erasure.md)

@@ -44,7 +44,7 @@ impl Touch {
     pub fn tick(&self, env: &mut Env) {
         let ask_after_ms = span_ms(env) / 3;
         if self.approvers_silent_for(env) >= ask_after_ms {
-            let due = Vec::from_iter(live_nodes(env).filter(|&id| self.silent_for(id, env) >= ask_after_ms));
+            let due = Vec::from_iter(nodes(env).filter(|&id| self.silent_for(id, env) >= ask_after_ms));
             due.into_iter().for_each(|node| env.peers.probe(node));
         }
         self.judge(env);
@@ -52,8 +52,14 @@ impl Touch {
 
     fn judge(&self, env: &mut Env) {
         let span_ms = span_ms(env);
-        let heard = || live_nodes(env).filter(|&id| self.silent_for(id, env) < span_ms).count();
-        let is_out = self.approvers_silent_for(env) >= span_ms && 2 * heard() <= live_nodes(env).count();
+        let hears_most = |counts: &dyn Fn(&ProcessId) -> bool| {
+            let heard = nodes(env).filter(counts).filter(|&id| self.silent_for(id, env) < span_ms).count();
+            2 * heard > nodes(env).filter(counts).count()
+        };
+        // Without approvers, the map goes on calling a node dead after it has returned.
+        let is_out = self.approvers_silent_for(env) >= span_ms
+            && !hears_most(&|&node| node == env.me || !env.is_dead(node))
+            && !hears_most(&|_| true);
         if std::mem::replace(&mut env.peers.is_out_of_touch, is_out) != is_out {
             env.peers.has_changed = true;
             match is_out {
@@ -66,8 +72,8 @@ impl Touch {
     }
 }
 
-fn live_nodes(env: &Env) -> impl Iterator<Item = ProcessId> {
-    env.chain.charter().with_role(Role::Node).filter(|&node| node == env.me || !env.is_dead(node))
+fn nodes(env: &Env) -> impl Iterator<Item = ProcessId> {
+    env.chain.charter().with_role(Role::Node)
 }
 
 /// It leaves time to ping every node, however short `dead_after` is.

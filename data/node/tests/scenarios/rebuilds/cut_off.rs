@@ -68,6 +68,21 @@ fn without_approvers_a_range_serves_for_as_long_as_its_nodes_hear_most_others() 
 }
 
 #[test]
+fn without_approvers_a_node_that_has_returned_counts_although_the_map_calls_it_dead() {
+    let mut cluster = Cluster::new(3, 1);
+    let [returned, lost, _] = cluster.voters();
+    cluster.paused.insert(returned);
+    cluster.run_until("it is dead", |cluster| cluster.map().is_dead(returned));
+    cluster.run(1_000);
+    cluster.paused.extend(cluster.with_role(Role::Approver));
+    cluster.paused.remove(&returned);
+    cluster.run(2_000);
+    cluster.paused.insert(lost);
+    cluster.run(4 * DEAD_AFTER_MS);
+    cluster.write("k");
+}
+
+#[test]
 fn with_two_approvers_a_range_serves_however_many_other_nodes_are_down() {
     let mut cluster = Cluster::new(7, 1);
     let voters = cluster.voters();
