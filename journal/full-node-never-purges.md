@@ -16,4 +16,4 @@ Otherwise it ends the round, so that no voter keeps entries for it. While a vote
 
 **What was rejected.** Dropping a full copy's rows without knowing the image's size: it would fill again, and repeat the transfer for ever. Replacing rows piece by piece, as other images do: that takes space long before it frees any.
 
-**What is left.** A full copy that has missed more than its margin holds cannot stand in for a second voter that fails.
+**What is left.** A full copy that has missed more than its margin holds [cannot stand in](full-voter-cannot-stand-in.md) for a second voter that fails.

@@ -16,4 +16,4 @@ The leader's log could be longer than any share, because a leader without a majo
 **Smaller followers.** Those with less than a third of their leader's `--memory` could still lack the room. Lifting their limit would let a lying voter exhaust a node's memory. So each answer to a ping says how much its node has for unapplied entries, and a leader logs no more than its smallest peer could hold.
 That costs a large node some depth of pipeline beside a small one, and a liar can bring it down to that of the least setting. The test is `it_does_when_its_followers_have_far_less_memory_than_its_leader`.
 
-**What is left.** Followers whose `--memory` is lowered during that very outage can lack the room. Starting one with its former setting ends that.
+Followers whose `--memory` was lowered during that very outage [could still lack the room](memory-cut-in-outage.md).

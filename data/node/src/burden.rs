@@ -6,13 +6,14 @@ use countersign_kv as kv;
 use countersign_raft::{Index, Log};
 use countersign_types::charter::RulesVersion;
 use countersign_types::command::Effect;
-use countersign_types::disk::Space;
+use countersign_types::disk::{Space, Store};
 use countersign_types::dispute::DisputeStep;
 use countersign_types::keys::MAX_VALUE_BYTES;
 use countersign_types::wire::MAX_ENTRY_MEMORY_BYTES;
 use countersign_types::wire::replica::{Action, Job};
 use countersign_types::{ProcessId, prefetch};
 
+use crate::env::Env;
 use crate::limits::*;
 use crate::memory::{self, Room};
 use crate::range::payload::{Payload, Work};
@@ -54,14 +55,32 @@ impl Hoard {
         self.runs.front().map_or_else(Default::default, |(leader, ..)| (*leader, self.weight))
     }
 
-    /// For the next run, from a leader that has committed through `commit`. Unless what the copy holds already
-    /// `may_commit`, only the node's totals count against it.
-    pub fn burden(&self, commit: Index, may_commit: bool, room: Room) -> Burden {
+    pub fn is_overdrawn(&self) -> bool {
+        self.overdraft > LEAST_RANGE_BYTES
+    }
+
+    /// For the next run, from a node that has committed through `commit`.
+    ///
+    /// Unless what the copy holds already `may_commit`, only the node's totals count against it. Those can be too small
+    /// for a log that it must have whole before anything is freed. So one such copy at a time, for each sender, may go
+    /// past them by as much as any leader logs.
+    pub fn burden(
+        &self,
+        (from, commit): (ProcessId, Index),
+        may_commit: bool,
+        store: &dyn Store,
+        env: &Env,
+    ) -> Burden {
+        let sender = self.runs.front().map_or(from, |(leader, ..)| *leader);
+        let may_overdraw = !may_commit
+            && !env.is_swamped(store)
+            && (self.is_overdrawn() || !env.local.memory.is_overdrawn_by(sender));
+        let credit = if may_overdraw { MOST_RANGE_BYTES.saturating_sub(self.weight) } else { 0 };
         // One large write can outweigh the room, and the message after it is the first to tell of its commit.
         let leaving =
             self.runs.front().filter(|(_, last, _)| *last <= commit).map_or(0, |(.., weight)| *weight);
         let held = if may_commit { self.weight - leaving } else { 0 };
-        Burden { room, held, overdraft: self.overdraft, weight: 0, work: 0 }
+        Burden { room: env.room(from, store), credit, held, overdraft: self.overdraft, weight: 0, work: 0 }
     }
 
     pub fn add(&mut self, leader: ProcessId, log: &Log, burden: &Burden) {
@@ -83,6 +102,8 @@ impl Hoard {
 /// What one message's entries have cost so far. Those beyond its room are dropped, and their leader sends them again.
 pub struct Burden {
     room: Room,
+    /// Entries are taken whatever the room, until they weigh this much.
+    credit: usize,
     held: usize,
     overdraft: usize,
     weight: usize,
@@ -111,7 +132,8 @@ impl Burden {
         let weight = memory::entry_weight(bytes, rows) + usize::from(is_purge) * PENDING_PURGE_BYTES;
         let fits = self.room.fits(self.held + self.weight, weight);
         let overdraft = self.overdraft + if fits { 0 } else { weight };
-        let has_room = self.work < NOTES_WORK && overdraft <= LEAST_RANGE_BYTES;
+        let has_room =
+            self.work < NOTES_WORK && (overdraft <= LEAST_RANGE_BYTES || self.weight < self.credit);
         self.work += 1 + rows / 2 + bytes / NOTE_BYTES_PER_WORK + signatures * SIGNATURE_WORK;
         if has_room {
             (self.weight, self.overdraft) = (self.weight + weight, overdraft);

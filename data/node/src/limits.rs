@@ -121,7 +121,9 @@ pub const PENDING_ROW_BYTES: usize = 256;
 pub const PENDING_PURGE_BYTES: usize = 256 << 10;
 /// A range may hold this part of the memory that is still free for such entries.
 pub const RANGE_SHARE: usize = 4;
-/// It may take this much even if none is, so that a new term can open and small commands go on.
+/// And never more than this, with one entry besides, whatever `--memory` is. So any voter can make room for a whole log.
+pub const MOST_RANGE_BYTES: usize = 48 << 20;
+/// It may take this much even if none is free, so that a new term can open and small commands go on.
 pub const LEAST_RANGE_BYTES: usize = 16 << 10;
 
 // The disk

@@ -17,6 +17,8 @@ pub struct Footprint {
     pub held: usize,
     /// Entries that it has from this node, and has yet to apply.
     pub taken: (ProcessId, usize),
+    /// It has taken those past its room, since it can commit none before it has all.
+    pub is_overdrawn: bool,
 }
 
 #[derive(Default)]
@@ -26,6 +28,8 @@ pub struct Memory {
     /// All that is held or taken, and the same by the node that leads it.
     pending: usize,
     by_leader: Vec<usize>,
+    /// The leader of each copy that is overdrawn.
+    overdrawn: Vec<ProcessId>,
     /// The least that another node has for such entries.
     least_pending: Option<usize>,
 }
@@ -47,6 +51,18 @@ impl Memory {
             self.count(now.taken.0, now.taken.1, 0);
             self.count(before.taken.0, 0, before.taken.1);
         }
+        if before.is_overdrawn
+            && let Some(at) = self.overdrawn.iter().position(|&it| it == before.taken.0)
+        {
+            self.overdrawn.swap_remove(at);
+        }
+        if now.is_overdrawn {
+            self.overdrawn.push(now.taken.0);
+        }
+    }
+
+    pub fn is_overdrawn_by(&self, leader: ProcessId) -> bool {
+        self.overdrawn.contains(&leader)
     }
 
     #[inline]
@@ -76,7 +92,10 @@ impl Memory {
         let least = self.least_pending.filter(|_| leader == me).unwrap_or(usize::MAX);
         let peers_free = least.saturating_sub(2 * led);
         let has_half = free >= options.pending_bytes / 2 && peers_free >= least / 2;
-        Room { bytes: free.min(peers_free) / RANGE_SHARE, takes_any: has_little || has_half }
+        Room {
+            bytes: MOST_RANGE_BYTES.min(free.min(peers_free) / RANGE_SHARE),
+            takes_any: has_little || has_half,
+        }
     }
 }
 

@@ -140,6 +140,7 @@ impl Replica {
             replies: self.state.summary.sessions.bytes_in_memory(),
             held: self.waiting_bytes + answers,
             taken: self.hoard.taken(),
+            is_overdrawn: self.hoard.is_overdrawn(),
         }
     }
 
@@ -561,7 +562,7 @@ impl Replica {
         let (leeway, raft) = (self.seconds.leeway(&self.state, env), &mut self.state.raft);
         // Without a leader nothing is committed before the copy has the whole of the best log, and can vote.
         let may_commit = raft.log().last().term == term && raft.following(*env).is_some();
-        let burden = self.hoard.burden(slice.commit, may_commit, env.room(from.node, *store));
+        let burden = self.hoard.burden((from.node, slice.commit), may_commit, *store, env);
         let mut check = EntryCheck {
             from: Sender { node: from.node, is_author, is_seconded: seconded.is_some() },
             own: self.consents.given.as_deref(),

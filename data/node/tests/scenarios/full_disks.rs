@@ -141,3 +141,43 @@ fn an_image_goes_on_after_its_disk_has_been_full_for_a_moment() {
         |sent: &&Sent| matches!(&sent.message, Message::Replica(ReplicaMessage::Piece(it)) if it.number == 0);
     assert_eq!(cluster.history.iter().filter(is_first).count(), 1);
 }
+
+/// The full voter has missed eight times what its disk holds when another fails. Returns both.
+fn lose_a_voter_beside_one_that_is_full_and_far_behind(cluster: &mut Cluster) -> [ProcessId; 2] {
+    let ((small, _), lost) = (fill(cluster, 800), cluster.voters()[1]);
+    cluster.crash(lost);
+    cluster.run(20_000);
+    [small, lost]
+}
+
+#[test]
+fn a_range_whose_full_voter_cannot_stand_in_for_a_lost_one_goes_on_once_there_is_room() {
+    let mut cluster = Cluster::storing_missed(3, 1, u64::MAX);
+    let [small, _] = lose_a_voter_beside_one_that_is_full_and_far_behind(&mut cluster);
+    cluster.disk(small).set_capacity(100 * CAPACITY_BYTES);
+    cluster.run(10_000);
+    cluster.assert_holds("a");
+    cluster.write("b");
+}
+
+#[test]
+fn or_once_the_lost_one_is_back_and_then_deletes_free_the_disk_that_has_used_up_its_margin() {
+    let mut cluster = Cluster::storing_missed(3, 1, u64::MAX);
+    let [small, lost] = lose_a_voter_beside_one_that_is_full_and_far_behind(&mut cluster);
+    cluster.start(lost);
+    cluster.run(5_000);
+    cluster.assert_holds("a");
+    purge_from(&mut cluster, 40);
+    cluster.settle();
+    assert!(!is_full(&cluster, small) && cluster.copy(small, FIRST).unwrap().checked);
+}
+
+/// Only one disk can hold the range, and no answer is given on one node's word.
+#[test]
+#[should_panic(expected = "the range takes no deletes")]
+fn known_issue_a_range_stops_when_a_voter_fails_and_another_has_no_room_for_what_it_has_missed() {
+    let mut cluster = Cluster::storing_missed(3, 1, u64::MAX);
+    lose_a_voter_beside_one_that_is_full_and_far_behind(&mut cluster);
+    let span = Span { start: bytes(&key(0)), end: Some(bytes("l")) };
+    assert!(cluster.ask(0, Command::Purge { span }).is_ok(), "the range takes no deletes");
+}
