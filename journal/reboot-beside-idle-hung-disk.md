@@ -5,7 +5,7 @@
 **How it showed.** One node's log hung while no client wrote. Four seconds later another voter rebooted, and their ranges waited for operators, in 5 of 11 reboots.
 
 **A wrong guess.** Everyone took it that an idle node writes nothing, and so never notices the hang. We had idle nodes sync twice a second, and the script failed as often as before. Comparisons of copies write all the time.
-That change is gone again.
+That change was taken out again, [wrongly](idle-hung-disk-with-data.md).
 
 **Cause.** A trace of the real processes showed the hung node shut out after a second, and then let back again and again. Each comparison made a leader announce its commit index, to silent followers too.
 In a range that had logged nothing since the hang, the follower acknowledged what it had long held, and any acknowledgment lets a peer back. A reboot in the next 400 ms had no proof.

@@ -9,8 +9,8 @@ use std::collections::BTreeSet;
 use countersign_types::block::QUORUM;
 use countersign_types::disk::Lsn;
 use countersign_types::report::{Kind, Report};
-use countersign_types::wire::health::DiskMark;
-use countersign_types::{ProcessId, Signed};
+use countersign_types::wire::health::{DiskMark, HEARTBEAT_MS};
+use countersign_types::{Millis, ProcessId, Signed};
 
 use super::record::{DiskState, Record, SavedStart};
 use super::wal::SharedWal;
@@ -26,6 +26,8 @@ pub struct DiskAge {
     approvers: BTreeSet<ProcessId>,
     /// The end of the record that says that the test is over.
     passed_at: Lsn,
+    /// Where the log ends, and since when.
+    idle: (Lsn, Millis),
 }
 
 impl DiskAge {
@@ -57,6 +59,20 @@ impl DiskAge {
         if !self.has_passed() && self.approvers.len() >= QUORUM {
             self.state.untested = None;
             self.passed_at = self.log(wal);
+        }
+        self.exercise(wal, env);
+    }
+
+    /// Writes to a log that is idle. A disk that has hung then shows, and peers shut this node out.
+    fn exercise(&mut self, wal: &mut SharedWal, env: &Env) {
+        let ((end, since), now) = (self.idle, env.clock.steady_ms);
+        if end != wal.end() {
+            self.idle = (wal.end(), now);
+        } else if now - since >= HEARTBEAT_MS * env.peers.thinning()
+            && wal.waiting_since.is_none()
+            && !env.local.disk_full
+        {
+            self.idle = (self.log(wal), now);
         }
     }
 

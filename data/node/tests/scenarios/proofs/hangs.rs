@@ -65,22 +65,31 @@ fn load_a_lone_leader(cluster: &mut Cluster, followers: [ProcessId; 2]) {
 
 #[test]
 fn a_range_serves_again_however_often_its_leader_has_logged_writes_that_it_could_not_commit() {
-    assert_serves_behind_a_long_log(Cluster::new(3, 1));
+    assert_serves_behind_a_long_log(Cluster::new(3, 1), None);
 }
 
 #[test]
 fn it_does_when_its_followers_have_far_less_memory_than_its_leader() {
+    assert_serves_behind_a_long_log(with_pending_mib([256, 48, 48]), None);
+}
+
+#[test]
+fn it_does_when_their_memory_is_cut_during_the_outage() {
+    assert_serves_behind_a_long_log(with_pending_mib([256; 3]), Some(48 << 20));
+}
+
+fn with_pending_mib(mib: [usize; 3]) -> Cluster {
     let mut cluster = Cluster::new(3, 1);
-    for (node, mib) in cluster.voters().into_iter().zip([256, 48, 48]) {
+    for (node, mib) in cluster.voters().into_iter().zip(mib) {
         cluster.pending_bytes.insert(node, mib << 20);
         cluster.restart(node);
     }
     cluster.run(5_000);
     assert!(cluster.copy(cluster.voters()[0], FIRST).unwrap().leads);
-    assert_serves_behind_a_long_log(cluster);
+    cluster
 }
 
-fn assert_serves_behind_a_long_log(mut cluster: Cluster) {
+fn assert_serves_behind_a_long_log(mut cluster: Cluster, followers_restart_with: Option<usize>) {
     let [leader, followers @ ..] = cluster.voters();
     cluster.amend(|charter| charter.limits.dead_after_ms = 600_000);
     cluster.write("a");
@@ -91,6 +100,9 @@ fn assert_serves_behind_a_long_log(mut cluster: Cluster) {
         load_a_lone_leader(&mut cluster, followers);
         cluster.run(1_000);
     }
+    cluster
+        .pending_bytes
+        .extend(followers_restart_with.iter().flat_map(|&bytes| followers.map(|it| (it, bytes))));
     for node in cluster.voters() {
         cluster.restart(node);
     }
@@ -120,6 +132,21 @@ fn reboot_after_an_idle_log_has_hung_for(ranges: usize, hung_ms: Millis) {
 fn a_reboot_does_not_wait_for_a_voter_whose_log_hung_while_it_was_idle() {
     reboot_after_an_idle_log_has_hung_for(1, 2_500);
     reboot_after_an_idle_log_has_hung_for(30, 2_500);
+}
+
+/// Comparisons of copies write to the log too, but the more rarely the more there is to compare.
+#[test]
+fn nor_if_the_range_holds_much_data() {
+    let (mut cluster, value) = (Cluster::new(3, 1), "x".repeat(200_000));
+    let [_, node, hung] = cluster.voters();
+    cluster.amend(|charter| charter.limits.dead_after_ms = 600_000);
+    (0..100).for_each(|number| cluster.set(&format!("k{number}"), &value));
+    cluster.run(10_000);
+    cluster.slow_logs.insert(hung);
+    cluster.run(2_500);
+    cluster.lose_power(node);
+    cluster.start(node);
+    cluster.run_until("it recovered", |it| it.copy(node, FIRST).unwrap().ready);
 }
 
 #[test]
