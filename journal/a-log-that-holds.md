@@ -18,7 +18,7 @@ next write may find room, and the resend would then overtake it.
 
 **A deleted file takes every write.** So a file with no links left is opened again, without waiting for SIGHUP.
 
-**Not done.** Lines are not synced. A sync for each write would at least double a write's wait, so a router's power cut can lose the last ones.
+**Not done then.** Lines were [not synced](access-log-not-synced.md), since a sync for each write would at least double a write's wait.
 
 **Users that differ.** Each router reports a hash of the users in force, and `health` names the groups. Comparing a router's users with its own file
 would miss the commoner mistake, which is a file that was not copied. The hash covers salts, so adding one user separately on each host

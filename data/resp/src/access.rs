@@ -71,7 +71,7 @@ pub trait Sink: Debug + Send + Sync {
     /// gives their end.
     fn flush(&self) -> Result<Option<Position>, String>;
 
-    /// Whether all records up to there have left the process.
+    /// Whether all records up to there have left the process, and are synced if they went to a file.
     fn has_written(&self, _: Position) -> bool {
         true
     }

@@ -6,7 +6,7 @@
 //! that are not logged in have a queue, a share of each turn and a budget of memory of their own, so whatever
 //! they send costs users no more than that.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -53,6 +53,8 @@ pub struct Shard {
     /// behind the `hellos`.
     hellos: Hellos,
     logins: VecDeque<usize>,
+    /// The slots whose writes wait for the access log.
+    unlogged: BTreeSet<usize>,
     /// How many of the slots to visit have had the first half of their visit.
     visits: usize,
     /// The reads of clients that would have sent as much had they been answered later, so that waiting slows none of them.
@@ -73,6 +75,7 @@ impl Shard {
             admission,
             hellos,
             logins,
+            unlogged: BTreeSet::new(),
             visits: 0,
             unprompted_reads: 0,
             counts,
@@ -182,6 +185,25 @@ impl Shard {
             || (!self.admission.is_empty() && queue_moves())
     }
 
+    pub fn awaits_log(&self) -> bool {
+        !self.unlogged.is_empty()
+    }
+
+    fn release_logged(&mut self) {
+        self.unlogged.retain(|&index| {
+            let Some(connection) = self.slots.all.get_mut(index).and_then(|slot| slot.connection.as_mut())
+            else {
+                return false;
+            };
+            let is_written = connection.session.awaited_lines_are_written(&self.service);
+            if is_written == Some(true) {
+                connection.session.advance(&mut self.service);
+                self.slots.wake(index);
+            }
+            is_written == Some(false)
+        });
+    }
+
     /// Each command that it gives to `submit` must come back through [`Shard::handle_result`], with the same tag.
     pub fn take_input(
         &mut self,
@@ -189,6 +211,7 @@ impl Shard {
         is_saturated: bool,
         submit: &mut impl FnMut(u64, EncodedCommand),
     ) {
+        self.release_logged();
         let is_contended = is_saturated || !self.admission.is_empty();
         let visits = self.slots.to_visit.len().min(VISITS_PER_TURN);
         let until = is_contended.then(|| Instant::now() + READING_TIME_PER_TURN);
@@ -406,6 +429,7 @@ impl Shard {
         let slot = &mut self.slots.all[index];
         if let Some(connection) = &mut slot.connection {
             connection.write(&mut self.service, &mut self.counts, now_ms);
+            self.unlogged.extend(connection.session.awaited_lines_are_written(&self.service).map(|_| index));
         }
         if slot.connection.as_ref().is_some_and(Connection::is_closed) {
             self.slots.close(index);

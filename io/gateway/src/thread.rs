@@ -20,6 +20,9 @@ use crate::gauges::Gauges;
 use crate::limits::SWEEP_EVERY_MS;
 use crate::shard::{Input, Shard};
 
+/// While writes wait for the access log. That is about as long as a sync takes.
+const ASK_LOG_EVERY: Duration = Duration::from_millis(1);
+
 const PREFETCHED_RESULTS: usize = 8;
 
 /// The gateway's end. The thread ends when this is dropped.
@@ -66,8 +69,11 @@ impl Thread {
 
     /// Returns whether to go on.
     fn turn(&mut self, inbox: &Receiver<Input>) -> bool {
-        let max_wait =
-            if self.shard.has_work(self.router.is_saturated()) { Duration::ZERO } else { Duration::MAX };
+        let max_wait = match self.shard.has_work(self.router.is_saturated()) {
+            true => Duration::ZERO,
+            false if self.shard.awaits_log() => ASK_LOG_EVERY,
+            false => Duration::MAX,
+        };
         let now =
             self.network.receive(&mut self.router, max_wait, &mut |event, _| self.shard.handle_event(event));
         self.shard.service.now_ms = now.steady_ms;

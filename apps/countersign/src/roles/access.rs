@@ -31,7 +31,7 @@ impl Sink for Log {
     }
 
     fn has_written(&self, Position(end): Position) -> bool {
-        self.written() >= end
+        self.is_durable(end)
     }
 
     fn is_behind(&self) -> bool {

@@ -4,9 +4,12 @@
 //! and a router refuses meanwhile the commands that must not take effect unlogged. A log that hangs, as a pipe does
 //! that no one reads, counts as one that fails. So a thread of its own writes it. Others wait for their lines, so that no
 //! crash loses them, but only for a small part of their time, however slow the log is.
+//!
+//! A file is synced only for those commands' lines, and no thread waits for that.
 
 use std::fs::File;
 use std::io::{self, Write};
+use std::os::fd::AsFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, OnceLock, PoisonError};
@@ -58,19 +61,51 @@ struct State {
     /// How often the writer has been asked to write, and how many of those it has tried.
     asked: u64,
     tried: u64,
-    /// The last of those that succeeded.
+    /// The last of those that left nothing unwritten or unsynced, the last that has to, and the last whose sync failed.
     written: u64,
+    to_sync: u64,
+    spoiled: u64,
+    is_unsynced: bool,
+    is_syncing: bool,
+    sync_error: Option<String>,
     waits: Bucket,
     /// When its present try began, and why its last failed.
     busy_since: Option<Instant>,
     error: Option<String>,
 }
 
+impl State {
+    fn is_idle(&self) -> bool {
+        self.unwritten.is_empty() && self.busy_since.is_none()
+    }
+
+    fn owes_sync(&self) -> bool {
+        self.is_unsynced && self.to_sync > self.written
+    }
+}
+
+/// Its `flush` makes all that it has taken outlast a power cut.
+trait Destination: Write {
+    /// Whether it needs that. What becomes of the lines in a pipe is up to its reader.
+    fn is_file(&self) -> bool {
+        false
+    }
+}
+
+/// Standard error, or a file that is open.
+struct Stream {
+    file: File,
+    is_file: bool,
+}
+
 /// The file at `path`, which is opened again when it has been rotated.
 struct LogFile {
     path: PathBuf,
-    file: Option<File>,
+    file: Option<Stream>,
     hangup: SignalFlag,
+    /// Since the last sync: whether it has been opened, and why the file before could not be synced.
+    is_new: bool,
+    earlier_error: Option<io::Error>,
 }
 
 impl Log {
@@ -80,9 +115,13 @@ impl Log {
         let log = match path {
             Some(path) => {
                 let file = Some(open(path).with_context(|| format!("cannot open {}", path.display()))?);
-                Self::start(path.display().to_string(), LogFile { path: path.to_owned(), file, hangup })
+                let file = LogFile { path: path.to_owned(), file, hangup, is_new: true, earlier_error: None };
+                Self::start(path.display().to_string(), file)
             }
-            None => Self::start("standard error".into(), io::stderr()),
+            None => Self::start(
+                "standard error".into(),
+                Stream::new(io::stderr().as_fd().try_clone_to_owned()?.into())?,
+            ),
         }?;
         let lines = tracing_subscriber::fmt::layer().json().flatten_event(true).with_writer(log.clone());
         let filter = Targets::new().with_default(level).with_target("access", LevelFilter::INFO);
@@ -90,7 +129,7 @@ impl Log {
         Ok(INSTALLED.get_or_init(|| log).clone())
     }
 
-    fn start(name: String, mut destination: impl Write + Send + 'static) -> io::Result<Arc<Self>> {
+    fn start(name: String, mut destination: impl Destination + Send + 'static) -> io::Result<Arc<Self>> {
         let (state, was_asked, was_tried) = Default::default();
         let log = Arc::new(Self { name, state, was_asked, was_tried });
         let writer = log.clone();
@@ -106,10 +145,14 @@ impl Log {
         drop(self.ask(self.lock(), FLUSH_PATIENCE));
     }
 
-    /// Has all lines so far written, but for those that it knows to be lost. If it cannot wait for that, it gives what
-    /// [`Log::written`] must reach.
+    /// Has all lines so far written and synced, but for those that it knows to be lost. If it cannot wait for that, it
+    /// gives what to ask [`Log::is_durable`] for.
     pub fn try_flush(&self) -> Result<Option<u64>, String> {
-        let (state, own) = self.ask_briefly(self.lock());
+        let mut state = self.lock();
+        if state.is_unsynced || !state.is_idle() {
+            state.to_sync = state.asked + 1;
+        }
+        let (state, own) = self.ask_briefly(state);
         if state.written >= own { Ok(None) } else { self.failure_in(&state).map_or(Ok(Some(own)), Err) }
     }
 
@@ -120,8 +163,10 @@ impl Log {
         (is_slow || state.unwritten.len() >= BACKLOG_BYTES) && self.failure_in(&state).is_none()
     }
 
-    pub fn written(&self) -> u64 {
-        self.lock().written
+    /// A sync that succeeds does not bring back what an earlier one has lost.
+    pub fn is_durable(&self, end: u64) -> bool {
+        let state = self.lock();
+        state.spoiled < end && end <= state.written
     }
 
     /// Has the writer try again, but does not wait for that.
@@ -135,7 +180,7 @@ impl Log {
 
     fn failure_in(&self, state: &State) -> Option<String> {
         let hangs = state.busy_since.is_some_and(|since| since.elapsed() >= FLUSH_PATIENCE);
-        let cause = state.error.as_deref().or(hangs.then_some(HANGS))?;
+        let cause = state.error.as_deref().or(state.sync_error.as_deref()).or(hangs.then_some(HANGS))?;
         Some(format!("cannot write {}: {cause}", self.name))
     }
 
@@ -160,21 +205,21 @@ impl Log {
     }
 
     /// Has the writer write all that is there, and returns the number of that try. The wait for it is shorter by the time
-    /// that the present write has taken.
+    /// that the present write has taken. Only the wait of a process that is ending lasts through a sync.
     fn ask<'a>(&self, mut state: MutexGuard<'a, State>, patience: Duration) -> (MutexGuard<'a, State>, u64) {
-        if state.unwritten.is_empty() && state.busy_since.is_none() {
+        if state.is_idle() && !state.owes_sync() {
             return (state, 0);
         }
         state.asked += 1;
         self.was_asked.notify_one();
         let (own, spent) = (state.asked, state.busy_since.map(|since| since.elapsed()).unwrap_or_default());
-        let waited =
-            self.was_tried.wait_timeout_while(state, patience.saturating_sub(spent), |it| it.tried < own);
+        let is_pending = |it: &mut State| it.tried < own && !(it.is_syncing && patience < FLUSH_PATIENCE);
+        let waited = self.was_tried.wait_timeout_while(state, patience.saturating_sub(spent), is_pending);
         (waited.unwrap_or_else(PoisonError::into_inner).0, own)
     }
 
     /// Waits to be asked, and then tries once to write all that is there.
-    fn write_out(&self, destination: &mut impl Write) {
+    fn write_out(&self, destination: &mut impl Destination) {
         let asked = self.was_asked.wait_while(self.lock(), |state| state.tried == state.asked);
         let mut state = asked.unwrap_or_else(PoisonError::into_inner);
         let (asked, mut lines) = (state.asked, std::mem::take(&mut state.unwritten));
@@ -192,14 +237,36 @@ impl Log {
 
         let mut state = self.lock();
         state.unwritten.splice(..0, rest.iter().copied());
-        (state.busy_since, state.error) = (None, outcome.err().map(|error| error.to_string()));
-        if state.error.is_none() {
+        state.error = outcome.err().map(|error| error.to_string());
+        state.is_unsynced |= rest.len() < lines.len() && destination.is_file();
+        if state.error.is_none() && state.owes_sync() {
+            state = self.sync(state, destination);
+        }
+        state.busy_since = None;
+        if state.error.is_none() && !state.is_unsynced {
             state.written = asked;
         }
         if state.error.is_some() || state.lost_lines == 0 {
             state.tried = asked;
             self.was_tried.notify_all();
         }
+    }
+
+    fn sync<'a>(
+        &'a self,
+        mut state: MutexGuard<'a, State>,
+        destination: &mut impl Destination,
+    ) -> MutexGuard<'a, State> {
+        state.is_syncing = true;
+        self.was_tried.notify_all();
+        drop(state);
+        let error = destination.flush().err().map(|error| error.to_string());
+        let mut state = self.lock();
+        if error.is_some() {
+            (state.spoiled, state.lost_ever) = (state.asked, state.lost_ever + 1);
+        }
+        (state.is_syncing, state.is_unsynced, state.sync_error) = (false, error.is_some(), error);
+        state
     }
 
     fn lock(&self) -> MutexGuard<'_, State> {
@@ -221,16 +288,56 @@ fn lost_note(count: u64) -> Vec<u8> {
     format!("{line}\n").into()
 }
 
+impl Stream {
+    fn new(file: File) -> io::Result<Self> {
+        Ok(Self { is_file: file.metadata()?.is_file(), file })
+    }
+}
+
+impl Write for Stream {
+    fn write(&mut self, lines: &[u8]) -> io::Result<usize> {
+        self.file.write(lines)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        if self.is_file { self.file.sync_data() } else { Ok(()) }
+    }
+}
+
+impl Destination for Stream {
+    fn is_file(&self) -> bool {
+        self.is_file
+    }
+}
+
+impl Destination for LogFile {
+    fn is_file(&self) -> bool {
+        self.file.as_ref().is_some_and(Stream::is_file)
+    }
+}
+
 impl Write for LogFile {
     fn write(&mut self, lines: &[u8]) -> io::Result<usize> {
         // A file that was deleted takes every line, and no one can read them.
-        let is_deleted = |file: &File| file.metadata().is_ok_and(|metadata| metadata.nlink() == 0);
+        let is_deleted = |it: &Stream| it.file.metadata().is_ok_and(|metadata| metadata.nlink() == 0);
         let is_rotated = self.hangup.take();
-        let kept = self.file.take().filter(|file| !is_rotated && !is_deleted(file));
+        if let Some(mut old) = self.file.take_if(|file| is_rotated || is_deleted(file)) {
+            (self.is_new, self.earlier_error) = (true, old.flush().err().or(self.earlier_error.take()));
+        }
+        let kept = self.file.take();
         self.file.insert(kept.map_or_else(|| open(&self.path), Ok)?).write(lines)
     }
 
     fn flush(&mut self) -> io::Result<()> {
+        self.earlier_error.take().map_or(Ok(()), Err)?;
+        self.file.iter_mut().try_for_each(Stream::flush)?;
+        // A folder that this process may not read is not its to sync.
+        if self.is_new
+            && let Ok(folder) = self.path.canonicalize().and_then(|it| File::open(it.with_file_name("")))
+        {
+            folder.sync_all()?;
+        }
+        self.is_new = false;
         Ok(())
     }
 }
@@ -247,16 +354,19 @@ impl Write for &Log {
     }
 }
 
-fn open(path: &Path) -> io::Result<File> {
-    File::options().append(true).create(true).open(path)
+fn open(path: &Path) -> io::Result<Stream> {
+    Stream::new(File::options().append(true).create(true).open(path)?)
 }
 
 #[cfg(test)]
 mod tests {
     use std::io::{BufRead, BufReader};
     use std::sync::atomic::{AtomicUsize, Ordering};
+    use std::sync::mpsc;
 
     use super::*;
+
+    impl Destination for io::PipeWriter {}
 
     #[test]
     fn a_pipe_that_is_not_read_holds_no_one_up_and_loses_only_lines_that_it_counts() {
@@ -281,6 +391,8 @@ mod tests {
         /// Takes a line in 100 ms, which alone would be worth the wait.
         struct Slow(Arc<AtomicUsize>);
 
+        impl Destination for Slow {}
+
         impl Write for Slow {
             fn write(&mut self, lines: &[u8]) -> io::Result<usize> {
                 std::thread::sleep(Duration::from_millis(100));
@@ -296,23 +408,69 @@ mod tests {
         let log = Log::start("the pipe".into(), Slow(taken.clone())).unwrap();
         (0..200).for_each(|_| (&*log).write_all(b"\n").unwrap());
         assert!(began.elapsed() < Duration::from_secs(10), "it waited for most lines");
-        let end = log.try_flush().unwrap().unwrap_or_default();
-        countersign_testkit::eventually("the lines are written", || match log.written() {
-            written if written >= end => Ok(()),
-            written => Err(written.to_string()),
-        });
+        log.try_flush().unwrap().into_iter().for_each(|end| await_durable(&log, end));
         assert_eq!(taken.load(Ordering::SeqCst), 200);
     }
 
-    /// A power cut can therefore lose the lines of writes that took effect.
-    #[test]
-    #[should_panic(expected = "a line counts as written only once it is synced")]
-    fn known_issue_the_access_log_is_not_synced() {
-        let cannot_be_synced = open(Path::new("/dev/null")).unwrap();
-        assert!(cannot_be_synced.sync_data().is_err());
-        let log = Log::start("nowhere".into(), cannot_be_synced).unwrap();
+    fn await_durable(log: &Log, end: u64) {
+        countersign_testkit::eventually("the lines are durable", || {
+            log.is_durable(end).then_some(()).ok_or("not yet".to_owned())
+        });
+    }
+
+    /// Each of its syncs waits to be told how it ends.
+    struct Disk(mpsc::Receiver<io::Result<()>>);
+
+    impl Destination for Disk {
+        fn is_file(&self) -> bool {
+            true
+        }
+    }
+
+    impl Write for Disk {
+        fn write(&mut self, lines: &[u8]) -> io::Result<usize> {
+            Ok(lines.len())
+        }
+
+        fn flush(&mut self) -> io::Result<()> {
+            self.0.recv().unwrap_or(Ok(()))
+        }
+    }
+
+    fn log_a_write() -> (Arc<Log>, u64, mpsc::Sender<io::Result<()>>) {
+        let (syncs, outcomes) = mpsc::channel();
+        let log = Log::start("the file".into(), Disk(outcomes)).unwrap();
         (&*log).write_all(b"sets\n").unwrap();
-        log.wait_until_written();
-        assert!(log.try_flush().is_err(), "a line counts as written only once it is synced");
+        let end = log.try_flush().unwrap().expect("a line counts as written only once it is synced");
+        (log, end, syncs)
+    }
+
+    #[test]
+    fn a_line_counts_as_written_only_once_it_is_synced() {
+        let (log, end, syncs) = log_a_write();
+        assert!(!log.is_durable(end));
+        drop(syncs);
+        await_durable(&log, end);
+    }
+
+    #[test]
+    fn a_line_whose_sync_has_failed_never_does() {
+        let (log, end, syncs) = log_a_write();
+        syncs.send(Err(io::Error::other("no sync"))).unwrap();
+        drop(syncs);
+        countersign_testkit::eventually("a later sync succeeds", || match log.try_flush() {
+            Ok(None) => Ok(()),
+            other => Err(format!("{other:?}")),
+        });
+        assert!(!log.is_durable(end) && log.lost_ever() > 0);
+    }
+
+    #[test]
+    fn a_file_is_synced_and_a_device_is_not() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        assert_eq!(
+            [file.path(), Path::new("/dev/null")].map(|it| open(it).unwrap().is_file()),
+            [true, false]
+        );
     }
 }

@@ -59,6 +59,11 @@ impl Session {
         Ok(())
     }
 
+    /// If it holds writes for the access log: whether [`Session::advance`] would let the first go.
+    pub fn awaited_lines_are_written(&self, service: &Service) -> Option<bool> {
+        self.unlogged.front().map(|&(_, end)| service.access.has_written(end))
+    }
+
     /// Lets go of the writes whose lines have been written, and of those that have their replies and will never leave.
     pub(super) fn release_logged(&mut self, service: &Service) {
         let oldest = self.lanes.number(self.lanes.answered);
