@@ -14,4 +14,7 @@ Held entries count towards the round trips at which the router stops reading, so
 **Tests.** `a_delete_across_tags_holds_up_only_writes_to_its_own`, and the property test beside it.
 
 **Cost.** A delete behind one that fails may now run in its other tags, and get `UNKNOWN` where it got `TRYAGAIN`. `DEL {a}n {b}n; SET {a}n` on the same two tags still takes round trips for each `n`, as the order within a tag demands.
-So do deletes that share only some of their tags, such as `DEL {index}:n item:n` (`deletes-sharing-a-tag-serialize`, still open): each must fail with the one before, which may fail in a tag that it does not have.
+
+**Deletes that share only some tags.** `DEL {index}:n item:n` still took a round trip each (`deletes-sharing-a-tag-serialize`, from the same test). Each must fail with the one before, which may fail in a tag that it does not have, so its shared part was held.
+But it need not be *unsent* to fail: two deletes leave the same in either order, and its other parts had left anyway. So no delete across tags is held now. It counts as succeeded only after those that it follows, and gets `UNKNOWN` if one of them fails, as it did before.
+The tests are `a_delete_that_has_run_fails_with_an_earlier_one_whose_tag_it_shares_and_so_do_writes_behind_it`, a third case in the test above, and that script.

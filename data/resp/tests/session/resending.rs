@@ -121,7 +121,9 @@ fn a_full_tag_stops_no_other_on_a_connection_that_never_pauses() {
 
 #[test]
 fn a_delete_across_tags_holds_up_only_writes_to_its_own() {
-    for (requests, most_trips) in [("DEL aN bN; SET aN 1; SET bN 1; GET cN", 4), ("DEL {a}N {b}N", 1)] {
+    for (requests, most_trips) in
+        [("DEL aN bN; SET aN 1; SET bN 1; GET cN", 4), ("DEL {a}N {b}N", 1), ("DEL {a}N bN", 1)]
+    {
         let mut world = World::new();
         world.send(&(0..100).map(|at| requests.replace('N', &at.to_string())).collect::<Vec<_>>().join(";"));
         let mut trips = 0;
@@ -132,6 +134,22 @@ fn a_delete_across_tags_holds_up_only_writes_to_its_own() {
         assert!(trips <= most_trips, "{requests} took {trips} round trips");
         assert!(!world.take_first_words().iter().any(|word| word.starts_with('-')));
     }
+}
+
+#[test]
+fn a_delete_that_has_run_fails_with_an_earlier_one_whose_tag_it_shares_and_so_do_writes_behind_it() {
+    let mut world = World::new();
+    world.send("DEL {index}1 lost; DEL {index}2 b; DEL b c; SET c 1; SET d 1");
+    let mut lost = None;
+    while let Some(command) = world.poll_command() {
+        match format!("{:?}", command.1).contains("lost") {
+            true => lost = Some(command),
+            false => world.complete(command),
+        }
+    }
+    world.fail(lost.unwrap(), Failure::Unavailable);
+    world.run_commands();
+    assert_eq!(world.take_first_words(), ["-UNKNOWN", "-UNKNOWN", "-UNKNOWN", "-TRYAGAIN", "+OK"]);
 }
 
 fn write() -> impl Strategy<Value = String> {
