@@ -14,4 +14,12 @@
 
 **What failed.** Salvaging a table that gives an I/O error, as one that fails its checksum is. That [lost data](passing-read-errors.md), and was undone. Setting the time that a node has run against its silences: this one served for 3 to 6 s in each life, and so was never replaced.
 
-**What is left.** A node that runs for `dead_after` or longer between its crashes is not replaced. The script's node often lives for 10 s, until it leads the range again, and its `dead_after` is 10 s. So it held in only two runs of seven, and stays among the known issues.
+**A node that lives long.** That account misses a node that runs for `dead_after` between its crashes, as the script's often does: it held in two runs of seven. Any longer time would miss a sector that is read more rarely.
+But the node knows why it ended. A read that gets an I/O error now leaves an empty file beside its table, and the next start reads that table again. If the error has passed, the file goes.
+If not, the node serves as before, reports `disk-damaged`, and says so in each answer to a ping. Its ranges then call it stalled, unless it is under a hold. No data is given up on that word, so errors on every copy at once still lose nothing.
+
+Refusing to start until the table can be read would have needed no message. But two such sectors in a cluster of three would then stop every range for good.
+
+Its tests are `a_bad_sector_is_known_from_the_next_opening_until_it_can_be_read_or_its_table_has_gone` in `io/disk`, and `a_node_with_a_bad_sector_is_replaced_however_long_it_runs_between_its_crashes`. It costs a byte in that answer.
+
+A node that crashes for any other reason, and runs for `dead_after` each time, is still not replaced. Its copies are whole, and catch up in each life.

@@ -262,6 +262,9 @@ pub trait Store: Rows {
     /// Whether so little space is left that only deletes should be accepted.
     fn nearly_full(&self) -> bool;
 
+    /// Whether it still needs a file that an earlier process could not read, and this one could not as it opened.
+    fn has_bad_sector(&self) -> bool;
+
     /// Reads nothing from the disk.
     fn usage(&self) -> Usage;
 

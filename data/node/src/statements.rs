@@ -78,7 +78,7 @@ impl Teller {
             self.repeat_at = env.after_about(SPACINGS_PER_REPEAT * spacing_ms);
             due.append(&mut self.unheard);
             statements = self.outlines.statements(replicas, env);
-            let stalled = env.peers.silent().filter(|&node| is_stalled(node, approvers_hear(node), env));
+            let stalled = env.peers.ailing().filter(|&node| is_stalled(node, approvers_hear(node), env));
             stalled.for_each(|node| attest_stalled(node, replicas, env, &mut statements));
             attest_unable(replicas, env, &mut statements);
         }
@@ -118,10 +118,13 @@ impl Teller {
 
 /// A node that approvers hear never dies, even if they hear it only between its crashes. So only its ranges can say that
 /// they cannot work with it. Under a hold, operators may restart it as often as they like.
+///
+/// One with a bad sector may run for any time between its crashes, but some copy of its is not whole.
 fn is_stalled(node: ProcessId, do_approvers_hear: bool, env: &Env) -> bool {
     let silent_ms = if do_approvers_hear { env.silent_for(node) } else { 0 };
     let looping_ms = if is_held(node, env) { 0 } else { env.peers.looping_for(node, env.now()) };
-    silent_ms.max(looping_ms) >= 2 * env.limits().dead_after_ms && !env.is_dead(node)
+    let has_bad_sector = !is_held(node, env) && env.isolation(node).is_some_and(|it| it.has_bad_sector);
+    (has_bad_sector || silent_ms.max(looping_ms) >= 2 * env.limits().dead_after_ms) && !env.is_dead(node)
 }
 
 fn attest_stalled(node: ProcessId, replicas: &Replicas, env: &Env, statements: &mut Vec<Statement>) {

@@ -69,6 +69,11 @@ pub fn admit_moves(executor: &mut Executor, at_least: usize) {
 }
 
 pub fn watch_space(Executor { env, services, .. }: &mut Executor) {
+    let has_bad_sector = services.store.has_bad_sector();
+    if !std::mem::replace(&mut env.local.isolation.has_bad_sector, has_bad_sector) && has_bad_sector {
+        let detail = "a table of its store cannot be read, so its ranges replace it".into();
+        env.chain.report(env.clock, Report::observed(Kind::DiskDamaged, env.me, None, detail));
+    }
     let is_full = services.store.nearly_full();
     env.local.disk_full_at = is_full.then(|| env.now()).or(env.local.disk_full_at);
     if std::mem::replace(&mut env.local.disk_full, is_full) != is_full {

@@ -46,8 +46,10 @@ pub fn before_create(dir: &Path) -> io::Result<()> {
     if is_set(dir, NO_SPACE) { Err(io::ErrorKind::StorageFull.into()) } else { Ok(()) }
 }
 
-/// A table cannot be read while the store's folder has a file `ID.unreadable`.
-pub fn before_read(path: impl FnOnce(&str) -> PathBuf, table: u64) -> io::Result<()> {
-    let is_unreadable = cfg!(test) && path(&format!("{table}.unreadable")).exists();
+/// A table cannot be read while the store's folder has a file `ID.unreadable`. With `ID.bad-sector`, only its first
+/// block cannot.
+pub fn before_read(path: impl Fn(&str) -> PathBuf, table: u64, offset: u64) -> io::Result<()> {
+    let has = |fault| cfg!(test) && path(&format!("{table}.{fault}")).exists();
+    let is_unreadable = has("unreadable") || (offset == 0 && has("bad-sector"));
     if is_unreadable { Err(rustix::io::Errno::IO.into()) } else { Ok(()) }
 }

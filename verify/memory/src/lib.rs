@@ -49,6 +49,7 @@ struct State {
     /// A checkpoint that is only slow is taken to make progress all the time.
     written: u64,
     full: bool,
+    has_bad_sector: bool,
     capacity_bytes: Option<u64>,
     cold: bool,
     keeps_log: bool,
@@ -232,6 +233,11 @@ impl MemoryDisk {
     /// While hung, no background work completes.
     pub fn set_hung(&self, hung: bool) {
         self.state().hung = hung;
+    }
+
+    /// The store only says so. Every read still succeeds.
+    pub fn set_bad_sector(&self, has_bad_sector: bool) {
+        self.state().has_bad_sector = has_bad_sector;
     }
 
     /// While full, the store says that it is nearly full. Writes still succeed, as in the real reserve.

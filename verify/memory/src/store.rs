@@ -331,6 +331,10 @@ impl Store for MemoryStore {
         full || capacity_bytes.is_some_and(|bytes| self.usage().free_bytes < bytes / 4)
     }
 
+    fn has_bad_sector(&self) -> bool {
+        self.0.state().has_bad_sector
+    }
+
     fn usage(&self) -> Usage {
         let state = self.0.state();
         let rows = |space: Space| {

@@ -104,6 +104,8 @@ pub struct Isolation {
     pub nodes: Vec<ProcessId>,
     /// Ranges that move, and in which it applies committed entries more than `dead_after` late.
     pub lagging: Vec<RangeId>,
+    /// It cannot read part of its store, and ends whenever it tries. So its ranges replace it.
+    pub has_bad_sector: bool,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -150,10 +150,9 @@ impl Heartbeats {
     /// If it changes, the ranges that this node leads may have a better leader.
     fn set_isolation(&self, nodes: Vec<ProcessId>, env: &mut Env) {
         let (routers, on_probation) = (self.complaints.len() as u16, self.cost.on_probation);
-        let lagging = env.local.isolation.lagging.clone();
-        let before =
-            std::mem::replace(&mut env.local.isolation, Isolation { routers, on_probation, nodes, lagging });
-        env.peers.has_changed |= before != env.local.isolation;
+        let isolation = Isolation { routers, on_probation, nodes, ..env.local.isolation.clone() };
+        env.peers.has_changed |=
+            std::mem::replace(&mut env.local.isolation, isolation) != env.local.isolation;
     }
 
     pub fn tick(&mut self, env: &mut Env, out: &mut Outbox) {

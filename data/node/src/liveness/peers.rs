@@ -213,6 +213,14 @@ impl Peers {
         self.watched.iter().copied().filter(|&node| !self.hears(node))
     }
 
+    /// The nodes that are silent, or say that they have a bad sector.
+    pub fn ailing(&self) -> impl Iterator<Item = ProcessId> {
+        let states = (0..=u16::MAX).map(ProcessId).zip(&self.states);
+        states
+            .filter(|(_, it)| it.silent_since.is_some() || it.isolation.has_bad_sector)
+            .map(|(node, _)| node)
+    }
+
     /// A node that asks after this one may be back. It is pinged in turn, since it compares its cost with this node's,
     /// which would otherwise lack the network's part.
     pub fn note_ping(&mut self, node: ProcessId) {

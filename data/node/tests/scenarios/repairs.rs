@@ -207,6 +207,20 @@ fn one_that_runs_for_long_or_is_under_a_hold_is_not() {
     assert!(!is_replaced_in_a_loop(&mut cluster, (2_000, 400)));
 }
 
+#[test]
+fn a_node_with_a_bad_sector_is_replaced_however_long_it_runs_between_its_crashes() {
+    for place in 0..3 {
+        let mut cluster = Cluster::new(4, 1);
+        let node = cluster.voters()[place];
+        cluster.write("a");
+        cluster.disk(node).set_bad_sector(true);
+        cluster.restart(node);
+        cluster.run_until("it was replaced", |it| !it.voters().contains(&node));
+        assert!(cluster.reported.contains(&Kind::DiskDamaged));
+        cluster.assert_holds("a");
+    }
+}
+
 /// The console shows this figure as what is left, and works out the time from it.
 #[test]
 fn what_a_repair_has_left_to_copy_does_not_grow_with_overwrites() {

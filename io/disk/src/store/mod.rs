@@ -37,6 +37,7 @@ mod shared;
 mod sink;
 mod table;
 mod trim;
+mod unreadable;
 
 use std::any::Any;
 use std::path::Path;
@@ -100,6 +101,7 @@ pub struct DirStore {
     checkpoints: u64,
     last_checkpoint: Option<Instant>,
     damage_taken: bool,
+    unreadable_tables: Vec<u64>,
 }
 
 impl DirStore {
@@ -124,6 +126,7 @@ impl DirStore {
         let table_bytes = table_bytes.min(reserve.margin_bytes()? / TABLES_PER_MARGIN);
         let tables = Tables::new(folder, BLOCK_CACHE_SHARE * share_bytes)?;
         let version = reserve.persist(&Stop::raised(), || salvage::open(&tables))?;
+        let unreadable_tables = unreadable::find(&tables, &version)?;
         reserve.refresh(version.bytes, 0)?;
         let shared = Arc::new(Shared {
             tables,
@@ -165,6 +168,7 @@ impl DirStore {
             checkpoints: 0,
             last_checkpoint: None,
             damage_taken: false,
+            unreadable_tables,
         })
     }
 
@@ -497,6 +501,11 @@ impl Store for DirStore {
 
     fn nearly_full(&self) -> bool {
         self.shared.reserve.is_low()
+    }
+
+    fn has_bad_sector(&self) -> bool {
+        let is_used = |&id: &u64| self.shared.version().tables().any(|table| table.facts.id == id);
+        self.unreadable_tables.iter().any(is_used)
     }
 
     fn usage(&self) -> Usage {

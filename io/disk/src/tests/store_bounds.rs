@@ -86,6 +86,28 @@ fn small_deleted_spans_with_long_bounds_leave_the_manifest_small() {
 }
 
 #[test]
+fn a_bad_sector_is_known_from_the_next_opening_until_it_can_be_read_or_its_table_has_gone() {
+    for is_mended in [false, true] {
+        let dir = tempfile::tempdir().unwrap();
+        let mut store = with_rows(dir.path(), (0..100).map(|number| (key(number), 10)));
+        let fault = files_in(&dir.path().join("store"), ".table")[0].with_extension("bad-sector");
+        File::create(&fault).unwrap();
+        assert!(store.get(Space::Data, &key(0)).is_err());
+        drop(store);
+        assert!(open(dir.path()).has_bad_sector());
+
+        if is_mended {
+            fs::remove_file(fault).unwrap();
+        }
+        let mut store = open(dir.path());
+        assert_eq!((store.has_bad_sector(), store.take_damage()), (!is_mended, Vec::new()));
+        store.delete_span(Space::Data, &Span::default());
+        checkpoint(&mut store);
+        assert!(!store.has_bad_sector());
+    }
+}
+
+#[test]
 fn no_table_is_given_up_for_an_error_in_reading_it() {
     let dir = tempfile::tempdir().unwrap();
     let mut store = with_rows(dir.path(), (0..100).map(|number| (key(number), 10)));

@@ -140,7 +140,7 @@ impl<'a> Reading<'a> {
             return Err(ErrorKind::WouldBlock.into());
         }
         let (file, mut bytes) = (self.file()?, ByteView::builder(range.len()));
-        faults::before_read(|name| self.tables.folder.path(name), self.id)?;
+        faults::before_read(|name| self.tables.folder.path(name), self.id, at)?;
         if !may_wait {
             caches.warmth.try_read(&file, &mut bytes, at)?;
         } else if !fills_cache {
@@ -260,7 +260,7 @@ impl<'a> Reading<'a> {
     }
 
     fn whole_file(self) -> io::Result<ByteView> {
-        faults::before_read(|name| self.tables.folder.path(name), self.id)?;
+        faults::before_read(|name| self.tables.folder.path(name), self.id, 0)?;
         let file = File::open(self.tables.folder.path(&file_name(self.id)))?;
         let mut bytes = ByteView::builder(file.metadata()?.len() as usize);
         file.read_exact_at(&mut bytes, 0)?;
