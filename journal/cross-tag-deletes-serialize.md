@@ -16,5 +16,6 @@ Held entries count towards the round trips at which the router stops reading, so
 **Cost.** A delete behind one that fails may now run in its other tags, and get `UNKNOWN` where it got `TRYAGAIN`. `DEL {a}n {b}n; SET {a}n` on the same two tags still takes round trips for each `n`, as the order within a tag demands.
 
 **Deletes that share only some tags.** `DEL {index}:n item:n` still took a round trip each (`deletes-sharing-a-tag-serialize`, from the same test). Each must fail with the one before, which may fail in a tag that it does not have, so its shared part was held.
-But it need not be *unsent* to fail: two deletes leave the same in either order, and its other parts had left anyway. So no delete across tags is held now. It counts as succeeded only after those that it follows, and gets `UNKNOWN` if one of them fails, as it did before.
+But it need not be *unsent* to fail: two deletes leave the same in either order, and its other parts had left anyway. So no delete across tags is held now. It counts as succeeded only after those that it follows, and fails if one of them does: with `UNKNOWN` if it has deleted anything, as before.
 The tests are `a_delete_that_has_run_fails_with_an_earlier_one_whose_tag_it_shares_and_so_do_writes_behind_it`, a third case in the test above, and that script.
+One case of `a_pipeline_of_many_round_trips_is_slowed_and_not_refused` was a chain of such deletes, and checked that it took long. It now has a `SET` in the chain, which still makes it so.

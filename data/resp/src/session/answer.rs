@@ -115,6 +115,9 @@ impl Session {
             (State::Settled(result), Some(part)) => {
                 self.joined.has_left |= entry.has_left;
                 self.joined.is_advancing |= entry.is_advancing;
+                if entry.writes() && self.deletes.follows_a_failure() {
+                    self.joined.failure.get_or_insert(Failure::Unavailable);
+                }
                 let Some(frame) = self.joined.add(part, &result, entry.protocol, entry.writes()) else {
                     return self.pass();
                 };
@@ -140,13 +143,11 @@ impl Session {
     /// Ends the oldest request, whatever becomes of the parts that it has left.
     fn answer(&mut self, service: &mut Service, frame: Frame) {
         let entry = &self.lanes[self.lanes.answered];
-        let is_delete = entry.part.is_some() && entry.writes();
-        let must_fail = is_delete && self.deletes.follows_a_failure() && !frame.asks_for_repeat();
-        let frame = if must_fail { Frame::failure(&Failure::Unknown, true) } else { frame };
         service.counts.record(entry.name, Some(&frame), service.now_ms.saturating_sub(entry.arrived_ms));
         let (protocol, is_whole) = (entry.protocol, entry.part.is_none());
         let is_across_tags = entry.writes() && (!is_whole || entry.is_purge());
         let has_failed = frame.asks_for_repeat() || (is_across_tags && frame.asks_for_room());
+        let is_delete = !is_whole && entry.writes();
         self.output.open(&mut service.spare_buffers).push(frame, protocol);
         if is_whole {
             self.pass();

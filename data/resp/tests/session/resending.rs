@@ -139,6 +139,7 @@ fn a_delete_across_tags_holds_up_only_writes_to_its_own() {
 #[test]
 fn a_delete_that_has_run_fails_with_an_earlier_one_whose_tag_it_shares_and_so_do_writes_behind_it() {
     let mut world = World::new();
+    world.call("MSET {index}1 1 {index}2 1");
     world.send("DEL {index}1 lost; DEL {index}2 b; DEL b c; SET c 1; SET d 1");
     let mut lost = None;
     while let Some(command) = world.poll_command() {
@@ -149,7 +150,7 @@ fn a_delete_that_has_run_fails_with_an_earlier_one_whose_tag_it_shares_and_so_do
     }
     world.fail(lost.unwrap(), Failure::Unavailable);
     world.run_commands();
-    assert_eq!(world.take_first_words(), ["-UNKNOWN", "-UNKNOWN", "-UNKNOWN", "-TRYAGAIN", "+OK"]);
+    assert_eq!(world.take_first_words(), ["-UNKNOWN", "-UNKNOWN", "-TRYAGAIN", "-TRYAGAIN", "+OK"]);
 }
 
 fn write() -> impl Strategy<Value = String> {
