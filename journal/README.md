@@ -167,6 +167,7 @@ and is not kept up to date. [The manual](../README.md#documentation) describes t
 
 Each page tells who found one bug, how it showed, its cause, its fix, its test and what the fix cost. Most are named after a script in [`tests/bugs`](../tests/bugs).
 
+- [A power cut could lose the lines of writes that took effect](access-log-not-synced.md)
 - [A reporter's wrong date hid its alert](alert-dated-by-reporter.md)
 - [An alert that had been shown was gone after a restart](alert-lost-in-restart.md)
 - [New approvers knew nothing of earlier alerts](alerts-lost-with-disks.md)
@@ -230,11 +231,13 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [False entries in a block beyond a gap raised no alert](false-entries-beyond-a-gap.md)
 - [`charter --fetch` kept an amendment that the log had refused](fetch-keeps-refused-amendment.md)
 - [The node that filled first never applied the deletes](full-node-never-purges.md)
+- [A full voter cannot stand in for one that fails](full-voter-cannot-stand-in.md)
 - [`restore --give-up` reported what it had not done](give-up-reports-unchanged.md)
 - [After an outage of two approvers, a slow date halted the log for as long again](halt-after-outage-with-slow-date.md)
 - [A wrong date at an approver's start prolonged a maintenance hold, or ended it](hold-outlives-wrong-date.md)
 - [A voter with a hung disk was let back in again and again](hung-voter-let-back.md)
 - [A crowd of silent connections kept operators out](idle-crowd-keeps-members-out.md)
+- [An idle node with real data never noticed that its log had hung](idle-hung-disk-with-data.md)
 - [Restored ids expired before their keys were served](ids-expire-in-unfinished-restore.md)
 - [A refill near the margin began again without end](image-restarts-near-full.md)
 - [The text of an invented alert named no approver](invented-alert-names-no-one.md)
@@ -252,6 +255,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [A burst of TLS clients let almost none log in](login-storm-livelock.md)
 - [An epoch on a lone approver's log could be signed, and never submitted](lone-approver-epoch-refused.md)
 - [One tag with a long name let a neighbour's command stall every copy](long-keys-stall.md)
+- [A node whose memory was lowered passes it as it replays its log](long-log-memory.md)
 - [`health` said ok about a router that had trouble with its files](long-reload-error-hides-router.md)
 - [A command whose result was lost exited with 0](lost-output-exits-0.md)
 - [A range that lost every copy could never be restored](lost-range-ends-backups.md)
@@ -259,6 +263,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [A machine that is put back with its memory](machine-put-back-with-memory.md)
 - [After years of maintenance holds, no map could be opened again](many-holds-break-maps.md)
 - [A start with 36,000 copies on a node took up to minutes](many-ranges-start-slowly.md)
+- [A range stopped when its followers' memory was cut during an outage](memory-cut-in-outage.md)
 - [A merge during a backup let the upper range's ids expire](merge-during-backup-drops-ids.md)
 - [A range that kept absorbing its neighbours never ticked](merges-stop-id-clock.md)
 - [A removal waited for ever for a voter that answered pings](move-waits-for-partly-cut-voter.md)

@@ -91,3 +91,16 @@ Debug builds, on a crowded machine, with `large-commands-memory`. Before these, 
 
 Neither was kept. With the first, the `MGET`s alone stayed within 130, and the `MSET`s alone reached 145 and 174. So it is the write path: a node may have one such entry from each leader, and holds each
 about five times over, in the link, the log, its decoded form, the write-ahead log's buffer and the store's.
+
+## A fourth try
+
+It asked how much the two cheapest changes could gain at best. The same script, debug builds and a crowded machine.
+
+| Tried. The second builds on the first | Highest peak in each run, MiB |
+|---|---|
+| Neither | 170 |
+| The allocator gives back blocks of 1 MiB at once | 139, 150, 161, 160 |
+| No missed entry is ever stored, which is more than cutting them into small rows could gain | 136, 154, 139 |
+
+So a new format for missed entries would not keep to 140, and none was made. Three leaders each begin one such entry whenever they hold no other, and no rule of one node's can stop the other two. It takes entries that are
+sent, logged and applied from one buffer, or in pieces. `large-commands-memory` stays open, and the fault test stays at 256 MiB.
