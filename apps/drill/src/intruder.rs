@@ -17,7 +17,7 @@ use crate::rig::{ANSWER_WITHIN, Habit, Rig};
 use crate::voice::Voice;
 
 /// The real node takes its link back well within this time, so an answer that has not come never will.
-const POSE_FOR: Duration = Duration::from_millis(300);
+pub const POSE_FOR: Duration = Duration::from_millis(300);
 /// How often a forged entry is repeated. Real entries arrive meanwhile, and a follower passes over their
 /// positions, so it takes a run of forgeries to be sure that one lands at the end of its log.
 pub const REPEATS: usize = 1_024;
@@ -39,24 +39,25 @@ pub struct Impostor {
     pub notes: Vec<(ProcessId, Note)>,
 }
 
+pub fn pong(nonce: u64, head: Head) -> HealthMessage {
+    let isolation = Default::default();
+    HealthMessage::Pong {
+        nonce,
+        head,
+        healthy: true,
+        disk_full: false,
+        isolation,
+        cost_ms: 0,
+        pending_bytes: u64::MAX,
+    }
+}
+
 impl Impostor {
     pub fn turn(&mut self, head: Head) {
         for (from, message) in self.voice.turn(Duration::ZERO) {
             match message {
                 Message::Health(HealthMessage::Ping { nonce, .. }) => {
-                    let (healthy, disk_full) = (true, false);
-                    self.voice.send(
-                        from,
-                        HealthMessage::Pong {
-                            nonce,
-                            head,
-                            healthy,
-                            disk_full,
-                            isolation: Default::default(),
-                            cost_ms: 0,
-                            pending_bytes: u64::MAX,
-                        },
-                    );
+                    self.voice.send(from, pong(nonce, head))
                 }
                 Message::Replica(ReplicaMessage::Notes { notes, .. }) => {
                     self.notes.extend(notes.iter().map(|note| (from, note)));
@@ -105,7 +106,7 @@ impl Rig<'_> {
     }
 
     /// Nodes listen only to the start that they have on record, but an approver tells its id to anyone with the key.
-    fn start_of(&self, node: ProcessId) -> Result<StartId> {
+    pub fn start_of(&self, node: ProcessId) -> Result<StartId> {
         let (mut voice, start) = (Voice::new(self.identity(node)?, self.charter())?, Instant::now());
         let question = HealthMessage::NewStart(NewStart { id: 0, replaces: 0, since: None });
         self.view.approvers().into_iter().for_each(|approver| voice.send(approver, question.clone()));

@@ -17,6 +17,7 @@ use countersign_types::{Charter, Hash, Identity, Message, ProcessId, RangeId, Ro
 
 use super::logs;
 use super::rack::Loss;
+use super::statements::accusations_in;
 use crate::coordinator::idle_ranges;
 use crate::forge;
 use crate::rig::{Habit, Rig};
@@ -178,15 +179,15 @@ pub fn stuff_log(rig: &mut Rig) -> Result<()> {
     Ok(())
 }
 
-/// An entry is logged whole if any of it is news. A node makes news by changing whom it calls stalled.
+/// An entry is logged whole if any of it is news. A node's word against each fellow voter is news once.
 fn stuff(rig: &mut Rig, node: ProcessId) -> Result<()> {
-    let map = rig.map();
-    let shape = idle_ranges(map).filter_map(|range| map.shape(range)).find(|shape| shape.has_voter(node));
-    let shape = shape.context("the node holds no copy")?;
-    let seat = shape.voters[usize::from(countersign_credentials::random::<1>()[0]) % shape.voters.len()];
+    let news =
+        Vec::from_iter(idle_ranges(rig.map()).flat_map(|range| accusations_in(rig.map(), range, node)));
+    let choice = usize::from_le_bytes(countersign_credentials::random()) % news.len().max(1);
+    let Some(accusation) = news.get(choice) else { return Ok(()) };
     let padding =
         Statement::WantSplit { range: RangeId(u32::MAX), version: 0, at: vec![b'x'; MAX_KEY_BYTES].into() };
     let mut statements = vec![padding; PADDING_STATEMENTS];
-    statements.push(Statement::Stalled { range: shape.range, version: shape.version, seat });
+    statements.push(accusation.clone());
     rig.state(node, statements)
 }

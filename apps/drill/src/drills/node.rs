@@ -4,7 +4,7 @@
 //! drill is about, and no entry of the real leader's is displaced.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use countersign_credentials::random;
@@ -15,15 +15,21 @@ use countersign_types::order::{Cause, Change, Consent, Order, Partner, Seat, Sha
 use countersign_types::report::Kind;
 use countersign_types::seal::{Key, Seal, Subject};
 use countersign_types::sessions::Ticket;
-use countersign_types::wire::image::Piece;
+use countersign_types::starts::Between;
+use countersign_types::wire::health::HealthMessage;
+use countersign_types::wire::image::{Hold, ImageNote, Manifest, Offer, Piece};
 use countersign_types::wire::raft::{Entry, Position, RaftMessage, Slice, Term};
-use countersign_types::wire::replica::{Action, Body, Job, ReplicaMessage, Run, Summary, Written};
-use countersign_types::{Bytes, CopyId, ProcessId, Role, Version};
+use countersign_types::wire::replica::{Action, Body, Job, Note, ReplicaMessage, Run, Summary, Written};
+use countersign_types::{Bytes, CopyId, Message, ProcessId, Role, Version};
 
 use crate::attempt::{LINGER, Watch};
 use crate::forge;
-use crate::intruder::{REPEATS, Target};
+use crate::intruder::{REPEATS, Target, pong};
 use crate::rig::Rig;
+use crate::voice::Voice;
+
+/// The longest that the drill stands in for two voters at a time. That is too short for a death.
+const PAUSE_FOR: Duration = Duration::from_secs(1);
 
 pub fn uncertified_removal(rig: &mut Rig) -> Result<()> {
     let (what, signers) =
@@ -101,7 +107,86 @@ pub fn forged_merge(rig: &mut Rig) -> Result<()> {
 /// because it tries the third voter's entries first.
 pub fn forged_snapshot(rig: &mut Rig) -> Result<()> {
     send_snapshot(rig, "send a snapshot with no data, in which the range has two voters", 0)?;
-    send_snapshot(rig, "send the same from a membership that the log has yet to reach", 1_000)
+    send_snapshot(rig, "send the same from a membership that the log has yet to reach", 1_000)?;
+
+    if rig.options.outside { Ok(()) } else { send_agreed_snapshot(rig) }
+}
+
+/// A copy installs no image that it has not asked for. With two voters' keys the drill can make it ask, and then only
+/// the check of the image's members is left. It pauses their nodes for a moment, which no one could do by hand.
+fn send_agreed_snapshot(rig: &mut Rig) -> Result<()> {
+    let (target, watch) = rig.until("a copy asks two voters for their image", |rig| {
+        let target = rig.target()?;
+        let is_third = |seat: &&Seat| ![target.leader, target.victim].contains(seat);
+        let third = *target.shape.voters.iter().find(is_third).context("the range has no third voter")?;
+        let watch = rig.watch(Kind::ForgedSnapshot, Some(third.node))?;
+        Ok(offer_as_two_voters(rig, &target, third)?.then_some((target, watch)))
+    })?;
+    rig.judge("as two voters, have a third ask for that snapshot", &watch, |rig| rig.has_strayed(&target))?;
+    outlast_shunning(rig)
+}
+
+/// Returns whether the victim has asked `third` for the forged image, and has had it.
+fn offer_as_two_voters(rig: &mut Rig, target: &Target, third: Seat) -> Result<bool> {
+    let Target { ref shape, term, leader, victim, ref status } = *target;
+    let (head, after) = (rig.head(), Position { term, index: status.last.index + REPEATS as u64 });
+    let gap = Slice { after, entries: Vec::new().into(), commit: 0, held: 0, oldest: true };
+    let piece = |nonce| Piece { nonce, ..empty_snapshot(shape, [leader, victim], after) };
+    let mut posers = Vec::new();
+    for (seat, opening) in
+        [(leader, RaftMessage::Append(gap.clone())), (third, RaftMessage::AskStatus { nonce: 0 })]
+    {
+        let starts = Between { from: rig.start_of(seat.node)?, to: None };
+        let say = move |body| {
+            let note = Note { range: shape.range, from: seat.copy, to: victim.copy, term, body };
+            ReplicaMessage::Notes { head, starts, notes: vec![note].into() }
+        };
+        posers.push((Voice::posing(rig.identity(seat.node)?, rig.charter())?, say, seat, opening));
+    }
+
+    // The real nodes would take their links back before the victim has come to trust the new ones.
+    let _outage = rig.stop(&[leader.node, third.node])?;
+    let (start, mut is_sent) = (Instant::now(), false);
+    while start.elapsed() < PAUSE_FOR {
+        for (voice, say, seat, opening) in &mut posers {
+            voice.send(victim.node, say(Body::Raft(opening.clone())));
+            for (_, message) in voice.turn(Duration::from_millis(5)) {
+                let notes = match message {
+                    Message::Replica(ReplicaMessage::Notes { notes, .. }) => notes,
+                    Message::Health(HealthMessage::Ping { nonce, .. }) => {
+                        voice.send(victim.node, pong(nonce, head));
+                        continue;
+                    }
+                    _ => continue,
+                };
+                for note in notes.iter().filter(|note| note.range == shape.range) {
+                    let answer = match note.body {
+                        Body::AskMissed { nonce, .. } => Body::Missed { nonce, slice: gap.clone().into() },
+                        Body::Image(ImageNote::Hold(Hold { nonce, .. })) => {
+                            let hash = Piece::link(piece(nonce).contents_hash(), piece(nonce).rest);
+                            let offer = Offer::Manifest(Manifest {
+                                at: after.index,
+                                hash,
+                                bytes: 0,
+                                is_checked: true,
+                            });
+                            Body::Image(ImageNote::Offer { nonce, commit: after, offer })
+                        }
+                        Body::Image(ImageNote::Pull { nonce, .. }) if *seat == third => {
+                            voice.send(victim.node, ReplicaMessage::Piece(Box::new(piece(nonce))));
+                            is_sent = true;
+                            continue;
+                        }
+                        // It ends its round whether it has taken the image or refused it.
+                        Body::Image(ImageNote::Release { .. }) if is_sent => return Ok(true),
+                        _ => continue,
+                    };
+                    voice.send(victim.node, say(answer));
+                }
+            }
+        }
+    }
+    Ok(false)
 }
 
 fn send_snapshot(rig: &mut Rig, what: &str, versions_ahead: Version) -> Result<()> {

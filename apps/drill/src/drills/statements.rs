@@ -3,10 +3,10 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use countersign_rules::Entry;
+use countersign_rules::{Entry, Map};
 use countersign_types::order::Statement;
 use countersign_types::report::Kind;
-use countersign_types::{Height, ProcessId, codec};
+use countersign_types::{Height, ProcessId, RangeId, codec};
 
 use super::approver::{end_collusion, others, propose};
 use crate::attempt::WAIT_FOR_ALERT;
@@ -20,14 +20,16 @@ const TOLERATED_ENTRIES: usize = 2;
 
 /// The node's word against each of two fellows in one range. It is no majority, so it moves nothing.
 fn accusations(rig: &Rig, node: ProcessId) -> Result<[Statement; 2]> {
-    let map = rig.map();
-    let of_range = |range| {
-        let (version, voters) = (map.version(range)?, map.voters(range));
-        let mut fellows = voters.into_iter().filter(|seat| seat.node != node);
-        let said = [fellows.next()?, fellows.next()?].map(|seat| Statement::Stalled { range, version, seat });
-        said.iter().all(|statement| map.would_count(node, statement)).then_some(said)
-    };
-    idle_ranges(map).find_map(of_range).context("the node holds no copy that it has not yet spoken of")
+    let of_range = |range| accusations_in(rig.map(), range, node).first_chunk().cloned();
+    idle_ranges(rig.map()).find_map(of_range).context("the node holds no copy that it has not yet spoken of")
+}
+
+/// The node's words against its fellow voters that would still be news.
+pub fn accusations_in(map: &Map, range: RangeId, node: ProcessId) -> Vec<Statement> {
+    let version = map.version(range).unwrap_or_default();
+    let fellows = map.voters(range).into_iter().filter(|seat| seat.node != node);
+    let said = fellows.map(|seat| Statement::Stalled { range, version, seat });
+    said.filter(|statement| map.would_count(node, statement)).collect()
 }
 
 fn entries_since<'a>(rig: &'a Rig, height: Height) -> impl Iterator<Item = &'a Entry> {
