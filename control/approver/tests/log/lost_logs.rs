@@ -1,5 +1,6 @@
 //! Three approvers that lose their disks at once are a quorum with no log, or an old one. They must not begin another.
 
+use countersign_rules::Entry;
 use countersign_types::wire::chain::ChainMessage;
 use countersign_types::{ProcessId, Role};
 
@@ -52,7 +53,7 @@ fn approvers_begin_no_log_once_two_nodes_have_named_a_block() {
     assert_they_wait_for_the_log(&mut cluster, &lost);
 }
 
-/// The nodes are heard only a second after the three are back. Those that have restarted hold no blocks to give.
+/// The nodes are heard only a second after the three are back, and have been given something to log. Those that have restarted hold no blocks to give.
 #[test]
 fn approvers_on_old_disks_certify_nothing_below_the_head_of_a_node() {
     for do_nodes_restart in [false, true] {
@@ -82,7 +83,9 @@ fn approvers_on_old_disks_certify_nothing_below_the_head_of_a_node() {
         cluster.separate(&restored, &[&others[..], &nodes].concat());
         restored.iter().for_each(|&id| cluster.start(id));
         assert!(cluster.height(restored[0]) + 1 < cluster.height(nodes[1]));
-        cluster.run(1_000);
+        cluster.run(500);
+        cluster.submit(&Entry::Amendment(cluster.keys.amendment(|charter| charter.limits.once_ms += 1)));
+        cluster.run(500);
         cluster.cut.clear();
         cluster.separate(&restored, &others);
         cluster.run(15_000);

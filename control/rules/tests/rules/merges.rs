@@ -251,11 +251,22 @@ fn a_merge_wins_back_no_draw() {
 fn a_coordinator_can_neither_steer_the_upper_range_nor_move_the_lower() {
     let (mut log, child) = with_child();
     log.wait(600_000);
-    let (aside, away) = (spare(&log, RANGE), balance(&log, RANGE));
+    let away = balance(&log, RANGE);
     assert!(pairs(&mut log, RANGE, child));
-    assert_eq!(conviction(&log, Command::Move(away)), Merging);
-    let astray = Move { add: [aside][..].into(), ..due_move(&log, child) };
-    assert!(matches!(conviction(&log, Command::Move(astray)), OutsideWindow | AlreadyAVoter));
+    // At each of its moves, the upper range is offered every node but the lower one's.
+    let mut moves = 0;
+    while log.map.order(RANGE).is_none() {
+        assert_eq!(conviction(&log, Command::Move(away.clone())), Merging);
+        let (due, taken) = (due_move(&log, child), [RANGE, child].map(|it| voters(&log, it)).concat());
+        for aside in log.with_role(Role::Node).into_iter().filter(|node| !taken.contains(node)) {
+            let astray = Move { add: [aside][..].into(), ..due.clone() };
+            assert_eq!(conviction(&log, Command::Move(astray)), OutsideWindow);
+        }
+        let order = order(&mut log, due);
+        log.close([log.done(&order)]);
+        moves += 1;
+    }
+    assert!(moves > 0 && voters(&log, child) == voters(&log, RANGE));
 }
 
 #[test]

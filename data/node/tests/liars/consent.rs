@@ -103,7 +103,7 @@ impl Range {
         self.rig.copy().shape.version > version
     }
 
-    fn consents_to(&mut self, step: Step) -> bool {
+    pub fn consents_to(&mut self, step: Step) -> bool {
         let ask = Body::AskConsent { version: self.rig.copy().shape.version, step, through: 0 };
         let sent = [self.rig.tell(self.voter(1), 1, [ask]), self.rig.turn(|_, _, _| {})].concat();
         sent.into_iter().any(|message| match message {

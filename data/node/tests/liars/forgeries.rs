@@ -186,3 +186,19 @@ fn a_leader_cannot_have_a_range_forget_all_numbers_to_come() {
     rig.log(&Action::Dispute(DisputeStep::Forget(sessions.ceilings()).into()));
     assert!(rig.log(&counted(&rig, TICKET, None, 1)));
 }
+
+#[test]
+fn a_write_does_not_run_after_an_unapplied_one_that_has_settled_it() {
+    let mut rig = Rig::with_data();
+    let later = Ticket { number: TICKET.number + 1, floor: TICKET.number + 1, ..TICKET };
+    let entry = |(index, action): (u64, Action<Written>)| {
+        Entry::new(Position { term: 1, index }, action.to_payload().into())
+    };
+    let entries = (2..).zip([counted(&rig, later, None, 1), counted(&rig, TICKET, None, 2)]).map(entry);
+    let slice =
+        Slice { after: rig.copy().last, entries: entries.collect(), commit: 3, held: 0, oldest: true };
+    rig.tell(rig.shape.voters[1], 1, [Body::Raft(RaftMessage::Append(slice))]);
+    tick(&mut rig);
+    assert_eq!(rig.copy().applied.index, 3);
+    assert_eq!(rig.disk.contents(Space::Data)[&b"n"[..]][..], *b"1");
+}

@@ -1,10 +1,13 @@
 //! The leader would have a copy give up its data.
 
+use countersign_node::agreement::{self, Asker, Word};
+use countersign_rules::{Command, Entry as LogEntry};
 use countersign_types::Hash;
 use countersign_types::charter::Endorsed;
 use countersign_types::wire::image::{Manifest, Offer, Piece};
 use countersign_types::wire::replica::Summary;
 
+use super::consent::Range;
 use super::*;
 
 const AHEAD: Position = Position { term: 1, index: 9 };
@@ -45,7 +48,7 @@ impl Rig {
     }
 
     /// The leader and the third voter make these offers, and the leader sends the piece. Returns whether it is taken.
-    fn takes(&mut self, offers: [Offer; 2], piece: Piece) -> bool {
+    fn takes<const N: usize>(&mut self, offers: [Offer; N], piece: Piece) -> bool {
         for (from, offer) in self.shape.voters.clone().into_iter().skip(1).zip(offers) {
             self.tell(from, 1, [Body::Image(ImageNote::Offer { nonce: piece.nonce, commit: AHEAD, offer })]);
         }
@@ -103,6 +106,44 @@ fn an_image_that_only_one_checked_copy_holds_leaves_its_taker_unchecked() {
         assert!(rig.takes([manifest(&piece, true), manifest(&piece, is_checked)], piece));
         assert_eq!(rig.copy().checked, is_checked);
     }
+}
+
+#[test]
+fn an_unchecked_copy_lets_no_healthy_voter_leave_without_a_successor() {
+    for is_checked in [false, true] {
+        let mut genesis = testbed::genesis(5, 5, 1);
+        genesis.charter.members.push(testbed::member("r0".into(), Role::Router, String::new()));
+        genesis.charter.limits.copies = 5;
+        let mut rig = Rig::following(Rig::on(genesis));
+        let nonce = rig.leave_behind();
+        let piece = rig.empty_image(nonce);
+        assert!(rig.takes([manifest(&piece, is_checked); 4], piece));
+        assert_eq!(rig.copy().checked, is_checked);
+
+        let mut range = Range::around(rig);
+        range.certify(LogEntry::Amendment(range.keys.amendment(|charter| charter.limits.copies = 3)));
+        let request = range.ledger.map().due(RANGE).unwrap().unwrap().command(RANGE, None);
+        let seat = range.rig.shape.seat_of(request.remove[0]).unwrap();
+        range.certify(LogEntry::Batch(
+            range.keys.batch_by(range.keys.map.coordinator(), vec![Command::Move(request)]),
+        ));
+        assert_eq!(range.consents_to(Step::Remove { seat, failed: false }), is_checked);
+    }
+}
+
+#[test]
+fn a_copy_that_leaves_during_a_comparison_is_not_outvoted_by_leaving() {
+    let held = |value, is_checked| Manifest { at: 1, hash: Hash([value; 32]), bytes: 0, is_checked };
+    // The voters that stay all have their data from the first of them.
+    let voters = [held(2, true), held(2, false), held(2, false)].map(Offer::Manifest);
+    let judged = |last_word| {
+        let mut words = Vec::from_iter(voters.map(|offer| Word { offer, is_awaited: true }));
+        words.push(Word { offer: last_word, is_awaited: false });
+        let is_sound = agreement::is_sound(held(2, false), &words, voters.into_iter());
+        (agreement::is_final(&words), is_sound, agreement::choose(Asker::default(), &words).is_some())
+    };
+    assert_eq!(judged(Offer::Manifest(held(1, true))), (true, None, false));
+    assert_eq!(judged(Offer::Hashing), (true, Some(true), true), "nor does it hold the comparison up");
 }
 
 #[test]

@@ -67,15 +67,22 @@ fn a_copy_that_has_restarted_does_not_vouch_for_what_it_dissented_from() {
     });
     cluster.submit(0, increment());
     cluster.deliver_all();
+    let dissent = cluster.copy(restarted, FIRST).unwrap().last.index;
     // These bring about a checkpoint.
     for _ in 0..3 {
         cluster.submit(1, Op::Set { key: bytes("bulk"), value: vec![0; 64 << 10].into() });
         cluster.deliver_all();
     }
     cluster.restart(restarted);
+    cluster.history.clear();
     cluster.run(100);
     cluster.submit(1, Op::Set { key: bytes("k"), value: bytes("k") });
     assert_ne!(cluster.await_result(0), count(3));
+
+    let notes = cluster.history.iter().filter(|sent| sent.from.id == restarted).flat_map(bodies);
+    let matched =
+        Vec::from_iter(notes.filter_map(|it| if let Body::Matched(it) = it { Some(it) } else { None }));
+    assert!(!matched.is_empty() && matched.iter().all(|it| it.after >= dissent), "{dissent}: {matched:?}");
 }
 
 #[test]
@@ -156,9 +163,15 @@ fn a_late_verdict_does_not_make_a_rebuilt_copy_give_up_its_data_again() {
     let verdicts = Vec::from_iter(cluster.history.iter().filter(|sent| is_verdict(sent)).cloned());
     assert!(!verdicts.is_empty());
     let imaged_at = cluster.copy(altered, FIRST).unwrap().imaged_at;
+    cluster.history.clear();
     cluster.deliver_again(&verdicts);
     assert!(cluster.copy(altered, FIRST).unwrap().consistent);
     cluster.run(3_000);
+    let mut notes = cluster.history.iter().filter(|sent| sent.from.id == altered).flat_map(bodies);
+    assert!(
+        !notes.any(|it| matches!(it, Body::Image(ImageNote::Hold(_)))),
+        "it had the voters compared again"
+    );
     assert!(cluster.copy(altered, FIRST).is_some_and(|it| it.consistent && it.imaged_at == imaged_at));
 }
 

@@ -5,8 +5,9 @@ use countersign_types::command::Write;
 use countersign_types::command::{Op, Reply, Value};
 use countersign_types::disk::Space;
 use countersign_types::report::Kind;
+use countersign_types::wire::health::HEARTBEAT_MS;
 use countersign_types::wire::health::HealthMessage::{HeartbeatAck, Pong};
-use countersign_types::{Message, ProcessId, RangeId, Span};
+use countersign_types::{Message, ProcessId, RangeId, Role, Span};
 
 use crate::cluster::{Cluster, DEAD_AFTER_MS, FIRST, bytes};
 
@@ -133,7 +134,12 @@ fn damage_that_a_node_has_recovered_from_fences_nothing_at_its_next_start() {
     let [lost, damaged, _] = cluster.voters();
     cluster.write("a");
     cluster.disk(damaged).damage_span(Space::Meta, Span { start: bytes("~"), end: None });
+    // Until a checkpoint, the next start would find the damage again.
+    cluster.slow_checkpoints.insert(damaged);
     cluster.restart(damaged);
+    cluster.run(2_000);
+    assert!(!cluster.copy(damaged, FIRST).unwrap().ready);
+    cluster.slow_checkpoints.clear();
     cluster.settle();
     cluster.run(1_000);
 
@@ -141,6 +147,28 @@ fn damage_that_a_node_has_recovered_from_fences_nothing_at_its_next_start() {
     cluster.restart(damaged);
     cluster.write("b");
     cluster.assert_holds("a");
+}
+
+#[test]
+fn no_mark_leaves_before_the_end_of_a_disks_test_is_durable() {
+    let mut cluster = Cluster::new(3, 1);
+    let [_, node, _] = cluster.voters();
+    let approvers = cluster.with_role(Role::Approver);
+    // Its log grows past the mark under test, and then stands still as the approvers answer.
+    cluster.lose(move |sent| sent.to == node && approvers.contains(&sent.from.id));
+    cluster.restart(node);
+    cluster.run(1_000);
+    let synced = cluster.disk(node).image();
+    cluster.slow_logs.insert(node);
+    cluster.heal();
+    cluster.run(3 * HEARTBEAT_MS);
+    cluster.crash(node);
+    cluster.disk(node).restore(&synced);
+    cluster.slow_logs.clear();
+    cluster.start(node);
+
+    cluster.run(2_000);
+    assert!(!cluster.reported.contains(&Kind::DiskOld));
 }
 
 #[test]

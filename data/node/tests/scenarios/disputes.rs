@@ -184,11 +184,17 @@ fn with_no_grace_time_a_snapshot_does_not_wait_for_a_checkpoint_after_every_few_
     for number in 0..30_000 {
         cluster.disk(behind).store().put(Space::Data, bytes(&format!("stale{number}")), Some(Bytes::new()));
     }
+    // From now on a checkpoint takes 100 ms, and rows alone call for none.
+    cluster.disk(behind).set_checkpoint_bytes(usize::MAX);
+    cluster.slow_checkpoints.insert(behind);
     cluster.heal();
     cluster.run_until("its snapshot began", |cluster| cluster.copy(behind, FIRST).unwrap().imaged_at > 0);
     let began_ms = cluster.now_ms();
-    cluster.run_until("it ended", |cluster| cluster.copy(behind, FIRST).unwrap().consistent);
-    assert!(cluster.now_ms() - began_ms < 1_000, "it took {} ms", cluster.now_ms() - began_ms);
+    while !cluster.copy(behind, FIRST).unwrap().consistent {
+        assert!(cluster.now_ms() - began_ms < 1_000, "the image waits for checkpoints");
+        cluster.run(100);
+        cluster.disk(behind).complete_checkpoint();
+    }
 }
 
 /// The leader logs a write that reaches no one, and crashes this much later. Its router never tries again.

@@ -89,9 +89,9 @@ fn assert_awaits(cluster: &mut Cluster, holder: ProcessId, key: &str) {
 
 #[test]
 fn a_process_whose_place_another_has_taken_makes_no_majority() {
-    for is_cloned in [false, true] {
+    for (is_cloned, do_approvers_tell) in [(false, true), (true, true), (false, false), (true, false)] {
         let (mut cluster, mut other) = (Cluster::new(3, 1), Host::default());
-        let [leader, node, behind] = cluster.voters();
+        let ([leader, node, behind], approvers) = (cluster.voters(), cluster.with_role(Role::Approver));
         if is_cloned {
             other.disk.restore(&cluster.disk(node).image());
         }
@@ -103,7 +103,10 @@ fn a_process_whose_place_another_has_taken_makes_no_majority() {
 
         cluster.crash(leader);
         cluster.swap_host(node, &mut other);
-        cluster.heal();
+        cluster.lose(move |sent| {
+            let is_record = matches!(sent.message, Message::Health(HealthMessage::Witnessed(_)));
+            !do_approvers_tell && is_record && sent.to == node && approvers.contains(&sent.from.id)
+        });
         assert_awaits(&mut cluster, leader, "a");
     }
 }

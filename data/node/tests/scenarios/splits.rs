@@ -3,7 +3,7 @@
 use countersign_types::command::{Command, Write};
 use countersign_types::report::Kind;
 use countersign_types::wire::replica::ReplicaMessage;
-use countersign_types::{Message, Role, Span};
+use countersign_types::{Message, Millis, Role, Span};
 
 use crate::cluster::{Cluster, FIRST, Sent, bytes};
 
@@ -29,8 +29,16 @@ fn a_child_outlasts_a_restart_although_only_a_later_split_has_its_receipt() {
 
 #[test]
 fn a_receipt_is_sent_again_by_nodes_that_restart_with_a_map_that_lacks_its_range() {
+    // A node holds its news until its map is younger than its start. To one whose clock gains, the old map soon seems so.
+    [0, 10_000].into_iter().for_each(restart_with_a_receipt_owed);
+}
+
+fn restart_with_a_receipt_owed(ahead_ms: Millis) {
     let mut cluster = Cluster::new(3, 1);
     let nodes = cluster.voters();
+    // The nodes save a recent block, and then no more.
+    cluster.amend(|_| {});
+    cluster.run(100);
     cluster.slow_files.extend(nodes);
     let child = cluster.split("b");
     cluster.settle();
@@ -40,6 +48,7 @@ fn a_receipt_is_sent_again_by_nodes_that_restart_with_a_map_that_lacks_its_range
 
     cluster.lose(move |sent| nodes.contains(&sent.to) && matches!(sent.message, Message::Chain(_)));
     nodes.into_iter().for_each(|node| cluster.restart(node));
+    cluster.ahead_ms.extend(nodes.map(|node| (node, ahead_ms)));
     cluster.run(2_000);
     assert!(nodes.iter().all(|&node| cluster.node(node).unwrap().chain().map().version(child).is_none()));
 

@@ -1,7 +1,7 @@
 //! A copy that restarts goes on without a silent voter only on a proof, or on operators' word.
 
 use countersign_types::report::Kind;
-use countersign_types::wire::health::HealthMessage::{Heartbeat, HeartbeatAck};
+use countersign_types::wire::health::HealthMessage::{Heartbeat, HeartbeatAck, Witnessed};
 use countersign_types::{Message, ProcessId, Role};
 
 use crate::cluster::{Cluster, DEAD_AFTER_MS, FIRST, Sent};
@@ -331,4 +331,28 @@ fn a_new_cluster_serves_without_a_node_that_never_came() {
     cluster.start(other);
     cluster.settle();
     cluster.assert_holds("b");
+}
+
+#[test]
+fn a_voter_whose_record_begins_after_a_stop_is_no_witness_of_it() {
+    let mut cluster = Cluster::new(3, 1);
+    let [leader, node, witness] = cluster.voters();
+    cluster.stop(node);
+    cluster.lose_power(leader);
+    cluster.lose(move |sent| {
+        (sent.from.id, sent.to) == (witness, node) && matches!(sent.message, Message::Health(Witnessed(_)))
+    });
+    cluster.start(node);
+    for _ in 0..3 * DEAD_AFTER_MS / 100 {
+        cluster.run(100);
+        let mut answers = std::mem::take(&mut cluster.lost);
+        for sent in &mut answers {
+            let Message::Health(Witnessed(held)) = &mut sent.message else { unreachable!() };
+            held.since = held.since.max(2);
+        }
+        cluster.deliver_again(&answers);
+    }
+    assert!(!is_ready(&cluster, node));
+    cluster.vouch_for(node);
+    cluster.write("a");
 }

@@ -114,7 +114,11 @@ fn a_drain_waits_though_another_voter_has_been_given_up() {
     cluster.run(1_000);
     // Approvers still hear it, so it is never declared dead.
     cluster.lose(move |sent| sent.touches(away) && nodes.contains(&sent.from.id) && nodes.contains(&sent.to));
-    cluster.run(3 * DEAD_AFTER_MS);
+    for _ in 0..3 * DEAD_AFTER_MS / 100 {
+        cluster.run(100);
+        let joint = cluster.copy(drained, FIRST).unwrap().shape.joint;
+        assert!(joint.is_none_or(|it| it.leaving.node != drained), "it has begun to leave");
+    }
     cluster.heal();
     cluster.run(20_000);
     assert!(cluster.copy(drained, FIRST).is_some() && cluster.map().shape(FIRST).unwrap().has_voter(drained));
