@@ -29,7 +29,6 @@ use crate::memory::Footprint;
 use crate::merge::absorb;
 use crate::merge::candidate::Candidate;
 use crate::merge::steps::Poster;
-use crate::range::ahead::Ahead;
 use crate::range::call::Call;
 use crate::range::check::Checker;
 use crate::range::past;
@@ -892,11 +891,7 @@ impl Replica {
         }
         match self.checker.check(copy, turn.store, turn.env, turn.out) {
             Ok(fetch) => turn.spawn(fetch, Finished::Fetched),
-            Err(error) => {
-                // Its results are lost, and it may be called again before the node stops.
-                self.state.ahead = Ahead::after(self.state.summary.applied);
-                turn.out.push(Action::Halt(error));
-            }
+            Err(error) => turn.out.push(Action::Halt(error)),
         }
         self.state.ahead.note_stop();
         turn.out.decoded.clear();
