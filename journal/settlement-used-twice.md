@@ -8,8 +8,9 @@
 
 **Fix.** A dispute is named by the place of the entry that begins it. The old kind of entry is taken only [from two holders](unchecked-entries.md).
 
-**What is left,** by reading: a merged or rebuilt range goes on in another log, which a liar may be able to bring to the same place.
+That left a hole. After a merge or a rebuild the row goes on in another log, and a liar could bring that to the same place. So the name also holds the id of the range in which the dispute began, and no id is used twice.
+Naming the range in the settlement would not do: a dispute that a merge has carried over is settled in the very range whose log the liar then uses.
 
-**Test.** `a_settlement_cannot_be_used_again`.
+**Tests.** `a_settlement_cannot_be_used_again`, and `a_settlement_cannot_be_used_again_in_another_log`. The latter stood in for a rebuild with two ranges of one id while it was expected to fail, and now rebuilds a real one. The planted bug is `dispute-names-no-range`.
 
 **Cost.** One more kind of entry. Old logs replay as before.

@@ -27,7 +27,7 @@ The loss of one copy of a whole range needs no one. Each checkpoint writes and d
 
 **Two holes in the first version,** which the independent test of this fix showed on real processes. `status` hid a wait whose source was silent, and a signature for a later wait then covered it; a silence now ends the wait.
 And the learner of a rebuilt range's first move passed for its second copy; only the rebuild's own voters now do. The tests are `a_signature_covers_no_wait_whose_source_was_silent`, and the scripts `ticket-covers-hidden-wait` and `old-rebuild-admits-source`.
-A survivor that lies about its commit can still fill a first voter that has never had the range, if no other can.
+A third hole, a survivor that lies about its commit, has [its own page](survivor-fills-late-voter.md).
 
 **Other places where one copy's word enters.** A voter that keeps only its log takes a summary from one of two holders that differ, but no rows, and its later image replaces that. Missed entries come from one copy, and the taker checks their seals and runs them itself.
 Two equal manifests suffice though one is unchecked, or a rebuilt range would never get its third copy.

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::charter::Endorsed;
 use crate::command::Command;
 use crate::sessions::Floors;
-use crate::wire::raft::{Position, Term};
+use crate::wire::raft::{Index, Position, Term};
 use crate::wire::replica::{Cursor, Written};
 use crate::{Bytes, Millis, ProcessId, RangeId, Signable};
 
@@ -20,9 +20,22 @@ pub const MAX_SETTLEMENT_BYTES: usize = 16 << 20;
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Dispute {
     pub row: Cursor,
-    /// The entry that began it. It tells this dispute from any other about the same row, so no
-    /// settlement can be used twice.
-    pub since: Position,
+    pub since: Beginning,
+}
+
+/// The entry that began a dispute. It tells that from any other about the same row, so no settlement can be used twice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Beginning {
+    /// The lower half is of the entry's term. The upper names its range, since a row goes on in another log after a
+    /// merge or a rebuild. Earlier releases left that zero.
+    log: u64,
+    pub index: Index,
+}
+
+impl Beginning {
+    pub fn at(range: RangeId, Position { term, index }: Position) -> Self {
+        Self { log: u64::from(!range.0) << 32 | u64::from(term as u32), index }
+    }
 }
 
 /// Operators' decision on what disputed rows hold.

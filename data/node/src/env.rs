@@ -20,6 +20,7 @@ use crate::liveness::starts::Starts;
 use crate::memory::{Memory, Room};
 use crate::partners::Partners;
 use crate::permit::Permit;
+use crate::presence::Presence;
 use crate::storage::versions::Versions;
 use crate::trust::lapse::Lapse;
 use crate::work::budget::Budgets;
@@ -69,6 +70,7 @@ pub struct Local {
     /// The spans that copies here had before an image took them past a split, which left the child empty.
     pub skipped: Vec<Span>,
     pub permit: Permit,
+    pub presence: Presence,
     pub partners: Partners,
     pub versions: Versions,
 }

@@ -41,6 +41,7 @@ mod partners;
 mod permit;
 mod placement;
 mod plain_reads;
+mod presence;
 mod range;
 mod rebuild;
 mod replica;

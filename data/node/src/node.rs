@@ -18,6 +18,7 @@ use countersign_types::{
     Role, Standing,
 };
 
+use crate::env::Env;
 use crate::executor::Executor;
 use crate::fitness::Survey;
 use crate::limits::*;
@@ -349,6 +350,7 @@ impl Node {
             );
         }
         env.local.disk_has_passed = self.age.has_passed();
+        env.local.presence.follow(&env.chain, env.clock);
     }
 
     fn follow_map(&mut self) {
@@ -408,7 +410,7 @@ impl Node {
         for replica in replicas.all() {
             let copy = &replica.state;
             counted.copies += 1;
-            if copy.raft.is_unproved() {
+            if copy.raft.awaits_silent_voter(env) {
                 counted.unproved.get_or_insert((env.starts.saved.history.first_id(), 0)).1 += 1;
             }
             waits.extend(replica.unsigned_wait(env));
@@ -484,7 +486,7 @@ pub struct CopyView<'a> {
     pub keeping: Option<u64>,
 }
 
-fn view(replica @ Replica { state, .. }: &Replica) -> CopyView<'_> {
+fn view<'a>(replica @ Replica { state, .. }: &'a Replica, env: &Env) -> CopyView<'a> {
     CopyView {
         copy: state.raft.me().copy,
         shape: state.shape(),
@@ -494,7 +496,7 @@ fn view(replica @ Replica { state, .. }: &Replica) -> CopyView<'_> {
         leads: state.raft.leads(),
         ready: state.raft.is_ready(),
         is_asking: state.raft.is_asking(),
-        is_unproved: state.raft.is_unproved(),
+        is_unproved: state.raft.awaits_silent_voter(env),
         is_pulling: replica.is_pulling(),
         consistent: state.is_whole() && state.applied() >= state.consistent_at,
         checked: state.is_checked(),
@@ -570,10 +572,10 @@ impl Node {
     }
 
     pub fn copies(&self) -> impl Iterator<Item = CopyView<'_>> {
-        self.executor.replicas.all().map(view)
+        self.executor.replicas.all().map(|it| view(it, &self.executor.env))
     }
 
     pub fn copy(&self, range: RangeId) -> Option<CopyView<'_>> {
-        self.executor.replicas.get(range).map(view)
+        self.executor.replicas.get(range).map(|it| view(it, &self.executor.env))
     }
 }

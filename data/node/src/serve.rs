@@ -64,7 +64,9 @@ fn respond(executor: &mut Executor, call: &Call, outcome: Outcome) {
 }
 
 fn is_unproved(Executor { env, replicas, .. }: &Executor, call: &Call) -> bool {
-    replicas.state(env.chain.map().route(call.command.route())).is_some_and(|copy| copy.raft.is_unproved())
+    replicas
+        .state(env.chain.map().route(call.command.route()))
+        .is_some_and(|copy| copy.raft.awaits_silent_voter(env))
 }
 
 impl Server {

@@ -176,6 +176,11 @@ impl<C: Change> Raft<C> {
         self.recovery.is_unproved
     }
 
+    /// The same, unless the voter that it [does without](Self::do_without) runs, and so only counts as silent.
+    pub fn awaits_silent_voter(&self, env: &dyn Environment) -> bool {
+        self.is_unproved() && !self.recovery.spurned.is_some_and(|node| env.hears(node))
+    }
+
     /// The term in which it can assure a reader that it has seen no later one. Until it has recovered, it may have
     /// forgotten such a term.
     pub fn witnessed_term(&self) -> Option<Term> {

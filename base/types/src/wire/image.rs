@@ -61,6 +61,8 @@ pub enum Offer {
     NoData,
     /// It has none, because the holders differed.
     OnlyLog,
+    /// It has none, and has never had a part in the range, which is a rebuilt one.
+    Unborn,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

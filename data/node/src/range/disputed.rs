@@ -9,7 +9,7 @@ use countersign_types::codec;
 use countersign_types::command::Effect;
 use countersign_types::disk::{DiskError, Queue, Rows, Space, Visit};
 use countersign_types::dispute::{
-    Dispute, DisputeStep, GivenUp, MAX_DISPUTES, MAX_SETTLEMENT_BYTES, Settlement,
+    Beginning, Dispute, DisputeStep, GivenUp, MAX_DISPUTES, MAX_SETTLEMENT_BYTES, Settlement,
 };
 use countersign_types::sessions::{Floors, NUMBER_LEAD_US};
 use countersign_types::wire::replica::{Cursor, Summary};
@@ -86,9 +86,11 @@ pub fn apply(
     };
     match step {
         DisputeStep::Open(opened) => open(&mut opened.iter().cloned()),
-        DisputeStep::Begin(rows) => {
-            open(&mut rows.iter().map(|row| Dispute { row: row.clone(), since: *applied }))
-        }
+        DisputeStep::Begin(rows) => open(
+            &mut rows
+                .iter()
+                .map(|row| Dispute { row: row.clone(), since: Beginning::at(shape.range, *applied) }),
+        ),
         DisputeStep::Forget(floors) => {
             sessions.forget(floors);
             history.forgot_below = history.forgot_below.max(floors.highest());

@@ -53,6 +53,8 @@ pub struct State {
     pub ahead: Ahead,
     /// Keys have been deleted since this was last cleared.
     pub has_deleted: bool,
+    /// It has told a voter of a rebuilt range that it has nothing, so that one may have taken the survivor's image.
+    pub has_let_another_begin: bool,
     /// When it first saw its clock stand at this time, by the node's steady clock.
     pub clock_seen: Option<(RangeClock, Millis)>,
     pub ticks: Option<Ticks>,
@@ -95,6 +97,7 @@ impl State {
             is_unchecked: false,
             accused_at: 0,
             has_deleted: false,
+            has_let_another_begin: false,
             clock_seen: None,
             ticks: None,
         }

@@ -22,7 +22,7 @@ use crate::replica::copy::Replica;
 use crate::replica::saved;
 use crate::replicas::Replicas;
 use crate::storage::walk;
-use crate::transfer::round::REBUILT_TERM;
+use crate::transfer::first_copy::REBUILT_TERM;
 
 /// The new copies, and the old ones that can go.
 #[derive(Default)]

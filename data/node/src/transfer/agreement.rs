@@ -62,10 +62,10 @@ pub fn choose(asker: Asker, words: &[Word]) -> Option<Manifest> {
     let has_nothing_better = |word: &Word| match word.offer {
         Offer::Manifest(_) => true,
         _ if !word.is_awaited => true,
-        Offer::NoData | Offer::Behind | Offer::OnlyLog if is_seconded => true,
+        Offer::NoData | Offer::Unborn | Offer::Behind | Offer::OnlyLog if is_seconded => true,
         // The asker may be the sound one of the two that differ.
         Offer::OnlyLog => !asker.has_data,
-        Offer::NoData => !asker.has_data || is_stranded,
+        Offer::NoData | Offer::Unborn => !asker.has_data || is_stranded,
         Offer::Behind => is_stranded,
         Offer::Waiting | Offer::Hashing | Offer::Refused => false,
     };

@@ -2,7 +2,7 @@
 //!
 //! A copy's data comes only from its own evaluation of entries, or from an *image* that two other voters produced
 //! identically at one committed index. So no fault is ever copied, and a new copy is a full witness at once. Only
-//! operators can make an exception, for a `single_source`.
+//! operators can make an exception, for a `single_source` or a rebuilt range's `first_copy`.
 //!
 //! A copy that has fallen behind first tries to `catch_up` from the log. Otherwise it begins a `round`, in which each
 //! voter's `source` freezes and hashes an image. Once there is `agreement`, the `receiver` pulls a piece or two at a time,
@@ -11,6 +11,7 @@
 
 pub mod agreement;
 pub mod catch_up;
+pub mod first_copy;
 mod install;
 pub mod intake;
 pub mod pace;

@@ -4,20 +4,18 @@
 //! the asker chooses the highest commit that it has heard of. So an image needs no entry, and a range that cannot
 //! commit can still be copied.
 
-use countersign_raft::{Data, Environment, Index, Position, Term};
+use countersign_raft::{Data, Environment, Index, Position};
 use countersign_types::Millis;
 use countersign_types::order::{Seat, Task, Voters};
 use countersign_types::wire::image::{Hold, ImageNote, Manifest, Offer};
 use countersign_types::wire::replica::Body;
 
 use super::agreement::{self, Asker, Word};
+use super::first_copy::{self, REBUILT_TERM};
 use crate::action::Actions;
 use crate::env::Env;
 use crate::limits::*;
 use crate::range::state::State;
-
-/// The term in which a rebuilt range begins. Its first leader has a later one.
-pub const REBUILT_TERM: Term = 1;
 
 pub struct Round {
     pub hold: Hold,
@@ -183,14 +181,13 @@ impl Round {
         agreement::choose(asker, &self.words(copy, env))
     }
 
-    /// Whether operators have named `source` the survivor of a range that has yet to get its second copy. The map goes
-    /// on naming it, so this copy must be one of the first voters and never have had a part in the range, and no one
-    /// may tell of a leader's entry.
+    /// Whether operators have named `source` the survivor of a range that has yet to get its second copy.
     fn begins_rebuild(&self, copy: &State, source: Seat, env: &Env) -> bool {
-        env.chain.map().rebuilt_from(copy.range()).is_some_and(|(_, survivor)| survivor == source.node)
-            && copy.raft.log().last().max(self.hold.committed).term <= REBUILT_TERM
-            && !env.starts.is_fenced(copy.range())
-            && env.recorded_voters(copy.range()).is_some_and(|(_, voters)| voters.contains(&copy.raft.me()))
+        let asked = self.answers.iter().map(|(seat, _)| *seat);
+        let unborn = Voters::from_iter(asked.filter(|&seat| self.offer_of(seat) == Offer::Unborn));
+        first_copy::is_survivor(copy, source, env)
+            && self.hold.committed.term <= REBUILT_TERM
+            && first_copy::has_not_begun(copy, &unborn, env)
     }
 
     /// The copy whose image this one would take if operators signed for it.

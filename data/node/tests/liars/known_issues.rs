@@ -37,19 +37,3 @@ fn known_issue_a_leader_does_not_choose_a_snapshots_moment() {
     let list = List::load(&rig.shape.span, &mut rig.disk.store()).unwrap();
     assert!(!list.has_open(), "it opened a snapshot whose moment it knew nothing of");
 }
-
-/// The second rig stands for the log in which the row goes on after a merge or a rebuild.
-#[test]
-#[should_panic(expected = "a settlement was used twice")]
-fn known_issue_a_settlement_cannot_be_used_again_in_another_log() {
-    let (row, step) =
-        (Cursor { space: Space::Data, key: "k".into() }, |it: DisputeStep| Action::Dispute(it.into()));
-    let [mut first, mut second] = [(); 2].map(|()| Rig::with_data());
-    first.log(&step(DisputeStep::Begin(vec![row.clone()])));
-    let settlement = Settlement { charter: 0, rulings: vec![(first.copy().disputes[0].clone(), None)] };
-    let settle = step(DisputeStep::Settle(Testbed::from_genesis(&first.genesis).endorse(settlement)));
-    first.log(&settle);
-    second.log(&step(DisputeStep::Begin(vec![row])));
-    second.log(&settle);
-    assert!(second.disk.contents(Space::Data).contains_key(&b"k"[..]), "a settlement was used twice");
-}

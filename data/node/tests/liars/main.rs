@@ -18,7 +18,7 @@ use countersign_testbed::{self as testbed, Testbed};
 use countersign_types::block::{Certificate, Head, Warrant};
 use countersign_types::command::{Effect, Reply, Value};
 use countersign_types::disk::Space;
-use countersign_types::dispute::{Dispute, DisputeStep, Settlement};
+use countersign_types::dispute::{Beginning, Dispute, DisputeStep, Settlement};
 use countersign_types::machine::TICK_MS;
 use countersign_types::order::{Change, Order, Seat, Shape, Step, Task};
 use countersign_types::report::Kind;
@@ -302,7 +302,7 @@ fn a_leader_cannot_settle_a_dispute_without_the_operators() {
     let mut rig = Rig::with_data();
     let dispute = Dispute {
         row: Cursor { space: Space::Data, key: "k".into() },
-        since: Position { term: 1, index: 2 },
+        since: Beginning::at(RANGE, Position { term: 1, index: 2 }),
     };
     let settlement =
         Settlement { charter: rig.genesis.charter.number, rulings: vec![(dispute.clone(), None)] };

@@ -239,7 +239,7 @@ fn operators_who_have_been_replaced_settle_no_dispute() {
         range.certify(LogEntry::Amendment(range.keys.amendment(replace)));
         range.rig.let_keys_lapse();
         let row = Cursor { space: Space::Data, key: "k".into() };
-        let rulings = vec![(Dispute { row, since: range.rig.copy().applied }, None)];
+        let rulings = vec![(Dispute { row, since: Beginning::at(RANGE, range.rig.copy().applied) }, None)];
         let settlement = range.keys.endorse(Settlement { charter: 0, rulings });
         assert_eq!(range.rig.appends(&Action::Dispute(DisputeStep::Settle(settlement).into())), is_taken);
     }

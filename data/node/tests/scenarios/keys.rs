@@ -1,5 +1,6 @@
 //! Honest ranges go on when their logs hold entries that some copies can no longer check.
 
+use countersign_router::Failure;
 use countersign_rules::Entry;
 use countersign_types::command::{Op, Reply, Value};
 use countersign_types::disk::Space;
@@ -156,9 +157,7 @@ fn a_range_needs_no_operator_after_a_power_cut_in_which_a_routers_key_was_replac
 }
 
 /// Either follower may have acknowledged the write and lost it, or the leader may have forged it.
-#[test]
-#[should_panic(expected = "b cannot be written")]
-fn known_issue_a_range_needs_no_operator_after_a_power_cut_from_which_two_nodes_return_with_new_keys() {
+fn two_nodes_return_from_a_power_cut_with_new_keys() -> Cluster {
     let mut cluster = Cluster::new(3, 1);
     let voters @ [_, followers @ ..] = cluster.voters();
     strand_a_write(&mut cluster);
@@ -167,5 +166,26 @@ fn known_issue_a_range_needs_no_operator_after_a_power_cut_from_which_two_nodes_
     followers.into_iter().for_each(|node| replace_key(&mut cluster, node));
     voters.into_iter().for_each(|node| cluster.start(node));
     cluster.run_until("operators were told", |it| it.reported.contains(&Kind::RepairHeld));
+    cluster
+}
+
+#[test]
+#[should_panic(expected = "b cannot be written")]
+fn known_issue_a_range_needs_no_operator_after_a_power_cut_from_which_two_nodes_return_with_new_keys() {
+    two_nodes_return_from_a_power_cut_with_new_keys().write("b");
+}
+
+#[test]
+fn copies_that_cannot_check_a_running_voters_entry_blame_no_silent_node_and_take_one_signature() {
+    let mut cluster = two_nodes_return_from_a_power_cut_with_new_keys();
+    let [_, followers @ ..] = cluster.voters();
+    cluster.run(LAPSED_MS);
+    for node in followers {
+        assert!(!cluster.copy(node, FIRST).unwrap().is_unproved, "it says that a node is silent");
+    }
+    cluster.submit(0, Op::Get { key: bytes("a") });
+    assert_eq!(cluster.await_result(0), Err(Failure::Unavailable));
+    cluster.sign_for_single_sources(&followers);
     cluster.write("b");
+    ["a", "stranded"].into_iter().for_each(|key| cluster.assert_holds(key));
 }

@@ -46,14 +46,14 @@ impl World<'_> {
                         note.range
                     );
                     if let Body::Image(ImageNote::Offer {
-                        offer: Offer::Behind | Offer::NoData | Offer::OnlyLog,
+                        offer: Offer::Behind | Offer::NoData | Offer::Unborn | Offer::OnlyLog,
                         ..
                     }) = note.body
                     {
                         self.note_need(from, note.range);
                     }
                     if let Body::Image(ImageNote::Offer {
-                        offer: Offer::Behind | Offer::NoData | Offer::OnlyLog,
+                        offer: Offer::Behind | Offer::NoData | Offer::Unborn | Offer::OnlyLog,
                         ..
                     }) = note.body
                     {

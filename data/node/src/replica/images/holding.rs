@@ -12,8 +12,8 @@ use crate::limits::*;
 use crate::range::state::State;
 use crate::replica::turn::{Finished, Turn};
 use crate::storage::missed::MissedLogs;
-use crate::transfer::catch_up;
 use crate::transfer::source::{Hashed, Hashing};
+use crate::transfer::{catch_up, first_copy};
 use crate::work::budget::{Class, bytes_work};
 use crate::work::scheduler::Duty;
 
@@ -41,18 +41,21 @@ impl Images {
         let commit = copy.raft.commit().index;
         let is_out_of_reach =
             |at| at > copy.raft.log().last().index || (commit < at && at <= hold.committed.index);
+        let no_data = if first_copy::is_unborn(copy, turn.env) { Offer::Unborn } else { Offer::NoData };
         let offer = match (self.source.offer(asker, hold.nonce), copy.raft.data()) {
             (offer @ (Offer::Hashing | Offer::Manifest(_)), _) => offer,
             _ if matches!(self.stage, Stage::Pulling(..)) => Offer::Refused,
-            (_, Data::Partial) => Offer::NoData,
+            (_, Data::Partial) => no_data,
             (_, Data::OnlyLog) => Offer::OnlyLog,
             // Until it asks for an image itself, a split on its own node may be about to give it its data.
-            (_, Data::Absent) if is_stuck => Offer::NoData,
+            (_, Data::Absent) if is_stuck => no_data,
             (_, Data::Absent) => Offer::Refused,
             _ if hold.at.is_none() => Offer::Waiting,
             _ if is_stuck && hold.at.is_some_and(is_out_of_reach) => Offer::Behind,
             (offer, _) => offer,
         };
+        copy.has_let_another_begin |=
+            offer == Offer::Unborn && !first_copy::is_survivor(copy, asker, turn.env);
         Self::offer(copy, (asker, hold.nonce), offer, turn);
     }
 

@@ -2,6 +2,7 @@
 
 mod churned;
 mod cut_off;
+mod liars;
 
 use countersign_node::Options;
 use countersign_router::Failure;
