@@ -56,6 +56,7 @@ enum Purpose {
     LongReply,
     Sealed,
     LongSealed,
+    Disclaimer,
 }
 
 /// What the seal covers in an entry that release 0.3.0 stored.
@@ -167,6 +168,13 @@ impl Key {
             bytes.push(read.is_some().into());
             read.into_iter().chain([reply]).for_each(|part| bytes.extend_from_slice(part));
             shorten(bytes, |bytes| self.mac(bytes))
+        })
+    }
+
+    /// Says that the write has not run in the range that holds `key`, and never will.
+    pub fn disclaimer(&self, session: u64, number: u64, key: &[u8]) -> Tag {
+        shortened(Purpose::Disclaimer, &(session, number, serde_bytes::Bytes::new(key)), |bytes| {
+            self.mac(bytes)
         })
     }
 

@@ -63,6 +63,10 @@ pub enum Recall {
     Forgotten(u64),
 }
 
+/// The writes whose replies were dropped before their routers had settled them: each a session, with the first and the
+/// last number of one reply or of a page.
+pub type Shed = Vec<(u64, (u64, u64))>;
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Session {
     id: u64,
@@ -195,6 +199,11 @@ impl Sessions {
         self.sessions.iter().map(|session| session.id)
     }
 
+    /// That of every session that is not listed.
+    pub fn floor(&self) -> u64 {
+        self.floor
+    }
+
     /// The number up to which requests may or may not have been applied, if the ticket's is among them.
     pub fn forgotten(&self, ticket: Ticket) -> Option<u64> {
         let session = self.sessions.iter().find(|session| session.id == ticket.session);
@@ -298,22 +307,27 @@ impl Sessions {
 
     /// The same with no pages, in the form that copies compare and send.
     pub fn whole(&self, rows: &mut dyn Rows) -> Result<Self, DiskError> {
+        Ok(self.gathered(rows)?.0)
+    }
+
+    fn gathered(&self, rows: &mut dyn Rows) -> Result<(Self, Shed), DiskError> {
         let mut whole = Self { pages: Vec::new(), ..self.clone() };
         for page in self.pages.iter().rev() {
             let at = whole.find_or_add(page.session);
             page.read(rows)?.into_iter().rev().for_each(|reply| whole.sessions[at].replies.push_front(reply));
         }
-        whole.tidy();
-        Ok(whole)
+        let shed = whole.tidy();
+        Ok((whole, shed))
     }
 
     /// Must follow each [`record`](Self::record) and [`absorb`](Self::absorb). Only the pages show how much of them is
     /// settled, and so whether a session has to go.
-    pub fn fit(&mut self, rows: &mut dyn Rows) -> Result<(), DiskError> {
+    pub fn fit(&mut self, rows: &mut dyn Rows) -> Result<Shed, DiskError> {
+        let mut shed = Shed::new();
         if self.may_overflow(0) {
-            *self = self.whole(rows)?;
+            (*self, shed) = self.gathered(rows)?;
         }
-        Ok(())
+        Ok(shed)
     }
 
     fn may_overflow(&self, more_bytes: usize) -> bool {
@@ -371,9 +385,11 @@ impl Sessions {
         })
     }
 
-    pub fn record(&mut self, ticket: Ticket, reply: Reply) {
+    pub fn record(&mut self, ticket: Ticket, reply: Reply) -> Shed {
         let at = self.find_or_add(ticket.session);
         let session = &mut self.sessions[at];
+        // It was worked out before an earlier entry had made the range forget its number.
+        let is_forgotten = ticket.number < session.floor;
         session.floor = session.floor.max(ticket.floor);
         session.highest = session.highest.max(ticket.number);
         while let Some((_, settled)) = session.replies.pop_front_if(|(number, _)| *number < session.floor) {
@@ -387,9 +403,11 @@ impl Sessions {
         if !self.pages.is_empty() {
             self.pages.retain(|page| page.session != session.id || page.numbers.1 >= session.floor);
         }
-        if self.is_overfull() {
-            self.tidy();
+        let mut shed = if self.is_overfull() { self.tidy() } else { Shed::new() };
+        if is_forgotten {
+            shed.push((ticket.session, (ticket.number, ticket.number)));
         }
+        shed
     }
 
     /// Takes in those of a range that merges into this one. What either has forgotten stays so.
@@ -414,7 +432,7 @@ impl Sessions {
     }
 
     /// Drops what is settled, and then the oldest sessions until the rest fits.
-    fn tidy(&mut self) {
+    fn tidy(&mut self) -> Shed {
         for Session { floor, replies, .. } in &mut self.sessions {
             let mut sorted: Vec<_> = replies.drain(..).rev().filter(|(number, _)| number >= floor).collect();
             sorted.sort_by_key(|(number, _)| *number);
@@ -424,13 +442,17 @@ impl Sessions {
         }
         let bytes = |session: &Session| session.replies.iter().map(|(_, reply)| cost(reply)).sum::<usize>();
         self.reply_bytes = self.sessions.iter().map(bytes).sum();
+        let mut shed = Shed::new();
         while self.is_overfull()
             && let Some(oldest) = (0..self.sessions.len()).min_by_key(|&at| self.sessions[at].highest)
         {
             let session = self.sessions.swap_remove(oldest);
             self.floor = self.floor.max(session.highest.saturating_add(1)).max(session.floor);
             self.reply_bytes -= bytes(&session);
-            self.pages.retain(|page| page.session != session.id);
+            let paged = self.pages.extract_if(.., |page| page.session == session.id).map(|page| page.numbers);
+            let numbers = session.replies.iter().map(|&(number, _)| (number, number)).chain(paged);
+            shed.extend(numbers.map(|numbers| (session.id, numbers)));
         }
+        shed
     }
 }

@@ -21,11 +21,12 @@
 //! approvers (`outages`, `report`).
 //!
 //! A retry keeps its number, by which nodes apply a write only once. The router remembers which attempts
-//! went unanswered, and reports a write as not done only if there are none.
+//! went unanswered, and reports a write as not done only if there are none. Only a number that is `forgotten` is ever replaced.
 
 mod batches;
 mod cuts;
 mod floor;
+mod forgotten;
 mod leaders;
 mod limits;
 mod link;

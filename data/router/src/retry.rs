@@ -1,6 +1,5 @@
 //! What the router does when a request is refused, goes unanswered, or loses its node.
 
-use countersign_types::sessions::NUMBER_LEAD_US;
 use countersign_types::wire::MAX_MESSAGE_BYTES;
 use countersign_types::wire::client::Outcome;
 use countersign_types::wire::client::Wanted;
@@ -105,7 +104,10 @@ impl Router {
             Outcome::Disputed(row) => self.fail(now, from, number, range, Failure::Disputed(row)),
             Outcome::Restoring => self.fail(now, from, number, range, Failure::Restoring),
             Outcome::Invalid(reason) => self.give_up(now, number, Failure::Invalid(reason)),
-            Outcome::Forgotten(through) => self.renumber(now, from, number, through),
+            Outcome::Forgotten(through) => self.handle_forgotten(now, from, number, through, None),
+            Outcome::Disclaimed(through, tags) => {
+                self.handle_forgotten(now, from, number, through, Some(&tags))
+            }
             Outcome::NeedsRoom(bytes) => self.make_room(now, from, number, bytes as usize),
         }
     }
@@ -256,25 +258,5 @@ impl Router {
         self.leaders.believe(self.chain.map(), range, from);
         self.dispatch(now, number, hops);
         self.found_leader(now, range, from);
-    }
-
-    /// The range has lost track of numbers up to `through`. A write that was never in doubt loses nothing
-    /// by that, and starts again under a higher number.
-    fn renumber(&mut self, now: Now, from: ProcessId, number: u64, through: u64) {
-        if through < number || through > now.unix_ms.saturating_mul(1_000).saturating_add(NUMBER_LEAD_US) {
-            return self.handle_refusal(now, from, number, Outcome::Interrupted);
-        }
-        self.skip_past(now, through);
-        if self.withdraw(number).is_some_and(|pending| pending.in_doubt()) {
-            return self.give_up(now, number, Failure::Unknown);
-        }
-        let Some(mut pending) = self.table.remove(number).and_then(Option::take) else { return };
-        let (hops, first) = (pending.hops, pending.trouble().former.map_or(number, |(first, _)| first));
-        pending.trouble_mut().former = Some((first, number));
-        self.floor.renumbered.remove(&number);
-        let number = self.table.next_number();
-        self.floor.renumbered.insert(number, first);
-        self.table.insert(|| pending);
-        if hops < MAX_HOPS { self.dispatch(now, number, hops + 1) } else { self.place(now, number, None) }
     }
 }

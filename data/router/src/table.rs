@@ -88,6 +88,8 @@ pub struct Trouble {
     pub spoiled: Option<(ProcessId, ProcessId)>,
     /// The first and the last of the numbers that it has had before.
     pub former: Option<(u64, u64)>,
+    /// Its number is forgotten, and some follower has not disclaimed it.
+    pub has_lacked_disclaimers: bool,
 }
 
 static NO_TROUBLE: Trouble = Trouble {
@@ -97,6 +99,7 @@ static NO_TROUBLE: Trouble = Trouble {
     unmapped: Vec::new(),
     spoiled: None,
     former: None,
+    has_lacked_disclaimers: false,
 };
 
 /// Against the bounds on memory.

@@ -183,4 +183,6 @@ pub enum Outcome {
     Restoring,
     /// As `NotLeader(None)`, from a copy that waits for a silent voter because its disk is not proved current.
     Unproved,
+    /// As `Forgotten`, with the followers' [disclaimers](crate::seal::Key::disclaimer). The write may take a new number.
+    Disclaimed(u64, Confirmations),
 }

@@ -49,6 +49,16 @@ pub enum Action<W = Arc<Written>> {
     Tick(Box<Tick>),
     /// A tick that open snapshots do not cut short. None has been opened or renewed since the tick before.
     Leap(Box<Tick>),
+    /// Changes nothing. Each follower that can gives its disclaimer, as it would a confirmation.
+    Disclaim(Box<ForgottenWrite>),
+}
+
+/// A write whose number the range that holds `key` has forgotten.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ForgottenWrite {
+    pub sender: ProcessId,
+    pub ticket: Ticket,
+    pub key: Bytes,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

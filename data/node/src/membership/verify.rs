@@ -8,6 +8,7 @@ use countersign_rules::step::StepRefusal;
 use countersign_types::clock::RangeClock;
 use countersign_types::command::Command;
 use countersign_types::dispute::DisputeStep;
+use countersign_types::keys::MAX_KEY_BYTES;
 use countersign_types::order::{Change, Consent, Shape};
 use countersign_types::report::{Evidence, Kind, Report};
 use countersign_types::wire::replica::{Action as Entry, Job, Summary, Written};
@@ -151,6 +152,8 @@ impl EntryCheck<'_> {
         let report = |kind, detail| Report::observed(kind, self.from.node, Some(shape.range), detail);
         match entry {
             Entry::Open | Entry::Doubt(_) | Entry::Unanswered(_) => return Verdict::Accept,
+            Entry::Disclaim(write) if write.key.len() <= MAX_KEY_BYTES => return Verdict::Accept,
+            Entry::Disclaim(_) => return self.refuse_malformed(shape, "a key that no router may send"),
             Entry::Inspect(inspection) => {
                 return self.judge_seal(
                     shape,

@@ -10,6 +10,7 @@ use crate::action::Actions;
 use crate::env::Env;
 use crate::partners::Stand;
 use crate::range::past;
+use crate::range::shed::ShedWrites;
 use crate::range::state::State;
 use crate::trust::clock;
 
@@ -44,6 +45,7 @@ pub fn finish(
     summary.sessions.absorb(&upper.sessions);
     summary.sessions.fit(store)?;
     summary.history.forgot_below = summary.history.forgot_below.max(upper.history.forgot_below);
+    copy.shed = ShedWrites::unknown(summary);
     let doubted = (!upper.history.doubted.is_empty()).then(|| (upper.shape.range, upper.history.clone()));
     summary.absorbed.retain(|own| !upper.absorbed.contains(own));
     summary.absorbed.extend(upper.absorbed.iter().cloned().chain(doubted));

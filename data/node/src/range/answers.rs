@@ -6,6 +6,7 @@ use countersign_raft::{Environment, Index};
 use countersign_types::command::Reply;
 use countersign_types::order::Seat;
 use countersign_types::seal::Confirmations;
+use countersign_types::sessions::Ticket;
 use countersign_types::wire::client::Outcome;
 use countersign_types::wire::replica::Matched;
 use countersign_types::{Millis, Peer, ProcessId, prefetch};
@@ -25,7 +26,8 @@ struct Held {
     to: Peer,
     session: u64,
     number: u64,
-    reply: Reply,
+    /// `None` for a forgotten write, whose confirmations are disclaimers.
+    reply: Option<Reply>,
     since: Millis,
     bytes: usize,
     confirmations: Confirmations,
@@ -70,14 +72,21 @@ impl Answers {
         }
     }
 
-    pub fn hold(&mut self, index: Index, call: &Call, reply: Reply, bytes: usize, env: &Env) {
+    pub fn hold(
+        &mut self,
+        index: Index,
+        call: &Call,
+        reply: impl Into<Option<Reply>>,
+        bytes: usize,
+        env: &Env,
+    ) {
         let (session, number) = (call.ticket.session, call.ticket.number);
         self.held.push_back(Held {
             index,
             to: call.from,
             session,
             number,
-            reply,
+            reply: reply.into(),
             since: env.now(),
             bytes,
             confirmations: Confirmations::new(),
@@ -151,11 +160,17 @@ impl Answers {
         while let Some(index) =
             self.held.get(at).map(|held| held.index).filter(|&index| index <= copy.applied())
         {
+            if self.held[at].reply.is_none() {
+                at += usize::from(!self.release_forgotten(at, copy, env, outgoing));
+                out.need(Duty::TickLater);
+                continue;
+            }
             if copy.latest().is_quorum(|node| node == env.me || self.held[at].is_backed_by(node)) {
                 let held = self.take(at);
                 out.stats.commit_ms += env.now() - held.since;
                 self.answered_through = self.answered_through.max(held.index);
-                outgoing.respond(held.to, held.number, Outcome::Done(held.reply, held.confirmations));
+                let reply = held.reply.expect("it has one");
+                outgoing.respond(held.to, held.number, Outcome::Done(reply, held.confirmations));
                 continue;
             }
             out.need(Duty::TickLater);
@@ -166,6 +181,21 @@ impl Answers {
             }
             at += 1;
         }
+    }
+
+    /// Its router wants the disclaimer of every voter that runs. Returns whether they have all had their say.
+    #[cold]
+    fn release_forgotten(&mut self, at: usize, copy: &State, env: &Env, outgoing: &mut Outgoing) -> bool {
+        let has_spoken =
+            |seat: &Seat| self.matches.iter().any(|it| it.seat == *seat && it.through >= self.held[at].index);
+        let mut others = copy.latest().voters.iter().filter(|seat| seat.node != env.me);
+        if !others.all(|seat| has_spoken(seat) || !env.hears(seat.node)) {
+            return false;
+        }
+        let Held { to, session, number, confirmations, .. } = self.take(at);
+        let through = copy.forgotten(Ticket { session, number, floor: 0 }).unwrap_or(number);
+        outgoing.respond(to, number, Outcome::Disclaimed(through, confirmations));
+        true
     }
 
     #[inline]

@@ -87,7 +87,7 @@ impl Checker {
                 out.need(Duty::Apply);
                 break;
             }
-            let mut deleted = None;
+            let (mut deleted, committed_before) = (None, copy.raft.commit().index.min(index - 1));
             let outcome = match out.decoded.take(index).map_or_else(|| decode(copy, index, &entry), Ok)? {
                 Payload::Other(action) => match *action {
                     // It is applied on its own, since the keys that it brings may turn out not to be here.
@@ -107,6 +107,17 @@ impl Checker {
                         self.waits_for = index;
                         Outcome::Tick { elapsed: tick.elapsed, is_leap: matches!(action, Entered::Leap(_)) }
                     }
+                    // Its leader went by all that it had applied.
+                    Entered::Disclaim(_) if copy.applied() < committed_before => {
+                        self.waits_for = committed_before;
+                        break;
+                    }
+                    Entered::Disclaim(write) => {
+                        let is_asked = is_awaited && entry.term == copy.raft.term();
+                        let tag = is_asked.then(|| seals::disclaimer(copy, &write, env)).flatten();
+                        self.confirmations.extend(tag.map(|tag| spell_confirmation(index, tag)));
+                        Outcome::Nothing
+                    }
                     Entered::Doubt(since) => Outcome::Doubt(since),
                     Entered::Write(written) => Outcome::Write(written),
                     _ => Outcome::Nothing,
@@ -120,10 +131,8 @@ impl Checker {
                     stated.map_or(Outcome::Nothing, |written| outcome(&work.job, written))
                 }
                 // Its leader went by all that it had applied.
-                Payload::Work(work)
-                    if work.former.is_some() && copy.applied() < copy.raft.commit().index.min(index - 1) =>
-                {
-                    self.waits_for = copy.raft.commit().index.min(index - 1);
+                Payload::Work(work) if work.former.is_some() && copy.applied() < committed_before => {
+                    self.waits_for = committed_before;
                     break;
                 }
                 Payload::Work(ref work) => {

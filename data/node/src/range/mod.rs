@@ -13,6 +13,7 @@ pub mod past;
 pub mod payload;
 pub mod purge;
 pub mod query;
+pub mod shed;
 pub mod state;
 pub mod tail;
 mod watch;

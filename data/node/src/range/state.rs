@@ -23,6 +23,7 @@ use serde::Serialize;
 use super::ahead::{Ahead, Outcome};
 use super::disputed;
 use super::payload::Payload;
+use super::shed::ShedWrites;
 use crate::action::Actions;
 use crate::env::Env;
 use crate::limits::*;
@@ -51,6 +52,7 @@ pub struct State {
     /// The latest entry at which a leader has said that its data is wrong.
     pub accused_at: Index,
     pub ahead: Ahead,
+    pub shed: ShedWrites,
     /// Keys have been deleted since this was last cleared.
     pub has_deleted: bool,
     /// It has told a voter of a rebuilt range that it has nothing, so that one may have taken the survivor's image.
@@ -91,6 +93,7 @@ impl State {
     pub fn new(raft: Raft<Verified>, summary: Summary) -> Self {
         Self {
             ahead: Ahead::after(summary.applied),
+            shed: ShedWrites::unknown(&summary),
             raft,
             summary,
             consistent_at: 0,
@@ -133,6 +136,13 @@ impl State {
     #[inline]
     pub fn holds(&self, route: Route<'_>) -> bool {
         self.owns_keys() && route.lies_in(&self.shape().span)
+    }
+
+    /// The number that the ticket's router must pass, if the range has forgotten the ticket's. A liar may have left
+    /// made-up sessions far ahead. Routers must pass those too, or only theirs would be dropped.
+    pub fn forgotten(&self, ticket: Ticket) -> Option<u64> {
+        let Summary { sessions, history, .. } = &self.summary;
+        Some(sessions.forgotten(ticket)?.max(history.forgot_below.saturating_sub(1)))
     }
 
     pub fn is_checked(&self) -> bool {
@@ -314,7 +324,9 @@ impl State {
                         effects.iter().any(|it| it.space == Space::Data && it.value.is_none());
                     out.spare.give(effects);
                     summary.clock.follow(clock_ms);
-                    if let Some(Err(error)) = client.map(|client| remember(client, summary, store)) {
+                    if let Some(Err(error)) =
+                        client.map(|client| remember(client, summary, &mut self.shed, store))
+                    {
                         return Some(Applied::Failed(error));
                     }
                     if purged.is_some() {
@@ -360,7 +372,7 @@ impl State {
             Summary { shape, steps: Vec::new(), ending: None, disputes, closed, ..self.summary.clone() };
         let mut child = Self::new(raft, summary);
         (child.ahead.still_since, child.clock_seen) = (self.ahead.still_since, self.clock_seen);
-        child.is_unchecked = self.is_unchecked;
+        (child.is_unchecked, child.shed) = (self.is_unchecked, self.shed.clone());
         child.accused_at = if self.is_accused() { child.applied() } else { 0 };
         child
     }
@@ -370,6 +382,7 @@ impl State {
 fn remember(
     (ticket, reply): (Ticket, Reply),
     summary: &mut Summary,
+    shed: &mut ShedWrites,
     store: &mut dyn Store,
 ) -> Result<(), DiskError> {
     // A step that a leader has logged again only recalls its reply.
@@ -378,8 +391,9 @@ fn remember(
     {
         summary.closed = kv::restore::within(&summary.shape.span, closed);
     }
-    summary.sessions.record(ticket, reply);
-    summary.sessions.fit(store)
+    shed.note(ticket, summary.sessions.record(ticket, reply));
+    shed.note(ticket, summary.sessions.fit(store)?);
+    Ok(())
 }
 
 /// The node stops at this. When it starts again, it takes the entry from its disk or from another copy.

@@ -7,7 +7,7 @@ use countersign_types::disk::{DiskError, Store};
 use countersign_types::seal::Seal;
 use countersign_types::sessions::Recall;
 use countersign_types::wire::client::{Fingerprint, Outcome};
-use countersign_types::wire::replica::{Action, Job, Run, Written};
+use countersign_types::wire::replica::{Action, ForgottenWrite, Job, Run, Written};
 use countersign_types::wire::write::{Decision, Logged, SealedWrite};
 use countersign_types::{Bytes, Span};
 use smallvec::SmallVec;
@@ -90,11 +90,7 @@ impl Writes {
             return Ok(Attempt::Blocked(Blocked::Cold));
         };
         let first_reply = match recall {
-            // A liar may have left made-up sessions far ahead. Routers must pass those, or only theirs would be dropped.
-            Recall::Forgotten(through) => {
-                let through = through.max(copy.summary.history.forgot_below.saturating_sub(1));
-                return Ok(Attempt::Answered(Outcome::Forgotten(through)));
-            }
+            Recall::Forgotten(_) => return Ok(self.ask_for_disclaimers(copy, call, store, env, out)),
             _ if ticket.number < floor => return Ok(Attempt::Answered(Outcome::Forgotten(floor - 1))),
             Recall::Applied(reply) => Some(reply),
             Recall::New => copy.ahead.recall(ticket).cloned(),
@@ -140,6 +136,32 @@ impl Writes {
             }
         }
         self.run(copy, call, store, env, out)
+    }
+
+    /// For a write whose number the range has forgotten. Its router does not take the leader's word that it never ran.
+    #[cold]
+    fn ask_for_disclaimers(
+        &mut self,
+        copy: &mut State,
+        call: &Call,
+        store: &dyn Store,
+        env: &Env,
+        out: &mut Actions,
+    ) -> Attempt {
+        let Route::At(key) = call.command.route() else { unreachable!("only listings are routed otherwise") };
+        if self.answers.redirect(call) {
+            return Attempt::Logged;
+        }
+        if self.is_overloaded(key.len(), store, env) {
+            return Attempt::Answered(Outcome::Overloaded);
+        }
+        let write =
+            ForgottenWrite { sender: call.from.id, ticket: call.ticket, key: Bytes::copy_from_slice(key) };
+        let (index, bytes) = copy.propose(&Action::Disclaim(write.into()), out);
+        copy.note_worked_out(ahead::Outcome::Nothing);
+        self.answers.hold(index, call, None, memory::entry_weight(bytes, 0), env);
+        env.budgets.charge(call.class, bytes_work(bytes));
+        Attempt::Logged
     }
 
     /// Evaluates a write, or a read of single keys, against the newest state.

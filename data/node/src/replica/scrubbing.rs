@@ -10,6 +10,7 @@ use countersign_types::wire::replica::{Body, Cursor, Digest, LongRead};
 use super::leader::Leader;
 use super::turn::{Finished, Turn};
 use crate::range::query::{self, Queried};
+use crate::range::shed::ShedWrites;
 use crate::range::state::State;
 use crate::range::{disputed, past};
 use crate::scrub::comparison::Comparison;
@@ -73,6 +74,9 @@ impl Scrubbing<'_> {
     pub fn follow_dispute(self, step: &DisputeStep, turn: &mut Turn) {
         let Self { copy, comparison, leader } = self;
         let rulings = disputed::apply(step, &mut copy.summary, turn.out);
+        if let DisputeStep::Forget(_) = step {
+            copy.shed = ShedWrites::unknown(&copy.summary);
+        }
         if let (DisputeStep::Settle(settlement), [_, ..]) = (step, &rulings[..]) {
             turn.out.acts.push(crate::acts::settled(settlement, copy.range(), turn.env));
         }

@@ -8,7 +8,7 @@ use countersign_types::order::Shape;
 use countersign_types::seal::{Key, Subject, Tag};
 use countersign_types::sessions::Ticket;
 use countersign_types::wire::client::Outcome;
-use countersign_types::wire::replica::{Job, Summary};
+use countersign_types::wire::replica::{ForgottenWrite, Job, Summary};
 use countersign_types::wire::write::{InPlace, SealedWrite};
 use countersign_types::{ProcessId, Role, RulesVersion};
 
@@ -154,4 +154,17 @@ pub fn confirmation(work: &Work, reply: &Reply, env: &Env) -> Option<Tag> {
         _ => (work.ticket?, None),
     };
     Some(env.key_with(work.sender)?.confirmation(ticket.session, ticket.number, read, reply))
+}
+
+/// For a write that this copy is sure not to have run, and never to run.
+pub fn disclaimer(
+    copy: &State,
+    &ForgottenWrite { sender, ticket, ref key }: &ForgottenWrite,
+    env: &Env,
+) -> Option<Tag> {
+    let is_sure = copy.holds(Route::At(key))
+        && copy.summary.sessions.forgotten(ticket).is_some()
+        && !copy.shed.may_include(ticket)
+        && copy.ahead.recall(ticket).is_none();
+    Some(env.key_with(sender).filter(|_| is_sure)?.disclaimer(ticket.session, ticket.number, key))
 }

@@ -5,6 +5,7 @@ use countersign_types::command::{Command, Op, Write};
 use countersign_types::seal::Tag;
 use countersign_types::sessions::Sessions;
 use countersign_types::wire::client::Fingerprint;
+use countersign_types::wire::replica::ForgottenWrite;
 use countersign_types::wire::write::{Decision, Logged, Sealed, SealedWrite, push_tag};
 
 use super::*;
@@ -166,6 +167,26 @@ fn a_write_does_not_run_again_under_a_new_number() {
     rig.log(&Action::Dispute(DisputeStep::Forget(sessions.ceilings()).into()));
     assert!(!rig.log(&counted(&rig, Ticket { number: 300, ..TICKET }, Some((100, 100)), 2)));
     assert!(rig.log(&counted(&rig, Ticket { number: 400, ..TICKET }, None, 2)));
+}
+
+#[test]
+fn a_copy_disclaims_only_a_forgotten_write_that_it_is_sure_not_to_have_run() {
+    let mut rig =
+        Rig::following(Rig::on(Genesis { splits: vec!["x".into()], ..(*Rig::new().genesis).clone() }));
+    let sender = rig.genesis.charter.by_name("r0").unwrap();
+    let disclaims = |rig: &mut Rig, number, key: &[u8]| {
+        let write = ForgottenWrite { sender, ticket: Ticket { number, ..TICKET }, key: key.to_vec().into() };
+        rig.log(&Action::Disclaim(write.into()))
+    };
+    assert!(rig.log(&counted(&rig, TICKET, None, 1)));
+    assert!(!disclaims(&mut rig, TICKET.number - 1, b"n"), "it may yet run");
+    for other in 1..300 {
+        let ticket = Ticket { session: TICKET.session + other, number: TICKET.number + other, floor: 0 };
+        assert!(rig.log(&counted(&rig, ticket, None, 1 + other as i64)));
+    }
+    assert!(!disclaims(&mut rig, TICKET.number, b"n"), "it has run");
+    assert!(disclaims(&mut rig, TICKET.number - 1, b"n") && disclaims(&mut rig, TICKET.number + 1, b"n"));
+    assert!(!disclaims(&mut rig, TICKET.number + 1, b"x"), "it may have run in another range");
 }
 
 /// It would find the key absent.

@@ -1,6 +1,7 @@
 //! Remembered replies that have left a node's memory.
 //! And how long it keeps ids and snapshots, while one node's clock races or a voter is away.
 
+use countersign_router::Failure;
 use countersign_types::command::{Command, Op, Reply, Value, Write};
 use countersign_types::disk::Space;
 use countersign_types::report::Kind;
@@ -8,7 +9,7 @@ use countersign_types::sessions::PAGE_SERIES;
 use countersign_types::snapshot::{At, Manage, Managed, Read};
 use countersign_types::wire::client::ClientMessage;
 use countersign_types::wire::replica::ReplicaMessage;
-use countersign_types::{Message, Millis, Span, codec};
+use countersign_types::{Message, Millis, Role, Span, codec};
 
 use crate::cluster::{Cluster, FIRST, LOG_BYTES, Sent, bytes, found};
 
@@ -141,4 +142,46 @@ fn ids_and_snapshots_end_on_time_without_the_voter_that_led() {
     let leader = cluster.voters().into_iter().find(leads).unwrap();
     cluster.lose_power(leader);
     assert_lives(cluster, |_| {});
+}
+
+/// The first router adds one to `n`. It stands still while the other starts so often that the range forgets the write's
+/// number, and only then does the leader hear of the write: for the first time, or again if it `has_run`.
+fn add_one_under_a_forgotten_number(cluster: &mut Cluster, has_run: bool) -> Result<Reply, Failure> {
+    let [router, other] = cluster.with_role(Role::Router)[..] else { unreachable!() };
+    cluster.set("n", "0");
+    cluster.lose(move |sent| sent.touches(router) && matches!(sent.message, Message::Client(_)));
+    cluster.submit(0, Write::Adjust { key: bytes("n"), delta: 1, floor: None, records: Vec::new() }.into());
+    let (write, paused_at) = (Vec::from_iter(cluster.lost.pop()), cluster.now_ms());
+    cluster.paused.insert(router);
+    cluster.deliver_again(if has_run { &write } else { &[] });
+    cluster.run(2_000);
+    for _ in 0..300 {
+        cluster.restart(other);
+        cluster.submit(1, Op::Set { key: bytes("other"), value: bytes("") });
+        cluster.await_result(1).unwrap();
+    }
+    cluster.behind_ms.insert(router, cluster.now_ms() - paused_at);
+    cluster.paused.clear();
+    cluster.heal();
+    cluster.deliver_again(&write);
+    cluster.deliver_all();
+    cluster.await_result(0)
+}
+
+#[test]
+fn a_write_whose_number_is_forgotten_runs_once_whatever_its_leader_says() {
+    for (has_run, is_voter_down) in [(true, false), (true, true), (false, false), (false, true)] {
+        let mut cluster = Cluster::new(3, 1);
+        if is_voter_down {
+            cluster.crash(cluster.voters()[2]);
+            cluster.run(10_000);
+        }
+        let result = add_one_under_a_forgotten_number(&mut cluster, has_run);
+        assert_eq!(
+            cluster.ask(1, Command::One(Op::Get { key: bytes("n") })),
+            found("1"),
+            "{has_run} {is_voter_down}: {result:?}"
+        );
+        assert_eq!(result, if has_run { Err(Failure::Unknown) } else { Ok(Reply::One(Value::Integer(1))) });
+    }
 }

@@ -121,7 +121,7 @@ fn routers_pass_the_sessions_that_a_retired_node_has_made_up() {
     cluster.run(3_000);
     let (mut sessions, year_us) = (Sessions::default(), 365 * 86_400 * 1_000_000);
     let number = cluster.map().time_ms() * 1_000 + year_us;
-    (0..256).for_each(|session| sessions.record(Ticket { session, number, floor: 0 }, Reply::Aborted));
+    (0..256).for_each(|session| _ = sessions.record(Ticket { session, number, floor: 0 }, Reply::Aborted));
     let forget = <Action>::Dispute(DisputeStep::Forget(sessions.ceilings()).into()).to_payload();
     let is_entry = move |sent: &Sent| is_notes(sent, liar, &followers);
     cluster.lose(is_entry);

@@ -10,7 +10,7 @@ use countersign_types::{Failure, ProcessId};
 use rand::{RngExt, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
-use crate::rig::{NODES, OK, Rig, done, set};
+use crate::rig::{NODES, OK, Rig, disclaimed, done, set};
 
 #[test]
 fn every_write_gets_one_timely_and_truthful_result() {
@@ -34,6 +34,7 @@ fn run(seed: u64, busy: &Outcome, seen: &mut BTreeSet<String>) {
     let mut responses = Vec::new();
     let mut floor = 0;
 
+    let mut forgotten = Vec::new();
     for tick in 0..400 {
         for _ in 0..if tick < 200 { random.random_range(0..6) } else { 0 } {
             let tag = rig.router.counters().submitted;
@@ -54,15 +55,20 @@ fn run(seed: u64, busy: &Outcome, seen: &mut BTreeSet<String>) {
                 let Command::One(Op::Set { key, .. }) = &request.command else { unreachable!() };
                 let tag: u64 = str::from_utf8(&key[1..]).unwrap().parse().unwrap();
                 let outcome = match random.random_range(0..100) {
+                    _ if forgotten.contains(&request.number) => disclaimed(request.number),
                     _ if random.random_bool(success) => done(OK),
                     0..1 => Outcome::Interrupted,
                     1..2 => Outcome::DiskFull,
-                    2..4 => Outcome::Forgotten(request.number + random.random_range(0..500)),
+                    2..4 if applied.contains_key(&tag) => {
+                        Outcome::Forgotten(request.number + random.random_range(0..500))
+                    }
+                    2..4 => disclaimed(request.number + random.random_range(0..500)),
                     4..30 => busy.clone(),
                     30..50 => Outcome::NotHere,
                     50..70 => Outcome::NotLeader(None),
                     _ => Outcome::NotLeader(Some(ProcessId(random.random_range(0..NODES)))),
                 };
+                forgotten.extend(matches!(outcome, Outcome::Disclaimed(..)).then_some(request.number));
                 if matches!(outcome, Outcome::Done(..) | Outcome::Interrupted) {
                     let first = *applied.entry(tag).or_insert(request.number);
                     assert_eq!(first, request.number, "seed {seed}: a write applied under two numbers");

@@ -2,15 +2,14 @@
 
 use countersign_router::{DEADLINE_MS, Failure};
 use countersign_types::command::Command;
-use countersign_types::wire::client::Outcome;
 
-use crate::rig::{OK, Rig, done, set};
+use crate::rig::{OK, Rig, disclaimed, done, set};
 
 /// Sends a write, and has its leader give it a new number. Returns the first and the present one.
 fn renumbered(rig: &mut Rig, key: &str) -> (u64, u64) {
     rig.submit(set(key));
     let (leader, first) = rig.only_request();
-    rig.respond(leader, first, Outcome::Forgotten(first));
+    rig.respond(leader, first, disclaimed(first));
     (first, rig.only_request().1)
 }
 
@@ -33,7 +32,7 @@ fn an_earlier_write_under_a_new_number_does_not_hold_the_next_writes_floor_down(
     let (_, unknown) = rig.only_request();
     rig.wait(100);
     rig.submit(set("c"));
-    rig.respond(leader, first, Outcome::Forgotten(first));
+    rig.respond(leader, first, disclaimed(first));
     rig.wait(DEADLINE_MS - 100);
     assert!(rig.results().contains(&(tag, Err(Failure::Unknown))));
     assert!(lowest_floor(&mut rig, &set("b"), unknown) > unknown);
@@ -46,7 +45,7 @@ fn a_write_that_is_unknown_under_a_new_number_holds_up_only_the_next_write_to_it
     let (leader, first) = rig.only_request();
     rig.wait(100);
     rig.submit(set("c"));
-    rig.respond(leader, first, Outcome::Forgotten(first));
+    rig.respond(leader, first, disclaimed(first));
     rig.wait(DEADLINE_MS - 100);
     assert_eq!(rig.results(), [(0, Err(Failure::Unknown))]);
 
@@ -64,8 +63,8 @@ fn no_floor_lies_between_the_numbers_of_a_write_that_may_still_run() {
     rig.wait(100);
     rig.submit(set("b"));
     let (other, second) = rig.only_request();
-    rig.respond(leader, first, Outcome::Forgotten(first));
-    rig.respond(other, second, Outcome::Forgotten(second));
+    rig.respond(leader, first, disclaimed(first));
+    rig.respond(other, second, disclaimed(second));
     rig.wait(DEADLINE_MS - 100);
     assert_eq!(rig.results(), [(0, Err(Failure::Unknown))]);
 

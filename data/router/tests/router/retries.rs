@@ -4,7 +4,7 @@ use countersign_router::DEADLINE_MS;
 use countersign_types::Failure;
 use countersign_types::wire::client::Outcome;
 
-use crate::rig::{OK, Rig, done, get, set};
+use crate::rig::{OK, Rig, disclaimed, done, get, set};
 
 /// Answers everything with `outcome` until the deadline has passed.
 fn answer_until_deadline(rig: &mut Rig, outcome: &Outcome) {
@@ -106,7 +106,7 @@ fn a_forgotten_write_that_was_never_in_doubt_takes_a_higher_number() {
     let mut rig = Rig::new();
     let tag = rig.submit(set("k"));
     let (node, number) = rig.only_request();
-    rig.respond(node, number, Outcome::Forgotten(number + 1_000));
+    rig.respond(node, number, disclaimed(number + 1_000));
     assert_eq!(rig.only_request(), (node, number + 1_001));
     rig.respond(node, number + 1_001, done(OK));
     assert_eq!(rig.results(), [(tag, Ok(OK))]);
@@ -117,7 +117,7 @@ fn a_node_cannot_use_up_the_numbers() {
     let mut rig = Rig::new();
     rig.submit(set("k"));
     let (node, number) = rig.only_request();
-    rig.respond(node, number, Outcome::Forgotten(u64::MAX));
+    rig.respond(node, number, disclaimed(u64::MAX));
     rig.submit(set("a"));
     assert_eq!(rig.only_request().1, number + 1);
 }
@@ -137,20 +137,46 @@ fn numbers_keep_up_with_the_clock_so_that_no_ended_session_seems_newer() {
     assert!(second >= first + 9_000_000);
 
     // A range knows of routers whose date is an hour later.
-    rig.respond(node, second, Outcome::Forgotten(second + LEAD_US));
+    rig.respond(node, second, disclaimed(second + LEAD_US));
     rig.sent().iter().for_each(|batch| rig.answer(batch, &done(OK)));
     rig.wait(10_000);
     assert!(write(&mut rig).1 >= second + LEAD_US + 8_000_000);
 }
 
-/// A leader that lies may have run the write, and copies that have had to forget its session cannot tell.
+/// A leader that lies may have run the write, and waited until the range had to forget it.
 #[test]
-#[should_panic(expected = "a write that has left keeps its number")]
-fn known_issue_a_write_gets_a_new_number_on_its_leaders_word() {
+fn a_write_gets_a_new_number_only_if_every_follower_that_runs_disclaims_it() {
+    let is_renumbered = |disclaiming: usize, silent: usize| {
+        let mut rig = Rig::new();
+        let (tag, [_, followers @ ..]) = (rig.submit(set("k")), rig.voters("k"));
+        rig.silent.extend(followers.iter().rev().take(silent));
+        let (node, number) = rig.only_request();
+        let mut tags = followers.map(|node| rig.confirmation(node, number, &OK));
+        (0..disclaiming).for_each(|at| tags[at] = rig.disclaimer(followers[at], number));
+        loop {
+            rig.respond(node, number, Outcome::Disclaimed(number, tags.into()));
+            rig.wait(100);
+            if let [result] = &rig.results()[..] {
+                assert_eq!(*result, (tag, Err(Failure::Unknown)));
+                return false;
+            }
+            if rig.only_request().1 != number {
+                return true;
+            }
+        }
+    };
+    assert!(is_renumbered(2, 0) && is_renumbered(1, 1));
+    assert!(!is_renumbered(1, 0) && !is_renumbered(0, 0) && !is_renumbered(0, 2));
+}
+
+#[test]
+fn a_write_keeps_its_number_on_its_leaders_word_and_the_next_gets_a_higher_one() {
     let mut rig = Rig::new();
-    rig.submit(set("k"));
+    let tag = rig.submit(set("k"));
     let (node, number) = rig.only_request();
-    rig.respond(node, number, Outcome::Forgotten(number));
-    let sent = rig.sent().into_iter().flat_map(|batch| batch.requests);
-    assert!(sent.into_iter().all(|it| it.number == number), "a write that has left keeps its number");
+    rig.respond(node, number, Outcome::Forgotten(number + 1_000));
+    assert!(rig.sent().is_empty(), "a write that has left keeps its number");
+    assert_eq!(rig.results(), [(tag, Err(Failure::Unknown))]);
+    rig.submit(set("k"));
+    assert_eq!(rig.only_request().1, number + 1_001);
 }

@@ -35,6 +35,11 @@ pub fn done(reply: Reply) -> Outcome {
     Outcome::Done(reply, Confirmations::new())
 }
 
+/// The rig adds their disclaimers.
+pub fn disclaimed(through: u64) -> Outcome {
+    Outcome::Disclaimed(through, Confirmations::new())
+}
+
 fn secret(index: usize) -> SecretKey {
     SecretKey::from_seed([index as u8; 32])
 }
@@ -166,15 +171,25 @@ impl Rig {
         (node, self.keys[usize::from(node.0)].confirmation(ticket.session, ticket.number, read, reply))
     }
 
+    pub fn disclaimer(&self, node: ProcessId, number: u64) -> (ProcessId, Tag) {
+        let (ticket, command) = &self.asked[&number];
+        let Route::At(key) = command.route() else { panic!("it is no write") };
+        (node, self.keys[usize::from(node.0)].disclaimer(ticket.session, number, key))
+    }
+
     pub fn respond_all(&mut self, from: ProcessId, mut responses: Vec<Response>) {
         for Response { number, outcome } in &mut responses {
-            if let (Outcome::Done(reply, confirmations), Some((_, command))) =
-                (outcome, self.asked.get(number))
-                && confirmations.is_empty()
-            {
-                let map = self.router.chain().map();
-                let others = map.voters(map.route(command.route())).into_iter().filter(|it| it.node != from);
-                confirmations.extend(others.map(|it| self.confirmation(it.node, *number, reply)));
+            let Some((_, command)) = self.asked.get(number) else { continue };
+            let map = self.router.chain().map();
+            let others = map.voters(map.route(command.route())).into_iter().filter(|it| it.node != from);
+            match outcome {
+                Outcome::Done(reply, tags) if tags.is_empty() => {
+                    tags.extend(others.map(|it| self.confirmation(it.node, *number, reply)))
+                }
+                Outcome::Disclaimed(_, tags) if tags.is_empty() => {
+                    tags.extend(others.map(|it| self.disclaimer(it.node, *number)))
+                }
+                _ => {}
             }
         }
         self.respond_bare(from, responses);

@@ -7,7 +7,7 @@ use countersign_types::wire::client::{Outcome, Response, Wanted};
 use countersign_types::wire::write::Sealed;
 use countersign_types::{Failure, ProcessId};
 
-use crate::rig::{NODES, OK, Rig, done, set};
+use crate::rig::{NODES, OK, Rig, disclaimed, done, set};
 
 const ONE: Reply = Reply::One(Value::Integer(1));
 
@@ -76,9 +76,9 @@ fn a_write_under_a_new_number_names_the_old_ones_and_holds_the_floor_below_them(
     let mut rig = Rig::new();
     rig.submit(set("a"));
     let (leader, first) = rig.only_request();
-    rig.respond(leader, first, Outcome::Forgotten(first + 9));
+    rig.respond(leader, first, disclaimed(first + 9));
     rig.sent();
-    rig.respond(leader, first + 10, Outcome::Forgotten(first + 19));
+    rig.respond(leader, first + 10, disclaimed(first + 19));
     let [batch] = &rig.sent()[..] else { panic!("it asks again") };
     assert_eq!((batch.floor, batch.writes[0].open().unwrap().former), (first, Some((first, first + 10))));
     rig.answer(batch, &done(OK));

@@ -210,11 +210,11 @@ impl World<'_> {
             _ => Reply::Aborted,
         };
         let outcome = match outcome {
-            Outcome::Done(Reply::One(Value::Integer(_)), _)
+            Outcome::Done(Reply::One(Value::Integer(_)), confirmations)
                 if self.tells(Lie::Renumbering, "lie: renumbering") =>
             {
                 self.change_sessions(liar, |sessions| sessions.forget(&sessions.ceilings()));
-                Outcome::Forgotten(number)
+                Outcome::Disclaimed(number, confirmations)
             }
             Outcome::Done(reply, mut confirmations) if self.tells(Lie::FalseAnswer, "lie: false answer") => {
                 confirmations.retain(|_| self.random.random());

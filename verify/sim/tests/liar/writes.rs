@@ -27,6 +27,8 @@ struct Writes {
     /// Hundreds of other routers write to the range, so that it may drop this one's session.
     is_crowded: bool,
     never_renumbers: bool,
+    /// A new number takes the follower's word that the last has not run, and never will.
+    needs_disclaimers: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -114,7 +116,10 @@ impl Protocol for Writes {
     fn steps(&self, state: &State) -> Vec<(&'static str, State)> {
         let (mut steps, next) = (Steps(state, Vec::new()), state.next_number());
         for write in (0..2).filter(|&write| !state.is_settled[write]) {
-            if next <= HIGHEST_NUMBER && (state.numbers[write].is_empty() || !self.never_renumbers) {
+            let is_disclaimed =
+                |&number: &u8| number < state.floor && state.confirmations.iter().all(|it| it.0 != number);
+            let may_pass = |last| !self.never_renumbers && (!self.needs_disclaimers || is_disclaimed(last));
+            if next <= HIGHEST_NUMBER && state.numbers[write].last().is_none_or(may_pass) {
                 steps.add("the router gives a write a new number", |state| {
                     state.numbers[write].push(next);
                     self.send(state, write);
@@ -204,9 +209,9 @@ fn each_guard_of_writes_is_needed() {
     }
 }
 
-/// The threat model lists this.
 #[test]
-fn a_dropped_session_lets_a_write_run_twice_only_under_a_new_number() {
+fn a_dropped_session_lets_a_write_run_twice_only_under_a_new_number_that_no_follower_allowed() {
     assert!(broken(Writes { is_crowded: true, ..Writes::default() }).contains(&NONE_TWICE));
-    assert_eq!(broken(Writes { is_crowded: true, never_renumbers: true, without: None }), [""; 0]);
+    assert_eq!(broken(Writes { is_crowded: true, never_renumbers: true, ..Writes::default() }), [""; 0]);
+    assert_eq!(broken(Writes { is_crowded: true, needs_disclaimers: true, ..Writes::default() }), [""; 0]);
 }
