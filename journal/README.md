@@ -270,6 +270,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [A move never ended beside a third voter that was stalled or full](move-waits-for-stalled-voter.md)
 - [A new accusation was shown as ended](new-accusation-shown-as-ended.md)
 - [A new node's copy waited for good beside a lost voter](new-disk-waits-for-good.md)
+- [`health` blamed a silent node while every node ran](new-keys-blame-silent-node.md)
 - [A node erased its disk at a rotation of its key, while a range needed it](new-voter-erases-itself.md)
 - [A write overtook one that got NOLOG](nolog-leaves-a-gap.md)
 - [A restart forgot that a witness had called the disk old](objections-lost-in-restart.md)
@@ -305,7 +306,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [A failed WATCH was forgotten, or never let go](refused-watch-forgotten.md)
 - [A refused WATCH aborted a pooled connection's next transaction](refused-watch-spoils-pool.md)
 - [Removed operators' keys and one approver captured a starting router](removed-operators-capture-new-router.md)
-- [A write can run twice under a new number](renumbered-write.md)
+- [A write could run twice under a new number](renumbered-write.md)
 - [Remembered replies took a repairing node far past its memory](repair-memory-old-replies.md)
 - [The console overstated a repair of overwritten data](repair-overstated.md)
 - [A repair over a slow link sent its data six times](repair-slow-link.md)
@@ -349,6 +350,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [A drained node that was down at its retirement erased the writes that it kept](stopped-node-erases-kept-writes.md)
 - [A lost or old store passed for a sound disk](store-folder-lost.md)
 - [A leader whose checkpoint hung refused writes for good](store-sync-hangs.md)
+- [A lying survivor could alter a rebuilt range that had served](survivor-fills-late-voter.md)
 - [A write overtook one that got DISKFULL, TAGFULL or DISPUTED](tagfull-overtaken.md)
 - [`TAGFULL` outlasted both of its cures](tagfull-sticks.md)
 - [A range never served again behind a long uncommitted log](tails-deadlock.md)

@@ -14,4 +14,4 @@ A frozen merge thaws once a voter is silent, which we now test. Snapshots that a
 
 **Tests.** `data/node/tests/scenarios/revoked.rs`, and `a_leader_cannot_have_a_range_forget_all_numbers_to_come`.
 
-**Cost.** Where the liar has left one honest copy with an entry that the other cannot check, operators must sign `draft vouch` as well. Until it is revoked, a liar can still stop its ranges, their clocks and their repairs, and [renumber](renumbered-write.md) writes.
+**Cost.** Where the liar has left one honest copy with an entry that the other cannot check, operators must sign `draft vouch` as well. Until it is revoked, a liar can still stop its ranges, their clocks and their repairs.
