@@ -142,3 +142,12 @@ Changed tests that are not listed were judged as strict, or stricter, but for th
 
 No one else has checked these: three tests of the approvers that sent an empty batch as an honest one, and now send a legal move; `paced-repair-blames-leaders`, which fills its charter with observers; the rules' `merges.rs` and `starts.rs`, as they were made strict again; three of Raft's scripts, which each lose a message to a follower that is not heard; the tests of crash loops and of epochs that no node answers; `epoch-never-adopts-last-move`, which tries its set-up up to five times;
 and whatever changed in answer to the verdicts above.
+
+## Scripts whose set-up a later fix had ended
+
+Running every script of a fixed bug showed five that no longer held. CI runs only those of open bugs.
+
+| Script | Change |
+|---|---|
+| `discarded-branch-node-refuses-start`, `sign-reviews-against-rival-charter`, and the two `removed-operators-capture-…` | Their epochs are drafted where most nodes do not answer, which now takes `--allow silent`. The assertions are the same |
+| `upgrade-calls-sound-disk-old` | It had asked for service after one vouch. The returning node missed entries of 0.3.0 that it cannot check, and the only other holder is down, so it now [waits for a second source](unchecked-entries.md). The script has operators give that holder up, and sign again. **It allows that wait;** it still allows no `disk-old` |

@@ -46,7 +46,7 @@ with Cluster(nodes=3, racks=3, ranges=2, routers=2, memory="128MiB", dead_after=
         must(run("draft", *change, "--out", proposal, *allowed))
         for key in signers:
             must(run("sign", proposal, "--charter", folder / "charter", "--key", key, *allowed))
-        must(run("submit", proposal))
+        must(run("submit", proposal, *allowed))
 
     assert c.conn()("SET", "balance", 1000) == b"OK"
     c.stop(["router2"], signal.SIGTERM)
@@ -124,7 +124,19 @@ with Cluster(nodes=3, racks=3, ranges=2, routers=2, memory="128MiB", dead_after=
             )
         )
         time.sleep(1)
-        enact(run, thief, old, "epoch", "--retire", "a2", "a3", "a4", "--add", thief / "new.toml")
+        enact(
+            run,
+            thief,
+            old,
+            "epoch",
+            "--retire",
+            "a2",
+            "a3",
+            "a4",
+            "--add",
+            thief / "new.toml",
+            allow=["silent"],
+        )
         time.sleep(1.5)
         a1.terminate()
         a1.wait()

@@ -41,7 +41,7 @@ with Cluster(nodes=3, racks=3, ranges=2, routers=2, memory="128MiB", dead_after=
         must(run("draft", *change, "--out", proposal, *allowed))
         for key in signers:
             must(run("sign", proposal, "--charter", folder / "charter", "--key", key, *allowed))
-        must(run("submit", proposal))
+        must(run("submit", proposal, *allowed))
 
     assert c.conn()("SET", "balance", 1000) == b"OK"
     time.sleep(2)
@@ -118,7 +118,19 @@ with Cluster(nodes=3, racks=3, ranges=2, routers=2, memory="128MiB", dead_after=
             )
         )
         time.sleep(1)
-        enact(run, thief, old, "epoch", "--retire", "a2", "a3", "a4", "--add", thief / "new.toml")
+        enact(
+            run,
+            thief,
+            old,
+            "epoch",
+            "--retire",
+            "a2",
+            "a3",
+            "a4",
+            "--add",
+            thief / "new.toml",
+            allow=["silent"],
+        )
         time.sleep(1.5)
         a1.terminate()
         a1.wait()

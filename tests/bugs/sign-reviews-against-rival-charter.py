@@ -39,12 +39,13 @@ with Cluster(nodes=3, racks=3, ranges=4, memory="128MiB") as c:
     new_key = lambda path: must(c.cli("key", "new", path)).strip()
     public = lambda path: must(c.cli("key", "show", path)).strip()
 
-    def enact(run: Any, folder: Any, signers: Any, *change: object) -> Any:
+    def enact(run: Any, folder: Any, signers: Any, *change: object, allow: str = "") -> Any:
         proposal = c.scratch / f"p{time.time_ns()}"
-        must(run("draft", *change, "--out", proposal))
+        allowed = ["--allow", allow] if allow else []
+        must(run("draft", *change, "--out", proposal, *allowed))
         for key in signers:
-            must(run("sign", proposal, "--charter", folder / "charter", "--key", key))
-        must(run("submit", proposal))
+            must(run("sign", proposal, "--charter", folder / "charter", "--key", key, *allowed))
+        must(run("submit", proposal, *allowed))
 
     # The real cluster replaces two operators, and later makes any other change.
     new = [c.scratch / "dev.key", c.scratch / "eve.key"]
@@ -101,7 +102,7 @@ with Cluster(nodes=3, racks=3, ranges=4, memory="128MiB") as c:
             )
         )
         time.sleep(1)
-        enact(run, thief, old, "epoch", "--retire", "a3", "a4", "--add", thief / "new.toml")
+        enact(run, thief, old, "epoch", "--retire", "a3", "a4", "--add", thief / "new.toml", allow="silent")
         for name in ("a5", "a6"):
             approver(name, thief / f"{name}.key")
         time.sleep(5)
