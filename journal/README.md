@@ -257,6 +257,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [One tag with a long name let a neighbour's command stall every copy](long-keys-stall.md)
 - [A node whose memory was lowered passes it as it replays its log](long-log-memory.md)
 - [`health` said ok about a router that had trouble with its files](long-reload-error-hides-router.md)
+- [A lost range with binary bounds could not be restored](lost-binary-range-unrestorable.md)
 - [A command whose result was lost exited with 0](lost-output-exits-0.md)
 - [A range that lost every copy could never be restored](lost-range-ends-backups.md)
 - [A range with no copy left held up the rebuild of all others](lost-range-with-open-repair.md)
@@ -322,6 +323,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [Retired nodes stretched every timeout](retired-nodes-slow-failover.md)
 - [Retiring a node erased the dropped writes that it kept](retirement-erases-kept-writes.md)
 - [Two of three nodes stopped serving while the approvers were down](returned-node-not-counted.md)
+- [Lost nodes could not be named once successors had their names](reused-name-stops-rebuild.md)
 - [Why repairs took a second image](second-images.md)
 - [A dispute could not be settled through a copy with no version](settle-misses-leader.md)
 - [A node that missed a settlement kept its version for good](settled-version-blocks-erasure.md)
@@ -343,6 +345,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [Regular short snapshots kept ids from expiring](snapshots-stop-id-clock.md)
 - [Reverse listings kept a range from splitting](split-at-range-end.md)
 - [A split made a sound copy lose a vote](split-copies-disputed-list.md)
+- [Submitting a split again failed while it was under way](split-not-repeatable.md)
 - [After a split, `disputes` invented the version "absent"](split-shows-absent-version.md)
 - [A queue's range never split again](stale-split-key.md)
 - [A log that no one read hung the router](stalled-log-hangs-router.md)

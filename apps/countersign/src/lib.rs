@@ -17,6 +17,7 @@
 pub mod backup;
 pub mod decide;
 pub mod disputes;
+mod escapes;
 mod export_file;
 pub mod folder;
 mod http;

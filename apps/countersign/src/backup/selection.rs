@@ -9,6 +9,8 @@ use countersign_types::command::Item;
 use countersign_types::restore::Restore;
 use countersign_types::{Bytes, Span, keys};
 
+use crate::escapes::unescape;
+
 #[derive(Debug, clap::Args)]
 #[command(next_help_heading = "Part of a backup, into a cluster that may be in use")]
 pub struct SelectionArgs {
@@ -24,6 +26,9 @@ pub struct SelectionArgs {
     /// Put this in front of every key, and leave out ONCE ids
     #[arg(long, value_name = "TEXT")]
     under: Option<OsString>,
+    /// Read those as other commands print keys, with \xNN for any byte
+    #[arg(long)]
+    escaped: bool,
 }
 
 #[derive(Clone, PartialEq, Default)]
@@ -35,12 +40,15 @@ pub struct Selection {
 
 impl SelectionArgs {
     pub fn parse(self) -> Result<Selection> {
-        let bytes = |text: OsString| Bytes::copy_from_slice(text.as_bytes());
-        let span = match self.prefix {
-            Some(prefix) if prefix.as_bytes().starts_with(ANY_TAG.as_bytes()) => {
+        let bytes = |text: OsString| match self.escaped {
+            true => Bytes::from(unescape(text.as_bytes())),
+            false => Bytes::copy_from_slice(text.as_bytes()),
+        };
+        let span = match self.prefix.map(bytes) {
+            Some(prefix) if prefix.starts_with(ANY_TAG.as_bytes()) => {
                 bail!("{ANY_TAG} stands for any tag, but a restore takes one span of keys; name the tag")
             }
-            Some(prefix) => Span::prefixed(prefix.as_bytes()),
+            Some(prefix) => Span::prefixed(&prefix),
             None => Span { start: self.start.map(bytes).unwrap_or_default(), end: self.end.map(bytes) },
         };
         ensure!(!span.is_empty(), "--end must come after --start");
@@ -103,4 +111,14 @@ impl Selection {
     fn moved(&self, key: &[u8]) -> Bytes {
         [&self.under, key].concat().into()
     }
+}
+
+#[test]
+fn bounds_can_be_given_as_they_are_printed() {
+    let start = |escaped| {
+        let args =
+            SelectionArgs { prefix: None, start: Some(r"id\x00".into()), end: None, under: None, escaped };
+        args.parse().unwrap().span.start
+    };
+    assert_eq!([true, false].map(start), [&b"id\0"[..], br"id\x00"].map(Bytes::copy_from_slice));
 }

@@ -8,9 +8,10 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail, ensure};
 use countersign_chain::Ledger;
 use countersign_credentials::units::parse_time;
-use countersign_rules::{Entry, Refusal, Waiver, check_operator_merge, check_waiver};
+use countersign_rules::{Entry, Map, Refusal, Waiver, check_operator_merge, check_waiver};
 use countersign_types::codec;
 use countersign_types::command::Route;
+use countersign_types::order::{Order, Task};
 use countersign_types::wire::control::{Answer, Question};
 use serde_json::json;
 
@@ -147,10 +148,7 @@ fn is_in_force(ledger: &Ledger, decision: &Entry) -> bool {
             merge.value.until_ms > map.time_ms()
                 && check_operator_merge(map, &merge.value) == Err(Refusal::NothingNew)
         }
-        Entry::Split(split) => {
-            let range = map.route(Route::At(&split.value.at));
-            map.span(range).is_some_and(|span| span.start == split.value.at)
-        }
+        Entry::Split(split) => is_split(map, &split.value.at),
         _ => charter_in(decision).is_some_and(|next| ledger.lineage().holds(next)),
     }
 }
@@ -198,4 +196,23 @@ fn announce(panel: &mut Panel, epoch: &Entry) -> Result<()> {
         refusals.join("; ")
     );
     Ok(())
+}
+
+/// Whether a range begins at this key, or has been ordered to.
+fn is_split(map: &Map, key: &[u8]) -> bool {
+    let range = map.route(Route::At(key));
+    let is_it = |order: &Order| matches!(&order.task, Task::Split { at, .. } if **at == *key);
+    map.span(range).is_some_and(|span| *span.start == *key) || map.order(range).is_some_and(is_it)
+}
+
+#[test]
+fn a_split_is_in_force_from_when_it_is_ordered() {
+    let mut bed = countersign_testbed::Testbed::new(3, 3, 1);
+    let (range, at) = (countersign_types::RangeId(0), b"m"[..].into());
+    let split = Entry::Split(bed.endorse(countersign_rules::OperatorSplit { range, version: 0, at }));
+    assert!(!is_split(&bed.map, b"m"));
+    bed.log(&[split]);
+    assert_eq!([b"m", b"n"].map(|at| is_split(&bed.map, at)), [true, false]);
+    bed.finish_orders();
+    assert!(is_split(&bed.map, b"m"));
 }

@@ -15,6 +15,7 @@ use serde::Serialize;
 use super::history::{Block, Line, Successor};
 use super::limits::RECORDS_PER_PAGE;
 use super::log::Replay;
+use crate::escapes::unescape;
 use crate::inspect::audit::records::OPERATOR;
 use crate::output::SpanText;
 
@@ -43,7 +44,7 @@ impl Display for Query {
 
 /// Everything that the text could mean, likeliest first. Any text at all could be a key.
 fn parse(text: &str, is_known: impl Fn(&Query) -> bool) -> Vec<Query> {
-    let key = |text| Some(Query::Key(unescape(text)));
+    let key = |text: &str| Some(Query::Key(unescape(text.as_bytes())));
     let range = |text: &str| Some(Query::Range(RangeId(number(text.trim())?)));
     let block = |text: &str| Some(Query::Block(number(text.trim().trim_start_matches('#'))?));
     let named = |kind: fn(String) -> Query, text: &str| Some(kind(text.trim().to_owned()));
@@ -69,27 +70,6 @@ fn parse(text: &str, is_known: impl Fn(&Query) -> bool) -> Vec<Query> {
 /// Reads a number as the page prints it, with or without commas between its thousands.
 fn number<N: FromStr>(text: &str) -> Option<N> {
     text.split(',').skip(1).all(|group| group.len() == 3).then(|| text.replace(',', "").parse().ok())?
-}
-
-/// Reads a key as the page prints it. A backslash that begins no escape stands for itself.
-fn unescape(text: &str) -> Vec<u8> {
-    let (mut key, mut rest) = (Vec::new(), text.as_bytes());
-    loop {
-        let mut escaped = [0];
-        let (byte, length) = match *rest {
-            [] => return key,
-            [b'\\', b'x', high, low, ..] if hex::decode_to_slice([high, low], &mut escaped).is_ok() => {
-                (escaped[0], 4)
-            }
-            [b'\\', b'n', ..] => (b'\n', 2),
-            [b'\\', b'r', ..] => (b'\r', 2),
-            [b'\\', b't', ..] => (b'\t', 2),
-            [b'\\', byte @ (b'\\' | b'\'' | b'"'), ..] => (byte, 2),
-            [byte, ..] => (byte, 1),
-        };
-        key.push(byte);
-        rest = &rest[length..];
-    }
 }
 
 #[derive(Serialize)]
@@ -276,7 +256,7 @@ mod tests {
     #[test]
     fn any_key_can_be_found_as_it_is_printed() {
         let key: Vec<u8> = (0..=255).chain(*br"\x41\n").collect();
-        assert_eq!(unescape(&key.escape_ascii().to_string()), key);
-        assert_eq!(unescape(r"é\q\x4"), r"é\q\x4".as_bytes());
+        assert_eq!(unescape(key.escape_ascii().to_string().as_bytes()), key);
+        assert_eq!(unescape(r"é\q\x4".as_bytes()), r"é\q\x4".as_bytes());
     }
 }

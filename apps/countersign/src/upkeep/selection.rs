@@ -1,6 +1,9 @@
 //! Naming processes on a command line, one by one or by the rack.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Context, Result, ensure};
+use countersign_rules::Map;
 use countersign_types::{Charter, Member, ProcessId, Role};
 
 #[derive(Debug, clap::Args)]
@@ -28,9 +31,21 @@ impl Selection {
         only_nodes(charter, self.members(charter)?)
     }
 
-    /// Storage nodes, retired or not.
-    pub fn nodes_ever(&self, charter: &Charter) -> Result<Vec<ProcessId>> {
-        only_nodes(charter, self.among(&(0..).map(ProcessId).zip(&charter.members).collect::<Vec<_>>())?)
+    /// Storage nodes, retired or not. While retired nodes still hold copies, their name stands for them, and for a
+    /// successor only once that is dead too.
+    pub fn lost_nodes(&self, map: &Map) -> Result<Vec<ProcessId>> {
+        let charter = map.charter();
+        let members = Vec::from_iter((0..).map(ProcessId).zip(&charter.members));
+        let mut lost = BTreeSet::new();
+        for node in only_nodes(charter, self.among(&members)?)? {
+            let is_left = |&(id, it): &(ProcessId, &Member)| {
+                it.name == charter.name(node) && charter.role(id).is_none() && map.load(id).held > 0
+            };
+            let left = Vec::from_iter(members.iter().copied().filter(is_left).map(|(id, _)| id));
+            lost.extend((left.is_empty() || map.is_dead(node)).then_some(node));
+            lost.extend(left);
+        }
+        Ok(Vec::from_iter(lost))
     }
 
     fn among(&self, members: &[(ProcessId, &Member)]) -> Result<Vec<ProcessId>> {
@@ -70,4 +85,21 @@ fn only_nodes(charter: &Charter, chosen: Vec<ProcessId>) -> Result<Vec<ProcessId
         ensure!(member.role == Role::Node, "{} is not a storage node; leave it out", member.name);
     }
     Ok(chosen)
+}
+
+#[test]
+fn a_lost_node_can_be_named_although_a_successor_has_its_name() {
+    use countersign_testbed::{Testbed, key};
+
+    let mut bed = Testbed::new(3, 3, 1);
+    let lost = bed.with_role(Role::Node)[0];
+    let member = bed.map.charter().member(lost).unwrap().clone();
+    bed.kill(&[lost]);
+    bed.amend(|charter| {
+        charter.members[usize::from(lost.0)].standing = countersign_types::Standing::Retired;
+        charter.members.push(Member { key: key("successor").public(), ..member.clone() });
+    });
+    for (names, racks) in [(vec![member.name], vec![]), (vec![], vec![member.rack])] {
+        assert_eq!(Selection { names, racks }.lost_nodes(&bed.map).unwrap(), [lost]);
+    }
 }
