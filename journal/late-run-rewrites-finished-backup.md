@@ -24,5 +24,8 @@ reach the choice. The planted bug is `own-manifest`.
 
 **Cost.** About a dozen more requests at the end of a backup. A finished backup's format is unchanged.
 
-**What is left.** If a run's write of its signature or manifest is held up in the network while operators delete the place *and finish another backup in it*, that write lands on the new backup. Only the store could refuse it.
-`verify` then fails, as `known_issue_a_manifest_that_is_held_up_replaces_that_of_a_new_backup_in_the_same_place` shows. The manual says to take the next backup to another place.
+**A place that is reused.** A run's write of its signature or manifest can be held up while operators delete the place *and finish another backup in it*. That write lands on the new backup, and only the store could refuse it.
+The new backup was then lost, with all that built on it. Each backup now also keeps both under `spares/DIGEST`, a name that no other run writes. Whoever has the digest, as every incremental backup has of its base, finds them there.
+That costs one more object, as large as the manifest. The test is `a_new_backup_outlasts_the_last_writes_of_a_run_that_had_its_place_and_was_held_up`, whose case of the manifest had been an expected failure.
+
+**What is left.** Without its digest such a backup still fails, as a `known_issue_` test shows. The digest is the name under `spares/` that verifies. Taking the newest spare unasked would let a date decide which backup is restored.

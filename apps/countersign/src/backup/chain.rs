@@ -10,7 +10,7 @@ use super::cipher::Identities;
 use super::fingerprints::{Change, FingerprintKey, Fingerprints, Sets};
 use super::frames::Reader;
 use super::limits::*;
-use super::manifest::{Loaded, Manifest, Part};
+use super::manifest::{self, Loaded, Manifest, Part};
 use super::progress::Progress;
 use super::vault::Vault;
 
@@ -30,7 +30,8 @@ impl Chain {
             let needs = || format!("{vault} is incremental, and needs the backup {name:?} beside it");
             let beside = vault.beside(name).with_context(needs)?;
             let base = Loaded::require(&beside).await.with_context(needs)?;
-            ensure!(base.digest == *digest, "{}, but {beside} is another backup, or was altered", needs());
+            let other = || format!("{}, but {beside} is another backup, or was altered", needs());
+            let base = base.with_digest(&manifest::text(*digest), &beside).await?.with_context(other)?;
             ensure!(backups.len() < MAX_CHAIN_LENGTH, "a chain has at most {MAX_CHAIN_LENGTH} backups");
             backups.push((beside, base));
         }

@@ -184,7 +184,10 @@ async fn first_missing<'a>(vault: &Vault, manifest: &'a Manifest) -> Result<Opti
 /// Nothing could restore a backup whose bases are not all there.
 async fn check_base_stored(base: &Chain) -> Result<()> {
     for (vault, Loaded { manifest, digest, .. }) in base.backups() {
-        let is_there = Loaded::read(vault).await?.is_some_and(|found| found.digest == *digest);
+        let is_there = match Loaded::read(vault).await? {
+            Some(found) => found.with_digest(&super::manifest::text(*digest), vault).await?.is_some(),
+            None => false,
+        };
         if let Some(name) =
             if is_there { first_missing(vault, manifest).await? } else { Some("its manifest") }
         {
@@ -298,9 +301,7 @@ impl Job {
             check_base_stored(base).await?;
         }
         let manifest = agreement::choose(own, plan, vault, cluster).await?;
-        origin::sign(vault, &manifest, &cluster.key).await?;
-        // Only now is there a backup: a crash before this line leaves parts that nothing will take for one.
-        manifest.save(vault).await.map(|()| 0)
+        manifest.save(vault, &cluster.key).await.map(|()| 0)
     }
 
     async fn copy(&self, number: usize, progress: &Progress) -> Result<Part> {

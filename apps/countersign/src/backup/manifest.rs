@@ -3,11 +3,15 @@
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use countersign_types::snapshot::SnapshotId;
-use countersign_types::{Bytes, ClusterId, Hash, Millis, PublicKey, Signable, Signature, Span, codec};
+use countersign_types::{
+    Bytes, ClusterId, Hash, Millis, PublicKey, SecretKey, Signable, Signature, Span, codec,
+};
 use serde::{Deserialize, Serialize};
 
 use super::first_format;
 use super::limits::*;
+use super::origin;
+use super::spare::Spare;
 use super::vault::Vault;
 use crate::output::{date, note, plain, say, say_json};
 
@@ -58,6 +62,8 @@ pub struct Loaded {
     pub manifest: Manifest,
     pub digest: Hash,
     first_format: Option<first_format::Manifest>,
+    /// The signature that goes with it, if it is the [`Spare`].
+    pub spare_signature: Option<Bytes>,
 }
 
 impl Signable for Manifest {
@@ -65,7 +71,7 @@ impl Signable for Manifest {
 }
 
 /// As operators note it down.
-fn text(digest: Hash) -> String {
+pub fn text(digest: Hash) -> String {
     hex::encode(digest.0)
 }
 
@@ -103,10 +109,15 @@ impl Manifest {
         &self.parts[first..after.max(first)]
     }
 
-    pub async fn save(&self, vault: &Vault) -> Result<()> {
+    pub async fn save(&self, vault: &Vault, key: &SecretKey) -> Result<()> {
         self.check_coverage()?;
         let mut bytes = HEADING.to_vec();
         codec::encode_into(&(self, self.digest_text()), &mut bytes);
+        let signature = origin::signature(self, key);
+        let spare = Spare { manifest: bytes.clone().into(), signature: signature.clone().into() };
+        spare.save(vault, &self.digest_text()).await?;
+        origin::save(vault, signature).await?;
+        // Only now is there a backup: a crash before this line leaves parts that nothing will take for one.
         vault.write(NAME, bytes).await
     }
 
@@ -123,21 +134,45 @@ impl Manifest {
 impl Loaded {
     /// Finds damage, but not a deliberate change. `None` if there is no manifest.
     pub async fn read(vault: &Vault) -> Result<Option<Self>> {
-        let Some(bytes) = vault.read(NAME, MAX_MANIFEST_BYTES).await? else { return Ok(None) };
+        vault.read(NAME, MAX_MANIFEST_BYTES).await?.map(|bytes| Self::parse(&bytes, None, vault)).transpose()
+    }
+
+    fn parse(bytes: &[u8], spare_signature: Option<Bytes>, vault: &Vault) -> Result<Self> {
         let damaged = || format!("the manifest of {vault} is damaged; use another backup");
         let (loaded, digest) = if let Some(body) = bytes.strip_prefix(first_format::HEADING) {
             let (first, digest): (first_format::Manifest, String) =
                 codec::decode(body).with_context(damaged)?;
-            (Self { manifest: first.upgraded(), digest: first.digest(), first_format: Some(first) }, digest)
+            (
+                Self {
+                    manifest: first.upgraded(),
+                    digest: first.digest(),
+                    first_format: Some(first),
+                    spare_signature,
+                },
+                digest,
+            )
         } else {
             let unknown = || format!("the manifest of {vault} is damaged, or from a newer version");
             let body = bytes.strip_prefix(HEADING).with_context(unknown)?;
             let (manifest, digest): (Manifest, String) = codec::decode(body).with_context(damaged)?;
-            (Self { digest: manifest.digest(), manifest, first_format: None }, digest)
+            (Self { digest: manifest.digest(), manifest, first_format: None, spare_signature }, digest)
         };
         ensure!(loaded.digest_text() == digest, damaged());
         loaded.manifest.check_coverage().with_context(damaged)?;
-        Ok(Some(loaded))
+        Ok(loaded)
+    }
+
+    /// This one if it has that digest, and otherwise the one that it has been written over, if that has.
+    pub async fn with_digest(self, digest: &str, vault: &Vault) -> Result<Option<Self>> {
+        let is_wanted = |it: &Self| digest.eq_ignore_ascii_case(&it.digest_text());
+        if is_wanted(&self) {
+            return Ok(Some(self));
+        }
+        let spare = Spare::read(vault, digest).await?;
+        let loaded = spare.map(|it| Self::parse(&it.manifest, Some(it.signature), vault)).transpose()?;
+        Ok(loaded.filter(is_wanted).inspect(|_| {
+            note(format_args!("another backup's manifest has been written over that of {vault}, which now opens only by its digest"))
+        }))
     }
 
     pub async fn require(vault: &Vault) -> Result<Self> {

@@ -29,6 +29,7 @@ mod progress;
 pub mod restore;
 mod selection;
 mod share;
+mod spare;
 mod vault;
 mod verify;
 

@@ -23,10 +23,14 @@ pub struct Origin {
     signed_by: Option<PublicKey>,
 }
 
-pub async fn sign(vault: &Vault, manifest: &Manifest, key: &SecretKey) -> Result<()> {
+pub fn signature(manifest: &Manifest, key: &SecretKey) -> Vec<u8> {
     let mut bytes = HEADING.to_vec();
     codec::encode_into(&(key.public(), key.sign(&manifest.cluster, manifest)), &mut bytes);
-    vault.write(NAME, bytes).await
+    bytes
+}
+
+pub async fn save(vault: &Vault, signature: Vec<u8>) -> Result<()> {
+    vault.write(NAME, signature).await
 }
 
 impl Origin {
@@ -40,13 +44,11 @@ impl Origin {
 
     /// Reads the manifest, and checks it against whatever was given.
     pub async fn load(&self, vault: &Vault) -> Result<Loaded> {
-        let loaded = Loaded::require(vault).await?;
-        ensure!(
-            self.digest
-                .as_ref()
-                .is_none_or(|wanted| wanted.trim().eq_ignore_ascii_case(&loaded.digest_text())),
-            "{vault} does not have that digest: it is another backup, or was altered"
-        );
+        let mut loaded = Loaded::require(vault).await?;
+        if let Some(digest) = &self.digest {
+            let other = || format!("{vault} does not have that digest: it is another backup, or was altered");
+            loaded = loaded.with_digest(digest.trim(), vault).await?.with_context(other)?;
+        }
         if let Some(signer) = self.signed_by {
             check_signature(vault, &loaded, signer).await?;
         }
@@ -55,18 +57,22 @@ impl Origin {
 }
 
 /// The signature, with its key if it names that. The inner `None` stands for bytes that are neither.
-async fn read(vault: &Vault) -> Result<Option<Option<(Option<PublicKey>, Signature)>>> {
+async fn read(vault: &Vault, loaded: &Loaded) -> Result<Option<Option<(Option<PublicKey>, Signature)>>> {
     let decode = |bytes: &[u8]| match bytes.strip_prefix(FIRST_HEADING) {
         Some(body) => Some((None, codec::decode(body).ok()?)),
         None => {
             codec::decode(bytes.strip_prefix(HEADING)?).ok().map(|(key, signature)| (Some(key), signature))
         }
     };
+    if let Some(bytes) = &loaded.spare_signature {
+        return Ok(Some(decode(bytes)));
+    }
     Ok(vault.read(NAME, MAX_SIGNATURE_BYTES).await?.as_deref().map(decode))
 }
 
 pub async fn check_signature(vault: &Vault, loaded: &Loaded, signer: PublicKey) -> Result<()> {
-    let found = read(vault).await?.with_context(|| format!("{vault} has no signature; give its --digest"))?;
+    let found =
+        read(vault, loaded).await?.with_context(|| format!("{vault} has no signature; give its --digest"))?;
     ensure!(
         found.is_some_and(|(_, signature)| loaded.is_signed(signer, &signature)),
         "{vault} was not signed by that key: someone else took it, or it was altered"
@@ -81,7 +87,7 @@ pub async fn check_for_damage(vault: &Vault, loaded: &Loaded) -> Result<bool> {
             "the signature of {vault} is {how}, so it restores only by --digest, and nothing can build on it"
         )
     };
-    match read(vault).await? {
+    match read(vault, loaded).await? {
         // The earliest backups had none.
         None if loaded.manifest.terms.is_none() => Ok(true),
         None => bail!(damaged("missing")),

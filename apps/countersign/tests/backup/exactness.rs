@@ -183,19 +183,39 @@ fn a_restore_leaves_the_dating_of_ids_to_their_range() {
     assert_eq!(dates.map(|kept| kept.unwrap().since_ms).collect::<Vec<_>>(), [UNDATED]);
 }
 
-#[test]
-#[should_panic(expected = "is another backup")]
-fn known_issue_a_manifest_that_is_held_up_replaces_that_of_a_new_backup_in_the_same_place() {
-    let (source, bucket) = (filled(1), Bucket::default());
+/// A run stalls at this write while its place is emptied, and gets another backup and one that builds on that. Returns the
+/// digest of the first of those.
+fn reuse_the_place_of_a_run_stalled_at(step: &'static str, source: &Cluster, bucket: &Bucket) -> String {
     let link = bucket.sound_link();
-    let (_, new) = stalled_at("manifest", (&source, &bucket, "a"), || {
+    let (_, new) = stalled_at(step, (source, bucket, "a"), || {
         bucket.objects().clear();
-        link.ask(&source, "backup create --to s3://bucket/a")
+        let new = link.ask(source, "backup create --to s3://bucket/a");
+        link.ask(source, "backup create --to s3://bucket/next --base s3://bucket/a");
+        new
     });
-    let verified = link
-        .run(&source, &format!("backup verify s3://bucket/a --digest {}", new["digest"].as_str().unwrap()));
+    new["digest"].as_str().unwrap().to_owned()
+}
+
+#[test]
+fn a_new_backup_outlasts_the_last_writes_of_a_run_that_had_its_place_and_was_held_up() {
+    let source = filled(1);
+    for step in ["spares/", "signature", "manifest"] {
+        let bucket = Bucket::default();
+        let (digest, link) =
+            (reuse_the_place_of_a_run_stalled_at(step, &source, &bucket), bucket.sound_link());
+        link.ask(&source, &format!("backup verify s3://bucket/a --digest {digest}"));
+        link.ask(&source, "backup verify s3://bucket/next");
+    }
+}
+
+#[test]
+#[should_panic(expected = "it opens only by its digest")]
+fn known_issue_a_backup_whose_manifest_a_late_run_has_replaced_opens_only_by_its_digest() {
+    let (source, bucket) = (filled(1), Bucket::default());
+    reuse_the_place_of_a_run_stalled_at("manifest", &source, &bucket);
+    let verified = bucket.sound_link().run(&source, "backup verify s3://bucket/a");
     drop(source);
-    crate::assert_done(verified);
+    assert!(verified.status.success(), "it opens only by its digest");
 }
 
 #[test]
