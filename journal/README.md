@@ -230,6 +230,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [A WATCH that was left behind spoiled a pooled connection for good](failed-read-spoils-node-pool.md)
 - [False entries in a block beyond a gap raised no alert](false-entries-beyond-a-gap.md)
 - [`charter --fetch` kept an amendment that the log had refused](fetch-keeps-refused-amendment.md)
+- [An empty copy on a full disk erased another range's rows](full-empty-copy-erases-neighbour.md)
 - [The node that filled first never applied the deletes](full-node-never-purges.md)
 - [A full voter cannot stand in for one that fails](full-voter-cannot-stand-in.md)
 - [`restore --give-up` reported what it had not done](give-up-reports-unchanged.md)

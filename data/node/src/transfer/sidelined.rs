@@ -33,5 +33,6 @@ pub struct Sidelined {
 pub fn explains(sidelined: Option<&Sidelined>, copy: &State, env: &Env) -> bool {
     let gauge = sidelined.and_then(|it| it.gauge.as_ref());
     let was_full = env.local.disk_full_at.is_some_and(|at| env.now() - at < LATELY_FULL_MS);
-    gauge.is_some_and(|gauge| gauge.has_enough() == Some(true)) || (copy.is_whole() && was_full)
+    let is_smaller = gauge.is_some_and(|gauge| gauge.has_enough() == Some(true));
+    copy.owns_keys() && (is_smaller || (copy.is_whole() && was_full))
 }

@@ -5,7 +5,8 @@ use countersign_types::command::{Command, Op, Write};
 use countersign_types::disk::{Space, Store};
 use countersign_types::dispute::Series;
 use countersign_types::report::Kind;
-use countersign_types::wire::replica::ReplicaMessage;
+use countersign_types::wire::image::{ImageNote, Offer};
+use countersign_types::wire::replica::{Body, ReplicaMessage};
 use countersign_types::{Message, ProcessId, Span};
 
 use crate::cluster::{Cluster, FIRST, Sent, bytes};
@@ -140,6 +141,43 @@ fn an_image_goes_on_after_its_disk_has_been_full_for_a_moment() {
     let is_first =
         |sent: &&Sent| matches!(&sent.message, Message::Replica(ReplicaMessage::Piece(it)) if it.number == 0);
     assert_eq!(cluster.history.iter().filter(is_first).count(), 1);
+}
+
+#[test]
+fn an_empty_copy_on_a_full_disk_erases_no_range_that_has_split_from_it() {
+    let mut cluster = Cluster::new(3, 1);
+    let [.., emptied] = cluster.voters();
+    let lower = cluster.split("b");
+    cluster.write("c");
+    cluster.set("z", &"x".repeat(VALUE_BYTES));
+    cluster.outrun_the_logs("y");
+    cluster.crash(emptied);
+    cluster.disk(emptied).wipe();
+    cluster.start(emptied);
+    cluster.disk(emptied).set_full(true);
+    cluster.run(2_000);
+    cluster.split("m");
+
+    // The lower half's sources are slow to hash it.
+    cluster.lose(move |sent| {
+        let Message::Replica(ReplicaMessage::Notes { notes, .. }) = &sent.message else { return false };
+        let is_manifest =
+            |body| matches!(body, Body::Image(ImageNote::Offer { offer: Offer::Manifest(_), .. }));
+        sent.to == emptied && notes.iter().any(|note| note.range == lower && is_manifest(note.body))
+    });
+    cluster.disk(emptied).set_full(false);
+    let has =
+        move |cluster: &Cluster, key: &[u8]| cluster.disk(emptied).contents(Space::Data).contains_key(key);
+    cluster.run_until("the upper half has come", |it| has(it, b"z"));
+    cluster.run(100);
+    cluster.disk(emptied).set_full(true);
+    cluster.run(100);
+    cluster.heal();
+    cluster.run(3_000);
+    assert!(has(&cluster, b"z"), "the upper half's rows are gone");
+    cluster.disk(emptied).set_full(false);
+    cluster.settle();
+    assert!(has(&cluster, b"c") && has(&cluster, b"z"));
 }
 
 /// The full voter has missed eight times what its disk holds when another fails. Returns both.

@@ -69,7 +69,8 @@ impl Images {
     pub(super) fn weigh(&mut self, copy: &mut State, manifest: Manifest, turn: &mut Turn) {
         match &mut self.sidelined {
             _ if !turn.env.local.disk_full => {}
-            Some(it) if manifest.is_checked => {
+            // An empty copy's span may be from before a split, and the rows in it are other copies'.
+            Some(it) if manifest.is_checked && copy.owns_keys() => {
                 it.gauge = Some(Gauge::new(copy.shape().span.clone(), manifest.bytes))
             }
             _ => self.turn_down(copy, turn),
