@@ -15,4 +15,4 @@
 
 **Tests.** `control/approver/tests/log/inventions.rs`, and `a_false_disk_mark_is_reported_whatever_heartbeat_it_answers`.
 
-**Cost.** None. Testimony that calls one healthy node after another silent is still not reported: an approver with bad links could say the same.
+**Cost.** None. Testimony that calls one healthy node after another silent was [left for later](false-testimony-unreported.md).

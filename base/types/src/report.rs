@@ -100,6 +100,8 @@ pub enum Kind {
     KeyShared,
     /// A range stays short of copies although its repair has been ordered.
     RepairHeld,
+    /// An approver testified to the silence of a node that another approver, and the nodes, can hear.
+    TestimonyDisputed,
 }
 
 impl Kind {
@@ -126,6 +128,7 @@ impl Kind {
             | LateStatement
             | KeyShared
             | RepairHeld
+            | TestimonyDisputed
             | RivalHead
             | UnreachableDestination
             | CoordinatorIdle

@@ -20,6 +20,7 @@ use crate::budget::Budget;
 use crate::clock::LogClock;
 use crate::decisions::{Decisions, Submission};
 use crate::draw::Draw;
+use crate::hearing::{self, Hearing};
 use crate::limits::{HEARD_MS, PAUSE_MS, REVIEW_MS};
 use crate::neglect::Neglect;
 use crate::pool::Pool;
@@ -46,6 +47,7 @@ pub struct Approver {
     watch: Watch,
     starts: Starts,
     testifier: Testifier,
+    hearing: Hearing,
     neglect: Neglect,
     draw: Draw,
     overfill: Overfill,
@@ -76,6 +78,7 @@ impl Approver {
             decisions: Decisions::default(),
             watch: Watch::open(chain.identity().id, chain.files()),
             testifier: Testifier::default(),
+            hearing: Hearing::default(),
             neglect: Neglect::default(),
             draw: Draw::default(),
             overfill: Overfill::default(),
@@ -213,7 +216,11 @@ impl Approver {
                 self.voting.receive_votes(now, from.id, votes, chain, out)?
             }
             (Role::Approver, Message::Control(Testimony(bytes))) => {
+                self.hearing.check_new(from.id, &bytes)?;
                 let entry = intake::testimony(chain, now, time_ms, from.id, &bytes)?;
+                hearing::dispute(now, &entry, &self.watch, chain.map())
+                    .into_iter()
+                    .for_each(|it| chain.report(now, it));
                 self.offer(now, from.id, entry)?
             }
             (Role::Approver, Message::Control(Share { round, share })) => {
@@ -310,7 +317,11 @@ impl Approver {
             let is_live = was_current || (has_signed && self.current_ms.is_some());
             self.alerts.note_block(now, replayed, is_live, chain);
             self.decisions.note_block(replayed);
-            self.neglect.note_orders(&replayed.applied.orders);
+            self.neglect.note_orders(
+                &replayed.applied.orders,
+                self.batches.logging_ms(now, replayed),
+                chain.map(),
+            );
             let has_turned = events.iter().any(|event| matches!(event, Event::Turned { .. }));
             for guilty in self.batches.note_block(now, replayed, is_live, chain) {
                 if !has_turned && chain.is_fresh(now) {

@@ -13,7 +13,7 @@ use countersign_types::report::{Evidence, Kind, Report};
 use countersign_types::{Bytes, Height, Millis, Now, ProcessId, Signature, Signed, codec};
 
 use crate::limits::{
-    MAX_BATCHES_AHEAD, MAX_LOGGED_BATCHES, MAX_WAITING_BATCHES, SLOW_LINK_MS, STUCK_MS, UNLOGGED_MS,
+    MAX_BATCHES_AHEAD, MAX_LOGGED_BATCHES, MAX_WAITING_BATCHES, RACE_MS, SLOW_LINK_MS, STUCK_MS, UNLOGGED_MS,
 };
 use crate::quota::Quota;
 use crate::{intake, outcomes, pool};
@@ -29,13 +29,15 @@ struct Waiting {
     /// When it came, and this approver's height then.
     since_ms: Millis,
     since_height: Height,
+    /// Whether the block after its head had long been here by then.
+    is_outdated: bool,
     is_judged: bool,
     /// The guilt that is known so far. Some commands need no judging, as they are illegal at any head.
     charges: Vec<Report>,
 }
 
 impl Waiting {
-    fn new(now: Now, batch: &Signed<Batch>, bytes: Bytes, since_height: Height) -> Self {
+    fn new(now: Now, batch: &Signed<Batch>, bytes: Bytes, since_height: Height, settled: Height) -> Self {
         let Signed { signer, signature, value: Batch { number, head, .. } } = *batch;
         let charges = outcomes::of_verdict(batch, &outcomes::at_any_head(batch));
         Self {
@@ -46,6 +48,7 @@ impl Waiting {
             head,
             since_ms: now.steady_ms,
             since_height,
+            is_outdated: head.height < settled,
             is_judged: false,
             charges,
         }
@@ -89,6 +92,7 @@ struct Logged {
     number: u64,
     signature: Signature,
     height: Height,
+    logged_ms: Millis,
     /// Until when the coordinator's own copy may still be on its way here.
     awaited_until_ms: Option<Millis>,
 }
@@ -102,6 +106,9 @@ pub struct Batches {
     opened_at: Height,
     /// Coordinators that have been found guilty outside the log since the last review.
     guilty: Vec<ProcessId>,
+    /// When each block of the last [`RACE_MS`] came, and the height before those.
+    recent: VecDeque<(Millis, Height)>,
+    settled: Height,
 }
 
 impl Batches {
@@ -144,7 +151,7 @@ impl Batches {
         }
 
         // An honest batch is alone and names a recent head. Judging it is left to the block that will take it.
-        let mut waiting = Waiting::new(now, &batch, bytes, chain.head().height);
+        let mut waiting = Waiting::new(now, &batch, bytes, chain.head().height, self.settled);
         let is_usual =
             objection.is_none() && others.is_empty() && waiting.head.height + 1 >= chain.head().height;
         let is_new = !matches!(objection, Some((Kind::Replay, _)));
@@ -211,6 +218,18 @@ impl Batches {
         }
     }
 
+    /// How long the log took over the block's batch, from when that was here and next in turn. Ask before
+    /// [`Self::note_block`].
+    pub fn logging_ms(&self, now: Now, replayed: &Replayed) -> Millis {
+        let waited_ms = |entry: &Entry| {
+            let Entry::Batch(Signed { signer, signature, .. }) = entry else { return None };
+            let came_ms = self.waiting.get(signer)?.iter().find(|it| it.signature == *signature)?.since_ms;
+            let turn_ms = self.logged.get(signer).and_then(VecDeque::back).map_or(0, |last| last.logged_ms);
+            Some(now.steady_ms - came_ms.max(turn_ms))
+        };
+        replayed.entries.iter().filter_map(waited_ms).min().unwrap_or(0)
+    }
+
     /// Reports the guilt in a block's verdicts if the block is news, and returns the guilty.
     pub fn note_block(
         &mut self,
@@ -222,20 +241,34 @@ impl Batches {
         let batches =
             replayed.entries.iter().filter_map(|e| if let Entry::Batch(b) = e { Some(b) } else { None });
         let mut guilty = Vec::new();
+        self.recent.push_back((now.steady_ms, replayed.block.certified.header.height));
         for (batch, verdict) in batches.zip(&replayed.applied.verdicts) {
             let (number, signature, height) =
                 (batch.value.number, batch.signature, replayed.block.certified.header.height);
             let waiting = self.waiting.entry(batch.signer).or_default();
-            let has_come = waiting.extract_if(.., |waiting| waiting.signature == signature).count() > 0;
+            let come = waiting.extract_if(.., |waiting| waiting.signature == signature).last();
             let latest = self.logged.entry(batch.signer).or_default();
             // An epoch can take the log back to lower numbers.
             latest.retain(|logged| logged.number < number && number - logged.number < MAX_LOGGED_BATCHES);
-            let awaited_until_ms = (!has_come).then_some(now.steady_ms + SLOW_LINK_MS);
-            latest.push_back(Logged { number, signature, height, awaited_until_ms });
+            let awaited_until_ms = come.is_none().then_some(now.steady_ms + SLOW_LINK_MS);
+            latest.push_back(Logged {
+                number,
+                signature,
+                height,
+                logged_ms: now.steady_ms,
+                awaited_until_ms,
+            });
 
             if is_live && batch.value.commands.is_empty() {
                 let detail = format!("batch {number} has no commands, and only makes the log longer");
                 chain.report(now, Report::observed(Kind::Flood, batch.signer, None, detail));
+            }
+            if verdict.stale > 0 && come.is_some_and(|it| it.is_outdated) {
+                let (stale, planned) = (verdict.stale, batch.value.head.height);
+                let detail = format!(
+                    "batch {number} came long after block {planned}, and {stale} commands were refused"
+                );
+                chain.report(now, Report::observed(Kind::LateBatch, batch.signer, None, detail));
             }
             if is_live {
                 outcomes::of_verdict(batch, verdict).into_iter().for_each(|charge| chain.report(now, charge));
@@ -248,6 +281,9 @@ impl Batches {
     /// Reports the batches that have waited too long, and returns those who have been found guilty. It judges
     /// one batch for each coordinator at most, which bounds its time.
     pub fn review(&mut self, now: Now, chain: &mut ChainClient) -> Vec<ProcessId> {
+        while let Some((_, height)) = self.recent.pop_front_if(|(ms, _)| now.steady_ms >= *ms + RACE_MS) {
+            self.settled = height;
+        }
         for waiting in self.waiting.values_mut() {
             let has_waited = |batch: &Waiting, wait_ms| now.steady_ms >= batch.since_ms + wait_ms;
             let can_judge = |batch: &Waiting, chain: &ChainClient| {

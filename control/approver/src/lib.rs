@@ -24,6 +24,7 @@ pub mod consensus;
 mod decisions;
 mod destinations;
 mod draw;
+mod hearing;
 mod intake;
 mod limits;
 mod neglect;

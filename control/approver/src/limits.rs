@@ -105,6 +105,8 @@ pub const STUCK_MS: Millis = 600;
 pub const UNLOGGED_MS: Millis = 6_000;
 /// A batch's first copy can reach one approver this long after the others have logged it, if a packet is lost.
 pub const SLOW_LINK_MS: Millis = 600;
+/// A coordinator hears of each block within a poll, so a race that it lost longer ago than this is no race.
+pub const RACE_MS: Millis = 2_000;
 /// For each coordinator. An older batch is taken to have been logged no earlier than the oldest of these.
 pub const MAX_LOGGED_BATCHES: u64 = 64;
 
@@ -117,8 +119,11 @@ pub const IDLE_MS: Millis = 5_000;
 pub const PROMPT_MS: Millis = 2_500;
 /// Each of this many due moves that it orders earns it as long again for the rest.
 pub const BUSY_MOVES: u64 = 6_000;
-/// But nothing keeps its turn past this, from a death to the last repair. The standby needs the rest of 15 s.
+/// But only the log's own slowness keeps its turn past this, from a death to the last repair. The standby needs the rest
+/// of 15 s.
 pub const MAX_REPAIR_WAIT_MS: Millis = 12_000;
+/// The longest that counts as the log's time for one batch. After it an honest coordinator plans again.
+pub const MAX_LOGGING_MS: Millis = 2_000;
 /// Once a repair has waited this long under any coordinator, any legal node will do, in case approvers are wrong.
 pub const ANY_DESTINATION_MS: Millis = 30_000;
 /// A longer gap in the approver's own running counts against the coordinator as only this.
@@ -136,6 +141,8 @@ pub const DOWN_MS: Millis = 2_000;
 pub const HEARD_MS: Millis = 2_500;
 /// A bound on what a node may say of itself.
 pub const MAX_HOT: usize = 32;
+/// From each approver: more than an honest one signs before the first is too old to count.
+pub const REMEMBERED_TESTIMONIES: usize = 256;
 /// Testimony or a share that is not in the log by then is sent again.
 pub const RESEND_MS: Millis = 1_000;
 

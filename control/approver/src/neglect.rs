@@ -3,14 +3,18 @@
 //! Only the outcome counts: how long the oldest piece of work has waited. Deaths and repairs are timed apart from
 //! all other moves, so that no other work excuses them. The time is this approver's steady clock while the log was
 //! able to grow. It is never put back, and neither a date nor block time has a part in it.
+//!
+//! No standby could send more than one full batch at a time. So a coordinator that does is excused the time that the log
+//! takes over each, and as long again to replay that block and plan the next.
 
 use countersign_chain::Touched;
-use countersign_rules::{Backlog, Map};
+use countersign_rules::{Backlog, Map, full_batch};
 use countersign_types::Millis;
 use countersign_types::order::{Cause, Order, Task};
 
 use crate::limits::{
-    ANY_DESTINATION_MS, BUSY_MOVES, IDLE_MS, MAX_COUNTED_GAP_MS, MAX_REPAIR_WAIT_MS, PROMPT_MS, RESUME_MS,
+    ANY_DESTINATION_MS, BUSY_MOVES, IDLE_MS, MAX_COUNTED_GAP_MS, MAX_LOGGING_MS, MAX_REPAIR_WAIT_MS,
+    PROMPT_MS, RESUME_MS,
 };
 
 /// A stretch of one coordinator's term in which some work has been due without a break.
@@ -18,6 +22,7 @@ use crate::limits::{
 struct Stretch {
     lasted_ms: Millis,
     ordered: u64,
+    excused_ms: Millis,
 }
 
 impl Stretch {
@@ -27,7 +32,13 @@ impl Stretch {
             return false;
         };
         let (waited_ms, earned_ms) = (oldest_ms.min(self.lasted_ms), IDLE_MS * self.ordered / BUSY_MOVES);
-        waited_ms >= patience_ms + earned_ms || (waited_ms >= IDLE_MS && self.lasted_ms >= longest_ms)
+        waited_ms >= patience_ms + earned_ms.max(self.excused_ms)
+            || (waited_ms >= IDLE_MS && self.lasted_ms.saturating_sub(self.excused_ms) >= longest_ms)
+    }
+
+    fn note_orders(&mut self, count: usize, logging_ms: Millis, full: usize) {
+        self.ordered += count as u64;
+        self.excused_ms += 2 * logging_ms.min(MAX_LOGGING_MS) * count.min(full) as u64 / full as u64;
     }
 }
 
@@ -54,13 +65,13 @@ impl Neglect {
         }
     }
 
-    pub fn note_orders(&mut self, orders: &[Order]) {
-        for order in orders {
-            if let Task::Move { cause, .. } = order.task {
-                self.repair.ordered += u64::from(cause == Cause::Repair);
-                self.all.ordered += u64::from(cause != Cause::Balance);
-            }
-        }
+    /// `logging_ms` is how long the block's batch had waited here.
+    pub fn note_orders(&mut self, orders: &[Order], logging_ms: Millis, map: &Map) {
+        let cause =
+            |order: &Order| if let Task::Move { cause, .. } = order.task { Some(cause) } else { None };
+        let (causes, full) = (|| orders.iter().filter_map(cause), full_batch(map.charter()));
+        self.repair.note_orders(causes().filter(|&it| it == Cause::Repair).count(), logging_ms, full);
+        self.all.note_orders(causes().filter(|&it| it != Cause::Balance).count(), logging_ms, full);
     }
 
     pub fn tick(&mut self, gap_ms: Millis, is_log_moving: bool, map: &Map) {

@@ -38,6 +38,11 @@ impl NodeWatch {
         self.heard_healthy && self.silent_ms(now) < SUSPECT_MS
     }
 
+    fn has_missed(&self, id: ProcessId, time_ms: Millis) -> bool {
+        let found = self.silences.binary_search_by_key(&id, |&(suspect, _)| suspect);
+        found.is_ok_and(|position| self.silences[position].1 >= time_ms)
+    }
+
     /// Whether operators may count on its copies. It is no evidence of a death.
     pub fn is_live(&self, now: Now) -> bool {
         self.is_healthy(now) && !self.has_hung_up
@@ -222,11 +227,14 @@ impl Watch {
         self.suspects.iter().copied().filter(is_down).collect()
     }
 
+    /// Whether this approver has heard the node for this long without a break, and no node that it hears misses it.
+    pub fn is_heard_by_all(&self, now: Now, id: ProcessId, time_ms: Millis) -> bool {
+        self.node(id).is_some_and(|it| it.is_healthy(now) && now.steady_ms >= it.healthy_since_ms + time_ms)
+            && !self.nodes.values().any(|peer| peer.is_healthy(now) && peer.has_missed(id, SUSPECT_MS))
+    }
+
     fn is_unheard_for(&self, now: Now, id: ProcessId, time_ms: Millis) -> bool {
-        let agrees = |peer: &&NodeWatch| {
-            let found = peer.silences.binary_search_by_key(&id, |&(suspect, _)| suspect);
-            found.is_ok_and(|position| peer.silences[position].1 >= time_ms)
-        };
+        let agrees = |peer: &&NodeWatch| peer.has_missed(id, time_ms);
         let asked = self.nodes.values().filter(|peer| peer.is_healthy(now));
         self.node(id).is_some_and(|node| node.silent_ms(now) >= time_ms)
             && 2 * asked.clone().filter(agrees).count() > asked.count()

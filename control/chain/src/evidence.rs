@@ -147,6 +147,7 @@ fn could_observe(reporter: Role, report: &Report, accused: Option<Role>) -> bool
         | LateDecision
         | LateStatement
         | LateProposal
+        | TestimonyDisputed
         | UnreachableDestination => reporter == Role::Approver,
     }
 }

@@ -2,11 +2,6 @@
 
 use countersign_types::Millis;
 
-/// Every process replays a batch in one go, and this many moves hold it up for about 10 ms.
-pub const MOVES_PER_BATCH: usize = 2_048;
-/// Beyond this many members a batch is smaller, since all replay it at the same moment and many may share a machine.
-pub const MANY_MEMBERS: usize = 256;
-pub const MOVES_PER_BATCH_FOR_MANY: usize = 512;
 /// A batch is sent once, so that approvers can report any repeat. One with no verdict after this long is planned
 /// afresh.
 pub const REPLAN_MS: Millis = 2_000;

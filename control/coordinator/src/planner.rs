@@ -5,12 +5,11 @@
 
 use std::collections::BTreeSet;
 
-use countersign_rules::{Backlog, Command, DryRun, Incarnation, Map};
+use countersign_rules::{Backlog, Command, DryRun, Incarnation, Map, full_batch};
 use countersign_types::order::Cause;
 use countersign_types::{ProcessId, RangeId};
 
 use crate::balance::{Balancer, fullness};
-use crate::limits::*;
 
 /// What the planner knows beyond the map.
 #[derive(Clone, Debug, Default)]
@@ -43,8 +42,7 @@ impl Planner {
         let mut due: Vec<(Cause, RangeId)> =
             self.backlog.due().map(|(range, cause)| (cause, range)).collect();
         due.sort_unstable();
-        let is_large = dry_run.charter().members.len() > MANY_MEMBERS;
-        let most = if is_large { MOVES_PER_BATCH_FOR_MANY } else { MOVES_PER_BATCH };
+        let most = full_batch(dry_run.charter());
         let moves = due.iter().filter_map(|&(_, range)| plan_due_move(&mut dry_run, range, outlook));
         commands.extend(moves.take(most));
 

@@ -59,5 +59,5 @@ pub use ranges::{Load, SplitReason};
 pub use refusal::Refusal;
 pub use replay::{BlockContext, DryRun, PendingBlock};
 pub use shares::Shares;
-pub use watch::{Backlog, OVERFILL_HOURS, Overfill, Pairing};
+pub use watch::{Backlog, OVERFILL_HOURS, Overfill, Pairing, full_batch};
 pub use whole::{Account, Copies};

@@ -320,6 +320,12 @@ fn text(kind: Kind) -> Text {
             data: UNTOUCHED,
             next: "Look for a partition between {who} and the approvers. If there is none, suspect the approvers.",
         },
+        Kind::TestimonyDisputed => Text {
+            summary: "{who} testified that a node is silent, but another approver and the nodes can hear that node.",
+            effect: "None. A death takes the testimony of three approvers.",
+            data: UNTOUCHED,
+            next: "Look for a partition around {who}. If there is none, suspect its key.",
+        },
         Kind::StallDisputed => Text {
             summary: "{who} leads a range and blames the node that a copy is moving to, but another copy can reach that node.",
             effect: "That copy refused its consent, so the node is not skipped. The move waits until another copy leads.",

@@ -72,16 +72,20 @@ impl Checked {
             }
             _ => Vec::new(),
         };
+        let evidence = finding(lineage, alert);
+        let is_hearsay = alert.kind.is_accusation()
+            && evidence == Some(Finding::Attested)
+            && is_from_onlookers(lineage, alert);
         let shown = Alert {
             kind: alert.kind,
-            accusation: alert.kind.is_accusation(),
+            accusation: alert.kind.is_accusation() && !is_hearsay,
             culprit: alert.culprit.clone(),
             count: alert.count,
             first_seen_ms: alert.first_seen_ms,
             last_seen_ms: alert.last_seen_ms,
             detail: report.detail.clone(),
             reporters: alert.reporters.clone(),
-            evidence: finding(lineage, alert),
+            evidence,
         };
         let witness =
             if shown.evidence.is_some() { name(alert.evidence.signer) } else { shown.reporters.join(" ") };
@@ -92,6 +96,13 @@ impl Checked {
         };
         if shown.evidence.is_none() && !witness.is_empty() {
             advice.summary = format!("{} It was shown by {}.", advice.summary, plain(&witness));
+        }
+        if is_hearsay {
+            advice.summary = format!("Only {} says so, with no proof: {}", plain(&witness), advice.summary);
+            advice.next = format!(
+                "Unless one of your own commands reported this, suspect that key. If one did: {}",
+                advice.next
+            );
         }
         let role = report.culprit.and_then(|id| lineage.newest().role(id));
         if shown.kind == Kind::KeyShared && matches!(role, Some(Role::Coordinator | Role::Observer)) {
@@ -105,6 +116,14 @@ impl Checked {
         }
         Self { alert: shown, range: report.range, witness, signers, ended, advice }
     }
+}
+
+/// Whether only observers and readers have reported it. Their keys lie on desks, so their bare word accuses no one.
+fn is_from_onlookers(lineage: &Lineage, alert: &Alert) -> bool {
+    let (charter, signer) = (lineage.newest(), lineage.newest().name(alert.evidence.signer));
+    let has_reported = |name: &str| name == signer || alert.reporters.iter().any(|it| it == name);
+    let mut reporters = charter.members.iter().filter(|member| has_reported(&member.name));
+    reporters.all(|member| matches!(member.role, Role::Observer | Role::Reader))
 }
 
 /// A new key ends what the holder of the old one did, but not a fault of the machine, or a loss of data.
@@ -134,6 +153,7 @@ fn has_ended(
                 | LateStatement
                 | LateBatch
                 | LateProposal
+                | TestimonyDisputed
                 | UnreachableDestination
         );
     if lineage.newest().role(culprit).is_none() {

@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
+use countersign::inspect::alerts::Checked;
 use countersign::inspect::{Access, Panel};
 use countersign_chain::Ledger;
 use countersign_chain::limits::PART_BYTES;
@@ -21,7 +22,7 @@ use countersign_types::revision::Revision;
 use countersign_types::status::Status;
 use countersign_types::wire::chain::{ChainMessage, CheckpointPart};
 use countersign_types::wire::control::{Answer, ControlMessage, Question};
-use countersign_types::{Bytes, Charter, Identity, Machine, Message, Now, Outbox, Peer, RulesVersion};
+use countersign_types::{Bytes, Charter, Identity, Machine, Message, Now, Outbox, Peer, Role, RulesVersion};
 use serde_json::{Value, json};
 
 /// What the stand-in for `a1` tells every command.
@@ -311,4 +312,62 @@ fn one_approver_alone_cannot_say_that_a_charter_file_is_up_to_date() {
     cluster.kill(&["a2"]);
     let refusal = cluster.ask::<Value>(&["charter", "--fetch"]).unwrap_err();
     assert!(refusal.contains("only one approver"), "{refusal}");
+}
+
+#[test]
+fn an_observers_bare_word_accuses_no_one() {
+    let cluster = small();
+    let lineage = credentials(&cluster, "a1").charters.lineage;
+    let shown = |signer: &str, reporters: &[&str]| {
+        let accused = lineage.newest().by_name("a2").unwrap();
+        let report = Report::observed(Kind::UncertifiedChain, accused, None, String::new());
+        let notice = Notice { report, count: 1, first_seen_ms: 5, last_seen_ms: 7 };
+        let alert = Alert {
+            kind: Kind::UncertifiedChain,
+            accusation: true,
+            culprit: Some("a2".into()),
+            count: 1,
+            first_seen_ms: 5,
+            last_seen_ms: 7,
+            detail: String::new(),
+            reporters: reporters.iter().map(|&name| name.into()).collect(),
+            evidence: credentials(&cluster, signer).identity.sign(notice),
+        };
+        let checked = Checked::new(&lineage, &alert, false);
+        assert!(checked.evidence.is_some());
+        checked.accusation
+    };
+    let name = |role| lineage.newest().name(lineage.newest().with_role(role).next().unwrap());
+    let (observer, reader) = (name(Role::Observer), name(Role::Reader));
+    assert!(!shown(observer, &[observer]) && !shown(reader, &[observer, reader]));
+    // Nor can one take the weight off another's report by repeating it.
+    assert!(shown("n1", &["n1"]) && shown(observer, &[observer, "n1"]));
+}
+
+/// A copy that has been tampered with must fail the audit, and a liar can show the same bytes.
+#[test]
+#[should_panic(expected = "the audit of a sound log failed")]
+fn known_issue_one_approver_cannot_make_the_audit_of_a_sound_log_fail() {
+    let cluster = small();
+    cluster.enact("hold n1 --for 1h");
+    let mut story = eventually("an approver gives its log", || {
+        let answer = panel(&cluster).ask_all(Question::Blocks { after: 0 }).unwrap().into_values().next();
+        match answer {
+            Some(Answer::Blocks { blocks, head }) if !blocks.is_empty() => {
+                Ok(Story { blocks, head, ..Story::default() })
+            }
+            other => Err(format!("{other:?}")),
+        }
+    });
+    story.checkpoints = vec![Checkpoint::genesis(story.blocks[0].certified.header.cluster)];
+    Arc::make_mut(&mut story.blocks[0]).certified.header.time_ms += 1;
+    cluster.kill(&["a1"]);
+    let _liar = Liar::start(&cluster, story);
+    // A busy machine may make the audit pass the liar over as too slow.
+    let audit = eventually("the audit names the liar", || {
+        let audit = cluster.run(&["audit"]);
+        let printed = String::from_utf8_lossy(&audit.stdout).into_owned();
+        (printed.contains("a1 has a") || printed.contains("a1 gave")).then_some(audit).ok_or(printed)
+    });
+    assert!(audit.status.success(), "the audit of a sound log failed");
 }

@@ -1,6 +1,6 @@
 //! Well-formed messages about things that do not exist. They have no effect, and no honest member sends them.
 
-use countersign_rules::{Incarnation, Testimony};
+use countersign_rules::{Command, Incarnation, Testimony};
 use countersign_types::block::{Phase, Vote};
 use countersign_types::report::Kind;
 use countersign_types::wire::chain::ChainMessage;
@@ -116,4 +116,44 @@ fn false_entries_in_a_block_beyond_a_gap_are_reported() {
     cluster.cut.clear();
     cluster.send(liar, router, ChainMessage::Blocks { blocks: vec![block], head });
     assert_reported(&mut cluster, liar);
+}
+
+#[test]
+fn testimony_that_calls_one_healthy_node_after_another_silent_is_reported() {
+    let mut cluster = Cluster::running(1);
+    let liar = cluster.keys.identity(cluster.approvers[0]);
+    for node in (0..6).map(ProcessId).cycle().take(80) {
+        let testimony = testify(&cluster, &liar, silent(cluster.map().incarnation(node)));
+        tell_the_others(&mut cluster, testimony);
+        cluster.run(250);
+    }
+    assert_reported(&mut cluster, liar.id);
+}
+
+#[test]
+fn a_repeat_of_logged_testimony_is_reported() {
+    let mut cluster = Cluster::running(1);
+    let liar = cluster.keys.identity(cluster.approvers[0]);
+    let testimony = testify(&cluster, &liar, silent(cluster.map().incarnation(N0)));
+    tell_the_others(&mut cluster, testimony.clone());
+    cluster.run(8_000);
+    tell_the_others(&mut cluster, testimony);
+    assert_reported(&mut cluster, liar.id);
+}
+
+#[test]
+fn a_command_that_was_legal_a_few_seconds_ago_is_reported() {
+    let mut cluster = Cluster::without_coordinators(1);
+    let coordinator = cluster.coordinators[0];
+    cluster.lose_node(N0);
+    cluster.within(6_000, "evidence", |cluster| cluster.map().is_silent(N0));
+    let (death, head) = (Command::DeclareDead(cluster.map().incarnation(N0)), cluster.ledger().head());
+    let batch = cluster.batch(vec![death]);
+    cluster.down.clear();
+    cluster.within(3_000, "return", |cluster| !cluster.map().is_silent(N0));
+    cluster.run(3_000);
+    cluster.tell_approvers(coordinator, ControlMessage::Batch { batch, head });
+    cluster.run(1_000);
+    assert!(!cluster.map().is_dead(N0) && cluster.map().last_batch(coordinator) == 1);
+    assert_reported(&mut cluster, coordinator);
 }

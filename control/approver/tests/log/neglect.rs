@@ -158,3 +158,18 @@ fn a_coordinator_that_was_late_with_the_death_has_less_time_for_the_repairs() {
     assert!(turn_passes_after_ms(2_000) >= 5_000);
     assert!((2_500..3_000).contains(&turn_passes_after_ms(4_300)));
 }
+
+/// Messages that take up to 0.3 s stand for a machine that is swamped.
+#[test]
+fn a_coordinator_that_orders_repairs_as_fast_as_it_can_is_not_dismissed() {
+    let mut cluster = Cluster::new(6, 6, 100_000, 1);
+    let processes = [&cluster.approvers[..], &cluster.coordinators, &cluster.routers[..1]].concat();
+    processes.into_iter().for_each(|id| cluster.start(id));
+    cluster.within(6_000, "a first block", |cluster| cluster.map().height() > 0);
+    (cluster.max_delay_ms, cluster.carries_out_orders) = (300, false);
+    cluster.lose_node(N0);
+    cluster.within(20_000, "first repair", |cluster| cluster.map().orders().len() > 0);
+    cluster.run(14_000);
+    assert!(cluster.map().orders().len() > 14 * 1_500);
+    assert_eq!(cluster.alert(Kind::CoordinatorIdle, Some("c0")), None, "an honest coordinator was dismissed");
+}

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use countersign_types::order::Cause;
-use countersign_types::{Height, Millis, RangeId};
+use countersign_types::{Charter, Height, Millis, RangeId};
 
 use crate::layout::Layout;
 use crate::{Map, Obstacle, Refusal};
@@ -15,6 +15,17 @@ use crate::{Map, Obstacle, Refusal};
 const RANGES_PER_REFRESH: usize = 4_096;
 /// And of those, how many it looks at only because other ranges have changed.
 const DOUBTED_PER_REFRESH: usize = 256;
+
+/// Every process replays a batch in one go, and this many moves hold it up for about 10 ms.
+const MOVES_PER_BATCH: usize = 2_048;
+/// Beyond this many members a batch is smaller, since all replay it at the same moment and many may share a machine.
+const MANY_MEMBERS: usize = 256;
+const MOVES_PER_BATCH_FOR_MANY: usize = 512;
+
+/// The most moves that an honest coordinator puts in one batch.
+pub fn full_batch(charter: &Charter) -> usize {
+    if charter.members.len() > MANY_MEMBERS { MOVES_PER_BATCH_FOR_MANY } else { MOVES_PER_BATCH }
+}
 
 /// Not part of the map: only coordinators and approvers need one.
 #[derive(Clone, Debug, Default)]

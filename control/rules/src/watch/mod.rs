@@ -4,6 +4,6 @@ mod backlog;
 mod overfill;
 mod pairing;
 
-pub use backlog::Backlog;
+pub use backlog::{Backlog, full_batch};
 pub use overfill::{OVERFILL_HOURS, Overfill};
 pub use pairing::Pairing;
