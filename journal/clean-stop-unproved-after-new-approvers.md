@@ -15,5 +15,5 @@
 **Cost.** Two new messages between approvers, which a new one repeats for as long as some node has never started. In the moment of a replacement, a start could still be recorded by the leaving approver and two others just after those have answered.
 An old disk would then pass only if an approver also lied, and a voter had missed that start.
 
-**What is left.** An epoch that replaces two approvers at once leaves too few to agree. A voter that joined while the node was stopped cannot vouch for it either (`restart-beside-newer-voter`): it would have to take over its fellows' records at the very
+**What is left.** An epoch that replaces two approvers at once leaves too few to agree (`known_issue_a_clean_stop_is_proved_after_two_approvers_are_replaced_at_once`). A voter that joined while the node was stopped cannot vouch for it either (`restart-beside-newer-voter`): it would have to take over its fellows' records at the very
 step that makes it a voter. And an idle node with dozens of partners takes more than a second to miss one (`shut-out-late`), since its pings have a fixed budget. Neither of those was attempted.

@@ -384,6 +384,13 @@ impl Map {
         self.state.time_ms < self.state.adopting_until_ms
     }
 
+    /// Whether an epoch may have left it wrong about a range's keys or voters. Before the fourth rules that can last, and
+    /// the amendment that brings them does not mend it at once.
+    pub fn may_be_mistaken(&self) -> bool {
+        let is_mended = self.takes_outlines() && self.recent_charter() == self.charter.number;
+        self.is_adopting() || (self.state.adopting_until_ms > 0 && !is_mended)
+    }
+
     /// Whether it is a node, present or former, that has had so many deaths and revivals.
     pub fn has_reached(&self, life: Incarnation) -> bool {
         self.charter.member(life.node).is_some_and(|member| member.role == Role::Node)

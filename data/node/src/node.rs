@@ -415,6 +415,8 @@ impl Node {
             }
             waits.extend(replica.unsigned_wait(env));
             counted.short_of_sources += u32::from(replica.lacks_a_source(env));
+            counted.short_of_witnesses +=
+                u32::from(env.starts.awaits_witnesses(env.me, &copy.latest().voters));
             counted.leaders += u32::from(copy.serves());
             counted.snapshots.extend(replica.open_snapshots());
             counted.restoring += u32::from(copy.serves() && !copy.summary.closed.is_empty());

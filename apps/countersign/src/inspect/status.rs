@@ -98,6 +98,14 @@ fn show(overview: &Overview) {
              or sign `countersign draft vouch`"
         ));
     }
+    for NodeStatus { name, stats, .. } in overview.running().filter(|node| node.stats.short_of_witnesses > 0)
+    {
+        say(format_args!(
+            "no witness   {name} has lost touch with a voter of {} of its copies, and hears it again only once three \
+             approvers, or the other voters, have recorded that; bring back an approver or the silent node",
+            stats.short_of_witnesses
+        ));
+    }
     for NodeStatus { name, stats, .. } in overview.running().filter(|node| node.stats.short_of_sources > 0) {
         say(format_args!(
             "no image     {name} needs one for {} of its copies, and an image takes two other voters; bring back \

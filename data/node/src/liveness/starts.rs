@@ -184,13 +184,21 @@ impl Starts {
         voters.filter(move |&voter| voter != me && !self.is_known_to(voter, rank))
     }
 
+    /// Whether one of these voters has been let back, and is not heard until more witnesses have recorded that.
+    pub fn awaits_witnesses(&self, me: ProcessId, voters: &[Seat]) -> bool {
+        voters.iter().any(|seat| self.is_awaited([me, seat.node], voters))
+    }
+
+    #[inline]
+    fn is_awaited(&self, [me, peer]: [ProcessId; 2], voters: &[Seat]) -> bool {
+        self.let_back.get(&peer).is_some_and(|&rank| self.unaware(rank, [me, peer], voters).next().is_some())
+    }
+
     /// For an answer to a read. It leaves out a peer that is shut out, since a clone of this disk could go on without that.
     #[inline]
     pub fn pairs(&self, me: ProcessId, leader: ProcessId, voters: &[Seat]) -> Pairs {
         let with = |peer: ProcessId| {
-            let is_awaited = |&rank| self.unaware(rank, [me, peer], voters).next().is_some();
-            let is_out =
-                self.saved.history.is_shut_out(peer) || self.let_back.get(&peer).is_some_and(is_awaited);
+            let is_out = self.saved.history.is_shut_out(peer) || self.is_awaited([me, peer], voters);
             self.mutual.get(usize::from(peer.0))?.filter(|_| !is_out)
         };
         let followers = || voters.iter().map(|seat| seat.node).filter(|&node| node != leader);

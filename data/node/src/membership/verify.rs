@@ -266,7 +266,7 @@ pub fn is_genuine_image(from: ProcessId, summary: &Summary, env: &Env, out: &mut
 
 fn derive_shape(summary: &Summary, from: ProcessId, env: &Env) -> Result<(), Objection> {
     // After an epoch, the sender may have it from a branch that the map has yet to catch up with.
-    let ahead = |version| match env.chain.map().is_adopting() {
+    let ahead = |version| match env.chain.map().may_be_mistaken() {
         true => Objection::Outdated,
         false => Objection::Ahead(Claim::Version(summary.shape.range, version)),
     };
@@ -289,6 +289,8 @@ fn derive_shape(summary: &Summary, from: ProcessId, env: &Env) -> Result<(), Obj
     }
     if shape == summary.shape {
         Ok(())
+    } else if env.chain.map().may_be_mistaken() {
+        Err(Objection::Outdated)
     } else {
         Err(Objection::Forged("its snapshot has members or keys that no certified step leads to".into()))
     }

@@ -113,6 +113,25 @@ fn under_the_third_rules_nodes_keep_a_forgotten_range_whose_id_is_given_out_agai
 }
 
 #[test]
+fn an_image_of_a_range_whose_keys_the_map_has_wrong_gets_no_one_accused() {
+    let (mut cluster, parent) = with_keys(Cluster::under(RulesVersion::V3, 3, 2));
+    for at in ["f", "d", "b"] {
+        cluster.split_and_settle(at);
+    }
+    cluster.begin_epoch(parent);
+    cluster.run_until("the last receipt was adopted", |it| it.map().range_count() == 3);
+    cluster.amend(|charter| charter.limits.dead_after_ms = 600_000);
+    let [.., away] = cluster.voters();
+    cluster.stop(away);
+    cluster.outrun_the_logs("cc");
+    cluster.start(away);
+    cluster.run(10_000);
+    cluster.assert_no_accusation();
+    cluster.amend(|charter| charter.rules = RulesVersion::V4);
+    cluster.catch_up_and_check();
+}
+
+#[test]
 fn under_the_third_rules_no_split_takes_the_id_of_a_copy_that_holds_data() {
     let (mut cluster, parent) = with_keys(Cluster::under(RulesVersion::V3, 3, 2));
     let child = cluster.split_and_settle("b");

@@ -1,11 +1,12 @@
 //! Witnesses that lose their records, and nodes that restart after a witness has given up its evidence.
 
 use countersign_types::report::Kind;
-use countersign_types::{ProcessId, Role};
+use countersign_types::wire::health::HealthMessage;
+use countersign_types::{Message, ProcessId, Role};
 
 use super::{assert_awaits, take_checkpoint};
 use crate::cluster::{Cluster, FIRST};
-use crate::stops::{carries_mark, is_health_with};
+use crate::stops::{carries_mark, is_health_with, is_ready};
 
 fn empty(cluster: &mut Cluster, id: ProcessId) {
     cluster.lose_power(id);
@@ -105,4 +106,56 @@ fn two_approvers_show_a_disk_old_although_it_restarts_between_their_answers() {
         assert_awaits(&mut cluster, leader, "a");
         assert!(cluster.reported.contains(&Kind::DiskOld));
     }
+}
+
+/// A new approver has no records, like one whose disk is empty.
+fn restart_beside_a_down_voter_after_replacing(count: usize) {
+    let mut cluster = Cluster::new(3, 1);
+    let ([failing, node, _], approvers) = (cluster.voters(), cluster.with_role(Role::Approver));
+    cluster.amend(|charter| charter.limits.dead_after_ms = 600_000);
+    cluster.stop(node);
+    approvers[..count].iter().for_each(|&id| empty(&mut cluster, id));
+    approvers[..count].iter().for_each(|&id| cluster.start(id));
+    cluster.run(10_000);
+    cluster.crash(failing);
+    cluster.start(node);
+    cluster.run_until("it recovered", |it| is_ready(it, node));
+}
+
+#[test]
+fn a_clean_stop_is_proved_after_one_approver_is_replaced() {
+    restart_beside_a_down_voter_after_replacing(1);
+}
+
+#[test]
+#[should_panic(expected = "it never happened that it recovered")]
+fn known_issue_a_clean_stop_is_proved_after_two_approvers_are_replaced_at_once() {
+    restart_beside_a_down_voter_after_replacing(2);
+}
+
+#[test]
+fn a_node_that_waits_for_witnesses_to_let_a_voter_back_says_so() {
+    let mut cluster = Cluster::new(3, 1);
+    let ([node, down, back], approvers) = (cluster.voters(), cluster.with_role(Role::Approver));
+    let waiting = |cluster: &Cluster| {
+        let said = cluster.lost.iter().rev().find_map(|sent| match &sent.message {
+            Message::Health(HealthMessage::Heartbeat(it)) if sent.from.id == node => {
+                Some(it.stats.short_of_witnesses)
+            }
+            _ => None,
+        });
+        said.expect("it sends heartbeats")
+    };
+    let overheard = approvers[3];
+    cluster.lose(move |sent| sent.touches(back) || sent.to == overheard);
+    cluster.run(2_000);
+    assert_eq!(waiting(&cluster), 0);
+    [down, approvers[2], approvers[3]].into_iter().for_each(|id| cluster.crash(id));
+    cluster.lose(move |sent| sent.to == overheard);
+    cluster.run(5_000);
+    assert_eq!(waiting(&cluster), 1, "{}", cluster.describe());
+    cluster.start(approvers[2]);
+    cluster.run(5_000);
+    assert_eq!(waiting(&cluster), 0);
+    cluster.write("a");
 }
