@@ -10,4 +10,4 @@
 
 **Test.** `fetching_mends_a_file_with_an_amendment_that_the_log_did_not_take`.
 
-**Cost.** A fetch reads those charters again. While the log has nothing in the amendment's place, the command fails and leaves the file. Cutting the file short was rejected: approvers that have lost their log look the same, and revoked keys would return.
+**Cost.** A fetch reads those charters again. While the log has nothing in the amendment's place, approvers that have lost their log look the same, and revoked keys would return. So the file is cut short only once all four approvers and most nodes have answered, and none knows that charter.

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::block::{Epoch, Head, Succession};
 use crate::charter::{Endorsed, Limits};
-use crate::{Charter, Member, PublicKey, Signature};
+use crate::{Charter, Member, Millis, PublicKey, Signature};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Revision {
@@ -50,6 +50,11 @@ impl Revision {
 
     pub fn is_epoch(&self) -> bool {
         self.parent.is_some()
+    }
+
+    /// Whether it is an epoch that is too old to take effect on its signatures alone.
+    pub fn has_lapsed(&self, date_ms: Millis) -> bool {
+        self.is_epoch() && self.outline.has_lapsed(date_ms)
     }
 
     /// Turns the earlier charter into this one, at a cost in proportion to the difference. Applied to any other

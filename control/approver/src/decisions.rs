@@ -73,7 +73,7 @@ impl Decisions {
             return Ok(Submission::Logged(height));
         }
         let entry = match intake::decode(encoded).map_err(|error| error.to_string())? {
-            Entry::Epoch(epoch) => return announce(now, epoch, chain),
+            Entry::Epoch(epoch) => return announce(now, from, epoch, chain),
             entry => entry,
         };
         let map = chain.map();
@@ -148,7 +148,12 @@ pub fn check_holds(now: Now, present: &Charter, entry: &Entry) -> Result<(), Str
     }
 }
 
-fn announce(now: Now, epoch: Endorsed<Epoch>, chain: &mut ChainClient) -> Result<Submission, String> {
+fn announce(
+    now: Now,
+    from: ProcessId,
+    epoch: Endorsed<Epoch>,
+    chain: &mut ChainClient,
+) -> Result<Submission, String> {
     let (ledger, number) = (chain.ledger(), epoch.value.charter.number);
     if ledger.lineage().epochs_after(0).any(|known| known.value == epoch.value) {
         let is_logged = ledger.map().charter().number >= number;
@@ -161,6 +166,11 @@ fn announce(now: Now, epoch: Endorsed<Epoch>, chain: &mut ChainClient) -> Result
     let newest = ledger.lineage().newest().number;
     if number <= newest {
         return Err(format!("an epoch's charter needs a number above {newest}, and this one has {number}"));
+    }
+    if epoch.value.charter.has_lapsed(now.unix_ms) {
+        let detail = format!("submitted an epoch with charter {number}, which has lapsed");
+        chain.report(now, Report::observed(Kind::LateDecision, from, None, detail));
+        return Err("the epoch has lapsed by this approver's date".into());
     }
     check_succession(ledger.map().charter(), &epoch.value.charter).map_err(|error| error.to_string())?;
     let revisions = ledger.lineage().revisions_to([Succession::Epoch(epoch)]);

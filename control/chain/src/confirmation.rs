@@ -3,6 +3,9 @@
 //! A certificate stays valid for ever, so keys that were replaced years ago can still sign another past. And
 //! operators may have signed two amendments with one number, of which the log holds one. Neither shows in the
 //! signatures. So the process asks the approvers of the newest charter that it knows, and believes two of them.
+//!
+//! Those too may have been replaced since, unknown to it. A map of their making could send a router's clients to any node, so a
+//! router also asks the nodes, and believes most of them.
 
 use std::collections::BTreeSet;
 
@@ -28,9 +31,11 @@ pub fn is_signed_by_approvers_of(
     signers.take(QUORUM).count() == QUORUM
 }
 
-/// Approvers' answers about one assertion.
+/// The answers about one assertion.
 pub struct Confirmation {
     pub assertion: Assertion,
+    /// Approvers or nodes.
+    pub(crate) judges: Role,
     needed: usize,
     confirmers: BTreeSet<ProcessId>,
     deniers: BTreeSet<ProcessId>,
@@ -38,7 +43,13 @@ pub struct Confirmation {
 
 impl Confirmation {
     fn of(assertion: Assertion, needed: usize) -> Self {
-        Self { assertion, needed, confirmers: BTreeSet::new(), deniers: BTreeSet::new() }
+        Self {
+            assertion,
+            judges: Role::Approver,
+            needed,
+            confirmers: BTreeSet::new(),
+            deniers: BTreeSet::new(),
+        }
     }
 
     /// For certified headers that follow each other, unless today's keys have signed one of them.
@@ -74,6 +85,13 @@ impl Confirmation {
         (assertion != Assertion::default()).then(|| Self::of(assertion, ENOUGH_APPROVERS))
     }
 
+    /// For a checkpoint that is to say where clients' requests go.
+    pub(crate) fn by_nodes(today: &Charter, ledger: &Ledger) -> Self {
+        let block = ledger.certified.as_ref().map(|it| (it.header.charter, it.header.head()));
+        let most = today.with_role(Role::Node).count() / 2 + 1;
+        Self { judges: Role::Node, ..Self::of(Assertion { block, charters: None }, most) }
+    }
+
     /// For charters that no certificate backs.
     pub fn for_charters(lineage: &Lineage) -> Self {
         let newest = lineage.newest().number;
@@ -86,12 +104,16 @@ impl Confirmation {
         if is_true { &mut self.confirmers } else { &mut self.deniers }.insert(approver);
     }
 
-    /// `None` until enough approvers agree.
+    pub(crate) fn has_heard(&self, judge: ProcessId) -> bool {
+        self.confirmers.contains(&judge) || self.deniers.contains(&judge)
+    }
+
+    /// `None` until enough of them agree. Nodes convict no one, since it may be they who are on a false branch.
     pub fn verdict(&self) -> Option<bool> {
         if self.confirmers.len() >= self.needed {
             Some(true)
         } else {
-            (self.deniers.len() >= ENOUGH_APPROVERS).then_some(false)
+            (self.judges == Role::Approver && self.deniers.len() >= ENOUGH_APPROVERS).then_some(false)
         }
     }
 

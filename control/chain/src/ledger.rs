@@ -138,6 +138,11 @@ impl Ledger {
         due_epoch(&self.lineage, &self.map, self.head)
     }
 
+    /// Whether it has an epoch that has lapsed, and that neither its blocks nor `known` show to have taken effect.
+    pub fn has_lapsed_epoch(&self, known: &Lineage, date_ms: Millis) -> bool {
+        !self.lineage.lapsed_epochs(self.map.charter().number, known, date_ms).is_empty()
+    }
+
     /// The charter whose approvers certify the next block.
     pub fn next_charter(&self) -> &Charter {
         self.due_epoch().map_or(self.map.charter(), |epoch| &epoch.value.charter)
@@ -236,15 +241,21 @@ impl Ledger {
         check_size(&block.entries)?;
         // An epoch brings the keys that certify its own block, so it alone is decoded before the certificate is
         // checked. It is read as an epoch whatever its tag says: other entries can grow far more when decoded.
+        let mut before = None;
         if !self.lineage.knows(header.charter)
             && header.parent_head() == self.head
             && let [only] = &block.entries[..]
             && let Ok((_tag, epoch)) = codec::decode_within::<(u8, _)>(only, MAX_ENTRY_MEMORY)
         {
+            before = Some(self.lineage.clone());
             // If operators did not sign it, the charter stays unknown and the certificate fails.
             let _ = self.learn_epoch_under(file, &self.lineage.revisions_to([Succession::Epoch(epoch)]));
         }
-        self.lineage.verify(header, certificate)?;
+        if let Err(error) = self.lineage.verify(header, certificate) {
+            // The epoch may have lapsed, and only its block shows that it took effect.
+            before.into_iter().for_each(|before| self.lineage = before);
+            return Err(error.into());
+        }
         self.extend_certified(block)
     }
 

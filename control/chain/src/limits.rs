@@ -49,6 +49,10 @@ pub const SOURCE_REST_FACTOR: u64 = 8;
 pub const MAX_SOURCE_REST_MS: Millis = 10_000;
 /// What approvers have not confirmed by then is fetched again.
 pub const CONFIRM_WITHIN_MS: Millis = 2_000;
+/// A liar can give a checkpoint that is too old for nodes to confirm. If this many sources' have gone unconfirmed, it is
+/// the nodes that are down, and a router only replays blocks for a while.
+pub const MAX_UNCONFIRMED: usize = 3;
+pub const UNCONFIRMED_REST_MS: Millis = 5_000;
 /// Peers other than approvers that wait to be fetched from.
 pub const MAX_LEADS: usize = 4;
 /// A newcomer replays this many blocks rather than take a checkpoint.

@@ -10,7 +10,7 @@ use countersign_types::block::{
 use countersign_types::charter::Endorsed;
 use countersign_types::revision::Revision;
 use countersign_types::{
-    Charter, ClusterId, Genesis, Hash, ProcessId, PublicKey, Role, Signable, Signature, Signed, codec,
+    Charter, ClusterId, Genesis, Hash, Millis, ProcessId, PublicKey, Role, Signable, Signature, Signed, codec,
 };
 
 use crate::limits::CHARTERS_PAGE_BYTES;
@@ -308,6 +308,13 @@ impl Lineage {
     /// The epochs whose charters are newer than `charter`, in order.
     pub fn epochs_after(&self, charter: u32) -> impl DoubleEndedIterator<Item = &Endorsed<Epoch>> {
         self.later.range(charter.saturating_add(1)..).filter_map(|(_, link)| link.epoch.as_deref())
+    }
+
+    /// The digests of the epochs after `charter` that have lapsed by this date, apart from those that `known` has.
+    pub fn lapsed_epochs(&self, charter: u32, known: &Self, date_ms: Millis) -> Vec<Hash> {
+        let later = self.later.range(charter.saturating_add(1)..);
+        let new = later.filter(|&(&number, _)| known.step(number) != self.step(number));
+        new.filter(|(_, link)| link.revision.has_lapsed(date_ms)).map(|(_, link)| link.digest).collect()
     }
 
     /// Whether operators have declared an epoch since this charter.

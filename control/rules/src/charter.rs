@@ -94,7 +94,7 @@ pub fn check_charter(charter: &Charter) -> Result<(), CharterError> {
     charter.rules.check_known()?;
     check_operator_names(charter)?;
     check_third_settings(charter)?;
-    if charter.rules < RulesVersion::V4 && charter.follows.is_some() {
+    if charter.rules < RulesVersion::V4 && (charter.follows.is_some() || charter.lapses_ms.is_some()) {
         return Err(CharterError::BeyondRules(charter.rules));
     }
     let (needed, listed) = (charter.operators_needed, charter.operators.len());

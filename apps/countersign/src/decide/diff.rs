@@ -19,6 +19,7 @@ pub fn between(was: &Charter, next: &Charter) -> Vec<String> {
         purgers: _,
         vouched_starts,
         follows: _,
+        lapses_ms: _,
         extensions: _,
     } = next;
     let mut lines = vec![format!("charter {} -> {number}", was.number)];

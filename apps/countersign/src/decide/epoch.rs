@@ -18,6 +18,7 @@ use super::amend::{admit, set_standing};
 use super::diff;
 use super::proposal::Proposal;
 use crate::inspect::Panel;
+use crate::limits::EPOCH_LIFETIME_MS;
 use crate::output::note;
 use crate::setup::slips::Slip;
 use crate::upkeep::selection::serving;
@@ -116,6 +117,7 @@ impl Beyond {
         // Only the newest rules catch up with a discarded branch, and every program that can link to this one has them.
         let mut next =
             Charter { number: self.highest_number() + 1, rules: RulesVersion::NEWEST, ..was.clone() };
+        next.lapses_ms = Some(countersign_net::now().unix_ms + EPOCH_LIFETIME_MS);
         next.purgers =
             was.serving().map(|(id, _)| id).filter(|&id| was.may_purge(id)).chain(next.purgers).collect();
         let named = |name: &String| serving(was, name).or_else(|_| serving(logged, name));
@@ -136,6 +138,10 @@ impl Beyond {
         base: &Ledger,
         epoch: &Endorsed<Epoch>,
     ) -> Result<Vec<Slip>> {
+        ensure!(
+            !epoch.value.charter.has_lapsed(countersign_net::now().unix_ms),
+            "this epoch has lapsed; draft it again"
+        );
         let mut slips = self.check(panel, base, &epoch.value.charter)?;
         slips.extend(undone(self.charters.newest(), &epoch.value.charter));
         Ok(slips)
@@ -217,6 +223,7 @@ impl Beyond {
 /// the rules.
 pub fn undone(was: &Charter, next: &Charter) -> Option<Slip> {
     let mut kept = Charter { number: was.number, rules: was.rules, follows: was.follows, ..next.clone() };
+    kept.lapses_ms = was.lapses_ms;
     if was.rules < RulesVersion::V3 {
         kept.purgers.clear();
     }

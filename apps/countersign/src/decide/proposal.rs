@@ -61,7 +61,7 @@ impl Proposal {
         let mut was = &**base.map().charter();
         for decision in &mut decisions {
             if let Entry::Amendment(Endorsed { value: next, .. }) = decision {
-                next.follows = predecessor(was, next);
+                (next.follows, next.lapses_ms) = (predecessor(was, next), None);
                 was = next;
             }
         }

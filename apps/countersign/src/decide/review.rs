@@ -126,6 +126,10 @@ impl Review {
             .warnings
             .push("no move is approved until three of the new charter's approvers run".into());
         let (logged, next) = (dry_run.charter().clone(), &epoch.charter);
+        let until = next.lapses_ms.map_or("at any time".into(), |ms| format!("until {}", date(ms)));
+        self.assessment
+            .warnings
+            .push(format!("once it is signed, whoever holds it can put it in force {until}"));
         dry_run.try_epoch(next)?;
         if last.number > logged.number {
             let kept = diff::between(&logged, last).into_iter();

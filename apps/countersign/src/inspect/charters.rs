@@ -1,16 +1,18 @@
 //! Learning the charters that are newer than the charter file's.
 //!
 //! Operators' signatures do not show that an amendment is in force, since the log may have refused it. So one is
-//! adopted only if two approvers show it, or a certified map holds it. An epoch needs only its signatures.
+//! adopted only if two approvers show it, or a certified map holds it. An epoch needs only its signatures, until it
+//! lapses.
 
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use countersign_chain::{Lineage, SuccessionError};
-use countersign_types::ProcessId;
+use countersign_types::block::Head;
 use countersign_types::charter::UnknownRules;
 use countersign_types::report::Kind;
 use countersign_types::wire::control::{Answer, Question};
+use countersign_types::{ProcessId, Role};
 
 use super::Panel;
 use super::sources::Wanted;
@@ -29,7 +31,7 @@ impl Panel {
             let shown: Vec<_> =
                 answers.into_iter().filter_map(|(id, answer)| self.read_charters(id, answer)).collect();
             let lineages: Vec<_> = shown.iter().map(|(_, lineage)| lineage.clone()).collect();
-            let backed = lineages.iter().map(|it| (in_force(it, &lineages).unwrap_or(0), it));
+            let backed = lineages.iter().map(|it| (in_force(it, known, &lineages).unwrap_or(0), it));
             if let Some((number, best)) = backed.max_by_key(|&(number, _)| number) {
                 self.adopt(&best.through(number))?;
             }
@@ -59,8 +61,8 @@ impl Panel {
         Ok(())
     }
 
-    /// The log's own charters, if the charter file has an amendment in whose place the log took another. Fails if
-    /// the log has nothing in its place, since then either the file is wrong or the approvers have lost blocks.
+    /// The log's own charters, if the charter file has an amendment that the log did not take. If the log has
+    /// nothing in its place, the approvers may have lost blocks, so it fails unless the nodes lack it too.
     pub fn mended_charters(&mut self) -> Result<Option<Lineage>> {
         let filed = self.charters().lineage.clone();
         let last_epoch = filed.epochs_after(0).last().map_or(0, |epoch| epoch.value.charter.number);
@@ -73,16 +75,20 @@ impl Panel {
                 lineage.admit_newer(&steps).ok().map(|()| lineage)
             };
             let shown: Vec<_> = answers.into_values().filter_map(read).collect();
-            let backed = shown.iter().filter_map(|it| Some((in_force(it, &shown)?, it)));
+            let backed = shown.iter().filter_map(|it| Some((in_force(it, known, &shown)?, it)));
             // In a fork, each branch may have two approvers.
             let best = backed.max_by_key(|(number, it)| (it.digest(newest) == filed.digest(newest), *number));
             let Some((number, best)) = best.filter(|&(number, _)| number > known) else {
+                if shown.len() < ENOUGH_APPROVERS || shown.iter().any(|it| it.newest().number > known) {
+                    return Ok(None);
+                }
                 ensure!(
-                    shown.len() < ENOUGH_APPROVERS || shown.iter().any(|it| it.newest().number > known),
+                    shown.len() == self.approvers().len() && self.nodes_end_at(known),
                     "the charter file goes on to charter {newest}, but the approvers' log ends at charter {known}; \
-                     unless they have lost blocks, the log never took it, so copy the file from another host"
+                     unless they have lost blocks, the log never took it. Try again once every approver and node \
+                     runs, or copy the file from another host"
                 );
-                return Ok(None);
+                break;
             };
             agreed = best.through(number);
             // An epoch may follow either branch, and is learnt as any newer charter is.
@@ -95,6 +101,13 @@ impl Panel {
         }
         filed.check_line(&agreed).context("the charter file is not the log's; copy it from another host")?;
         Ok(Some(agreed))
+    }
+
+    /// Whether most nodes have answered, and none knows a later charter than this.
+    fn nodes_end_at(&mut self, charter: u32) -> bool {
+        let (ledgers, answers) = self.nodes_ledgers(Head::default());
+        2 * answers > self.charter().with_role(Role::Node).count()
+            && ledgers.iter().all(|ledger| ledger.lineage().newest().number <= charter)
     }
 
     /// `None` unless it has newer charters that operators signed.
@@ -135,11 +148,20 @@ impl Panel {
     }
 }
 
-/// The number of its last charter that is an epoch's, or that enough of the approvers have shown.
-fn in_force(lineage: &Lineage, shown: &[Lineage]) -> Option<u32> {
+/// The number of its last charter that enough of the approvers have shown, or that is an epoch's and rests on no lapsed one
+/// beyond those. Those up to `known` need no backing.
+fn in_force(lineage: &Lineage, known: u32, shown: &[Lineage]) -> Option<u32> {
     let backers = |number| {
         shown.iter().filter(|it| it.knows(number) && it.digest(number) == lineage.digest(number)).count()
     };
-    let mut revisions = lineage.revisions().into_iter().rev();
-    revisions.find(|it| it.is_epoch() || backers(it.number()) >= ENOUGH_APPROVERS).map(|it| it.number())
+    let (revisions, date_ms) = (lineage.revisions(), countersign_net::now().unix_ms);
+    let is_backed = |number| number <= known || backers(number) >= ENOUGH_APPROVERS;
+    let backed = revisions.iter().map(|it| it.number()).rfind(|&number| is_backed(number));
+    let beyond = revisions.iter().filter(|it| Some(it.number()) > backed);
+    beyond
+        .take_while(|it| !it.has_lapsed(date_ms))
+        .filter(|it| it.is_epoch())
+        .last()
+        .map(|it| it.number())
+        .or(backed)
 }

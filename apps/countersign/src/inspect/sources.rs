@@ -182,6 +182,11 @@ impl Panel {
         if matches!(wanted, Wanted::Unconfirmed) {
             return Ok(ledger);
         }
+        ensure!(
+            matches!(wanted, Wanted::Branch)
+                || !ledger.has_lapsed_epoch(&self.charters().lineage, countersign_net::now().unix_ms),
+            "its map ends in an epoch that has lapsed, and that the charter file lacks"
+        );
         ledger.learn_epoch(&self.charters().lineage.revisions())?;
         match *wanted {
             Wanted::Checkpoint(it) => ensure!(

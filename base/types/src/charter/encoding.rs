@@ -5,6 +5,7 @@
 //! any later   the same, then operators' names, extensions
 //! rules 3, 4  its extensions hold the purgers and the vouched starts, unless both are empty
 //! rules 4     or those two and the hash of the charter that it follows
+//!             or those two, that hash if there is one, and the date at which its epoch lapses
 //! ```
 //!
 //! The first charters had no field for a version of the rules, so it travels in the upper half of the number,
@@ -17,19 +18,23 @@ use serde::ser::SerializeTuple;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::{Charter, RulesVersion};
-use crate::{Bytes, Hash, ProcessId, codec};
+use crate::{Bytes, Hash, Millis, ProcessId, codec};
 
 /// The part that every charter has, and the part that the first ones lack.
 const PARTS: usize = 2;
 
-type Settings = (BTreeSet<ProcessId>, BTreeMap<ProcessId, u64>, Option<Hash>);
+type Settings = (BTreeSet<ProcessId>, BTreeMap<ProcessId, u64>, Option<Hash>, Option<Millis>);
 
 /// `None` if there is nothing to write.
 fn write_settings(
     purgers: &BTreeSet<ProcessId>,
     vouched_starts: &BTreeMap<ProcessId, u64>,
     follows: Option<Hash>,
+    lapses_ms: Option<Millis>,
 ) -> Option<Vec<u8>> {
+    if let Some(lapses_ms) = lapses_ms {
+        return Some(codec::encode(&(purgers, vouched_starts, follows, lapses_ms)));
+    }
     match follows {
         Some(hash) => Some(codec::encode(&(purgers, vouched_starts, hash))),
         None if purgers.is_empty() && vouched_starts.is_empty() => None,
@@ -39,15 +44,14 @@ fn write_settings(
 
 /// Any bytes but the one encoding of some settings stay extensions, for which the rules refuse the charter.
 fn read_settings(extensions: &[u8]) -> Option<Settings> {
-    let (purgers, vouched_starts, follows) = match codec::decode(extensions) {
-        Ok((purgers, vouched_starts, hash)) => (purgers, vouched_starts, Some(hash)),
-        Err(_) => codec::decode(extensions).map(|(purgers, starts)| (purgers, starts, None)).ok()?,
-    };
-    (write_settings(&purgers, &vouched_starts, follows)? == extensions).then_some((
-        purgers,
-        vouched_starts,
-        follows,
-    ))
+    let readings: [Result<Settings, _>; 3] = [
+        codec::decode(extensions).map(|(purgers, starts)| (purgers, starts, None, None)),
+        codec::decode(extensions).map(|(purgers, starts, hash)| (purgers, starts, Some(hash), None)),
+        codec::decode(extensions).map(|(purgers, starts, hash, ms)| (purgers, starts, hash, Some(ms))),
+    ];
+    readings.into_iter().flatten().find(|(purgers, vouched_starts, follows, lapses_ms)| {
+        write_settings(purgers, vouched_starts, *follows, *lapses_ms).is_some_and(|bytes| bytes == extensions)
+    })
 }
 
 impl Serialize for Charter {
@@ -66,13 +70,14 @@ impl Serialize for Charter {
             purgers,
             vouched_starts,
             follows,
+            lapses_ms,
             extensions,
         } = self;
         let numbers = u64::from(rules.0.wrapping_sub(1)) << u32::BITS | u64::from(*number);
         let mut parts = to.serialize_tuple(PARTS)?;
         parts.serialize_element(&(numbers, operators, operators_needed, members, limits))?;
         if *rules != RulesVersion::V1 {
-            let settings = write_settings(purgers, vouched_starts, *follows).map(Bytes::from);
+            let settings = write_settings(purgers, vouched_starts, *follows, *lapses_ms).map(Bytes::from);
             parts.serialize_element(&(operator_names, settings.as_ref().unwrap_or(extensions)))?;
         }
         parts.end()
@@ -106,7 +111,7 @@ impl<'de> Visitor<'de> for Parts {
         let has_settings = (RulesVersion::V3..=RulesVersion::V4).contains(&rules);
         let settings = has_settings.then(|| read_settings(&extensions)).flatten();
         let extensions = if settings.is_some() { Bytes::new() } else { extensions };
-        let (purgers, vouched_starts, follows) = settings.unwrap_or_default();
+        let (purgers, vouched_starts, follows, lapses_ms) = settings.unwrap_or_default();
         Ok(Charter {
             number,
             rules,
@@ -118,6 +123,7 @@ impl<'de> Visitor<'de> for Parts {
             purgers,
             vouched_starts,
             follows,
+            lapses_ms,
             extensions,
         })
     }
@@ -155,6 +161,14 @@ mod tests {
         let bound = Charter { follows: Some(plain.hash()), ..plain.clone() };
         assert_ne!(bound.hash(), plain.hash());
         assert_eq!(codec::decode(&codec::encode(&bound)), Ok(bound));
+    }
+
+    #[test]
+    fn the_fourth_rules_add_the_date_at_which_an_epoch_lapses() {
+        for (follows, date_ms) in [(None, 0), (None, Millis::MAX), (Some(charter().hash()), 1)] {
+            let dated = Charter { rules: RulesVersion::V4, follows, lapses_ms: Some(date_ms), ..charter() };
+            assert_eq!(codec::decode(&codec::encode(&dated)), Ok(dated));
+        }
     }
 
     #[test]

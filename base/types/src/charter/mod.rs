@@ -162,6 +162,10 @@ pub struct Charter {
     /// signatures count on top of no other. `None` before [`RulesVersion::V4`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub follows: Option<Hash>,
+    /// In an epoch's charter, the date after which operators' signatures alone no longer put it in force. `None` before
+    /// [`RulesVersion::V4`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub lapses_ms: Option<Millis>,
     /// Rules that this program does not know put their settings here, so that it can still check who signed
     /// such a charter before it stops on account of it.
     #[serde(skip)]
@@ -176,7 +180,7 @@ impl Charter {
         members: Vec<Member>,
         limits: Limits,
     ) -> Self {
-        let (operator_names, purgers, vouched_starts, follows, extensions) = Default::default();
+        let (operator_names, purgers, vouched_starts, follows, lapses_ms, extensions) = Default::default();
         Self {
             number: 0,
             rules: RulesVersion::NEWEST,
@@ -188,12 +192,18 @@ impl Charter {
             purgers,
             vouched_starts,
             follows,
+            lapses_ms,
             extensions,
         }
     }
 
     pub fn hash(&self) -> Hash {
         Hash::of("lineage", self)
+    }
+
+    /// See [`Self::lapses_ms`].
+    pub fn has_lapsed(&self, date_ms: Millis) -> bool {
+        self.lapses_ms.is_some_and(|lapses_ms| date_ms >= lapses_ms)
     }
 
     /// For a test cluster: gives every router the right to purge.

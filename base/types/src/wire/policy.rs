@@ -136,8 +136,8 @@ kinds! {
     Client::Inquiry:      CLIENTS     => NODE,        RULINGS;
     Client::Disclosure:   NODE        => CLIENTS,     LARGEST;
 
-    Chain::Confirm:       ANYONE      => APPROVER,    SMALL;
-    Chain::Confirmed:     APPROVER    => ANYONE,      SMALL;
+    Chain::Confirm:       ANYONE      => LISTENERS,   SMALL;
+    Chain::Confirmed:     LISTENERS   => ANYONE,      SMALL;
     Control::DatedStatements: NODE    => APPROVER,    LONG;
 
     Health::AskHoldings:  OBSERVERS   => NODE,        MEDIUM;

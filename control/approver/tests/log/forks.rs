@@ -173,20 +173,20 @@ fn an_epoch_replaces_a_lost_quorum() {
 #[test]
 fn a_false_checkpoint_far_ahead_of_the_true_log_is_never_fresh() {
     let mut cluster = Cluster::running(1);
-    let (x1, mut forged) = (cluster.routers[1], cluster.ledger());
+    let (n1, mut forged) = (ProcessId(1), cluster.ledger());
     for _ in 0..100 {
         let block = cluster.certify(next_block(&mut forged, 1, &[]), &cluster.approvers);
         forged.extend(block).unwrap();
     }
     let (head, part) = (forged.head(), Bytes::from(forged.checkpoint().unwrap()));
-    cluster.start(x1);
-    cluster.send(N0, x1, ChainMessage::Poll { nonce: 0, head, charter: 0, subscribe: false });
+    cluster.start(n1);
+    cluster.send(N0, n1, ChainMessage::Poll { nonce: 0, head, charter: 0, subscribe: false });
     cluster.run(2);
     let total_bytes = part.len() as u64;
-    cluster.send(N0, x1, ChainMessage::MapPart { height: head.height, total_bytes, offset: 0, part });
+    cluster.send(N0, n1, ChainMessage::MapPart { height: head.height, total_bytes, offset: 0, part });
     cluster.within(10_000, "alert", |cluster| cluster.alert(Kind::StaleHead, None).is_some());
-    assert_eq!(cluster.chain(x1).head(), head);
-    assert_eq!(cluster.alert(Kind::StaleHead, None).unwrap().reporters, ["x1"]);
+    assert_eq!(cluster.chain(n1).head(), head);
+    assert_eq!(cluster.alert(Kind::StaleHead, None).unwrap().reporters, ["n1"]);
 }
 
 #[test]

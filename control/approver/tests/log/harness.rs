@@ -13,6 +13,7 @@ use countersign_testbed::{self as testbed, Testbed};
 use countersign_types::disk::Files;
 use countersign_types::machine::TICK_MS;
 use countersign_types::order::Statement;
+use countersign_types::wire::chain::ChainMessage;
 use countersign_types::wire::control::{ControlMessage, Question};
 use countersign_types::wire::health::{HEARTBEAT_MS, HealthMessage, Heartbeat};
 use countersign_types::{Genesis, Machine, Message, Millis, Now, Outbox, ProcessId, RangeId, Role, codec};
@@ -177,7 +178,9 @@ impl Cluster {
                 None
             }
             None if id == self.observer => return self.answers.extend(input.map(|(_, message)| message)),
-            None => None,
+            None => {
+                return input.into_iter().for_each(|(from, message)| self.answer_as_node(id, from, message));
+            }
         };
         if let Some(machine) = machine {
             match input {
@@ -187,6 +190,18 @@ impl Cluster {
             machine.flush(now, &mut out).unwrap();
         }
         out.messages.into_iter().for_each(|(to, message)| self.send(id, to.id, message));
+    }
+
+    /// A scripted node confirms the blocks that the first router has.
+    fn answer_as_node(&mut self, node: ProcessId, asker: ProcessId, message: Message) {
+        if let Message::Chain(ChainMessage::Confirm(assertion)) = message
+            && self.genesis.charter.role(node) == Some(Role::Node)
+            && !self.down.contains_key(&node)
+            && let Some(Process::ChainClient(chain)) = self.processes.get_mut(&self.routers[0])
+        {
+            let is_held = assertion.block.is_some_and(|(_, head)| chain.has_replayed(head));
+            self.send(node, asker, ChainMessage::Confirmed(assertion, is_held.then_some(true)));
+        }
     }
 
     /// Moves the clock to `now_ms`, and does what is due by then.

@@ -1,45 +1,23 @@
 //! Bugs that are still open. Each test asserts the right behaviour, and is expected to fail at that assertion alone.
 
-use std::sync::Arc;
-
-use countersign_chain::{ChainClient, Lineage, Start};
-use countersign_rules::{Command, Entry};
-use countersign_types::block::{Epoch, Phase, Vote};
+use countersign_types::block::{Phase, Vote};
 use countersign_types::order::{Order, Task};
-use countersign_types::report::Kind;
 use countersign_types::wire::chain::ChainMessage;
 use countersign_types::wire::control::ControlMessage;
 use countersign_types::{Millis, ProcessId};
 
 use crate::checkpoints::{aged, assert_whole, start_empty};
-use crate::harness::{Cluster, Process};
-use crate::inventions::{assert_reported, silent, tell_the_others, testify};
-use crate::old_keys::{amend, false_past, offer, rotated};
-use crate::script::{N0, next_block};
-
-#[test]
-#[should_panic(expected = "it took a map that the log never had")]
-fn known_issue_three_approvers_keys_give_no_false_map_to_a_router_that_starts() {
-    let mut cluster = Cluster::running(1);
-    let (liar, router, mut forged) = (cluster.approvers[0], cluster.routers[1], cluster.ledger());
-    for _ in 0..100 {
-        let block = cluster.certify(next_block(&mut forged, 1, &[]), &cluster.approvers[..3]);
-        forged.extend(block).unwrap();
-    }
-    offer(&mut cluster, liar, router, forged.checkpoint().unwrap());
-    cluster.run(1_000);
-    assert_ne!(cluster.chain(router).head(), forged.head(), "it took a map that the log never had");
-}
+use crate::harness::Cluster;
+use crate::inventions::{assert_reported, tell_the_others};
+use crate::old_keys::{amend, false_past, rotated, start_on_the_first_charter};
+use crate::script::N0;
 
 #[test]
 #[should_panic(expected = "it took the old keys' log")]
 fn known_issue_a_router_with_an_old_charter_file_takes_no_log_from_replaced_keys() {
     let (mut cluster, old_keys) = rotated();
-    let (liar, router, genesis) = (cluster.approvers[0], cluster.routers[1], cluster.genesis.clone());
-    let (charter, lineage) = (Arc::new(genesis.charter.clone()), Arc::new(Lineage::new(&genesis)));
-    let start = Start { identity: cluster.keys.identity(router), genesis, charter, lineage, seed: 0 };
-    let files = Box::new(cluster.disks.entry(router).or_default().files());
-    cluster.processes.insert(router, Process::ChainClient(ChainClient::open(start, files).unwrap().into()));
+    let (liar, router) = (cluster.approvers[0], cluster.routers[1]);
+    start_on_the_first_charter(&mut cluster, router);
     cluster.separate(&[router], &cluster.approvers.clone()[1..]);
     cluster.cut.insert((router, liar));
     let (forged, blocks) = false_past(&cluster, &old_keys, 3, 1);
@@ -78,20 +56,6 @@ fn known_issue_two_approvers_cannot_stop_the_log() {
     assert!(cluster.is_repaired(N0), "nothing is repaired");
 }
 
-#[test]
-#[should_panic(expected = "the old epoch took effect")]
-fn known_issue_an_epoch_that_was_never_submitted_lapses_once_the_log_has_gone_on() {
-    let mut cluster = Cluster::running(1);
-    let (parent, charter) = (cluster.ledger().head(), cluster.keys.amendment(|_| {}).value);
-    let epoch = Entry::Epoch(cluster.keys.endorse(Epoch { parent, charter }));
-    cluster.lose_node(N0);
-    cluster.within(10_000, "repair", |cluster| cluster.is_repaired(N0));
-    cluster.run(60_000);
-    cluster.submit(&epoch);
-    cluster.run(10_000);
-    assert_eq!(cluster.map().charter().number, 0, "the old epoch took effect");
-}
-
 /// Its rack has a third node, which is up.
 #[test]
 #[should_panic(expected = "ranges wait for the node that is down")]
@@ -108,22 +72,6 @@ fn known_issue_a_repair_does_not_wait_for_a_destination_that_is_down() {
     let waits =
         |order: &&Order| matches!(order.task, Task::Move { add: Some(seat), .. } if seat.node == held);
     assert_eq!(cluster.map().orders().filter(waits).count(), 0, "ranges wait for the node that is down");
-}
-
-/// Messages that take up to 0.3 s stand for a machine that is swamped.
-#[test]
-#[should_panic(expected = "an honest coordinator was dismissed")]
-fn known_issue_a_coordinator_that_orders_repairs_as_fast_as_it_can_is_not_dismissed() {
-    let mut cluster = Cluster::new(6, 6, 100_000, 1);
-    let processes = [&cluster.approvers[..], &cluster.coordinators, &cluster.routers[..1]].concat();
-    processes.into_iter().for_each(|id| cluster.start(id));
-    cluster.within(6_000, "a first block", |cluster| cluster.map().height() > 0);
-    (cluster.max_delay_ms, cluster.carries_out_orders) = (300, false);
-    cluster.lose_node(N0);
-    cluster.within(20_000, "first repair", |cluster| cluster.map().orders().len() > 0);
-    cluster.run(14_000);
-    assert!(cluster.map().orders().len() > 14 * 1_500);
-    assert_eq!(cluster.alert(Kind::CoordinatorIdle, Some("c0")), None, "an honest coordinator was dismissed");
 }
 
 #[test]
@@ -147,19 +95,6 @@ fn known_issue_an_approver_that_gives_nothing_does_not_slow_a_newcomers_replay()
 
 #[test]
 #[should_panic(expected = "no alert names the sender")]
-fn known_issue_testimony_that_calls_one_healthy_node_after_another_silent_is_reported() {
-    let mut cluster = Cluster::running(1);
-    let liar = cluster.keys.identity(cluster.approvers[0]);
-    for node in (0..6).map(ProcessId).cycle().take(80) {
-        let testimony = testify(&cluster, &liar, silent(cluster.map().incarnation(node)));
-        tell_the_others(&mut cluster, testimony);
-        cluster.run(250);
-    }
-    assert_reported(&mut cluster, liar.id);
-}
-
-#[test]
-#[should_panic(expected = "no alert names the sender")]
 fn known_issue_the_use_of_a_key_that_was_just_replaced_is_reported() {
     let mut cluster = Cluster::running(1);
     let (liar, old) = (cluster.approvers[0], cluster.keys.identity(cluster.approvers[3]));
@@ -172,34 +107,4 @@ fn known_issue_the_use_of_a_key_that_was_just_replaced_is_reported() {
     let vote = old.sign(Vote { charter, height, round: 7, phase: Phase::Prevote, block: None });
     tell_the_others(&mut cluster, ControlMessage::Votes(vec![vote]).into());
     assert_reported(&mut cluster, liar);
-}
-
-#[test]
-#[should_panic(expected = "no alert names the sender")]
-fn known_issue_a_command_that_was_legal_a_few_seconds_ago_is_reported() {
-    let mut cluster = Cluster::without_coordinators(1);
-    let coordinator = cluster.coordinators[0];
-    cluster.lose_node(N0);
-    cluster.within(6_000, "evidence", |cluster| cluster.map().is_silent(N0));
-    let (death, head) = (Command::DeclareDead(cluster.map().incarnation(N0)), cluster.ledger().head());
-    let batch = cluster.batch(vec![death]);
-    cluster.down.clear();
-    cluster.within(3_000, "return", |cluster| !cluster.map().is_silent(N0));
-    cluster.run(3_000);
-    cluster.tell_approvers(coordinator, ControlMessage::Batch { batch, head });
-    cluster.run(1_000);
-    assert!(!cluster.map().is_dead(N0) && cluster.map().last_batch(coordinator) == 1);
-    assert_reported(&mut cluster, coordinator);
-}
-
-#[test]
-#[should_panic(expected = "no alert names the sender")]
-fn known_issue_a_repeat_of_logged_testimony_is_reported() {
-    let mut cluster = Cluster::running(1);
-    let liar = cluster.keys.identity(cluster.approvers[0]);
-    let testimony = testify(&cluster, &liar, silent(cluster.map().incarnation(N0)));
-    tell_the_others(&mut cluster, testimony.clone());
-    cluster.run(8_000);
-    tell_the_others(&mut cluster, testimony);
-    assert_reported(&mut cluster, liar.id);
 }

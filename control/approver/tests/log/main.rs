@@ -11,6 +11,7 @@ mod harness;
 mod incidents;
 mod inventions;
 mod known_issues;
+mod lapsed_epochs;
 mod lost_logs;
 mod neglect;
 mod old_keys;

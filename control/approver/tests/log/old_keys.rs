@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use countersign_chain::{Ledger, Lineage};
+use countersign_chain::{ChainClient, Ledger, Lineage, Start};
 use countersign_rules::Entry;
 use countersign_rules::OperatorSplit;
 use countersign_types::RangeId;
@@ -13,11 +13,11 @@ use countersign_types::block::{
 use countersign_types::charter::Endorsed;
 use countersign_types::report::{Evidence, Kind, Notice, Report};
 use countersign_types::revision::Revision;
-use countersign_types::wire::chain::ChainMessage;
+use countersign_types::wire::chain::{Assertion, ChainMessage};
 use countersign_types::wire::control::ControlMessage;
 use countersign_types::{Bytes, Charter, Identity, ProcessId, RulesVersion, codec};
 
-use crate::harness::Cluster;
+use crate::harness::{Cluster, Process};
 use crate::script::{N0, next_block};
 
 pub fn amend(cluster: &mut Cluster, amendment: Endorsed<Charter>) {
@@ -41,6 +41,14 @@ pub fn rotated() -> (Cluster, Vec<Identity>) {
     }
     cluster.run(6_000);
     (cluster, old)
+}
+
+pub fn start_on_the_first_charter(cluster: &mut Cluster, router: ProcessId) {
+    let genesis = cluster.genesis.clone();
+    let (charter, lineage) = (Arc::new(genesis.charter.clone()), Arc::new(Lineage::new(&genesis)));
+    let start = Start { identity: cluster.keys.identity(router), genesis, charter, lineage, seed: 0 };
+    let files = Box::new(cluster.disks.entry(router).or_default().files());
+    cluster.processes.insert(router, Process::ChainClient(ChainClient::open(start, files).unwrap().into()));
 }
 
 pub fn certify(Block { header, entries }: Block, keys: &[Identity]) -> Arc<CertifiedBlock> {
@@ -209,4 +217,64 @@ fn the_share_of_a_key_that_has_been_replaced_holds_up_no_draw() {
     cluster.within(3_000, "child", |cluster| cluster.map().draw_due().is_some());
     assert_eq!(cluster.map().draw_due(), Some(round));
     cluster.within(5_000, "draw", |cluster| cluster.map().draw_due().is_none());
+}
+
+#[test]
+fn three_approvers_keys_give_no_false_map_to_a_router_that_starts() {
+    let mut cluster = Cluster::running(1);
+    let (liar, router, mut forged) = (cluster.approvers[0], cluster.routers[1], cluster.ledger());
+    for _ in 0..100 {
+        let block = cluster.certify(next_block(&mut forged, 1, &[]), &cluster.approvers[..3]);
+        forged.extend(block).unwrap();
+    }
+    offer(&mut cluster, liar, router, forged.checkpoint().unwrap());
+    cluster.run(1_000);
+    assert_ne!(cluster.chain(router).head(), forged.head(), "it took a map that the log never had");
+}
+
+#[test]
+fn replaced_keys_give_no_false_map_to_a_router_with_an_old_charter_file() {
+    let (mut cluster, old) = rotated();
+    let (liar, router) = (cluster.approvers[0], cluster.routers[1]);
+    let (forged, _) = false_past(&cluster, &old, 200, 1);
+    start_on_the_first_charter(&mut cluster, router);
+    cluster.separate(&[router], &cluster.approvers.clone());
+    cluster.cut.remove(&(liar, router));
+    let (head, part) = (forged.head(), Bytes::from(forged.checkpoint().unwrap()));
+    cluster.send(liar, router, ChainMessage::Poll { nonce: 0, head, charter: 0, subscribe: false });
+    cluster.run(3);
+    let total_bytes = part.len() as u64;
+    cluster.send(liar, router, ChainMessage::MapPart { height: head.height, total_bytes, offset: 0, part });
+    cluster.run(3);
+    // Half the nodes are the thief's too.
+    let assertion = Assertion { block: Some((0, head)), charters: None };
+    (0..3).for_each(|node| {
+        cluster.send(ProcessId(node), router, ChainMessage::Confirmed(assertion, Some(true)))
+    });
+    cluster.run(5_000);
+    assert_eq!(cluster.height(router), 0);
+}
+
+#[test]
+fn a_router_that_hears_too_few_nodes_replays_the_log() {
+    let mut cluster = Cluster::running(1);
+    cluster.run(200_000);
+    let [quick, careful] = [cluster.routers[1], cluster.routers[2]];
+    cluster.separate(&[careful], &[0, 1, 2].map(ProcessId));
+    [quick, careful].into_iter().for_each(|id| cluster.start(id));
+    cluster.within(1_000, "fresh heads", |it| {
+        [quick, careful].iter().all(|&id| it.chain(id).is_fresh(it.now(id)))
+    });
+    assert_eq!([quick, careful].map(|id| cluster.chain(id).skipped_to() > 0), [true, false]);
+}
+
+#[test]
+fn a_checkpoint_that_nodes_do_not_confirm_keeps_no_router_from_one_that_they_do() {
+    let mut cluster = Cluster::running(1);
+    let (liar, router, mut forged) = (cluster.approvers[0], cluster.routers[1], cluster.ledger());
+    forged.extend(cluster.certify(next_block(&mut forged.clone(), 1, &[]), &cluster.approvers)).unwrap();
+    cluster.run(200_000);
+    offer(&mut cluster, liar, router, forged.checkpoint().unwrap());
+    cluster.within(1_000, "fresh head", |cluster| cluster.chain(router).is_fresh(cluster.now(router)));
+    assert!(cluster.chain(router).skipped_to() > forged.head().height);
 }

@@ -50,6 +50,8 @@ pub(super) struct CatchUp {
     leads: VecDeque<Lead>,
     requests: BTreeMap<ProcessId, Request>,
     pace: Pace,
+    /// When each source lately gave a checkpoint that the nodes have not confirmed. It is asked only for blocks.
+    unconfirmed_ms: BTreeMap<ProcessId, Millis>,
     /// What has been found against sources, for the client to take.
     pub denials: Vec<(ProcessId, Denial)>,
     /// Whether the head has ever been fresh since the process started.
@@ -93,7 +95,10 @@ impl CatchUp {
     }
 
     pub fn may_skip_to(&self, lead: Lead, store: &Store) -> bool {
-        self.may_skip(store) && (store.role != Role::Approver || store.approvers.contains(&lead.peer.id))
+        self.may_skip(store)
+            && (store.role != Role::Approver || store.approvers.contains(&lead.peer.id))
+            && !self.unconfirmed_ms.contains_key(&lead.peer.id)
+            && self.unconfirmed_ms.len() < MAX_UNCONFIRMED
     }
 
     fn may_skip(&self, store: &Store) -> bool {
@@ -117,9 +122,16 @@ impl CatchUp {
         let over: Vec<_> = self.requests.values().filter(|it| is_over(it)).map(|it| it.lead).collect();
         over.into_iter().for_each(|lead| self.give_up(now_ms, lead));
 
+        self.unconfirmed_ms.retain(|_, since_ms| now_ms < *since_ms + UNCONFIRMED_REST_MS && !store.stranded);
+        if self.unconfirmed_ms.values().any(|since_ms| now_ms < since_ms + BLOCKS_HEDGE_MS) {
+            return;
+        }
         self.leads.retain(|lead| lead.height > own_height || store.stranded);
         let is_due = |lead: &Lead| now_ms >= lead.due_ms && !self.requests.contains_key(&lead.peer.id);
-        let rank = |lead: &Lead| self.pace.rank(lead.peer.id);
+        let is_replaying = self.unconfirmed_ms.len() >= MAX_UNCONFIRMED;
+        let rank = |lead: &Lead| {
+            (self.unconfirmed_ms.contains_key(&lead.peer.id) && !is_replaying, self.pace.rank(lead.peer.id))
+        };
         let Some(lead) = self.leads.iter().copied().filter(is_due).min_by_key(rank) else { return };
         let far = if store.role == Role::Approver { APPROVER_SKIP_BLOCKS } else { SKIP_BLOCKS };
         let skips = self.may_skip_to(lead, store) && (store.stranded || lead.height - own_height > far);
@@ -136,6 +148,14 @@ impl CatchUp {
             out.send(lead.peer, ChainMessage::Fetch { after: own_height });
             self.start(now_ms, lead, BLOCKS_TIMEOUT_MS, Stage::Blocks);
         }
+    }
+
+    /// Ends the request that brought a checkpoint which has yet to be confirmed, and may never be.
+    pub fn replay_meanwhile(&mut self, now_ms: Millis, lead: Lead, store: &Store) {
+        self.unconfirmed_ms.insert(lead.peer.id, now_ms);
+        self.note_winner(lead);
+        self.finish(now_ms, lead.peer.id);
+        self.queue(lead, store);
     }
 
     pub fn request_checkpoint(&mut self, now_ms: Millis, lead: Lead, out: &mut Outbox) {
@@ -226,13 +246,18 @@ impl CatchUp {
             return Err(Excuse::Late.into());
         }
         store.install(ledger);
-        // The other transfers go on until the head is fresh, since a liar can be quick with an old checkpoint.
+        self.unconfirmed_ms.remove(&lead.peer.id);
+        self.note_winner(lead);
+        self.queue(lead, store);
+        Ok(())
+    }
+
+    /// The other transfers go on until the head is fresh, since a liar can be quick with an old checkpoint.
+    fn note_winner(&mut self, lead: Lead) {
         let winner_ms = self.requests.get(&lead.peer.id).map_or(0, |it| it.started_ms);
         self.requests
             .values_mut()
             .for_each(|it| it.is_overtaken |= it.started_ms + CHECKPOINT_HEDGE_MS <= winner_ms);
-        self.queue(lead, store);
-        Ok(())
     }
 }
 

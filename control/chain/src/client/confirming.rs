@@ -1,16 +1,16 @@
-//! Holds what a source has sent until today's approvers have [confirmed](crate::Confirmation) it, and gives an
-//! approver's own answer to such a question.
+//! Holds what a source has sent until today's approvers, or the nodes, have [confirmed](crate::Confirmation) it, and gives
+//! this process's own answer to such a question.
 
 use std::sync::Arc;
 
 use countersign_types::block::CertifiedBlock;
 use countersign_types::report::Kind;
 use countersign_types::wire::chain::{Assertion, ChainMessage};
-use countersign_types::{Charter, Millis, Outbox, Peer, ProcessId};
+use countersign_types::{Charter, Millis, Outbox, Peer, ProcessId, Role};
 
 use super::catch_up::Lead;
 use super::store::Store;
-use crate::limits::{BLOCKS_TIMEOUT_MS, CONFIRM_WITHIN_MS, MAX_CLAIMS_PER_SENDER};
+use crate::limits::{BLOCKS_TIMEOUT_MS, CONFIRM_WITHIN_MS, MAX_CLAIMS_PER_SENDER, PUSH_GRACE_MS};
 use crate::{Confirmation, Denial, Handled, Ledger};
 
 pub(super) enum Fetched {
@@ -57,20 +57,22 @@ impl Confirming {
         self.0.push(Held { lead, fetched, confirmation, ask_at_ms: now_ms, until_ms });
     }
 
-    pub fn note(&mut self, approver: ProcessId, assertion: Assertion, is_true: bool) {
-        let asked = self.0.iter_mut().filter(|held| held.confirmation.assertion == assertion);
-        asked.for_each(|held| held.confirmation.note(approver, is_true));
+    pub fn note(&mut self, (judge, role): (ProcessId, Option<Role>), assertion: Assertion, is_true: bool) {
+        let open = self.0.iter_mut().map(|held| &mut held.confirmation);
+        let asked = open.filter(|it| it.assertion == assertion && Some(it.judges) == role);
+        asked.for_each(|confirmation| confirmation.note(judge, is_true));
     }
 
     /// Asks what is still open, and returns what has been decided or has waited in vain.
     pub fn take_over(&mut self, now_ms: Millis, store: &Store, out: &mut Outbox) -> Vec<Held> {
         for held in self.0.iter_mut().filter(|held| now_ms >= held.ask_at_ms) {
-            held.ask_at_ms = now_ms + BLOCKS_TIMEOUT_MS;
-            for &approver in &store.approvers {
-                if approver == held.lead.peer.id {
-                    held.confirmation.note(approver, true);
-                } else {
-                    out.send(approver, ChainMessage::Confirm(held.confirmation.assertion));
+            let role = held.confirmation.judges;
+            held.ask_at_ms = now_ms + if role == Role::Node { PUSH_GRACE_MS } else { BLOCKS_TIMEOUT_MS };
+            for judge in store.charter.with_role(role).filter(|&id| id != store.me) {
+                if judge == held.lead.peer.id {
+                    held.confirmation.note(judge, true);
+                } else if !held.confirmation.has_heard(judge) {
+                    out.send(judge, ChainMessage::Confirm(held.confirmation.assertion));
                 }
             }
         }

@@ -9,6 +9,7 @@
 //! | `receiving`, `confirming` | Their answers, and those of them that wait for today's approvers to confirm them |
 //! | `serve` | Subscribers, and the checkpoint on offer |
 //! | `forks` | Certified headers that differ from this chain's, and the proof that halts it |
+//! | `epochs` | Announcements of epochs that have lapsed |
 //! | `screen` | The checks of every message, even one that has no effect |
 //! | `standing` | Whether an approver's log may be older than the cluster's |
 //! | `scrub` | An approver's pass over its old blocks |
@@ -20,6 +21,7 @@ mod backfill;
 mod catch_up;
 mod claims;
 mod confirming;
+mod epochs;
 mod forks;
 mod freshness;
 mod history;
@@ -55,6 +57,7 @@ use self::backfill::Backfill;
 use self::catch_up::{CatchUp, Lead};
 use self::claims::Claims;
 use self::confirming::Confirming;
+use self::epochs::Announcements;
 use self::forks::{Exchange, Forks};
 use self::freshness::Freshness;
 use self::links::Builds;
@@ -114,6 +117,7 @@ pub struct ChainClient {
     confirming: Confirming,
     server: Server,
     forks: Forks,
+    announcements: Announcements,
     scrubber: Option<Scrubber>,
     backfill: Backfill,
     builds: Builds,
@@ -141,6 +145,7 @@ impl ChainClient {
             confirming: Confirming::default(),
             server: Server::default(),
             forks: Forks::open(&mut store),
+            announcements: Announcements::default(),
             scrubber: store.history.is_on_disk().then(Scrubber::default),
             backfill: Backfill::default(),
             builds: Builds::default(),
@@ -392,9 +397,7 @@ impl ChainClient {
                 self.note_head(now, from, head, out);
             }
             // The sender may be an approver under a charter that has not arrived yet.
-            ChainMessage::Fresh { .. } | ChainMessage::Noted(_) | ChainMessage::Confirmed(..)
-                if !is_from_approver =>
-            {
+            ChainMessage::Fresh { .. } | ChainMessage::Noted(_) if !is_from_approver => {
                 Err(Excuse::CannotJudge)?
             }
             ChainMessage::Fresh { nonce, head } => {
@@ -438,7 +441,7 @@ impl ChainClient {
                 out.send(from, ChainMessage::Confirmed(assertion, verdict));
             }
             ChainMessage::Confirmed(assertion, verdict) => {
-                self.confirming.note(from.id, assertion, verdict.ok_or(Excuse::CannotJudge)?)
+                self.confirming.note((from.id, sender), assertion, verdict.ok_or(Excuse::CannotJudge)?)
             }
             ChainMessage::FetchCheckpoint { below, part } => {
                 let part = serve::checkpoint_part(with.store, below, part);
@@ -460,7 +463,7 @@ impl ChainClient {
                 if let Some((lead, whole)) =
                     self.catch_up.receive_part(now_ms, from, part, with.store, with.out)?
                 {
-                    self.receive_checkpoint(now_ms, lead, &whole)?
+                    self.receive_checkpoint(now, lead, &whole)?
                 }
             }
             ChainMessage::Compare(certified) => {
@@ -468,7 +471,10 @@ impl ChainClient {
                 self.forks.compare_header(with, &certified)?
             }
             ChainMessage::Fork(fork) => self.forks.receive_fork(with, &fork)?,
-            ChainMessage::Charters(steps) => match with.store.receive_charters(&steps) {
+            ChainMessage::Charters(steps) => match self
+                .announcements
+                .receive(now, from.id, &steps, with.store)
+            {
                 Ok(newest) if newest > with.store.lineage().newest().number => {
                     let detail = format!("showed a charter {newest} that the log does not hold");
                     let report = Report::observed(Kind::UncertifiedChain, from.id, None, detail);

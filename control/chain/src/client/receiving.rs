@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use countersign_types::block::CertifiedBlock;
 use countersign_types::report::{Kind, Report};
-use countersign_types::{Millis, Outbox, Role};
+use countersign_types::{Millis, Now, Outbox, Role};
 
 use super::ChainClient;
 use super::catch_up::Lead;
@@ -109,13 +109,16 @@ impl ChainClient {
         }
     }
 
-    pub(super) fn receive_checkpoint(&mut self, now_ms: Millis, lead: Lead, checkpoint: &[u8]) -> Handled {
-        let (store, source) = (&mut self.store, lead.peer.id);
+    pub(super) fn receive_checkpoint(&mut self, now: Now, lead: Lead, checkpoint: &[u8]) -> Handled {
+        let (now_ms, store, source) = (now.steady_ms, &mut self.store, lead.peer.id);
         let opened = Ledger::from_checkpoint(store.todays_lineage(), checkpoint).map(|mut ledger| {
             // The sender may not know of the latest epoch.
             ledger.learn_epoch(&store.lineage().revisions()).is_ok().then_some(ledger)
         });
         let handled = match opened {
+            Ok(Some(ledger)) if ledger.has_lapsed_epoch(store.lineage(), now.unix_ms) => {
+                Err(Excuse::CannotJudge.into())
+            }
             Ok(Some(ledger)) => {
                 // Only these check old signatures. A router can do without, and so starts while approvers are down.
                 let all_charters = matches!(store.role, Role::Node | Role::Approver)
@@ -126,7 +129,7 @@ impl ChainClient {
                     self.confirming.hold(now_ms, lead, Fetched::Map(Box::new(ledger)), confirmation);
                     return Ok(());
                 }
-                self.catch_up.install(lead, ledger, store)
+                return self.offer_map(now_ms, lead, Box::new(ledger));
             }
             Ok(None) | Err(CheckpointError::Superseded) => Err(Excuse::Late.into()),
             Err(CheckpointError::UnknownRules(lineage)) => {
@@ -144,6 +147,21 @@ impl ChainClient {
         handled
     }
 
+    /// For a checkpoint that today's approvers stand behind. One that serves clients has it confirmed by the nodes as well,
+    /// and replays blocks meanwhile, since most nodes may be down. After an epoch it has no blocks to go on with.
+    fn offer_map(&mut self, now_ms: Millis, lead: Lead, ledger: Box<Ledger>) -> Handled {
+        let store = &mut self.store;
+        if matches!(store.role, Role::Router | Role::Reader) && !store.stranded {
+            let confirmation = Confirmation::by_nodes(&store.charter, &ledger);
+            self.confirming.hold(now_ms, lead, Fetched::Map(ledger), confirmation);
+            self.catch_up.replay_meanwhile(now_ms, lead, store);
+            return Ok(());
+        }
+        let handled = self.catch_up.install(lead, *ledger, store);
+        self.catch_up.finish(now_ms, lead.peer.id);
+        handled
+    }
+
     /// Acts on what approvers have said of something that was held, or on their silence.
     pub(super) fn release(&mut self, now_ms: Millis, held: Held, out: &mut Outbox) -> Handled {
         let Held { lead, fetched, confirmation, .. } = held;
@@ -153,8 +171,12 @@ impl ChainClient {
             return if is_false { Err(Report { kind: Kind::ReplacedKey, ..report }.into()) } else { Ok(()) };
         };
         let handled = match (confirmation.verdict(), fetched) {
+            (verdict, Fetched::Map(ledger)) if confirmation.judges == Role::Node => {
+                verdict.ok_or(Excuse::CannotJudge)?;
+                return self.catch_up.install(lead, *ledger, &mut self.store);
+            }
             (Some(true), Fetched::Blocks(blocks)) => self.add_blocks(now_ms, lead, &blocks, out),
-            (Some(true), Fetched::Map(ledger)) => self.catch_up.install(lead, *ledger, &mut self.store),
+            (Some(true), Fetched::Map(ledger)) => return self.offer_map(now_ms, lead, ledger),
             (Some(true), Fetched::Charter(charter)) => {
                 self.store.charter = charter;
                 Ok(())

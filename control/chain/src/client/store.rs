@@ -223,14 +223,6 @@ impl Store {
         Ok(())
     }
 
-    /// Takes any epoch among a peer's charters. An amendment waits for its block, but must be genuine too.
-    /// Returns the number of the newest.
-    pub fn receive_charters(&mut self, steps: &[Arc<Revision>]) -> Result<u32, SuccessionError> {
-        self.learn_epoch(steps)?;
-        let mut lineage = self.lineage().clone();
-        lineage.admit_newer(steps).map(|()| lineage.newest().number)
-    }
-
     fn follow_lineage(&mut self) {
         let (lineage, in_force) = (self.ledger.lineage(), self.ledger.map().charter());
         if lineage.newest().number >= self.charter.number {

@@ -1,7 +1,7 @@
 //! After an epoch, the map takes nodes' outlines of what ranges did on the discarded branch.
 
 use countersign_rules::bounds::{ADOPTION_MS, IDS_SKIPPED_PER_NUMBER};
-use countersign_rules::{OperatorSplit, first_id_after_epoch};
+use countersign_rules::{OperatorMerge, OperatorSplit, first_id_after_epoch};
 use countersign_types::block::Epoch;
 use countersign_types::order::{Outline, Partner, Seat, Shape, Statement, Task};
 use countersign_types::{CopyId, Span};
@@ -164,6 +164,26 @@ fn a_range_of_the_past_is_ended_only_if_no_voter_of_its_keys_is_past_the_map() {
     assert!(
         log.map.is_replaced(child) && !log.map.is_namesake(child, b"b") && log.map.is_namesake(child, b"c")
     );
+}
+
+#[test]
+fn a_range_whose_id_the_other_side_of_a_fork_gave_out_is_adopted_once_its_namesake_has_merged_away() {
+    let mut log = cluster();
+    let mut branch = log.clone();
+    let id = split(&mut log, RANGE, "b");
+    assert_eq!(id, split(&mut branch, RangeId(239), "x"));
+    begin_epoch(&mut log);
+    log.draw();
+    settle(&mut log);
+    log.log(&[Entry::Merge(log.endorse(OperatorMerge { ranges: vec![id], until_ms: u64::MAX }))]);
+    log.offer_to_merge(&[RANGE, id], &[id]);
+    settle(&mut log);
+    log.finish_orders();
+    assert!(log.map.is_merged(id));
+
+    let ahead = [RangeId(239), id].map(|range| knows(branch.map.shape(range).unwrap()));
+    say(&mut log, &voters(&branch, RangeId(239)), &ahead);
+    assert_eq!(log.map.shape(id), branch.map.shape(id));
 }
 
 /// Notes name a range by its id, so a range cannot take another.
