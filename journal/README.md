@@ -178,6 +178,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [A batch of writes ran twice](batch-applied-twice.md)
 - [A repair skipped its only destination for ten times `dead_after`](blamed-learner-skipped.md)
 - [After an outage, a connection that filled its link was refused for good](busy-connection-refused-for-good.md)
+- [A coordinator that ordered repairs as fast as it could was dismissed](busy-coordinator-dismissed.md)
 - [A value that was altered in the leader's cache made its key unreadable](cached-row-altered.md)
 - [`can-stop` called a node safe to stop with two approvers and no coordinator](can-stop-ignores-other-roles.md)
 - [A clean stop proved nothing after two approvers were replaced](clean-stop-unproved-after-new-approvers.md)
@@ -185,6 +186,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [After an epoch the console's search lacked its history for 30 s](console-history-after-epoch.md)
 - [Two hung approvers made the console blame itself](console-hung-approvers.md)
 - [The console drew a key's spaces as one](console-key-spaces.md)
+- [The console made a file that was named after a password](console-makes-password-a-file.md)
 - [The console said more of a repair than it knew](console-says-too-much.md)
 - [Each copy kept memory in the size of its largest command](copies-keep-tables.md)
 - [After 1,024 starts, a vouch covered an old disk again](crash-loop-ends-fencing.md)
@@ -199,6 +201,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [A displaced process confirmed an old value](displaced-process-confirms-read.md)
 - [An image past a split deleted a version of a disputed row](disputed-version-lost-in-split.md)
 - [A disputed version was lost with its node](disputed-version-lost.md)
+- [`disputes` and a settlement passed what they had not checked](disputes-passes-unheard-nodes.md)
 - [Running processes did not outlast an outage of DNS](dns-outage-stops-running-router.md)
 - [A drain never ended beside a node that its peers could not reach](drain-blocked-beside-cut-node.md)
 - [A retirement took a disputed version from a node that had been repaired around](drain-retires-disputed-version.md)
@@ -229,7 +232,9 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [An export replaced an earlier file](export-replaces-file.md)
 - [A WATCH that was left behind spoiled a pooled connection for good](failed-read-spoils-node-pool.md)
 - [False entries in a block beyond a gap raised no alert](false-entries-beyond-a-gap.md)
+- [False testimony, repeats and outdated commands raised no alert](false-testimony-unreported.md)
 - [`charter --fetch` kept an amendment that the log had refused](fetch-keeps-refused-amendment.md)
+- [Both sides of a fork gave one id to different ranges](fork-gives-one-id-twice.md)
 - [An empty copy on a full disk erased another range's rows](full-empty-copy-erases-neighbour.md)
 - [The node that filled first never applied the deletes](full-node-never-purges.md)
 - [A full voter cannot stand in for one that fails](full-voter-cannot-stand-in.md)
@@ -268,6 +273,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [A range stopped when its followers' memory was cut during an outage](memory-cut-in-outage.md)
 - [A merge during a backup let the upper range's ids expire](merge-during-backup-drops-ids.md)
 - [A range that kept absorbing its neighbours never ticked](merges-stop-id-clock.md)
+- [A map that an epoch had left wrong got honest nodes accused](mistaken-map-accuses-honest-image.md)
 - [A removal waited for ever for a voter that answered pings](move-waits-for-partly-cut-voter.md)
 - [A move never ended beside a third voter that was stalled or full](move-waits-for-stalled-voter.md)
 - [A new accusation was shown as ended](new-accusation-shown-as-ended.md)
@@ -276,11 +282,13 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [A node erased its disk at a rotation of its key, while a range needed it](new-voter-erases-itself.md)
 - [A write overtook one that got NOLOG](nolog-leaves-a-gap.md)
 - [A restart forgot that a witness had called the disk old](objections-lost-in-restart.md)
+- [An observer's key could raise critical accusations](observer-accuses-approvers.md)
 - [An empty router with an old charter file takes a rival log](old-charter-file-takes-rival-log.md)
 - [A disk that a witness knew to be old could be vouched for](old-disk-vouched.md)
 - [Two processes counted as one node](old-host-returns.md)
 - [A range forgot the router that had run longest](old-router-forgotten.md)
 - [A copy that had once been full kept nothing at a later rebuild](once-full-keeps-nothing.md)
+- [One approver can make the audit of a sound log fail](one-approver-fails-audit.md)
 - [One failed request stopped a backup to S3](one-s3-fault-stops-backup.md)
 - [Reads that worked hid one that hung](one-table-hangs.md)
 - [A sound node was replaced for an outage that was not its own](outage-counts-as-crash-loop.md)
@@ -367,13 +375,16 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [`draft` and `disputes` went on with one approver's word](unconfirmed-charter.md)
 - [A purge that got UNKNOWN deleted later writes](unknown-delrange-lands-late.md)
 - [A restart stopped a split's upper half while the log was stopped](unmapped-child-lacks-copy.md)
+- [An epoch that was signed and never submitted stayed usable](unsubmitted-epoch-stays-usable.md)
 - [An upgrade beside a down node stopped its ranges, and every advised command was refused](upgrade-beside-down-node-stalls.md)
 - [An upgrade beside a down node had a sound disk called old](upgrade-calls-sound-disk-old.md)
 - [Ids that an earlier release had restored expired before their keys opened](upgrade-in-restore-expires-ids.md)
 - [A lying node could stop a range for good by using up its terms](used-up-terms.md)
 - [`verify` passed a backup whose signature was damaged](verify-skips-signature.md)
 - [Operators vouched for a clone whose original still served](vouched-clone-old-read.md)
+- [`status` did not say why a range waited for witnesses](wait-for-witnesses-unexplained.md)
 - [A waiver could not be submitted twice](waiver-not-repeatable.md)
+- [`status` can call a range whole for a heartbeat too long](whole-for-a-heartbeat.md)
 - [A former survivor with a new disk made its range again, empty](wiped-survivor-rebuilds-again.md)
 - [Three small faults of a session](write-once-refusal-unlogged.md)
 - [Writers outrun a very slow new copy](writers-outrun-repair.md)

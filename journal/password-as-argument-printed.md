@@ -6,8 +6,8 @@
 
 **Cause.** A password cannot be told from a file's name, and errors name their files.
 
-**Fix.** Nothing tries to tell them apart. A password file that does not exist is not named, and the console's text names only its default file.
+**Fix.** Nothing tries to tell them apart. A password file that does not exist is not named.
 
 **Test.** `a_password_that_is_given_in_place_of_its_file_is_not_quoted`.
 
-**Cost.** A mistyped name is not repeated either. The console still makes a missing file under the name that it is given, and `--json` returns that name, which scripts read.
+**Cost.** A mistyped name is not repeated either. The console [no longer makes](console-makes-password-a-file.md) a file that it is given.

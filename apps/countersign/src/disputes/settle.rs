@@ -110,7 +110,8 @@ pub fn submit(
     within: Duration,
     json: bool,
 ) -> Result<()> {
-    _ = panel.learn_charters();
+    // Ranges take it though the approvers are down, but the charter file may lack the nodes that have the disputes.
+    let confirmed = panel.confirm_charters();
     let (mut nodes, deadline) = (Nodes::connect(access, panel)?, Instant::now() + within);
     let (mut was_open, mut refusal) = (false, None);
     let unheard = loop {
@@ -133,6 +134,8 @@ pub fn submit(
         "no node that answers has these disputes open, but {} did not answer; submit it again when they do",
         unheard.join(" ")
     );
+    confirmed
+        .context("no node that was asked has these disputes open now, but they may not be today's nodes")?;
     if !was_open {
         note("these disputes had ended already, so nothing was changed");
     }

@@ -11,7 +11,7 @@ use serde_json::json;
 use super::nodes::Nodes;
 use super::{abridge, describe, spell};
 use crate::inspect::Access;
-use crate::output::{note, say, say_json};
+use crate::output::{say, say_json};
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -91,13 +91,18 @@ pub fn run(Args { json, access }: Args) -> Result<()> {
             .map(|(node, value)| (name(node), value.as_ref().map(|it| spell(dispute.row.space, it))))
             .collect()
     };
+    let missed: Vec<_> = unheard.iter().map(|(node, why)| format!("{}: {why}", name(node))).collect();
+    let outcome = confirmed.and_then(|()| {
+        ensure!(missed.is_empty(), "some nodes may hold other disputes or versions ({})", missed.join("; "));
+        Ok(())
+    });
     if json {
         let disputes = disputes.iter().map(|(dispute, held)| {
             json!({ "id": id(dispute), "range": held.range(), "row": describe(&dispute.row), "versions": spelled(dispute, held) })
         });
         let unheard: Vec<_> = unheard.keys().map(name).collect();
         say_json(&json!({ "disputes": disputes.collect::<Vec<_>>(), "unheard": unheard }));
-        return confirmed;
+        return outcome;
     }
     for (dispute, held) in &disputes {
         let range = held.range().expect("a copy has it open");
@@ -110,10 +115,11 @@ pub fn run(Args { json, access }: Args) -> Result<()> {
         }
     }
     if disputes.is_empty() {
-        say("no row is in dispute");
+        say(if outcome.is_ok() {
+            "no row is in dispute"
+        } else {
+            "no node that answered has a row in dispute"
+        });
     }
-    unheard
-        .iter()
-        .for_each(|(node, why)| note(format_args!("{} may hold other versions: {why}", name(node))));
-    confirmed
+    outcome
 }

@@ -51,7 +51,7 @@ pub struct Args {
     /// Where to serve the page and /metrics. Anything but a loopback address needs TLS
     #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:6390")]
     listen: SocketAddr,
-    /// Holds the password of the user `console`; made if it is missing [default: DIR/console-password]
+    /// Holds the password of the user `console` [default: DIR/console-password, which is made if it is missing]
     #[arg(long, value_name = "FILE")]
     password_file: Option<PathBuf>,
     /// Serve over TLS with this PEM certificate chain
@@ -100,11 +100,8 @@ pub fn run(args: Args) -> Result<()> {
         let (status_panel, log_panel) =
             (access.connect()?.with_patience(limits::APPROVER_PATIENCE), access.connect()?);
         let webhook = webhook_file.map(|path| Webhook::load(&path, proxy.as_ref())).transpose()?;
-        let usual = Folder::new(&access.dir)?.console_password();
-        // What was given as a name may be the password itself.
-        let place =
-            password_file.as_ref().map_or(usual.display().to_string(), |_| "the --password-file".into());
-        let password_file = password_file.unwrap_or(usual);
+        let password_file =
+            secrets::password_file(password_file, Folder::new(&access.dir)?.console_password())?;
         let (tls, own) = (TlsArgs { tls_certificate, tls_key }.files(), Arc::<SelfReport>::default());
         let server = Server::bind(listen, secrets::load(password_file.clone(), tls, own.clone())?)?;
 
@@ -120,7 +117,10 @@ pub fn run(args: Args) -> Result<()> {
                 &serde_json::json!({ "url": url, "user": user, "password_file": password_file.display().to_string() }),
             );
         } else {
-            say(format_args!("ready at {url} for the user {user}, whose password is in {place}"));
+            say(format_args!(
+                "ready at {url} for the user {user}, whose password is in {}",
+                password_file.display()
+            ));
         }
         server.serve(feed, replay, spare_descriptors, &own).await
     })

@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Result, ensure};
 use countersign_credentials::{read_password, write_private};
 use countersign_gateway::{Tls, TlsFiles, users};
 use signal_hook::consts::SIGHUP;
@@ -24,20 +24,26 @@ pub struct Secrets {
     pub tls: Option<Tls>,
 }
 
+/// The usual file is made if it is missing. One that is named must exist, since the name may be the password itself.
+pub fn password_file(named: Option<PathBuf>, usual: PathBuf) -> Result<PathBuf> {
+    if let Some(named) = named {
+        ensure!(
+            named.exists(),
+            "the --password-file does not exist; give the name of a file that holds the password"
+        );
+        return Ok(named);
+    }
+    if !usual.exists() {
+        write_private(&usual, users::random_password().as_bytes())?;
+    }
+    Ok(usual)
+}
+
 pub fn load(
     password_file: PathBuf,
     tls_files: Option<TlsFiles>,
     own: Arc<SelfReport>,
 ) -> Result<watch::Receiver<Secrets>> {
-    if !password_file.exists() {
-        // Its name is left out, since it may be a password that was given by mistake.
-        write_private(&password_file, users::random_password().as_bytes()).map_err(|error| {
-            anyhow!(
-                "cannot make the password file: {}",
-                error.reason.split(" at path ").next().unwrap_or_default()
-            )
-        })?;
-    }
     let tls = move || anyhow::Ok(tls_files.as_ref().map(TlsFiles::load).transpose()?);
     let (sender, receiver) = watch::channel(Secrets { login: login(&password_file)?, tls: tls()? });
     own.set_certificate_end(sender.borrow().tls.as_ref());
@@ -67,7 +73,7 @@ fn login(path: &Path) -> Result<blake3::Hash> {
     let password = read_password(path)?;
     ensure!(
         password.len() >= MIN_PASSWORD_BYTES,
-        "the password in {} has fewer than {MIN_PASSWORD_BYTES} characters; remove the file to get a random one",
+        "the password in {} has fewer than {MIN_PASSWORD_BYTES} characters",
         path.display()
     );
     Ok(blake3::hash(format!("{USER}:{password}").as_bytes()))

@@ -29,7 +29,7 @@ fn the_console_needs_its_password_changes_nothing_and_keeps_to_loopback_without_
     assert_eq!(status("GET \u{1}", &console.password), "400");
     assert!(console.ask("GET /", &console.password).contains("content-security-policy: default-src 'none'"));
 
-    let short = cluster.scratch().join("short");
+    let [short, missing] = ["short", "a-password-by-mistake"].map(|name| cluster.scratch().join(name));
     fs::write(&short, "short").unwrap();
     let (taken, short) = (console.address.to_string(), short.to_str().unwrap());
     // Each attempt names a port that is taken, so none could begin to serve if its guard were lost.
@@ -38,6 +38,10 @@ fn the_console_needs_its_password_changes_nothing_and_keeps_to_loopback_without_
         (&["--listen", &everywhere][..], "without TLS"),
         (&["--listen", &taken], "choose another --listen"),
         (&["--listen", &taken, "--password-file", short], "fewer than 16"),
+        (
+            &["--listen", &taken, "--password-file", missing.to_str().unwrap()],
+            "--password-file does not exist",
+        ),
         (&["--listen", &taken, "--webhook-file", short], "one http:// or https:// URL"),
         (&["--listen", &taken, "--key", short], "not a Countersign secret key"),
     ] {
@@ -48,6 +52,7 @@ fn the_console_needs_its_password_changes_nothing_and_keeps_to_loopback_without_
             "wanted {reason:?}, got {complaint:?}"
         );
     }
+    assert!(!missing.exists());
     drop(console);
 
     let made = rcgen::generate_simple_self_signed(["localhost".to_owned()]).unwrap();

@@ -163,7 +163,7 @@ pub struct NodeStats {
     pub unproved: Option<(StartId, u32)>,
     /// Its copies that need an image, and wait for a silent voter to be one of its two sources.
     pub short_of_sources: u32,
-    /// Its copies that do not serve, and cannot let a voter back until more witnesses have recorded that.
+    /// Its copies that cannot let a voter back until more witnesses have recorded that.
     pub short_of_witnesses: u32,
     /// A [ticket](crate::vouch), and how many of its copies have only one source unless operators sign for that.
     pub single_source: Option<(u64, u32)>,
