@@ -384,6 +384,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [Operators vouched for a clone whose original still served](vouched-clone-old-read.md)
 - [`status` did not say why a range waited for witnesses](wait-for-witnesses-unexplained.md)
 - [A waiver could not be submitted twice](waiver-not-repeatable.md)
+- [A move aborted a transaction for no reason](watch-lost-in-move.md)
 - [`status` can call a range whole for a heartbeat too long](whole-for-a-heartbeat.md)
 - [A former survivor with a new disk made its range again, empty](wiped-survivor-rebuilds-again.md)
 - [Three small faults of a session](write-once-refusal-unlogged.md)

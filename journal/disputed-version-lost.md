@@ -10,3 +10,6 @@ They are not offered to `draft settle --keep`, since each is one node's word of 
 **Test.** `a_disputed_version_outlasts_its_node`.
 
 **Cost.** Two notes and one more series of kept rows. A node asks again after each start, so a version may be listed more than once. One whose node dies within about a second of the dispute's beginning is still lost.
+
+**Why that stays.** A version lies on one disk until it has been sent. Sending them all before the dispute begins would lose just the same versions, and leave the row unlisted meanwhile.
+`known_issue_a_disputed_version_outlasts_a_node_that_dies_before_it_has_sent_it` shows it.

@@ -18,7 +18,18 @@ Test: `known_issue_a_write_that_a_leader_refuses_has_no_effect`.
 ## `WATCH`
 
 A follower could look through its own log from the mark on. That gains nothing while a leader can serve old values. It commits a write to the key with B, and keeps it from C. It gives the client a true mark after that write, and has C confirm a read of the old value.
-No entry after the mark touches the key, so every honest check passes, and the update is lost. So this goes with [the two logs](lying-nodes.md#why-there-is-no-v6).
+No entry after the mark touches the key, so every honest check passes, and the update is lost.
+
+It need not even serve an old value. After the `WATCH` it commits a write to the key with B, and then the transaction with C. All that C and the client's router see is an honest run in which B is down and no one wrote the key, and that run must commit.
+So no rule for followers or routers prevents it, and this goes with [the two logs](lying-nodes.md#why-there-is-no-v6). We weighed what would at least force a liar to fork:
+
+| Attempt | Why it fails |
+|---|---|
+| A follower checks its log, and passes what it cannot judge | The liar names a later mark, or fills the log until the follower has dropped the write |
+| It refuses what it cannot judge | Its log begins at its last start or image. An honest leader's entry would stop the range whenever the third voter is down |
+| It only withholds its confirmation | The transaction has run all the same, and honest ones get `UNKNOWN` |
+| A mark holds a hash of the value, which every copy compares | The key is changed, read by the client, and changed back |
+
 Test: `known_issue_a_leader_runs_no_transaction_whose_watch_has_failed`.
 
 ## A snapshot's moment

@@ -33,4 +33,6 @@ The planted bug is `disclaim-any-write`. The router's other tests now give discl
 **Cost.** A new kind of entry, and a new outcome. A forgotten write takes one more entry. It gets `UNKNOWN` if a running follower is far behind, or if its number is from before a follower's start, image or merge;
 the router's later writes have higher numbers. A range that drops threads keeps up to 8,192 numbers, about 300 KB.
 
+The script that undid the first fix has no `UNKNOWN` now, in either of its cases. With a wrong date it made 2,100 and 2,800 writes in 5 s, against 3,400 before, on a crowded machine and with a debug build against a release one.
+
 **What is left** takes two failures: a lying leader, and a follower that it has run the write with and that the router cannot reach.

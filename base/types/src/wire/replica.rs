@@ -12,7 +12,7 @@ use super::write::{InPlace, Logged};
 use super::{Lane, Packed};
 use crate::block::Head;
 use crate::clock::{Elapsed, Outlived, Permit, RangeClock, Tick};
-use crate::command::{Command, Effect, Reply};
+use crate::command::{Command, Effect, Mark, Reply};
 use crate::disk::Space;
 use crate::dispute::{Dispute, DisputeStep, History};
 use crate::order::{Change, Ending, Shape, Step};
@@ -395,6 +395,10 @@ pub enum Body {
     /// For the receiver's version of a disputed row.
     AskVersion(Box<Dispute>),
     Version(Box<(Dispute, Option<Bytes>)>),
+    /// With a nonce. The leader's log begins after these marks.
+    AskUnchanged(u64, Vec<(Bytes, Mark)>),
+    /// No entry through this one has written a key since its mark. With 0, one may have.
+    Unchanged(u64, Index),
 }
 
 /// What one copy made of a logged read.

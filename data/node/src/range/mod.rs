@@ -8,6 +8,7 @@ pub mod decoded;
 pub mod disputed;
 pub mod evaluate;
 pub mod expiry;
+pub mod lookback;
 pub mod opening;
 pub mod past;
 pub mod payload;

@@ -16,6 +16,7 @@ use super::ahead;
 use super::answers::Answers;
 use super::call::{Call, needs_room};
 use super::evaluate;
+use super::lookback;
 use super::payload;
 use super::state::State;
 use super::watch::{self, Watched};
@@ -33,6 +34,8 @@ pub enum Attempt {
     Answered(Outcome),
     /// It has had no effect, and must be tried again.
     Blocked(Blocked),
+    /// The same, once the other voters have been asked about its watched keys.
+    LooksBack,
 }
 
 pub struct Writes {
@@ -123,6 +126,9 @@ impl Writes {
                 return Ok(Attempt::Answered(Outcome::DiskFull));
             }
             return self.purge(copy, (call, span), store, env, out);
+        }
+        if lookback::is_needed(copy, call, env) {
+            return Ok(Attempt::LooksBack);
         }
         if let Command::Atomic { watches, .. } = &mut call.command {
             match watch::check(copy, watches, |index| self.answers.is_agreed(index), &env.budgets, call.class)

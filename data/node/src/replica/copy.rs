@@ -31,10 +31,10 @@ use crate::merge::candidate::Candidate;
 use crate::merge::steps::Poster;
 use crate::range::call::Call;
 use crate::range::check::Checker;
-use crate::range::past;
 use crate::range::query::{self, Query, Read};
 use crate::range::state::{Applied, State, Verified};
 use crate::range::tail::Tail;
+use crate::range::{lookback, past};
 use crate::scrub::comparison::Comparison;
 use crate::scrub::versions::{self, Exchange};
 use crate::split::Splits;
@@ -133,7 +133,10 @@ impl Replica {
 
     #[inline]
     pub fn footprint(&self) -> Footprint {
-        let answers = self.leader.as_ref().map_or(0, |it| it.writes.answers.bytes + it.results.bytes());
+        let answers = self
+            .leader
+            .as_ref()
+            .map_or(0, |it| it.writes.answers.bytes + it.results.bytes() + it.lookback.bytes);
         Footprint {
             log: self.state.raft.log().weight(),
             replies: self.state.summary.sessions.bytes_in_memory(),
@@ -325,6 +328,14 @@ impl Replica {
         self.waiting.push(call.kept());
     }
 
+    /// For a transaction that it has just been offered as the leader.
+    pub fn look_back(&mut self, call: Call, turn: &mut Turn) {
+        match &mut self.leader {
+            Some(leader) => leader.lookback.ask(&self.state, call, turn.env, turn.out),
+            None => turn.spawned.released.push(call),
+        }
+    }
+
     fn release_waiting(&mut self, turn: &mut Turn) {
         self.waiting_bytes = 0;
         turn.spawned.released.extend(std::mem::take(&mut self.waiting));
@@ -430,6 +441,13 @@ impl Replica {
             }
             (Body::Outlived(signed), Some(leader)) => {
                 leader.expiry.permit(&self.state, from, *signed, env, turn.out)
+            }
+            (Body::AskUnchanged(nonce, watches), None) if is_from_leader => {
+                let through = lookback::answer(&self.state, watches, env, turn.out);
+                turn.out.send(from, Body::Unchanged(nonce, through))
+            }
+            (Body::Unchanged(nonce, through), Some(leader)) => {
+                turn.spawned.released.extend(leader.lookback.note(from.node, nonce, through, env))
             }
             (Body::Doubt(since), Some(_)) => Tail::log_doubt(&mut self.state, since, env, turn.out),
             (body, _) => self.scrubbing().handle(from, body, turn),
@@ -718,6 +736,7 @@ impl Replica {
             leader.give_way(&mut self.state, false, turn);
             leader.ticker.ask_if_due(&mut self.state, false, env, turn.out);
             leader.writes.answers.tick(self.state.applied(), env, turn.out);
+            leader.lookback.tick(&mut turn.spawned.released, env, turn.out);
             leader.results.tick(&self.state, env, turn.out);
             leader.disputes.tick(&self.state, self.comparison.is_suspicious(), env, turn.out);
         } else if let Some((order, _)) = self.state.open_order(env) {

@@ -20,6 +20,7 @@ use crate::range::ahead::Newest;
 use crate::range::call::Call;
 use crate::range::evaluate;
 use crate::range::expiry::{self, Expired, Expiry};
+use crate::range::lookback::Lookback;
 use crate::range::opening::Opener;
 use crate::range::past::{self, Sweeper, Swept};
 use crate::range::query::{self, Query, Read};
@@ -49,6 +50,7 @@ pub struct Leader {
     pub splits: Splits,
     pub driver: Box<Driver>,
     pub results: Results,
+    pub lookback: Lookback,
     pub disputes: Disputes,
     pub expiry: Box<Expiry>,
     pub ticker: Ticker,
@@ -74,6 +76,7 @@ impl Leader {
             splits: Splits::default(),
             driver: Box::default(),
             results: Results::default(),
+            lookback: Lookback::default(),
             disputes: Disputes::default(),
             expiry: Box::default(),
             ticker: Ticker::default(),
@@ -234,9 +237,10 @@ impl Leader {
     }
 
     /// Answers whoever waits for this leader.
-    pub fn interrupt(mut self, Turn { out, .. }: &mut Turn) {
+    pub fn interrupt(mut self, Turn { out, spawned, .. }: &mut Turn) {
         self.writes.answers.interrupt_all(out);
         self.results.interrupt_all(out);
+        spawned.released.extend(self.lookback.into_calls());
     }
 
     /// Goes on with the range's open order, if it has one.

@@ -189,6 +189,50 @@ fn an_older_clusters_range_takes_no_leaders_time_before_its_first_tick() {
     assert!(!rig.expires(72 * HOUR_MS), "the id is gone");
 }
 
+/// The copy cannot tell the entry from one that 0.3.0 logged as it crashed, and cannot recover without it.
+#[test]
+#[should_panic(expected = "it took a time that no one had counted")]
+fn known_issue_a_range_that_has_never_ticked_takes_no_leaders_time_after_a_power_cut() {
+    let mut rig = Rig::upgraded();
+    rig.pay();
+    (0..10).for_each(|_| drop(tick(&mut rig)));
+    rig.restart();
+    let (shape, after, nonce) = (rig.shape.clone(), rig.copy().last, rig.node.start_id());
+    for approver in rig.genesis.clone().charter.with_role(Role::Approver) {
+        let head = rig.node.chain().head();
+        rig.send(
+            approver,
+            HealthMessage::HeartbeatAck { nonce, head, your_mark: None, suspects: Vec::new() },
+        );
+        rig.record_start(approver);
+    }
+    shape.voters[1..].iter().for_each(|voter| rig.record_start(voter.node));
+    let last = Position { index: after.index + 1, ..after };
+    let jump = <Action>::Inspect(Inspection { from: Cursor::START, clock_ms: HOUR_MS }.into()).to_payload();
+    let logs = [(last, vec![Entry::new(last, jump.into())]), (after, Vec::new())];
+    let mut sent = Vec::new();
+    for _ in 0..200 {
+        sent.extend(tick(&mut rig));
+        for body in bodies(std::mem::take(&mut sent)) {
+            for (&voter, (last, entries)) in shape.voters[1..].iter().zip(logs.clone()) {
+                let slice =
+                    Slice { after, entries: entries.into(), commit: after.index, held: 0, oldest: true };
+                let status =
+                    Status { last, whole: true, ..Status::of_members(shape.version, shape.voters.clone()) };
+                let answer = match body {
+                    Body::Raft(RaftMessage::AskStatus { nonce }) => {
+                        RaftMessage::Status { nonce, status: status.into() }
+                    }
+                    Body::Raft(RaftMessage::Fetch { .. }) => RaftMessage::Fetched { slice, last },
+                    _ => continue,
+                };
+                sent.extend(rig.tell(voter, 1, [Body::Raft(answer)]));
+            }
+        }
+    }
+    assert_eq!(rig.copy().last, after, "it took a time that no one had counted");
+}
+
 #[test]
 fn a_follower_signs_for_the_end_of_ids_by_its_own_charter_and_clock() {
     let mut rig = Rig::ticking();

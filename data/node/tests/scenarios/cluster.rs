@@ -102,6 +102,8 @@ pub struct Cluster {
     pub behind_ms: BTreeMap<ProcessId, Millis>,
     /// The memory for unapplied entries that nodes get at their next start, where that is not the usual.
     pub pending_bytes: BTreeMap<ProcessId, usize>,
+    /// The memory for logs that nodes get at their next start.
+    pub log_bytes: usize,
     /// The range whose receipts reach no approver.
     pub lost_receipts: Option<RangeId>,
     pub reported: BTreeSet<Kind>,
@@ -154,6 +156,7 @@ impl Cluster {
             ahead_ms: BTreeMap::new(),
             behind_ms: BTreeMap::new(),
             pending_bytes: BTreeMap::new(),
+            log_bytes: LOG_BYTES,
             lost_receipts: None,
             reported: BTreeSet::new(),
             details: BTreeSet::new(),
@@ -185,8 +188,11 @@ impl Cluster {
             Some(Role::Node) => {
                 let page = Some(Box::new(disk.page()) as _);
                 let disks = Disks { wal: Box::new(disk.wal()), store: Box::new(disk.store()), files, page };
-                let mut options =
-                    Options { log_bytes: LOG_BYTES, missed_bytes: self.missed_bytes, ..Options::default() };
+                let mut options = Options {
+                    log_bytes: self.log_bytes,
+                    missed_bytes: self.missed_bytes,
+                    ..Options::default()
+                };
                 options.pending_bytes = self.pending_bytes.get(&id).copied().unwrap_or(options.pending_bytes);
                 Program::Node(Node::open(start, disks, options, now)?.into())
             }

@@ -34,3 +34,4 @@ mod stops;
 mod tags;
 mod unnoticed;
 mod versions;
+mod watches;

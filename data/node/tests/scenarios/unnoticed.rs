@@ -3,9 +3,10 @@
 use countersign_types::command::Op;
 use countersign_types::disk::{Space, Store};
 use countersign_types::report::Kind;
+use countersign_types::wire::replica::Body;
 use countersign_types::{Millis, Role};
 
-use crate::altered::has_manifest;
+use crate::altered::{bodies, has_manifest};
 use crate::cluster::{Cluster, DEAD_AFTER_MS, FIRST, bytes, found};
 use crate::disputes::{dispute, strand_a_write};
 
@@ -77,8 +78,21 @@ fn a_key_that_is_wrong_on_the_leader_does_not_wait_for_the_whole_range_to_be_has
 
 #[test]
 fn a_disputed_version_outlasts_its_node() {
+    lose_a_holder_of_a_version(false);
+}
+
+/// Until a version has been sent, it lies on one disk.
+#[test]
+#[should_panic(expected = "no node has the version")]
+fn known_issue_a_disputed_version_outlasts_a_node_that_dies_before_it_has_sent_it() {
+    lose_a_holder_of_a_version(true);
+}
+
+fn lose_a_holder_of_a_version(is_unsent: bool) {
     let mut cluster = Cluster::new(4, 1);
     let [.., sound] = cluster.voters();
+    let has_version = |body: &Body| matches!(body, Body::Version(_));
+    cluster.lose(move |sent| is_unsent && sent.from.id == sound && bodies(sent).iter().any(has_version));
     let is_held = |cluster: &Cluster| {
         let spaces = |node| [Space::Data, Space::Kept].map(|space| cluster.disk(node).contents(space));
         let mut rows = cluster.with_role(Role::Node).into_iter().flat_map(spaces).flatten();
@@ -86,7 +100,7 @@ fn a_disputed_version_outlasts_its_node() {
     };
     cluster.set("k", "the true value");
     dispute(&mut cluster, Space::Data, b"k");
-    cluster.run(10_000);
+    cluster.run(if is_unsent { 0 } else { 10_000 });
     assert!(is_held(&cluster));
     cluster.lose_power(sound);
     cluster.disk(sound).wipe();
