@@ -22,4 +22,4 @@ A delete that does name one is refused, and its own keys are noted.
 On a connection whose writes to that tag never pause, each refusal bars the next, so they go on failing after there is room, until one pause.
 
 **Two mistakes in the first version,** both found by its independent test. Past the bound on keys, queued writes were refused without renewing the bar, so one could still be overtaken (`barred-write-overtaken`).
-And a bar that was renewed for a second had everything refused, as for a tag that is down. On a connection that streams, that never ended, and it stopped other tags and the deletes too (`full-tag-stops-stream`).
+And a bar that was renewed for a second had everything refused, as for a tag that is down. On a connection that streams, that never ended, and it stopped other tags and the deletes too (`full-tag-stops-stream`). A third has [its own page](tagfull-overtaken-in-long-pipeline.md).

@@ -6,11 +6,12 @@
 //!
 //! A write that found no room is different, since deletes are the cure and would wait behind it for ever. Reads pass it,
 //! and so do plain deletes that name no key of a refused write, for it is all the same in which order those take effect.
+//! A key stays barred for as long as its tag does: a client that is still writing its pipeline has read no refusal yet.
 //!
 //! A bar ends in three steps: the reply leaves, the input that had come by then is read, and its requests are started.
 //! Only the owner of the socket sees the first two, and tells of them with a [`Replied`].
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 
 use countersign_types::command::{Command, Op};
 use countersign_types::{Bytes, Failure, Millis};
@@ -18,7 +19,8 @@ use foldhash::HashMap;
 
 use crate::frame::Frame;
 use crate::lanes::is_before;
-use crate::limits::{MAX_BARRED_KEY_BYTES, MAX_BARS, RENEWED_BAR_MS};
+use crate::limits::{MAX_BARS, RENEWED_BAR_MS};
+use crate::refused_keys::RefusedKeys;
 
 /// How far a connection's replies had got: the number of the first entry without one.
 #[derive(Clone, Copy, Debug)]
@@ -83,9 +85,7 @@ struct Bar {
 #[derive(Debug, Default)]
 pub(crate) struct Bars {
     bars: HashMap<Scope, Bar>,
-    /// The keys of the writes that found no room, each with the last entry that named it, and their memory.
-    keys: BTreeMap<Bytes, u32>,
-    key_bytes: usize,
+    keys: RefusedKeys,
     /// Whether it was overload that barred everything.
     pub(crate) is_for_overload: bool,
     /// A count of requests, and what it must reach before the failures among those replies bar nothing more.
@@ -100,7 +100,7 @@ impl Bars {
     }
 
     pub(crate) fn bytes(&self) -> usize {
-        self.bars.capacity() * size_of::<(Scope, Bar)>() + self.key_bytes
+        self.bars.capacity() * size_of::<(Scope, Bar)>() + self.keys.bytes()
     }
 
     #[inline]
@@ -121,23 +121,20 @@ impl Bars {
         [Full::Disk, Full::Tag].into_iter().find(|&full| self.has(Scope::Growth(lane, full)))
     }
 
-    /// Whether a write that found no room has named this key.
-    pub(crate) fn has_key(&self, key: &[u8]) -> bool {
-        self.keys.contains_key(key)
+    /// Whether a write that found no room may have named this key.
+    pub(crate) fn has_key(&self, lane: u32, key: &[u8]) -> bool {
+        self.keys.may_have(lane, key)
     }
 
     /// Whether this write may take effect before those that found no room.
-    pub(crate) fn lets_pass(&self, write: &Command) -> bool {
+    pub(crate) fn lets_pass(&self, lane: u32, write: &Command) -> bool {
         match write {
-            Command::Purge { span } => {
-                self.keys.range(span.start.clone()..).next().is_none_or(|(key, _)| !span.contains(key))
-            }
-            _ => countersign_kv::only_deletes(write) && !named_keys(write).any(|key| self.has_key(key)),
+            Command::Purge { span } => !self.keys.may_have_any_in(span),
+            _ => countersign_kv::only_deletes(write) && !named_keys(write).any(|key| self.has_key(lane, key)),
         }
     }
 
-    /// Notes that the entry with this number has been refused for want of room. Past the keys that can be told apart, all
-    /// of its lane is barred.
+    /// Notes that the entry with this number has been refused for want of room.
     pub(crate) fn raise_for_room<'a>(
         &mut self,
         lane: u32,
@@ -146,16 +143,7 @@ impl Bars {
         keys: impl Iterator<Item = &'a Bytes>,
     ) {
         self.raise(Scope::Growth(lane, full), number);
-        for key in keys {
-            if let Some(last) = self.keys.get_mut(key) {
-                *last = if is_before(*last, number) { number } else { *last };
-            } else if self.key_bytes < MAX_BARRED_KEY_BYTES {
-                self.key_bytes += key_bytes(key);
-                self.keys.insert(Bytes::copy_from_slice(key), number);
-            } else {
-                return self.raise(Scope::Lane(lane), number);
-            }
-        }
+        keys.for_each(|key| self.keys.add(lane, key));
     }
 
     /// Notes that the entry with this number has failed.
@@ -187,8 +175,9 @@ impl Bars {
     pub(crate) fn lift(&mut self, now_ms: Millis) {
         while let Some((_, Replied(end))) = self.ends.pop_front_if(|(due, _)| *due <= self.started) {
             self.bars.retain(|_, bar| !is_before(bar.last, end));
-            let ended = self.keys.extract_if(.., |_, last| is_before(*last, end));
-            self.key_bytes -= ended.map(|(key, _)| key_bytes(&key)).sum::<usize>();
+            let mut keys = std::mem::take(&mut self.keys);
+            keys.retain(|lane| self.covers(lane) || self.full(lane).is_some());
+            self.keys = keys;
             let renewed = self
                 .bars
                 .iter_mut()
@@ -211,8 +200,4 @@ impl Bars {
 pub(crate) fn named_keys(command: &Command) -> impl Iterator<Item = &Bytes> {
     let watches = if let Command::Atomic { watches, .. } = command { &watches[..] } else { &[] };
     command.ops().iter().flat_map(Op::keys).chain(watches.iter().map(|(key, _)| key))
-}
-
-fn key_bytes(key: &[u8]) -> usize {
-    key.len() + 2 * size_of::<(Bytes, u32)>()
 }

@@ -30,6 +30,7 @@ mod listing;
 mod login;
 mod parser;
 mod purge;
+mod refused_keys;
 mod request;
 mod scatter;
 mod service;

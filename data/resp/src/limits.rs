@@ -32,7 +32,7 @@ pub(crate) const HELD_BACK_MS: Millis = STALLED_MS + 200;
 pub(crate) const OVERDUE_MS: Millis = ANSWER_WITHIN_MS - 500;
 /// Failed writes bar this many tags one by one, and beyond that everything.
 pub(crate) const MAX_BARS: usize = 2 * MAX_REQUESTS;
-/// Writes that found no room bar deletes key by key up to this, which is some 40,000 short keys, and then tag by tag.
+/// Writes that found no room bar deletes key by key up to this, which is some 40,000 short keys, and then by their beginnings.
 pub(crate) const MAX_BARRED_KEY_BYTES: usize = 4 << 20;
 /// A tag that stays barred for this long, only because each refused write bars the next, has everything refused.
 pub(crate) const RENEWED_BAR_MS: Millis = 1_000;

@@ -55,9 +55,9 @@ impl Session {
     /// ones in its turn.
     pub(super) fn bar_for_room(&mut self, number: u32, lane: u32, write: &Command) -> Option<Barred> {
         if let Command::Purge { .. } = write {
-            return (!self.bars.lets_pass(write)).then_some(Barred::Failure);
+            return (!self.bars.lets_pass(lane, write)).then_some(Barred::Failure);
         }
-        let full = self.bars.full(lane).filter(|_| !self.bars.lets_pass(write))?;
+        let full = self.bars.full(lane).filter(|_| !self.bars.lets_pass(lane, write))?;
         self.bars.raise_for_room(lane, full, number, named_keys(write));
         Some(Barred::NoRoom(full))
     }

@@ -384,7 +384,7 @@ impl Session {
         let keys = if writes || !self.bars.is_empty() { scattering.scatter.keys() } else { &[] };
         let lanes: Vec<_> = keys.iter().map(|key| lane_of(service, key)).collect();
         let is_barred = lanes.iter().any(|&lane| self.bars.covers(lane))
-            || (writes && keys.iter().any(|key| self.bars.has_key(key)));
+            || (writes && keys.iter().zip(&lanes).any(|(key, &lane)| self.bars.has_key(lane, key)));
         if admission == Admission::Refuse || is_barred {
             let frame = if admission == Admission::Refuse { Frame::Overloaded(1) } else { Frame::Barred };
             self.push_done(service, entry, frame);
@@ -412,7 +412,7 @@ impl Session {
             let ((lane, command), writes, unlogged) =
                 (encode(service, command, *snapshot), *writes, *unlogged);
             let (name, arrived_ms, protocol) = (*name, *arrived_ms, self.login.protocol);
-            let is_barred = self.bars.covers(lane) || (writes && self.bars.has_key(command.key()));
+            let is_barred = self.bars.covers(lane) || (writes && self.bars.has_key(lane, command.key()));
             let barred = is_barred.then_some(Barred::Failure);
             let entry =
                 Entry { name, arrived_ms, protocol, lane, barred, part: Some(part), ..Entry::default() };

@@ -71,6 +71,42 @@ fn reads_and_deletes_of_other_keys_pass_writes_that_found_no_room() {
     }
 }
 
+/// Sends one request after another to a full tag. Each reply leaves when the next request has begun to arrive.
+fn stream(world: &mut World, requests: impl IntoIterator<Item = String>) -> Vec<String> {
+    let mut replies = Vec::new();
+    for request in requests {
+        world.send_bytes(&request.as_bytes()[..1]);
+        replies.extend(world.take_first_words());
+        world.send_bytes(format!("{}\r\n", &request[1..]).as_bytes());
+        run_without_room(world, &Failure::TagFull);
+    }
+    replies.extend(world.take_first_words());
+    replies
+}
+
+/// The larger count is past the memory for whole keys.
+#[test]
+fn a_refused_key_stays_barred_as_long_as_its_tag_and_other_deletes_still_pass() {
+    for count in [3, 5_000] {
+        for (delete, refusal) in
+            [("DEL {a}hold", "-TAGFULL"), ("DEL b {a}hold", "-TRYAGAIN"), ("DELRANGE {a}h {a}i", "-TRYAGAIN")]
+        {
+            let mut world = World::new();
+            world.script("AUTH purger secret; MSET {a}old1 1 {a}old2 1 {a}old3 1 => +OK +OK");
+            let mut requests = vec!["SET {a}hold 1".to_string()];
+            for cure in ["DEL {a}old1", "DEL b {a}old2", "DELRANGE {a}old {a}ole", delete] {
+                requests.extend((0..count).map(|at| format!("SET {{a}}new{at:04}{} 1", "k".repeat(1_000))));
+                requests.push(format!("INCR {{a}}count\r\n{cure}"));
+            }
+            let replies = stream(&mut world, requests);
+            assert_eq!(replies.last().unwrap(), refusal, "{delete} behind {count}");
+            let passed: Vec<_> = replies.iter().filter(|it| !it.starts_with('-')).collect();
+            assert_eq!(passed, [":1", ":1", "+OK"], "{delete} behind {count}");
+            assert!(!world.call(delete).starts_with('-'), "{delete} fails after a pause");
+        }
+    }
+}
+
 #[test]
 fn the_keys_of_refused_writes_take_bounded_memory() {
     let mut world = World::new();
@@ -99,7 +135,7 @@ fn a_write_that_is_barred_past_that_bound_is_not_overtaken_while_its_reply_waits
     world.send("DEL {a}hold");
     world.complete(slow.unwrap());
     world.run_commands();
-    assert_eq!(world.take_first_words(), ["$-1", "-TRYAGAIN", "-TRYAGAIN"]);
+    assert_eq!(world.take_first_words(), ["$-1", "-TAGFULL", "-TAGFULL"]);
 }
 
 #[test]
