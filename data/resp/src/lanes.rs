@@ -18,6 +18,7 @@ use std::iter::successors;
 use std::ops::{Index, IndexMut};
 
 use countersign_kv::MAX_REPLY_BYTES;
+use countersign_types::command::Value;
 use countersign_types::encoded::{EncodedCommand, EncodedReply, Form};
 use countersign_types::keys::MAX_VALUE_BYTES;
 use countersign_types::{Bytes, Failure, Millis, prefetch};
@@ -116,7 +117,7 @@ pub struct Flight {
     /// How many of the largest values the reply could hold.
     values: u8,
     commands: u16,
-    /// Set once a batch has had to be divided. It doubles with each that succeeds.
+    /// Set once a batch has had to be divided. It doubles with each that runs, even if a command declines.
     max_commands: u16,
     is_repeat: bool,
 }
@@ -354,7 +355,9 @@ impl Lanes {
         let front = self.place(number);
         let flight = self.land(front);
         self.read = MAX_IN_FLIGHT.min(self.read + usize::from(flight.values));
-        let was_cut_short = flight.max_commands > 0 && result.as_ref().is_ok_and(|it| it.fault().is_none());
+        let has_run =
+            |reply: &EncodedReply| reply.fault().is_none_or(|it| Value::Fault(it).aborts_command().is_none());
+        let was_cut_short = flight.max_commands > 0 && result.as_ref().is_ok_and(has_run);
         let next = match result {
             Ok(_) if flight.commands == 1 => self.settle_one(front, result, absorb),
             _ => self.settle_several(front, result, absorb),

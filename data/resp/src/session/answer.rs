@@ -21,6 +21,10 @@ impl Session {
         if std::mem::take(&mut self.had_large_reply) {
             self.flowing_until_ms = now_ms + ANSWER_WITHIN_MS;
         }
+        let since_ms = now_ms.saturating_sub(self.moved_ms);
+        if self.had_result && since_ms < STALLED_MS && self.crosses_ranges_repeatedly() {
+            self.crossing_ms += since_ms;
+        }
         if std::mem::take(&mut self.had_result) || self.lanes.unanswered().len() == 0 {
             self.moved_ms = now_ms;
         }
@@ -56,6 +60,11 @@ impl Session {
         }
     }
 
+    fn crosses_ranges_repeatedly(&self) -> bool {
+        let running = usize::from(self.running_alone && self.starting.crosses_ranges);
+        running + self.waiting.iter().filter(|it| it.request.crosses_ranges()).take(2).count() >= 2
+    }
+
     /// Whether the cluster is what holds up most of its requests, and not its own client, its log or one that is stuck.
     fn waits_for_cluster(&self) -> bool {
         let open = self.lanes.unanswered().filter(|entry| entry.is_open()).count();
@@ -71,7 +80,7 @@ impl Session {
             entry.arrived_ms + entry.job.as_ref().map_or(ANSWER_WITHIN_MS, |job| job.task.patience_ms())
                 <= now_ms
         };
-        let mut unstarted = self.waiting.front().map(|it| it.arrived_ms).into_iter();
+        let mut unstarted = self.waiting.front().map(|it| it.began_ms(self.crossing_ms)).into_iter();
         self.lanes.unanswered().next().is_some_and(is_late)
             && (now_ms >= self.flowing_until_ms
                 || self.lanes.unanswered().any(|entry| entry.writes() && is_late(entry))

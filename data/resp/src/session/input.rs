@@ -94,7 +94,8 @@ impl Session {
             let bytes = size_of::<Waiting>() + bytes + request.extra_bytes();
             self.pending_bytes += bytes;
             let admission = if self.is_overdue { Admission::Refuse } else { admission };
-            let request = Waiting { command, request, admission, arrived_ms, bytes };
+            let request =
+                Waiting { command, request, admission, arrived_ms, crossing_ms: self.crossing_ms, bytes };
             if self.waiting.is_empty() && self.may_start(request.request.runs_alone()) {
                 self.begin(service, request);
             } else {

@@ -29,7 +29,8 @@ use crate::frame::Frame;
 use crate::job::{Job, Step, Task};
 use crate::lanes::{Entry, Flight, Lanes, Outcome, State, Ticket, passed_on};
 use crate::limits::{
-    ANSWER_WITHIN_MS, KEPT_REQUESTS, LARGE_REPLY_BYTES, MAX_HELD_BYTES, MAX_PARTS, MAX_REQUESTS,
+    ANSWER_WITHIN_MS, KEPT_REQUESTS, LARGE_REPLY_BYTES, MAX_HELD_BYTES, MAX_PARTS, MAX_QUEUED_MS,
+    MAX_REQUESTS,
 };
 use crate::login::Login;
 use crate::parser::Parser;
@@ -50,7 +51,16 @@ struct Waiting {
     request: Request,
     admission: Admission,
     arrived_ms: Millis,
+    /// The session's, when it arrived.
+    crossing_ms: Millis,
     bytes: usize,
+}
+
+impl Waiting {
+    /// When its time began, given the session's present `crossing_ms`.
+    fn began_ms(&self, crossing_ms: Millis) -> Millis {
+        self.arrived_ms + (crossing_ms - self.crossing_ms).saturating_sub(MAX_QUEUED_MS)
+    }
 }
 
 /// The last request, while some of its parts have no entry yet.
@@ -70,6 +80,7 @@ struct Scattering {
 struct Starting {
     command: Option<CommandId>,
     admission: Admission,
+    crosses_ranges: bool,
     denial: Option<Box<Record>>,
     snapshot: Option<SnapshotId>,
     /// Hashes of the tags that it would watch, up to one more than may be.
@@ -93,6 +104,8 @@ pub struct Session {
     had_result: bool,
     moved_ms: Millis,
     is_stalled: bool,
+    /// For how long results have kept coming while it had several requests that [cross ranges](MAX_QUEUED_MS).
+    crossing_ms: Millis,
     /// Whether the input that it has no room for is [about to be late](crate::limits::OVERDUE_MS).
     is_overdue: bool,
     login: Login,
@@ -130,6 +143,7 @@ impl Session {
             had_result: true,
             moved_ms: 0,
             is_stalled: false,
+            crossing_ms: 0,
             is_overdue: false,
             login: Login::new(service.next_connection_id()),
             has_lapsed: false,
@@ -310,11 +324,13 @@ impl Session {
     }
 
     fn begin(&mut self, service: &mut Service, next: Waiting) {
-        let Waiting { command: name, request, admission, arrived_ms, bytes } = next;
+        let arrived_ms = next.began_ms(self.crossing_ms);
+        let Waiting { command: name, request, admission, bytes, .. } = next;
         let admission = self.admission(admission);
         self.bars.count_start();
         self.running_alone = request.runs_alone();
-        self.starting = Starting { command: name, admission, ..Starting::default() };
+        let crosses_ranges = request.crosses_ranges();
+        self.starting = Starting { command: name, admission, crosses_ranges, ..Starting::default() };
         let start = self.start(service, request);
         let (denial, snapshot) = (self.starting.denial.take(), self.starting.snapshot);
         let entry = Entry { name, arrived_ms, protocol: self.login.protocol, ..Entry::default() };

@@ -8,14 +8,18 @@ use countersign_resp::Session;
 use countersign_resp::access::{AccessLog, Event, Position, Record, Sink};
 use countersign_types::command::Reply;
 use countersign_types::keys::MAX_VALUE_BYTES;
-use countersign_types::{Failure, Span};
+use countersign_types::{Failure, Millis, Span};
 
 use crate::world::{World, user};
 
 /// Each round trip takes 10 ms.
 fn run_slowly(world: &mut World) {
+    run_at_pace(world, 10);
+}
+
+fn run_at_pace(world: &mut World, trip_ms: Millis) {
     while let commands @ [_, ..] = &world.take_commands()[..] {
-        world.service.now_ms += 10;
+        world.service.now_ms += trip_ms;
         world.wait_until(world.service.now_ms);
         commands.iter().for_each(|command| world.complete(command.clone()));
     }
@@ -181,6 +185,56 @@ fn records_that_exist_already_fail_no_others_of_a_pipeline() {
         run_slowly(&mut world);
         let expected: Vec<_> = (0..2_000).map(|at| if at % every == 0 { "-NOPERM" } else { "+OK" }).collect();
         assert!(world.take_first_words() == expected, "with one in {every}");
+    }
+}
+
+#[test]
+fn writes_that_are_declined_behind_such_a_record_still_share_round_trips() {
+    let mut world = World::new();
+    world.call("SET {a}r 1; AUTH teller secret");
+    world.send(&format!("SET {{a}}r 2{}", "; ADJUST {a}balance -1 MIN 0".repeat(2_000)));
+    run_slowly(&mut world);
+    let replies = world.take_first_words();
+    assert!(replies[0] == "-NOPERM" && replies[1..] == ["-BELOWFLOOR"; 2_000]);
+}
+
+#[test]
+fn a_pipeline_of_commands_that_cross_ranges_is_slowed_however_long_each_takes() {
+    for request in ["DELRANGE a z; SET a 1", "DBSIZE", "SCAN 0 COUNT 10000", "RANGE a z"] {
+        for trip_ms in [10, 300] {
+            let mut world = World::new();
+            world.call("AUTH purger secret");
+            let expected = world.call(&[request; 300].join(";"));
+            world.send(&[request; 300].join(";"));
+            run_at_pace(&mut world, trip_ms);
+            let replies = world.take_output();
+            assert!(!replies.contains('-'), "{request} at {trip_ms} ms");
+            assert_eq!(replies.len(), expected.len(), "{request} at {trip_ms} ms");
+        }
+    }
+}
+
+#[test]
+fn such_commands_run_out_of_time_together_once_the_cluster_stops() {
+    for (request, count, trips) in [("RANGE a z", 1_000, 100), ("RANGE a z", 3, 5), ("GET a", 1, 3)] {
+        let mut world = World::new();
+        world.send(&format!("RANGE a z{}", format!("; {request}").repeat(count)));
+        // A short pipeline has only its own time, as does one with a single long command.
+        let (trip_ms, deadline_ms) = match count {
+            1 => (700, 4_000),
+            3 => (100, 4_000),
+            _ => (100, 100 * trips + 4_000),
+        };
+        for trip in 1..=trips {
+            let command = world.take_only_command();
+            world.complete(command);
+            world.wait_until(trip * trip_ms);
+        }
+        for now_ms in (trips * trip_ms..=deadline_ms).step_by(50) {
+            world.wait_until(now_ms);
+            world.take_commands();
+        }
+        assert_eq!(world.take_first_words().len(), 1 + count, "{count} times {request}");
     }
 }
 
