@@ -192,6 +192,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [After 1,024 starts, a vouch covered an old disk again](crash-loop-ends-fencing.md)
 - [Each DEL across tags took a round trip of its own](cross-tag-deletes-serialize.md)
 - [Damage before a split left the upper half trusted](damaged-before-split.md)
+- [Declined postings behind one duplicate failed the pipeline](declines-after-duplicate-fail-pipeline.md)
 - [Commands of a pipeline were answered late, or refused for their size](deep-pipeline-late-in-outage.md)
 - [Deep pipelines and large counts ran out of time in a healthy cluster](deep-pipeline-refused.md)
 - [Deletes of cold, large values took a node to twice its memory](delete-memory.md)
@@ -300,6 +301,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [A password that was given in place of its file was printed](password-as-argument-printed.md)
 - [A write took effect with some of its keys missing from the access log](paused-log-loses-writes.md)
 - [With two approvers down, woken nodes ignored routers for a minute](paused-nodes-shut-out-routers.md)
+- [A pipeline of commands that cross ranges was refused in an idle cluster](pipeline-of-purges-refused.md)
 - [The check of a certificate chain refused good ones, and passed bad ones](pss-chain-refused.md)
 - [Many small purges swelled the manifest](purge-pieces-memory.md)
 - [COMMAND in a full transaction stalled a router](queued-command-stalls-router.md)
@@ -363,6 +365,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [A lost or old store passed for a sound disk](store-folder-lost.md)
 - [A leader whose checkpoint hung refused writes for good](store-sync-hangs.md)
 - [A lying survivor could alter a rebuilt range that had served](survivor-fills-late-voter.md)
+- [In a long pipeline a delete still overtook a write that got TAGFULL](tagfull-overtaken-in-long-pipeline.md)
 - [A write overtook one that got DISKFULL, TAGFULL or DISPUTED](tagfull-overtaken.md)
 - [`TAGFULL` outlasted both of its cures](tagfull-sticks.md)
 - [A range never served again behind a long uncommitted log](tails-deadlock.md)

@@ -40,12 +40,14 @@ with Cluster(nodes=3, racks=3, ranges=1, dead_after="10m", range_bytes="8MiB") a
     host, _, port = c.routers[0].rpartition(":")
     pipeline = redis.Redis(host, int(port), password=c.password).pipeline(transaction=False)
     for command in commands:
-        pipeline.execute_command(*command)  # type: ignore[no-untyped-call]
+        pipeline.execute_command(*command)
     replies = pipeline.execute(raise_on_error=False)
     assert conn("DELRANGE", "{bank}:old:", "{bank}:old;") == b"OK"
     until(lambda: conn("SET", "{bank}:probe", 1) == b"OK", 60, "room in the tag")
     failed = [it for it, reply in zip(commands, replies, strict=True) if isinstance(reply, redis.RedisError)]
     assert set(conn.pipe(failed)) <= {b"OK", 1}, "the resend failed"
-    got = collections.Counter(f"{it[0]} {str(reply)[:22]}" for it, reply in zip(commands, replies, strict=True))
+    got = collections.Counter(
+        f"{it[0]} {str(reply)[:22]}" for it, reply in zip(commands, replies, strict=True)
+    )
     left = conn("GET", "{bank}:hold")
     verdict(left is None, f"the pipeline got {dict(got)}, and the key ends as {left!r}")
