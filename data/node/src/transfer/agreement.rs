@@ -29,9 +29,12 @@ pub fn manifests(words: &[Word]) -> impl Iterator<Item = Manifest> + Clone {
     words.iter().filter_map(|word| if let Offer::Manifest(it) = word.offer { Some(it) } else { None })
 }
 
+/// What at least two checked copies give, if no other has as many behind it.
 fn proven(all: impl Iterator<Item = Manifest> + Clone) -> Option<Manifest> {
     let checked = all.filter(|it| it.is_checked);
-    checked.clone().find(|one| checked.clone().filter(|other| other == one).count() >= 2)
+    let count = |one: &Manifest| checked.clone().filter(|other| other == one).count();
+    let best = checked.clone().max_by_key(count).filter(|best| count(best) >= 2)?;
+    checked.clone().all(|other| other == best || count(&other) < count(&best)).then_some(best)
 }
 
 pub fn differ(words: &[Word]) -> bool {
@@ -129,6 +132,18 @@ mod tests {
         assert_eq!(verdict(&[(1, true), (2, true), (2, false)]), None);
         assert_eq!(verdict(&[(2, false), (2, true), (2, false)]), Some(true));
         assert_eq!(verdict(&[(2, false), (2, true), (2, false), (1, true)]), None, "a learner differs");
+    }
+
+    #[test]
+    fn a_pair_does_not_outvote_as_many_or_more() {
+        let five = |values: [u8; 5]| {
+            let offers = values.map(|value| {
+                Offer::Manifest(Manifest { at: 1, hash: Hash([value; 32]), bytes: 0, is_checked: true })
+            });
+            let words = offers.map(|offer| Word { offer, is_awaited: true });
+            choose(Asker::default(), &words).map(|it| it.hash.0[0])
+        };
+        assert_eq!([five([2, 2, 1, 1, 1]), five([2, 2, 1, 1, 3])], [Some(1), None]);
     }
 
     #[test]
