@@ -229,6 +229,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [An epoch gave out range ids again, and nodes erased saved keys](epoch-reuses-range-ids.md)
 - [After an epoch, a merge took the keys of a range that the map had forgotten](epoch-voids-splits-wrong-answers.md)
 - [After an epoch that kept a discarded change of operators, `audit` failed for good](epoch-with-new-operator-fails-audit.md)
+- [Two wrong copies outvoted three sound ones](erased-pair-outvotes-five.md)
 - [A retired node's erasure left its map and its reports](erasure-leaves-small-files.md)
 - [An export replaced an earlier file](export-replaces-file.md)
 - [A WATCH that was left behind spoiled a pooled connection for good](failed-read-spoils-node-pool.md)
