@@ -13,3 +13,4 @@
 **Cost.** Under a snapshot a range is no longer deleted in one step. Each tag still is, which is all that a range that may split could promise.
 
 **What is left.** One tag that takes longer to keep than the time between two snapshots still begins again. Keeping its values under a later epoch was weighed on paper: a write between two pieces would leave a copy that a later snapshot takes for the present.
+So was marking a kept value as still present, for later snapshots to share: every write would then have to clear that mark, and the sweep to spare such values, which changes what logged entries mean. Making snapshots wait for the purge would stop backups for minutes.

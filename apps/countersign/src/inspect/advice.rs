@@ -345,7 +345,7 @@ fn text(kind: Kind) -> Text {
             next: "Find out why the disk went back. Stop no other node until no range is short of copies.",
         },
         Kind::DiskDamaged => Text {
-            summary: "Data on {who}'s disk failed its checksum.",
+            summary: "Data on {who}'s disk failed its checksum, or cannot be read.",
             effect: "The damaged data is not used, and is fetched again from other copies.",
             data: (Safe, "Other processes hold sound copies of it."),
             next: "Replace {who}'s disk.",
