@@ -348,6 +348,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [One copy's altered value was served](single-source-altered.md)
 - [A slow backup lacked the ids of its moment](slow-backup-lacks-ids.md)
 - [A log that was read slowly stalled all of a router's clients](slow-log-stalls-router.md)
+- [Beside bulk loads on a slow log, a short pipeline is answered late](slow-log-starves-short-pipeline.md)
 - [A leader whose disk read slowly went on leading](slow-reads-keep-leader.md)
 - [An emptied disk regained four copies in three seconds](slow-refill.md)
 - [Listings of a snapshot that never answered](snapshot-listing-scans-old-values.md)
