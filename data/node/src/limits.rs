@@ -272,7 +272,6 @@ pub const CONCURRENT_IMAGES: usize = 4;
 /// A range can lose a voter while it waits, and its repair cannot be ordered until this move has ended.
 pub const RERANK_MS: Millis = 500;
 pub const PULL_AGAIN_MS: Millis = 1000;
-pub const PULL_ATTEMPTS: u8 = 3;
 /// An asker repeats its question this often, and a voter holds its image or its entries for this long after that.
 pub const ASK_HOLD_MS: Millis = 200;
 pub const HOLD_MS: Millis = 5000;

@@ -7,7 +7,7 @@ use countersign_types::{Millis, ProcessId, prefetch};
 use crate::election::{self, Ballot};
 use crate::environment::{Environment, NextTick, Output, Outputs};
 use crate::leader::Leader;
-use crate::limits::{KEEPS_UP_ENTRIES, SLICE_BYTES, Timer};
+use crate::limits::{BUNDLE_BYTES, KEEPS_UP_ENTRIES, SLICE_BYTES, Timer};
 use crate::log::Log;
 use crate::members::{Change, Members, Verdict};
 use crate::recovery::{Adopted, Recovery};
@@ -310,7 +310,12 @@ impl<C: Change> Raft<C> {
             }
             Fetch { after } => {
                 let State { log, commit, .. } = &self.state;
-                let (slice, _) = log.slice(after, self.flushed(), SLICE_BYTES, commit.index);
+                // Nothing paces this question, so a copy that is far behind is answered as if the log were trimmed.
+                // It then gets what is committed through its owner, a few ranges at a time.
+                let is_far = log.run(after, commit.index, BUNDLE_BYTES).0.entries.len() >= BUNDLE_BYTES;
+                let after = if is_far { commit.index } else { after };
+                let (mut slice, _) = log.slice(after, self.flushed(), SLICE_BYTES, commit.index);
+                slice.oldest |= is_far;
                 if self.state.check_own(&slice.view(), out) {
                     self.state.send(from, Fetched { slice, last: log.last() }, out);
                 }

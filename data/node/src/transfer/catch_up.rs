@@ -18,6 +18,9 @@ use crate::env::Env;
 use crate::limits::*;
 use crate::range::state::State;
 
+/// The longest that it waits for a slice before it asks again.
+const LONGEST_WAIT_MS: Millis = 16 * PULL_AGAIN_MS;
+
 pub struct CatchUp {
     /// The copy whose log it could not follow.
     origin: Seat,
@@ -25,13 +28,22 @@ pub struct CatchUp {
     sources: VecDeque<Seat>,
     /// How many of those in a row have had nothing for it.
     refusals: usize,
-    asked: Option<(u64, Millis)>,
-    /// Questions in a row that the first has not answered.
-    attempts: u8,
+    question: Option<Question>,
+    /// On a slow link a repeat queues behind the answer, so each doubles this, and an answer sets it by its own time.
+    wait_ms: Millis,
     /// Where the last slice began. The next is asked for once all before that is applied.
     working_after: Index,
-    /// Since when it has been sent entries that it cannot take, and when it last was.
+    /// Since when it has had answers that may be better in a moment, and when it last had one.
     declined: Option<(Millis, Millis)>,
+}
+
+/// Repeats keep the nonce, so that a late answer counts.
+struct Question {
+    nonce: u64,
+    since: Millis,
+    is_repeated: bool,
+    /// When it is repeated, unless that is due already.
+    again_at: Option<Millis>,
 }
 
 #[derive(PartialEq, Eq)]
@@ -46,17 +58,20 @@ impl CatchUp {
     pub fn new(copy: &State, origin: Seat, env: &Env) -> Self {
         let others = round::voters(copy, env).into_iter().filter(|&it| it != origin && it.node != env.me);
         let sources = [origin].into_iter().chain(others).collect();
-        Self { origin, sources, refusals: 0, asked: None, attempts: 0, working_after: 0, declined: None }
+        let wait_ms = env.peers.patience(PULL_AGAIN_MS);
+        Self { origin, sources, refusals: 0, question: None, wait_ms, working_after: 0, declined: None }
     }
 
     pub fn pull(&mut self, copy: &State, env: &Env, out: &mut Actions) {
         let has_room =
             copy.applied() >= self.working_after && env.local.unsynced_bytes < CATCH_UP_UNSYNCED_BYTES;
-        if self.asked.is_none() && has_room && self.declined.is_none_or(|(_, at)| env.now() >= at + TICK_MS) {
-            let (nonce, commit, last) =
-                (env.random(), copy.raft.commit().index, copy.raft.log().last().index);
-            self.asked = Some((nonce, env.now()));
-            out.send(self.sources[0], Body::AskMissed { nonce, commit, last });
+        let (now, is_due) = (env.now(), self.question.as_ref().is_none_or(|it| it.again_at.is_none()));
+        if is_due && has_room && self.declined.is_none_or(|(_, at)| now >= at + TICK_MS) {
+            let new = || Question { nonce: env.random(), since: now, is_repeated: false, again_at: None };
+            let Question { nonce, again_at, .. } = self.question.get_or_insert_with(new);
+            *again_at = Some(now + self.wait_ms);
+            let (commit, last) = (copy.raft.commit().index, copy.raft.log().last().index);
+            out.send(self.sources[0], Body::AskMissed { nonce: *nonce, commit, last });
         }
     }
 
@@ -67,28 +82,39 @@ impl CatchUp {
         if !env.hears(self.origin.node) {
             return Progress::Over;
         }
-        self.attempts += u8::from(self.asked.take_if(|(_, at)| env.now() - *at >= PULL_AGAIN_MS).is_some());
-        if self.attempts >= PULL_ATTEMPTS || !env.hears(self.sources[0].node) {
+        if !env.hears(self.sources[0].node) {
             return self.turn_to_next();
         }
-        Progress::GoingOn
+        let Some(question) = &mut self.question else { return Progress::GoingOn };
+        if question.again_at.take_if(|at| env.now() >= *at).is_none() {
+            return Progress::GoingOn;
+        }
+        // With one source there is no one else to ask, and no image either.
+        let has_choice = round::Round::heard(copy, env) > 1;
+        let is_given_up = question.is_repeated && (has_choice || self.wait_ms >= LONGEST_WAIT_MS);
+        (question.is_repeated, self.wait_ms) = (true, (2 * self.wait_ms).min(LONGEST_WAIT_MS));
+        if is_given_up { self.turn_to_next() } else { Progress::GoingOn }
     }
 
     pub fn expects(&self, from: Seat, nonce: u64) -> bool {
-        self.sources[0] == from && self.asked.is_some_and(|(asked, _)| asked == nonce)
+        self.sources[0] == from && self.question.as_ref().is_some_and(|it| it.nonce == nonce)
     }
 
     /// This slice has taken the copy's commit index from `before` to `after`.
     pub fn note_answer(&mut self, (before, after): (Index, Index), slice: &Slice, env: &Env) -> Progress {
+        let took_ms = self.question.take().map_or(0, |it| env.now() - it.since);
+        self.wait_ms = (2 * took_ms).max(env.peers.patience(PULL_AGAIN_MS)).min(LONGEST_WAIT_MS);
         if after > before {
-            (self.asked, self.attempts, self.refusals, self.working_after, self.declined) =
-                (None, 0, 0, before, None);
+            (self.refusals, self.working_after, self.declined) = (0, before, None);
             return if after >= slice.commit { Progress::Over } else { Progress::GoingOn };
         }
         // It may only lack the memory for them, or a block of the command log. That is no reason for an image.
+        let is_untaken = slice.commit > after && !slice.entries.is_empty();
+        // Nor is a follower that has yet to learn that the next entry is committed.
+        let is_level = slice.commit == after && slice.after.index == after;
         let since = self.declined.map_or(env.now(), |(since, _)| since);
-        if slice.commit > after && !slice.entries.is_empty() && env.now() - since < 2 * PULL_AGAIN_MS {
-            (self.asked, self.declined) = (None, Some((since, env.now())));
+        if (is_untaken || is_level) && env.now() - since < 2 * PULL_AGAIN_MS {
+            (self.refusals, self.declined) = (0, Some((since, env.now())));
             self.sources.rotate_left(1);
             return Progress::GoingOn;
         }
@@ -97,7 +123,7 @@ impl CatchUp {
 
     fn turn_to_next(&mut self) -> Progress {
         self.sources.rotate_left(1);
-        (self.asked, self.attempts, self.refusals) = (None, 0, self.refusals + 1);
+        (self.question, self.refusals) = (None, self.refusals + 1);
         if self.refusals < self.sources.len() { Progress::GoingOn } else { Progress::NeedsImage }
     }
 }

@@ -29,6 +29,8 @@ struct Held {
     asker: Seat,
     nonce: u64,
     is_check: bool,
+    /// The asker has asked for a piece, or replays the log.
+    is_in_use: bool,
     until: Millis,
     /// The image's index, and later the last entry that the asker has replayed.
     index: Index,
@@ -143,9 +145,14 @@ impl Source {
     }
 
     /// Takes the asker's own word that this is its round. Returns the index that is held for it, if any.
+    ///
+    /// That word may be late, so one other round stays until it expires, if the asker has begun to take its image.
     pub fn renew(&mut self, asker: Seat, nonce: u64, is_check: bool, env: &Env) -> Option<Index> {
+        let mut may_spare = true;
         self.0.retain(|it| {
-            (it.asker.node, it.is_check) != (asker.node, is_check) || (it.asker, it.nonce) == (asker, nonce)
+            (it.asker.node, it.is_check) != (asker.node, is_check)
+                || (it.asker, it.nonce) == (asker, nonce)
+                || (it.is_in_use && std::mem::take(&mut may_spare))
         });
         let held = self.find(asker, nonce)?;
         held.until = env.now() + env.peers.patience(HOLD_MS);
@@ -165,7 +172,7 @@ impl Source {
             let piece_bytes =
                 (piece_bytes as usize).clamp(env.options.piece_bytes.min(WALK_BYTES), PIECE_BYTES);
             let (until, stage) = (env.now() + HOLD_MS, Stage::Waiting { piece_bytes });
-            self.0.push(Held { asker, nonce, is_check, until, index, stage });
+            self.0.push(Held { asker, nonce, is_check, is_in_use: false, until, index, stage });
         }
     }
 
@@ -174,7 +181,15 @@ impl Source {
         if let Some(index) = replayed {
             self.renew(asker, nonce, false, env);
             let until = env.now() + HOLD_MS;
-            self.0.push(Held { asker, nonce, is_check: false, until, index, stage: Stage::Released });
+            self.0.push(Held {
+                asker,
+                nonce,
+                is_check: false,
+                is_in_use: true,
+                until,
+                index,
+                stage: Stage::Released,
+            });
         }
     }
 
@@ -249,6 +264,7 @@ impl Source {
     }
 
     pub fn read(&mut self, asker: Seat, nonce: u64, number: u32) -> Option<Task<Piece>> {
+        self.find(asker, nonce).into_iter().for_each(|held| held.is_in_use = !held.is_check);
         let image =
             self.image(asker, nonce).filter(|image| image.is_hashed && image.reads < PULLED_AT_ONCE)?;
         let (from, contents) = (image.pieces.get(number as usize)?.0.clone(), image.contents.clone());

@@ -1,12 +1,15 @@
 //! Copies that get their data again, and what must not hold them up.
 
+use std::collections::BTreeSet;
+
 use countersign_types::disk::{Space, Store};
 use countersign_types::wire::image::ImageNote;
+use countersign_types::wire::raft::RaftMessage;
 use countersign_types::wire::replica::{Body, ReplicaMessage};
 use countersign_types::{Message, ProcessId, Role};
 
 use crate::altered::bodies;
-use crate::cluster::{Cluster, FIRST, Sent};
+use crate::cluster::{Cluster, FIRST, LOG_BYTES, Sent};
 use crate::rebuilds::rebuild;
 
 fn empty(cluster: &mut Cluster, node: ProcessId) {
@@ -128,4 +131,106 @@ fn a_transfer_goes_on_from_a_holder_whose_manifest_came_late() {
     cluster.write("k");
     cluster.run_until("it had its image", |it| it.copy(new, FIRST).is_some_and(|it| it.ready));
     assert_eq!(cluster.copy(new, FIRST).unwrap().imaged_at, begun_at);
+}
+
+fn is_piece(sent: &Sent) -> bool {
+    matches!(sent.message, Message::Replica(ReplicaMessage::Piece(_)))
+}
+
+/// The last voter has agreed on an image with the others, and its first piece has been lost.
+fn with_an_image_on_its_way() -> (Cluster, [ProcessId; 3]) {
+    let mut cluster = Cluster::new(3, 1);
+    let voters @ [.., laggard] = cluster.voters();
+    cluster.lose(move |sent| sent.touches(laggard));
+    cluster.outrun_the_logs("a");
+    cluster.lost.clear();
+    cluster.lose(is_piece);
+    cluster.run_until("a piece was sent", |it| it.lost.iter().any(is_piece));
+    (cluster, voters)
+}
+
+/// The rounds in which the node has asked for an image.
+fn rounds(cluster: &Cluster, node: ProcessId) -> BTreeSet<u64> {
+    let nonce = |body| match body {
+        Body::Image(ImageNote::Hold(hold)) if !hold.is_check => Some(hold.nonce),
+        _ => None,
+    };
+    cluster.history.iter().filter(|sent| sent.from.id == node).flat_map(bodies).filter_map(nonce).collect()
+}
+
+#[test]
+fn a_copy_with_an_image_waits_for_a_holder_to_learn_of_an_entry_that_the_leader_has_dropped() {
+    let (mut cluster, [leader, holder, laggard]) = with_an_image_on_its_way();
+    let is_cut = move |sent: &Sent| {
+        sent.touches(leader) && sent.touches(laggard) && matches!(sent.message, Message::Replica(_))
+    };
+    cluster.lose(is_cut);
+    cluster.run(7_000);
+    let imaged_at = cluster.copy(laggard, FIRST).unwrap().imaged_at;
+    assert!(imaged_at > 0);
+
+    cluster.write("k");
+    let last = cluster.copy(leader, FIRST).unwrap().last.index;
+    let is_notice = move |sent: &Sent| {
+        let is_news = |body: &Body| matches!(body, Body::Raft(RaftMessage::Append(it)) if it.commit > last);
+        sent.to == holder && bodies(sent).iter().any(is_news)
+    };
+    cluster.lose(move |sent| is_cut(sent) || is_notice(sent));
+    cluster.set("large", &"x".repeat(2 * LOG_BYTES));
+    cluster.history.clear();
+    cluster.lose(is_notice);
+    let is_answer = |sent: &Sent| {
+        sent.from.id == holder && bodies(sent).iter().any(|it| matches!(it, Body::Missed { .. }))
+    };
+    cluster.run_until("the holder was asked", |it| it.history.iter().any(is_answer));
+    cluster.run(1_000);
+    cluster.heal();
+    cluster.settle();
+    assert_eq!(cluster.copy(laggard, FIRST).unwrap().imaged_at, imaged_at, "it took a second image");
+}
+
+#[test]
+fn late_messages_of_an_earlier_round_end_no_transfer() {
+    let (mut cluster, [.., laggard]) = with_an_image_on_its_way();
+    let is_question = |sent: &&Sent| {
+        sent.from.id == laggard && bodies(sent).iter().any(|it| matches!(it, Body::Image(ImageNote::Hold(_))))
+    };
+    let late = Vec::from_iter(cluster.history.iter().filter(is_question).cloned());
+    cluster.lose(move |sent| sent.touches(laggard) && matches!(sent.message, Message::Replica(_)));
+    cluster.write("k");
+    cluster.run(7_000);
+    cluster.lose(is_piece);
+    cluster.run_until("a second round began", |it| rounds(it, laggard).len() == 2);
+    cluster.run(500);
+    cluster.write("k");
+
+    cluster.deliver_again(&late);
+    cluster.heal();
+    cluster.settle();
+    assert_eq!(rounds(&cluster, laggard).len(), 2, "it began again");
+}
+
+/// The link passes on one slice every few seconds, in the order in which they were sent.
+#[test]
+fn a_voter_catches_up_over_a_slow_link_while_another_is_down() {
+    const SLICES: usize = 8;
+    let is_slice = |sent: &Sent| bodies(sent).iter().any(|it| matches!(it, Body::Missed { .. }));
+    for slice_ms in [1_500, 4_000] {
+        let mut cluster = Cluster::storing_missed(3, 1, u64::MAX);
+        let [leader, lost, slow] = cluster.voters();
+        cluster.stop(slow);
+        (0..SLICES).for_each(|_| cluster.set("large", &"x".repeat(300 << 10)));
+        cluster.run(1_000);
+        let last = cluster.copy(leader, FIRST).unwrap().last.index;
+        cluster.crash(lost);
+        cluster.lose(is_slice);
+        cluster.start(slow);
+        for _ in 0..2 * SLICES {
+            cluster.run(slice_ms);
+            let next = Vec::from_iter((!cluster.lost.is_empty()).then(|| cluster.lost.remove(0)));
+            cluster.deliver_again(&next);
+        }
+        assert!(cluster.copy(slow, FIRST).unwrap().applied.index >= last, "it has not caught up");
+        cluster.write("k");
+    }
 }

@@ -37,7 +37,8 @@ enum Command {
     Release,
     Status,
     Log(Node),
-    Put(Node, String),
+    /// The value is repeated `times` times, if that is given.
+    Put(Node, String, #[arg(key = "times", optional)] usize),
     /// The leader evaluates a read, and asks the voters that it can reach to witness its term.
     Read(Node),
     Transfer(Node, Node),
@@ -385,7 +386,8 @@ impl Cluster {
                 }
             }
             Command::Log(node) => self.print_log(node),
-            Command::Put(node, ref value) => {
+            Command::Put(node, ref value, times) => {
+                let value = value.repeat(times.max(1));
                 let raft = &self.members[&node].raft;
                 if !raft.serves() || raft.is_transferring() {
                     return Err(format!("n{node} takes no proposal").into());
