@@ -181,6 +181,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [A coordinator that ordered repairs as fast as it could was dismissed](busy-coordinator-dismissed.md)
 - [A value that was altered in the leader's cache made its key unreadable](cached-row-altered.md)
 - [`can-stop` called a node safe to stop with two approvers and no coordinator](can-stop-ignores-other-roles.md)
+- [A voter behind a slow link never caught up](catch-up-slow-link.md)
 - [A clean stop proved nothing after two approvers were replaced](clean-stop-unproved-after-new-approvers.md)
 - [A reader could stall a router, or fill its memory](config-get-stalls-router.md)
 - [After an epoch the console's search lacked its history for 30 s](console-history-after-epoch.md)
@@ -250,6 +251,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [A refill near the margin began again without end](image-restarts-near-full.md)
 - [The text of an invented alert named no approver](invented-alert-names-no-one.md)
 - [Messages about things that do not exist raised no alert](invented-things-unreported.md)
+- [Two checks of the simulator failed a correct cluster](isolation-beside-a-slow-disk.md)
 - [A chain that no client could use replaced a good one](joined-chain-loses-intermediate.md)
 - [A key that was given in place of its file was printed](key-as-argument-printed.md)
 - [Ids ended early after `keep_once` was cut](known-a7.md)
@@ -336,7 +338,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [Retiring a node erased the dropped writes that it kept](retirement-erases-kept-writes.md)
 - [Two of three nodes stopped serving while the approvers were down](returned-node-not-counted.md)
 - [Lost nodes could not be named once successors had their names](reused-name-stops-rebuild.md)
-- [Why repairs took a second image](second-images.md)
+- [Repairs that took a second image](second-images.md)
 - [A dispute could not be settled through a copy with no version](settle-misses-leader.md)
 - [A node that missed a settlement kept its version for good](settled-version-blocks-erasure.md)
 - [The example settlement account lost a posting with a fractional date](settlement-float-date.md)

@@ -367,6 +367,8 @@ impl<'a> World<'a> {
         for _ in 0..reads {
             // Now and then a read crosses millions of tombstones.
             let longest = if self.random.random_ratio(1, 50) { 300 * MS } else { self.scenario.read_time };
+            // A slow disk costs a node its ranges, and an isolation is to be the only fault.
+            let longest = if self.harm.isolated.is_some() { longest.min(2 * MS) } else { longest };
             self.schedule_within(longest, id, Work::Read);
         }
         let process = self.process_mut(id);

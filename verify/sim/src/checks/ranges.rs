@@ -269,14 +269,19 @@ impl World<'_> {
 
     /// R3: a removal is proposed only when enough of the remaining voters have caught up.
     pub(super) fn check_note(&mut self, from: ProcessId, note: &Note) -> Verdict {
-        let Body::Raft(RaftMessage::Append(slice)) = &note.body else { return Ok(()) };
+        let Body::Raft(RaftMessage::Append(slice) | RaftMessage::Fetched { slice, .. }) = &note.body else {
+            return Ok(());
+        };
         let entries = (slice.after.index + 1..).zip(slice.entries.iter());
         for (index, entry) in entries.filter(|(index, entry)| entry.is_intact(*index)) {
             let action = <Action>::from_payload(&entry.payload);
             if matches!(&action, Ok(Action::Dispute(step)) if matches!(**step, DisputeStep::Settle(_))) {
                 self.ranges.settlements.insert((note.range, index));
             }
-            let Ok(Action::Change(change)) = action else { continue };
+            let (Ok(Action::Change(change)), Body::Raft(RaftMessage::Append(_))) = (action, &note.body)
+            else {
+                continue;
+            };
             self.ranges.note_delicate(from);
             let Step::Remove { seat: leaving, failed } = change.step else { continue };
             // The sender may have committed the step before in this same turn.
