@@ -18,6 +18,6 @@ The fellow could have begun in only two ways: on this copy's offer, or by passin
 **Test.** `a_survivor_that_denies_having_served_fills_no_voter_that_lacks_its_first_copy`. Without the fix the altered row is taken in each of its five cases. The planted bug is `survivors-word`.
 
 **Cost.** A rebuilt range that has yet to get its second copy waits for a silent new voter, or for `draft vouch`, if approvers have not declared that voter dead, if it failed after asking for its image,
-or if the remaining one has restarted or been dead since the rebuild. Two silent voters of five do the same. `health` says `one-source-left`.
+or if the remaining one has restarted or been dead since the rebuild. So do two silent voters of five, and a new voter whose disk is emptied before the second copy is made. `health` says `one-source-left`.
 
 **What the signature still means.** The survivor's first image is its word alone, since no other copy is left. It can also give its two new voters different ones, which is a case of [two logs](lying-nodes.md#why-there-is-no-v6).
