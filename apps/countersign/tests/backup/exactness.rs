@@ -136,6 +136,17 @@ fn a_backup_fails_if_what_it_stored_is_deleted_and_never_takes_another_for_its_o
 }
 
 #[test]
+fn a_backup_whose_completions_vanish_does_not_leave_them_to_another_share() {
+    let (source, bucket) = (filled(1), Bucket::default());
+    let link = bucket.link(|bucket, request| {
+        let answer = bucket.answer(request);
+        bucket.objects().retain(|object, _| !object.contains("receipts/"));
+        answer
+    });
+    assert_refused(link.run(&source, "backup create --to s3://bucket/alone"), "has been deleted");
+}
+
+#[test]
 fn a_backup_is_finished_although_its_completions_are_never_listed() {
     let (source, bucket) = (filled(4), Bucket::default());
     // Drafts are left out of the first listing after they were written.

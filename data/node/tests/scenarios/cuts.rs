@@ -283,3 +283,25 @@ fn full_disks_refuse_a_clients_snapshot_but_keep_a_backups() {
     cluster.run(10_000);
     assert_eq!(call(&mut cluster, Command::One(Op::Get { key: bytes("a") }).at(Some(id))), found("before"));
 }
+
+#[test]
+fn old_values_that_a_dispute_kept_from_the_sweep_go_once_it_is_settled() {
+    let mut cluster = cluster_with("a");
+    let resumes = hold(&mut cluster);
+    ask(&mut cluster, &resumes);
+    cluster.set("a", "after");
+    assert_eq!(get_then(&mut cluster, "a"), found("before"));
+    let keeps_old_value = |cluster: &Cluster| {
+        let mut rows = cluster.voters().into_iter().flat_map(|node| cluster.disk(node).contents(Space::Past));
+        rows.any(|(key, _)| countersign_kv::snapshot::epoch_of(&key).is_some())
+    };
+
+    let dispute = disputes::dispute(&mut cluster, Space::Data, b"k");
+    let step = RangeStep { span: Span { start: bytes(""), end: None }, snapshot: ID, phase: Phase::Drop };
+    call(&mut cluster, Command::Snapshot(Box::new(step))).unwrap();
+    cluster.run(5_000);
+    assert!(keeps_old_value(&cluster));
+    let settlement = disputes::ruling(&cluster, &dispute, None);
+    disputes::settle(&mut cluster, settlement);
+    cluster.run_until("the old value was swept", |cluster| !keeps_old_value(cluster));
+}
