@@ -226,3 +226,17 @@ fn damage_that_a_replay_meets_ends_the_start_with_an_error_and_no_panic() {
     cluster.restart(damaged);
     cluster.settle();
 }
+
+#[test]
+fn a_write_is_not_answered_until_a_follower_has_it_on_its_disk() {
+    let mut cluster = Cluster::new(3, 1);
+    let [_, slow, away] = cluster.voters();
+    cluster.write("a");
+    cluster.lose(move |sent| sent.touches(away));
+    cluster.slow_logs.insert(slow);
+    cluster.submit(0, Op::Set { key: bytes("k"), value: bytes("k") });
+    cluster.run(200);
+    assert_eq!(cluster.poll_result(0), None);
+    cluster.slow_logs.clear();
+    assert_eq!(cluster.await_result(0), Ok(Reply::One(Value::Ok)));
+}
