@@ -6,14 +6,17 @@
 
 A range took its leader's time until its clock first ticked, and a liar need never log that tick. **Fix:** in a cluster that is made under version 4 of the rules, first copies begin with an agreed clock, and every other range descends from those.
 
-**Left:** an older cluster's range that no honest node has led since it was made or upgraded from 0.3.0. Its followers cannot tell a liar's entries from an old release's, which they must still take. Refusing only the entries that delete ids
+That left an older cluster's range that no honest node has led since it was made or upgraded from 0.3.0. Its followers cannot tell a liar's entries from an old release's, which they must still take. Refusing only the entries that delete ids
 would not do, since a liar can date an id early and then move the clock.
 
-Followers have since come to take such a time [only from two holders](unchecked-entries.md), with one exception: a copy that cannot recover from a power cut without it takes up to one tick. Ids are kept a tick longer, so it takes a second such restart to end one early.
-`known_issue_a_range_that_has_never_ticked_takes_no_leaders_time_after_a_power_cut` shows the exception. Two ways to close it fell on paper:
+Followers came to take such a time [only from two holders](unchecked-entries.md), with one exception: a copy that could not recover from a power cut without it took up to one tick. Ids are kept a tick longer, but each such restart allowed another.
 
-- Take only as much time as the copy has counted since its start. A range of 0.3.0 that was seldom written, and crashed amid a write, would then wait for operators with no liar at all.
-- Allow it only until the copy has once recovered under this release. The liar has the entry committed, and keeps the copy from recovering.
+**Fix:** the exception holds only in a node's first start after 0.3.0, and counts from the time that the copy had then. So the clock gains one tick in all, which ends no id early.
+The test is `a_range_that_has_never_ticked_takes_no_leaders_time_after_a_power_cut`, and `lone-entry-stops-whole-cluster` with `UPGRADE=1` shows that the exception still serves.
+
+**Cost.** If 0.3.0 crashed under load, and two voters start twice before they have recovered, their range may wait for `draft vouch`.
+
+Two other ways fell on paper. Taking only as much time as the copy has counted would stop a seldom written range with no liar at all. Allowing it until the copy has once recovered lets the liar keep it from recovering.
 
 ## After `keep_once` was raised
 

@@ -34,7 +34,7 @@ We kept a grace time of 10 s from when a running node learns of an amendment. Wi
 **What no rule can do.** With the third voter silent, a copy cannot tell a liar from an honest leader that committed the entry with that voter. So it waits, until that voter is back or operators sign for the one holder, as for an image. The simulator met this within ten seeds (`disks` 8): a rack was lost, and a node restarted with a new key.
 
 **What the fix broke.** The independent test of this fix stopped ranges with every machine up (`lone-entry-stops-whole-cluster`). We had written that the others recover without the holder "by the usual proofs". After a power cut, or an upgrade from 0.3.0 after a crash, they have none.
-Either may have acknowledged the entry and lost it, so they may not drop it, and the holder may lie, so they may not take it unchecked. But they can mostly still check it as they would have when they stopped. Such a copy now counts the routers' keys of the log that it had saved, and a stated time up to one tick past its own, until it has recovered.
+Either may have acknowledged the entry and lost it, so they may not drop it, and the holder may lie, so they may not take it unchecked. But they can mostly still check it as they would have when they stopped. Such a copy now counts the routers' keys of the log that it had saved, and after an upgrade from 0.3.0 [a stated time](leader-ends-ids-early.md#before-the-first-tick) up to one tick past its own, until it has recovered.
 That leaves two nodes that return from one power cut with new keys, and writes of 0.2.0, which have no seal. Nothing tells the cases apart there, so the range waits for `draft vouch`, and an alert names the holder.
 
 The same test found a range that one signature did not bring back (`new-keys-beside-empty-disk`). A copy took its leader for silent because an emptied voter lacked the entry too, and so never asked again for the image that operators had signed for.

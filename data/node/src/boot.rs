@@ -25,6 +25,7 @@ use crate::storage::record::{
 };
 use crate::storage::versions::Versions;
 use crate::storage::wal::SharedWal;
+use crate::trust::clock;
 use crate::work::scheduler::Duty;
 
 pub struct Disks {
@@ -73,11 +74,13 @@ impl Node {
             Ok(Record::Starts(starts)) => Some(starts.clone()),
             _ => None,
         });
-        let starts = match (logged.or(starts.transpose()?), records.last()) {
+        let starts = logged.or(starts.transpose()?);
+        let is_from_format_3 = starts.is_none() && !is_new;
+        let starts = match (starts, records.last()) {
             (_, Some(Ok(Record::Format3Stop { start, complete, witnessed }))) => {
                 SavedStarts::of_earlier_release(Some((*start, complete, witnessed)))
             }
-            (None, _) if !is_new => SavedStarts::of_earlier_release(None),
+            _ if is_from_format_3 => SavedStarts::of_earlier_release(None),
             (starts, _) => starts.unwrap_or_else(SavedStarts::of_blank_disk),
         };
 
@@ -145,6 +148,9 @@ impl Node {
 
         let Executor { env, replicas, services, .. } = &mut node.executor;
         env.local.is_replaying = false;
+        if is_from_format_3 {
+            replicas.all_mut().for_each(|replica| clock::note_upgrade(&mut replica.state, env));
+        }
         for copy in replicas.all().map(|replica| &replica.state).filter(|copy| copy.is_whole()) {
             let disputed = (&copy.summary.disputes[..], &copy.shape().span);
             env.local.versions.mark_unmarked(disputed, &mut *services.store)?;

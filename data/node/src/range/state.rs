@@ -60,6 +60,8 @@ pub struct State {
     /// When it first saw its clock stand at this time, by the node's steady clock.
     pub clock_seen: Option<(RangeClock, Millis)>,
     pub ticks: Option<Ticks>,
+    /// How late a time it takes from the only holder of an entry, if it cannot recover without that.
+    pub latest_stated_ms: Millis,
 }
 
 /// The copy has applied every tick from `since_ms` up to `reached`, in one version, and none was larger than
@@ -103,6 +105,7 @@ impl State {
             has_let_another_begin: false,
             clock_seen: None,
             ticks: None,
+            latest_stated_ms: 0,
         }
     }
 

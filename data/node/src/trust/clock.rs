@@ -69,6 +69,12 @@ pub fn check_stated(applied: RangeClock, stated_ms: Millis, latest_ms: Millis) -
     }
 }
 
+/// For a node's first start after 0.3.0, whose last entries may state a later time than the copy has applied. Ids outlast
+/// one tick that no one has counted, so no later start allows another.
+pub fn note_upgrade(copy: &mut State, env: &Env) {
+    copy.latest_stated_ms = copy.summary.clock.ms() + most_ms(env.limits().once_ms);
+}
+
 pub fn apply(
     copy: &mut State,
     Elapsed { from, by_ms, .. }: Elapsed,

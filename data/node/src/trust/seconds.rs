@@ -17,7 +17,6 @@ use countersign_types::report::Kind;
 use countersign_types::wire::replica::Body;
 use countersign_types::{Hash, Millis, ProcessId};
 
-use super::clock;
 use crate::action::Actions;
 use crate::env::Env;
 use crate::limits::*;
@@ -218,7 +217,7 @@ impl Seconds {
         if self.leeway.is_none()
             && self.wait.take_if(|wait| wait.is_spurned && copy.raft.is_unproved()).is_some()
         {
-            let latest_ms = copy.summary.clock.ms() + clock::most_ms(env.limits().once_ms);
+            let latest_ms = copy.latest_stated_ms;
             self.leeway = Some(Leeway { oldest_charter: Some(env.local.lapse.at_start), latest_ms });
         }
         if !self.wait.as_ref().is_some_and(|wait| wait.can_do_without_holder(copy, env)) {

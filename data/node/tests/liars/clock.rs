@@ -189,10 +189,9 @@ fn an_older_clusters_range_takes_no_leaders_time_before_its_first_tick() {
     assert!(!rig.expires(72 * HOUR_MS), "the id is gone");
 }
 
-/// The copy cannot tell the entry from one that 0.3.0 logged as it crashed, and cannot recover without it.
+/// The entry passes for one that 0.3.0 logged as it crashed, and the copy cannot recover without it.
 #[test]
-#[should_panic(expected = "it took a time that no one had counted")]
-fn known_issue_a_range_that_has_never_ticked_takes_no_leaders_time_after_a_power_cut() {
+fn a_range_that_has_never_ticked_takes_no_leaders_time_after_a_power_cut() {
     let mut rig = Rig::upgraded();
     rig.pay();
     (0..10).for_each(|_| drop(tick(&mut rig)));
