@@ -18,6 +18,8 @@ use crate::limits::{
 use crate::quota::Quota;
 use crate::{intake, outcomes, pool};
 
+const NEVER_LOGGED: &str = "was never logged: it was replaced, out of order or too late";
+
 #[must_use = "a batch must be logged or reported"]
 struct Waiting {
     /// Still encoded, which takes a fraction of the memory.
@@ -32,6 +34,7 @@ struct Waiting {
     /// Whether the block after its head had long been here by then.
     is_outdated: bool,
     is_judged: bool,
+    is_empty: bool,
     /// The guilt that is known so far. Some commands need no judging, as they are illegal at any head.
     charges: Vec<Report>,
 }
@@ -50,6 +53,7 @@ impl Waiting {
             since_height,
             is_outdated: head.height < settled,
             is_judged: false,
+            is_empty: batch.value.commands.is_empty(),
             charges,
         }
     }
@@ -247,6 +251,11 @@ impl Batches {
                 (batch.value.number, batch.signature, replayed.block.certified.header.height);
             let waiting = self.waiting.entry(batch.signer).or_default();
             let come = waiting.extract_if(.., |waiting| waiting.signature == signature).last();
+            // Rivals for its number would otherwise wait in vain, and fill the list.
+            let has_lost = |it: &mut Waiting| is_live && it.number <= number && (it.is_judged || it.is_empty);
+            for rival in waiting.extract_if(.., has_lost).collect::<Vec<_>>() {
+                self.guilty.extend(rival.report(now, Kind::LateBatch, NEVER_LOGGED, chain));
+            }
             let latest = self.logged.entry(batch.signer).or_default();
             // An epoch can take the log back to lower numbers.
             latest.retain(|logged| logged.number < number && number - logged.number < MAX_LOGGED_BATCHES);
@@ -299,7 +308,7 @@ impl Batches {
             };
             for batch in waiting.extract_if(.., is_due).collect::<Vec<_>>() {
                 let why = match chain.has_replayed(batch.head) {
-                    true => "was never logged: it was replaced, out of order or too late".to_owned(),
+                    true => NEVER_LOGGED.to_owned(),
                     false => format!("names a block {} that is not in this log", batch.head.height),
                 };
                 self.guilty.extend(batch.report(now, Kind::LateBatch, &why, chain));

@@ -51,6 +51,21 @@ fn a_deletion_is_an_accusation_whatever_head_it_names() {
 }
 
 #[test]
+fn batches_whose_numbers_are_taken_leave_room_for_the_next() {
+    let mut cluster = Cluster::without_coordinators(1);
+    for number in 1..=80 {
+        // Only one of the two can be logged.
+        let (head, hash) = (cluster.ledger().head(), Hash::default());
+        send(&mut cluster, number, Head { height: head.height + 1_000, hash }, Vec::new());
+        send(&mut cluster, number, head, Vec::new());
+        cluster.within(500, "block", |it| it.map().last_batch(it.coordinators[0]) == number);
+    }
+    cluster.expect_alert(Kind::LateBatch, "c0");
+    cluster.run(1_000);
+    assert!(cluster.alert(Kind::Flood, Some("c0")).unwrap().detail.contains("has no commands"));
+}
+
+#[test]
 fn a_harmless_batch_that_is_never_logged_is_noticed() {
     let mut cluster = Cluster::without_coordinators(1);
     let head = cluster.ledger().head();
