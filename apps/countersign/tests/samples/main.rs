@@ -18,12 +18,13 @@ use std::process::Command;
 use countersign_testkit::{Cluster, Reply, Reservation, Spec, eventually, program, spread_key};
 use serde_json::Value;
 
-/// Commit `f292430` wrote the last, before ranges' clocks moved by ticks.
-const SAMPLES: [&str; 4] = [
+/// Commit `f292430` wrote that of format 4, before ranges' clocks moved by ticks.
+const SAMPLES: [&str; 5] = [
     "0.1.0-test-keys.tar.gz",
     "0.2.0-test-keys.tar.gz",
     "0.3.0-test-keys.tar.gz",
     "format-4-test-keys.tar.gz",
+    "format-5-test-keys.tar.gz",
 ];
 /// Only backups: a plain one, and an encrypted chain across a split, with its identity and their digests.
 const BACKUPS: &str = "0.3.0-backups-test-keys.tar.gz";
