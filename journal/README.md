@@ -326,6 +326,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [The console overstated a repair of overwritten data](repair-overstated.md)
 - [A repair over a slow link sent its data six times](repair-slow-link.md)
 - [An alert lost the key on which copies differed](repeat-hides-the-key.md)
+- [Replaced batches hid the report of a flood](replaced-batches-hide-flood.md)
 - [A restore dropped keys that begin `countersign:unfinished-restore`](reserved-prefix-dropped.md)
 - [Ordinary restarts raised `late-statement` against honest nodes](restart-raises-late-statement.md)
 - [Restarts amid purges had a node accused of `flood`](restarts-during-purges-flood.md)
@@ -337,8 +338,10 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [Retired nodes stretched every timeout](retired-nodes-slow-failover.md)
 - [Retiring a node erased the dropped writes that it kept](retirement-erases-kept-writes.md)
 - [Two of three nodes stopped serving while the approvers were down](returned-node-not-counted.md)
+- [A retired member's alerts hid those of its namesake](reused-name-hides-alert.md)
 - [Lost nodes could not be named once successors had their names](reused-name-stops-rebuild.md)
 - [Repairs that took a second image](second-images.md)
+- [`submit` called a settlement done when its holders fell silent](settle-claims-success.md)
 - [A dispute could not be settled through a copy with no version](settle-misses-leader.md)
 - [A node that missed a settlement kept its version for good](settled-version-blocks-erasure.md)
 - [The example settlement account lost a posting with a fractional date](settlement-float-date.md)

@@ -3,7 +3,7 @@
 //! A settlement holds data, so it goes straight to the ranges and not into the command log. Every copy checks
 //! its signatures, and the leader reports it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
 use std::os::unix::ffi::OsStrExt;
 use std::time::{Duration, Instant};
@@ -13,7 +13,7 @@ use countersign_types::charter::Endorsed;
 use countersign_types::disk::Space;
 use countersign_types::dispute::{Dispute, Inquiry, MAX_DISPUTES, MAX_SETTLEMENT_BYTES, Settlement};
 use countersign_types::keys::MAX_VALUE_BYTES;
-use countersign_types::{Bytes, Charter, RangeId, codec};
+use countersign_types::{Bytes, Charter, ProcessId, RangeId, codec};
 use serde_json::json;
 
 use super::nodes::Nodes;
@@ -102,7 +102,12 @@ pub fn changes(settlement: &Settlement) -> impl Iterator<Item = String> {
     })
 }
 
-/// It is done once no node that answers still lists any of its disputes.
+/// For a dispute that no node lists now. One node alone may only have lost its copy.
+fn has_ended<'a>(had_it: impl Iterator<Item = &'a ProcessId>, unheard: &[ProcessId]) -> bool {
+    unheard.is_empty() || had_it.filter(|node| !unheard.contains(node)).count() >= 2
+}
+
+/// It is done once each of its disputes has ended.
 pub fn submit(
     settlement: &Endorsed<Settlement>,
     access: &Access,
@@ -113,27 +118,31 @@ pub fn submit(
     // Ranges take it though the approvers are down, but the charter file may lack the nodes that have the disputes.
     let confirmed = panel.confirm_charters();
     let (mut nodes, deadline) = (Nodes::connect(access, panel)?, Instant::now() + within);
-    let (mut was_open, mut refusal) = (false, None);
+    let rulings = || settlement.value.rulings.iter().map(|(dispute, _)| dispute);
+    let (mut had_it, mut refusal) = (BTreeMap::<&Dispute, BTreeSet<_>>::new(), None);
     let unheard = loop {
         let Versions { disputes, unheard } = Versions::gather(&mut nodes)?;
-        let open = settlement.value.rulings.iter().filter_map(|(dispute, _)| disputes.get(dispute));
-        let holders: BTreeSet<_> = open.flat_map(|held| held.open_at.keys().copied()).collect();
+        let mut holders = BTreeSet::new();
+        for (dispute, held) in rulings().filter_map(|dispute| Some((dispute, disputes.get(dispute)?))) {
+            holders.extend(held.open_at.keys().copied());
+            had_it.entry(dispute).or_default().extend(held.open_at.keys().copied());
+        }
         if holders.is_empty() {
-            break unheard;
+            break Vec::from_iter(unheard.into_keys());
         }
         let why = refusal.as_deref().unwrap_or("check that `countersign locate` shows a leader for its rows");
         ensure!(Instant::now() < deadline, "some copies have yet to take it: {why}");
         let answers =
             nodes.ask(holders.into_iter().map(|node| (node, Inquiry::Settle(settlement.clone()))).collect());
-        (was_open, refusal) = (true, answers.into_values().find_map(Result::err));
+        refusal = answers.into_values().find_map(Result::err);
         std::thread::sleep(SEND_EVERY);
     };
-    let unheard: Vec<_> = unheard.keys().map(|&node| panel.charter().name(node)).collect();
     ensure!(
-        was_open || unheard.is_empty(),
+        rulings().all(|dispute| has_ended(had_it.get(dispute).into_iter().flatten(), &unheard)),
         "no node that answers has these disputes open, but {} did not answer; submit it again when they do",
-        unheard.join(" ")
+        Vec::from_iter(unheard.iter().map(|&node| panel.charter().name(node))).join(" ")
     );
+    let was_open = !had_it.is_empty();
     confirmed
         .context("no node that was asked has these disputes open now, but they may not be today's nodes")?;
     if !was_open {
@@ -145,4 +154,13 @@ pub fn submit(
         say("the disputes have ended");
     }
     Ok(())
+}
+
+#[test]
+fn silence_is_not_the_end_of_a_dispute() {
+    let [a, b, c] = [1, 2, 3].map(ProcessId);
+    assert!(!has_ended([a].iter(), &[a, b]));
+    assert!(!has_ended([a, b].iter(), &[b]));
+    assert!(has_ended([a, b].iter(), &[c]));
+    assert!(has_ended([].iter(), &[]));
 }

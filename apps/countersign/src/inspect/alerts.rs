@@ -44,6 +44,8 @@ pub struct Checked {
     /// Its evidence is `None` if that does not hold.
     #[serde(flatten)]
     pub alert: Alert<Option<Finding>>,
+    #[serde(skip)]
+    pub member: Option<ProcessId>,
     pub range: Option<RangeId>,
     /// Who signed the evidence, or if that does not hold, who showed it.
     pub witness: String,
@@ -114,7 +116,15 @@ impl Checked {
         if ended {
             advice.next = "Nothing more. It has been dealt with, and stays listed for the record.".into();
         }
-        Self { alert: shown, range: report.range, witness, signers, ended, advice }
+        Self {
+            alert: shown,
+            member: member_accused(alert),
+            range: report.range,
+            witness,
+            signers,
+            ended,
+            advice,
+        }
     }
 }
 
@@ -202,13 +212,21 @@ fn is_signed_today(lineage: &Lineage, Alert { evidence, .. }: &Alert) -> bool {
         && evidence.is_authentic(&lineage.cluster(), lineage.newest())
 }
 
+/// A retired member's name may be given to another.
+fn member_accused(alert: &Alert) -> Option<ProcessId> {
+    alert.culprit.as_ref().and(alert.evidence.value.report.culprit)
+}
+
 /// Every approver's alerts, so that none of them can hide one. Accusations come first, and in each class the newest.
 pub fn gather(panel: &mut Panel) -> Result<Vec<Alert>> {
     let mut offered = BTreeMap::<_, BTreeMap<ProcessId, Alert>>::new();
     for (approver, answer) in panel.ask_all(Question::Alerts { date_ms: countersign_net::now().unix_ms })? {
         let Answer::Alerts(alerts) = answer else { continue };
         for alert in alerts {
-            offered.entry((alert.kind, alert.culprit.clone())).or_default().insert(approver, alert);
+            offered
+                .entry((alert.kind, alert.culprit.clone(), member_accused(&alert)))
+                .or_default()
+                .insert(approver, alert);
         }
     }
     let mut merged: Vec<_> =

@@ -3,6 +3,7 @@
 
 use std::cmp::Reverse;
 
+use countersign_types::ProcessId;
 use serde::Serialize;
 
 use super::limits::NAMES_LISTED;
@@ -43,6 +44,9 @@ pub struct Problem {
     /// Names its entry in the runbook.
     pub code: String,
     pub culprit: Option<String>,
+    /// An alert's culprit, whose name another member may have had.
+    #[serde(skip)]
+    pub member: Option<ProcessId>,
     pub rack: Option<String>,
     /// True of a failure that is going on, and false of an alert, which reports an event.
     pub live: bool,
@@ -72,6 +76,7 @@ impl Meaning {
             severity,
             code: code.to_owned(),
             culprit: None,
+            member: None,
             rack: None,
             live: true,
             confirmed: true,
@@ -90,6 +95,7 @@ impl Problem {
             severity: if is_grave { Health::Critical } else { Health::Warning },
             code: if is_sound { word(&alert.kind) } else { "false-evidence".to_owned() },
             culprit: alert.culprit.clone().filter(|_| is_sound),
+            member: alert.member.filter(|_| is_sound),
             rack: None,
             live: false,
             confirmed: true,
@@ -104,7 +110,8 @@ impl Problem {
 
     /// Whether both are the same trouble, perhaps with other figures.
     pub fn is_same(&self, other: &Self) -> bool {
-        (&self.code, &self.culprit, &self.rack) == (&other.code, &other.culprit, &other.rack)
+        (&self.code, &self.culprit, self.member, &self.rack)
+            == (&other.code, &other.culprit, other.member, &other.rack)
     }
 }
 

@@ -393,8 +393,15 @@ mod tests {
             evidence: None,
         };
         let advice = Advice::for_alert(alert.kind, None);
-        let checked =
-            Checked { alert, range: None, witness: "a1".into(), signers: Vec::new(), ended: false, advice };
+        let checked = Checked {
+            alert,
+            member: None,
+            range: None,
+            witness: "a1".into(),
+            signers: Vec::new(),
+            ended: false,
+            advice,
+        };
         let problem = Problem::from_alert(&checked);
         assert_eq!((&problem.code[..], problem.severity, problem.culprit), ("false-evidence", Warning, None));
     }
