@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use countersign_types::disk::Space;
-use countersign_types::order::Shape;
+use countersign_types::order::{Order, Shape};
 use countersign_types::{Bytes, ProcessId, Role, Span};
 
 use crate::faults::is_marked;
@@ -19,23 +19,21 @@ impl World<'_> {
     pub fn await_repair(&mut self) -> Verdict {
         self.workload.closing = true;
         let deadline = self.time + PATIENCE;
-        while let Err(lack) = self.check_settled() {
+        while let Err(lack) = self.check_settled(&[]) {
             ensure!(self.time < deadline, "{NO_REPAIR}: {lack}");
             self.run_for(LOOK_EVERY)?;
         }
         Ok(())
     }
 
-    /// The same after alterations, when a range may rightly stay down. All others must then have equal copies. Returns
-    /// the keys that wait.
+    /// The same after alterations, when a range may rightly stay down. All others must settle as ever. Returns the
+    /// keys that wait.
     pub fn await_repair_or_refusal(&mut self) -> Verdict<Vec<Span>> {
         let Err(lack) = self.await_repair() else { return Ok(Vec::new()) };
         let waiting = self.keys_with_an_altered_source();
         ensure!(lack.starts_with(NO_REPAIR) && !waiting.is_empty(), "{lack}");
         self.note("seeds that end with only an altered source", format_args!("{lack}"));
-        let shapes = self.log.map.ranges().filter_map(|range| self.log.map.shape(range));
-        let others = shapes.filter(|shape| waiting.iter().all(|span| !span.overlaps(&shape.span)));
-        Vec::from_iter(others).iter().try_for_each(|shape| self.check_equal_copies(shape))?;
+        self.check_settled(&waiting).map_err(|lack| format!("{NO_REPAIR} beside {waiting:?}: {lack}"))?;
         self.workload.gives_up = true;
         ensure!(self.run_until(PATIENCE, |world| world.workload.is_idle())?, "a client is still waiting");
         Ok(waiting)
@@ -48,15 +46,18 @@ impl World<'_> {
         for node in unsigned.filter_map(|(id, ..)| self.process(id).node()) {
             let waits = node.single_sources().into_iter().flat_map(|(_, waits)| waits);
             // A copy from before a split still owns the child's keys on its node.
-            let copies = waits
-                .flat_map(|(range, _)| self.processes.iter().filter_map(move |it| it.node()?.copy(range)));
-            spans.extend(copies.map(|copy| copy.shape.span.clone()));
+            let shapes =
+                waits.flat_map(|(range, _)| [node.copy(range).map(|it| it.shape), self.ranges.newest(range)]);
+            spans.extend(shapes.flatten().map(|shape| shape.span.clone()));
         }
         spans
     }
 
-    fn check_settled(&self) -> Verdict {
+    /// It passes over the ranges that have some of the `waiting` keys.
+    fn check_settled(&self, waiting: &[Span]) -> Verdict {
         let map = &self.log.map;
+        let waits = |keys: &Span| waiting.iter().any(|span| span.overlaps(keys));
+        let range_waits = |range| map.span(range).is_some_and(|keys| waits(&keys));
         for process in self.processes.iter().filter(|process| process.role != Role::Observer) {
             let (name, is_lost) = (self.scenario.name(process.id), self.harm.lost.contains(&process.id));
             ensure!(
@@ -66,23 +67,33 @@ impl World<'_> {
             let height = process.program.as_ref().map(|program| program.chain().head().height);
             ensure!(is_lost || height == Some(map.height()), "{name} is at {height:?} of {}", map.height());
         }
-        ensure!(map.orders().len() == 0, "an order is open: {:?}", map.orders().next());
-        ensure!(map.merges_open() == 0, "a merge is under way");
+        // A merge needs both of its halves.
+        let is_held_up = |order: &Order| {
+            range_waits(order.range) || order.partner().is_some_and(|it| range_waits(it.range))
+        };
+        let open = map.orders().find(|order| !is_held_up(order));
+        ensure!(open.is_none(), "an order is open: {open:?}");
+        let mut merges = map.ranges().filter_map(|upper| Some([map.joining(upper)?, upper]));
+        let merge = merges.find(|halves| !halves.iter().copied().any(range_waits));
+        ensure!(merge.is_none(), "a merge is under way: {merge:?}");
         ensure!(map.draw_due().is_none(), "a new range still waits for its seed");
-        for shape in map.ranges().filter_map(|range| map.shape(range)) {
+        for shape in map.ranges().filter_map(|range| map.shape(range)).filter(|it| !waits(&it.span)) {
             ensure!(map.due(shape.range).is_none(), "{shape:?} is owed {:?}", map.due(shape.range));
             let copies = usize::from(map.charter().limits.copies);
             ensure!(shape.voters.len() == copies, "{shape:?} should have {copies} copies");
             self.check_equal_copies(&shape)?;
         }
         for (id, node) in self.processes.iter().filter_map(|process| Some((process.id, process.node()?))) {
-            let stray =
-                node.copies().find(|copy| map.voters(copy.shape.range).iter().all(|seat| seat.node != id));
+            let stray = node
+                .copies()
+                .filter(|copy| !waits(&copy.shape.span))
+                .find(|copy| map.voters(copy.shape.range).iter().all(|seat| seat.node != id));
             ensure!(stray.is_none(), "node {} keeps a removed copy: {stray:?}", id.0);
         }
-        self.check_all_sound()?;
+        self.check_all_sound(waiting)?;
         ensure!(self.operator.is_idle(), "the operator's decision is not settled");
-        ensure!(self.workload.is_idle(), "a client is still waiting");
+        // A client may be waiting for those keys. It is told to give up, and all other keys are then read back.
+        ensure!(self.workload.is_idle() || !waiting.is_empty(), "a client is still waiting");
         Ok(())
     }
 

@@ -86,11 +86,12 @@ struct Episode {
     causes: BTreeMap<(ProcessId, RangeId), (Micros, Index, Span)>,
     /// The copies that have been seen right once since their cause.
     come_right: BTreeSet<(ProcessId, RangeId)>,
+    has_altered_sessions: bool,
     snapshots: BTreeSet<(ProcessId, RangeId)>,
     latent: Vec<(Space, Bytes, Option<Bytes>)>,
     suspects: Places,
-    /// The voters that could break no tie.
-    mute: Places,
+    /// The voters that could break no tie, and when each was last seen so.
+    mute: Vec<(ProcessId, Span, Micros)>,
     prints: BTreeMap<(RangeId, Index), Prints>,
     changed_at: Micros,
     ended_at: Option<Micros>,
@@ -138,6 +139,10 @@ impl Soundness {
         self.open_mut().into_iter().for_each(|episode| _ = episode.snapshots.insert((node, range)));
     }
 
+    pub fn note_altered_session(&mut self) {
+        self.open_mut().into_iter().for_each(|episode| episode.has_altered_sessions = true);
+    }
+
     /// Whether the node may hold altered data among these keys.
     pub fn is_tainted(&self, node: ProcessId, keys: &Span) -> bool {
         self.open().is_some_and(|episode| episode.tainted.has(node, |span| span.overlaps(keys)))
@@ -149,6 +154,11 @@ impl Soundness {
 }
 
 impl Episode {
+    fn note_mute(&mut self, node: ProcessId, keys: &Span, now: Micros) {
+        self.mute.retain(|(at, known, _)| *at != node || !keys.covers(known));
+        self.mute.push((node, keys.clone(), now));
+    }
+
     fn doubt(&mut self, node: ProcessId, keys: &Span, copy: &CopyView<'_>, now: Micros) {
         self.doubted.add(node, keys);
         self.causes.insert((node, copy.shape.range), (now, copy.last.index, copy.shape.span.clone()));
@@ -206,7 +216,7 @@ impl Episode {
         let mut cleared = Vec::new();
         for (node, evaluated) in right {
             // An entry may have put an altered session right after later ones were evaluated on it.
-            match self.causes.get_mut(&(node, *range)) {
+            match self.causes.get_mut(&(node, *range)).filter(|_| self.has_altered_sessions) {
                 Some(cause) if evaluated > index && self.come_right.insert((node, *range)) => {
                     cause.1 = evaluated
                 }
@@ -308,10 +318,10 @@ impl World<'_> {
                 [&mut episode.suspects, &mut episode.tainted].into_iter().for_each(|it| it.add(node, &span));
             }
             if votes {
-                episode.mute.add(node, &span);
+                episode.note_mute(node, &span, self.time);
             }
         }
-        missed.iter().for_each(|span| episode.mute.add(MISSING, span));
+        missed.iter().for_each(|span| episode.note_mute(MISSING, span, self.time));
     }
 
     pub fn note_arrival(&mut self, from: ProcessId, to: ProcessId) {
@@ -358,7 +368,7 @@ impl World<'_> {
             .open_mut()
             .zip(span)
             .into_iter()
-            .for_each(|(episode, span)| episode.mute.add(node, &span));
+            .for_each(|(episode, span)| episode.note_mute(node, &span, self.time));
     }
 
     /// The node says that it cannot offer an image. If that is true, the asker may have only one source, but only if
@@ -405,7 +415,7 @@ impl World<'_> {
             })
         };
         let (is_sound, now) =
-            (self.check_all_sound().is_ok() && !self.soundness.open().is_some_and(is_latent), self.time);
+            (self.check_all_sound(&[]).is_ok() && !self.soundness.open().is_some_and(is_latent), self.time);
         if let Some(episode) =
             self.soundness.open_mut().filter(|it| is_sound && now >= it.changed_at + SAVING)
         {
@@ -540,15 +550,19 @@ impl World<'_> {
         let is_fit = |copy: CopyView<'_>| {
             copy.consistent && copy.checked && copy.shape.is_frozen && copy.shape.version == upper.version + 1
         };
-        // A wounded node, which catches up from the log, may be the first to come to the step. So may an altered leader.
-        let is_first = [self.harm.wounded(), self.soundness.origin()]
-            .contains(&Some(node.chain().identity().id))
+        // A wounded node, which catches up from the log, may be the first to come to the step. So may a
+        // leader whose upper half was altered.
+        let id = node.chain().identity().id;
+        let is_first = (self.harm.wounded() == Some(id)
+            || (self.soundness.origin() == Some(id) && self.may_be_wrong(id, upper.range)))
             && self.ranges.newest(upper.range).is_some_and(|it| it.is_frozen);
         (self.ranges.is_absorbed(upper.range) || is_first) && !node.copy(upper.range).is_some_and(is_fit)
     }
 
-    pub fn check_all_sound(&self) -> Verdict {
-        for shape in self.ranges.all_newest() {
+    /// It passes over the ranges that have some of the `waiting` keys.
+    pub fn check_all_sound(&self, waiting: &[Span]) -> Verdict {
+        for shape in self.ranges.all_newest().filter(|it| waiting.iter().all(|keys| !keys.overlaps(&it.span)))
+        {
             // A learner may have its data before any copy has applied the step that adds it.
             let arriving = self.log.map.order(shape.range).and_then(|order| match order.task {
                 Task::Move { add, .. } => add,
@@ -601,12 +615,12 @@ impl World<'_> {
         // already count one voter less than has been committed.
         let voters = shape.voters.len() - usize::from(self.log.map.order(range).is_some());
         let needs_operators = |episode: &Episode| {
-            let mute = episode
-                .mute
-                .0
-                .iter()
-                .filter(|(node, span)| *node != episode.origin && self.ranges.has_held(range, span));
-            let mute: BTreeSet<_> = mute.map(|(node, _)| node).collect();
+            let mute = episode.mute.iter().filter(|(node, span, at)| {
+                *node != episode.origin
+                    && self.ranges.has_held(range, span)
+                    && self.time < at + LATEST_VERDICT
+            });
+            let mute: BTreeSet<_> = mute.map(|(node, ..)| node).collect();
             self.is_suspect(episode, episode.origin, range) && mute.len() >= ((voters - 1) / 2).max(1)
         };
         let is_true =

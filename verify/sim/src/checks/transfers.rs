@@ -4,16 +4,21 @@ use std::collections::BTreeMap;
 
 use countersign_node::{CopyView, Options};
 use countersign_types::wire::raft::Index;
-use countersign_types::{CopyId, ProcessId, RangeId, Span, Version};
+use countersign_types::{CopyId, ProcessId, RangeId, Span};
 
+use crate::Verdict;
 use crate::world::World;
-use crate::{Micros, SECOND, Verdict};
 
-/// A question from an earlier round, if a storm has held it up, ends the holding for the present one.
-const LATE_MESSAGES: Micros = 2 * SECOND;
-
-/// A copy and its keys, its range's version and the starts of all processes. A move may take a holder away.
-type Begun = (CopyId, Span, Option<Version>, u32);
+/// What a repair rests on. If any of it changes, a second image may be needed.
+#[derive(Clone, PartialEq)]
+struct Begun {
+    copy: CopyId,
+    keys: Span,
+    /// The copy's node and the other voters, each with its life. A restart or a move takes a holder away.
+    lives: BTreeMap<ProcessId, u32>,
+    /// Only an image takes a copy past what was signed or sealed with a key that has since been replaced.
+    replaced_keys: usize,
+}
 
 #[derive(Default)]
 pub struct Transfers {
@@ -21,7 +26,6 @@ pub struct Transfers {
     offered: Vec<(ProcessId, RangeId, Index)>,
     /// The copies that have begun an image in a calm, and do not yet vote with all of the log.
     open: BTreeMap<(ProcessId, RangeId), Begun>,
-    stormed_at: Micros,
 }
 
 impl Transfers {
@@ -40,27 +44,25 @@ impl World<'_> {
     }
 
     pub fn check_transfers(&mut self, node: ProcessId) -> Verdict {
-        let (Transfers { offered, open, stormed_at }, processes) = (&mut self.transfers, &self.processes);
+        let (Transfers { offered, open }, processes) = (&mut self.transfers, &self.processes);
         let offered = Vec::from_iter(offered.extract_if(.., |(at, ..)| *at == node));
-        if self.harm.storming || self.soundness.is_open() {
-            *stormed_at = self.time;
-            open.clear();
-        }
         // Nodes that keep next to no missed entries, as no real one does, lose a copy again at its first late message.
         let keeps_entries = self.scenario.options.missed_bytes == Options::default().missed_bytes;
-        if self.time < *stormed_at + LATE_MESSAGES || self.scenario.lying_node.is_some() || !keeps_entries {
+        if self.harm.storming || self.soundness.is_open() || !keeps_entries {
+            open.clear();
             return Ok(());
         }
         let copy = |range| processes[usize::from(node.0)].node()?.copy(range);
         for (_, range, before) in offered {
             let Some(copy) = copy(range).filter(|copy| copy.imaged_at > before) else { continue };
-            // Only an image takes a copy past what was signed or sealed with a key that has since been replaced.
-            if self.log.map.charter().members.iter().any(|member| !member.former_keys.is_empty()) {
+            let voters = self.ranges.newest(range).unwrap_or(copy.shape).voters.iter().map(|seat| seat.node);
+            let lives: BTreeMap<_, _> =
+                voters.chain([node]).map(|id| (id, processes[usize::from(id.0)].life)).collect();
+            if self.scenario.lying_node.is_some_and(|liar| lives.contains_key(&liar)) {
                 continue;
             }
-            let version = self.ranges.newest(range).map(|shape| shape.version);
-            let begun =
-                (copy.copy, copy.shape.span.clone(), version, processes.iter().map(|it| it.life).sum());
+            let replaced_keys = self.log.map.charter().members.iter().map(|it| it.former_keys.len()).sum();
+            let begun = Begun { copy: copy.copy, keys: copy.shape.span.clone(), lives, replaced_keys };
             self.tally.add("images begun in a calm", 1);
             let is_first = open.insert((node, range), begun.clone()) != Some(begun);
             ensure!(is_first, "node {} takes a second image for one repair of range {range}", node.0);

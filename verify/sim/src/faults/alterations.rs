@@ -48,6 +48,7 @@ impl World<'_> {
         if is_session || !is_on_disk {
             self.note_altered(node, &span);
             if is_session {
+                self.soundness.note_altered_session();
                 self.alter_session(node, range)
             } else {
                 // As a fault in compaction might. More rows differ than a range lists at a time.
