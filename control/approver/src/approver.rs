@@ -347,7 +347,7 @@ impl Approver {
     fn review(&mut self, now: Now, out: &mut Outbox) {
         let (chain, me) = (&mut self.chain, self.watch.me());
         self.watch.review(now, chain.map());
-        if !self.starts.is_founder && (chain.head().height > 0 || self.starts.is_awaited) {
+        if !self.starts.is_founder && (chain.head().height > 0 || self.starts.is_awaited()) {
             self.starts.ask(now.steady_ms, me, chain.charter(), out);
         }
         self.progress.sample(now, chain.map(), &self.watch);

@@ -4,7 +4,7 @@
 //! that a quorum has recorded is known to two of those, and one of the two is honest.
 //!
 //! Having no record does not show that a node is new: the approver's own disk may have been emptied, or put back. So it
-//! vouches for a blank disk only if it has run since the log's first block, or all the others had no record either.
+//! vouches for a blank disk only if it has run since the log's first block, or none of the others knows an earlier one.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -29,8 +29,8 @@ pub struct Starts {
     ask_at: Millis,
     /// This process has decided the log's first block.
     pub is_founder: bool,
-    /// A blank disk's request has had to wait.
-    pub is_awaited: bool,
+    /// The ids of the blank disks whose requests have had to wait.
+    awaited: BTreeMap<ProcessId, StartId>,
     /// The nodes of which no other approver had a record.
     unknown_to_all: BTreeSet<ProcessId>,
     /// The blank disks that it recorded before it knew that, and so not as new.
@@ -64,11 +64,17 @@ impl Starts {
         self.doubted.contains(&node) && self.unknown_to_all.contains(&node)
     }
 
+    pub fn is_awaited(&self) -> bool {
+        !self.awaited.is_empty()
+    }
+
     /// Takes a node's request. Until there is a block, a blank disk's waits for that or for the others' answers.
     pub fn answer(&mut self, node: ProcessId, mut start: NewStart, height: Height) -> Option<Witnessed> {
         if start.since == Some(0) && !self.is_founder && !self.unknown_to_all.contains(&node) {
-            self.is_awaited = true;
-            (height > 0).then_some(())?;
+            if height == 0 {
+                self.awaited.insert(node, start.id);
+                return None;
+            }
             start.since = Some(1);
             self.doubted.extend(self.of(node).id().is_none().then_some(node));
         } else if start.since.is_some() && start.replaces == self.of(node).latest {
@@ -119,8 +125,14 @@ impl Starts {
             let records: Option<Vec<_>> = others.map(|id| self.told.get(&id)?.get(&node).copied()).collect();
             let Some(records @ [first, ..]) = records.as_deref() else { continue };
             let own = self.of(node).id();
-            if records.iter().all(|it| it.id().is_none() || (it.id() == own && it.since == 0)) {
+            // Others may have been quicker to record the same blank disk.
+            let blank = own.or(self.awaited.get(&node).copied());
+            if records.iter().all(|it| it.id().is_none() || (it.id() == blank && it.since == 0)) {
                 self.unknown_to_all.insert(node);
+                // It then holds that id too, or a later blank disk would pass for the first.
+                if let Some(id) = records.iter().find_map(|it| it.id()).filter(|_| own.is_none()) {
+                    self.record(node, NewStart { id, replaces: self.own, since: Some(0) });
+                }
             } else if own.is_none() && records.iter().all(|it| it.id() == Some(first.latest)) {
                 let since = records.iter().map(|it| it.since).max();
                 self.record(node, NewStart { id: first.latest, replaces: self.own, since });
@@ -163,6 +175,30 @@ mod tests {
             new.take_over(me, to.id, told, &charter);
         }
         new.of(node).id().map(|_| new.of(node))
+    }
+
+    /// What an approver holds before the first block, once a blank disk has asked for id 7 and the others have answered.
+    fn after_a_blank_request(held: [Option<(StartId, u32)>; 3]) -> Option<Witnessed> {
+        let charter = countersign_testbed::genesis(3, 3, 1).charter;
+        let (node, mut approvers) = (charter.by_name("n1").unwrap(), charter.with_role(Role::Approver));
+        let me = approvers.next().unwrap();
+        let mut late = Starts::open(1, &mut MemoryDisk::default().files()).unwrap();
+        assert_eq!(late.answer(node, NewStart { id: 7, replaces: 1, since: Some(0) }, 0), None);
+        for (other, held) in approvers.zip(held) {
+            let none = Register::default().of(node, 2);
+            let told = held.map_or(none, |(latest, since)| Witnessed { latest, since });
+            late.take_over(me, other, vec![(node, told)], &charter);
+        }
+        late.of(node).id().map(|_| late.of(node))
+    }
+
+    #[test]
+    fn a_blank_disk_that_other_approvers_were_quicker_to_record_waits_for_no_block() {
+        let new = Some(Witnessed { latest: 7, since: 0 });
+        assert_eq!(after_a_blank_request([Some((7, 0)), None, None]), new);
+        assert_eq!(after_a_blank_request([Some((7, 0)), Some((7, 0)), None]), new);
+        assert_eq!(after_a_blank_request([Some((7, 0)), Some((6, 0)), None]), None, "an earlier disk");
+        assert_eq!(after_a_blank_request([Some((7, 0)), Some((7, 1)), None]), None, "one has seen it");
     }
 
     #[test]
