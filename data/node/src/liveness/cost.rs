@@ -13,6 +13,8 @@ use crate::limits::*;
 #[derive(Default)]
 pub struct Cost {
     mean_ms: f64,
+    /// What that was when it was last judged.
+    judged_ms: f64,
     /// The node then declines to lead.
     pub on_probation: bool,
     /// The event loop's part, over the last few ticks.
@@ -92,10 +94,13 @@ impl Cost {
         length_ms
     }
 
-    /// Compares the cost with what is usual among peers.
+    /// Compares the cost with what is usual among peers. One that is fading begins no probation, since theirs may
+    /// only have faded sooner.
     pub fn judge(&mut self, usual_ms: Millis) {
         let limit_ms = SLOW_COST_MS.max(SLOW_COST_FACTOR * usual_ms) as f64;
-        self.on_probation = self.mean_ms >= if self.on_probation { limit_ms / 2.0 } else { limit_ms };
+        let before_ms = std::mem::replace(&mut self.judged_ms, self.mean_ms);
+        self.on_probation =
+            self.mean_ms >= if self.on_probation { limit_ms / 2.0 } else { limit_ms.max(before_ms) };
     }
 
     /// For peers to compare theirs with. Where all disks or links are slow, a node that has been busy must not stand
@@ -139,6 +144,19 @@ mod tests {
     #[test]
     fn a_rare_hitch_is_no_cause_and_nor_are_stalls_that_peers_share() {
         assert_eq!([changes(100, 2_000, 0), changes(5_000, 60_000, 0), changes(200, 220, 40)], [[0; 0]; 3]);
+    }
+
+    #[test]
+    fn trouble_that_peers_shared_is_no_cause_once_it_is_over() {
+        for (outside_ms, is_slow) in [(0, false), (30, true)] {
+            let mut cost = Cost::default();
+            for now in (0..25_000).step_by(20) {
+                let is_shared = now < 20_000;
+                cost.note_tick(now, if is_shared { 30 } else { outside_ms });
+                cost.judge(if now < 21_000 { 30 } else { 1 });
+            }
+            assert_eq!(cost.on_probation, is_slow);
+        }
     }
 
     /// Whether ten seconds bring probation, if this many lookups always wait for a disk that takes so long for each.
