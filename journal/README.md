@@ -259,6 +259,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [A leader could end ids early](leader-ends-ids-early.md)
 - [A leader said that all held entries which its own disk lacked](leader-tail-not-kept.md)
 - [What is still the leader's word](leaders-word.md)
+- [Late approvers of a new cluster recorded no start of a node](late-approvers-record-no-new-node.md)
 - [The example ledger made a debit whose credit it could never post](ledger-long-id-strands-credit.md)
 - [A lying node could stop a range for good](left-by-a-liar.md)
 - [`SNAPSHOT LIST` made open snapshots last several times as long](listing-stretches-snapshots.md)
@@ -305,6 +306,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [A write took effect with some of its keys missing from the access log](paused-log-loses-writes.md)
 - [With two approvers down, woken nodes ignored routers for a minute](paused-nodes-shut-out-routers.md)
 - [A pipeline of commands that cross ranges was refused in an idle cluster](pipeline-of-purges-refused.md)
+- [A node went on probation after its trouble had ended](probation-for-a-fading-cost.md)
 - [The check of a certificate chain refused good ones, and passed bad ones](pss-chain-refused.md)
 - [Many small purges swelled the manifest](purge-pieces-memory.md)
 - [COMMAND in a full transaction stalled a router](queued-command-stalls-router.md)

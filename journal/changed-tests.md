@@ -151,3 +151,18 @@ Running every script of a fixed bug showed five that no longer held. CI runs onl
 |---|---|
 | `discarded-branch-node-refuses-start`, `sign-reviews-against-rival-charter`, and the two `removed-operators-capture-…` | Their epochs are drafted where most nodes do not answer, which now takes `--allow silent`. The assertions are the same |
 | `upgrade-calls-sound-disk-old` | It had asked for service after one vouch. The returning node missed entries of 0.3.0 that it cannot check, and the only other holder is down, so it now [waits for a second source](unchecked-entries.md). The script has operators give that holder up, and sign again. **It allows that wait;** it still allows no `disk-old` |
+
+## The simulator's excuses, made narrow
+
+The author of these changes wrote this list. Each is stricter than before.
+
+| Check | It had excused | Now |
+|---|---|---|
+| The end of a run | Every open order, missing voter and removed copy, once one range waited for a source that may be altered. An independent reader found that | Only the ranges that have the waiting keys, and a merge with one of those. A stale copy on some other node no longer widens those keys |
+| A second image | Any cluster with a replaced key or a liar, the 2 s after a storm, and a restart of any process | Only [the cases that need one](second-images.md) |
+| A dispute | A voter that had been absent, unchecked or in need of an image at any time in the episode | Only within 5 s of when it was last seen so, which is as late as a verdict can be |
+| An altered copy that must be seen right twice | Any alteration | Only in an episode that has altered a session |
+| An altered node that gives up its lower half at a merge | The altered node, whichever range was altered | Only if its upper half may be wrong |
+
+Three stay. Nodes that keep next to no missed entries may take a second image, and are not drawn in `outages`, since no setting makes a real node so. A voter counts as missed once hours have passed, as it does for nodes.
+A removed copy stays doubted, since nothing has put it right.
