@@ -6,14 +6,16 @@
 //!
 //! A `WATCH` that gets no mark aborts the next transaction on its tag. One on another tag could never have been
 //! its own: a pool has lent the connection again, and stock clients send no `UNWATCH` after a `WATCH` that failed.
+//!
+//! An `EXEC` that fails uses up its watches too. If its client sends the same commands again without them, they abort.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::BuildHasher;
 
 use countersign_kv::{MAX_COMMAND_BYTES, check_key_count, item_bytes, op_bytes};
-use countersign_types::Bytes;
 use countersign_types::command::{Command, Mark, Op};
 use countersign_types::keys::group;
+use countersign_types::{Bytes, codec};
 use foldhash::fast::FixedState;
 
 use crate::frame::Frame;
@@ -30,6 +32,14 @@ struct Queue {
     doomed: bool,
 }
 
+/// The last transaction that had watches, by the hash of its operations. `WATCH` runs alone, so no `EXEC` before it
+/// is unanswered.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Guarded {
+    Unanswered(u64),
+    Failed(u64),
+}
+
 #[derive(Debug, Default)]
 pub(crate) struct Transaction {
     watches: BTreeMap<Bytes, Mark>,
@@ -39,6 +49,7 @@ pub(crate) struct Transaction {
     failed_tags: BTreeSet<u64>,
     /// Whether the next `EXEC` aborts, whatever its tag.
     watch_refused: bool,
+    guarded: Option<Guarded>,
     queue: Option<Queue>,
     bytes: usize,
 }
@@ -61,6 +72,7 @@ impl Transaction {
     /// Notes the keys, and returns one that needs a mark, if any does. They share a range, so one mark serves all.
     pub(crate) fn watch(&mut self, keys: Vec<Bytes>) -> Result<Option<Bytes>, Frame> {
         self.drop_unmarked();
+        self.guarded = None;
         keys.into_iter().try_for_each(|key| self.add_watch(key))?;
         Ok(self.unmarked.first().cloned())
     }
@@ -93,7 +105,23 @@ impl Transaction {
 
     /// Forgets the watches and the queue.
     pub(crate) fn discard(&mut self) {
+        *self = Self { guarded: self.guarded, ..Self::default() };
+    }
+
+    pub(crate) fn unwatch(&mut self) {
         *self = Self::default();
+    }
+
+    /// For the reply to each `EXEC`, as it is given.
+    pub(crate) fn note_reply(&mut self, frame: &Frame) {
+        if let Some(Guarded::Unanswered(hash)) = self.guarded {
+            self.guarded =
+                (frame.asks_for_repeat() || frame.asks_for_room()).then_some(Guarded::Failed(hash));
+        }
+    }
+
+    pub(crate) fn awaits_reply(&self) -> bool {
+        matches!(self.guarded, Some(Guarded::Unanswered(_)))
     }
 
     /// Forgets the queue, but leaves the watches to guard the client's next try.
@@ -128,7 +156,8 @@ impl Transaction {
         let is_unguarded = self.watch_refused
             || (!self.failed_tags.is_empty()
                 && self.first_key().is_none_or(|key| self.failed_tags.contains(&tag_hash(key))));
-        let Self { watches, queue, .. } = std::mem::take(self);
+        let Self { watches, queue, guarded, .. } = std::mem::take(self);
+        self.guarded = guarded;
         let Queue { ops, replies, doomed, .. } = queue.unwrap_or_default();
         if doomed {
             return Execution::Reply(Frame::error(
@@ -136,7 +165,13 @@ impl Transaction {
                 "Transaction discarded because of previous errors.",
             ));
         }
-        if is_unguarded {
+        let hash = || FixedState::default().hash_one(codec::encode(&ops));
+        let has_lost_watches =
+            self.guarded.take_if(|it| matches!(it, Guarded::Failed(of) if *of == hash())).is_some();
+        if !watches.is_empty() {
+            self.guarded = Some(Guarded::Unanswered(hash()));
+        }
+        if is_unguarded || has_lost_watches {
             Execution::Reply(Frame::NullArray)
         } else if watches.is_empty() && ops.is_empty() {
             Execution::Reply(Frame::Array(replies.into_iter().flatten().collect()))

@@ -21,6 +21,9 @@ impl Session {
         if std::mem::take(&mut self.had_large_reply) {
             self.flowing_until_ms = now_ms + ANSWER_WITHIN_MS;
         }
+        if self.unlogged.is_empty() {
+            self.unlogged_ms = now_ms;
+        }
         let since_ms = now_ms.saturating_sub(self.moved_ms);
         if self.had_result && since_ms < STALLED_MS && self.crosses_ranges_repeatedly() {
             self.crossing_ms += since_ms;
@@ -41,7 +44,9 @@ impl Session {
                 (has_left, is_advancing) = (has_left || entry.has_left, is_advancing || entry.is_advancing);
             }
             let oldest = self.lanes.answered;
-            let is_unlogged = self.unlogged.front().is_some_and(|&(it, _)| it == self.lanes.number(oldest));
+            // Even a sound log has yet to take the line of a write that has only just started.
+            let is_unlogged = self.unlogged.front().is_some_and(|&(it, _)| it == self.lanes.number(oldest))
+                && now_ms >= self.unlogged_ms + STALLED_MS;
             let late = &mut self.lanes[oldest];
             let own = late
                 .job
@@ -153,6 +158,9 @@ impl Session {
     fn answer(&mut self, service: &mut Service, frame: Frame) {
         let entry = &self.lanes[self.lanes.answered];
         service.counts.record(entry.name, Some(&frame), service.now_ms.saturating_sub(entry.arrived_ms));
+        if self.transaction.awaits_reply() && entry.name.is_some_and(|it| it.name() == "exec") {
+            self.transaction.note_reply(&frame);
+        }
         let (protocol, is_whole) = (entry.protocol, entry.part.is_none());
         let is_across_tags = entry.writes() && (!is_whole || entry.is_purge());
         let has_failed = frame.asks_for_repeat() || (is_across_tags && frame.asks_for_room());

@@ -120,6 +120,8 @@ pub struct Session {
     deletes: Deletes,
     /// The numbers of the entries that are held for the access log, in order, and where their lines end.
     unlogged: VecDeque<(u32, Position)>,
+    /// The last tick at which it had none.
+    unlogged_ms: Millis,
     /// Whether it has such entries, and the log has much to write.
     outruns_log: bool,
     /// Whether the last request started must finish before another may.
@@ -155,6 +157,7 @@ impl Session {
             bars: Bars::default(),
             deletes: Deletes::default(),
             unlogged: VecDeque::new(),
+            unlogged_ms: 0,
             outruns_log: false,
             running_alone: false,
             starting: Starting::default(),

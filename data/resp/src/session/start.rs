@@ -72,7 +72,7 @@ impl Session {
             Request::Quit => Ok(Start::Done(Frame::OK)),
             Request::Reset => {
                 self.login.reset();
-                self.transaction.discard();
+                self.transaction.unwatch();
                 Ok(Start::Done(Frame::Status("RESET")))
             }
             Request::Login(request) if !self.transaction.is_open() || !self.is_authenticated() => {
@@ -99,7 +99,7 @@ impl Session {
             Request::Info(sections) => self.start_count(service, Some(sections)),
             Request::Unwatch => {
                 self.login.user()?;
-                self.transaction.discard();
+                self.transaction.unwatch();
                 Ok(Start::Done(Frame::OK))
             }
             Request::Multi => {

@@ -243,3 +243,25 @@ fn a_client_that_reads_only_after_a_long_pipeline_is_not_stopped_by_its_refusals
         world.script("SET a 2; SET b 2 => +OK +OK");
     }
 }
+
+#[test]
+fn a_watched_transaction_that_failed_aborts_if_it_is_sent_again_without_its_watch() {
+    for failure in [Failure::Unavailable, Failure::Unknown, Failure::DiskFull] {
+        for (again, replies) in [
+            ("MULTI; SET a 1; EXEC", "+OK +QUEUED *-1"),
+            ("MULTI; SET a 2; EXEC; MULTI; SET a 1; EXEC", "+OK +QUEUED *1 +OK +OK +QUEUED *-1"),
+            ("WATCH a; MULTI; SET a 1; EXEC", "+OK +OK +QUEUED *1 +OK"),
+            ("UNWATCH; MULTI; SET a 1; EXEC", "+OK +OK +QUEUED *1 +OK"),
+        ] {
+            let mut world = World::new();
+            world.script("WATCH a; MULTI; SET a 1 => +OK +OK +QUEUED");
+            world.send("EXEC");
+            let exec = world.take_only_command();
+            world.fail(exec, failure.clone());
+            assert!(world.take_output().starts_with('-'));
+            world.script(&format!("{again} => {replies}"));
+        }
+    }
+    let twice = "WATCH a; MULTI; SET a 1; EXEC; MULTI; SET a 1; EXEC";
+    World::new().script(&format!("{twice} => +OK +OK +QUEUED *1 +OK +OK +QUEUED *1 +OK"));
+}

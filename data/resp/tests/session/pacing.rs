@@ -43,6 +43,14 @@ fn a_pipeline_of_many_round_trips_is_slowed_and_not_refused() {
 }
 
 #[test]
+fn a_cycle_of_deletes_across_tags_is_not_refused() {
+    let mut world = World::new();
+    world.send(&["DEL a b; DEL b c; DEL c a"; 1_000].join(";"));
+    run_slowly(&mut world);
+    assert_eq!(world.take_first_words(), [":0"; 3_000]);
+}
+
+#[test]
 fn a_pipeline_that_reads_each_key_before_and_after_writing_it_is_slowed_too() {
     let mut world = World::new();
     let steps = |key| format!("GET {{a}}{key}; SET {{a}}{key} 1; GET {{a}}{key}");

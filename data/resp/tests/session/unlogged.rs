@@ -112,3 +112,15 @@ fn a_bulk_load_is_slowed_to_the_pace_of_its_log() {
     }
     assert!(world.take_first_words() == ["+OK"; 3_000]);
 }
+
+#[test]
+fn the_log_is_not_blamed_for_a_write_whose_time_the_cluster_has_used_up() {
+    for write in ["SET k 1", "DELRANGE a b"] {
+        let mut world = World::new();
+        world.script("AUTH purger secret => +OK");
+        world.service.access = AccessLog::new(Arc::<Slow>::default(), true);
+        world.send(&format!("RANGE a z; RANGE a z; {write}"));
+        world.wait_until(ANSWER_WITHIN_MS);
+        assert_eq!(world.take_first_words(), ["-TRYAGAIN"; 3], "{write}");
+    }
+}
