@@ -38,11 +38,18 @@ pub fn changes(op: &Op) -> impl Iterator<Item = (&Bytes, Option<Change>)> {
     })
 }
 
+fn adds_nothing(op: &Op) -> bool {
+    op.once_id().is_none() && changes(op).all(|(_, change)| matches!(change, None | Some(Change::Delete)))
+}
+
+/// Whether the command adds data only under ids, and so none if they are all known.
+pub fn may_be_repeat(command: &Command) -> bool {
+    let ops = command.ops();
+    !ops.is_empty() && ops.iter().all(|op| op.once_id().is_some() || adds_nothing(op))
+}
+
 /// Whether the command cannot add data, and so may run on a full disk or a full tag.
 pub fn only_deletes(command: &Command) -> bool {
-    let adds_nothing = |op: &Op| {
-        op.once_id().is_none() && changes(op).all(|(_, change)| matches!(change, None | Some(Change::Delete)))
-    };
     match command {
         Command::One(op) => adds_nothing(op),
         Command::Atomic { ops, .. } => ops.iter().all(adds_nothing),

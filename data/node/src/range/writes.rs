@@ -117,8 +117,10 @@ impl Writes {
             return Ok(Attempt::Answered(refusal));
         }
         let is_disk_full = env.local.disk_full || !copy.has_room(env) || copy.needs_full_voters(env);
-        if (is_disk_full || is_tag_full) && !kv::only_deletes(&call.command) {
-            return Ok(Attempt::Answered(if is_disk_full { Outcome::DiskFull } else { Outcome::TagFull }));
+        let mut no_room = ((is_disk_full || is_tag_full) && !kv::only_deletes(&call.command))
+            .then_some(if is_disk_full { Outcome::DiskFull } else { Outcome::TagFull });
+        if let Some(refusal) = no_room.take_if(|_| !kv::may_be_repeat(&call.command)) {
+            return Ok(Attempt::Answered(refusal));
         }
         if let Command::Purge { span } = &call.command {
             // For a snapshot, it would first write out all that it deletes.
@@ -141,7 +143,7 @@ impl Writes {
                 }
             }
         }
-        self.run(copy, call, store, env, out)
+        self.run_unless(copy, (call, no_room), store, env, out)
     }
 
     /// For a write whose number the range has forgotten. Its router does not take the leader's word that it never ran.
@@ -179,6 +181,18 @@ impl Writes {
         env: &Env,
         out: &mut Actions,
     ) -> Result<Attempt, DiskError> {
+        self.run_unless(copy, (call, None), store, env, out)
+    }
+
+    /// `no_room` is its answer if it would change anything.
+    fn run_unless(
+        &mut self,
+        copy: &mut State,
+        (call, no_room): (&Call, Option<Outcome>),
+        store: &mut dyn Store,
+        env: &Env,
+        out: &mut Actions,
+    ) -> Result<Attempt, DiskError> {
         // A heavy write cannot be divided, so it takes what it needs and its turn has room for no other.
         let work_max =
             if call.class == Class::Light { env.budgets.step_work(Class::Light) } else { usize::MAX };
@@ -190,7 +204,9 @@ impl Writes {
             Ok(reply) => reply,
             Err(blocked) => return Ok(Attempt::Blocked(blocked)),
         };
-        if let Some(refusal) = needs_room(&reply, call.reply_room) {
+        if let Some(refusal) =
+            no_room.filter(|_| !effects.is_empty()).or_else(|| needs_room(&reply, call.reply_room))
+        {
             return Ok(Attempt::Answered(refusal));
         }
         if self.is_overloaded(kv::reply_bytes(&reply), store, env) {

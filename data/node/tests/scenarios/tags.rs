@@ -72,3 +72,22 @@ fn a_full_tag_takes_writes_again_once_the_limit_is_raised_or_its_keys_are_delete
         assert_eq!(set(&mut cluster, 0), Ok(Reply::One(Value::Ok)), "{pause_ms:?}");
     }
 }
+
+#[test]
+fn a_full_tag_gives_a_repeat_its_first_reply_and_takes_no_new_id() {
+    let mut cluster = Cluster::new(3, 1);
+    cluster.amend(|charter| charter.limits.range_bytes = 1 << 20);
+    let pay = |cluster: &mut Cluster, id| {
+        let write = Write::Adjust { key: bytes("{t}balance"), delta: 1, floor: None, records: Vec::new() };
+        cluster.ask(0, Command::One(Op::Once { id: bytes(id), write: write.into() }))
+    };
+    let first = pay(&mut cluster, "made");
+    let is_refused = |number: &usize| {
+        cluster.run(100);
+        let set = Op::Set { key: bytes(&format!("{{t}}{number:04}")), value: vec![0; 16 << 10].into() };
+        cluster.ask(0, Command::One(set)) == Err(Failure::TagFull)
+    };
+    (0..1000).find(is_refused).expect("the tag fills");
+    assert_eq!(first, Ok(Reply::One(Value::Integer(1))));
+    assert_eq!([pay(&mut cluster, "made"), pay(&mut cluster, "new")], [first, Err(Failure::TagFull)]);
+}
