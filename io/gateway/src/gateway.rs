@@ -110,7 +110,7 @@ impl Gateway {
 
     /// Reads the certificate and key again, for connections from now on. If they are unfit, the old ones stay.
     pub fn set_tls(&mut self, files: &TlsFiles) -> Result<(), FileError> {
-        self.tls = Some(files.load()?);
+        self.tls = Some(files.renew(self.tls.as_ref())?);
         Ok(())
     }
 

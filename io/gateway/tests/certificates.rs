@@ -4,7 +4,7 @@ use std::fs;
 use std::os::unix::fs::PermissionsExt;
 
 use countersign_gateway::{Tls, TlsFiles};
-use rcgen::{CertificateParams, ExtendedKeyUsagePurpose, Issuer, KeyPair, date_time_ymd};
+use rcgen::{CertificateParams, ExtendedKeyUsagePurpose, Issuer, KeyPair, KeyUsagePurpose, date_time_ymd};
 
 /// As `openssl x509 -req` made it without `-extfile`.
 const VERSION_1: &str = "\
@@ -56,7 +56,9 @@ fn an_unfit_pair_is_refused_with_the_file_and_the_cause() {
     let early = certificate(&pair, |params| params.not_before = date_time_ymd(2999, 1, 1));
     let clients =
         certificate(&pair, |params| params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ClientAuth]);
+    let for_issuing = certificate(&pair, |params| params.key_usages = vec![KeyUsagePurpose::KeyCertSign]);
     for (loaded, file, cause) in [
+        (load(for_issuing, &key), "crt", "digitalSignature"),
         (load(&expired, &key), "crt", "expired on Jan  1 00:00:00 2020"),
         (load(good.clone() + &expired, &key), "crt", "certificate 2"),
         (load(early, &key), "crt", "not valid until"),
@@ -131,4 +133,15 @@ fn a_chain_loads_whole_however_it_was_joined_and_only_if_its_links_hold() {
         let error = load(leaf.clone() + &other, &key).unwrap_err();
         assert!(error.contains("certificate 1 (CN=router) was issued by none"), "{error}");
     }
+}
+
+#[test]
+fn a_certificate_that_names_no_host_serves_but_replaces_none_that_does() {
+    let (folder, key) = (tempfile::tempdir().unwrap(), KeyPair::generate().unwrap());
+    let files = TlsFiles { certificate: folder.path().join("crt"), key: folder.path().join("key") };
+    fs::write(&files.certificate, certificate(&key, |params| params.subject_alt_names.clear())).unwrap();
+    countersign_credentials::write_private(&files.key, key.serialize_pem().as_bytes()).unwrap();
+    assert!(files.renew(Some(&files.load().unwrap())).is_ok());
+    let named = load(certificate(&key, |_| {}), key.serialize_pem()).unwrap();
+    assert!(files.renew(Some(&named)).unwrap_err().reason.contains("subjectAltName"));
 }

@@ -44,16 +44,18 @@ pub fn load(
     tls_files: Option<TlsFiles>,
     own: Arc<SelfReport>,
 ) -> Result<watch::Receiver<Secrets>> {
-    let tls = move || anyhow::Ok(tls_files.as_ref().map(TlsFiles::load).transpose()?);
-    let (sender, receiver) = watch::channel(Secrets { login: login(&password_file)?, tls: tls()? });
+    let tls =
+        move |old: Option<Tls>| anyhow::Ok(tls_files.as_ref().map(|it| it.renew(old.as_ref())).transpose()?);
+    let (sender, receiver) = watch::channel(Secrets { login: login(&password_file)?, tls: tls(None)? });
     own.set_certificate_end(sender.borrow().tls.as_ref());
     let mut hangups = Signals::new([SIGHUP])?;
     std::thread::spawn(move || {
         for _ in hangups.forever() {
             // Each reloads on its own, so that a faulty certificate cannot keep an old password alive.
+            let in_force = sender.borrow().tls.clone();
             let outcomes = [
                 login(&password_file).map(|login| sender.send_modify(|secrets| secrets.login = login)),
-                tls().map(|tls| sender.send_modify(|secrets| secrets.tls = tls)),
+                tls(in_force).map(|tls| sender.send_modify(|secrets| secrets.tls = tls)),
             ];
             own.set_certificate_end(sender.borrow().tls.as_ref());
             let faults: Vec<_> =
