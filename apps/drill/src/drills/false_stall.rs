@@ -41,7 +41,8 @@ pub fn false_stall(rig: &mut Rig) -> Result<()> {
     // Followers trust a leader only once it has answered their pings.
     rig.idle(FAILOVER)?;
 
-    let (mut leader, request) = rig.until("the drill leads a range whose move is ordered", |rig| {
+    // On a slow machine the other copies may depose the drill, and carry the move out. It then tries another.
+    let (mut leader, request, warrant) = rig.until("the drill leads a range that has a learner", |rig| {
         let moves: Vec<Move> = moves_beside(rig.map(), node).collect();
         let Some(request) = moves.get(usize::from_le_bytes(random()) % moves.len().max(1)) else {
             return Ok(None);
@@ -52,15 +53,18 @@ pub fn false_stall(rig: &mut Rig) -> Result<()> {
         if leader.take_over(rig)?.is_some() {
             let batch =
                 rig.sign_batch(rig.map().coordinator(), rig.head(), vec![Command::Move(request.clone())])?;
-            if rig.offer(batch)?.is_some_and(|judged| judged.granted(0)) {
-                return Ok(Some((leader, request.clone())));
+            if rig.offer(batch)?.is_some_and(|judged| judged.granted(0))
+                && let Some(warrant) = rig.view.ledger.warrant(request.range).map(Arc::new)
+                && rig
+                    .within(WAIT_FOR_ALERT, |rig| leader.take_step(rig, &warrant, Step::AddLearner))?
+                    .is_some()
+            {
+                return Ok(Some((leader, request.clone(), warrant)));
             }
         }
         leader.resign(rig).map(|()| None)
     })?;
     let height = rig.head().height;
-    let warrant = Arc::new(rig.view.ledger.warrant(request.range).context("the order has ended")?);
-    rig.until("the learner is added", |rig| leader.take_step(rig, &warrant, Step::AddLearner))?;
 
     let (watch, mut reported) = (rig.watch(Kind::StallDisputed, Some(node))?, None);
     let is_taken = rig.within(WAIT_FOR_ALERT, |rig| {
