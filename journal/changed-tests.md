@@ -166,3 +166,13 @@ The author of these changes wrote this list. Each is stricter than before.
 
 Three stay. Nodes that keep next to no missed entries may take a second image, and are not drawn in `outages`, since no setting makes a real node so. A voter counts as missed once hours have passed, as it does for nodes.
 A removed copy stays doubted, since nothing has put it right.
+
+## The changes up to `fbbc755e`, checked
+
+Someone who wrote none of it read every change to an existing test since `29482383`. About forty were as strict, among them the first row above. Nine were looser:
+
+| Test | Verdict | Now |
+|---|---|---|
+| The expected failure of an epoch that was never submitted | It was removed, though an epoch with no date still shows it | It is back |
+| `disputes` in the fault tests | It ignored the exit status | It asks for success again |
+| A cycle of deletes in `pacing.rs` | It had been given a `SET` | It is back, as a test of its own, without the assertion that it is slow |

@@ -170,12 +170,7 @@ pub struct Dispute {
 }
 
 pub fn disputes(cluster: &Cluster) -> Vec<Dispute> {
-    // It prints what it has heard, and fails, while a node is down.
-    let listing: Value = eventually("disputes answers", || {
-        let output = cluster.run(&["disputes", "--json"]);
-        serde_json::from_slice(&output.stdout)
-            .map_err(|_| String::from_utf8_lossy(&output.stderr).into_owned())
-    });
+    let listing: Value = eventually("disputes answers", || cluster.ask(&["disputes"]));
     Vec::deserialize(&listing["disputes"]).expect("the listing is as documented")
 }
 
