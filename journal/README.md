@@ -180,6 +180,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [After an outage, a connection that filled its link was refused for good](busy-connection-refused-for-good.md)
 - [A coordinator that ordered repairs as fast as it could was dismissed](busy-coordinator-dismissed.md)
 - [A value that was altered in the leader's cache made its key unreadable](cached-row-altered.md)
+- [`can-stop` counted a router that had just hung](can-stop-counts-hung-router.md)
 - [`can-stop` called a node safe to stop with two approvers and no coordinator](can-stop-ignores-other-roles.md)
 - [A voter behind a slow link never caught up](catch-up-slow-link.md)
 - [A clean stop proved nothing after two approvers were replaced](clean-stop-unproved-after-new-approvers.md)
@@ -240,6 +241,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [Both sides of a fork gave one id to different ranges](fork-gives-one-id-twice.md)
 - [An empty copy on a full disk erased another range's rows](full-empty-copy-erases-neighbour.md)
 - [The node that filled first never applied the deletes](full-node-never-purges.md)
+- [A payment that had been made got `TAGFULL` when it was repeated](full-tag-refuses-repeat.md)
 - [A full voter cannot stand in for one that fails](full-voter-cannot-stand-in.md)
 - [`restore --give-up` reported what it had not done](give-up-reports-unchanged.md)
 - [After an outage of two approvers, a slow date halted the log for as long again](halt-after-outage-with-slow-date.md)
@@ -297,6 +299,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [One failed request stopped a backup to S3](one-s3-fault-stops-backup.md)
 - [Reads that worked hid one that hung](one-table-hangs.md)
 - [A sound node was replaced for an outage that was not its own](outage-counts-as-crash-loop.md)
+- [A sound access log was blamed for an outage](outage-gets-nolog.md)
 - [After an outage, a long pipeline hung on its own refusals](outage-hangs-long-pipeline.md)
 - [A long pipeline of transactions hung after a short outage](outage-hangs-pipeline-of-transactions.md)
 - [Rows that shorter ones replaced kept their space](overwritten-space.md)
@@ -319,6 +322,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [A rebuild took half an image for a whole copy](rebuild-from-half-an-image.md)
 - [A rebuild took a stale survivor, and destroyed the current one](rebuild-ignores-new-voter.md)
 - [A whole range was rebuilt again after an epoch, and lost writes](rebuild-replayed-after-epoch.md)
+- [A rebuild retired a lost node's healthy successor](rebuild-retires-namesake.md)
 - [New snapshots of a rebuilt range held old values](rebuild-revives-old-values.md)
 - [A failed WATCH was forgotten, or never let go](refused-watch-forgotten.md)
 - [A refused WATCH aborted a pooled connection's next transaction](refused-watch-spoils-pool.md)
@@ -329,11 +333,13 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [A repair over a slow link sent its data six times](repair-slow-link.md)
 - [An alert lost the key on which copies differed](repeat-hides-the-key.md)
 - [Replaced batches hid the report of a flood](replaced-batches-hide-flood.md)
+- [A transaction that was sent again ran without its `WATCH`](resent-exec-loses-watch.md)
 - [A restore dropped keys that begin `countersign:unfinished-restore`](reserved-prefix-dropped.md)
 - [Ordinary restarts raised `late-statement` against honest nodes](restart-raises-late-statement.md)
 - [Restarts amid purges had a node accused of `flood`](restarts-during-purges-flood.md)
 - [Nodes that restarted often never compared their large ranges](restarts-starve-comparison.md)
 - [A resumed restore kept rows from a damaged download](resumed-restore-keeps-damaged-rows.md)
+- [The advice for waiting copies led nowhere, or made things worse](retire-ends-wait-for-voter.md)
 - [Retired nodes that woke after a rebuild went on serving](retired-majority-serves.md)
 - [A drained node could not erase its data with the current charter file](retired-node-keeps-data.md)
 - [Retired nodes that were cut off went on serving](retired-nodes-cut-off.md)
@@ -385,9 +391,11 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [Writes overtook one that had failed](tryagain-leaves-a-gap.md)
 - [A copy ran entries that it could not check](unchecked-entries.md)
 - [`draft` and `disputes` went on with one approver's word](unconfirmed-charter.md)
+- [A node that had missed the end of its drain erased the writes that it kept](undrained-node-erases-kept-writes.md)
 - [A purge that got UNKNOWN deleted later writes](unknown-delrange-lands-late.md)
 - [A restart stopped a split's upper half while the log was stopped](unmapped-child-lacks-copy.md)
 - [An epoch that was signed and never submitted stayed usable](unsubmitted-epoch-stays-usable.md)
+- [Three kinds of unusable certificate replaced a good one](unusable-leaf-accepted.md)
 - [An upgrade beside a down node stopped its ranges, and every advised command was refused](upgrade-beside-down-node-stalls.md)
 - [An upgrade beside a down node had a sound disk called old](upgrade-calls-sound-disk-old.md)
 - [Ids that an earlier release had restored expired before their keys opened](upgrade-in-restore-expires-ids.md)

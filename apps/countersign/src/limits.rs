@@ -55,6 +55,8 @@ pub const MAX_LINES: usize = 32;
 pub const WATCH_EVERY: Duration = Duration::from_millis(500);
 /// Long enough for every running node's next heartbeat to arrive.
 pub const LISTEN_FOR: Duration = Duration::from_millis(2 * HEARTBEAT_MS);
+/// The same for processes that only poll.
+pub const ALL_HEARD_WITHIN: Duration = Duration::from_millis(2 * countersign_chain::limits::POLL_MS);
 
 // An operator's decisions.
 

@@ -31,12 +31,16 @@ pub fn explain(
         let names: Vec<_> = nodes.iter().take(NAMES_MAX).map(|&node| map.charter().name(node)).collect();
         names.join(", ") + if nodes.len() > NAMES_MAX { " and others" } else { "" }
     };
+    let can_return = awaited.iter().any(|&node| map.charter().role(node).is_some());
     let (ranges, waiting, awaited) =
         (if count == 1 { "range" } else { "ranges" }, names(&waiting), names(&awaited));
+    let best =
+        if can_return { format!("bring {awaited} back, or if that is impossible ") } else { String::new() };
     (count > 0).then(|| {
         format!(
-            "{count} {ranges} cannot serve while copies on {waiting} recover without {awaited}; bring {awaited} \
-             back, or if that is impossible sign a rebuild, or `draft vouch` where `status` offers that"
+            "{count} {ranges} cannot serve while copies on {waiting} recover without {awaited}; {best}sign `draft vouch` \
+             where `status` offers that. As a last resort, stop the node with the waiting copy too, and once it is dead \
+             name both in `draft rebuild`"
         )
     })
 }

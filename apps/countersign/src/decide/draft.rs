@@ -167,8 +167,9 @@ fn vouch(overview: &Overview, charter: &Charter) -> Result<Entry> {
     let next = Charter { number: charter.number + 1, vouched_starts: waiting.collect(), ..charter.clone() };
     ensure!(
         !next.vouched_starts.is_empty(),
-        "no range waits for that decision; a copy on an empty, old or damaged disk waits for every voter, and for \
-         one that is lost for good there is `draft rebuild`"
+        "no range waits for that decision; a copy on an empty, old or damaged disk waits for every voter. If \
+         one is lost for good, see which copies wait in `countersign status`, {}",
+        rebuild::GIVE_UP
     );
     ensure!(
         charter.rules >= RulesVersion::V3,

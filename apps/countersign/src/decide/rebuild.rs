@@ -24,6 +24,8 @@ use crate::output::{SpanText, note};
 use crate::setup::slips::{Allowed, Assessment, Slip};
 
 const EMPTY: &str = "empty";
+/// For a copy on an empty, old or damaged disk, beside a voter that is lost.
+pub const GIVE_UP: &str = "stop their nodes too, wait until it shows them dead, and name them with the lost ones in `draft rebuild`";
 
 /// The retirement comes first: it is what keeps an old range from serving beside its successor.
 pub fn draft(
@@ -66,8 +68,8 @@ pub fn draft(
     );
     ensure!(
         !ranges.is_empty(),
-        "without those nodes no range both lacks a majority and has a live copy; name every lost node, \
-         or use `draft retire`"
+        "without those nodes no range both lacks a majority and has a live copy; name every lost node. If \
+         copies wait for one, sign `draft vouch` where `countersign status` offers that, and otherwise {GIVE_UP}"
     );
     *findings = survey.assess(&ranges);
     let retirement = (next.members != map.charter().members).then(|| Entry::Amendment(unsigned(next)));

@@ -19,7 +19,7 @@ pub fn slips(panel: &mut Panel, decisions: &[Entry]) -> Result<Vec<Slip>> {
     if retired.is_empty() {
         return Ok(Vec::new());
     }
-    let overview = Overview::ask(panel)?;
+    let overview = Overview::ask_in_full(panel)?;
     let alerts = alerts::gather(panel)?;
     let mut slips = Vec::new();
     for id in retired {
@@ -29,11 +29,28 @@ pub fn slips(panel: &mut Panel, decisions: &[Entry]) -> Result<Vec<Slip>> {
         // A node that is not heard erases them at its next start, and only its report outlasts its heartbeats.
         let has_reported = (is_dead || *state == NodeState::Suspect)
             && alerts.iter().any(|it| it.kind == Kind::WritesDropped && it.culprit.as_ref() == Some(name));
-        let will_erase = !is_dead || was.member(id).is_some_and(|it| it.standing == Standing::Draining);
+        // It goes by the charters that it has seen, and may have missed the end of a drain.
+        let lineage = &panel.charters().lineage;
+        let drained_under =
+            |number| lineage.as_of(number).member(id).is_some_and(|it| it.standing == Standing::Draining);
+        let keeps = stats.keeps_dropped_writes || has_reported;
+        let will_erase = keeps && (!is_dead || (0..=was.number).any(drained_under));
         slips.extend((!is_dead && stats.disputed_versions > 0).then(|| disputed(name)));
-        slips.extend((will_erase && (stats.keeps_dropped_writes || has_reported)).then(|| kept(name)));
+        slips.extend(will_erase.then(|| kept(name)));
+        slips.extend(awaited(&overview, name));
     }
     Ok(slips)
+}
+
+/// The map shows a majority there. Only the other voters' nodes know that their copies cannot go on without this one.
+fn awaited(overview: &Overview, name: &String) -> Option<Slip> {
+    let waits = |other: &String| other != name && overview.running().any(|node| node.name == *other);
+    let stopped = overview.at_risk.iter().filter(|it| !it.has_majority && it.unhealthy.contains(name));
+    let count = stopped.filter(|it| it.unhealthy.iter().any(waits)).count();
+    let text = format!(
+        "{count} ranges wait for {name}, which could then never end their wait; `countersign status` says what can"
+    );
+    (count > 0).then(|| Slip::new("majority", text))
 }
 
 fn disputed(name: &str) -> Slip {
@@ -49,4 +66,27 @@ fn kept(name: &str) -> Slip {
          `countersign kept {name} --json` prints while it runs, with and without --rows"
     );
     Slip::new("kept", text)
+}
+
+#[test]
+fn a_node_for_which_running_copies_wait_is_not_retired_unawares() {
+    use countersign_types::RangeId;
+    use countersign_types::status::{RangeAtRisk, Status};
+
+    let stops = |unhealthy: &[&str]| {
+        let node =
+            |(name, state): (&str, _)| NodeStatus { name: name.into(), state, ..NodeStatus::default() };
+        let nodes = [("dark", NodeState::Dead), ("waiting", NodeState::Live)].map(node).into();
+        let range = RangeAtRisk {
+            range: RangeId(1),
+            span: Default::default(),
+            has_majority: unhealthy.len() < 2,
+            healthy: Vec::new(),
+            unhealthy: unhealthy.iter().map(|&name| name.into()).collect(),
+            behind: Vec::new(),
+        };
+        let merged = Status { nodes, at_risk: vec![range], ..Status::default() };
+        awaited(&Overview { merged, taken_at_ms: 0, approvers: Vec::new() }, &"dark".into()).is_some()
+    };
+    assert!(stops(&["dark", "waiting"]) && !stops(&["dark"]));
 }

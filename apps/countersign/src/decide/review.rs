@@ -291,7 +291,7 @@ fn lost_majorities(was: &Charter, map: &Map) -> Option<Slip> {
 fn try_amendment(dry_run: &mut DryRun<'_>, next: &Charter) -> Result<()> {
     match dry_run.try_amendment(next) {
         Err(refusal @ Refusal::StillHoldsCopies { .. }) => {
-            bail!("{refusal}, or if it is down, wait until `countersign status` shows it dead")
+            bail!("{refusal}, or stop it and wait until `countersign status` shows it dead")
         }
         outcome => Ok(outcome?),
     }

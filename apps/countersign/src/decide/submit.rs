@@ -77,7 +77,10 @@ pub fn run(Args { proposal: path, within, step, json, allowed, access }: Args) -
     // A process may have gone back to an older program while operators signed.
     upgrade::check(&mut panel, ledger.map().charter(), &proposal.decisions)?;
     allowed.check(&rebuild::recheck(&access, &panel, ledger.map(), &proposal.decisions)?)?;
-    allowed.check(&retirement::slips(&mut panel, &proposal.decisions)?)?;
+    let mut slips = retirement::slips(&mut panel, &proposal.decisions)?;
+    // It erases nothing, and a script that has allowed it in `draft` need not do so again.
+    slips.retain(|slip| slip.name != "majority");
+    allowed.check(&slips)?;
     let started = Instant::now();
     let pending = proposal.decisions.iter().take_while(|decision| is_in_force(&ledger, decision)).count();
     if pending == last {

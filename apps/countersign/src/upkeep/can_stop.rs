@@ -1,6 +1,6 @@
 //! `countersign can-stop`: judges by the copies that ranges really have, not by how racks ought to spread them.
 //!
-//! A node that was restarted a moment ago still looks healthy by its last life's heartbeat. So only nodes that
+//! A process that hung or was restarted a moment ago still looks healthy by its last messages. So only those that
 //! were heard after this command began are counted on.
 
 use std::time::{Duration, Instant};
@@ -61,9 +61,9 @@ pub fn await_safety(
         let listened = started.elapsed();
         let latest = objections(ledger.map(), &Overview::ask(panel)?, listened, stopping);
         let is_news = std::mem::replace(&mut reasons, latest) != reasons;
-        if reasons.is_empty() || started.elapsed() >= within {
+        if reasons.is_empty() || listened >= within.max(ALL_HEARD_WITHIN) {
             return Ok(reasons);
-        } else if is_news {
+        } else if is_news && listened < within {
             note(format_args!("waiting: {}", reasons.join("; ")));
         }
     }
@@ -98,7 +98,8 @@ fn objections(map: &Map, overview: &Overview, listened: Duration, stopping: &[Pr
         let answered =
             |name: &str| overview.approvers.iter().any(|approver| approver.name == name && approver.fresh);
         let left = overview.others.iter().filter(|process| {
-            let works = process.live && (role != Role::Approver || answered(&process.name));
+            let is_heard = process.age_ms.is_some_and(|ms| Duration::from_millis(ms) < listened);
+            let works = process.live && is_heard && (role != Role::Approver || answered(&process.name));
             process.role == role && works && staying(&process.name).is_some()
         });
         if charter.with_role(role).next().is_some() && left.count() < needed {
@@ -106,4 +107,29 @@ fn objections(map: &Map, overview: &Overview, listened: Duration, stopping: &[Pr
         }
     }
     reasons
+}
+
+#[test]
+fn a_process_counts_only_if_it_was_heard_after_the_command_began() {
+    use countersign_types::status::{ProcessStatus, Status};
+
+    let map = &countersign_testbed::Testbed::new(3, 3, 1).map;
+    let has_coordinator = |age_ms| {
+        let process = |id| ProcessStatus {
+            name: map.charter().name(id).into(),
+            role: Role::Coordinator,
+            live: true,
+            age_ms: Some(age_ms),
+            log_height: 0,
+            version: None,
+            serving: None,
+        };
+        let others = map.charter().with_role(Role::Coordinator).map(process).collect();
+        let merged = Status { others, ..Status::default() };
+        let overview = Overview { merged, taken_at_ms: 0, approvers: Vec::new() };
+        !objections(map, &overview, Duration::from_secs(1), &[])
+            .iter()
+            .any(|it| it.contains("no coordinator"))
+    };
+    assert_eq!([900, 1_100].map(has_coordinator), [true, false]);
 }

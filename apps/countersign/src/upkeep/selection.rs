@@ -31,15 +31,15 @@ impl Selection {
         only_nodes(charter, self.members(charter)?)
     }
 
-    /// Storage nodes, retired or not. While retired nodes still hold copies, their name stands for them, and for a
-    /// successor only once that is dead too.
+    /// Storage nodes, retired or not. A name that retired nodes had stands for them, and for a successor only once
+    /// that is dead too.
     pub fn lost_nodes(&self, map: &Map) -> Result<Vec<ProcessId>> {
         let charter = map.charter();
         let members = Vec::from_iter((0..).map(ProcessId).zip(&charter.members));
         let mut lost = BTreeSet::new();
         for node in only_nodes(charter, self.among(&members)?)? {
             let is_left = |&(id, it): &(ProcessId, &Member)| {
-                it.name == charter.name(node) && charter.role(id).is_none() && map.load(id).held > 0
+                it.name == charter.name(node) && charter.role(id).is_none()
             };
             let left = Vec::from_iter(members.iter().copied().filter(is_left).map(|(id, _)| id));
             lost.extend((left.is_empty() || map.is_dead(node)).then_some(node));
@@ -91,15 +91,18 @@ fn only_nodes(charter: &Charter, chosen: Vec<ProcessId>) -> Result<Vec<ProcessId
 fn a_lost_node_can_be_named_although_a_successor_has_its_name() {
     use countersign_testbed::{Testbed, key};
 
-    let mut bed = Testbed::new(3, 3, 1);
-    let lost = bed.with_role(Role::Node)[0];
-    let member = bed.map.charter().member(lost).unwrap().clone();
-    bed.kill(&[lost]);
-    bed.amend(|charter| {
-        charter.members[usize::from(lost.0)].standing = countersign_types::Standing::Retired;
-        charter.members.push(Member { key: key("successor").public(), ..member.clone() });
-    });
-    for (names, racks) in [(vec![member.name], vec![]), (vec![], vec![member.rack])] {
-        assert_eq!(Selection { names, racks }.lost_nodes(&bed.map).unwrap(), [lost]);
+    for holds_a_copy in [true, false] {
+        let mut bed = Testbed::new(4, 4, 1);
+        let is_fit = |&node: &ProcessId| (bed.map.load(node).held > 0) == holds_a_copy;
+        let lost = bed.with_role(Role::Node).into_iter().find(is_fit).unwrap();
+        let member = bed.map.charter().member(lost).unwrap().clone();
+        bed.kill(&[lost]);
+        bed.amend(|charter| {
+            charter.members[usize::from(lost.0)].standing = countersign_types::Standing::Retired;
+            charter.members.push(Member { key: key("successor").public(), ..member.clone() });
+        });
+        for (names, racks) in [(vec![member.name], vec![]), (vec![], vec![member.rack])] {
+            assert_eq!(Selection { names, racks }.lost_nodes(&bed.map).unwrap(), [lost]);
+        }
     }
 }
