@@ -63,6 +63,8 @@ pub struct Process {
     pub id: ProcessId,
     pub role: Role,
     pub disk: MemoryDisk,
+    /// Whether its clients wait for reads of that disk.
+    pub is_cold: bool,
     pub program: Option<Program>,
     /// Counts its starts.
     pub life: u32,
@@ -87,6 +89,7 @@ impl Process {
             id,
             role,
             disk: MemoryDisk::new(checkpoint_bytes),
+            is_cold: false,
             program: None,
             life: 0,
             backlog: None,

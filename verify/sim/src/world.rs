@@ -142,7 +142,8 @@ impl<'a> World<'a> {
             process.steady_rate = self.random.random_range(900..=1_100);
             process.date_error_ms = self.random.random_range(-200..=200);
             // Requests to such a node wait while their rows are fetched, as if its data did not fit in memory.
-            process.disk.set_cold(self.random.random_ratio(1, 4));
+            process.is_cold = self.random.random_ratio(1, 4);
+            process.disk.set_cold(process.is_cold);
         }
         self.start_all()?;
         (0..self.workload.client_count()).for_each(|client| self.schedule(0, Event::Client(client)));
@@ -367,8 +368,6 @@ impl<'a> World<'a> {
         for _ in 0..reads {
             // Now and then a read crosses millions of tombstones.
             let longest = if self.random.random_ratio(1, 50) { 300 * MS } else { self.scenario.read_time };
-            // A slow disk costs a node its ranges, and an isolation is to be the only fault.
-            let longest = if self.harm.isolated.is_some() { longest.min(2 * MS) } else { longest };
             self.schedule_within(longest, id, Work::Read);
         }
         let process = self.process_mut(id);

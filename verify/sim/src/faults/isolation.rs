@@ -39,8 +39,11 @@ struct Reign {
     leader: ProcessId,
 }
 
-/// Each range's version when it was last looked at, and until when its leader may change.
-type Unsettled = BTreeMap<RangeId, (Option<Version>, Micros, Micros)>;
+/// What decides a range's leader: its version, and its voters that are on probation for their disks.
+type Standing = (Option<Version>, Vec<ProcessId>);
+
+/// Each range's standing when it was last looked at, until when its leader may change, and when the standing last did.
+type Unsettled = BTreeMap<RangeId, (Standing, Micros, Micros)>;
 
 impl World<'_> {
     pub fn isolate_a_node(&mut self) -> Verdict {
@@ -159,10 +162,15 @@ impl World<'_> {
         mut unsettled: Unsettled,
         first: &BTreeMap<RangeId, Reign>,
     ) -> Verdict {
-        let is_unfit = |shape: &Shape| {
+        let is_unfit = |shape: &Shape, slow: &[ProcessId]| {
             let is_cut = |voter: ProcessId| voter == node || others.contains(&voter);
             let cut = shape.voters.iter().filter(|seat| is_cut(seat.node)).count();
-            has_routers || cut > 1
+            // A slow voter is no better a leader than one that only other nodes miss.
+            let is_better = |voter: ProcessId| {
+                let is_less_cut = !is_cut(voter) || cut > 2;
+                voter != node && is_less_cut && !slow.contains(&voter)
+            };
+            has_routers || (cut > 1 && shape.voters.iter().any(|seat| is_better(seat.node)))
         };
         let mut watched = BTreeMap::new();
         for _ in 0..WATCHED_FOR / LOOK_EVERY {
@@ -176,7 +184,8 @@ impl World<'_> {
                 let now = *reigns.get(&range).ok_or_else(|| format!("range {range} has no leader"))?;
                 let before = *watched.entry(range).or_insert(now);
                 ensure!(now == before, "the leadership of range {range} flaps: {before:?}, then {now:?}");
-                let is_misled = now.leader == node && map.shape(range).as_ref().is_some_and(is_unfit);
+                let ((_, slow), ..) = &unsettled[&range];
+                let is_misled = now.leader == node && map.shape(range).is_some_and(|it| is_unfit(&it, slow));
                 ensure!(!is_misled, "unreachable node {} still leads range {range}", node.0);
             }
             self.run_for(LOOK_EVERY)?;
@@ -184,13 +193,19 @@ impl World<'_> {
         Ok(())
     }
 
-    /// A move, a split or a merge has elections of its own, and may leave the rightful leader's copy behind. `first`
-    /// has the reigns when the node was cut off.
+    /// Whether the node is on probation, and has a disk that can be the cause.
+    fn is_slow(&self, node: ProcessId) -> bool {
+        let process = self.process(node);
+        process.is_cold && process.node().is_some_and(|it| it.isolation().on_probation)
+    }
+
+    /// A move, a split or a merge has elections of its own, and may leave the rightful leader's copy behind. So has the
+    /// beginning or the end of a slow disk's probation. `first` has the reigns when the node was cut off.
     fn note_unsettled(&self, unsettled: &mut Unsettled, first: &BTreeMap<RangeId, Reign>) {
         let (reigns, map) = (self.reigns(), &self.log.map);
         for (range, shape) in map.ranges().filter_map(|range| Some((range, map.shape(range)?))) {
             let was = first.get(&range).map(|reign| reign.version);
-            let (version, until, changed_at) = unsettled.entry(range).or_insert((was, 0, 0));
+            let (standing, until, changed_at) = unsettled.entry(range).or_insert(((was, Vec::new()), 0, 0));
             let leader = reigns.get(&range).map(|reign| reign.leader);
             let is_behind = |node| {
                 let copy = self.process(node).node().and_then(|program| program.copy(range));
@@ -198,7 +213,8 @@ impl World<'_> {
             };
             let awaits_successor = self.time <= (*until).min(*changed_at + CAUGHT_UP_WITHIN)
                 && shape.succession().take_while(|&it| Some(it) != leader).any(is_behind);
-            let is_new = version.replace(shape.version) != Some(shape.version);
+            let slow = shape.voters.iter().map(|seat| seat.node).filter(|&node| self.is_slow(node));
+            let is_new = std::mem::replace(standing, (Some(shape.version), slow.collect())) != *standing;
             let is_changing = map.order(range).is_some() || self.ranges.newest(range) != Some(&shape);
             if is_new || is_changing {
                 *changed_at = self.time;

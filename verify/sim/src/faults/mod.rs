@@ -41,7 +41,7 @@ pub struct Harm {
     /// Whether one has been cut off for that long while approvers still heard it.
     pub has_isolated: bool,
     /// That node, and until when others may miss it.
-    pub isolated: Option<(ProcessId, Micros)>,
+    isolated: Option<(ProcessId, Micros)>,
     /// Until when any node may be missed after a long storm.
     missed_until: Micros,
     /// Nodes that never return.

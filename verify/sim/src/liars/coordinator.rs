@@ -11,7 +11,7 @@ use rand::seq::IndexedRandom;
 
 use crate::scenario::pick;
 use crate::world::World;
-use crate::{MS, Random, SECOND, Verdict};
+use crate::{MS, Random, SECOND, Verdict, workload};
 
 const CAUSES: [Cause; 5] = [Cause::Repair, Cause::Drain, Cause::Resize, Cause::Stray, Cause::Balance];
 
@@ -31,7 +31,7 @@ fn legal_move(random: &mut Random, map: &Map) -> Option<Move> {
 /// a single rule stands in their way.
 fn illegal_command(random: &mut Random, map: &Map) -> Command {
     let mut request = legal_move(random, map).unwrap_or_else(|| any_move(random, map));
-    match random.random_range(0..9) {
+    match random.random_range(0..10) {
         0 | 1 => (request.add, request.cause) = (Default::default(), Cause::Resize),
         2 => request.remove.extend(map.voters(request.range).iter().map(|seat| seat.node)),
         3 => request.version += 1,
@@ -39,6 +39,10 @@ fn illegal_command(random: &mut Random, map: &Map) -> Command {
         5 => request.range = RangeId(u32::MAX),
         6 => return Command::DeclareDead(map.incarnation(request.remove[0])),
         7 => return Command::DeleteRange(request.range),
+        8 => {
+            let voters = map.voters(request.range).iter().map(|seat| seat.node).collect();
+            return Command::CreateRange { start: workload::any_boundary(random), voters };
+        }
         _ => {
             let value = Charter { number: map.charter().number + 1, ..Charter::clone(map.charter()) };
             return Command::Amend(Box::new(Endorsed { value, signatures: Vec::new() }));
