@@ -163,6 +163,8 @@ The author of these changes wrote this list. Each is stricter than before.
 | A dispute | A voter that had been absent, unchecked or in need of an image at any time in the episode | Only within 5 s of when it was last seen so, which is as late as a verdict can be |
 | An altered copy that must be seen right twice | Any alteration | Only in an episode that has altered a session |
 | An altered node that gives up its lower half at a merge | The altered node, whichever range was altered | Only if its upper half may be wrong |
+| An isolation | Slow reads, which were left out from then on | [They are back](isolation-beside-a-slow-disk.md), and only the start or end of a slow disk's probation excuses a new leader |
+| The lying coordinator | It never ordered a new range, so the planted bug `skip-r4` passed 7,500 seeds | It does, and seed 15 catches that bug |
 
 Three stay. Nodes that keep next to no missed entries may take a second image, and are not drawn in `outages`, since no setting makes a real node so. A voter counts as missed once hours have passed, as it does for nodes.
 A removed copy stays doubted, since nothing has put it right.
