@@ -159,3 +159,37 @@ fn a_node_that_waits_for_witnesses_to_let_a_voter_back_says_so() {
     assert_eq!(waiting(&cluster), 0);
     cluster.write("a");
 }
+
+/// An emptied node has recovered and another voter is lost. Then the third's answer to an earlier process may arrive.
+fn serve_after_an_emptied_disk_and_a_loss(is_answered_late: bool) {
+    let mut cluster = Cluster::new(3, 1);
+    let [witness, emptied, lost] = cluster.voters();
+    cluster.lose(move |sent| {
+        (sent.from.id, sent.to) == (witness, emptied)
+            && matches!(sent.message, Message::Health(HealthMessage::Witnessed(it)) if it.id().is_some())
+    });
+    cluster.restart(emptied);
+    cluster.run_until("it was answered", |it| !it.lost.is_empty());
+    let late = cluster.lost.remove(0);
+    cluster.heal();
+    cluster.settle();
+    empty(&mut cluster, emptied);
+    cluster.start(emptied);
+    cluster.settle();
+    cluster.lose_power(lost);
+    cluster.deliver_again(is_answered_late.then_some(late).as_slice());
+    cluster.run(1_000);
+    cluster.run_until("it was ready", |it| is_ready(it, emptied));
+    cluster.write("a");
+}
+
+#[test]
+fn an_emptied_disk_that_has_recovered_needs_no_third_voter() {
+    serve_after_an_emptied_disk_and_a_loss(false);
+}
+
+#[test]
+#[should_panic(expected = "it never happened that it was ready")]
+fn known_issue_a_witnesss_answer_to_an_earlier_process_fences_no_copy() {
+    serve_after_an_emptied_disk_and_a_loss(true);
+}
