@@ -63,8 +63,8 @@ pub struct Process {
     pub id: ProcessId,
     pub role: Role,
     pub disk: MemoryDisk,
-    /// Whether its clients wait for reads of that disk.
-    pub is_cold: bool,
+    /// Since a node was last isolated.
+    pub has_read_slowly: bool,
     pub program: Option<Program>,
     /// Counts its starts.
     pub life: u32,
@@ -89,7 +89,7 @@ impl Process {
             id,
             role,
             disk: MemoryDisk::new(checkpoint_bytes),
-            is_cold: false,
+            has_read_slowly: false,
             program: None,
             life: 0,
             backlog: None,

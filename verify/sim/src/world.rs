@@ -28,6 +28,9 @@ use crate::{MS, Micros, Mode, Random, SECOND, Tally, Tracer, Verdict};
 /// A cluster this small that needs more events than this is sending messages in a loop.
 const MAX_EVENTS: u64 = 20_000_000;
 
+/// Reads that are quicker than this can put no node on probation.
+const SLOW_READ: Micros = 10 * MS;
+
 pub enum Event {
     Arrival {
         from: Peer,
@@ -142,8 +145,7 @@ impl<'a> World<'a> {
             process.steady_rate = self.random.random_range(900..=1_100);
             process.date_error_ms = self.random.random_range(-200..=200);
             // Requests to such a node wait while their rows are fetched, as if its data did not fit in memory.
-            process.is_cold = self.random.random_ratio(1, 4);
-            process.disk.set_cold(process.is_cold);
+            process.disk.set_cold(self.random.random_ratio(1, 4));
         }
         self.start_all()?;
         (0..self.workload.client_count()).for_each(|client| self.schedule(0, Event::Client(client)));
@@ -368,6 +370,7 @@ impl<'a> World<'a> {
         for _ in 0..reads {
             // Now and then a read crosses millions of tombstones.
             let longest = if self.random.random_ratio(1, 50) { 300 * MS } else { self.scenario.read_time };
+            self.process_mut(id).has_read_slowly |= longest >= SLOW_READ;
             self.schedule_within(longest, id, Work::Read);
         }
         let process = self.process_mut(id);

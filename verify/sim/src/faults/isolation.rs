@@ -54,6 +54,7 @@ impl World<'_> {
         let others = self.cut_off(node, range);
         (self.harm.has_isolated, self.harm.isolated) = (true, Some((node, Micros::MAX)));
         let lives: Vec<_> = self.processes.iter().map(|process| process.life).collect();
+        self.processes.iter_mut().for_each(|process| process.has_read_slowly = false);
         self.resume_load();
         let has_routers = others.iter().any(|&id| self.process(id).role == Role::Router);
         if !has_routers || self.run_until(NOTICED_WITHIN, |world| world.is_missed_by_a_router(node))? {
@@ -196,7 +197,7 @@ impl World<'_> {
     /// Whether the node is on probation, and has a disk that can be the cause.
     fn is_slow(&self, node: ProcessId) -> bool {
         let process = self.process(node);
-        process.is_cold && process.node().is_some_and(|it| it.isolation().on_probation)
+        process.has_read_slowly && process.node().is_some_and(|it| it.isolation().on_probation)
     }
 
     /// A move, a split or a merge has elections of its own, and may leave the rightful leader's copy behind. So has the
