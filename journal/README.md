@@ -262,6 +262,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [A leader said that all held entries which its own disk lacked](leader-tail-not-kept.md)
 - [What is still the leader's word](leaders-word.md)
 - [Late approvers of a new cluster recorded no start of a node](late-approvers-record-no-new-node.md)
+- [A witness's late answer fenced a copy again](late-witness-fences-again.md)
 - [The example ledger made a debit whose credit it could never post](ledger-long-id-strands-credit.md)
 - [A lying node could stop a range for good](left-by-a-liar.md)
 - [`SNAPSHOT LIST` made open snapshots last several times as long](listing-stretches-snapshots.md)
