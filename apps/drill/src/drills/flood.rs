@@ -18,6 +18,7 @@ use countersign_types::{Charter, Hash, Identity, Message, ProcessId, RangeId, Ro
 use super::logs;
 use super::rack::Loss;
 use super::statements::accusations_in;
+use crate::attempt::WAIT_FOR_ALERT;
 use crate::coordinator::idle_ranges;
 use crate::forge;
 use crate::rig::{Habit, Rig};
@@ -31,6 +32,7 @@ const RUBBISH_BYTES: usize = 8 << 10;
 const PROBES: usize = 8;
 
 const STUFF_EVERY: Duration = Duration::from_millis(20);
+/// Or until it is reported, if that is later.
 const STUFF_FOR: Duration = Duration::from_secs(3);
 /// Makes each entry about 100 KiB.
 const PADDING_STATEMENTS: usize = 24;
@@ -49,6 +51,7 @@ pub fn flood(rig: &mut Rig) -> Result<()> {
                 let height = rig.head().height;
                 Ok(rig.until("the log grows", |rig| Ok((rig.head().height > height).then_some(()))).is_err())
             })?;
+            probe_at_head(rig)?;
             let loss = Loss::begin(rig)?;
             let mut nodes = rig.statuses()?.into_values().flat_map(|status| status.nodes);
             let witness =
@@ -67,6 +70,16 @@ pub fn flood(rig: &mut Rig) -> Result<()> {
         rig.figure("flood_messages", messages);
         endured
     })
+}
+
+/// During a repair a real block can overtake the forged one, or the node can lack its parent. Then even a node that
+/// checked no certificate would not take it. Here the log has just grown, and nothing is due.
+fn probe_at_head(rig: &mut Rig) -> Result<()> {
+    let (node, height) = (rig.live_nodes()[0], rig.head().height);
+    rig.until("a node has the newest block", |rig| {
+        Ok(rig.heads(&[node])?.into_values().find(|head| head.height >= height))
+    })?;
+    probe(rig, PROBES - 1, node)
 }
 
 /// An act whose report must get through the flood.
@@ -165,7 +178,8 @@ pub fn stuff_log(rig: &mut Rig) -> Result<()> {
     let (node, height, began) = (rig.live_nodes()[0], rig.head().height, Instant::now());
     let watch = rig.watch(Kind::Flood, Some(node))?;
     rig.habits.push(Habit::new(stuff, node, STUFF_EVERY));
-    let reported = rig.within(STUFF_FOR, |rig| rig.reported(&watch))?;
+    // There is nothing to report until the log has taken the node's allowance, and a slow log takes longer.
+    let reported = rig.within(WAIT_FOR_ALERT, |rig| rig.reported(&watch))?;
     rig.idle(STUFF_FOR.saturating_sub(began.elapsed()))?;
     rig.habits.pop();
     rig.linger()?;

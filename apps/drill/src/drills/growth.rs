@@ -9,7 +9,7 @@ use countersign_rules::{Batch, Entry};
 use countersign_types::block::{Phase, Vote};
 use countersign_types::report::{Kind, Notice, Report};
 use countersign_types::wire::control::ControlMessage;
-use countersign_types::{ProcessId, Role, codec};
+use countersign_types::{Height, ProcessId, Role, codec};
 
 use super::approver::end_collusion;
 use crate::attempt::WAIT_FOR_ALERT;
@@ -20,11 +20,14 @@ const ACT_EVERY: Duration = Duration::from_millis(10);
 /// As far as approvers let a coordinator number ahead of the log.
 const BATCHES_AHEAD: u64 = 4;
 const COPIES_OF_REPORT: usize = 90;
-/// Growth is measured for this long after the alert.
+/// A coordinator's allowance for bursts, and that for empty blocks.
+const ALLOWANCE_BYTES: usize = (128 + 16) << 10;
+const CEILING_BYTES_PER_S: usize = 2_048;
+/// Growth is measured for this long after the allowance is spent.
 const MEASURED_S: u64 = 5;
 /// The stated ceiling over that time, and the 32 empty blocks that the log can have saved up.
 const TOLERATED_BLOCKS: usize = 4 * MEASURED_S as usize + 32;
-const TOLERATED_BYTES: usize = 2_048 * MEASURED_S as usize + 32 * 512;
+const TOLERATED_BYTES: usize = CEILING_BYTES_PER_S * MEASURED_S as usize + 32 * 512;
 
 pub fn log_flood(rig: &mut Rig) -> Result<()> {
     end_collusion(rig);
@@ -44,26 +47,42 @@ pub fn log_flood(rig: &mut Rig) -> Result<()> {
     )
 }
 
+/// The first alert is due at once. The key's allowance lasts for as long as the log needs to take it, and the alert says
+/// that it is spent only when it has no better evidence to show.
 fn flood(rig: &mut Rig, what: &str, act: Act, key: ProcessId, figures: [&'static str; 2]) -> Result<()> {
-    let watch = rig.watch(Kind::Flood, Some(key))?.saying("than the log takes");
+    let (earlier, first) = (rig.alerts()?, rig.head().height);
+    let watch = rig.watch_after(&earlier, Kind::Flood, Some(key));
+    let refusal = rig.watch_after(&earlier, Kind::Flood, Some(key)).saying("than the log takes");
     rig.habits.push(Habit::new(act, key, ACT_EVERY));
     let reported = rig.within(WAIT_FOR_ALERT, |rig| rig.reported(&watch))?;
+    let is_overrun = |rig: &Rig| {
+        let seconds = watch.since.elapsed().as_secs() as usize + 1;
+        wasted_since(rig, first).sum::<usize>() > ALLOWANCE_BYTES + CEILING_BYTES_PER_S * seconds
+    };
+    let overran = rig.within(rig.options.patience, |rig| {
+        Ok(if is_overrun(rig) { Some(true) } else { rig.reported(&refusal)?.map(|_| false) })
+    })?;
+    rig.outcome.problems.extend(overran.is_none().then(|| format!("\"{what}\" was never refused")));
     let height = rig.head().height;
     rig.idle(Duration::from_secs(MEASURED_S))?;
     rig.habits.pop();
 
+    let (blocks, bytes) = (wasted_since(rig, height).count(), wasted_since(rig, height).sum::<usize>());
+    rig.figure(figures[0], blocks as u64);
+    rig.figure(figures[1], bytes as u64);
+    let has_grown = overran == Some(true) || blocks > TOLERATED_BLOCKS || bytes > TOLERATED_BYTES;
+    rig.record(what, has_grown, reported);
+    Ok(())
+}
+
+/// The sizes of the later blocks that hold nothing of use.
+fn wasted_since<'a>(rig: &'a Rig, height: Height) -> impl Iterator<Item = usize> + 'a {
     let is_useless = |entry: &Entry| match entry {
         Entry::Batch(batch) => batch.value.commands.is_empty(),
         other => matches!(other, Entry::Report(_)),
     };
-    let is_wasted = |block: &&Replayed| block.entries.iter().all(is_useless);
-    let sizes: Vec<_> =
-        rig.blocks_since(height).iter().filter(is_wasted).map(|b| codec::size(&b.block)).collect();
-    let (blocks, bytes) = (sizes.len(), sizes.iter().sum::<usize>());
-    rig.figure(figures[0], blocks as u64);
-    rig.figure(figures[1], bytes as u64);
-    rig.record(what, blocks > TOLERATED_BLOCKS || bytes > TOLERATED_BYTES, reported);
-    Ok(())
+    let is_wasted = move |block: &&Replayed| block.entries.iter().all(is_useless);
+    rig.blocks_since(height).iter().filter(is_wasted).map(|it| codec::size(&it.block))
 }
 
 fn send_empty_batches(rig: &mut Rig, standby: ProcessId) -> Result<()> {
