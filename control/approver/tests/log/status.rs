@@ -4,7 +4,7 @@ use countersign_rules::{Command, Entry, Move};
 use countersign_types::order::Cause as MoveCause;
 use countersign_types::status::{LISTEN_MS, Status};
 use countersign_types::wire::control::{Answer, Question};
-use countersign_types::wire::health::HealthMessage;
+use countersign_types::wire::health::{HEARTBEAT_MS, HealthMessage};
 use countersign_types::wire::routers::{
     Cause, MAX_OUTAGES, MAX_RANGES_NAMED, MAX_SENTENCE_BYTES, Outage, RouterReport, Serving,
 };
@@ -95,6 +95,19 @@ fn nor_from_what_had_waited_on_a_link_that_has_closed_since() {
         assert!(status(&mut cluster).is_none());
         assert_eq!(first_status(&mut cluster, report_all).0.under_replicated, 0);
     }
+}
+
+#[test]
+fn a_node_whose_link_has_closed_counts_for_no_copy_until_its_next_heartbeat() {
+    let mut cluster = Cluster::running(1);
+    cluster.run(LISTEN_MS);
+    let (id, copies) = (cluster.approvers[0], cluster.map().copies_on(N0));
+    let now = cluster.now(id);
+    let Some(Process::Approver(approver)) = cluster.processes.get_mut(&id) else { panic!("it is down") };
+    approver.handle_link_down(now, N0.into(), &mut Outbox::default());
+    assert_eq!(approver.status(now).under_replicated, u64::from(copies));
+    cluster.run(2 * HEARTBEAT_MS);
+    assert_eq!(cluster.approver(0).status(cluster.now(id)).under_replicated, 0);
 }
 
 #[test]

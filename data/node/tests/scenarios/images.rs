@@ -104,6 +104,29 @@ fn holders_that_differ_only_in_a_session_forget_it() {
     assert!(!cluster.reported.contains(&Kind::CopiesDisputed));
 }
 
+/// Both holders remember the same write, each with its own floor and reply.
+fn assert_holders_come_to_agree(remembered: [(u64, Reply); 2]) {
+    let (mut cluster, voters @ [.., laggard]) = with_a_laggard();
+    for (holder, (floor, reply)) in voters.into_iter().zip(remembered) {
+        cluster.sessions(holder).record(Ticket { session: 7, number: 7, floor }, reply);
+    }
+    cluster.heal();
+    await_image(&mut cluster, laggard);
+    cluster.run(3_000);
+    let [first, second, third] = voters.map(|node| cluster.sessions(node).clone());
+    assert!(first == second && second == third);
+}
+
+#[test]
+fn holders_that_differ_only_in_a_sessions_floor_come_to_agree() {
+    assert_holders_come_to_agree([(7, Reply::Aborted), (6, Reply::Aborted)]);
+}
+
+#[test]
+fn holders_that_differ_only_in_a_remembered_reply_come_to_agree() {
+    assert_holders_come_to_agree([1, 2].map(|count| (7, Reply::One(Value::Integer(count)))));
+}
+
 #[test]
 fn a_learner_takes_the_image_of_the_two_that_agree_and_the_third_is_rebuilt() {
     for altered in 0..3 {

@@ -1,5 +1,9 @@
 //! Witnesses that lose their records, and nodes that restart after a witness has given up its evidence.
 
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
 use countersign_types::report::Kind;
 use countersign_types::wire::health::HealthMessage;
 use countersign_types::{Message, ProcessId, Role};
@@ -29,6 +33,29 @@ fn an_emptied_disk_does_not_pass_for_a_new_one_when_witnesses_lose_their_records
     cluster.crash(approvers[2]);
     [emptied, late].into_iter().for_each(|node| cluster.start(node));
     assert_awaits(&mut cluster, other, "a");
+}
+
+/// The disk also fences itself, since they name a start that it does not know. That is a second guard, and hides this one.
+#[test]
+fn no_witness_that_knows_a_node_records_its_emptied_disk_as_a_new_one() {
+    let mut cluster = Cluster::new(3, 1);
+    let [_, emptied, _] = cluster.voters();
+    cluster.write("a");
+    empty(&mut cluster, emptied);
+    let since = Rc::new(RefCell::new(BTreeMap::new()));
+    let seen = since.clone();
+    cluster.lose(move |sent| {
+        if let Message::Health(HealthMessage::Witnessed(held)) = &sent.message
+            && sent.to == emptied
+        {
+            seen.borrow_mut().insert(sent.from.id, held.since);
+        }
+        false
+    });
+    cluster.start(emptied);
+    cluster.settle();
+    let since = since.take();
+    assert!(since.len() == 6 && since.values().all(|&start| start > 0), "{since:?}");
 }
 
 #[test]
