@@ -57,6 +57,8 @@ pub struct Watch {
     heights: BTreeMap<ProcessId, Height>,
     suspects: Vec<ProcessId>,
     has_reviewed: bool,
+    /// When its last pause ended.
+    resumed_ms: Millis,
     marks: Saved<BTreeMap<ProcessId, Signed<DiskMark>>>,
     /// When each running hold ends by the charter, and how much of it was left by the steady clock. A date may be wrong
     /// just after a start.
@@ -72,6 +74,7 @@ impl Watch {
             heights: BTreeMap::new(),
             suspects: Vec::new(),
             has_reviewed: false,
+            resumed_ms: 0,
             marks: Saved::open(files, "marks"),
             holds: Saved::open(files, "holds"),
         }
@@ -94,8 +97,9 @@ impl Watch {
         self.heights.insert(from, height);
     }
 
-    /// Time in which this approver did not run is no evidence of anyone's silence.
+    /// Time in which this approver did not run is no evidence of anyone's silence, nor against it.
     pub fn note_pause(&mut self, now: Now, pause_ms: Millis) {
+        self.resumed_ms = now.steady_ms;
         for node in self.nodes.values_mut() {
             node.listened_ms = (node.listened_ms + pause_ms).min(now.steady_ms);
         }
@@ -229,7 +233,8 @@ impl Watch {
 
     /// Whether this approver has heard the node for this long without a break, and no node that it hears misses it.
     pub fn is_heard_by_all(&self, now: Now, id: ProcessId, time_ms: Millis) -> bool {
-        self.node(id).is_some_and(|it| it.is_healthy(now) && now.steady_ms >= it.healthy_since_ms + time_ms)
+        let since_ms = |node: &NodeWatch| node.healthy_since_ms.max(self.resumed_ms);
+        self.node(id).is_some_and(|it| it.is_healthy(now) && now.steady_ms >= since_ms(it) + time_ms)
             && !self.nodes.values().any(|peer| peer.is_healthy(now) && peer.has_missed(id, SUSPECT_MS))
     }
 
@@ -258,5 +263,15 @@ mod tests {
         assert!(watch.hears(now, id));
         watch.note_link_down(router);
         assert!(!watch.hears(now, id));
+    }
+
+    #[test]
+    fn a_node_is_not_taken_to_have_been_heard_during_a_pause() {
+        let mut watch = Watch::open(ProcessId(0), &mut MemoryDisk::new(0).files());
+        let (at, id) = (|steady_ms| Now { steady_ms, unix_ms: 0 }, ProcessId(1));
+        watch.nodes.insert(id, NodeWatch { heard_healthy: true, ..NodeWatch::default() });
+        watch.note_pause(at(20_000), 20_000);
+        assert!(watch.is_healthy(at(20_000), id));
+        assert!(!watch.is_heard_by_all(at(20_000), id, 10_000));
     }
 }
