@@ -137,7 +137,7 @@ impl Loaded {
         vault.read(NAME, MAX_MANIFEST_BYTES).await?.map(|bytes| Self::parse(&bytes, None, vault)).transpose()
     }
 
-    fn parse(bytes: &[u8], spare_signature: Option<Bytes>, vault: &Vault) -> Result<Self> {
+    pub fn parse(bytes: &[u8], spare_signature: Option<Bytes>, vault: &Vault) -> Result<Self> {
         let damaged = || format!("the manifest of {vault} is damaged; use another backup");
         let (loaded, digest) = if let Some(body) = bytes.strip_prefix(first_format::HEADING) {
             let (first, digest): (first_format::Manifest, String) =

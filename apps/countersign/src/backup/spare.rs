@@ -3,10 +3,12 @@
 //! The last writes of a run can be held up until its place has been emptied and holds another backup, and not every store
 //! can be made to refuse them. Whoever has that backup's digest then still finds it here.
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use countersign_types::{Bytes, codec};
 
 use super::limits::*;
+use super::manifest::Loaded;
+use super::origin;
 use super::vault::Vault;
 
 #[derive(serde::Serialize, serde::Deserialize)]
@@ -17,6 +19,10 @@ pub struct Spare {
 
 fn name(digest: &str) -> String {
     format!("spares/{digest}")
+}
+
+fn damaged(vault: &Vault, digest: &str) -> String {
+    format!("{} of {vault} is damaged", name(digest))
 }
 
 impl Spare {
@@ -30,6 +36,19 @@ impl Spare {
         let digest = hex::encode(hash);
         let bytes = vault.read(&name(&digest), MAX_MANIFEST_BYTES + 2 * MAX_SIGNATURE_BYTES).await?;
         let spare = bytes.map(|bytes| codec::decode(&bytes)).transpose();
-        spare.with_context(|| format!("{} of {vault} is damaged", name(&digest)))
+        spare.with_context(|| damaged(vault, &digest))
+    }
+
+    /// Earlier releases wrote none, and their manifests are no different. So one that is missing is not noticed.
+    pub async fn check_for_damage(vault: &Vault, backup: &Loaded) -> Result<()> {
+        let digest = backup.digest_text();
+        let Some(Self { manifest, signature }) = Self::read(vault, &digest).await? else { return Ok(()) };
+        let copy = Loaded::parse(&manifest, Some(signature), vault).ok();
+        let is_sound = match copy.filter(|copy| copy.digest == backup.digest) {
+            Some(copy) => origin::check_for_damage(vault, &copy).await.is_ok_and(|is_checked| is_checked),
+            None => false,
+        };
+        ensure!(is_sound, damaged(vault, &digest));
+        Ok(())
     }
 }

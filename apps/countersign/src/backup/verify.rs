@@ -10,6 +10,7 @@ use super::chain::Chain;
 use super::cipher::IdentityFiles;
 use super::origin::{self, Origin};
 use super::progress::Progress;
+use super::spare::Spare;
 use super::vault::Vault;
 use crate::output::{note, plain};
 
@@ -44,6 +45,7 @@ pub async fn run(Args { place, origin, identities, split_keys, common }: Args) -
     let mut unchecked = Vec::new();
     for (vault, backup) in chain.backups() {
         let is_checked = origin::check_for_damage(vault, backup).await?;
+        Spare::check_for_damage(vault, backup).await?;
         let is_named = origin.names_signer() && backup.digest == chain.newest().digest;
         unchecked.extend((!is_checked && !is_named).then_some(vault));
     }

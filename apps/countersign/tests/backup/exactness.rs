@@ -250,3 +250,26 @@ fn an_incremental_backup_fails_if_any_of_its_chain_is_deleted_before_it_ends() {
         );
     }
 }
+
+#[test]
+fn verify_finds_damage_anywhere_in_the_spare_manifest_of_a_chain() {
+    let (source, bucket) = (filled(1), Bucket::default());
+    let link = bucket.sound_link();
+    link.ask(&source, "backup create --to s3://bucket/full");
+    link.ask(&source, "backup create --to s3://bucket/next --base s3://bucket/full");
+    let whole = bucket.objects().clone();
+    let spares = Vec::from_iter(whole.iter().filter(|(name, _)| name.contains("/spares/")));
+    assert_eq!(spares.len(), 2);
+    for (name, bytes) in spares {
+        for at in [0, bytes.len() / 2, bytes.len() - 1] {
+            let mut damaged = bytes.to_vec();
+            damaged[at] ^= 1;
+            *bucket.objects() = whole.clone();
+            bucket.objects().insert(name.clone(), damaged);
+            assert_refused(link.run(&source, "backup verify s3://bucket/next"), "spares/");
+        }
+    }
+    // Earlier releases wrote none.
+    bucket.objects().retain(|name, _| !name.contains("/spares/"));
+    link.ask(&source, "backup verify s3://bucket/next");
+}
