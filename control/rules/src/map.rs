@@ -470,6 +470,16 @@ impl Map {
         range.order().is_none().then(|| Placement::new(self.shares(), range).due())?
     }
 
+    /// Where this voter's copy could go at once if its fellows called it stalled. Nowhere while another has failed.
+    pub fn replacements(&self, id: RangeId, node: ProcessId) -> Nodes {
+        let is_whole = |range: &&Range| range.healthy(&self.layout).count() == range.voters.len();
+        let Some(mut range) = self.ranges.get(id).filter(is_whole).cloned() else { return Nodes::new() };
+        range.activity_mut().tie = Tie::None;
+        range.skip(node, (None, Millis::MAX), usize::MAX);
+        let due = Placement::new(self.shares(), &range).due().and_then(Result::ok);
+        due.filter(|_| range.order().is_none()).map_or_else(Nodes::new, |due| due.destinations)
+    }
+
     /// When a range that moves now may make a balance move, or use a node that stalls now.
     pub(crate) fn rested_ms(&self) -> Millis {
         self.state.time_ms.saturating_add(REST_FACTOR * self.charter.limits.dead_after_ms)

@@ -14,7 +14,7 @@ use crate::acts::Acts;
 use crate::env::Env;
 use crate::limits::*;
 use crate::liveness::heartbeats::is_held;
-use crate::membership::consent::cannot_consent;
+use crate::membership::consent::{cannot_consent, has_bad_sector};
 use crate::membership::held::HeldRepairs;
 use crate::outlines::Outlines;
 use crate::range::state::State;
@@ -78,8 +78,14 @@ impl Teller {
             self.repeat_at = env.after_about(SPACINGS_PER_REPEAT * spacing_ms);
             due.append(&mut self.unheard);
             statements = self.outlines.statements(replicas, env);
-            let stalled = env.peers.ailing().filter(|&node| is_stalled(node, approvers_hear(node), env));
-            stalled.for_each(|node| attest_stalled(node, replicas, env, &mut statements));
+            for node in env.peers.ailing().filter(|&node| !env.is_dead(node)) {
+                if is_stalled(node, approvers_hear(node), env) {
+                    statements.extend(witnesses(replicas, env).filter_map(|copy| stalled(copy, node, env)));
+                } else if is_to_be_left(node, env) {
+                    let able = witnesses(replicas, env).filter(|copy| can_leave_now(copy, node, env));
+                    statements.extend(able.filter_map(|copy| stalled(copy, node, env)));
+                }
+            }
             attest_unable(replicas, env, &mut statements);
         }
         for range in due.into_iter().filter(|&range| !env.local.partners.is_namesake(range, env.chain.map()))
@@ -118,23 +124,30 @@ impl Teller {
 
 /// A node that approvers hear never dies, even if they hear it only between its crashes. So only its ranges can say that
 /// they cannot work with it. Under a hold, operators may restart it as often as they like.
-///
-/// One with a bad sector may run for any time between its crashes, but some copy of its is not whole.
 fn is_stalled(node: ProcessId, do_approvers_hear: bool, env: &Env) -> bool {
     let silent_ms = if do_approvers_hear { env.silent_for(node) } else { 0 };
     let looping_ms = if is_held(node, env) { 0 } else { env.peers.looping_for(node, env.now()) };
-    let has_bad_sector = !is_held(node, env) && env.isolation(node).is_some_and(|it| it.has_bad_sector);
-    (has_bad_sector || silent_ms.max(looping_ms) >= 2 * env.limits().dead_after_ms) && !env.is_dead(node)
+    silent_ms.max(looping_ms) >= 2 * env.limits().dead_after_ms
 }
 
-fn attest_stalled(node: ProcessId, replicas: &Replicas, env: &Env, statements: &mut Vec<Statement>) {
-    for copy in replicas
-        .all()
-        .map(|replica| &replica.state)
+/// One with a bad sector may run for any time between its crashes, but some copy of its is not whole.
+fn is_to_be_left(node: ProcessId, env: &Env) -> bool {
+    has_bad_sector(node, env) && !is_held(node, env)
+}
+
+/// Such a voter still works, and the map counts on no stalled one for the majority that a repair needs. So it is called
+/// stalled only when that has it replaced at once. Of two in one range, the one with the lower id goes first.
+fn can_leave_now(copy: &State, node: ProcessId, env: &Env) -> bool {
+    let mut others = copy.shape().voters.iter().map(|seat| seat.node).filter(|&other| other != node);
+    copy.shape().has_voter(node)
+        && others.all(|other| env.hears(other) && !(other < node && is_to_be_left(other, env)))
+        && env.chain.map().replacements(copy.range(), node).iter().any(|&to| !has_bad_sector(to, env))
+}
+
+fn witnesses<'a>(replicas: &'a Replicas, env: &'a Env) -> impl Iterator<Item = &'a State> {
+    let copies = replicas.all().map(|replica| &replica.state);
+    copies
         .filter(|copy| copy.raft.is_ready() && !env.local.partners.is_namesake(copy.range(), env.chain.map()))
-    {
-        statements.extend(stalled(copy, node, env));
-    }
 }
 
 /// A voter that answers pings may still never give the consent that the removal of a healthy one needs.

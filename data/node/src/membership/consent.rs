@@ -86,6 +86,7 @@ impl Consents {
             {
                 false
             }
+            Step::Promote | Step::Join { .. } if stage == Stage::Learning && is_unfit(order, env) => false,
             Step::Join { leaving } if stage == Stage::Learning && Some(leaving) == remove => {
                 env.chain.map().charter().rules >= RulesVersion::V2
             }
@@ -112,7 +113,7 @@ impl Consents {
                 is_overtaken(copy, order, env)
                     || (stage == Stage::Waiting && may_give_back(copy, order, env, out))
             }
-            Step::Abandon { stalled: true } => self.sees_stall(copy, env, out),
+            Step::Abandon { stalled: true } => self.sees_stall(copy, order, env, out),
         }
     }
 
@@ -145,12 +146,13 @@ impl Consents {
 
     /// A skipped learner lets another node into the window, and a leader can starve any learner. So one that
     /// answers here, and has room, is to blame only if it also made no progress while this copy led.
-    fn sees_stall(&mut self, copy: &State, env: &Env, out: &mut Actions) -> bool {
+    fn sees_stall(&mut self, copy: &State, order: &Order, env: &Env, out: &mut Actions) -> bool {
         let (Some(Seat { node, .. }), version) = (copy.shape().learner, copy.shape().version) else {
             return false;
         };
         out.push(Action::Probe(node));
-        if env.silent_for(node) >= UNCONFIRMED_MS / 2 || env.is_full(node) || self.stall == Some(version) {
+        let says_so = env.is_full(node) || is_unfit(order, env);
+        if env.silent_for(node) >= UNCONFIRMED_MS / 2 || says_so || self.stall == Some(version) {
             return true;
         }
         let Some(leader) = copy.raft.following(env) else { return false };
@@ -219,6 +221,16 @@ pub fn cannot_consent(copy: &State, node: ProcessId, env: &Env) -> bool {
     node != env.me
         && ((env.is_full(node) && env.is_absent(node))
             || (env.hears(node) && env.isolation(node).is_some_and(says_so)))
+}
+
+pub fn has_bad_sector(node: ProcessId, env: &Env) -> bool {
+    env.isolation(node).is_some_and(|it| it.has_bad_sector)
+}
+
+/// Whether a move that the range can do without leads to a node that it would have to leave again.
+pub fn is_unfit(order: &Order, env: &Env) -> bool {
+    matches!(order.task, Task::Move { add: Some(to), cause: Cause::Balance | Cause::Stray, .. }
+        if has_bad_sector(to.node, env))
 }
 
 /// Whether a voter is lost that the move has no step left to name. Its destination must then leave, so that a repair can

@@ -10,7 +10,7 @@ use countersign_types::wire::replica::Body;
 use countersign_types::{Bytes, Millis, ProcessId, Signature, Signed, Version};
 
 use super::consent::{
-    is_degraded, is_given_up, is_overtaken, lost_voter, may_give_back, must_be_undone, promotion,
+    is_degraded, is_given_up, is_overtaken, is_unfit, lost_voter, may_give_back, must_be_undone, promotion,
 };
 use crate::action::Actions;
 use crate::env::Env;
@@ -212,7 +212,9 @@ impl Work {
             (Stage::Waiting, _) if is_refused && may_give_back(copy, order, env, out) => give_up,
             (Stage::Waiting | Stage::Learning, _) if is_overtaken(copy, order, env) => give_up,
             (Stage::Waiting, Some(_)) => Some(Step::AddLearner),
-            (Stage::Learning, Some(learner)) if self.is_stalled(copy, learner, env) => {
+            (Stage::Learning, Some(learner))
+                if is_unfit(order, env) || self.is_stalled(copy, learner, env) =>
+            {
                 Some(Step::Abandon { stalled: true })
             }
             (Stage::Learning, Some(Seat { node, .. })) => promotion(copy, order, env, out)

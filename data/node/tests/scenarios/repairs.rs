@@ -259,3 +259,52 @@ fn nor_is_one_that_is_restarted_a_few_times_after_an_outage_of_everything() {
     }
     assert_eq!(cluster.voters(), voters);
 }
+
+fn give_bad_sector(cluster: &mut Cluster, node: ProcessId) {
+    cluster.disk(node).set_bad_sector(true);
+    cluster.restart(node);
+}
+
+#[test]
+fn a_bad_sector_with_no_node_to_spare_holds_up_no_later_repair() {
+    let mut cluster = Cluster::new(4, 1);
+    let ([_, bad, lost], spare) = (cluster.voters(), cluster.spare());
+    cluster.write("a");
+    cluster.drain(spare);
+    give_bad_sector(&mut cluster, bad);
+    cluster.run(4_000);
+    cluster.crash(lost);
+    cluster.run_until("it died", |it| it.map().is_dead(lost));
+    cluster.amend(|charter| charter.members[usize::from(spare.0)].standing = Standing::Active);
+    cluster.run(5_000);
+    assert!(!cluster.voters().contains(&lost));
+    cluster.assert_holds("a");
+}
+
+#[test]
+fn two_voters_with_bad_sectors_are_replaced_in_turn() {
+    let mut cluster = Cluster::new(5, 1);
+    let [_, bad @ ..] = cluster.voters();
+    cluster.write("a");
+    bad.into_iter().for_each(|node| give_bad_sector(&mut cluster, node));
+    cluster.run(10_000);
+    assert!(bad.iter().all(|node| !cluster.voters().contains(node)));
+    cluster.assert_holds("a");
+}
+
+#[test]
+fn no_copy_moves_back_to_a_node_that_still_has_its_bad_sector() {
+    let mut cluster = Cluster::new(4, 8);
+    let bad = cluster.voters()[2];
+    give_bad_sector(&mut cluster, bad);
+    cluster.run_until("it was replaced", |it| it.map().copies_on(bad) == 0);
+    cluster.amend(|charter| charter.limits.balance_moves_per_minute = 600);
+    let (moves, dead_after_ms) = (cluster.map().moves_done(), cluster.map().charter().limits.dead_after_ms);
+    cluster.run(15 * dead_after_ms);
+    assert_eq!(cluster.map().moves_done(), moves);
+
+    cluster.disk(bad).set_bad_sector(false);
+    cluster.restart(bad);
+    cluster.run(15 * dead_after_ms);
+    assert!(cluster.map().copies_on(bad) > 0);
+}
