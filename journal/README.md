@@ -173,6 +173,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [New approvers knew nothing of earlier alerts](alerts-lost-with-disks.md)
 - [Past 256 alerts of a kind, new ones were hidden](alerts-past-256-hidden.md)
 - [`backup create` exited 0 with no backup](backup-exits-0-unfinished.md)
+- [One bad sector held up the repair of another node's copies](bad-sector-blocks-repair.md)
 - [One unreadable sector kept a node restarting for ever](bad-sector-never-repaired.md)
 - [An honest coordinator signed too large a batch, and never balanced](balance-batch-too-large.md)
 - [A batch of writes ran twice](batch-applied-twice.md)
@@ -257,6 +258,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [A chain that no client could use replaced a good one](joined-chain-loses-intermediate.md)
 - [A key that was given in place of its file was printed](key-as-argument-printed.md)
 - [Ids ended early after `keep_once` was cut](known-a7.md)
+- [A node that had missed an epoch for a day stayed dead](lapsed-epoch-strands-node.md)
 - [A run that woke late rewrote a finished backup](late-run-rewrites-finished-backup.md)
 - [A leader could end ids early](leader-ends-ids-early.md)
 - [A leader said that all held entries which its own disk lacked](leader-tail-not-kept.md)
@@ -307,6 +309,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [The cluster's own pace of repair had every leader blamed](paced-repair-blames-leaders.md)
 - [Read errors that passed made nodes throw sound tables away](passing-read-errors.md)
 - [A password that was given in place of its file was printed](password-as-argument-printed.md)
+- [An approver that had been paused disputed honest testimony](pause-counts-as-hearing.md)
 - [A write took effect with some of its keys missing from the access log](paused-log-loses-writes.md)
 - [With two approvers down, woken nodes ignored routers for a minute](paused-nodes-shut-out-routers.md)
 - [A pipeline of commands that cross ranges was refused in an idle cluster](pipeline-of-purges-refused.md)
@@ -350,6 +353,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [Two of three nodes stopped serving while the approvers were down](returned-node-not-counted.md)
 - [A retired member's alerts hid those of its namesake](reused-name-hides-alert.md)
 - [Lost nodes could not be named once successors had their names](reused-name-stops-rebuild.md)
+- [With the approvers down, a router that started got no map](router-needs-nodes-at-one-block.md)
 - [Repairs that took a second image](second-images.md)
 - [`submit` called a settlement done when its holders fell silent](settle-claims-success.md)
 - [A dispute could not be settled through a copy with no version](settle-misses-leader.md)
@@ -403,6 +407,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [Ids that an earlier release had restored expired before their keys opened](upgrade-in-restore-expires-ids.md)
 - [A lying node could stop a range for good by using up its terms](used-up-terms.md)
 - [`verify` passed a backup whose signature was damaged](verify-skips-signature.md)
+- [`backup verify` passed a damaged spare manifest](verify-skips-spare.md)
 - [Operators vouched for a clone whose original still served](vouched-clone-old-read.md)
 - [`status` did not say why a range waited for witnesses](wait-for-witnesses-unexplained.md)
 - [A waiver could not be submitted twice](waiver-not-repeatable.md)

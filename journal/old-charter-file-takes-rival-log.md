@@ -12,7 +12,7 @@ False blocks can do far less than a false map: replay moves a range only on its 
 **Tests.** `replaced_keys_give_no_false_map_to_a_router_with_an_old_charter_file`, `three_approvers_keys_give_no_false_map_to_a_router_that_starts` and `a_router_that_hears_too_few_nodes_replays_the_log`.
 `a_false_checkpoint_far_ahead_of_the_true_log_is_never_fresh` now misleads an empty node, since a router refuses its checkpoint.
 
-**Cost.** A round trip to every node at a router's start. With half the nodes down, or retired since its charter file, it replays the whole log, and cannot start if that has been archived.
+**Cost.** A round trip to every node at a router's start. Needing most nodes also kept routers from starting, so [that was eased](router-needs-nodes-at-one-block.md).
 
 **Wrong guesses.** That nodes would answer, as they have the code for it: the table of who may send what forbade the question, and the simulator found honest routers accused. That a second source changes nothing, since the thief has three keys. It has no node's. And replaying at once while the nodes answer: on a short log the blocks always won. And waiting on one checkpoint at a time, which let one liar with an old one force a whole replay.
 

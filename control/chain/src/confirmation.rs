@@ -5,7 +5,8 @@
 //! signatures. So the process asks the approvers of the newest charter that it knows, and believes two of them.
 //!
 //! Those too may have been replaced since, unknown to it. A map of their making could send a router's clients to any node, so a
-//! router also asks the nodes, and believes most of them.
+//! router also asks the nodes. It believes most of them at once. But they may be down, or have restarted at different blocks,
+//! and it must start all the same. So after a wait only those count that have answered.
 
 use std::collections::BTreeSet;
 
@@ -13,7 +14,7 @@ use countersign_types::block::{CertifiedHeader, QUORUM};
 use countersign_types::wire::chain::Assertion;
 use countersign_types::{Charter, ProcessId, Role};
 
-use crate::limits::ENOUGH_APPROVERS;
+use crate::limits::{ENOUGH_APPROVERS, ENOUGH_NODES};
 use crate::lineage::precommit;
 use crate::{Ledger, Lineage};
 
@@ -39,6 +40,8 @@ pub struct Confirmation {
     needed: usize,
     confirmers: BTreeSet<ProcessId>,
     deniers: BTreeSet<ProcessId>,
+    /// Those that could not tell. They are asked again, since they may be a moment behind.
+    doubters: BTreeSet<ProcessId>,
 }
 
 impl Confirmation {
@@ -49,6 +52,7 @@ impl Confirmation {
             needed,
             confirmers: BTreeSet::new(),
             deniers: BTreeSet::new(),
+            doubters: BTreeSet::new(),
         }
     }
 
@@ -102,6 +106,16 @@ impl Confirmation {
     /// Counts the word of one of today's approvers. Whoever of them showed the thing has confirmed it.
     pub fn note(&mut self, approver: ProcessId, is_true: bool) {
         if is_true { &mut self.confirmers } else { &mut self.deniers }.insert(approver);
+    }
+
+    pub(crate) fn note_doubt(&mut self, judge: ProcessId) {
+        self.doubters.insert(judge);
+    }
+
+    /// Whether several have answered without confirming it, and no more have confirmed it. A single one may be lying.
+    pub(crate) fn is_opposed(&self) -> bool {
+        let against = self.deniers.union(&self.doubters).filter(|id| !self.confirmers.contains(id));
+        against.count() >= self.confirmers.len().max(ENOUGH_NODES)
     }
 
     pub(crate) fn has_heard(&self, judge: ProcessId) -> bool {

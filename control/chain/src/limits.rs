@@ -69,6 +69,8 @@ pub const CHARTERS_PAGE_BYTES: usize = 2_000_000;
 pub const PROOFS: Rate = Rate { per_s: 800, burst: 32 };
 /// One process is sent a certified header, a fork or an epoch this often.
 pub const CORRECTIONS: Rate = Rate { per_s: 1, burst: 1 };
+/// The nodes that are asked about a lapsed epoch at a time. A process may not be linked to any of them yet.
+pub const WITNESSES_ASKED: usize = 8;
 /// The branches of a fork that are compared. Stolen keys can certify any number.
 pub const MAX_BRANCHES: usize = 16;
 
@@ -147,6 +149,8 @@ pub const NOTICES_PER_MESSAGE: usize = 4;
 pub const REACHABLE_MS: Millis = 3 * POLL_MS;
 /// One of them is honest. A lone approver that answers may be the one that has cut this process off.
 pub const ENOUGH_APPROVERS: usize = 2;
+/// One of them is honest.
+pub const ENOUGH_NODES: usize = 2;
 /// How long a claim has to come true. By then, only polls sent after it was made can make a head fresh.
 pub const CLAIM_MS: Millis = FRESH_MS + POLL_MS;
 pub const MAX_CLAIMS_PER_SENDER: usize = 16;

@@ -310,11 +310,13 @@ impl Lineage {
         self.later.range(charter.saturating_add(1)..).filter_map(|(_, link)| link.epoch.as_deref())
     }
 
-    /// The digests of the epochs after `charter` that have lapsed by this date, apart from those that `known` has.
-    pub fn lapsed_epochs(&self, charter: u32, known: &Self, date_ms: Millis) -> Vec<Hash> {
+    /// The numbers and digests of the epochs after `charter` that have lapsed by this date, apart from those that `known` has.
+    pub fn lapsed_epochs(&self, charter: u32, known: &Self, date_ms: Millis) -> Vec<(u32, Hash)> {
         let later = self.later.range(charter.saturating_add(1)..);
         let new = later.filter(|&(&number, _)| known.step(number) != self.step(number));
-        new.filter(|(_, link)| link.revision.has_lapsed(date_ms)).map(|(_, link)| link.digest).collect()
+        new.filter(|(_, link)| link.revision.has_lapsed(date_ms))
+            .map(|(&number, link)| (number, link.digest))
+            .collect()
     }
 
     /// Whether operators have declared an epoch since this charter.

@@ -87,3 +87,25 @@ fn processes_that_were_away_take_an_epoch_that_came_in_time() {
     assert_all_have_charter(&cluster, 1);
     cluster.assert_no_accusation();
 }
+
+#[test]
+fn a_process_that_hears_of_a_lapsed_epoch_from_one_approver_asks_the_nodes() {
+    let mut cluster = Cluster::running(1);
+    let (void, witnesses) = ([ProcessId(1), cluster.approvers[3]], [ProcessId(4), ProcessId(5)]);
+    cluster.start(void[0]);
+    cluster.run(1_000);
+    let epoch = Entry::Epoch(signed(&cluster));
+    cluster.run(12_000);
+    let everyone = Vec::from_iter(cluster.processes.keys().copied().chain([cluster.observer]));
+    cluster.separate(&void, &everyone);
+    cluster.submit(&epoch);
+    cluster.run(200_000);
+    // They remember no block from that time.
+    cluster.separate(&void, &witnesses);
+    witnesses.into_iter().for_each(|id| cluster.start(id));
+    cluster.run(2_000);
+    cluster.cut.clear();
+    cluster.separate(&void, &cluster.approvers.clone()[1..]);
+    cluster.run(5_000);
+    assert_eq!(void.map(|id| cluster.chain(id).charter().number), [1, 1]);
+}

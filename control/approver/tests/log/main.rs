@@ -4,6 +4,7 @@ mod alerts;
 mod attacks;
 mod checkpoints;
 mod faults;
+mod first_maps;
 mod following;
 mod forks;
 mod growth;

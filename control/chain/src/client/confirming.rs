@@ -57,16 +57,28 @@ impl Confirming {
         self.0.push(Held { lead, fetched, confirmation, ask_at_ms: now_ms, until_ms });
     }
 
-    pub fn note(&mut self, (judge, role): (ProcessId, Option<Role>), assertion: Assertion, is_true: bool) {
+    pub fn note(
+        &mut self,
+        (judge, role): (ProcessId, Option<Role>),
+        assertion: Assertion,
+        verdict: Option<bool>,
+    ) {
         let open = self.0.iter_mut().map(|held| &mut held.confirmation);
         let asked = open.filter(|it| it.assertion == assertion && Some(it.judges) == role);
-        asked.for_each(|confirmation| confirmation.note(judge, is_true));
+        asked.for_each(|confirmation| match verdict {
+            Some(is_true) => confirmation.note(judge, is_true),
+            None => confirmation.note_doubt(judge),
+        });
     }
 
     /// Asks what is still open, and returns what has been decided or has waited in vain.
     pub fn take_over(&mut self, now_ms: Millis, store: &Store, out: &mut Outbox) -> Vec<Held> {
         for held in self.0.iter_mut().filter(|held| now_ms >= held.ask_at_ms) {
             let role = held.confirmation.judges;
+            if role == Role::Node {
+                // Their silence lets a map pass, so time in which this process did not listen must not count.
+                held.until_ms += now_ms - held.ask_at_ms;
+            }
             held.ask_at_ms = now_ms + if role == Role::Node { PUSH_GRACE_MS } else { BLOCKS_TIMEOUT_MS };
             for judge in store.charter.with_role(role).filter(|&id| id != store.me) {
                 if judge == held.lead.peer.id {
@@ -81,8 +93,16 @@ impl Confirming {
     }
 }
 
+/// A router holds a node's doubt against a map. So one that has not caught up since its start, and may have saved its own
+/// map long before the log's end, says nothing unless it can tell.
+pub(super) fn answer(assertion: Assertion, has_arrived: bool, store: &mut Store) -> Option<ChainMessage> {
+    let verdict = judge(assertion, store);
+    let abstains = verdict.is_none() && store.role == Role::Node && !has_arrived;
+    (!abstains).then_some(ChainMessage::Confirmed(assertion, verdict))
+}
+
 /// `None` if this process's log does not reach that far, or that far back.
-pub(super) fn judge(Assertion { block, charters }: Assertion, store: &mut Store) -> Option<bool> {
+fn judge(Assertion { block, charters }: Assertion, store: &mut Store) -> Option<bool> {
     let block = block.map_or(Some(true), |(charter, head)| {
         let is_out_of_office =
             head.height > store.head().height && charter < store.ledger.map().charter().number;

@@ -437,11 +437,14 @@ impl ChainClient {
                 out,
             )?,
             ChainMessage::Confirm(assertion) => {
-                let verdict = confirming::judge(assertion, with.store);
-                out.send(from, ChainMessage::Confirmed(assertion, verdict));
+                let answer = confirming::answer(assertion, self.catch_up.has_arrived, with.store);
+                out.send_any(from, answer);
             }
             ChainMessage::Confirmed(assertion, verdict) => {
-                self.confirming.note((from.id, sender), assertion, verdict.ok_or(Excuse::CannotJudge)?)
+                if verdict == Some(true) {
+                    self.announcements.note_confirmed(from.id, assertion);
+                }
+                self.confirming.note((from.id, sender), assertion, verdict)
             }
             ChainMessage::FetchCheckpoint { below, part } => {
                 let part = serve::checkpoint_part(with.store, below, part);
@@ -471,10 +474,7 @@ impl ChainClient {
                 self.forks.compare_header(with, &certified)?
             }
             ChainMessage::Fork(fork) => self.forks.receive_fork(with, &fork)?,
-            ChainMessage::Charters(steps) => match self
-                .announcements
-                .receive(now, from.id, &steps, with.store)
-            {
+            ChainMessage::Charters(steps) => match self.announcements.receive(with, now.unix_ms, &steps) {
                 Ok(newest) if newest > with.store.lineage().newest().number => {
                     let detail = format!("showed a charter {newest} that the log does not hold");
                     let report = Report::observed(Kind::UncertifiedChain, from.id, None, detail);

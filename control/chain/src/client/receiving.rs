@@ -147,8 +147,8 @@ impl ChainClient {
         handled
     }
 
-    /// For a checkpoint that today's approvers stand behind. One that serves clients has it confirmed by the nodes as well,
-    /// and replays blocks meanwhile, since most nodes may be down. After an epoch it has no blocks to go on with.
+    /// For a checkpoint that today's approvers stand behind. One that serves clients asks the nodes as well, and
+    /// replays blocks meanwhile, since they may be slow to answer. After an epoch it has no blocks to go on with.
     fn offer_map(&mut self, now_ms: Millis, lead: Lead, ledger: Box<Ledger>) -> Handled {
         let store = &mut self.store;
         if matches!(store.role, Role::Router | Role::Reader) && !store.stranded {
@@ -172,7 +172,9 @@ impl ChainClient {
         };
         let handled = match (confirmation.verdict(), fetched) {
             (verdict, Fetched::Map(ledger)) if confirmation.judges == Role::Node => {
-                verdict.ok_or(Excuse::CannotJudge)?;
+                if verdict.is_none() && confirmation.is_opposed() {
+                    return Err(Excuse::CannotJudge.into());
+                }
                 return self.catch_up.install(lead, *ledger, &mut self.store);
             }
             (Some(true), Fetched::Blocks(blocks)) => self.add_blocks(now_ms, lead, &blocks, out),
