@@ -23,6 +23,7 @@ use crate::permit::Permit;
 use crate::presence::Presence;
 use crate::storage::versions::Versions;
 use crate::trust::lapse::Lapse;
+use crate::trust::renounced::Renounced;
 use crate::work::budget::Budgets;
 
 pub struct Env {
@@ -48,6 +49,7 @@ pub struct Local {
     pub isolation: Isolation,
     pub cuts: Cuts,
     pub lapse: Lapse,
+    pub renounced: Renounced,
 
     pub disk_full: bool,
     /// When it last was.

@@ -5,7 +5,7 @@
 //! | Layer | Modules |
 //! |---|---|
 //! | The turn of the event loop | `boot`, `node`, `alterations` |
-//! | Taking inputs to copies | `serve`, `inbox`, `inquiries`, `strays`, `placement`, `rebuild`, `merged`, `statements`, `outlines`, `upkeep`, `fitness` |
+//! | Taking inputs to copies | `serve`, `inbox`, `inquiries`, `forgotten`, `strays`, `placement`, `rebuild`, `merged`, `statements`, `outlines`, `upkeep`, `fitness` |
 //! | Calling a copy, and doing what it returns | `executor`, `replicas` |
 //! | One copy | `replica` |
 //! | A copy's jobs, which each own their state | `range`, `membership`, `leadership`, `transfer`, `scrub`, `split`, `merge`, `gauge`, `trust` |
@@ -24,6 +24,7 @@ mod cuts;
 mod env;
 mod executor;
 mod fitness;
+mod forgotten;
 mod gauge;
 mod inbox;
 mod inquiries;

@@ -40,7 +40,7 @@ use crate::trust::signers;
 use crate::unread::Unread;
 use crate::work::budget::Class;
 use crate::work::scheduler::Duty;
-use crate::{inbox, inquiries, placement, restart, upkeep};
+use crate::{forgotten, inbox, inquiries, placement, restart, upkeep};
 
 pub struct Node {
     pub(crate) executor: Executor,
@@ -95,6 +95,10 @@ impl Machine for Node {
             (Role::Router | Role::Reader, Message::Client(ClientMessage::Inquiry { id, inquiry })) => {
                 inquiries::handle(&mut self.executor, from, id, *inquiry)
             }
+            (
+                Role::Router | Role::Reader,
+                Message::Client(ClientMessage::Renounce { session, number, key }),
+            ) => forgotten::renounce(&mut self.executor, from, (session, number), &key),
             (Role::Node, Message::Replica(message)) => self.handle_replica(from, message),
             (Role::Coordinator, _) => self.refuse_role(from, "a message to a node"),
             (Role::Observer | Role::Reader, Message::Health(HealthMessage::AskHoldings { below })) => {
@@ -146,6 +150,7 @@ impl Machine for Node {
         let replaced = Vec::from_iter(executor.env.local.partners.replaced.take());
         placement::reconcile(executor, &replaced);
         upkeep::watch_space(executor);
+        forgotten::review(executor);
         let is_new_second = now.steady_ms - self.load_counted_at >= 1000;
         if is_new_second {
             upkeep::count_load(

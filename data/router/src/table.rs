@@ -88,8 +88,15 @@ pub struct Trouble {
     pub spoiled: Option<(ProcessId, ProcessId)>,
     /// The first and the last of the numbers that it has had before.
     pub former: Option<(u64, u64)>,
-    /// Its number is forgotten, and some follower has not disclaimed it.
-    pub has_lacked_disclaimers: bool,
+    pub forgotten: Option<Forgotten>,
+}
+
+/// A leader has said that the write's number is forgotten.
+pub struct Forgotten {
+    /// An attempt had gone unanswered before that, so even an honest leader may have run it.
+    pub was_in_doubt: bool,
+    /// The followers that have yet to renounce it. It takes a new number once they all have.
+    pub awaited: Vec<ProcessId>,
 }
 
 static NO_TROUBLE: Trouble = Trouble {
@@ -99,7 +106,7 @@ static NO_TROUBLE: Trouble = Trouble {
     unmapped: Vec::new(),
     spoiled: None,
     former: None,
-    has_lacked_disclaimers: false,
+    forgotten: None,
 };
 
 /// Against the bounds on memory.

@@ -150,6 +150,8 @@ kinds! {
     Health::Starts:       APPROVER    => APPROVER,    MEDIUM;
     Control::AskAlerts:   APPROVER    => APPROVER,    SMALL;
     Control::HeldAlerts:  APPROVER    => APPROVER,    LARGEST;
+    Client::Renounce:     CLIENTS     => NODE,        SMALL;
+    Client::Renounced:    NODE        => CLIENTS,     SMALL;
 }
 
 impl MessageKind {

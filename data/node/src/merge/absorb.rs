@@ -2,6 +2,7 @@
 
 use countersign_kv::restore;
 use countersign_kv::snapshot::{List, list_key};
+use countersign_raft::Environment;
 use countersign_types::disk::{DiskError, Space, Store};
 use countersign_types::order::Step;
 use countersign_types::{RangeId, RulesVersion};
@@ -45,7 +46,7 @@ pub fn finish(
     summary.sessions.absorb(&upper.sessions);
     summary.sessions.fit(store)?;
     summary.history.forgot_below = summary.history.forgot_below.max(upper.history.forgot_below);
-    copy.shed = ShedWrites::unknown(summary);
+    copy.shed = ShedWrites::unknown(summary, env.now());
     let doubted = (!upper.history.doubted.is_empty()).then(|| (upper.shape.range, upper.history.clone()));
     summary.absorbed.retain(|own| !upper.absorbed.contains(own));
     summary.absorbed.extend(upper.absorbed.iter().cloned().chain(doubted));

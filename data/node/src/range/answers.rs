@@ -183,13 +183,12 @@ impl Answers {
         }
     }
 
-    /// Its router wants the disclaimer of every voter that runs. Returns whether they have all had their say.
+    /// Returns whether a quorum has had its say. The router asks the other voters itself, since they may take no entries.
     #[cold]
     fn release_forgotten(&mut self, at: usize, copy: &State, env: &Env, outgoing: &mut Outgoing) -> bool {
         let has_spoken =
-            |seat: &Seat| self.matches.iter().any(|it| it.seat == *seat && it.through >= self.held[at].index);
-        let mut others = copy.latest().voters.iter().filter(|seat| seat.node != env.me);
-        if !others.all(|seat| has_spoken(seat) || !env.hears(seat.node)) {
+            |node| self.matches.iter().any(|it| it.seat.node == node && it.through >= self.held[at].index);
+        if !copy.latest().is_quorum(|node| node == env.me || has_spoken(node)) {
             return false;
         }
         let Held { to, session, number, confirmations, .. } = self.take(at);

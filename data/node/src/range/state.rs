@@ -92,10 +92,10 @@ pub enum Applied {
 }
 
 impl State {
-    pub fn new(raft: Raft<Verified>, summary: Summary) -> Self {
+    pub fn new(raft: Raft<Verified>, summary: Summary, env: &Env) -> Self {
         Self {
             ahead: Ahead::after(summary.applied),
-            shed: ShedWrites::unknown(&summary),
+            shed: ShedWrites::unknown(&summary, env.now()),
             raft,
             summary,
             consistent_at: 0,
@@ -328,7 +328,7 @@ impl State {
                     out.spare.give(effects);
                     summary.clock.follow(clock_ms);
                     if let Some(Err(error)) =
-                        client.map(|client| remember(client, summary, &mut self.shed, store))
+                        client.map(|client| remember(client, summary, &mut self.shed, store, env))
                     {
                         return Some(Applied::Failed(error));
                     }
@@ -373,7 +373,7 @@ impl State {
         self.summary.closed = kv::restore::within(&self.summary.shape.span, &self.summary.closed);
         let summary =
             Summary { shape, steps: Vec::new(), ending: None, disputes, closed, ..self.summary.clone() };
-        let mut child = Self::new(raft, summary);
+        let mut child = Self::new(raft, summary, env);
         (child.ahead.still_since, child.clock_seen) = (self.ahead.still_since, self.clock_seen);
         (child.is_unchecked, child.shed) = (self.is_unchecked, self.shed.clone());
         child.accused_at = if self.is_accused() { child.applied() } else { 0 };
@@ -387,6 +387,7 @@ fn remember(
     summary: &mut Summary,
     shed: &mut ShedWrites,
     store: &mut dyn Store,
+    env: &Env,
 ) -> Result<(), DiskError> {
     // A step that a leader has logged again only recalls its reply.
     if let Some(closed) = kv::restore::changed_by(&reply)
@@ -394,8 +395,8 @@ fn remember(
     {
         summary.closed = kv::restore::within(&summary.shape.span, closed);
     }
-    shed.note(ticket, summary.sessions.record(ticket, reply));
-    shed.note(ticket, summary.sessions.fit(store)?);
+    shed.note(ticket, summary.sessions.record(ticket, reply), env.now());
+    shed.note(ticket, summary.sessions.fit(store)?, env.now());
     Ok(())
 }
 

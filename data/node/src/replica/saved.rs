@@ -15,14 +15,14 @@ use crate::range::payload::Payload;
 use crate::range::state::{State, Verified};
 use crate::storage::record::{LiveCopy, SavedCopy};
 
-fn state(me: Seat, summary: Summary, data: Data) -> State {
+fn state(me: Seat, summary: Summary, data: Data, env: &Env) -> State {
     let raft = Raft::new(Saved { me, commit: summary.applied, shape: summary.shape.clone(), data });
-    State::new(raft, summary)
+    State::new(raft, summary, env)
 }
 
 /// With no data, the summary's shape only tells the copy whom to ask.
 pub fn create(copy: CopyId, summary: Summary, data: Data, env: &Env) -> Replica {
-    Replica::new(state(Seat { node: env.me, copy }, summary, data))
+    Replica::new(state(Seat { node: env.me, copy }, summary, data, env))
 }
 
 pub fn save(replica: &Replica) -> SavedCopy<'_> {
@@ -52,7 +52,8 @@ pub fn restore(
     is_checked: bool,
     env: &Env,
 ) -> Result<(Replica, bool), DiskError> {
-    let mut state = state(Seat { node: env.me, copy: saved.copy }, saved.summary.into_owned(), saved.data);
+    let mut state =
+        state(Seat { node: env.me, copy: saved.copy }, saved.summary.into_owned(), saved.data, env);
     state.consistent_at = saved.consistent_at;
     state.is_unchecked = !is_checked;
     let after = state.applied();

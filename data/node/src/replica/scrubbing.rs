@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use countersign_raft::Environment;
 use countersign_types::command::Effect;
 use countersign_types::dispute::DisputeStep;
 use countersign_types::order::Seat;
@@ -75,7 +76,7 @@ impl Scrubbing<'_> {
         let Self { copy, comparison, leader } = self;
         let rulings = disputed::apply(step, &mut copy.summary, turn.out);
         if let DisputeStep::Forget(_) = step {
-            copy.shed = ShedWrites::unknown(&copy.summary);
+            copy.shed = ShedWrites::unknown(&copy.summary, turn.env.now());
         }
         if let (DisputeStep::Settle(settlement), [_, ..]) = (step, &rulings[..]) {
             turn.out.acts.push(crate::acts::settled(settlement, copy.range(), turn.env));

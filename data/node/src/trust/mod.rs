@@ -3,6 +3,7 @@
 pub mod clock;
 pub mod lapse;
 pub mod lives;
+pub mod renounced;
 pub mod seals;
 pub mod seconds;
 pub mod signers;

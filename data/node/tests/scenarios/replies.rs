@@ -147,9 +147,20 @@ fn ids_and_snapshots_end_on_time_without_the_voter_that_led() {
 /// The first router adds one to `n`. It stands still while the other starts so often that the range forgets the write's
 /// number, and only then does the leader hear of the write: for the first time, or again if it `has_run`.
 fn add_one_under_a_forgotten_number(cluster: &mut Cluster, has_run: bool) -> Result<Reply, Failure> {
+    add_one_while_losing(cluster, has_run, |_| false)
+}
+
+fn add_one_while_losing(
+    cluster: &mut Cluster,
+    has_run: bool,
+    is_lost: impl Fn(&Sent) -> bool + Copy + 'static,
+) -> Result<Reply, Failure> {
     let [router, other] = cluster.with_role(Role::Router)[..] else { unreachable!() };
+    cluster.lose(is_lost);
     cluster.set("n", "0");
-    cluster.lose(move |sent| sent.touches(router) && matches!(sent.message, Message::Client(_)));
+    cluster.lose(move |sent| {
+        is_lost(sent) || (sent.touches(router) && matches!(sent.message, Message::Client(_)))
+    });
     cluster.submit(0, Write::Adjust { key: bytes("n"), delta: 1, floor: None, records: Vec::new() }.into());
     let (write, paused_at) = (Vec::from_iter(cluster.lost.pop()), cluster.now_ms());
     cluster.paused.insert(router);
@@ -162,7 +173,7 @@ fn add_one_under_a_forgotten_number(cluster: &mut Cluster, has_run: bool) -> Res
     }
     cluster.behind_ms.insert(router, cluster.now_ms() - paused_at);
     cluster.paused.clear();
-    cluster.heal();
+    cluster.lose(is_lost);
     cluster.deliver_again(&write);
     cluster.deliver_all();
     cluster.await_result(0)
@@ -183,5 +194,43 @@ fn a_write_whose_number_is_forgotten_runs_once_whatever_its_leader_says() {
             "{has_run} {is_voter_down}: {result:?}"
         );
         assert_eq!(result, if has_run { Err(Failure::Unknown) } else { Ok(Reply::One(Value::Integer(1))) });
+    }
+}
+
+#[test]
+fn a_forgotten_write_takes_a_new_number_beside_a_follower_that_takes_no_entries() {
+    #[derive(Clone, Copy, Debug)]
+    enum Follower {
+        Full,
+        Behind,
+        Emptied,
+    }
+    for case in [Follower::Full, Follower::Behind, Follower::Emptied] {
+        for has_run in [false, true] {
+            let mut cluster = Cluster::new(3, 1);
+            cluster.amend(|charter| charter.limits.dead_after_ms = DAY_MS);
+            cluster.write("k");
+            let [.., follower] = cluster.voters();
+            match case {
+                Follower::Full => cluster.disk(follower).set_full(true),
+                Follower::Behind => {}
+                Follower::Emptied => {
+                    cluster.crash(follower);
+                    cluster.disk(follower).wipe();
+                    cluster.start(follower);
+                }
+            }
+            let is_withheld = move |sent: &Sent| {
+                sent.to == follower
+                    && matches!(
+                        (case, &sent.message),
+                        (Follower::Behind | Follower::Emptied, Message::Replica(_))
+                    )
+            };
+            let result = add_one_while_losing(&mut cluster, has_run, is_withheld);
+            let expected = if has_run { Err(Failure::Unknown) } else { Ok(Reply::One(Value::Integer(1))) };
+            assert_eq!(result, expected, "{case:?}");
+            assert_eq!(cluster.ask(1, Command::One(Op::Get { key: bytes("n") })), found("1"), "{case:?}");
+        }
     }
 }

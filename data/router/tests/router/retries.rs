@@ -2,7 +2,7 @@
 
 use countersign_router::DEADLINE_MS;
 use countersign_types::Failure;
-use countersign_types::wire::client::Outcome;
+use countersign_types::wire::client::{Outcome, Response};
 
 use crate::rig::{OK, Rig, disclaimed, done, get, set};
 
@@ -167,6 +167,37 @@ fn a_write_gets_a_new_number_only_if_every_follower_that_runs_disclaims_it() {
     };
     assert!(is_renumbered(2, 0) && is_renumbered(1, 1));
     assert!(!is_renumbered(1, 0) && !is_renumbered(0, 0) && !is_renumbered(0, 2));
+}
+
+#[test]
+fn a_follower_that_has_not_disclaimed_a_write_may_renounce_it() {
+    let is_renumbered = |is_in_doubt: bool, disclaiming: usize, within_ms: Option<u64>| {
+        let mut rig = Rig::new();
+        let (tag, voters) = (rig.submit(set("k")), rig.voters("k"));
+        let (mut node, number) = rig.only_request();
+        rig.wait(100);
+        if is_in_doubt {
+            rig.respond(node, number, Outcome::Interrupted);
+            rig.wait(40);
+            node = rig.only_request().0;
+        }
+        let followers = Vec::from_iter(voters.into_iter().filter(|&other| other != node));
+        let tags = followers[..disclaiming].iter().map(|&it| rig.disclaimer(it, number)).collect();
+        rig.respond_bare(node, vec![Response { number, outcome: Outcome::Disclaimed(number, tags) }]);
+        rig.renounce(node, number, Some(u64::MAX));
+        for &follower in &followers[disclaiming..] {
+            assert!(rig.sent().is_empty(), "every follower must speak for itself");
+            rig.renounce(follower, number, within_ms);
+        }
+        let results = rig.results();
+        assert!(results.is_empty() || results == [(tag, Err(Failure::Unknown))]);
+        results.is_empty() && rig.only_request().1 > number
+    };
+    assert!(is_renumbered(false, 1, Some(u64::MAX)) && is_renumbered(true, 1, Some(u64::MAX)));
+    assert!(!is_renumbered(false, 1, None));
+    // The followers have restarted, before the write was made or after.
+    assert!(is_renumbered(false, 0, Some(1_000)) && !is_renumbered(false, 1, Some(50)));
+    assert!(!is_renumbered(true, 0, Some(u64::MAX)), "followers that are behind know nothing of the others");
 }
 
 #[test]

@@ -207,6 +207,11 @@ impl Rig {
         self.respond_all(batch.to, batch.requests.iter().map(response).collect());
     }
 
+    pub fn renounce(&mut self, from: ProcessId, number: u64, within_ms: Option<Millis>) {
+        let session = self.asked[&number].0.session;
+        self.deliver(from, ClientMessage::Renounced { session, number, within_ms });
+    }
+
     pub fn pong(&mut self, from: ProcessId, healthy: bool) {
         let head = self.router.chain().head();
         self.deliver(

@@ -465,5 +465,6 @@ fn begin(copy: &mut State, summary: Summary, receiver: &mut Receiver, Turn { env
     let is_checked = receiver.manifest.is_checked && receiver.spared.len() == summary.disputes.len();
     copy.raft.begin_image(summary.applied, summary.shape.clone(), *env, &mut out.raft);
     (copy.consistent_at, copy.summary, copy.clock_seen) = (summary.applied.index, summary, None);
-    (copy.is_unchecked, copy.accused_at, copy.shed) = (!is_checked, 0, ShedWrites::unknown(&copy.summary));
+    (copy.is_unchecked, copy.accused_at, copy.shed) =
+        (!is_checked, 0, ShedWrites::unknown(&copy.summary, env.now()));
 }
