@@ -49,6 +49,8 @@ impl Images {
             (_, Data::OnlyLog) => Offer::OnlyLog,
             // Until it asks for an image itself, a split on its own node may be about to give it its data.
             (_, Data::Absent) if is_stuck => no_data,
+            // On a full disk it does not go on asking, and no split fills a rebuilt range.
+            (_, Data::Absent) if no_data == Offer::Unborn && turn.env.local.disk_full => no_data,
             (_, Data::Absent) => Offer::Refused,
             _ if hold.at.is_none() => Offer::Waiting,
             _ if is_stuck && hold.at.is_some_and(is_out_of_reach) => Offer::Behind,

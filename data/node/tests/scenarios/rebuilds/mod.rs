@@ -354,3 +354,15 @@ fn a_node_saves_its_map_as_soon_as_it_is_drained() {
     cluster.restart(drained);
     assert_eq!(held(&cluster), 0);
 }
+
+#[test]
+fn a_rebuilt_range_begins_beside_a_new_voter_whose_disk_is_full() {
+    let mut cluster = Cluster::new(5, 1);
+    cluster.write("k");
+    let ([survivor, lost @ ..], full) = (cluster.voters(), cluster.spare());
+    cluster.disk(full).set_full(true);
+    cluster.run(2 * crate::cluster::DEAD_AFTER_MS);
+    rebuild(&mut cluster, &lost, survivor);
+    cluster.run(10_000);
+    cluster.assert_holds("k");
+}
