@@ -8,7 +8,7 @@ use countersign_raft::Environment;
 use countersign_types::disk::{DiskError, Files, Progress, RunPage, Space, Store, Wal};
 use countersign_types::report::{Kind, Report};
 use countersign_types::sessions::Page;
-use countersign_types::{Now, RangeId, Span, codec};
+use countersign_types::{Bytes, Now, RangeId, Span, codec};
 
 use crate::env::Env;
 use crate::executor::{Executor, Services};
@@ -18,10 +18,11 @@ use crate::node::Node;
 use crate::placement;
 use crate::replica::copy::Replica;
 use crate::replica::saved;
+use crate::storage::blocks::LoggedBlocks;
 use crate::storage::kept::Keep;
 use crate::storage::record::{
-    self, LogRecord, MISSED_KEY, NODE_KEY, OBJECTIONS_KEY, PAGES_KEY, Record, START_KEY, STARTS_KEY,
-    SavedCopy, SavedNode,
+    self, BLOCKS_KEY, LogRecord, MISSED_KEY, NODE_KEY, OBJECTIONS_KEY, PAGES_KEY, Record, START_KEY,
+    STARTS_KEY, SavedCopy, SavedNode,
 };
 use crate::storage::versions::Versions;
 use crate::storage::wal::SharedWal;
@@ -51,7 +52,7 @@ impl Node {
     pub fn open(start: Start, disks: Disks, options: Options, now: Now) -> Result<Self, OpenError> {
         let Disks { mut wal, mut store, files, page } = disks;
         let (mut saved_node, mut saved_start, mut missed, mut saved_copies) = (None, None, None, Vec::new());
-        let (mut pages, mut starts, mut objections) = (None, None, None);
+        let (mut pages, mut starts, mut objections, mut blocks) = (None, None, None, None);
         store.scan(Space::Meta, &Span::default(), false, &mut |key, value| {
             match value {
                 Some(value) if key == NODE_KEY => saved_node = Some(codec::decode::<SavedNode>(value)),
@@ -59,6 +60,7 @@ impl Node {
                 Some(value) if key == STARTS_KEY => starts = Some(codec::decode(value)),
                 Some(value) if key == OBJECTIONS_KEY => objections = Some(codec::decode(value)),
                 Some(value) if key == MISSED_KEY => missed = Some(codec::decode(value)),
+                Some(value) if key == BLOCKS_KEY => blocks = Some(Bytes::copy_from_slice(value)),
                 Some(value) if key == PAGES_KEY => pages = Some(codec::decode(value)),
                 value => saved_copies.extend(value.map(<[u8]>::to_vec)),
             }
@@ -93,7 +95,12 @@ impl Node {
         let store_ends_at = records.iter().position(shows_later_store);
 
         let (genesis_ranges, seed) = (start.genesis.splits.len() + 1, start.seed);
-        let mut env = Env::new(ChainClient::open(start, files)?, options, seed, now);
+        let mut chain = ChainClient::open(start, files)?;
+        let logged =
+            records.iter().filter_map(|it| if let Ok(Record::Blocks(list)) = it { Some(list) } else { None });
+        let blocks = LoggedBlocks::resume(blocks.iter().chain(logged), &mut chain, now);
+        let mut env = Env::new(chain, options, seed, now);
+        env.local.blocks = blocks;
         (env.starts.saved, env.starts.objections) = (starts, objections.transpose()?.unwrap_or_default());
         env.local.versions = Versions::open(&mut *store, &damage)?;
         let (checkpoints, trash, intake, scheduler, background, outgoing) = Default::default();
@@ -231,7 +238,9 @@ impl Node {
                 self.executor.env.starts.objections = objections;
                 return Ok(());
             }
-            Record::Format3Stop { .. } | Record::Starts(_) | Record::Checkpointed(_) => return Ok(()),
+            Record::Format3Stop { .. } | Record::Starts(_) | Record::Checkpointed(_) | Record::Blocks(_) => {
+                return Ok(());
+            }
             Record::Checked { range, copy } => (range, copy, None),
             Record::Log(LogRecord { range, copy, term, commit, first, entries }) => {
                 (range, copy, Some(((term, commit, first.saturating_sub(1)), entries)))

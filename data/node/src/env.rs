@@ -21,6 +21,7 @@ use crate::memory::{Memory, Room};
 use crate::partners::Partners;
 use crate::permit::Permit;
 use crate::presence::Presence;
+use crate::storage::blocks::LoggedBlocks;
 use crate::storage::versions::Versions;
 use crate::trust::lapse::Lapse;
 use crate::trust::renounced::Renounced;
@@ -75,6 +76,7 @@ pub struct Local {
     pub presence: Presence,
     pub partners: Partners,
     pub versions: Versions,
+    pub blocks: LoggedBlocks,
 }
 
 impl Env {

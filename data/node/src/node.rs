@@ -32,6 +32,7 @@ use crate::replica::turn::Done;
 use crate::serve::Server;
 use crate::statements::Teller;
 use crate::storage::age::DiskAge;
+use crate::storage::blocks;
 use crate::storage::record::Record;
 use crate::storage::wal::SharedWal;
 use crate::strays::{self, Strays};
@@ -379,6 +380,12 @@ impl Node {
             Touched::Ranges(ranges) => ranges,
         };
         placement::reconcile(&mut self.executor, &ranges);
+        let Executor { env, replicas, services, .. } = &mut self.executor;
+        let is_concerned =
+            |&range: &RangeId| blocks::is_needed_for(range, env.chain.map()) && replicas.get(range).is_some();
+        if !env.local.disk_full && ranges.iter().any(is_concerned) {
+            env.local.blocks.log(&mut env.chain, &mut services.wal);
+        }
         // A copy that is recovering may wait for a log or a voter that a liar has made up.
         if let Some(earlier) = earlier {
             self.executor.call_all(|Replica { state, .. }, turn| {

@@ -231,6 +231,7 @@ fn begin_checkpoint(executor: &mut Executor, age: &DiskAge) {
     services.pages.save(replicas.all().flat_map(|it| &it.state.summary.sessions.pages), &mut *services.store);
     services.store.write(Space::Meta, STARTS_KEY, Some(&codec::encode(&env.starts.saved)));
     services.store.write(Space::Meta, OBJECTIONS_KEY, Some(&codec::encode(&env.starts.objections)));
+    env.local.blocks.save(&mut env.chain, &mut *services.store);
     env.local.versions.save(&mut *services.store);
     services.checkpoints.begin(&mut *services.store, node.replay_from, env.now());
 }

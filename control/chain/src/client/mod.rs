@@ -612,6 +612,22 @@ impl ChainClient {
         self.store.save();
     }
 
+    /// The blocks above this height that the saved map may lack. `None` if some are no longer held.
+    pub fn unsaved_blocks(&mut self, after: Height) -> Option<Vec<Arc<CertifiedBlock>>> {
+        let after = after.max(self.store.saved[0]);
+        let blocks = self.store.blocks_after(after, usize::MAX);
+        (after + blocks.len() as Height >= self.head().height).then_some(blocks)
+    }
+
+    /// Replays such blocks after a start, as far as they follow from the saved map.
+    pub fn resume(&mut self, now: Now, blocks: impl Iterator<Item = Arc<CertifiedBlock>>) {
+        for block in blocks {
+            if block.certified.header.height == self.head().height + 1 && !self.forked() {
+                self.catch_up.must_replay |= self.extend(now, block, &mut Outbox::default()).is_ok();
+            }
+        }
+    }
+
     /// Fails if a block could not be stored, after which the process must stop.
     pub fn check_disk(&self) -> Result<(), DiskError> {
         self.store.failure.clone().map_or(Ok(()), Err)

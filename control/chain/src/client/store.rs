@@ -66,6 +66,8 @@ pub(super) struct Store {
     pub touched: Touched,
     pub changes: Changes,
     is_unsaved: bool,
+    /// The heights of the last two saves. The later may have yet to reach the disk.
+    pub saved: [Height; 2],
     save_at_ms: Option<Millis>,
     /// The first write of a block that failed.
     pub failure: Option<DiskError>,
@@ -89,6 +91,7 @@ impl Store {
             touched: Touched::All,
             changes: Changes::default(),
             is_unsaved: false,
+            saved: [0; 2],
             save_at_ms: None,
             failure: None,
             me,
@@ -98,6 +101,7 @@ impl Store {
             history,
             charter,
         };
+        store.saved = [store.head().height; 2];
         store.replay_volumes();
         store.follow_lineage();
         Ok(store)
@@ -210,6 +214,7 @@ impl Store {
         }
         let restarted = self.history.restart_at(&mut *self.files, &self.ledger);
         self.note_write(restarted);
+        self.saved = [self.head().height; 2];
         (self.skipped_to, self.changes.is_replaced) = (self.head().height, true);
         self.follow_lineage();
     }
@@ -321,6 +326,7 @@ impl Store {
             && let Some(checkpoint) = self.ledger.checkpoint()
         {
             self.files.replace_later(CHECKPOINT, checkpoint);
+            self.saved = [self.saved[1], self.head().height];
         }
     }
 }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use countersign_kv::snapshot::List;
 use countersign_raft::Environment;
 use countersign_rules::step::Stage;
+use countersign_types::block::Warrant;
 use countersign_types::disk::{DiskError, Store};
 use countersign_types::order::{Change, Order, Step, Task};
 use countersign_types::{Millis, Span};
@@ -73,7 +74,13 @@ pub fn agrees(copy: &State, (order, stage): (&Order, Stage), step: Step, is_fit:
             && matches!(&order.task, Task::Absorb { end, .. } if *end == upper.end)
     };
     match step {
-        Step::Freeze => is_fit && matches!(partner, Some(Stand::Ready)),
+        // Only the two orders can end the freeze, so they must outlast a restart.
+        Step::Freeze => {
+            let is_kept = |warrant: Arc<Warrant>| env.local.blocks.reach(warrant.header.height);
+            is_fit
+                && matches!(partner, Some(Stand::Ready))
+                && env.chain.warrant(copy.range()).is_some_and(is_kept)
+        }
         // A replay must find it frozen too.
         Step::Absorb => {
             is_fit

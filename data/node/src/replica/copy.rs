@@ -667,8 +667,12 @@ impl Replica {
         self.consents.is_fit_to_merge =
             copy.is_checked() && self.candidate.is_fit(copy, self.consents.busy_until, env) != Some(false);
         if is_caught_up && let Some(signature) = self.consents.give(copy, step, env, out) {
-            // To absorb is to promise that the other range's copy is frozen for good.
-            let promise = if step == Step::Absorb { Action::PromiseForNode } else { Action::Promise };
+            // To absorb is to promise that the other range's copy is frozen for good, and to freeze that the order is kept.
+            let promise = if matches!(step, Step::Absorb | Step::Freeze) {
+                Action::PromiseForNode
+            } else {
+                Action::Promise
+            };
             out.push(promise(
                 leader,
                 Body::Consent { version, step, signature, rebuilt_at: copy.consistent_at },

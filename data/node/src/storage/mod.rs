@@ -2,6 +2,7 @@
 
 pub mod age;
 pub mod aside;
+pub mod blocks;
 pub mod checkpoints;
 pub mod kept;
 pub mod missed;

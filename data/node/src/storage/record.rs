@@ -23,6 +23,7 @@ pub const MISSED_KEY: &[u8] = b"missed";
 pub const PAGES_KEY: &[u8] = b"pages";
 pub const START_KEY: &[u8] = b"last-start";
 pub const STARTS_KEY: &[u8] = b"starts";
+pub const BLOCKS_KEY: &[u8] = b"blocks";
 pub const OBJECTIONS_KEY: &[u8] = b"objections";
 
 pub fn copy_key(range: RangeId) -> Bytes {
@@ -79,6 +80,8 @@ pub enum Record<E = Vec<Entry>> {
     /// The store has durably taken the checkpoint from which a replay starts here.
     Checkpointed(Lsn),
     Objections(Objections),
+    /// An encoded list of the command log's blocks.
+    Blocks(Bytes),
 }
 
 /// What is known about the age of this disk.

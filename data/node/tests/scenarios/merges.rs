@@ -28,6 +28,10 @@ fn is_consent_to_absorb(sent: &Sent) -> bool {
     has_note(sent, |note| matches!(note.body, Body::Consent { step: Step::Absorb, .. }))
 }
 
+fn is_consent_to_give_up(sent: &Sent) -> bool {
+    has_note(sent, |note| matches!(note.body, Body::Consent { step: Step::Abandon { .. }, .. }))
+}
+
 fn is_frozen_on(cluster: &Cluster, node: ProcessId) -> bool {
     cluster.copy(node, UPPER).is_some_and(|copy| copy.shape.is_frozen)
 }
@@ -258,4 +262,30 @@ fn a_copy_absorbs_a_partner_whose_image_is_not_saved_yet() {
     assert!(has_absorbed(&cluster, late) && cluster.copy(late, FIRST).unwrap().imaged_at == 0);
     cluster.slow_checkpoints.clear();
     assert_merged(&mut cluster);
+}
+
+#[test]
+fn a_frozen_range_comes_back_from_a_power_cut_without_approvers() {
+    for is_checkpointed in [false, true] {
+        let mut cluster = two_ranges();
+        let (nodes, approvers) = (cluster.voters(), cluster.with_role(Role::Approver));
+        cluster.lose(|sent| is_consent_to_absorb(sent) || is_consent_to_give_up(sent));
+        cluster.order_merge();
+        cluster.slow_files.extend(nodes);
+        cluster.run_until("it froze", |it| nodes.iter().all(|&node| is_frozen_on(it, node)));
+        if is_checkpointed {
+            nodes.into_iter().for_each(|node| cluster.disk(node).set_checkpoint_bytes(1));
+            cluster.write("b");
+            cluster.run(300);
+        }
+        nodes.into_iter().for_each(|node| cluster.lose_power(node));
+        cluster.slow_files.clear();
+        // Routers that had run on would have the blocks.
+        cluster.lose(move |sent| !nodes.contains(&sent.from.id) && matches!(sent.message, Message::Chain(_)));
+        cluster.paused.extend(approvers);
+        nodes.into_iter().for_each(|node| cluster.start(node));
+        cluster.run(10_000);
+        ["a", "z"].into_iter().for_each(|key| cluster.assert_holds(key));
+        cluster.write("y");
+    }
 }
