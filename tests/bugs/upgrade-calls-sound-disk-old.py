@@ -4,7 +4,7 @@ beyond any vouch.
 Promise: `disk-old` is for a disk that was put back, and `draft vouch` ends the wait of a sound one.
 Trigger: on 0.3.0, n3 is stopped for repairs, and n1 is restarted once. The cluster is upgraded by the
 changelog's steps, and serves. Later n2 fails, and n3 is started.
-Expected: no disk alert, and service, at once or after vouches. Happens: n3 names the start of n1 that it saw
+Expected: no disk alert, and service, at once or after a vouch. Happens: n3 names the start of n1 that it saw
 last. 0.3.0 kept no list of starts, so n1 takes it for a stranger's, reports `disk-old`, and waits for n2 for
 good.
 CONTROL=1: n1 is not restarted. RESTARTS=33 with COUNTERSIGN_OLD naming the previous release's programs shows
@@ -53,13 +53,6 @@ with Cluster(bin_dir=OLD, nodes=3, racks=3, ranges=2, dead_after="10m", memory="
     time.sleep(1)
     c.start("n3")
     if isinstance(reply := patiently(c, 5, "GET", "balance"), Err):
-        c.enact("vouch")
-        reply = patiently(c, 20, "GET", "balance")
-    # n3 cannot check what 0.3.0 logged while it was away. Operators may sign for n1 alone once n2 is given up.
-    if isinstance(reply, Err) and "no image" in c.cli("status").stdout:
-        c.enact("limits", "--dead-after", "10s")
-        until(lambda: "WAITING" in c.cli("status").stdout, 40, "the wait for a signature")
-        time.sleep(2)
         c.enact("vouch")
         reply = patiently(c, 20, "GET", "balance")
     alerts = [alert for alert in c.ask("alerts") if alert["kind"] == "disk-old"]

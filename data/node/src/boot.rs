@@ -26,7 +26,6 @@ use crate::storage::record::{
 };
 use crate::storage::versions::Versions;
 use crate::storage::wal::SharedWal;
-use crate::trust::clock;
 use crate::work::scheduler::Duty;
 
 pub struct Disks {
@@ -156,7 +155,7 @@ impl Node {
         let Executor { env, replicas, services, .. } = &mut node.executor;
         env.local.is_replaying = false;
         if is_from_format_3 {
-            replicas.all_mut().for_each(|replica| clock::note_upgrade(&mut replica.state, env));
+            replicas.all_mut().for_each(|it| it.state.upgraded_at_ms = Some(it.state.summary.clock.ms()));
         }
         for copy in replicas.all().map(|replica| &replica.state).filter(|copy| copy.is_whole()) {
             let disputed = (&copy.summary.disputes[..], &copy.shape().span);

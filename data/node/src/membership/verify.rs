@@ -5,7 +5,6 @@ use countersign_chain::{Claim, Denial, Excuse, StepError, WarrantError};
 use countersign_kv as kv;
 use countersign_raft::Verdict;
 use countersign_rules::step::StepRefusal;
-use countersign_types::clock::RangeClock;
 use countersign_types::command::Command;
 use countersign_types::dispute::DisputeStep;
 use countersign_types::keys::MAX_KEY_BYTES;
@@ -22,6 +21,7 @@ use crate::range::decoded::Decoded;
 use crate::range::payload::Payload;
 use crate::range::state::Verified;
 use crate::range::{disputed, evaluate};
+use crate::trust::clock::StatedTimes;
 use crate::trust::seconds::Leeway;
 use crate::trust::signers::{self, Flaw};
 use crate::trust::{clock, lives, seals};
@@ -89,8 +89,7 @@ pub struct EntryCheck<'a> {
     pub is_stuck: bool,
     /// Set at an entry that this copy can take only if a second voter holds it.
     pub needs_second: bool,
-    /// The range's, as far as the copy has applied its log.
-    pub clock: RangeClock,
+    pub times: StatedTimes,
     pub leeway: Leeway,
     pub env: &'a Env,
     pub out: &'a mut Vec<Action>,
@@ -140,9 +139,10 @@ impl EntryCheck<'_> {
             }
             _ if self.is_swamped && adds_data(&entry) => Verdict::Refuse,
             Payload::Work(work) => {
+                let ends_ids = matches!(work.job, Job::Expire) && work.clock.has_outlived(0);
                 let seal = seals::check(shape, work, write, self.leeway.oldest_charter, self.env)
                     .and_then(|()| lives::check(shape, work, self.env))
-                    .and_then(|()| clock::check_stated(self.clock, work.clock.now_ms, self.leeway.latest_ms));
+                    .and_then(|()| self.times.check(work.clock.now_ms, ends_ids, self.env));
                 self.judge_seal(shape, seal)
             }
             Payload::Other(other) => self.judge(shape, other),
@@ -161,10 +161,7 @@ impl EntryCheck<'_> {
             Entry::Disclaim(write) if write.key.len() <= MAX_KEY_BYTES => return Verdict::Accept,
             Entry::Disclaim(_) => return self.refuse_malformed(shape, "a key that no router may send"),
             Entry::Inspect(inspection) => {
-                return self.judge_seal(
-                    shape,
-                    clock::check_stated(self.clock, inspection.clock_ms, self.leeway.latest_ms),
-                );
+                return self.judge_seal(shape, self.times.check(inspection.clock_ms, false, self.env));
             }
             Entry::Tick(tick) | Entry::Leap(tick) => {
                 return self.judge_seal(shape, clock::check(shape, tick, self.env));

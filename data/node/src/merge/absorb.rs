@@ -56,7 +56,7 @@ pub fn finish(
     summary.closed = restore::within(&summary.shape.span, summary.closed.iter().chain(&upper.closed));
     let clocks = [summary.clock.ms(), upper.clock.ms()];
     let counted = clock::seen_joined([(summary.clock, copy.clock_seen), (upper.clock, clock_seen)], env);
-    summary.clock = summary.clock.joined(upper.clock);
+    (summary.clock, copy.upgraded_at_ms) = (summary.clock.joined(upper.clock), None);
     summary.surveyed_bytes = summary.surveyed_bytes.saturating_add(upper.surveyed_bytes);
     summary.written_bytes = summary.written_bytes.saturating_add(upper.written_bytes);
 

@@ -60,8 +60,8 @@ pub struct State {
     /// When it first saw its clock stand at this time, by the node's steady clock.
     pub clock_seen: Option<(RangeClock, Millis)>,
     pub ticks: Option<Ticks>,
-    /// How late a time it takes from the only holder of an entry, if it cannot recover without that.
-    pub latest_stated_ms: Millis,
+    /// Its clock when release 0.3.0 stopped, if this is its node's first start since.
+    pub upgraded_at_ms: Option<Millis>,
 }
 
 /// The copy has applied every tick from `since_ms` up to `reached`, in one version, and none was larger than
@@ -105,7 +105,7 @@ impl State {
             has_let_another_begin: false,
             clock_seen: None,
             ticks: None,
-            latest_stated_ms: 0,
+            upgraded_at_ms: None,
         }
     }
 
@@ -376,6 +376,7 @@ impl State {
         let mut child = Self::new(raft, summary, env);
         (child.ahead.still_since, child.clock_seen) = (self.ahead.still_since, self.clock_seen);
         (child.is_unchecked, child.shed) = (self.is_unchecked, self.shed.clone());
+        child.upgraded_at_ms = self.upgraded_at_ms;
         child.accused_at = if self.is_accused() { child.applied() } else { 0 };
         child
     }

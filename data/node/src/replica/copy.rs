@@ -576,6 +576,7 @@ impl Replica {
         take: impl FnOnce(&mut Raft<Verified>, &SliceView, &mut EntryCheck, &mut Vec<Output>),
     ) -> bool {
         let seconded = self.seconds.seconded(&self.state, from, slice, env, out);
+        let times = clock::StatedTimes::of(&self.state);
         let (leeway, raft) = (self.seconds.leeway(&self.state, env), &mut self.state.raft);
         // Without a leader nothing is committed before the copy has the whole of the best log, and can vote.
         let may_commit = raft.log().last().term == term && raft.following(*env).is_some();
@@ -587,7 +588,7 @@ impl Replica {
             is_stuck: false,
             needs_second: false,
             leeway,
-            clock: self.state.summary.clock,
+            times,
             env,
             out: &mut out.list,
             decoded: &mut out.decoded,

@@ -59,20 +59,33 @@ pub fn check(shape: &Shape, &Tick { elapsed, charter, signatures }: &Tick, env: 
 }
 
 /// Until its first tick, a range goes by the time that entries state. Only an earlier release stated a time of its own,
-/// and that counts only up to `latest_ms`.
-#[inline]
-pub fn check_stated(applied: RangeClock, stated_ms: Millis, latest_ms: Millis) -> Result<(), Flaw> {
-    if applied.is_agreed() || (applied.ms()..=applied.ms().max(latest_ms)).contains(&stated_ms) {
-        Ok(())
-    } else {
-        Err(Flaw::Old)
-    }
+/// and these are the bounds within which a copy takes that from one holder.
+#[derive(Clone, Copy)]
+pub struct StatedTimes {
+    applied: RangeClock,
+    upgraded_at_ms: Option<Millis>,
 }
 
-/// For a node's first start after 0.3.0, whose last entries may state a later time than the copy has applied. Ids outlast
-/// one tick that no one has counted, so no later start allows another.
-pub fn note_upgrade(copy: &mut State, env: &Env) {
-    copy.latest_stated_ms = copy.summary.clock.ms() + most_ms(env.limits().once_ms);
+impl StatedTimes {
+    #[inline]
+    pub fn of(copy: &State) -> Self {
+        Self { applied: copy.summary.clock, upgraded_at_ms: copy.upgraded_at_ms }
+    }
+
+    /// In its first start after 0.3.0, the copy lets the clock gain one tick that no one has counted, which ids outlast.
+    /// But an entry of that release that `ends_ids` allows them no such tick, so its time must have passed here.
+    #[inline]
+    pub fn check(self, stated_ms: Millis, ends_ids: bool, env: &Env) -> Result<(), Flaw> {
+        if self.applied.is_agreed() {
+            return Ok(());
+        }
+        let counted_ms = if ends_ids { env.now() - env.local.started_at } else { Millis::MAX };
+        let gain_ms = counted_ms.min(most_ms(env.limits().once_ms));
+        let is_allowed = |at_ms| (self.applied.ms()..=at_ms + gain_ms).contains(&stated_ms);
+        let is_taken =
+            (stated_ms == self.applied.ms() && !ends_ids) || self.upgraded_at_ms.is_some_and(is_allowed);
+        if is_taken { Ok(()) } else { Err(Flaw::Old) }
+    }
 }
 
 pub fn apply(

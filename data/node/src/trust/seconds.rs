@@ -33,11 +33,10 @@ pub struct Seconds {
     leeway: Option<Leeway>,
 }
 
-/// How old a sealed write may be, and how late a time an earlier release may have stated in it.
+/// How old a sealed write may be.
 #[derive(Clone, Copy)]
 pub struct Leeway {
     pub oldest_charter: Option<u32>,
-    pub latest_ms: Millis,
 }
 
 struct Wait {
@@ -119,7 +118,7 @@ impl Wait {
 impl Seconds {
     #[inline]
     pub fn leeway(&self, copy: &State, env: &Env) -> Leeway {
-        let usual = || Leeway { oldest_charter: env.oldest_charter(), latest_ms: 0 };
+        let usual = || Leeway { oldest_charter: env.oldest_charter() };
         self.leeway.filter(|_| !copy.raft.has_recovered()).unwrap_or_else(usual)
     }
 
@@ -217,8 +216,7 @@ impl Seconds {
         if self.leeway.is_none()
             && self.wait.take_if(|wait| wait.is_spurned && copy.raft.is_unproved()).is_some()
         {
-            let latest_ms = copy.latest_stated_ms;
-            self.leeway = Some(Leeway { oldest_charter: Some(env.local.lapse.at_start), latest_ms });
+            self.leeway = Some(Leeway { oldest_charter: Some(env.local.lapse.at_start) });
         }
         if !self.wait.as_ref().is_some_and(|wait| wait.can_do_without_holder(copy, env)) {
             self.wait.iter_mut().for_each(|wait| wait.is_spurned = false);

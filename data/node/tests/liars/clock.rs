@@ -4,15 +4,21 @@ use countersign_kv::once;
 use countersign_types::charter::RulesVersion;
 use countersign_types::clock::{Elapsed, Outlived, Permit, RangeClock, Tick};
 use countersign_types::command::{Command, Op, Write};
+use countersign_types::disk::Store;
 use countersign_types::wire::replica::Inspection;
 
+use super::forgeries::{TICKET, counted};
 use super::*;
 
 const HOUR_MS: u64 = 3_600_000;
 
 /// The entries by which a leader moves the clock years ahead, and ends the id.
 fn expiry(job: Job, once_ms: u64) -> [Action<Written>; 2] {
-    let (clock_ms, (authors, seal)) = (99_999 * HOUR_MS, Default::default());
+    expiry_at(job, once_ms, 99_999 * HOUR_MS)
+}
+
+fn expiry_at(job: Job, once_ms: u64, clock_ms: u64) -> [Action<Written>; 2] {
+    let (authors, seal) = Default::default();
     let run = Run { authors, meaning: countersign_kv::MEANING, once_ms, job, seal };
     let effects = vec![Effect { space: Space::Once, key: once::key(b"n", b"id"), value: None }];
     [
@@ -37,6 +43,59 @@ impl Rig {
             .for_each(|voter| drop(rig.send(voter.node, HealthMessage::NewStart(start))));
         (0..3).for_each(|_| drop(rig.turn(|_, _, _| {})));
         Self::following(rig)
+    }
+
+    /// It starts from a checkpoint without a record of its starts, as 0.3.0 left it.
+    fn restart_after_upgrade(&mut self) {
+        (0..40).for_each(|_| drop(tick(self)));
+        self.disk.set_checkpoint_bytes(1);
+        self.log_seconded(&counted(self, TICKET, None, 2));
+        (0..10).for_each(|_| drop(tick(self)));
+        self.disk.set_checkpoint_bytes(usize::MAX / 16);
+        self.disk.store().put(Space::Meta, "starts".into(), None);
+        self.disk.store().checkpoint();
+        self.disk.complete_checkpoint();
+        self.restart_and_follow();
+    }
+
+    fn restart_and_follow(&mut self) {
+        self.restart();
+        let (shape, last, nonce) = (self.shape.clone(), self.copy().last, self.node.start_id());
+        for approver in self.genesis.clone().charter.with_role(Role::Approver) {
+            let head = self.node.chain().head();
+            self.send(
+                approver,
+                HealthMessage::HeartbeatAck { nonce, head, your_mark: None, suspects: Vec::new() },
+            );
+            self.record_start(approver);
+        }
+        shape.voters[1..].iter().for_each(|voter| self.record_start(voter.node));
+        for voter in &shape.voters[1..] {
+            self.send(
+                voter.node,
+                HealthMessage::NewStart(NewStart { id: 0, replaces: nonce, since: Some(0) }),
+            );
+        }
+        for _ in 0..50 {
+            let asked = |body| {
+                if let Body::Raft(RaftMessage::AskStatus { nonce }) = body { Some(nonce) } else { None }
+            };
+            let Some(nonce) = bodies(tick(self)).into_iter().find_map(asked) else { continue };
+            for &voter in &shape.voters[1..] {
+                let status =
+                    Status { last, whole: true, ..Status::of_members(shape.version, shape.voters.clone()) };
+                self.tell(voter, 1, [Body::Raft(RaftMessage::Status { nonce, status: status.into() })]);
+            }
+        }
+        assert!(self.copy().ready, "{:?}", self.copy());
+    }
+
+    /// Whether it takes an entry of 0.3.0 with this time from its leader alone.
+    fn takes_stated(&mut self, clock_ms: u64, ends_ids: bool) -> bool {
+        let (before, mut actions) =
+            (self.copy().last, expiry_at(Job::Expire, 72 * HOUR_MS, clock_ms).into_iter());
+        self.log(&actions.nth(ends_ids.into()).unwrap());
+        self.copy().last > before
     }
 
     /// Its range has had a first tick.
@@ -187,6 +246,36 @@ fn an_older_clusters_range_takes_no_leaders_time_before_its_first_tick() {
     let mut rig = Rig::upgraded();
     rig.pay();
     assert!(!rig.expires(72 * HOUR_MS), "the id is gone");
+}
+
+/// The voters that 0.3.0 stopped last had gone on without this one.
+#[test]
+fn in_its_first_start_after_an_upgrade_a_copy_takes_one_tick_of_a_lone_holders_time() {
+    let mut rig = Rig::upgraded();
+    rig.pay();
+    rig.restart_after_upgrade();
+    assert!(rig.takes_stated(HOUR_MS, false));
+    assert!(!rig.takes_stated(2 * HOUR_MS, false));
+}
+
+#[test]
+fn a_lone_holder_ends_no_id_by_a_time_that_the_copy_has_not_counted() {
+    let upgraded = || {
+        let mut rig = Rig::upgraded();
+        rig.pay();
+        rig.log_seconded(&expiry_at(Job::Expire, 0, 100 * HOUR_MS)[0]);
+        rig.restart_after_upgrade();
+        assert!(rig.takes_stated(101 * HOUR_MS, false));
+        rig
+    };
+    assert!(!upgraded().takes_stated(101 * HOUR_MS, true));
+    let mut rig = upgraded();
+    rig.now.steady_ms += HOUR_MS;
+    assert!(rig.takes_stated(101 * HOUR_MS, true));
+    // After another start it cannot tell how much of its clock was counted.
+    let mut rig = upgraded();
+    rig.restart_and_follow();
+    assert!(rig.takes_stated(101 * HOUR_MS, false) && !rig.takes_stated(101 * HOUR_MS, true));
 }
 
 /// The entry passes for one that 0.3.0 logged as it crashed, and the copy cannot recover without it.

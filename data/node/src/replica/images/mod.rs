@@ -464,6 +464,7 @@ fn begin(copy: &mut State, summary: Summary, receiver: &mut Receiver, Turn { env
     // Without a version of a disputed row, it could side with a copy that has lost the row.
     let is_checked = receiver.manifest.is_checked && receiver.spared.len() == summary.disputes.len();
     copy.raft.begin_image(summary.applied, summary.shape.clone(), *env, &mut out.raft);
+    copy.upgraded_at_ms = None;
     (copy.consistent_at, copy.summary, copy.clock_seen) = (summary.applied.index, summary, None);
     (copy.is_unchecked, copy.accused_at, copy.shed) =
         (!is_checked, 0, ShedWrites::unknown(&copy.summary, env.now()));
