@@ -240,7 +240,9 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [False testimony, repeats and outdated commands raised no alert](false-testimony-unreported.md)
 - [`charter --fetch` kept an amendment that the log had refused](fetch-keeps-refused-amendment.md)
 - [Both sides of a fork gave one id to different ranges](fork-gives-one-id-twice.md)
+- [After a power cut in mid-merge, a range served nothing without approvers](frozen-range-needs-approvers.md)
 - [An empty copy on a full disk erased another range's rows](full-empty-copy-erases-neighbour.md)
+- [One full follower failed a router's writes](full-follower-blocks-renumbering.md)
 - [The node that filled first never applied the deletes](full-node-never-purges.md)
 - [A payment that had been made got `TAGFULL` when it was repeated](full-tag-refuses-repeat.md)
 - [A full voter cannot stand in for one that fails](full-voter-cannot-stand-in.md)
@@ -328,6 +330,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [A whole range was rebuilt again after an epoch, and lost writes](rebuild-replayed-after-epoch.md)
 - [A rebuild retired a lost node's healthy successor](rebuild-retires-namesake.md)
 - [New snapshots of a rebuilt range held old values](rebuild-revives-old-values.md)
+- [A rebuilt range never began beside a new voter with a full disk](rebuild-waits-for-full-voter.md)
 - [A failed WATCH was forgotten, or never let go](refused-watch-forgotten.md)
 - [A refused WATCH aborted a pooled connection's next transaction](refused-watch-spoils-pool.md)
 - [Removed operators' keys and one approver captured a starting router](removed-operators-capture-new-router.md)
@@ -405,6 +408,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [An upgrade beside a down node stopped its ranges, and every advised command was refused](upgrade-beside-down-node-stalls.md)
 - [An upgrade beside a down node had a sound disk called old](upgrade-calls-sound-disk-old.md)
 - [Ids that an earlier release had restored expired before their keys opened](upgrade-in-restore-expires-ids.md)
+- [After a clean stop of 0.3.0, ranges waited for operators if one node did not return](upgrade-laggard-waits.md)
 - [A lying node could stop a range for good by using up its terms](used-up-terms.md)
 - [`verify` passed a backup whose signature was damaged](verify-skips-signature.md)
 - [`backup verify` passed a damaged spare manifest](verify-skips-spare.md)

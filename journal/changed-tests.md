@@ -150,7 +150,7 @@ Running every script of a fixed bug showed five that no longer held. CI runs onl
 | Script | Change |
 |---|---|
 | `discarded-branch-node-refuses-start`, `sign-reviews-against-rival-charter`, and the two `removed-operators-capture-…` | Their epochs are drafted where most nodes do not answer, which now takes `--allow silent`. The assertions are the same |
-| `upgrade-calls-sound-disk-old` | It had asked for service after one vouch. The returning node missed entries of 0.3.0 that it cannot check, and the only other holder is down, so it now [waits for a second source](unchecked-entries.md). The script has operators give that holder up, and sign again. **It allows that wait;** it still allows no `disk-old` |
+| `upgrade-calls-sound-disk-old` | It had asked for service after one vouch. The returning node missed entries of 0.3.0 that it cannot check, and the only other holder is down, so it now [waits for a second source](unchecked-entries.md). The script has operators give that holder up, and sign again. **It allows that wait;** it still allows no `disk-old`. [That wait was then fixed](upgrade-laggard-waits.md), and the script is as it was |
 
 ## The simulator's excuses, made narrow
 
