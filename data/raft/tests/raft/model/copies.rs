@@ -133,9 +133,9 @@ impl Environment for View {
         None
     }
 
-    /// Giving up on catching up is the same as a restart.
+    /// Giving up on catching up is the same as a restart. A leader divides by the time between notices.
     fn timeout(&self, timer: Timer) -> Millis {
-        Millis::from(timer == Timer::CatchUp)
+        Millis::from(matches!(timer, Timer::CatchUp | Timer::Notice))
     }
 }
 
