@@ -2,17 +2,20 @@
 //!
 //! A change is in the log before its command leaves, whatever then becomes of its client or its router. If the log is
 //! slow, the command waits and its thread goes on. If the log does not take it in time, the command is refused.
+//! A command with many lines gives them in lots, between which its thread serves others.
 
 use std::fmt::Debug;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::vec;
 
 pub use countersign_kv::Change;
 use countersign_types::command::Fault;
 use countersign_types::rate::Bucket;
 use countersign_types::{Bytes, Millis};
 
-use crate::limits::{ANONYMOUS_RECORDS, USER_RECORDS};
+use crate::frame::Frame;
+use crate::limits::{ANONYMOUS_RECORDS, LOT_KEY_BYTES, LOT_LINES, USER_RECORDS};
 use crate::{Outcome, Service, Ticket};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -63,6 +66,59 @@ pub(crate) fn changes_write_once_key(result: &Outcome) -> bool {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Position(pub u64);
 
+/// What a held write waits for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Awaited {
+    /// The log has yet to be given some of its [`Lines`].
+    Lots,
+    Written(Position),
+}
+
+/// The lines of one command that the log has yet to be given.
+#[derive(Debug)]
+pub(crate) struct Lines {
+    common: Record,
+    changes: vec::IntoIter<(Event, Option<Bytes>)>,
+    /// What the log had lost before the first.
+    lost: u64,
+}
+
+impl Lines {
+    pub(crate) fn new(log: &AccessLog, common: Record, changes: Vec<(Event, Option<Bytes>)>) -> Self {
+        Self { common, changes: changes.into_iter(), lost: log.lost() }
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.changes.len() == 0
+    }
+
+    pub(crate) fn bytes(&self) -> usize {
+        size_of_val(self.changes.as_slice())
+    }
+
+    /// Returns whether there was one to give, and room for it.
+    pub(crate) fn give_lot(&mut self, service: &mut Service) -> bool {
+        if self.is_empty() || service.access.sink.as_ref().is_some_and(|sink| !sink.has_room()) {
+            return false;
+        }
+        let mut key_bytes = 0;
+        for (event, key) in self.changes.by_ref().take(LOT_LINES) {
+            key_bytes += key.as_ref().map_or(0, |key| key.len());
+            service.log(Record { event, key, ..self.common.clone() });
+            if key_bytes >= LOT_KEY_BYTES {
+                break;
+            }
+        }
+        true
+    }
+
+    /// For after the last lot: what is left to wait for. It fails if the log does, or may have lost one of them.
+    pub(crate) fn flush(&self, log: &AccessLog) -> Result<Option<Awaited>, Frame> {
+        let end = log.flush().ok().filter(|_| log.lost() == self.lost).ok_or_else(Frame::unlogged)?;
+        Ok(end.map(Awaited::Written))
+    }
+}
+
 /// Where records go. All of a router's threads share one.
 pub trait Sink: Debug + Send + Sync {
     fn write(&self, record: Record);
@@ -79,6 +135,11 @@ pub trait Sink: Debug + Send + Sync {
     /// Whether it takes records, but so many wait that further writes would use up their time behind them.
     fn is_behind(&self) -> bool {
         false
+    }
+
+    /// Whether it can hold another lot of a command's records.
+    fn has_room(&self) -> bool {
+        true
     }
 
     /// How many records it has had to leave out, ever.
@@ -129,7 +190,7 @@ impl AccessLog {
         self.sink.as_ref()?.failure()
     }
 
-    pub(crate) fn lost(&self) -> u64 {
+    fn lost(&self) -> u64 {
         self.sink.as_ref().map_or(0, |sink| sink.lost())
     }
 
@@ -141,7 +202,7 @@ impl AccessLog {
         self.sink.as_ref().is_some_and(|sink| sink.is_behind())
     }
 
-    pub(crate) fn has_written(&self, end: Position) -> bool {
-        self.sink.as_ref().is_none_or(|sink| sink.has_written(end))
+    pub(crate) fn has_written(&self, awaited: Awaited) -> bool {
+        matches!(awaited, Awaited::Written(end) if self.sink.as_ref().is_none_or(|sink| sink.has_written(end)))
     }
 }

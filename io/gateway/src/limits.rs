@@ -42,6 +42,8 @@ pub(crate) const ADMITTED_BYTES_PER_TURN: usize = 512 << 10;
 pub(crate) const REFUSED_BYTES_PER_TURN: usize = 6 << 20;
 /// Some commands cost a thousand times more than others of their length, so each kind of reading also stops by the clock.
 pub(crate) const READING_TIME_PER_TURN: Duration = Duration::from_millis(50);
+/// What commands with many keys get of each turn to give the access log their lines.
+pub(crate) const LOGGING_TIME_PER_TURN: Duration = Duration::from_millis(5);
 /// Memory is counted at once after a result this large, and otherwise at the end of the turn.
 pub(crate) const COUNTED_RESULT_BYTES: usize = 1 << 10;
 pub(crate) const SWEEP_EVERY_MS: Millis = 100;

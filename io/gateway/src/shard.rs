@@ -23,8 +23,8 @@ use crate::gauges::{Counts, Gauges};
 use crate::hellos::Hellos;
 use crate::limits::{
     ADMITTED_BYTES_PER_TURN, ANONYMOUS_TIME_PER_TURN, COUNTED_RESULT_BYTES, FAST_PATH_BYTES, HANDSHAKE_BYTES,
-    MAX_ANONYMOUS_BYTES, MAX_BUFFERED_BYTES, MAX_CONNECTIONS, MAX_QUEUE_WAIT_MS, READ_BYTES,
-    READING_TIME_PER_TURN, REFUSED_BYTES_PER_TURN, VISITS_PER_TURN,
+    LOGGING_TIME_PER_TURN, MAX_ANONYMOUS_BYTES, MAX_BUFFERED_BYTES, MAX_CONNECTIONS, MAX_QUEUE_WAIT_MS,
+    READ_BYTES, READING_TIME_PER_TURN, REFUSED_BYTES_PER_TURN, VISITS_PER_TURN,
 };
 use crate::slots::{Slot, Slots};
 use crate::stats::Latencies;
@@ -53,8 +53,9 @@ pub struct Shard {
     /// behind the `hellos`.
     hellos: Hellos,
     logins: VecDeque<usize>,
-    /// The slots whose writes wait for the access log.
+    /// The slots whose writes wait for the access log, and from which on they have their next turn to give it lines.
     unlogged: BTreeSet<usize>,
+    next_to_log: usize,
     /// How many of the slots to visit have had the first half of their visit.
     visits: usize,
     /// The reads of clients that would have sent as much had they been answered later, so that waiting slows none of them.
@@ -76,6 +77,7 @@ impl Shard {
             hellos,
             logins,
             unlogged: BTreeSet::new(),
+            next_to_log: 0,
             visits: 0,
             unprompted_reads: 0,
             counts,
@@ -189,6 +191,23 @@ impl Shard {
         !self.unlogged.is_empty()
     }
 
+    /// Connections give a lot of lines each in turn, so that a short command does not wait for all of a long one's.
+    fn log_more(&mut self) {
+        let in_turn = self.unlogged.range(self.next_to_log..).chain(self.unlogged.range(..self.next_to_log));
+        let (mut turns, mut began) = (in_turn.copied().collect::<VecDeque<_>>(), None);
+        while let Some(index) = turns.pop_front() {
+            let connection = self.slots.all.get_mut(index).and_then(|slot| slot.connection.as_mut());
+            if connection.is_some_and(|c| c.session.log_more(&mut self.service)) {
+                self.slots.wake(index);
+                self.next_to_log = index + 1;
+                turns.push_back(index);
+                if began.get_or_insert_with(Instant::now).elapsed() >= LOGGING_TIME_PER_TURN {
+                    return;
+                }
+            }
+        }
+    }
+
     fn release_logged(&mut self) {
         self.unlogged.retain(|&index| {
             let Some(connection) = self.slots.all.get_mut(index).and_then(|slot| slot.connection.as_mut())
@@ -211,6 +230,7 @@ impl Shard {
         is_saturated: bool,
         submit: &mut impl FnMut(u64, EncodedCommand),
     ) {
+        self.log_more();
         self.release_logged();
         let is_contended = is_saturated || !self.admission.is_empty();
         let visits = self.slots.to_visit.len().min(VISITS_PER_TURN);

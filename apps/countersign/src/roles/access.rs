@@ -2,7 +2,7 @@
 
 use countersign_gateway::access::{Change, Event, Position, Record, Sink};
 
-use super::log::Log;
+use super::log::{FLUSHED_LATER, Log};
 
 impl Sink for Log {
     fn write(&self, Record { event, user, client, address, command, key }: Record) {
@@ -12,17 +12,18 @@ impl Sink for Log {
         let refuse = |reason: &str| tracing::warn!(target: "access", user, client, address, command, key, reason, "refused");
         let note =
             |what: &str| tracing::info!(target: "access", user, client, address, command, key, "{what}");
+        let change = |what: &str| tracing::info!(name: FLUSHED_LATER, target: "access", user, client, address, command, key, "{what}");
         match event {
             Event::LoggedIn => note("logged in"),
             Event::LoggedOut => note("logged out"),
             Event::WrongPassword => refuse("wrong password or unknown user"),
             Event::NotLoggedIn => refuse("not logged in"),
             Event::Denied(reason) => refuse(reason),
-            Event::Write(Change::Set) => note("sets"),
-            Event::Write(Change::Adjust) => note("adjusts"),
-            Event::Write(Change::Delete) => note("deletes"),
-            Event::PurgeFrom => note("deletes from"),
-            Event::PurgeUntil => note("deletes up to"),
+            Event::Write(Change::Set) => change("sets"),
+            Event::Write(Change::Adjust) => change("adjusts"),
+            Event::Write(Change::Delete) => change("deletes"),
+            Event::PurgeFrom => change("deletes from"),
+            Event::PurgeUntil => change("deletes up to"),
         }
     }
 
@@ -36,6 +37,10 @@ impl Sink for Log {
 
     fn is_behind(&self) -> bool {
         self.has_backlog()
+    }
+
+    fn has_room(&self) -> bool {
+        !self.is_crowded()
     }
 
     fn lost(&self) -> u64 {

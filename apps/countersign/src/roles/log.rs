@@ -5,7 +5,7 @@
 //! that no one reads, counts as one that fails. So a thread of its own writes it. Others wait for their lines, so that no
 //! crash loses them, but only for a small part of their time, however slow the log is.
 //!
-//! A file is synced only for those commands' lines, and no thread waits for that.
+//! A file is synced only for those commands' lines, and no thread waits for that, or for those lines one by one.
 
 use std::fs::File;
 use std::io::{self, Write};
@@ -19,13 +19,19 @@ use anyhow::{Context, Result};
 use countersign_types::rate::{Bucket, Rate};
 use signal_hook::consts::SIGHUP;
 use tracing::level_filters::LevelFilter;
+use tracing::{Metadata, Subscriber};
 use tracing_subscriber::filter::Targets;
+use tracing_subscriber::fmt::MakeWriter;
 use tracing_subscriber::prelude::*;
 
 use super::stop::SignalFlag;
 
 /// Further lines are lost, and counted. This holds some 40,000 logins.
 const MAX_UNWRITTEN_BYTES: usize = 8 << 20;
+/// With this much to write, commands keep their further lines to themselves. So none of those is lost.
+const CROWDED_BYTES: usize = 1 << 20;
+/// The name of the events whose author calls [`Log::try_flush`] after the last, and so need not wait for each.
+pub const FLUSHED_LATER: &str = "flushed later";
 /// A sound log takes a line in this time.
 const FREE_WAIT: Duration = Duration::from_micros(250);
 /// The microseconds that threads wait beyond that, all together. The burst is too short for a failover.
@@ -123,10 +129,14 @@ impl Log {
                 Stream::new(io::stderr().as_fd().try_clone_to_owned()?.into())?,
             ),
         }?;
-        let lines = tracing_subscriber::fmt::layer().json().flatten_event(true).with_writer(log.clone());
-        let filter = Targets::new().with_default(level).with_target("access", LevelFilter::INFO);
-        tracing_subscriber::registry().with(lines).with(filter).init();
+        log.clone().subscriber(level).init();
         Ok(INSTALLED.get_or_init(|| log).clone())
+    }
+
+    fn subscriber(self: Arc<Self>, level: LevelFilter) -> impl Subscriber {
+        let lines = tracing_subscriber::fmt::layer().json().flatten_event(true).with_writer(Authors(self));
+        let filter = Targets::new().with_default(level).with_target("access", LevelFilter::INFO);
+        tracing_subscriber::registry().with(lines).with(filter)
     }
 
     fn start(name: String, mut destination: impl Destination + Send + 'static) -> io::Result<Arc<Self>> {
@@ -163,6 +173,10 @@ impl Log {
         (is_slow || state.unwritten.len() >= BACKLOG_BYTES) && self.failure_in(&state).is_none()
     }
 
+    pub fn is_crowded(&self) -> bool {
+        self.lock().unwritten.len() >= CROWDED_BYTES
+    }
+
     /// A sync that succeeds does not bring back what an earlier one has lost.
     pub fn is_durable(&self, end: u64) -> bool {
         let state = self.lock();
@@ -184,15 +198,20 @@ impl Log {
         Some(format!("cannot write {}: {cause}", self.name))
     }
 
-    fn append(&self, line: &[u8]) {
+    fn append(&self, line: &[u8], waits: bool) {
         let mut state = self.lock();
+        let is_first = state.unwritten.is_empty();
         if state.unwritten.len() < MAX_UNWRITTEN_BYTES {
             state.unwritten.extend_from_slice(line);
         } else {
             state.lost_lines += 1;
             state.lost_ever += 1;
         }
-        drop(self.ask_briefly(state));
+        if waits {
+            drop(self.ask_briefly(state));
+        } else if is_first {
+            drop(self.ask(state, Duration::ZERO));
+        }
     }
 
     fn ask_briefly<'a>(&self, state: MutexGuard<'a, State>) -> (MutexGuard<'a, State>, u64) {
@@ -342,10 +361,29 @@ impl Write for LogFile {
     }
 }
 
+struct Authors(Arc<Log>);
+
 /// Each write is one whole line.
-impl Write for &Log {
+struct Author<'a> {
+    log: &'a Log,
+    waits: bool,
+}
+
+impl<'a> MakeWriter<'a> for Authors {
+    type Writer = Author<'a>;
+
+    fn make_writer(&'a self) -> Author<'a> {
+        Author { log: &self.0, waits: true }
+    }
+
+    fn make_writer_for(&'a self, event: &Metadata<'_>) -> Author<'a> {
+        Author { log: &self.0, waits: event.name() != FLUSHED_LATER }
+    }
+}
+
+impl Write for Author<'_> {
     fn write(&mut self, line: &[u8]) -> io::Result<usize> {
-        self.append(line);
+        self.log.append(line, self.waits);
         Ok(line.len())
     }
 
@@ -361,8 +399,11 @@ fn open(path: &Path) -> io::Result<Stream> {
 #[cfg(test)]
 mod tests {
     use std::io::{BufRead, BufReader};
+    use std::os::fd::OwnedFd;
     use std::sync::atomic::{AtomicUsize, Ordering};
     use std::sync::mpsc;
+
+    use countersign_gateway::access::{Change, Event, Record, Sink};
 
     use super::*;
 
@@ -374,7 +415,7 @@ mod tests {
         let (reader, writer) = io::pipe().unwrap();
         let log = Log::start("the pipe".into(), writer).unwrap();
         let line = format!("{}\n", "x".repeat(999));
-        (0..COUNT).for_each(|_| (&*log).write_all(line.as_bytes()).unwrap());
+        (0..COUNT).for_each(|_| log.append(line.as_bytes(), true));
         log.wait_until_written();
         assert!(log.try_flush().unwrap_err().contains(HANGS));
         assert!(log.known_failure().is_some());
@@ -406,7 +447,7 @@ mod tests {
         }
         let (taken, began) = (Arc::<AtomicUsize>::default(), Instant::now());
         let log = Log::start("the pipe".into(), Slow(taken.clone())).unwrap();
-        (0..200).for_each(|_| (&*log).write_all(b"\n").unwrap());
+        (0..200).for_each(|_| log.append(b"\n", true));
         assert!(began.elapsed() < Duration::from_secs(10), "it waited for most lines");
         log.try_flush().unwrap().into_iter().for_each(|end| await_durable(&log, end));
         assert_eq!(taken.load(Ordering::SeqCst), 200);
@@ -440,7 +481,7 @@ mod tests {
     fn log_a_write() -> (Arc<Log>, u64, mpsc::Sender<io::Result<()>>) {
         let (syncs, outcomes) = mpsc::channel();
         let log = Log::start("the file".into(), Disk(outcomes)).unwrap();
-        (&*log).write_all(b"sets\n").unwrap();
+        log.append(b"sets\n", false);
         let end = log.try_flush().unwrap().expect("a line counts as written only once it is synced");
         (log, end, syncs)
     }
@@ -463,6 +504,34 @@ mod tests {
             other => Err(format!("{other:?}")),
         });
         assert!(!log.is_durable(end) && log.lost_ever() > 0);
+    }
+
+    #[test]
+    fn the_lines_of_changes_are_not_handed_over_one_by_one_and_crowd_the_log_before_any_is_lost() {
+        let (log, _, _unfinished_sync) = log_a_write();
+        let (event, key) = (Event::Write(Change::Delete), Some("k".into()));
+        let record = Record { event, user: None, client: 1, address: None, command: None, key };
+        countersign_testkit::eventually("the sync begins", || {
+            log.lock().is_syncing.then_some(()).ok_or("not yet".to_owned())
+        });
+        let asked = log.lock().asked;
+        tracing::subscriber::with_default(log.clone().subscriber(LevelFilter::OFF), || {
+            while log.has_room() && log.lost() == 0 {
+                Sink::write(&*log, record.clone());
+            }
+        });
+        assert_eq!(log.lock().asked - asked, 1);
+        assert_eq!(log.lost(), 0);
+    }
+
+    /// The kernel refuses to sync a pipe, which shows that it was asked to.
+    #[test]
+    fn a_flush_asks_the_kernel_to_sync() {
+        let (_, writer) = io::pipe().unwrap();
+        let file = Some(Stream { file: OwnedFd::from(writer).into(), is_file: true });
+        let hangup = SignalFlag::new(SIGHUP).unwrap();
+        let mut file = LogFile { path: PathBuf::new(), file, hangup, is_new: false, earlier_error: None };
+        assert_eq!(file.flush().unwrap_err().kind(), io::ErrorKind::InvalidInput);
     }
 
     #[test]

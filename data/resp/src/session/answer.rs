@@ -12,6 +12,7 @@ use crate::service::Service;
 
 const PREFETCHED_REPLIES: usize = 16;
 const TOO_LONG: &str = "it ran out of time before it had reached all its keys; name fewer at once";
+const UNLOGGED: &str = "it ran out of time before its keys were logged; nothing was written";
 const BEHIND: &str = "it ran out of time behind this connection's earlier commands; nothing was written";
 
 impl Session {
@@ -21,7 +22,7 @@ impl Session {
         if std::mem::take(&mut self.had_large_reply) {
             self.flowing_until_ms = now_ms + ANSWER_WITHIN_MS;
         }
-        if self.unlogged.is_empty() {
+        if std::mem::take(&mut self.has_logged) || self.unlogged.is_empty() {
             self.unlogged_ms = now_ms;
         }
         let since_ms = now_ms.saturating_sub(self.moved_ms);
@@ -44,9 +45,7 @@ impl Session {
                 (has_left, is_advancing) = (has_left || entry.has_left, is_advancing || entry.is_advancing);
             }
             let oldest = self.lanes.answered;
-            // Even a sound log has yet to take the line of a write that has only just started.
-            let is_unlogged = self.unlogged.front().is_some_and(|&(it, _)| it == self.lanes.number(oldest))
-                && now_ms >= self.unlogged_ms + STALLED_MS;
+            let awaits_log = self.unlogged.front().is_some_and(|&(it, _)| it == self.lanes.number(oldest));
             let late = &mut self.lanes[oldest];
             let own = late
                 .job
@@ -57,7 +56,9 @@ impl Session {
                     Frame::error(if late.writes() { "UNKNOWN" } else { "TRYAGAIN" }, TOO_LONG)
                 }
                 _ if has_left => Frame::failure(&Failure::Unknown, late.writes()),
-                _ if is_unlogged => Frame::unlogged(),
+                // Even a sound log has yet to take the line of a write that has only just started.
+                _ if awaits_log && now_ms >= self.unlogged_ms + STALLED_MS => Frame::unlogged(),
+                _ if awaits_log => Frame::error("TRYAGAIN", UNLOGGED),
                 _ => Frame::error("TRYAGAIN", BEHIND),
             });
             self.answer(service, frame);

@@ -22,7 +22,7 @@ use countersign_types::encoded::EncodedCommand;
 use countersign_types::snapshot::SnapshotId;
 use countersign_types::{Failure, Millis, keys};
 
-use crate::access::{Position, Record, changes_write_once_key};
+use crate::access::{Awaited, Lines, Record, changes_write_once_key};
 use crate::bars::{Barred, Bars, Full, Scope};
 use crate::deletes::Deletes;
 use crate::frame::Frame;
@@ -71,7 +71,7 @@ struct Scattering {
     arrived_ms: Millis,
     snapshot: Option<SnapshotId>,
     writes: bool,
-    unlogged: Option<Position>,
+    unlogged: Option<Awaited>,
     bytes: usize,
 }
 
@@ -85,8 +85,8 @@ struct Starting {
     snapshot: Option<SnapshotId>,
     /// Hashes of the tags that it would watch, up to one more than may be.
     watched: Vec<u64>,
-    /// Where its lines end in the access log, unless they are written already.
-    unlogged: Option<Position>,
+    /// What it needs of the access log, unless its lines are written already.
+    unlogged: Option<Awaited>,
     /// What it bars, having been refused.
     bars: Vec<Scope>,
 }
@@ -118,11 +118,14 @@ pub struct Session {
     joined: Joined,
     bars: Bars,
     deletes: Deletes,
-    /// The numbers of the entries that are held for the access log, in order, and where their lines end.
-    unlogged: VecDeque<(u32, Position)>,
-    /// The last tick at which it had none.
+    /// The numbers of the entries that are held for the access log, in order, and what they wait for.
+    unlogged: VecDeque<(u32, Awaited)>,
+    /// The last request's, while it waits for [`Session::log_more`]. No other starts meanwhile.
+    lines: Option<Box<Lines>>,
+    /// Whether the log has taken any of their lines since the last tick, and the last tick at which it had or owed none.
+    has_logged: bool,
     unlogged_ms: Millis,
-    /// Whether it has such entries, and the log has much to write.
+    /// Whether it has such entries, and it or the log has much to write.
     outruns_log: bool,
     /// Whether the last request started must finish before another may.
     running_alone: bool,
@@ -157,6 +160,8 @@ impl Session {
             bars: Bars::default(),
             deletes: Deletes::default(),
             unlogged: VecDeque::new(),
+            lines: None,
+            has_logged: false,
             unlogged_ms: 0,
             outruns_log: false,
             running_alone: false,
@@ -310,7 +315,8 @@ impl Session {
     /// Roughly the memory that the connection holds.
     pub fn buffered_bytes(&self) -> usize {
         let for_failures = self.bars.bytes() + self.deletes.bytes();
-        self.held_bytes() + self.parser.buffered_bytes() + self.transaction.buffered_bytes() + for_failures
+        let input = self.parser.buffered_bytes() + self.transaction.buffered_bytes();
+        self.held_bytes() + input + for_failures + self.lines.as_deref().map_or(0, Lines::bytes)
     }
 
     /// What will be freed without further input.
@@ -323,7 +329,7 @@ impl Session {
     fn may_start(&self, runs_alone: bool) -> bool {
         let unanswered = self.lanes.unanswered().len();
         let is_held_up = self.running_alone || runs_alone || unanswered >= 2 * MAX_REQUESTS;
-        self.scattering.is_none() && (unanswered == 0 || !is_held_up)
+        self.scattering.is_none() && self.lines.is_none() && (unanswered == 0 || !is_held_up)
     }
 
     fn begin(&mut self, service: &mut Service, next: Waiting) {
@@ -468,10 +474,10 @@ impl Session {
     }
 
     /// It is held for any delete across its tag, and for its lines if they are `unlogged`.
-    fn push_write(&mut self, entry: Entry, command: EncodedCommand, unlogged: Option<Position>) {
+    fn push_write(&mut self, entry: Entry, command: EncodedCommand, unlogged: Option<Awaited>) {
         let number = self.lanes.next_number();
         let trips = self.deletes.hold(number, entry.lane, entry.part.is_some());
-        self.unlogged.extend(unlogged.map(|position| (number, position)));
+        self.unlogged.extend(unlogged.map(|awaited| (number, awaited)));
         let holds = u8::from(trips.is_some()) + u8::from(unlogged.is_some());
         self.push_in_lane(Entry { holds, trips: trips.unwrap_or(0), ..entry }, command, true);
     }

@@ -4,7 +4,7 @@ use countersign_types::Bytes;
 use countersign_types::command::Op;
 
 use super::{Admission, Session, lane_of};
-use crate::access::{Denials, Event, Record};
+use crate::access::{Awaited, Denials, Event, Lines, Record};
 use crate::bars::Scope;
 use crate::frame::Frame;
 use crate::lanes::is_before;
@@ -52,11 +52,37 @@ impl Session {
         }
         // Refused commands must not fill the memory in which unwritten lines wait.
         service.access.flush().map_err(|_| Frame::unlogged())?;
-        let lost = service.access.lost();
-        changes.into_iter().for_each(|(event, key)| service.log(self.record(event, key)));
-        let flushed = service.access.flush().ok().filter(|_| service.access.lost() == lost);
-        self.starting.unlogged = flushed.ok_or_else(Frame::unlogged)?;
+        let changes: Vec<_> = changes.into_iter().collect();
+        let Some(&(first, _)) = changes.first() else { return Ok(()) };
+        let mut lines = Lines::new(&service.access, self.record(first, None), changes);
+        lines.give_lot(service);
+        if lines.is_empty() {
+            self.starting.unlogged = lines.flush(&service.access)?;
+        } else {
+            (self.starting.unlogged, self.lines) = (Some(Awaited::Lots), Some(Box::new(lines)));
+        }
         Ok(())
+    }
+
+    /// Gives the access log the next lot of lines, if it holds writes for that. Returns whether anything has moved.
+    pub fn log_more(&mut self, service: &mut Service) -> bool {
+        let Some(lines) = &mut self.lines else { return false };
+        let has_given = lines.give_lot(service);
+        self.has_logged |= has_given;
+        // If lines were lost the request stays held, and is refused when its time is up.
+        let Some(Ok(awaited)) = lines.is_empty().then(|| lines.flush(&service.access)) else {
+            return has_given;
+        };
+        let own = self.unlogged.split_off(self.unlogged.partition_point(|&(_, it)| it != Awaited::Lots));
+        for (number, _) in own {
+            match awaited {
+                Some(awaited) => self.unlogged.push_back((number, awaited)),
+                None => self.lanes.release(number),
+            }
+        }
+        self.scattering.iter_mut().for_each(|it| it.unlogged = awaited);
+        self.advance(service);
+        true
     }
 
     /// If it holds writes for the access log: whether [`Session::advance`] would let the first go.
@@ -70,9 +96,11 @@ impl Session {
         let is_due =
             |&mut (number, end): &mut _| is_before(number, oldest) || service.access.has_written(end);
         while let Some((number, _)) = self.unlogged.pop_front_if(is_due) {
+            self.has_logged |= !is_before(number, oldest);
             self.lanes.release(number);
         }
-        self.outruns_log = !self.unlogged.is_empty() && service.access.is_behind();
+        self.lines.take_if(|_| !matches!(self.unlogged.back(), Some((_, Awaited::Lots))));
+        self.outruns_log = self.lines.is_some() || (!self.unlogged.is_empty() && service.access.is_behind());
     }
 
     pub(super) fn note_writes(&mut self, service: &mut Service, ops: &[Op]) -> Result<(), Frame> {

@@ -320,4 +320,10 @@ fn a_write_does_not_run_if_the_log_has_left_out_any_of_its_lines() {
     let mut world = World::new();
     world.service.access = AccessLog::new(std::sync::Arc::new(Leaky::default()), true);
     world.script("SET a 1 => -NOLOG...\nGET a => $-1");
+
+    world.send(&format!("MSET{}", " a 1".repeat(1_000)));
+    while world.session.log_more(&mut world.service) {}
+    assert_eq!(world.take_commands(), []);
+    [0, ANSWER_WITHIN_MS].into_iter().for_each(|now_ms| world.wait_until(now_ms));
+    assert_eq!(world.take_first_words(), ["-NOLOG"]);
 }

@@ -73,6 +73,10 @@ impl Sink for Slow {
         self.given.load(Relaxed).saturating_sub(self.written.load(Relaxed)) >= 100
     }
 
+    fn has_room(&self) -> bool {
+        self.given.load(Relaxed).saturating_sub(self.written.load(Relaxed)) < 1_000
+    }
+
     fn has_written(&self, Position(end): Position) -> bool {
         self.written.load(Relaxed) >= end
     }
@@ -122,5 +126,67 @@ fn the_log_is_not_blamed_for_a_write_whose_time_the_cluster_has_used_up() {
         world.send(&format!("RANGE a z; RANGE a z; {write}"));
         world.wait_until(ANSWER_WITHIN_MS);
         assert_eq!(world.take_first_words(), ["-TRYAGAIN"; 3], "{write}");
+    }
+}
+
+fn slowly_logged() -> (World, Arc<Slow>) {
+    let (mut world, log) = (World::new(), Arc::<Slow>::default());
+    world.service.access = AccessLog::new(log.clone(), true);
+    (world, log)
+}
+
+impl Slow {
+    fn catch_up(&self) {
+        self.written.store(self.given.load(Relaxed), Relaxed);
+    }
+}
+
+fn delete(start: &str, count: u64) -> String {
+    format!("DEL{}", (0..count).map(|at| format!(" {start}{at}")).collect::<String>())
+}
+
+#[test]
+fn a_command_gives_its_lines_in_lots_that_the_log_has_room_for_and_leaves_only_after_the_last() {
+    let long = "k".repeat(4_000);
+    for (start, count, most) in [("k", 5_000, 256), ("{a}", 5_000, 256), (&long, 200, 9)] {
+        let (mut world, log) = slowly_logged();
+        world.send(&format!("{}; SET {start}0 later", delete(start, count)));
+        let mut given = 0;
+        while given < count {
+            let before = std::mem::replace(&mut given, log.given.load(Relaxed));
+            assert!(given - before <= most && given < log.written.load(Relaxed) + 1_000 + most);
+            assert_eq!(world.take_commands(), []);
+            if given < count && !world.session.log_more(&mut world.service) {
+                log.catch_up();
+                world.session.advance(&mut world.service);
+            }
+        }
+        for _delete_then_set in 0..2 {
+            log.catch_up();
+            world.session.advance(&mut world.service);
+            world.run_commands();
+        }
+        assert_eq!((world.take_output(), log.given.load(Relaxed)), (":0 +OK".into(), count + 1));
+        world.script(&format!("GET {start}0 => $5 later"));
+    }
+}
+
+#[test]
+fn a_command_whose_time_ends_amid_its_lines_never_leaves_and_blames_only_a_log_that_has_stopped() {
+    for (is_sound, error) in [(true, "-TRYAGAIN"), (false, "-NOLOG")] {
+        let (mut world, log) = slowly_logged();
+        world.send(&delete("k", 20_000));
+        for now_ms in (0..=ANSWER_WITHIN_MS).step_by(250) {
+            if is_sound {
+                log.catch_up();
+            }
+            world.session.log_more(&mut world.service);
+            world.wait_until(now_ms);
+        }
+        log.catch_up();
+        assert!(!world.session.log_more(&mut world.service));
+        world.run_commands();
+        assert_eq!((world.take_first_words(), world.cluster.commands_run), (vec![error.into()], 0));
+        world.script("GET k0 => $-1");
     }
 }
