@@ -270,6 +270,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [The example ledger made a debit whose credit it could never post](ledger-long-id-strands-credit.md)
 - [A lying node could stop a range for good](left-by-a-liar.md)
 - [`SNAPSHOT LIST` made open snapshots last several times as long](listing-stretches-snapshots.md)
+- [One logged delete of many keys stalled a router's thread](logged-delete-stalls-router.md)
 - [A burst of TLS clients let almost none log in](login-storm-livelock.md)
 - [An epoch on a lone approver's log could be signed, and never submitted](lone-approver-epoch-refused.md)
 - [One tag with a long name let a neighbour's command stall every copy](long-keys-stall.md)
@@ -298,6 +299,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [An empty router with an old charter file takes a rival log](old-charter-file-takes-rival-log.md)
 - [A disk that a witness knew to be old could be vouched for](old-disk-vouched.md)
 - [Two processes counted as one node](old-host-returns.md)
+- [A refusal that had long ended held the next one's replies](old-refusal-holds-replies.md)
 - [A range forgot the router that had run longest](old-router-forgotten.md)
 - [A copy that had once been full kept nothing at a later rebuild](once-full-keeps-nothing.md)
 - [One approver can make the audit of a sound log fail](one-approver-fails-audit.md)
@@ -363,6 +365,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [A node that missed a settlement kept its version for good](settled-version-blocks-erasure.md)
 - [The example settlement account lost a posting with a fractional date](settlement-float-date.md)
 - [A lying leader could use a settlement twice](settlement-used-twice.md)
+- [A short pipeline of slow listings was answered late, and a deep one of logged transactions refused](short-pipeline-answered-late.md)
 - [A users file that was cut short widened rights](short-users-file-widens-rights.md)
 - [A leader committed before its own sync](shut-out-proof.md)
 - [`sign` showed a hold, and the signatures gave the cluster to removed operators](sign-reviews-against-rival-charter.md)

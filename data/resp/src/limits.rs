@@ -23,8 +23,8 @@ pub(crate) const MAX_REQUESTS: usize = 4096;
 /// Reading pauses with this many round trips queued one behind another, or twice as many requests waiting to start. A
 /// request's time begins when it is read, so more would run out of it in a healthy cluster.
 pub(crate) const MAX_QUEUED_TRIPS: usize = 128;
-/// Requests that cross ranges may need any number of them. Behind several of those, while results keep coming, no more than
-/// this much of a wait counts as a request's time. It is then as if it had been read later.
+/// That may still be too many, if requests cross ranges or wait for the access log. So in a pipeline that deep, while results
+/// keep coming, no more than this much of a wait counts as a request's time. It is then as if it had been read later.
 pub(crate) const MAX_QUEUED_MS: Millis = 1_000;
 /// With no result for this long reading goes on, so that in an outage a pipeline's requests run out of time together.
 pub(crate) const STALLED_MS: Millis = 1_000;

@@ -120,6 +120,8 @@ impl Connection {
         sent_ms: Millis,
         most_bytes: usize,
     ) -> usize {
+        // A refusal may have ended since the last visit, and one that this input begins is new.
+        self.refusing_ms.take_if(|_| !self.session.refuses_everything());
         let open = self.phase == Phase::Open;
         let share = if open { self.session.wanted_bytes().min(most_bytes) } else { most_bytes };
         let mut count = 0;
@@ -353,6 +355,37 @@ mod tests {
             }
         }
         panic!("all {sent} writes were refused");
+    }
+
+    /// Refuses a write at `since_ms`, and then trickles in more, of which one is always partly there. Returns the longest
+    /// time for which no reply left.
+    fn longest_hold(pair: &mut Pair, since_ms: Millis, for_ms: Millis) -> Millis {
+        pair.send("SET a");
+        let mut longest_ms = 0;
+        for now_ms in (since_ms..since_ms + for_ms).step_by(100) {
+            pair.send(" 1\r\nSET a");
+            pair.service.now_ms = now_ms;
+            pair.connection.read(&mut pair.service, Admission::Refuse, now_ms, READ_BYTES);
+            pair.connection.write(&mut pair.service, &mut Counts::default(), now_ms);
+            longest_ms = longest_ms.max(now_ms - pair.connection.written_ms);
+        }
+        longest_ms
+    }
+
+    #[test]
+    fn a_refusal_that_ended_long_ago_does_not_hold_the_next_ones_replies() {
+        let mut pair = Pair::new();
+        pair.send("SET a 1\r\n");
+        pair.connection.read(&mut pair.service, Admission::Refuse, 0, READ_BYTES);
+        pair.write();
+        assert!(!pair.connection.session.refuses_everything());
+        assert!(longest_hold(&mut pair, 3_600_000, 5_000) < 4_000);
+    }
+
+    #[test]
+    #[should_panic(expected = "every command is answered within 4 s")]
+    fn known_issue_a_stream_that_never_pauses_gets_its_refusals_ever_later() {
+        assert!(longest_hold(&mut Pair::new(), 0, 20_000) < 4_000, "every command is answered within 4 s");
     }
 
     #[test]

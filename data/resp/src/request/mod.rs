@@ -133,11 +133,6 @@ impl Request {
         }
     }
 
-    /// Whether it visits one range after another, so that nobody knows how many round trips it needs.
-    pub(crate) fn crosses_ranges(&self) -> bool {
-        self.runs_alone() && !matches!(self, Request::Watch(_) | Request::Info(_) | Request::Snapshots(_))
-    }
-
     fn without_snapshot(&self) -> &Request {
         if let Request::At(_, read) = self { read } else { self }
     }

@@ -22,12 +22,12 @@ impl Session {
         if std::mem::take(&mut self.had_large_reply) {
             self.flowing_until_ms = now_ms + ANSWER_WITHIN_MS;
         }
-        if std::mem::take(&mut self.has_logged) || self.unlogged.is_empty() {
+        if self.unlogged.is_empty() {
             self.unlogged_ms = now_ms;
         }
         let since_ms = now_ms.saturating_sub(self.moved_ms);
-        if self.had_result && since_ms < STALLED_MS && self.crosses_ranges_repeatedly() {
-            self.crossing_ms += since_ms;
+        if self.had_result && since_ms < STALLED_MS && self.was_deep {
+            self.paced_ms += since_ms;
         }
         if std::mem::take(&mut self.had_result) || self.lanes.unanswered().len() == 0 {
             self.moved_ms = now_ms;
@@ -39,6 +39,9 @@ impl Session {
             && self.lanes.unanswered().next().is_some_and(is_old)
             && (self.is_overdue || self.is_full() && self.waits_for_cluster());
         self.advance(service);
+        if std::mem::take(&mut self.has_logged) {
+            self.unlogged_ms = now_ms;
+        }
         while self.must_give_up(now_ms) {
             let (mut has_left, mut is_advancing) = (self.joined.has_left, self.joined.is_advancing);
             for entry in self.lanes.unanswered().take(self.oldest_entries()) {
@@ -66,11 +69,6 @@ impl Session {
         }
     }
 
-    fn crosses_ranges_repeatedly(&self) -> bool {
-        let running = usize::from(self.running_alone && self.starting.crosses_ranges);
-        running + self.waiting.iter().filter(|it| it.request.crosses_ranges()).take(2).count() >= 2
-    }
-
     /// Whether the cluster is what holds up most of its requests, and not its own client, its log or one that is stuck.
     fn waits_for_cluster(&self) -> bool {
         let open = self.lanes.unanswered().filter(|entry| entry.is_open()).count();
@@ -86,7 +84,7 @@ impl Session {
             entry.arrived_ms + entry.job.as_ref().map_or(ANSWER_WITHIN_MS, |job| job.task.patience_ms())
                 <= now_ms
         };
-        let mut unstarted = self.waiting.front().map(|it| it.began_ms(self.crossing_ms)).into_iter();
+        let mut unstarted = self.waiting.front().map(|it| it.began_ms(self.paced_ms)).into_iter();
         self.lanes.unanswered().next().is_some_and(is_late)
             && (now_ms >= self.flowing_until_ms
                 || self.lanes.unanswered().any(|entry| entry.writes() && is_late(entry))

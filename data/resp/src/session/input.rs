@@ -94,12 +94,12 @@ impl Session {
             let bytes = size_of::<Waiting>() + bytes + request.extra_bytes();
             self.pending_bytes += bytes;
             let admission = if self.is_overdue { Admission::Refuse } else { admission };
-            let request =
-                Waiting { command, request, admission, arrived_ms, crossing_ms: self.crossing_ms, bytes };
+            let request = Waiting { command, request, admission, arrived_ms, paced_ms: self.paced_ms, bytes };
             if self.waiting.is_empty() && self.may_start(request.request.runs_alone()) {
                 self.begin(service, request);
             } else {
                 self.waiting.push_back(request);
+                self.was_deep = self.is_deep() || (self.was_deep && self.waiting.len() > 1);
             }
             self.advance(service);
             if self.held_bytes() >= MAX_HELD_BYTES || self.is_paced() {

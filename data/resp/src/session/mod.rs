@@ -52,14 +52,14 @@ struct Waiting {
     admission: Admission,
     arrived_ms: Millis,
     /// The session's, when it arrived.
-    crossing_ms: Millis,
+    paced_ms: Millis,
     bytes: usize,
 }
 
 impl Waiting {
-    /// When its time began, given the session's present `crossing_ms`.
-    fn began_ms(&self, crossing_ms: Millis) -> Millis {
-        self.arrived_ms + (crossing_ms - self.crossing_ms).saturating_sub(MAX_QUEUED_MS)
+    /// When its time began, given the session's present `paced_ms`.
+    fn began_ms(&self, paced_ms: Millis) -> Millis {
+        self.arrived_ms + (paced_ms - self.paced_ms).saturating_sub(MAX_QUEUED_MS)
     }
 }
 
@@ -80,7 +80,6 @@ struct Scattering {
 struct Starting {
     command: Option<CommandId>,
     admission: Admission,
-    crosses_ranges: bool,
     denial: Option<Box<Record>>,
     snapshot: Option<SnapshotId>,
     /// Hashes of the tags that it would watch, up to one more than may be.
@@ -104,8 +103,9 @@ pub struct Session {
     had_result: bool,
     moved_ms: Millis,
     is_stalled: bool,
-    /// For how long results have kept coming while it had several requests that [cross ranges](MAX_QUEUED_MS).
-    crossing_ms: Millis,
+    /// Whether the requests that wait are of a [deep pipeline](MAX_QUEUED_MS), and for how long results have kept coming so.
+    was_deep: bool,
+    paced_ms: Millis,
     /// Whether the input that it has no room for is [about to be late](crate::limits::OVERDUE_MS).
     is_overdue: bool,
     login: Login,
@@ -148,7 +148,8 @@ impl Session {
             had_result: true,
             moved_ms: 0,
             is_stalled: false,
-            crossing_ms: 0,
+            was_deep: false,
+            paced_ms: 0,
             is_overdue: false,
             login: Login::new(service.next_connection_id()),
             has_lapsed: false,
@@ -333,13 +334,12 @@ impl Session {
     }
 
     fn begin(&mut self, service: &mut Service, next: Waiting) {
-        let arrived_ms = next.began_ms(self.crossing_ms);
+        let arrived_ms = next.began_ms(self.paced_ms);
         let Waiting { command: name, request, admission, bytes, .. } = next;
         let admission = self.admission(admission);
         self.bars.count_start();
         self.running_alone = request.runs_alone();
-        let crosses_ranges = request.crosses_ranges();
-        self.starting = Starting { command: name, admission, crosses_ranges, ..Starting::default() };
+        self.starting = Starting { command: name, admission, ..Starting::default() };
         let start = self.start(service, request);
         let (denial, snapshot) = (self.starting.denial.take(), self.starting.snapshot);
         let entry = Entry { name, arrived_ms, protocol: self.login.protocol, ..Entry::default() };

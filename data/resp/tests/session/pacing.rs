@@ -223,6 +223,21 @@ fn a_pipeline_of_commands_that_cross_ranges_is_slowed_however_long_each_takes() 
 }
 
 #[test]
+fn a_short_pipeline_of_them_is_answered_in_time_even_after_a_deep_one() {
+    let mut world = World::new();
+    world.call(&["DBSIZE"; 300].join(";"));
+    world.send("DBSIZE; DBSIZE; DBSIZE; SET a 1");
+    while world.now_ms < 4_000 {
+        let commands = world.take_commands();
+        world.service.now_ms += 400;
+        world.wait_until(world.service.now_ms);
+        commands.into_iter().for_each(|command| world.complete(command));
+    }
+    let replies = world.take_first_words();
+    assert!(replies.len() == 4 && replies[0] == ":0", "{replies:?}");
+}
+
+#[test]
 fn such_commands_run_out_of_time_together_once_the_cluster_stops() {
     for (request, count, trips) in [("RANGE a z", 1_000, 100), ("RANGE a z", 3, 5), ("GET a", 1, 3)] {
         let mut world = World::new();

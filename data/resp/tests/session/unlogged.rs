@@ -190,3 +190,22 @@ fn a_command_whose_time_ends_amid_its_lines_never_leaves_and_blames_only_a_log_t
         world.script("GET k0 => $-1");
     }
 }
+
+#[test]
+fn transactions_that_each_need_a_sync_are_slowed_in_a_deep_pipeline_and_never_blame_the_log() {
+    for (count, sync_ms, errors) in [(100, 80, 0), (100, 300, 0), (20, 300, 1)] {
+        let (mut world, log) = slowly_logged();
+        world.send(&vec!["WATCH a; MULTI; INCR a; EXEC"; count].join(";"));
+        world.run_commands();
+        while world.session.awaited_lines_are_written(&world.service).is_some() {
+            world.wait_until(world.now_ms + sync_ms);
+            log.catch_up();
+            world.session.advance(&mut world.service);
+            world.run_commands();
+        }
+        let mut seen = world.take_first_words();
+        seen.retain(|word| word.starts_with('-'));
+        seen.dedup();
+        assert_eq!(seen, ["-TRYAGAIN"][..errors], "{count} at {sync_ms} ms");
+    }
+}
