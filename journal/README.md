@@ -261,6 +261,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [A key that was given in place of its file was printed](key-as-argument-printed.md)
 - [Ids ended early after `keep_once` was cut](known-a7.md)
 - [A node that had missed an epoch for a day stayed dead](lapsed-epoch-strands-node.md)
+- [A follower replayed writes with large replies at a crawl](large-replies-slow-catch-up.md)
 - [A run that woke late rewrote a finished backup](late-run-rewrites-finished-backup.md)
 - [A leader could end ids early](leader-ends-ids-early.md)
 - [A leader said that all held entries which its own disk lacked](leader-tail-not-kept.md)

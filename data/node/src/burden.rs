@@ -80,7 +80,20 @@ impl Hoard {
         let leaving =
             self.runs.front().filter(|(_, last, _)| *last <= commit).map_or(0, |(.., weight)| *weight);
         let held = if may_commit { self.weight - leaving } else { 0 };
-        Burden { room: env.room(from, store), credit, held, overdraft: self.overdraft, weight: 0, work: 0 }
+        Burden {
+            room: env.room(from, store),
+            credit,
+            held,
+            overdraft: self.overdraft,
+            weight: 0,
+            work: 0,
+            refused: None,
+        }
+    }
+
+    /// Whether the next entry from this node would be taken.
+    pub fn has_room_for(&self, weight: usize, from: ProcessId, store: &dyn Store, env: &Env) -> bool {
+        env.room(from, store).fits(self.weight, weight)
     }
 
     pub fn add(&mut self, leader: ProcessId, log: &Log, burden: &Burden) {
@@ -99,7 +112,7 @@ impl Hoard {
     }
 }
 
-/// What one message's entries have cost so far. Those beyond its room are dropped, and their leader sends them again.
+/// What one message's entries have cost so far. Those beyond its room are dropped, and asked for again.
 pub struct Burden {
     room: Room,
     /// Entries are taken whatever the room, until they weigh this much.
@@ -108,6 +121,8 @@ pub struct Burden {
     overdraft: usize,
     weight: usize,
     pub work: usize,
+    /// The weight of the entry that it has turned away.
+    pub refused: Option<usize>,
 }
 
 impl Burden {
@@ -137,6 +152,8 @@ impl Burden {
         self.work += 1 + rows / 2 + bytes / NOTE_BYTES_PER_WORK + signatures * SIGNATURE_WORK;
         if has_room {
             (self.weight, self.overdraft) = (self.weight + weight, overdraft);
+        } else {
+            self.refused = Some(weight);
         }
         has_room
     }

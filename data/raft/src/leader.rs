@@ -6,7 +6,7 @@ use countersign_types::{Millis, ProcessId};
 use smallvec::SmallVec;
 
 use crate::environment::{Environment, NextTick, Output, Outputs};
-use crate::limits::{SLICE_BYTES, Timer};
+use crate::limits::{BUNDLE_BYTES, SLICE_BYTES, Timer};
 use crate::members::Change;
 use crate::state::State;
 
@@ -190,11 +190,12 @@ impl Leader {
         let flushed = self.flushed;
         // One gap makes the follower reject every slice behind it, and only the first needs an answer.
         if let Some(progress) = self.follower_mut(from).filter(|p| p.probing.is_none_or(|at| at == after)) {
-            progress.sent = hint.min(after.saturating_sub(1)).min(flushed);
+            progress.sent = hint.min(flushed);
             // Its disk may have been rolled back.
             progress.matched = progress.matched.min(progress.sent);
             progress.probing = Some(progress.sent);
-            progress.send(state, flushed, SLICE_BYTES, now, out);
+            // One that had room for only a part of the last slice would drop most of another.
+            progress.send(state, flushed, if hint < after { SLICE_BYTES } else { BUNDLE_BYTES }, now, out);
         }
     }
 

@@ -322,7 +322,7 @@ impl<C: Change> Raft<C> {
             }
             Fetched { slice, last } => self.handle_fetched(from, (&slice, last), check, env, out),
 
-            Append(slice) => self.append((from, term), &slice.view(), check, env, out),
+            Append(slice) => _ = self.append((from, term), &slice.view(), check, env, out),
             Appended { index, commit, ready } => {
                 self.appended((from, term), (index, commit, ready), env, out)
             }
@@ -612,7 +612,7 @@ impl<C: Change> Raft<C> {
 
 /// Following, and recovering.
 impl<C: Change> Raft<C> {
-    /// Handles a [`RaftMessage::Append`].
+    /// Handles a [`RaftMessage::Append`]. If that joins its log, returns the index through which the two now match.
     pub fn append(
         &mut self,
         (from, term): (Seat, Term),
@@ -620,16 +620,18 @@ impl<C: Change> Raft<C> {
         check: impl FnMut(&Shape, &[u8]) -> Verdict<C>,
         env: &dyn Environment,
         out: &mut Vec<Output>,
-    ) {
+    ) -> Option<Index> {
         if !self.observe_term(term, env) {
-            return self.reply(from, RaftMessage::StaleTerm, out);
+            self.reply(from, RaftMessage::StaleTerm, out);
+            return None;
         }
         if self.spurns(from) {
-            return;
+            return None;
         }
         // Either the sender lies, or a voter has voted for both.
         if self.leads() {
-            return self.resign(env, out);
+            self.resign(env, out);
+            return None;
         }
         // A leader whose node is unhealthy, or cannot be reached, may go on sending. That puts off no election.
         let is_heard = env.hears(from.node);
@@ -638,7 +640,8 @@ impl<C: Change> Raft<C> {
         }
         self.campaign_at.take_if(|_| is_heard);
         if self.is_busy() {
-            return self.state.send(from, RaftMessage::Busy, out);
+            self.state.send(from, RaftMessage::Busy, out);
+            return None;
         }
         match self.state.accept(from, slice, check, out) {
             Fit::Through(index) => {
@@ -647,6 +650,7 @@ impl<C: Change> Raft<C> {
                 if self.state.data == Data::OnlyLog {
                     self.state.request_image(from, out);
                 }
+                return Some(index);
             }
             Fit::Gap(hint) => {
                 self.state.send(from, RaftMessage::Rejected { after: slice.after.index, hint }, out)
@@ -655,6 +659,19 @@ impl<C: Change> Raft<C> {
                 self.state.request_image(from, out);
                 self.state.send(from, RaftMessage::Busy, out);
             }
+        }
+        None
+    }
+
+    /// Its owner had room for the slice after `after` only through `through`, and has more now. The leader cannot tell
+    /// that from an acknowledgement of a part, and would wait for its timer.
+    pub fn ask_for_rest(&self, leader: Seat, (after, through): (Index, Index), out: &mut Vec<Output>) {
+        let message = RaftMessage::Rejected { after, hint: through };
+        // It makes room by applying entries. So the answer should say what its acknowledgement has committed.
+        if self.state.commit.index < through {
+            self.state.promise(leader, message, out)
+        } else {
+            self.state.send(leader, message, out)
         }
     }
 

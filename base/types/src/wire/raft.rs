@@ -97,6 +97,8 @@ pub enum RaftMessage {
         ready: bool,
     },
     /// The sender does not hold `after`. The logs may match at `hint`.
+    ///
+    /// Or, if `hint` is no less: it had room for the entries after `after` only through `hint`, and has more now.
     Rejected {
         after: Index,
         hint: Index,

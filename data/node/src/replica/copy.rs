@@ -16,6 +16,7 @@ use countersign_types::{Millis, ProcessId, Version, prefetch};
 use super::images::Images;
 use super::leader::Leader;
 pub use super::leader::Served;
+use super::rest::Rest;
 use super::scrubbing::Scrubbing;
 use super::turn::{Child, Finished, Turn};
 use crate::action::{Action, Actions};
@@ -61,6 +62,7 @@ pub struct Replica {
     images: Images,
     tail: Tail,
     hoard: Hoard,
+    rest: Option<Box<Rest>>,
     seconds: Seconds,
     comparison: Comparison,
     exchange: Exchange,
@@ -107,6 +109,7 @@ impl Replica {
             images: Images::default(),
             tail: Tail::default(),
             hoard: Hoard::default(),
+            rest: None,
             seconds: Seconds::default(),
             comparison: Comparison::default(),
             exchange: Exchange::default(),
@@ -538,10 +541,16 @@ impl Replica {
                 && env.local.memory.log > PINNED_LOG_FACTOR * env.options.log_bytes)
             || sits_out;
         let offered = Offered { is_author: slice.after.term == term, is_swamped };
+        let (last, mut rest) = (copy.raft.log().last(), None);
         let append = |raft: &mut Raft<_>, slice: &SliceView, check: &mut EntryCheck, out: &mut _| {
-            raft.append(sender, slice, |shape, entry| check.check(shape, entry), env, out)
+            let through = raft.append(sender, slice, |shape, entry| check.check(shape, entry), env, out);
+            rest = through.zip(check.burden.refused).map(|(through, weight)| {
+                let has_grown = raft.log().last() != last;
+                Box::new(Rest { term, taken: (slice.after.index, through), weight, has_grown })
+            });
         };
         let is_stuck = self.take_entries(sender, slice, offered, turn, append);
+        self.rest = rest;
         // The deletes that it waits for may lie behind an entry that it has no room for.
         let is_left_behind = sits_out
             && !slice.entries.is_empty()
@@ -852,6 +861,7 @@ impl Replica {
             turn.out.need(Duty::Apply);
         }
         self.hoard.release(self.state.applied(), raft.log());
+        self.rest.take_if(|rest| rest.ask(&self.state, &self.hoard, turn));
     }
 
     #[cold]

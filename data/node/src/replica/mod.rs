@@ -4,6 +4,7 @@
 pub mod copy;
 mod images;
 mod leader;
+mod rest;
 pub mod saved;
 mod scrubbing;
 pub mod turn;

@@ -35,3 +35,4 @@ mod tags;
 mod unnoticed;
 mod versions;
 mod watches;
+mod weights;
