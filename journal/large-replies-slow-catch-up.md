@@ -24,4 +24,7 @@ The leader answers with one bundle, not a whole slice. What a follower may take 
 
 - Writers are not slowed for a voter that replays the log, as [they are after an image](writers-outrun-repair.md). Sixteen clients that read 1 MB of random bytes in each write kept every store busy, at about 190 MB a second.
   A voter that had been away for 15 s then replayed about 130 entries a second against their 95, and was still behind after 20 s. The loss of the other follower then stopped the range for 7 s.
+  An emptied voter, and one with 16 ranges, were still behind after 40 s, and the stops were 4.3 and 1.6 s. The pacing after an image reckons in bytes of the log, too.
+  To slow writers for any voter that lags would have one slow disk set the range's pace for good. That was not tried.
+  `known_issue_a_voter_catches_up_beside_writers_that_keep_every_store_busy` shows it.
 - A follower whose room is all taken by uncommitted entries learns of their commit with the leader's next message. If the leader's disk is the slower, that can be its timer's, once for each such batch.

@@ -133,3 +133,28 @@ fn a_follower_whose_store_was_stalled_asks_as_soon_as_it_has_room_and_no_sooner(
         assert!(last(&cluster, late) > stalled_at);
     }
 }
+
+/// Every store ends a checkpoint at the same pace, and writers use all that the leader's allows.
+#[test]
+#[should_panic(expected = "it stayed behind")]
+fn known_issue_a_voter_catches_up_beside_writers_that_keep_every_store_busy() {
+    let mut cluster = with_a_large_value(8 << 20);
+    let voters @ [leader, _, late] = miss(&mut cluster, &large_reply(), 0);
+    voters.iter().for_each(|&node| cluster.disk(node).set_checkpoint_bytes(4 << 20));
+    let mut open = 0;
+    let mut write_for = |cluster: &mut Cluster, periods| {
+        for tick in 0..10 * periods {
+            open -= std::iter::from_fn(|| cluster.poll_result(0)).count();
+            (std::mem::replace(&mut open, 16)..16).for_each(|_| cluster.submit_command(0, large_reply()));
+            cluster.slow_checkpoints = voters.into_iter().filter(|_| tick % 10 > 0).collect();
+            cluster.run(20);
+            cluster.history.clear();
+        }
+        [leader, late].map(|node| cluster.copy(node, FIRST).map_or(0, |copy| copy.applied.index))
+    };
+    let [missed, _] = write_for(&mut cluster, 10);
+    cluster.start(late);
+    let [written, replayed] = write_for(&mut cluster, 25);
+    assert!(replayed > missed, "it has not even replayed what it missed: {replayed} of {missed}");
+    assert!(written - replayed < 32, "it stayed behind: {replayed} of {written}");
+}
