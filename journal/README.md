@@ -154,7 +154,7 @@ and is not kept up to date. [The manual](../README.md#documentation) describes t
 | [Simulated outages and new keys](simulated-outages.md) | Timed probes the moment that a range is called whole, and one definition of that | **Not met:** 121 of 100,000 seeds fail |
 | [Stalls](stalls.md) | Eight causes of ranges that stopped or repairs that never ended, and those that remain | |
 | [Tests that changed with the code](changed-tests.md) | Which changes to fault tests were looser, and what became of each | |
-| [Running every planted bug](planted-bugs.md) | Which checks no longer catch their bugs, and why | **Not met:** no check catches 8 of 152 |
+| [Running every planted bug](planted-bugs.md) | Which checks no longer catch their bugs, and why | **In part.** Each of 225 is caught, but no one whole run has passed |
 | [The time of CI](ci-time.md) | Steps side by side | **In part.** Test programs now [run side by side](steady-tests.md#the-time) too |
 | [Past runs](past-runs.md) | The manual keeps each method, and the figures of earlier builds are here | |
 | [Past performance](past-performance.md) | Every run of 0.3.0 and earlier that the page on performance once held | |

@@ -169,6 +169,24 @@ The author of these changes wrote this list. Each is stricter than before.
 Three stay. Nodes that keep next to no missed entries may take a second image, and are not drawn in `outages`, since no setting makes a real node so. A voter counts as missed once hours have passed, as it does for nodes.
 A removed copy stays doubted, since nothing has put it right.
 
+## The answers to those verdicts, checked
+
+Someone who wrote none of it read the changes from `ef283585` to `29482383` in these files, and another read them again.
+
+| File | Change | Verdict |
+|---|---|---|
+| `verify/mutations` | Eight edits were aimed anew | As strict. Each still takes away the same guard |
+| The same | `one-source-at-once` no longer names the simulator | **Looser.** Its successor `one-source-unsigned` is caught by a scenario, and [by no seed that we ran](planted-bugs.md#what-is-left) |
+| `faults/answers.rs` | Operators sign for the single source | As strict. The assertions are the same, and signing requires that `status` shows the wait |
+| `faults/reading.rs` | A listing follows up to three `PARTIAL` replies | As strict about answers, since all keys are still compared. The bound is for each listing, and not for the run's three faults |
+| `checks/settled.rs` | A range may wait for a source that may be altered | It was looser than it need be: one such range excused every other want of repair. It is [narrow now](#the-simulators-excuses-made-narrow), and the second reader agrees |
+| `checks/soundness.rs` | A copy that has applied no entry may give up its data | As strict. It has no rows, and a split's child begins at its parent's index |
+| `liar/image.rs` | The model's operators sign for any single source | As strict. It explores what it did before, and also a voter that has been given up |
+| `model/range.rs` | Two new fields | As strict. It has no second process of a node, so it does not test the new one |
+| `world.rs`, later | Reads were made quick while a node is cut off | An easier set-up, since undone |
+
+No one else has checked these: [the changes to three drills](drills-on-a-slow-log.md), **two of which give an alert more time;** the timer of notices in Raft's model, which is 1 where it was 0; and [the planted bugs that were changed](planted-bugs.md#the-second-run) after `fbbc755e`.
+
 ## The changes up to `fbbc755e`, checked
 
 Someone who wrote none of it read every change to an existing test since `29482383`. About forty were as strict, among them the first row above. Nine were looser:

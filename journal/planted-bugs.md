@@ -1,53 +1,71 @@
 # Running every planted bug
 
-CI only compiles [the planted bugs](../verify/mutations/README.md), and none had been run since the design changed. We ran all 152 at `12cf1b3`.
-They make 191 trials, each one check against its bugs. **174 trials caught their bugs, and 17 did not.** All finished. **No check that we ran catches 8 of the bugs.**
+CI only compiles [the planted bugs](../verify/mutations/README.md). A trial is one check against its bugs. Checks stop catching their bugs in silence, most often because the product has gained a second guard.
 
-| Check | Trials | Missed |
+| Run | Bugs | Trials | Caught | Missed | Bugs that nothing caught |
+|---|---|---|---|---|---|
+| The first, at `12cf1b3` | 152 | 191 | 174 | 17 | 8 |
+| The second, at `fbbc755e` | 221 | 265 | 260 | 4, and one did not end | 2, whose edits no longer made the bug |
+
+There are now 225 bugs and 272 trials, and each of those trials has caught its bugs. **They did so in several runs, at commits from `fbbc755e` to `0b0129db`. No one run of the whole script has been seen to pass.**
+
+## The first run
+
+It was shared among 23 machines of 8 cores, and took 12 minutes. To learn whether a test reaches a guard, we made the guard panic wherever the bug would change its result.
+
+| Bug | Why it was missed | Now |
 |---|---|---|
-| Simulator | 33 | 1 |
-| Scenarios | 61 | 10 |
-| Tests with a lying peer | 22 | 2 |
-| Raft's scripts and models | 21 | 0 |
-| Other models, the router and the rules | 12 | 0 |
-| Faults, backups and samples, with real processes | 9 | 1 |
-| Drills | 33 | 3 |
-
-The trials of `scripts/planted-bugs` were shared among 23 machines of 8 cores, and took 12 minutes. Three bugs passed the simulator's first 400 seeds, so we shared out the rest of their 5,000.
-`skip-r9` fails at seed 525, and `sweep-lost-to-dispute` at 2,246.
-
-## Bugs that nothing catches
-
-Each also passes all the scenarios, the tests with a lying peer, the node's unit tests, Raft's scripts, and 4,000 seeds: 2,000 of `promises`, 1,000 of `disks`, and 500 each of `outages` and `liar`.
-Seed 318 of `outages` fails without any bug, and is left aside. To learn whether a test reaches a guard, we made the guard panic wherever the bug would change its result.
-
-| Bug | Why its test passes |
-|---|---|
-| `run-settled-write` | The guard is for a floor that only unapplied entries have raised. The test waits until they are applied, and neither it nor any other scenario reaches the guard |
-| `mark-before-sync` | No scenario makes a heartbeat fall between the end of a disk's test and its sync |
-| `stale-tail-overrules` | The copy does want an image, but asks only at its next tick, and the test stops before that. With one more tick, the test fails with the bug and passes without |
-| `forget-receipt` | A node now holds its statements until it can date them, so the news from its start is still waiting when the map catches up. Without that wait, the test fails with the bug and passes without |
-| `tiny-lots` | The test measures 0 ms with the bug and without, so its bound of 1 s shows nothing |
-| `ask-the-lost` | The guard is reached, but the copy recovers anyway: in 4.3 s, against 6.2 s without the bug. The guard may be redundant |
-| `vouch-after-restart` | A leader now answers only with a follower's confirmation, and a replay gives none. That makes the guard redundant for replies. `answer-alone` does fail the test |
-| `lose-results-on-error` | The test reaches the line, and nothing goes wrong without it. The line matters only if the copy is called again before the node stops. We did not find out whether that can still happen |
-
-## Bugs that another check catches
-
-| Bug | Missed by | Why | Caught by |
-|---|---|---|---|
-| `write-while-forgetting` | Its scenario | It writes nothing during the dispute | Seed 0, and another scenario. Both are now named in its place |
-| `match-any-repeat` | Its scenario | A follower has no confirmation for a repeat that it never saw, so the leader holds the reply | Seed 421, now named in its place |
-| `unchecked-manifest`, `unchecked-outvotes` | Their tests | Their common edit is too weak: manifests are compared with `is_checked` in them, so an unchecked one still equals no checked one | A unit test in `transfer/agreement.rs`, which `caught_by` has no way to name. With a second edit, of `other == one` to `(other.at, other.hash) == (one.at, one.hash)`, both named tests fail |
-| `skip-r4` | The simulator | 7,500 seeds pass. It once took 3,124, and we did not look for what has changed | `test rules moves`, now named too |
-| `skip-read-check` | `test faults strand` | It depends on timing, and caught the bug in 6 of 6 further runs | Seed 0 |
-| `skip-snapshot-check` | `drill forged-snapshot` | A copy now drops every piece that it has not asked for, so the forgery has no effect. The drill does fail, for want of its alert | `test liars an_image_with_forged_members`, now named too |
-| `skip-quota` | `drill stuff-log`, in 4 runs of 4 | **The drill no longer tests the quota.** It makes news by changing whom it calls stalled, but under the third rules those votes stand side by side. So three entries are logged, 295,899 bytes, with the quota off | `drill log-flood` |
-| `skip-certificate` with `skip-quota` | `drill flood` | It took effect in 3 of 4 further runs. Where it did not, the repair had ended after one forged block. We did not find why that block had no effect | Other drills |
+| `run-settled-write` | The guard is for a floor that only unapplied entries have raised, and no test reached it | A test sends both entries in one message |
+| `mark-before-sync` | No heartbeat fell between the end of a disk's test and its sync | A scenario holds the log still there |
+| `stale-tail-overrules` | The test stopped one tick early | It has that tick |
+| `forget-receipt` | The news from a node's start was still waiting when the map caught up | Also with clocks that are ahead, which ends that wait |
+| `tiny-lots` | The test measured 0 ms with the bug and without | Checkpoints take time |
+| `ask-the-lost` | The copy recovered anyway | One of Raft's scripts shows whom it asks |
+| `vouch-after-restart` | A leader also needs a follower's confirmation, which a replay does not give | The test looks at what the copy says |
+| `lose-results-on-error` | The guard was redundant. It put back results that the checker had taken out of the copy, and since `9825d146` the checker leaves them there | Both are gone |
+| `write-while-forgetting`, `match-any-repeat` | Their scenarios did not meet the case | The simulator and another scenario each |
+| `unchecked-manifest`, `unchecked-outvotes` | Their edit was too weak | See below |
+| `skip-r4`, in the simulator | Its liar never ordered a new range, and by the code seldom has a legal move to give a wrong version | It orders one. Seed 15 |
+| `skip-read-check`, in `test faults strand` | It depends on timing: 6 runs of 7 | A fault test with an altered leader, which needs no race, and two tests in one process |
+| `skip-snapshot-check`, in `drill forged-snapshot` | A copy drops a piece that it has not asked for | The drill has it ask |
+| `skip-quota`, in `drill stuff-log` | The drill made news only three times | It makes news with each entry |
+| `skip-certificate`, in `drill flood` | See below | |
 
 We first blamed `stuff-log` on the approvers' limit on short messages, and `forget-receipt` on other sources of news. Taking those out changed nothing.
 
+## The second run
+
+It had 8 cores at the lowest priority, on a machine with load averages of 55 to 260, and took 85 minutes. Raft's larger models took half of that. The simulator's trials ran beside the others, and its seven of `liar` and `proofs` ran at `767055c1`.
+
+| Check | Trials | Missed |
+|---|---|---|
+| Drills | 33 | 1 |
+| Scenarios | 94 | 2 |
+| Tests with a lying peer | 31 | 1 |
+| Raft's scripts and models | 23 | 0 |
+| Other tests | 50 | 0 |
+| Simulator | 34 | One did not end |
+
+| Bug | What was wrong | Now |
+|---|---|---|
+| `unchecked-manifest`, `unchecked-outvotes` | A new guard against ties had undone their edits again | Each hands the rule its manifests as checked, whatever the rule is |
+| `one-manifest`, in its scenario | The same guard | Another test catches it. The scenario catches `one-of-two-manifests`, which lacks both guards |
+| `skip-certificate`, in `drill flood` | [A race with the real log](drills-on-a-slow-log.md) | One more forged block. Caught in 2 runs of 2 |
+| `start-unrecorded` | It counted as caught, but only because the model divided by a timer of 0 | The model goes on, and finds two leaders in one term |
+
+An independent reader found that the answers to the first run had made four entries looser. `skip-r4` and `skip-read-check` are above.
+
+| Bug | Now |
+|---|---|
+| `skip-sessions` had grown a second edit | It is two bugs, with `skip-replies`. Each has its own scenario, and the simulator catches them at seeds 106 and 72 |
+| `believe-any-blank-disk` had lost its scenario | An emptied disk also fences itself, so no write is lost without this guard alone. A scenario looks at what the witnesses record |
+
+The slowest seeds to find were 984 for `ack-before-sync`, 314 for `run-renumbered-write` and 274 for `open-after-change`. The script now names each seed that fails with no bug.
+
 ## What is left
 
-Only four `caught_by` lists were changed, so `scripts/planted-bugs` still fails. The tests of the first five bugs above and the drill `stuff-log` need to be staged anew, and the two weak edits need their second half.
-Each of the other three guards needs a test that reaches its purpose, or should go.
+- **The simulator is not known to catch `one-source-unsigned`,** and is no longer named for it. Seeds 0 to 1,999 and 4,000 to 4,999 of `disks` miss it at `767055c1`, and the rest were not run. The simulator has no check that operators signed, so the source would have to be altered too. A scenario catches the bug.
+- `sweep-lost-to-dispute` names a scenario in place of the simulator, which needed 2,246 seeds.
+- The simulator's other 25 trials ran before [its checks were made stricter](changed-tests.md#the-simulators-excuses-made-narrow), and its seeds have changed since.
+- With no bug, seeds 1233 and 4724 of `disks` fail at `767055c1`: a copy takes a second image. We did not trace them.
+- A test that fails for any reason counts as a catch. Read the reason that the script prints.

@@ -52,7 +52,12 @@ crowded machines, the drill failed 8 times of 75 against that node, and none of 
 **Large reads.** A connection that has read small values, and then asks for 256 large ones, can still get `TRYAGAIN` from a slow cluster.
 
 `increments_apply_once_each_while_leaders_die_and_fall_silent` had failed once, before `status` stopped trusting a heartbeat from before a restart.
-It did not fail again, so that cause is likely and not proven.
+It did not fail again, so that cause is not proven. At `fbbc755e` it passed 40 runs of 40, at load averages of 136 to 262. With the old trust planted again (`live-after-hanging-up`) it passed 30 of 30,
+so **that explanation is unconfirmed too.** The change to `status` had no test of its own, and now has one.
+
+**Overload, and the largest commands.** These two tests had failed at load averages over 130. At `fbbc755e` and load averages of 130 to 262, `overload_is_held_off_in_bounded_memory` passed 12 runs of 12, and
+`the_largest_commands_from_many_clients_leave_a_node_of_256_mib_within_its_memory` 20 of 20. Its highest peak was 211 to 232 MiB in most runs, and 243, 254 and **278 in three, against a limit of 281.** The last was by far the slowest run.
+So it can still fail on a starved machine, and the node would then be at fault: [no bound covers the copies of such a command](memory-for-the-node.md#a-fourth-try). Neither test was changed.
 
 ## The time
 
