@@ -137,8 +137,14 @@ impl<'a> RunWriter<'a> {
         }
     }
 
-    /// Keys must ascend.
+    /// Keys must ascend. One that was altered in memory may not, and no later write could mend a table that took it.
     pub fn add(&mut self, entry: Entry) -> io::Result<()> {
+        let built =
+            self.run.0.last().map(|it| &it.table.facts).filter(|it| self.created.last() == Some(&it.id));
+        let last = self.building.as_ref().map(Builder::last_key).or(built.map(|it| &it.last[..]));
+        if last.is_some_and(|last| last >= entry.key()) {
+            return Err(io::Error::other("rows are out of order, so the machine's memory may be faulty"));
+        }
         let builder = match &mut self.building {
             Some(builder) => builder,
             none => {
@@ -182,5 +188,17 @@ impl Drop for RunWriter<'_> {
         for &id in &self.created {
             self.tables.remove_file(id);
         }
+    }
+}
+
+#[test]
+fn no_table_or_run_is_written_out_of_order() {
+    let dir = tempfile::tempdir().unwrap();
+    let folder = crate::folder::Folder::open(dir.path(), "store", |_| Ok(())).unwrap();
+    let tables = Tables::new(folder.into(), 0).unwrap();
+    for table_bytes in [1, u64::MAX] {
+        let mut writer = RunWriter::new(&tables, Space::Data, table_bytes);
+        let taken = ["", "b", "a", "b"].map(|key| writer.add(Entry { key: key.into(), value: None }).is_ok());
+        assert_eq!(taken, [true, true, false, false]);
     }
 }

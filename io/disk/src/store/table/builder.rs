@@ -69,6 +69,10 @@ impl<'a> Builder<'a> {
         })
     }
 
+    pub fn last_key(&self) -> &[u8] {
+        &self.last_key
+    }
+
     /// Keys must ascend, and the table must stay far below 4 GiB.
     pub fn add(&mut self, entry: &Entry) -> io::Result<()> {
         let key = entry.key();
