@@ -108,6 +108,8 @@ impl Driver {
 
     /// Takes an operation as far as it can go now.
     fn advance(&mut self, router: &mut Router, now: Now, place: usize) {
+        // A range that stays down must leave room for new commands.
+        let may_linger = self.operations.len() <= MAX_COMMANDS / 2;
         while let Some((tag, operation)) = self.operations.get_mut(place) {
             let fresh_id = |owner| {
                 self.ids_drawn += 1;
@@ -118,7 +120,7 @@ impl Driver {
             let awaited = self.requests.iter().map(|(_, (of, span, _))| (*of, span)).chain(unsent);
             let first_awaited =
                 || awaited.filter(|(of, _)| *of == place).map(|(_, span)| span.start.clone()).next();
-            match operation.next(router, now.steady_ms, fresh_id, first_awaited) {
+            match operation.next(router, (now.steady_ms, may_linger), fresh_id, first_awaited) {
                 Next::Wait => return,
                 Next::Ask(groups) => self.unsent.extend(groups.into_iter().map(|spans| (place, spans))),
                 Next::Answer(managed) => self.done.push_back((*tag, Ok(Reply::Snapshots(Box::new(managed))))),

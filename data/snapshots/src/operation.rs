@@ -68,11 +68,12 @@ impl Operation {
         }
     }
 
-    /// Call it until it says to wait or to end.
+    /// Call it until it says to wait or to end. If it `may_linger`, it goes on after its answer until every range has dropped
+    /// what it failed to make.
     pub fn next(
         &mut self,
         router: &mut Router,
-        now_ms: Millis,
+        (now_ms, may_linger): (Millis, bool),
         mut fresh_id: impl FnMut(Owner) -> SnapshotId,
         first_awaited: impl FnOnce() -> Option<Bytes>,
     ) -> Next {
@@ -113,6 +114,14 @@ impl Operation {
                 }
                 (Stage::Ranges(round), _) if round.is_worth_repeating() && !is_late => {
                     return round.repeat(now_ms).map_or(Next::Wait, |spans| Next::Ask(vec![spans]));
+                }
+                (Stage::Ranges(round), Manage::Create { .. })
+                    if round.phase == Phase::Drop && round.is_worth_repeating() && may_linger =>
+                {
+                    return match self.refusal.take_if(|_| !self.is_answered) {
+                        Some(refusal) => self.answer(Managed::Refused(refusal)),
+                        None => round.repeat(now_ms).map_or(Next::Wait, |spans| Next::Ask(vec![spans])),
+                    };
                 }
                 (Stage::Ranges(_), _) => {
                     if let Some(managed) = self.end_round(router).filter(|_| !self.is_answered) {

@@ -81,7 +81,7 @@ pub struct Cluster {
     genesis: Arc<Genesis>,
     pub keys: Testbed,
     missed_bytes: u64,
-    now: Now,
+    pub now: Now,
     running: BTreeMap<ProcessId, Program>,
     disks: Vec<MemoryDisk>,
     in_flight: VecDeque<Sent>,

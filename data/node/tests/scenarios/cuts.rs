@@ -4,9 +4,11 @@ use std::cell::OnceCell;
 use std::rc::Rc;
 
 use countersign_node::Options;
+use countersign_snapshots::Driver;
 use countersign_types::command::{Command, Fault, Op, Reply, Value};
 use countersign_types::disk::{Space, Store};
 use countersign_types::dispute::{Inquiry, Settlement};
+use countersign_types::machine::TICK_MS;
 use countersign_types::report::Kind;
 use countersign_types::snapshot::{
     CutReply, CutRequest, LEASE_MS, Manage, Managed, Owner, Phase, RangeStep, Refusal, SnapshotId,
@@ -304,4 +306,33 @@ fn old_values_that_a_dispute_kept_from_the_sweep_go_once_it_is_settled() {
     let settlement = disputes::ruling(&cluster, &dispute, None);
     disputes::settle(&mut cluster, settlement);
     cluster.run_until("the old value was swept", |cluster| !keeps_old_value(cluster));
+}
+
+#[test]
+fn a_snapshot_that_was_refused_in_an_outage_is_dropped_after_it() {
+    let mut cluster = cluster_with("a");
+    let (mut driver, router, now) = (Driver::new(0), cluster.with_role(Role::Router)[0], cluster.now);
+    let submitted = cluster.router(0).counters().submitted;
+    let create = Manage::Create { life_ms: 600_000, owner: Owner::default() };
+    driver.submit(cluster.router(0), now, 0, Command::Snapshots(create.into()));
+    let mut results = Vec::new();
+    let mut drive = |cluster: &mut Cluster, is_done: &dyn Fn(&mut Cluster) -> bool| loop {
+        let now = cluster.now;
+        results.extend(driver.poll_done(cluster.router(0), now).map(|(_, result)| result));
+        if is_done(cluster) {
+            break;
+        }
+        cluster.run(TICK_MS);
+    };
+    // The range keeps it, but the router is cut off before it hears that.
+    drive(&mut cluster, &|cluster| cluster.router(0).counters().submitted > submitted);
+    cluster.lose(move |sent| sent.to == router);
+    cluster.run(100);
+    cluster.lose(move |sent| sent.touches(router));
+    drive(&mut cluster, &|cluster| cluster.now_ms() > now.steady_ms + 40_000);
+    cluster.heal();
+    drive(&mut cluster, &|cluster| cluster.now_ms() > now.steady_ms + 50_000);
+    assert!(matches!(&results[..], [Ok(Reply::Snapshots(it))] if matches!(**it, Managed::Refused(_))));
+    let listed = cluster.ask(0, Command::Snapshots(Manage::List.into()));
+    assert_eq!(listed, Ok(Reply::Snapshots(Managed::Listed(Vec::new()).into())));
 }
