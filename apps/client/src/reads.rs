@@ -115,7 +115,9 @@ impl<'a> Snapshot<'a> {
     }
 
     pub fn page(&self, span: Span, order: Order, limit: u32) -> Call<Page> {
-        let command = Command::Page { span, reverse: order == Order::Descending, limit, values: true };
+        // No range lies below the empty key.
+        let reverse = order == Order::Descending && !span.is_empty();
+        let command = Command::Page { span, reverse, limit, values: true };
         self.call(command, |reply| match reply {
             Reply::Page { pairs, rest } => Ok(Page { pairs, rest: rest.map(|rest| *rest) }),
             other => call::value(other).and(Err(Error::Unintelligible)),

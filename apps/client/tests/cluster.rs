@@ -136,6 +136,8 @@ fn scans(client: &Client) {
             "{order:?}"
         );
         keys.reverse();
+        let nothing = Span { start: Bytes::new(), end: Some(Bytes::new()) };
+        assert_eq!(client.page(nothing, order, 1).wait().unwrap().pairs, []);
     }
 }
 
