@@ -213,6 +213,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [A drained node that was killed as soon as `wait` ended never erased its data](drained-node-killed-keeps-data.md)
 - [A revoked approver's share blocked every later draw](draw-stuck-after-revoke.md)
 - [An approver that caught up reported drift](drift-after-catching-up.md)
+- [Three drills depended on the pace of the log](drills-on-a-slow-log.md)
 - [A copy that was away for over 32 terms did not report the writes that it dropped](dropped-after-many-terms.md)
 - [Dropped writes went unreported once their range had merged](dropped-after-merge.md)
 - [A dropped recipient could read balances from later backups](dropped-recipient-reads-backup.md)
@@ -220,6 +221,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [The embedded client refused a burst after a second](embedded-burst-refused.md)
 - [One waiting range kept an emptied disk from all its others](emptied-disk-blocked-by-first-range.md)
 - [An emptied disk passed for a new one](emptied-disk-passes-for-new.md)
+- [A descending page of an empty span found no range](empty-page-finds-no-range.md)
 - [A range that was rebuilt empty waited for all its new voters](empty-rebuild-waits-for-down-voter.md)
 - [An approver that caught up accused a new key of the old key's offence](ended-alert-comes-back.md)
 - [Tools overlooked an epoch that went on from an empty log](epoch-at-genesis-misleads-tools.md)
@@ -239,6 +241,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [False entries in a block beyond a gap raised no alert](false-entries-beyond-a-gap.md)
 - [False testimony, repeats and outdated commands raised no alert](false-testimony-unreported.md)
 - [`charter --fetch` kept an amendment that the log had refused](fetch-keeps-refused-amendment.md)
+- [One flipped bit of a key left a copy that no image could mend](flipped-key-never-mended.md)
 - [Both sides of a fork gave one id to different ranges](fork-gives-one-id-twice.md)
 - [After a power cut in mid-merge, a range served nothing without approvers](frozen-range-needs-approvers.md)
 - [An empty copy on a full disk erased another range's rows](full-empty-copy-erases-neighbour.md)
@@ -262,12 +265,12 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [Ids ended early after `keep_once` was cut](known-a7.md)
 - [A node that had missed an epoch for a day stayed dead](lapsed-epoch-strands-node.md)
 - [A follower replayed writes with large replies at a crawl](large-replies-slow-catch-up.md)
+- [Late approvers of a new cluster recorded no start of a node](late-approvers-record-no-new-node.md)
 - [A run that woke late rewrote a finished backup](late-run-rewrites-finished-backup.md)
+- [A witness's late answer fenced a copy again](late-witness-fences-again.md)
 - [A leader could end ids early](leader-ends-ids-early.md)
 - [A leader said that all held entries which its own disk lacked](leader-tail-not-kept.md)
 - [What is still the leader's word](leaders-word.md)
-- [Late approvers of a new cluster recorded no start of a node](late-approvers-record-no-new-node.md)
-- [A witness's late answer fenced a copy again](late-witness-fences-again.md)
 - [The example ledger made a debit whose credit it could never post](ledger-long-id-strands-credit.md)
 - [A lying node could stop a range for good](left-by-a-liar.md)
 - [`SNAPSHOT LIST` made open snapshots last several times as long](listing-stretches-snapshots.md)
@@ -305,6 +308,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [A copy that had once been full kept nothing at a later rebuild](once-full-keeps-nothing.md)
 - [One approver can make the audit of a sound log fail](one-approver-fails-audit.md)
 - [One failed request stopped a backup to S3](one-s3-fault-stops-backup.md)
+- [An alert called a range's last copy safe, and advised revoking it](one-source-alert-says-safe.md)
 - [Reads that worked hid one that hung](one-table-hangs.md)
 - [A sound node was replaced for an outage that was not its own](outage-counts-as-crash-loop.md)
 - [A sound access log was blamed for an outage](outage-gets-nolog.md)
@@ -334,6 +338,8 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [A rebuild retired a lost node's healthy successor](rebuild-retires-namesake.md)
 - [New snapshots of a rebuilt range held old values](rebuild-revives-old-values.md)
 - [A rebuilt range never began beside a new voter with a full disk](rebuild-waits-for-full-voter.md)
+- [A voter that had missed a step of a move stopped every rebuild](rebuild-waits-for-stale-voter.md)
+- [A snapshot that was refused stayed open](refused-snapshot-stays.md)
 - [A failed WATCH was forgotten, or never let go](refused-watch-forgotten.md)
 - [A refused WATCH aborted a pooled connection's next transaction](refused-watch-spoils-pool.md)
 - [Removed operators' keys and one approver captured a starting router](removed-operators-capture-new-router.md)
@@ -343,7 +349,6 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [A repair over a slow link sent its data six times](repair-slow-link.md)
 - [An alert lost the key on which copies differed](repeat-hides-the-key.md)
 - [Replaced batches hid the report of a flood](replaced-batches-hide-flood.md)
-- [Three drills depended on the pace of the log](drills-on-a-slow-log.md)
 - [A transaction that was sent again ran without its `WATCH`](resent-exec-loses-watch.md)
 - [A restore dropped keys that begin `countersign:unfinished-restore`](reserved-prefix-dropped.md)
 - [Ordinary restarts raised `late-statement` against honest nodes](restart-raises-late-statement.md)
@@ -409,6 +414,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [A restart stopped a split's upper half while the log was stopped](unmapped-child-lacks-copy.md)
 - [An epoch that was signed and never submitted stayed usable](unsubmitted-epoch-stays-usable.md)
 - [Three kinds of unusable certificate replaced a good one](unusable-leaf-accepted.md)
+- [An upgrade beside a down approver could not be signed](upgrade-advises-retiring-approver.md)
 - [An upgrade beside a down node stopped its ranges, and every advised command was refused](upgrade-beside-down-node-stalls.md)
 - [An upgrade beside a down node had a sound disk called old](upgrade-calls-sound-disk-old.md)
 - [Ids that an earlier release had restored expired before their keys opened](upgrade-in-restore-expires-ids.md)

@@ -265,11 +265,16 @@ impl<'a> Survey<'a> {
         let copies = |&node: &ProcessId| {
             self.whole_copies(node, &span).into_iter().flatten().map(move |it| (node, it))
         };
-        self.answers
-            .keys()
-            .flat_map(copies)
-            .find(|(_, it)| is_alive(it.clone()))
-            .map(|(node, it)| (node, it.range))
+        let all = Vec::from_iter(self.answers.keys().flat_map(copies));
+        // A voter that has missed a step of a move still counts the earlier voters.
+        let is_outdated = |it: &Holding| {
+            all.iter().any(|(_, other)| {
+                (other.range, &other.span.start) == (it.range, &it.span.start) && other.version > it.version
+            })
+        };
+        all.iter()
+            .find(|(_, it)| is_alive(it.clone()) && !is_outdated(it))
+            .map(|(node, it)| (*node, it.range))
     }
 
     fn assess(&self, named: &[(RangeId, ProcessId)]) -> Assessment {
@@ -401,6 +406,14 @@ mod tests {
         assert_eq!(slips(Holding { range: RangeId(9), ..with_majority() }), ["alive"]);
         assert_eq!(slips(Holding { version: 3, ..with_majority() }), ["alive"]);
         assert_eq!(slips(Holding { range: RangeId(9), ..copy(map, 1, 1) }), [""; 0]);
+    }
+
+    #[test]
+    fn a_copy_that_another_has_outdated_does_not_show_that_its_range_lives() {
+        let map = &Testbed::new(6, 6, 3).map;
+        let stale = Holding { version: 1, voters: map.voters(RANGE), ..copy(map, 1, 1) };
+        let joint = Holding { version: 2, ..copy(map, 1, 2) };
+        assert_eq!(judge(map, &[Some(vec![stale]), Some(vec![joint]), Some(vec![])], None), (1, vec![]));
     }
 
     #[test]

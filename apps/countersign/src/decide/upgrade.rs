@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use countersign_rules::Entry;
 use countersign_types::wire::control::{Answer, Question};
-use countersign_types::{Charter, ProcessId, RulesVersion};
+use countersign_types::{Charter, ProcessId, Role, RulesVersion};
 
 use super::proposal::charter_in;
 use crate::inspect::{Overview, Panel};
@@ -46,9 +46,13 @@ fn behind(panel: &mut Panel, rules: RulesVersion) -> Result<Vec<ProcessId>> {
     );
     let is_behind =
         |id: &ProcessId| lists.iter().filter(|list| !list.contains(id)).count() < ENOUGH_APPROVERS;
-    // A node that is down is stopped already, and its ranges may be waiting for what the new rules allow.
-    let overview = Overview::ask_now(panel)?;
+    // A node or an approver that is down is stopped already, and cannot simply be retired. Ranges may be waiting for what
+    // the new rules allow.
+    let overview = Overview::ask(panel)?;
     let down = overview.nodes.iter().filter(|node| Duration::from_millis(node.silent_ms) >= GREETED_WITHIN);
-    let down: BTreeSet<_> = down.filter_map(|node| panel.charter().by_name(&node.name)).collect();
+    let approvers =
+        overview.others.iter().filter(|it| it.role == Role::Approver && !it.live).map(|it| &it.name);
+    let down = down.map(|node| &node.name).chain(approvers);
+    let down: BTreeSet<_> = down.filter_map(|name| panel.charter().by_name(name)).collect();
     Ok(panel.charter().serving().map(|(id, _)| id).filter(|id| !down.contains(id) && is_behind(id)).collect())
 }

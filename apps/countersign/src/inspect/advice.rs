@@ -43,7 +43,7 @@ struct Text {
 impl Advice {
     /// `culprit` must be a name from the charter.
     pub fn for_alert(kind: Kind, culprit: Option<&str>) -> Self {
-        let Text { summary, effect, data: (safety, data), next } = text(kind);
+        let Text { summary, effect, data: (safety, data), next } = text(kind, culprit.is_some());
         let named = |sentence: &str| match (culprit, sentence.strip_prefix("{who}")) {
             (Some(name), _) => sentence.replace("{who}", name),
             (None, Some(rest)) => format!("A process{}", rest.replace("{who}", "it")),
@@ -100,7 +100,7 @@ const REPLACE_KEY: &str = "Treat {who}'s key as stolen. Save the evidence with `
 const REVOKE_NODE: &str = "Save the evidence with `countersign alerts --export FILE`. If other nodes bear it \
      out, cut {who} off with `countersign draft revoke {who}`; its ranges are then repaired elsewhere.";
 
-fn text(kind: Kind) -> Text {
+fn text(kind: Kind, has_culprit: bool) -> Text {
     use Safety::{AtRisk, MayBeLost, Safe};
     match kind {
         Kind::IllegalCommand => Text {
@@ -289,6 +289,13 @@ fn text(kind: Kind) -> Text {
             next: "Check the hosts that the alert names. If both are yours, give each a key of its own. Otherwise \
                    `countersign draft revoke {who}`, and see what it did with `countersign audit --node {who}`.",
         },
+        Kind::RepairHeld if !has_culprit => Text {
+            summary: "A copy cannot get its range's data.",
+            effect: "Its range stays short of a copy, and may not serve.",
+            data: (AtRisk, "One node alone may have that data, so stop, empty and retire none."),
+            next: "Bring the range's other voters back. If that is impossible, sign `countersign draft vouch` where \
+                   `countersign status` offers that.",
+        },
         Kind::RepairHeld => Text {
             summary: "{who} holds up the repair of a range that is short of a copy.",
             effect: "The repair has been ordered, and does not go on.",
@@ -340,7 +347,7 @@ fn text(kind: Kind) -> Text {
         },
         Kind::DiskOld => Text {
             summary: "{who} started on a disk that is empty, or older than it once was.",
-            effect: "Its copies do not vote until they have been rebuilt, which needs no help.",
+            effect: "Its copies do not vote until they have been rebuilt, which needs no help where two others have the data.",
             data: OTHER_COPIES,
             next: "Find out why the disk went back. Stop no other node until no range is short of copies.",
         },
