@@ -99,7 +99,10 @@ impl Session {
             self.has_logged |= !is_before(number, oldest);
             self.lanes.release(number);
         }
-        self.lines.take_if(|_| !matches!(self.unlogged.back(), Some((_, Awaited::Lots))));
+        // A request whose parts wait for room has no entry yet.
+        let awaited =
+            [self.unlogged.back().map(|it| it.1), self.scattering.as_ref().and_then(|it| it.unlogged)];
+        self.lines.take_if(|_| !awaited.contains(&Some(Awaited::Lots)));
         self.outruns_log = self.lines.is_some() || (!self.unlogged.is_empty() && service.access.is_behind());
     }
 

@@ -209,3 +209,16 @@ fn transactions_that_each_need_a_sync_are_slowed_in_a_deep_pipeline_and_never_bl
         assert_eq!(seen, ["-TRYAGAIN"][..errors], "{count} at {sync_ms} ms");
     }
 }
+
+#[test]
+fn a_delete_that_has_no_room_for_its_first_part_still_logs_every_key() {
+    let (mut world, log) = slowly_logged();
+    world.send(&[delete("a", 1_024), delete("b", 512), delete("c", 512)].join(";"));
+    for _ in 0..100 {
+        log.catch_up();
+        world.session.log_more(&mut world.service);
+        world.session.advance(&mut world.service);
+        world.run_commands();
+    }
+    assert_eq!((world.take_output(), log.given.load(Relaxed)), (":0 :0 :0".into(), 2_048));
+}

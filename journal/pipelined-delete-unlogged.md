@@ -1,0 +1,13 @@
+# Pipelined deletes removed keys that were never logged
+
+**Found by** the independent test of [the fix that logs in lots](logged-delete-stalls-router.md) (`pipelined-delete-unlogged`), which had caused it.
+
+**How it showed.** With `--log-writes`, eight pipelined `DEL`s of 512 keys succeeded, and 768 keys had no line. Other sizes got `NOLOG` from a sound log.
+
+**Cause.** A session dropped a command's remaining lines once no entry waited for them. A delete that starts behind 1,024 parts has no entry yet. The next command's lines then released its parts.
+
+**Fix.** The lines also stay while a delete that is still being divided waits for them.
+
+**Test.** `a_delete_that_has_no_room_for_its_first_part_still_logs_every_key`.
+
+**Cost.** None.
