@@ -6,8 +6,12 @@
 
 **Cause.** Only the version and the extended key usage were checked.
 
-**Fix.** The last two are always refused. The first is refused only in place of one that names hosts, since `openssl req -x509` makes such certificates and many clients take them.
+**Fix.** A renewal is refused if it has one of those flaws and the pair in force does not.
 
-**Tests.** `an_unfit_pair_is_refused_with_the_file_and_the_cause` and `a_certificate_that_names_no_host_serves_but_replaces_none_that_does`. Only the script has SHA-1.
+**What failed.** At first the last two were refused at a start too. The independent test of the fix showed that OpenSSL's clients take some such certificates, so an upgrade would have stopped a working router.
 
-**Cost.** A router no longer starts with one of the last two, though clients that verify nothing could use it.
+**Left.** A renewal is still taken if it is signed with RSA-PSS over SHA-1, or names other hosts than clients ask for.
+
+**Test.** `a_certificate_that_only_some_clients_take_serves_but_replaces_no_better_one`. Only the script has SHA-1.
+
+**Cost.** Such a renewal takes a restart, if it is meant.

@@ -34,19 +34,16 @@ pub struct Tls {
     pub config: Arc<ServerConfig>,
     /// When the first certificate of the chain to expire does so.
     pub expires_unix_ms: Millis,
-    /// Whether it has a subjectAltName. Some clients do without one.
-    names_hosts: bool,
+    /// What some clients refuse it for, and others overlook.
+    flaws: Vec<&'static str>,
 }
 
 impl TlsFiles {
     /// Loads a pair that is to replace the one in force, whose clients must be able to use it.
     pub fn renew(&self, in_force: Option<&Tls>) -> Result<Tls, FileError> {
         let renewed = self.load()?;
-        if in_force.is_some_and(|it| it.names_hosts) && !renewed.names_hosts {
-            return Err(FileError::new(
-                &self.certificate,
-                "it has no subjectAltName, unlike the one in force",
-            ));
+        if let Some(flaw) = in_force.and_then(|old| renewed.flaws.iter().find(|it| !old.flaws.contains(it))) {
+            return Err(FileError::new(&self.certificate, format!("unlike the one in force, {flaw}")));
         }
         Ok(renewed)
     }
@@ -57,7 +54,7 @@ impl TlsFiles {
         let chain: Vec<_> = CertificateDer::pem_slice_iter(read_pem(&self.certificate)?.as_bytes())
             .collect::<Result<_, _>>()
             .map_err(|error| bad_certificate(pem_fault(&error).into()))?;
-        let (expires_unix_ms, names_hosts) =
+        let (expires_unix_ms, flaws) =
             check_chain(&chain, countersign_net::now().unix_ms).map_err(bad_certificate)?;
 
         #[allow(deprecated, reason = "rustls warns that ring has no post-quantum key exchange")]
@@ -82,7 +79,7 @@ impl TlsFiles {
             .expect("ring supports TLS 1.3")
             .with_no_client_auth()
             .with_cert_resolver(Arc::new(SingleCertAndKey::from(pair)));
-        Ok(Tls { config: Arc::new(config), expires_unix_ms, names_hosts })
+        Ok(Tls { config: Arc::new(config), expires_unix_ms, flaws })
     }
 }
 
@@ -115,8 +112,8 @@ fn pem_fault(error: &pem::Error) -> &'static str {
     }
 }
 
-/// Returns when the chain expires, and whether it names hosts.
-fn check_chain(chain: &[CertificateDer], now_unix_ms: Millis) -> Result<(Millis, bool), String> {
+/// Returns when the chain expires, and its flaws.
+fn check_chain(chain: &[CertificateDer], now_unix_ms: Millis) -> Result<(Millis, Vec<&'static str>), String> {
     let parsed = chain.iter().zip(1..).map(|(der, number)| {
         let parsed = x509_parser::parse_x509_certificate(der).map(|(_, certificate)| certificate);
         parsed.map_err(|error| format!("its certificate {number} is damaged: {error}"))
@@ -125,9 +122,7 @@ fn check_chain(chain: &[CertificateDer], now_unix_ms: Millis) -> Result<(Millis,
     let name = |position: usize| format!("its certificate {} ({})", position + 1, chain[position].subject());
     let check = |(position, certificate)| {
         let for_serving = if position == 0 { check_purpose(certificate) } else { Ok(()) };
-        let checked = for_serving
-            .and_then(|()| check_hash(certificate))
-            .and_then(|()| check_dates(certificate, now_unix_ms));
+        let checked = for_serving.and_then(|()| check_dates(certificate, now_unix_ms));
         checked.map_err(|fault| format!("{} {fault}", name(position)))
     };
     let ends: Vec<_> = chain.iter().enumerate().map(check).collect::<Result<_, _>>()?;
@@ -138,7 +133,7 @@ fn check_chain(chain: &[CertificateDer], now_unix_ms: Millis) -> Result<(Millis,
             name(position),
             chain[position].issuer()
         )),
-        None => Ok((end, chain[0].subject_alternative_name().is_ok_and(|it| it.is_some()))),
+        None => Ok((end, flaws(&chain))),
     }
 }
 
@@ -188,9 +183,6 @@ fn check_purpose(certificate: &X509Certificate) -> Result<(), String> {
                 .into(),
         );
     }
-    if certificate.key_usage().is_ok_and(|it| it.is_some_and(|it| !it.value.digital_signature())) {
-        return Err("is not for TLS 1.3: its key usage lacks digitalSignature".into());
-    }
     match certificate.extended_key_usage() {
         Ok(Some(usage)) if !usage.value.server_auth && !usage.value.any => {
             Err("is not for servers: its extended key usage lacks serverAuth".into())
@@ -199,16 +191,20 @@ fn check_purpose(certificate: &X509Certificate) -> Result<(), String> {
     }
 }
 
-/// Clients do not check a root's own signature.
-fn check_hash(certificate: &X509Certificate) -> Result<(), String> {
-    let ecdsa_with_sha1 = oid!(1.2.840.10045.4.1);
+fn flaws(chain: &[X509Certificate]) -> Vec<&'static str> {
+    let (leaf, ecdsa_with_sha1) = (&chain[0], oid!(1.2.840.10045.4.1));
     let broken = [OID_PKCS1_MD5WITHRSAENC, OID_PKCS1_SHA1WITHRSA, ecdsa_with_sha1];
-    if broken.contains(&certificate.signature_algorithm.algorithm)
-        && certificate.subject() != certificate.issuer()
-    {
-        return Err("is signed with SHA-1 or MD5; issue it with SHA-256".into());
-    }
-    Ok(())
+    // Clients do not check a root's own signature.
+    let is_weak = |it: &X509Certificate| {
+        broken.contains(&it.signature_algorithm.algorithm) && it.subject() != it.issuer()
+    };
+    let may_not_sign = leaf.key_usage().is_ok_and(|it| it.is_some_and(|it| !it.value.digital_signature()));
+    let found = [
+        (leaf.subject_alternative_name().is_ok_and(|it| it.is_none()), "it has no subjectAltName"),
+        (may_not_sign, "its key usage lacks digitalSignature"),
+        (chain.iter().any(is_weak), "it has a signature by SHA-1 or MD5"),
+    ];
+    found.into_iter().filter_map(|(is_so, flaw)| is_so.then_some(flaw)).collect()
 }
 
 fn check_dates(certificate: &X509Certificate, now_unix_ms: Millis) -> Result<Millis, String> {

@@ -56,9 +56,7 @@ fn an_unfit_pair_is_refused_with_the_file_and_the_cause() {
     let early = certificate(&pair, |params| params.not_before = date_time_ymd(2999, 1, 1));
     let clients =
         certificate(&pair, |params| params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ClientAuth]);
-    let for_issuing = certificate(&pair, |params| params.key_usages = vec![KeyUsagePurpose::KeyCertSign]);
     for (loaded, file, cause) in [
-        (load(for_issuing, &key), "crt", "digitalSignature"),
         (load(&expired, &key), "crt", "expired on Jan  1 00:00:00 2020"),
         (load(good.clone() + &expired, &key), "crt", "certificate 2"),
         (load(early, &key), "crt", "not valid until"),
@@ -136,12 +134,21 @@ fn a_chain_loads_whole_however_it_was_joined_and_only_if_its_links_hold() {
 }
 
 #[test]
-fn a_certificate_that_names_no_host_serves_but_replaces_none_that_does() {
-    let (folder, key) = (tempfile::tempdir().unwrap(), KeyPair::generate().unwrap());
-    let files = TlsFiles { certificate: folder.path().join("crt"), key: folder.path().join("key") };
-    fs::write(&files.certificate, certificate(&key, |params| params.subject_alt_names.clear())).unwrap();
-    countersign_credentials::write_private(&files.key, key.serialize_pem().as_bytes()).unwrap();
-    assert!(files.renew(Some(&files.load().unwrap())).is_ok());
-    let named = load(certificate(&key, |_| {}), key.serialize_pem()).unwrap();
-    assert!(files.renew(Some(&named)).unwrap_err().reason.contains("subjectAltName"));
+fn a_certificate_that_only_some_clients_take_serves_but_replaces_no_better_one() {
+    let key = KeyPair::generate().unwrap();
+    let sound = load(certificate(&key, |_| {}), key.serialize_pem()).unwrap();
+    for (flawed, cause) in [
+        (certificate(&key, |params| params.subject_alt_names.clear()), "subjectAltName"),
+        (
+            certificate(&key, |params| params.key_usages = vec![KeyUsagePurpose::KeyCertSign]),
+            "digitalSignature",
+        ),
+    ] {
+        let folder = tempfile::tempdir().unwrap();
+        let files = TlsFiles { certificate: folder.path().join("crt"), key: folder.path().join("key") };
+        fs::write(&files.certificate, flawed).unwrap();
+        countersign_credentials::write_private(&files.key, key.serialize_pem().as_bytes()).unwrap();
+        assert!(files.renew(Some(&files.load().unwrap())).is_ok());
+        assert!(files.renew(Some(&sound)).unwrap_err().reason.contains(cause));
+    }
 }
