@@ -9,8 +9,10 @@
 **Fix.** A command that adds data only under ids is worked out first, and refused only if it would change a row. A new id always does, so nothing new gets through.
 Commands with other writes are still refused at once, since one that is declined might have been so only because an earlier write found no room.
 
-**Left.** In a pipeline, a repeat behind a refused write of its tag is refused with it, and gets its reply when it is sent alone.
+**What failed.** At first full disks let repeats through too. A repeat is logged with its whole value, so the independent test of the fix used up a reserve with 300 of them, and the range stopped (`repeats-use-up-reserve`). That half is undone.
 
-**Test.** `a_full_tag_gives_a_repeat_its_first_reply_and_takes_no_new_id`. No test has a full disk.
+**Left.** A repeat still gets `DISKFULL`, as `known_issue_a_full_disk_gives_a_repeat_its_first_reply` shows. In a pipeline, a repeat behind a refused write of its tag is refused with it, and gets its reply when it is sent alone.
 
-**Cost.** A refused payment is now worked out, and a repeat takes a log entry on a full disk, as a delete does.
+**Test.** `a_full_tag_gives_a_repeat_its_first_reply_and_takes_no_new_id`.
+
+**Cost.** A payment on a full tag is now worked out before it is refused.

@@ -119,7 +119,8 @@ impl Writes {
         let is_disk_full = env.local.disk_full || !copy.has_room(env) || copy.needs_full_voters(env);
         let mut no_room = ((is_disk_full || is_tag_full) && !kv::only_deletes(&call.command))
             .then_some(if is_disk_full { Outcome::DiskFull } else { Outcome::TagFull });
-        if let Some(refusal) = no_room.take_if(|_| !kv::may_be_repeat(&call.command)) {
+        // A repeat is logged whole, which a full disk has no room for.
+        if let Some(refusal) = no_room.take_if(|_| is_disk_full || !kv::may_be_repeat(&call.command)) {
             return Ok(Attempt::Answered(refusal));
         }
         if let Command::Purge { span } = &call.command {

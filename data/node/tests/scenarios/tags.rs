@@ -73,14 +73,15 @@ fn a_full_tag_takes_writes_again_once_the_limit_is_raised_or_its_keys_are_delete
     }
 }
 
+fn pay(cluster: &mut Cluster, id: &str) -> Result<Reply, Failure> {
+    let write = Write::Adjust { key: bytes("{t}balance"), delta: 1, floor: None, records: Vec::new() };
+    cluster.ask(0, Command::One(Op::Once { id: bytes(id), write: write.into() }))
+}
+
 #[test]
 fn a_full_tag_gives_a_repeat_its_first_reply_and_takes_no_new_id() {
     let mut cluster = Cluster::new(3, 1);
     cluster.amend(|charter| charter.limits.range_bytes = 1 << 20);
-    let pay = |cluster: &mut Cluster, id| {
-        let write = Write::Adjust { key: bytes("{t}balance"), delta: 1, floor: None, records: Vec::new() };
-        cluster.ask(0, Command::One(Op::Once { id: bytes(id), write: write.into() }))
-    };
     let first = pay(&mut cluster, "made");
     let is_refused = |number: &usize| {
         cluster.run(100);
@@ -90,4 +91,14 @@ fn a_full_tag_gives_a_repeat_its_first_reply_and_takes_no_new_id() {
     (0..1000).find(is_refused).expect("the tag fills");
     assert_eq!(first, Ok(Reply::One(Value::Integer(1))));
     assert_eq!([pay(&mut cluster, "made"), pay(&mut cluster, "new")], [first, Err(Failure::TagFull)]);
+}
+
+#[test]
+#[should_panic(expected = "the repeat was refused")]
+fn known_issue_a_full_disk_gives_a_repeat_its_first_reply() {
+    let mut cluster = Cluster::new(3, 1);
+    let first = pay(&mut cluster, "made");
+    cluster.voters().into_iter().for_each(|node| cluster.disk(node).set_full(true));
+    cluster.run(2_000);
+    assert_eq!(pay(&mut cluster, "made"), first, "the repeat was refused");
 }
