@@ -181,6 +181,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [After an outage, a connection that filled its link was refused for good](busy-connection-refused-for-good.md)
 - [A coordinator that ordered repairs as fast as it could was dismissed](busy-coordinator-dismissed.md)
 - [A value that was altered in the leader's cache made its key unreadable](cached-row-altered.md)
+- [`can-stop` counts on a node with a bad sector](can-stop-counts-bad-sector.md)
 - [`can-stop` counted a router that had just hung](can-stop-counts-hung-router.md)
 - [`can-stop` called a node safe to stop with two approvers and no coordinator](can-stop-ignores-other-roles.md)
 - [A voter behind a slow link never caught up](catch-up-slow-link.md)
@@ -194,6 +195,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [Each copy kept memory in the size of its largest command](copies-keep-tables.md)
 - [After 1,024 starts, a vouch covered an old disk again](crash-loop-ends-fencing.md)
 - [Each DEL across tags took a round trip of its own](cross-tag-deletes-serialize.md)
+- [Near a slow log's capacity, writes get `NOLOG`](crowded-log-gets-nolog.md)
 - [Damage before a split left the upper half trusted](damaged-before-split.md)
 - [Declined postings behind one duplicate failed the pipeline](declines-after-duplicate-fail-pipeline.md)
 - [Commands of a pipeline were answered late, or refused for their size](deep-pipeline-late-in-outage.md)
@@ -322,6 +324,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [A write took effect with some of its keys missing from the access log](paused-log-loses-writes.md)
 - [With two approvers down, woken nodes ignored routers for a minute](paused-nodes-shut-out-routers.md)
 - [A pipeline of commands that cross ranges was refused in an idle cluster](pipeline-of-purges-refused.md)
+- [Pipelined deletes removed keys that were never logged](pipelined-delete-unlogged.md)
 - [A node went on probation after its trouble had ended](probation-for-a-fading-cost.md)
 - [The check of a certificate chain refused good ones, and passed bad ones](pss-chain-refused.md)
 - [Many small purges swelled the manifest](purge-pieces-memory.md)

@@ -196,3 +196,13 @@ Someone who wrote none of it read every change to an existing test since `294823
 | The expected failure of an epoch that was never submitted | It was removed, though an epoch with no date still shows it | It is back |
 | `disputes` in the fault tests | It ignored the exit status | It asks for success again |
 | A cycle of deletes in `pacing.rs` | It had been given a `SET` | It is back, as a test of its own, without the assertion that it is slow |
+
+## The changes up to `f25a5df5`, checked
+
+Another reader who wrote none of it found sixteen rows as strict, and three looser:
+
+| Test | Verdict |
+|---|---|
+| The drill `stuff-log` | It waits 15 s for its alert, and not 3. One that comes after the promised 10 s still fails it |
+| The drill `log-flood` | Its 10 s now time the first `flood` alert, and no longer the refusal. It is stricter about the log's growth |
+| The simulator's isolation | Slow reads are back. But a node counted as having read slowly by the bound of a read, and not by the delay drawn, which excused nearly every probation |
