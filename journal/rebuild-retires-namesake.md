@@ -6,8 +6,10 @@
 
 **Cause.** A name stood for a retired node only while that still held copies. We had assumed that every lost node does.
 
-**Fix.** It stands for the successor only once that is dead too, whatever the retired one holds.
+**Fix.** It stands for the successor only if that is dead too, or has copies and does not run, whatever the retired one holds.
 
-**Test.** `a_lost_node_can_be_named_although_a_successor_has_its_name`, with a node that holds nothing.
+**What failed.** At first only a dead successor counted. The independent test of that lost one under a hold, and the rebuild left it out without a word (`rebuild-skips-named-successor`). The draft now says to wait for its death.
 
-**Cost.** A lost node whose name was used before is left out of a rebuild until it has been declared dead.
+**Test.** `a_lost_node_can_be_named_although_a_successor_has_its_name`, with a node that holds nothing, and both scripts.
+
+**Cost.** The draft asks the approvers who runs.

@@ -99,7 +99,8 @@ pub fn run(Args { change, out, json, allowed, access }: Args) -> Result<()> {
     let decisions = match change {
         Change::Vouch => vec![vouch(&Overview::ask_now(&mut panel)?, base.map().charter())?],
         Change::Rebuild(ref nodes) => {
-            let lost = nodes.lost_nodes(base.map())?;
+            let overview = Overview::ask(&mut panel)?;
+            let lost = nodes.lost_nodes(base.map(), |name| overview.running().any(|it| it.name == name))?;
             rebuild::draft(&access, &mut panel, &mut base, (&lost, &allowed), &mut findings)?
         }
         _ => change.decisions(&base)?,

@@ -31,9 +31,9 @@ impl Selection {
         only_nodes(charter, self.members(charter)?)
     }
 
-    /// Storage nodes, retired or not. A name that retired nodes had stands for them, and for a successor only once
-    /// that is dead too.
-    pub fn lost_nodes(&self, map: &Map) -> Result<Vec<ProcessId>> {
+    /// Storage nodes, retired or not. A name that retired nodes had stands for them, and for a successor only if
+    /// that is dead too, or has copies and does not run.
+    pub fn lost_nodes(&self, map: &Map, runs: impl Fn(&str) -> bool) -> Result<Vec<ProcessId>> {
         let charter = map.charter();
         let members = Vec::from_iter((0..).map(ProcessId).zip(&charter.members));
         let mut lost = BTreeSet::new();
@@ -42,7 +42,8 @@ impl Selection {
                 it.name == charter.name(node) && charter.role(id).is_none()
             };
             let left = Vec::from_iter(members.iter().copied().filter(is_left).map(|(id, _)| id));
-            lost.extend((left.is_empty() || map.is_dead(node)).then_some(node));
+            let is_lost = map.is_dead(node) || (map.load(node).held > 0 && !runs(charter.name(node)));
+            lost.extend((left.is_empty() || is_lost).then_some(node));
             lost.extend(left);
         }
         Ok(Vec::from_iter(lost))
@@ -102,7 +103,7 @@ fn a_lost_node_can_be_named_although_a_successor_has_its_name() {
             charter.members.push(Member { key: key("successor").public(), ..member.clone() });
         });
         for (names, racks) in [(vec![member.name], vec![]), (vec![], vec![member.rack])] {
-            assert_eq!(Selection { names, racks }.lost_nodes(&bed.map).unwrap(), [lost]);
+            assert_eq!(Selection { names, racks }.lost_nodes(&bed.map, |_| false).unwrap(), [lost]);
         }
     }
 }
