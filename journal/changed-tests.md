@@ -196,6 +196,10 @@ Someone who wrote none of it read every change to an existing test since `294823
 | The expected failure of an epoch that was never submitted | It was removed, though an epoch with no date still shows it | It is back |
 | `disputes` in the fault tests | It ignored the exit status | It asks for success again |
 | A cycle of deletes in `pacing.rs` | It had been given a `SET` | It is back, as a test of its own, without the assertion that it is slow |
+| `upgrade-calls-sound-disk-old` | It allowed a second vouch | The wait is fixed, and the old verdict is back |
+| The simulator's isolation | It had no slow reads | They are back |
+| The planted bugs `skip-read-check`, `skip-r4` and `believe-any-blank-disk` | Each had lost a check | Each has one of that kind again |
+| The planted bug `skip-sessions` | It had been made larger | It is two bugs |
 
 ## The changes up to `f25a5df5`, checked
 
