@@ -249,6 +249,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [An empty copy on a full disk erased another range's rows](full-empty-copy-erases-neighbour.md)
 - [One full follower failed a router's writes](full-follower-blocks-renumbering.md)
 - [The node that filled first never applied the deletes](full-node-never-purges.md)
+- [Deletes freed nothing once another file had filled the disk](full-node-stays-full.md)
 - [A payment that had been made got `TAGFULL` when it was repeated](full-tag-refuses-repeat.md)
 - [A full voter cannot stand in for one that fails](full-voter-cannot-stand-in.md)
 - [`restore --give-up` reported what it had not done](give-up-reports-unchanged.md)

@@ -12,7 +12,8 @@ pub const HANG_SYNC: &str = "hang-sync";
 pub const NEARLY_FULL: &str = "nearly-full";
 /// No file can be created while this file exists.
 pub const NO_SPACE: &str = "no-space";
-/// The disk seems to have as many bytes as this file says, and to hold only the data directory.
+/// The disk seems to have as many bytes as this file says, and to hold only the data directory. No table grows
+/// beyond that.
 pub const CAPACITY: &str = "capacity";
 
 /// The size of such a disk, and how much of it is used.
@@ -44,6 +45,11 @@ pub fn before_sync(dir: &Path) -> io::Result<()> {
 
 pub fn before_create(dir: &Path) -> io::Result<()> {
     if is_set(dir, NO_SPACE) { Err(io::ErrorKind::StorageFull.into()) } else { Ok(()) }
+}
+
+pub fn before_growth(dir: &Path, bytes: usize) -> io::Result<()> {
+    let is_full = small_disk(dir).is_some_and(|(capacity, used)| used + bytes as u64 > capacity);
+    if is_full { Err(io::ErrorKind::StorageFull.into()) } else { Ok(()) }
 }
 
 /// A table cannot be read while the store's folder has a file `ID.unreadable`. With `ID.bad-sector`, only its first

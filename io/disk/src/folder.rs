@@ -166,6 +166,11 @@ impl Folder {
         if_found(fs::remove_file(self.path(name))).map(drop)
     }
 
+    /// Writes at the end of a new file.
+    pub fn append(&self, mut file: &File, bytes: &[u8]) -> io::Result<()> {
+        faults::before_growth(&self.data_dir, bytes.len()).and_then(|()| file.write_all(bytes))
+    }
+
     /// Makes a file's contents and length durable.
     pub fn sync(&self, file: &File) -> io::Result<()> {
         self.sync_with(|| file.sync_data())

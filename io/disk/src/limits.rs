@@ -66,6 +66,8 @@ pub const READ_AHEAD_BYTES: u32 = 128 << 10;
 pub const TABLE_MAX_BYTES: usize = 32 << 20;
 /// A merge holds on to one table of each run until it has passed all of it, and the margin must have room for those.
 pub const TABLES_PER_MARGIN: u64 = 8;
+/// A step of a merge ends at this part of its room. The rest is for its last row, its table's index and the manifest.
+pub const ROOM_PER_STEP: u64 = 2;
 /// Every checkpoint takes a few blocks, so deletes that are in a hurry are still gathered for this long.
 pub const HURRY_EVERY: Duration = Duration::from_secs(1);
 /// A deleted span may free any amount, and only a checkpoint does that. An idle node would take none.

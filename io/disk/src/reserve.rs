@@ -6,7 +6,8 @@
 //! Last, background writes wait for space instead of failing, which looks to the node like a slow disk.
 //!
 //! Compaction has a ballast of its own and never gets the other. It takes space long before it frees any,
-//! and it frees none unless deletes can still be logged and saved.
+//! and it frees none unless deletes can still be logged and saved. Its ballast goes whenever a merge that may
+//! drop rows lacks the room for a step, and never grows back into that room.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
@@ -22,6 +23,15 @@ use crate::worker::Stop;
 
 pub fn is_full(error: &io::Error) -> bool {
     matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
+}
+
+fn most_table_bytes(margin_bytes: u64) -> u64 {
+    (margin_bytes / TABLES_PER_MARGIN).min(TABLE_MAX_BYTES as u64)
+}
+
+/// The room in which a step of a merge is not cut short.
+fn step_bytes(margin_bytes: u64) -> u64 {
+    ROOM_PER_STEP * most_table_bytes(margin_bytes) + BALLAST_MIN_BYTES
 }
 
 struct Ballast(PathBuf);
@@ -87,8 +97,8 @@ impl Reserve {
         self.room_bytes.load(Ordering::Relaxed)
     }
 
-    pub fn margin_bytes(&self) -> io::Result<u64> {
-        Ok(self.measure()?.0)
+    pub fn most_table_bytes(&self) -> io::Result<u64> {
+        Ok(most_table_bytes(self.measure()?.0))
     }
 
     /// The margin, and the free space.
@@ -109,9 +119,11 @@ impl Reserve {
     pub fn refresh(&self, stored_bytes: u64, unsaved_bytes: u64) -> io::Result<()> {
         let (margin, free) = self.measure()?;
         let mut free = free.saturating_sub(unsaved_bytes);
-        for ballast in [&self.for_writes, &self.for_compaction] {
+        for (ballast, left_alone) in
+            [(&self.for_writes, BALLAST_MIN_BYTES), (&self.for_compaction, step_bytes(margin))]
+        {
             let missing = ballast.missing_bytes(stored_bytes);
-            let growth = missing.min(free.saturating_sub(BALLAST_MIN_BYTES) / 2);
+            let growth = missing.min(free.saturating_sub(left_alone) / 2);
             if growth > 0 {
                 // A node without ballast is only less well prepared, and the next refresh tries again.
                 ballast.grow(growth).ok();
@@ -136,7 +148,7 @@ impl Reserve {
         let (margin, free) = self.measure()?;
         let left_alone =
             self.for_writes.missing_bytes(stored_bytes) + if frees_space { 0 } else { margin / 2 };
-        if frees_space && free <= left_alone && self.for_compaction.give_up() {
+        if frees_space && free < left_alone + step_bytes(margin) && self.for_compaction.give_up() {
             return self.room_for_merge(stored_bytes, frees_space);
         }
         Ok(free.saturating_sub(left_alone))

@@ -212,6 +212,7 @@ fn merge_slice(
     let mut upcoming: Vec<_> = runs.iter().map(|run| run.count_before(&merge.next)).collect();
     let mut writer = RunWriter::new(&shared.tables, space, shared.table_bytes);
     let room_bytes = shared.reserve.room_for_merge(version.bytes, merge.frees_space || has_deletes(runs))?;
+    let step_bytes = shared.table_bytes.min(room_bytes / ROOM_PER_STEP).max(1);
     let (mut rows, mut rest) = (0, Rest::new());
     let is_overdue = drops_deletes && {
         let runs = &version.spaces[space as usize];
@@ -220,7 +221,7 @@ fn merge_slice(
     };
 
     while let Some((source, key)) = merged.peek() {
-        if writer.written_bytes >= shared.table_bytes.min(room_bytes).max(1) || rows >= STEP_ROWS_MAX {
+        if writer.written_bytes >= step_bytes || rows >= STEP_ROWS_MAX {
             return Ok((writer.keep()?, Some(Bytes::copy_from_slice(key))));
         }
         let (pieces, at) = (&runs[source].0, &mut upcoming[source]);

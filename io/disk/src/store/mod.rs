@@ -122,8 +122,7 @@ impl DirStore {
     fn start(folder: Arc<Folder>, options: &Options, reserve: Arc<Reserve>, wake: Wake) -> io::Result<Self> {
         let memory_bytes = options.memory_bytes.max(MEMORY_MIN_BYTES);
         let share_bytes = (memory_bytes - FIXED_BYTES.min(memory_bytes / 4)) / SHARES;
-        let table_bytes = (CHECKPOINT_SHARE * share_bytes).min(TABLE_MAX_BYTES) as u64;
-        let table_bytes = table_bytes.min(reserve.margin_bytes()? / TABLES_PER_MARGIN);
+        let table_bytes = reserve.most_table_bytes()?.min((CHECKPOINT_SHARE * share_bytes) as u64);
         let tables = Tables::new(folder, BLOCK_CACHE_SHARE * share_bytes)?;
         let version = reserve.persist(&Stop::raised(), || salvage::open(&tables))?;
         let unreadable_tables = unreadable::find(&tables, &version)?;

@@ -6,6 +6,7 @@ use countersign_types::disk::Pressure;
 
 use super::*;
 use crate::faults;
+use crate::reserve::Reserve;
 
 fn open(dir: &Path, from: u64) -> (DirWal, DirStore) {
     let (mut wal, store) = open_node(dir, Options { memory_bytes: 16 << 20 }, Arc::new(|| ())).unwrap();
@@ -78,6 +79,60 @@ fn a_disk_that_is_small_beside_the_memory_keeps_its_reserve_and_is_freed_by_dele
     checkpoint(&mut store);
     wal.release(wal.end());
     wait_until(|| !store.nearly_full() && used() < CAPACITY_BYTES / 2);
+}
+
+/// What is left is too little for a step of a merge, and every table keeps rows that must be written again.
+#[test]
+fn scattered_deletes_free_a_disk_that_another_file_has_filled() {
+    const CAPACITY_BYTES: u64 = 40 << 20;
+    const ROWS: u64 = 240;
+    const VALUE_BYTES: u64 = 100_000;
+    for left_bytes in [0, 50_000, 250_000] {
+        let dir = tempfile::tempdir().unwrap();
+        fs::write(dir.path().join(faults::CAPACITY), CAPACITY_BYTES.to_string()).unwrap();
+        let used = || faults::small_disk(dir.path()).unwrap().1;
+        let (_, mut store) = open(dir.path(), 0);
+        let random = &mut seeded(0);
+        let mut rows: BTreeMap<_, Bytes> =
+            (0..ROWS).map(|number| (key(number), noise(random, VALUE_BYTES as usize).into())).collect();
+        rows.iter().for_each(|(key, value)| store.put(Space::Data, key.clone(), Some(value.clone())));
+        checkpoint(&mut store);
+        let ballast_bytes = store.usage().stored_bytes.min(ROWS * VALUE_BYTES) / 8;
+        let is_whole = |name: &&str| size(&dir.path().join(name)) >= ballast_bytes;
+        wait_until(|| ["reserve", "reserve-compaction"].iter().all(is_whole));
+
+        let intruder = File::create(dir.path().join("intruder")).unwrap();
+        intruder.set_len(CAPACITY_BYTES - used() - left_bytes).unwrap();
+        wait_until(|| store.nearly_full());
+        for key in (0..ROWS).filter(|number| number % 5 >= 2).map(key) {
+            rows.remove(&key);
+            store.put(Space::Data, key, None);
+        }
+        checkpoint(&mut store);
+        wait_until(|| !store.nearly_full() && store.usage().stored_bytes < ROWS * VALUE_BYTES / 2);
+        assert!(contents(&mut store, Space::Data).unwrap() == rows);
+    }
+}
+
+#[test]
+fn the_ballast_of_compaction_does_not_grow_back_into_the_room_for_a_step() {
+    const CAPACITY_BYTES: u64 = 1 << 30;
+    const STORED_BYTES: u64 = 512 << 20;
+    let dir = tempfile::tempdir().unwrap();
+    fs::write(dir.path().join(faults::CAPACITY), CAPACITY_BYTES.to_string()).unwrap();
+    let free = || CAPACITY_BYTES - faults::small_disk(dir.path()).unwrap().1;
+    let reserve = Reserve::new(dir.path());
+    let table_bytes = reserve.most_table_bytes().unwrap();
+    reserve.refresh(STORED_BYTES, 0).unwrap();
+    let left_bytes = 1 << 20;
+    File::create(dir.path().join("intruder")).unwrap().set_len(free() - left_bytes).unwrap();
+
+    assert_eq!(reserve.room_for_merge(STORED_BYTES, false).unwrap(), 0);
+    assert!(reserve.room_for_merge(STORED_BYTES, true).unwrap() > table_bytes);
+    (0..30).for_each(|_| reserve.refresh(STORED_BYTES, 0).unwrap());
+    assert!(free() > table_bytes, "{} bytes are free", free());
+    assert_eq!(size(&dir.path().join("reserve")), STORED_BYTES / 8);
+    assert!(size(&dir.path().join("reserve-compaction")) > 0);
 }
 
 #[test]

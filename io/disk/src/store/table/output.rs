@@ -1,7 +1,7 @@
 //! Puts a table's blocks into its file.
 
 use std::fs::File;
-use std::io::{self, Write};
+use std::io;
 use std::sync::atomic::Ordering;
 
 use super::block::{self, Address};
@@ -42,7 +42,7 @@ impl<'a> Output<'a> {
         self.end += bytes.len() as u32;
         while let Some((last, rest)) = bytes.split_at_checked(self.start + DISK_BYTES - self.buffer.len()) {
             self.buffer.extend_from_slice(last);
-            self.file.write_all(&self.buffer[self.start..])?;
+            self.folder.append(&self.file, &self.buffer[self.start..])?;
             self.folder.progress.fetch_add(1, Ordering::Relaxed);
             if self.fills_page_cache {
                 self.folder.sync(&self.file)?;
@@ -58,7 +58,7 @@ impl<'a> Output<'a> {
     pub fn finish(mut self) -> io::Result<u32> {
         self.buffer
             .resize(self.start + (self.buffer.len() - self.start).next_multiple_of(DIRECT_ALIGNMENT), 0);
-        self.file.write_all(&self.buffer[self.start..])?;
+        self.folder.append(&self.file, &self.buffer[self.start..])?;
         self.file.set_len(self.end.into())?;
         self.folder.sync(&self.file).map(|()| self.end)
     }
