@@ -17,7 +17,7 @@
 
 | Case | Why |
 |---|---|
-| The range's keys or other voters have changed, or one of its nodes has restarted | The holders, or the image's keys, are gone |
+| The range's keys or other voters have changed, or one of its nodes has restarted | The holders, or the image's keys, are gone. A restart counts from when the first piece was sent: in `promises` 10011112 both holders restarted before it was taken |
 | A key was replaced between the two images | No copy may take an entry on the word of a replaced key |
 | The liar is a voter | It can drop what it should hold |
 | Nodes keep at most 4 KiB of missed entries | Only tests can set that, to bring images about. Such a copy needs another at its first late message |

@@ -300,7 +300,7 @@ impl<'a> World<'a> {
             && let Message::Replica(ReplicaMessage::Piece(piece)) = &**message
             && piece.summary.is_some()
         {
-            self.note_first_piece(id, piece.range);
+            self.note_first_piece(id, piece.range, piece.nonce);
         }
         let members = &self.scenario.genesis.charter.members;
         let role = |id: ProcessId| members[usize::from(id.0)].role;

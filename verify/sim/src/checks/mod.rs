@@ -65,7 +65,9 @@ impl World<'_> {
             }
             Message::Replica(ReplicaMessage::Piece(piece)) => {
                 self.ranges.note_delicate(from);
-                self.tally.add("images begun", piece.summary.is_some().into());
+                if piece.summary.is_some() {
+                    self.note_first_piece_sent(piece.nonce);
+                }
                 Ok(())
             }
             _ => Ok(()),

@@ -22,8 +22,10 @@ struct Begun {
 
 #[derive(Default)]
 pub struct Transfers {
-    /// The copies that have just been given the first piece of an image, each with the index of its image before.
-    offered: Vec<(ProcessId, RangeId, Index)>,
+    /// Every process's life when each round's first piece was last sent. Its holders may restart before it arrives.
+    sent: BTreeMap<u64, Vec<u32>>,
+    /// The copies that have just been given that piece, each with the index of its image before, and the round.
+    offered: Vec<(ProcessId, RangeId, Index, u64)>,
     /// The copies that have begun an image in a calm, and do not yet vote with all of the log.
     open: BTreeMap<(ProcessId, RangeId), Begun>,
 }
@@ -36,15 +38,20 @@ impl Transfers {
 }
 
 impl World<'_> {
-    pub fn note_first_piece(&mut self, node: ProcessId, range: RangeId) {
+    pub fn note_first_piece_sent(&mut self, nonce: u64) {
+        self.tally.add("images begun", 1);
+        self.transfers.sent.insert(nonce, self.processes.iter().map(|process| process.life).collect());
+    }
+
+    pub fn note_first_piece(&mut self, node: ProcessId, range: RangeId, nonce: u64) {
         self.soundness.note_snapshot(node, range);
         let copy = self.process(node).node().and_then(|it| it.copy(range));
-        let offered = copy.map(|copy| (node, range, copy.imaged_at));
+        let offered = copy.map(|copy| (node, range, copy.imaged_at, nonce));
         self.transfers.offered.extend(offered);
     }
 
     pub fn check_transfers(&mut self, node: ProcessId) -> Verdict {
-        let (Transfers { offered, open }, processes) = (&mut self.transfers, &self.processes);
+        let (Transfers { sent, offered, open }, processes) = (&mut self.transfers, &self.processes);
         let offered = Vec::from_iter(offered.extract_if(.., |(at, ..)| *at == node));
         // Nodes that keep next to no missed entries, as no real one does, lose a copy again at its first late message.
         let keeps_entries = self.scenario.options.missed_bytes == Options::default().missed_bytes;
@@ -53,11 +60,11 @@ impl World<'_> {
             return Ok(());
         }
         let copy = |range| processes[usize::from(node.0)].node()?.copy(range);
-        for (_, range, before) in offered {
+        for (_, range, before, nonce) in offered {
             let Some(copy) = copy(range).filter(|copy| copy.imaged_at > before) else { continue };
             let voters = self.ranges.newest(range).unwrap_or(copy.shape).voters.iter().map(|seat| seat.node);
-            let lives: BTreeMap<_, _> =
-                voters.chain([node]).map(|id| (id, processes[usize::from(id.0)].life)).collect();
+            let life = |at: usize| sent.get(&nonce).map_or(processes[at].life, |lives| lives[at]);
+            let lives: BTreeMap<_, _> = voters.chain([node]).map(|id| (id, life(id.0.into()))).collect();
             if self.scenario.lying_node.is_some_and(|liar| lives.contains_key(&liar)) {
                 continue;
             }
