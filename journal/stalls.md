@@ -156,7 +156,7 @@ At `95e88e9`, with the new path for reads, 10 of the same 100,000 seeds failed.
 | A range stops after its liar is retired | `liar` 5006856 | As above |
 | A range stops after a move | `promises` 5030284 | Two laggards seem to await the manifest of a copy that has missed its own removal. It still hears its leader, so it never starts to catch up |
 | A repair takes a second image | `outages` 5019435, 5020021, 5021119 and 5023030 | Not traced |
-| A repair takes over 120 s | `outages` 5017572 | Not traced. The earlier ones made steady progress, with thousands of pieces of 128 bytes |
+| A repair takes over 120 s | `outages` 5017572 | Replayed later, at `95e88e9`: the learner had taken its image in some 3,800 pieces of 128 bytes, and had since replayed 18,700 entries of a busy range. The earlier ones also made steady progress |
 | A long turn | `promises` 5009185 | As above |
 
 We had also meant to take 400 lines out of the node and Raft. Our changes deleted 470 and added 550.
