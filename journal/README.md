@@ -234,6 +234,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [An epoch that replaced all four approvers stopped the log for good](epoch-of-four-dead-end.md)
 - [An epoch on a log that was behind brought a revoked key back](epoch-restores-revoked-key.md)
 - [An epoch gave out range ids again, and nodes erased saved keys](epoch-reuses-range-ids.md)
+- [After an epoch, a range waits for `draft vouch` with every voter up](epoch-strands-lone-step.md)
 - [After an epoch, a merge took the keys of a range that the map had forgotten](epoch-voids-splits-wrong-answers.md)
 - [After an epoch that kept a discarded change of operators, `audit` failed for good](epoch-with-new-operator-fails-audit.md)
 - [Two wrong copies outvoted three sound ones](erased-pair-outvotes-five.md)
