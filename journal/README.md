@@ -185,6 +185,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [`can-stop` counted a router that had just hung](can-stop-counts-hung-router.md)
 - [`can-stop` called a node safe to stop with two approvers and no coordinator](can-stop-ignores-other-roles.md)
 - [A voter behind a slow link never caught up](catch-up-slow-link.md)
+- [A node filled its own small disk for good](churn-wedges-small-disk.md)
 - [A clean stop proved nothing after two approvers were replaced](clean-stop-unproved-after-new-approvers.md)
 - [A reader could stall a router, or fill its memory](config-get-stalls-router.md)
 - [After an epoch the console's search lacked its history for 30 s](console-history-after-epoch.md)
