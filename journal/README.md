@@ -210,6 +210,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [A disputed version was lost with its node](disputed-version-lost.md)
 - [`disputes` and a settlement passed what they had not checked](disputes-passes-unheard-nodes.md)
 - [Running processes did not outlast an outage of DNS](dns-outage-stops-running-router.md)
+- [`draft` gave up on approvers that were starting](draft-beats-starting-approver.md)
 - [A drain never ended beside a node that its peers could not reach](drain-blocked-beside-cut-node.md)
 - [A retirement took a disputed version from a node that had been repaired around](drain-retires-disputed-version.md)
 - [A drain took the only right version of a disputed row](drain-takes-disputed-version.md)

@@ -50,14 +50,19 @@ impl Panel {
         }
     }
 
-    /// Like [`Self::learn_charters`], but fails unless they are confirmed.
+    /// Like [`Self::learn_charters`], but fails unless they are confirmed. An approver that is starting gets as long as
+    /// one that is slow.
     pub fn confirm_charters(&mut self) -> Result<()> {
-        ensure!(
-            self.learn_charters()?,
-            "only one approver of charter {} answered, and it may be hiding a newer one; \
-             start another, or copy the charter file from a host that is up to date",
-            self.charter().number
-        );
+        let deadline = Instant::now() + ANSWER_WITHIN;
+        while !self.learn_charters()? {
+            ensure!(
+                Instant::now() < deadline,
+                "only one approver of charter {} answered, and it may be hiding a newer one; \
+                 start another, or copy the charter file from a host that is up to date",
+                self.charter().number
+            );
+            std::thread::sleep(ASK_EVERY);
+        }
         Ok(())
     }
 

@@ -83,3 +83,14 @@ fn disputes_fails_unless_every_node_is_heard() {
         said.contains("may hold other disputes or versions (n3: ").then_some(()).ok_or(said)
     });
 }
+
+#[test]
+fn a_command_waits_for_a_second_approver_that_is_starting() {
+    let mut cluster = small();
+    cluster.kill(&["a2", "a3", "a4"]);
+    let mut fetch = std::process::Command::new(countersign_testkit::program("countersign"));
+    let mut fetch = fetch.args(["charter", "--fetch", "--dir"]).arg(cluster.dir()).spawn().unwrap();
+    std::thread::sleep(std::time::Duration::from_millis(300));
+    cluster.restart(&["a2", "a3", "a4"]);
+    assert!(fetch.wait().unwrap().success());
+}
