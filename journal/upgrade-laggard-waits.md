@@ -18,3 +18,6 @@ Taking any time, and withholding signatures until the copy has counted it, would
 
 **What is left.** The range still waits, for the third voter or for operators, if the entries that it has missed move its clock by over a 64th of `keep_once`, or if its node starts twice before it has taken them (`upgrade-laggard-starts-twice`).
 By default the first is 67 minutes, and takes a range that had logged nothing for so long.
+Each case has a `known_issue_` test in `liars/clock.rs`, since CI does not build the release from which the script starts.
+
+**Cost.** No format or message changed. In that one start, a lying leader can move a copy's clock a tick ahead.

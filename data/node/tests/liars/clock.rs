@@ -369,3 +369,22 @@ fn known_issue_a_leader_ends_a_snapshot_by_saying_that_its_disk_is_full() {
     let closed = list.closed().effect(&rig.shape.span);
     assert!(log(&mut rig, Job::Sweep, vec![closed]).has_open(), "the snapshot has ended");
 }
+
+#[test]
+#[should_panic(expected = "it waits for a second holder")]
+fn known_issue_a_copy_that_starts_twice_after_an_upgrade_takes_a_lone_holders_time() {
+    let mut rig = Rig::upgraded();
+    rig.pay();
+    rig.restart_after_upgrade();
+    rig.restart_and_follow();
+    assert!(rig.takes_stated(HOUR_MS, false), "it waits for a second holder");
+}
+
+#[test]
+#[should_panic(expected = "it waits for a second holder")]
+fn known_issue_a_copy_that_has_missed_over_a_tick_before_an_upgrade_takes_a_lone_holders_time() {
+    let mut rig = Rig::upgraded();
+    rig.pay();
+    rig.restart_after_upgrade();
+    assert!(rig.takes_stated(2 * HOUR_MS, false), "it waits for a second holder");
+}
