@@ -1,6 +1,6 @@
 """An alert stays listed for good, counts in `health`, and an empty or old disk is reported.
 
-Trigger: in a cluster of more than 256 nodes (the brief has 450), 256 nodes have had an alert of one kind at
+Trigger: in a cluster of more than 256 nodes (the design has 450), 256 nodes have had an alert of one kind at
 some time. Here their disks were replaced by empty ones, which raises `disk-old`. Then one more node's disk is
 put back from a backup.
 Expected: `alerts` and `health` name that node.

@@ -1,6 +1,6 @@
 """One bad sector stops the repair of a dead node's copies in all of its node's ranges, though they serve.
 
-Promise: R4: a lost node is declared dead after `dead_after`, and repaired with no operator.
+Promise: a lost node is declared dead after `dead_after`, and repaired with no operator.
 Trigger: in a cluster of three, one node has met a bad sector once, and is restarted at each exit. Another node is lost, and
 operators add a new one.
 Expected: the dead node's copies are replaced at once, as in ef283585.

@@ -1,4 +1,4 @@
-"""After a short outage, a shared connection whose link is busy is refused for good, in an idle cluster (D10, U11).
+"""After a short outage, a shared connection whose link is busy is refused for good, in an idle cluster.
 
 Trigger: 16 workers share one connection, as in node-redis, over a link of 1 Gbit/s. Each sets a key of its own to
 500 kB, waits for the reply, and after an error waits 50 ms. The nodes pause for 5 s, once.

@@ -1,4 +1,4 @@
-"""A bulk load is slowed and not refused (U11), and NOLOG means that the router cannot write its log.
+"""A bulk load is slowed and not refused, and NOLOG means that the router cannot write its log.
 
 Trigger: the log is a pipe that is read steadily at 1 MB a second. 190 clients each send MSETs of 100 keys, one at a time.
 Got: since 66fc726a some get NOLOG or TRYAGAIN. Before it all were served within 4 s. CONTROL=1 has 100 clients.

@@ -1,7 +1,7 @@
 """After an epoch, an alert that the kept approver did not report itself reaches no other, and is then lost.
 
-Promise: "An alert stays listed for good" (O3); a rebuild raises `possible-data-loss` (R17); one approver
-cannot hide an alert (O2).
+Promise: "An alert stays listed for good"; a rebuild raises `possible-data-loss`; one approver
+cannot hide an alert.
 Trigger: a1 is down while a range is rebuilt, comes back and catches up. The other three approvers are lost,
 and an epoch on a1's whole log replaces them. Then a1 is replaced too, as `draft epoch` advises for a kept
 approver that is suspect.

@@ -1,4 +1,4 @@
-"""One duplicate in an add-only user's pipeline makes most of the rest fail, in an idle cluster (U11, U4).
+"""One duplicate in an add-only user's pipeline makes most of the rest fail, in an idle cluster.
 
 Trigger: an add-only user pipelines 30,000 new records of one tag. The 100th exists already, as after a
 resend.

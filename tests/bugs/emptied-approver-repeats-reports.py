@@ -1,7 +1,7 @@
 """An approver on an emptied disk reports all old events again, so old alerts are new and ended ones return.
 
-Promise: an alert counts in `health` until it has ended, or for 15 minutes (O3); "Empty an approver's folder
-and never restore it" (README); a lost disk raises no accusation (O1).
+Promise: an alert counts in `health` until it has ended, or for 15 minutes; "Empty an approver's folder
+and never restore it" (README); a lost disk raises no accusation.
 Trigger: a range is rebuilt (`possible-data-loss`). The coordinator on duty hangs beside a dead node, is
 dismissed (`coordinator-idle`), and gets a new key. 20 s later one approver starts on an empty disk.
 Expected: no alert changes. Happens: it replays the blocks that it once signed, and reports them as news.

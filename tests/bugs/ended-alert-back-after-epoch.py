@@ -1,7 +1,7 @@
 """After an epoch, accusations that had ended stand again for good, against the culprits' honest new keys.
 
 Promise: an alert is `ended` "once operators have replaced the culprit's key", and counts in `health` only
-until then (O3); losing approvers raises no accusation (O1).
+until then; losing approvers raises no accusation.
 Trigger: the coordinators' keys sign illegal commands, and are replaced. The alerts end. 15 s later three
 approvers are lost, and an epoch replaces them.
 Expected: the alerts stay ended. Happens: they are not ended, and `health` is critical and tells operators to

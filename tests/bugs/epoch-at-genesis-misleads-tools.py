@@ -1,7 +1,7 @@
 """After an epoch on an approver with an empty disk, a second `submit` says to draft it again, and `wait` never
 ends.
 
-Promise: `submit` is safe to repeat (O10), and the guide's steps for an epoch run as they stand (O12).
+Promise: `submit` is safe to repeat, and the guide's steps for an epoch run as they stand.
 Trigger: an operator has been replaced. a1 has a new disk, and the other approvers are lost. Operators sign
 an epoch, submit it twice, start the new approvers, and `wait`.
 Expected: both exit 0. Happens: "a charter N has come into force since this epoch was drafted as charter N;

@@ -1,7 +1,7 @@
 """`draft epoch` goes on from block 0, and voids the whole command log, though a kept approver has all of it.
 
-Promise: `--branch` defaults to "the longest", and "two approvers are lost" is mended on the log that is left
-(T16). The log is append-only (P10).
+Promise: `--branch` defaults to "the longest", and "two approvers are lost" is mended on the log that is left.
+The log is append-only.
 Trigger: a4 is down. a2's key is revoked, and then a2 and a3 are lost. a4 comes back on a new disk. Operators
 draft an epoch with no --branch and no --allow.
 Expected: it goes on from a1's last block, or stops and names `--branch a1`. Happens: it is drafted at block

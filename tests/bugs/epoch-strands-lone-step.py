@@ -1,6 +1,6 @@
 """After an epoch that discards a repair, a range waits for `draft vouch` although all three of its voters run.
 
-Promise: D10: after any outage, a range serves again with no operator once its machines are back.
+Promise: after any outage, a range serves again with no operator once its machines are back.
 Trigger: a node is lost, and its repair begins on blocks that an epoch will discard. The other nodes are killed at its
 first step, and restart before and after the epoch. The lost node returns.
 Got: two voters "cannot check an entry that only" the third holds, and elect no one. One attempt in three to eight.

@@ -1,6 +1,6 @@
 """With five copies, two that are refilled on full disks erase a neighbouring range, and then outvote its three sound copies.
 
-Promise: P2, D7: a range with five copies keeps its acknowledged writes when two disks are replaced.
+Promise: a range with five copies keeps its acknowledged writes when two disks are replaced.
 Trigger: as `full-empty-copy-erases-neighbour`, on n1 and n2 at once. Later n5 is restarted.
 Expected: every key keeps its value. CONTROL=1 does not fill the disks the second time.
 """

@@ -1,6 +1,6 @@
 """One bit of a key flips in a node's write buffer. Its copy is rebuilt again and again, and stays wrong.
 
-Promise: K2: an outvoted copy is rebuilt unaided. R2: a range that `status` calls whole serves after losing any one copy.
+Promise: an outvoted copy is rebuilt unaided. A range that `status` calls whole serves after losing any one copy.
 Trigger: a listing has sorted the leader's write buffer. One bit of one key then flips there. A checkpoint follows,
 and a write to another key.
 Expected: the copy is reported, takes one image, and is sound.

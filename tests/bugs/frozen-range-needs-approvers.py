@@ -1,7 +1,7 @@
 """After a power cut in mid-merge, a range serves nothing until an approver returns, though all its voters run.
 
-Promise: R3, D9: reads and writes go on with every coordinator and approver down, and a restart needs no approver while
-the range's other voters are up. R14: a merge that has not happened within a second gives up.
+Promise: reads and writes go on with every coordinator and approver down, and a restart needs no approver while
+the range's other voters are up. A merge that has not happened within a second gives up.
 Trigger: every process dies just after a range has frozen for a merge. The nodes and the router start again.
 Expected: the merge is finished or given up, and every key is served.
 Got: the freeze is in the range's log, but its order is in no saved map, since maps are saved 0.5 s or more later

@@ -1,7 +1,7 @@
 """A copy that is being refilled on a full disk erases the rows of a neighbouring range on its node.
 
-Promise: P2, D7, D16: an emptied disk is refilled unaided, and a range that `status` calls whole serves after losing
-any one copy (R2).
+Promise: an emptied disk is refilled unaided, and a range that `status` calls whole serves after losing
+any one copy.
 Trigger: n3 gets an empty disk, which another file fills. A range splits meanwhile. The file is deleted, and n3 refills
 the upper half. The disk fills again while the other voters still hash the lower half, which a slow disk at n2 draws out.
 Expected: n3 ends with a sound copy of both halves.

@@ -1,6 +1,6 @@
 """While one follower's disk is full, writes whose numbers a range has forgotten get UNKNOWN, some routers' for good.
 
-Promise: R1, R10, P3: a range serves its writes while two of its three voters are sound, whatever the dates are.
+Promise: a range serves its writes while two of its three voters are sound, whatever the dates are.
 Trigger: one follower's disk is full, so it answers pings and takes no entries. A range has had to drop replies.
 By default, 32 clients send GETSET on a value of 1 MB at once, twice a second. No date is wrong.
 With DATE=1 a router once ran with its date a day ahead, for 32 such GETSETs. Later a router restarts, and sends INCR.

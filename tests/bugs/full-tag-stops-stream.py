@@ -1,4 +1,4 @@
-"""Behind TAGFULL, other tags go on, and the full tag's reads and plain deletes still work (L3).
+"""Behind TAGFULL, other tags go on, and the full tag's reads and plain deletes still work.
 
 Trigger: one tag is full. A connection streams commands and reads replies as they come. One in a hundred is a SET
 for the full tag. The rest are SETs for other tags, and a few GETs and DELs of the full one.

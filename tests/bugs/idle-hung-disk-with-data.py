@@ -2,7 +2,7 @@
 stops their ranges until operators vouch.
 
 Promise: docs/outages.md: "A node whose disk hangs falls silent within about 2 s, even if no client writes, since
-comparisons of copies do", and D4: a reboot a second or more after the other voter failed serves within 2 s.
+comparisons of copies do", and a reboot a second or more after the other voter failed serves within 2 s.
 Trigger: as `reboot-beside-idle-hung-disk`, but the range holds 60 MB. n3's log hangs, no client writes for 15 s,
 and n1 reboots.
 Expected: service within 2 s. Got: TRYAGAIN, and `restart-unproved`, for as long as n3's disk hangs.

@@ -1,6 +1,6 @@
 """A node that comes near its margin while it takes an image erases what it has, and begins again, without end.
 
-Promise: D7, R4: an emptied disk is refilled unaided. The journal rejected "dropping a full copy's rows without knowing
+Promise: an emptied disk is refilled unaided. The journal rejected "dropping a full copy's rows without knowing
 the image's size: it would fill again, and repeat the transfer for ever".
 Trigger: a node's disk is replaced by one on which its range fits, with 1 MiB (SPARE) to spare above the margin.
 SPARE=-12, with which it does not fit, repeats the transfer for ever too.

@@ -1,6 +1,6 @@
 """Writes with large replies leave a sound follower seconds behind, so the loss of another node stops the range.
 
-Promise: every key is writable within a second of losing a node (R1).
+Promise: every key is writable within a second of losing a node.
 Trigger: nodes have 512 MiB. Sixteen clients each repeat MULTI, INCR, GET of 1 MB, EXEC in one range. After 10 s the
 follower that is not behind is killed.
 Expected: a pause of a second at most. Got: all writes fail until the other has caught up, which takes three times as long as the load has lasted.

@@ -1,6 +1,6 @@
 """A voter that has missed transactions with large replies catches up at a crawl, and its range is down meanwhile.
 
-Promise: D2: with another voter down, a node that stopped cleanly serves within 2 s of its start. R12.
+Promise: with another voter down, a node that stopped cleanly serves within 2 s of its start.
 Trigger: n3 is stopped cleanly. One client sends 400 times MULTI, GET of a value of 1 MB, INCR, EXEC, which is some
 tens of KB of log. n2 is lost, and n3 returns. No one writes any more.
 Expected: the range serves within a few seconds. The leader ran all of them in about three.

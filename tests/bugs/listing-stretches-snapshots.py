@@ -1,6 +1,6 @@
 """`SNAPSHOT LIST` makes open snapshots last several times as long as they should. Takes up to 5 minutes.
 
-Promise: S3, a snapshot lasts as given, and ends late by at most two rounds of turns to tick (40 s here).
+Promise: a snapshot lasts as given, and ends late by at most two rounds of turns to tick (40 s here).
 Trigger: a monitor sends `SNAPSHOT LIST` every 10 s, on nodes that lead 1,000 ranges each. Limits are the
 defaults.
 Expected: a snapshot with EX 60 is gone within two minutes. Got: it is open after four, and LIST says that

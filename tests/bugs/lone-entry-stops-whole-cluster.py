@@ -1,6 +1,6 @@
 """With every machine back, ranges wait for `draft vouch`, since the voters treat a running one as silent.
 
-Promise: D10 and D5. After any outage a range serves again with no operator once its machines are back.
+Promise: after any outage a range serves again with no operator once its machines are back.
 Trigger: under load n2 and n3 lose power, and n1 a moment later, so n1 alone holds its last writes. n2 and n3
 come back. A router's key is rotated. n1 comes back 12 s later.
 With UPGRADE=1: no key changes and no power is lost. The nodes of 0.3.0 are killed in that order, and all start

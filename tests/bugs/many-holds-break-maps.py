@@ -1,7 +1,7 @@
 """The guide's maintenance holds may be used any number of times, processes restart, and no honest one is
 accused.
 
-Trigger: the charter has the brief's 450 nodes, and operators hold nodes for maintenance and release them, as
+Trigger: the charter has the design's 450 nodes, and operators hold nodes for maintenance and release them, as
 the guide says. Each amendment is kept as its difference from the one before, and all of them are decoded
 within a fixed 8 MiB. That is about 55,000 changed members: about 47 rounds of maintenance, rack by rack, or
 60 holds of all nodes with their releases. The script does the second, to be quick. Only 3 of the nodes run.

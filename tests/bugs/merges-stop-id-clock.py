@@ -1,7 +1,7 @@
 """A range that absorbs a neighbour every so often never ticks, so its ONCE ids do not expire. Takes 18
 minutes.
 
-Promise: K18, ids do expire.
+Promise: ids do expire.
 Trigger: the lowest range absorbs its neighbour a little more often than its clock ticks (keep_once / 128,
 which is every 34 minutes by default), as when old days of a ledger are purged and merge one after another.
 Expected: with keep_once of 10 minutes, the id is gone after about 11, as that of a range that takes no part

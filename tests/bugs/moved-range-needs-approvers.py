@@ -1,6 +1,6 @@
 """After a power cut just after moves, a router reaches no new leader until an approver returns.
 
-Promise: R3, D9: reads and writes go on with every coordinator and approver down.
+Promise: reads and writes go on with every coordinator and approver down.
 Trigger: every process dies just after a node's drain has seated new voters. The nodes and the router start again.
 Expected: every key is served.
 Got: the moves were in no saved map, so the router would not follow a range to a new voter that had come to lead it.

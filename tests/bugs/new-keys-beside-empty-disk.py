@@ -1,6 +1,6 @@
 """A node with a new key and a node with a new host stop their ranges, and `draft vouch` does not end that.
 
-Promise: D7 and D10 (an empty disk is refilled unaided), and D6 (one `draft vouch` ends the wait).
+Promise: an empty disk is refilled unaided, and one `draft vouch` ends the wait.
 Trigger: n3 is stopped to rotate its key, and n1 and n2 take writes. n2 loses its disk, and gets a new one and a
 new key. n2 and n3 start. n1 runs throughout and has every write. Operators sign `draft vouch` when `status` asks.
 Expected: the keys are served, at the latest after the vouch.

@@ -1,6 +1,6 @@
 """In an outage of the nodes, writes get NOLOG from a router whose access log is sound. It came with 3ead6dea.
 
-Promise: NOLOG means "this router cannot write its access log. Use another" (U10, commands.md). A command that runs
+Promise: NOLOG means "this router cannot write its access log. Use another" (commands.md). A command that runs
 out of time behind others gets TRYAGAIN, which clients send again.
 Trigger: the nodes pause. A pipeline has two listings, and then a DELRANGE, or with --log-writes any write.
 Expected: TRYAGAIN for all.

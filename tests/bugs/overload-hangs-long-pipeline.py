@@ -1,4 +1,4 @@
-"""A client that writes its whole pipeline before it reads, as redis-py does, gets its replies (K8, K9, U11).
+"""A client that writes its whole pipeline before it reads, as redis-py does, gets its replies.
 
 Trigger: a bulk loader writes 1,500,000 small SETs, whose replies come to 7.5 MB. Early on, 300 other connections send
 a burst of 4,000 SETs each, so the router refuses some connections for overload. No process fails.

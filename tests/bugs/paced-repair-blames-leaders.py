@@ -2,7 +2,7 @@
 many ranges.
 
 Trigger: a loss whose repairs take longer than 15 s to start at the cluster's own pace of 1,500 a second. At
-the brief's size that is two racks, or one rack when nodes are busy and halve the pace. Each leader starts
+the design's size that is two racks, or one rack when nodes are busy and halve the pace. Each leader starts
 1,500 / members a second. So the script puts 450 members in the charter, of which 12 are nodes (the others
 are observers), and gives each as many repairs to lead as two racks would: 85.
 Expected: no node is blamed, since all are idle and honest.

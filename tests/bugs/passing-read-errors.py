@@ -1,6 +1,6 @@
 """Read errors that pass within two seconds make nodes throw their sound tables away.
 
-Promise: D10: after any outage, a range serves again with every write and no operator once its machines are back.
+Promise: after any outage, a range serves again with every write and no operator once its machines are back.
 Trigger: for 2 s (FOR), reads of tables give EIO on the nodes (NODES), as when storage that they share drops out. No
 byte is harmed. A node that exits is restarted 5 s later, as by deploy/systemd/countersign-node@.service.
 Expected: every key is served again, as it is by the last release.

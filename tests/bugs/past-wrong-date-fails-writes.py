@@ -1,6 +1,6 @@
 """After a router has run with a date ahead, a healthy cluster answers many plain writes with UNKNOWN.
 
-Promise: P3 and K17 trust no date, and a cluster without faults serves its writes.
+Promise: no date is trusted, and a cluster without faults serves its writes.
 Trigger: router1 is started a few times with its date a day ahead, until its threads have written to a range
 under 256 sessions (here 16 starts of 16 threads; 64 starts of 4 would do, as would fewer beside more routers). Its
 date is put right, and it restarts. Clients then write through both routers, one command on each connection at a time.

@@ -1,4 +1,4 @@
-"""A deep pipeline is slowed and not refused, in an idle cluster (U11, and "about 128 round trips" in clients.md).
+"""A deep pipeline is slowed and not refused, in an idle cluster ("about 128 round trips" in clients.md).
 
 Trigger: one pipeline of 200 DELRANGEs, each of which crosses 32 empty ranges, and after each a SET.
 Expected: OK for all, as when they are sent one by one. Got: a waiting request counts as half a round trip however many

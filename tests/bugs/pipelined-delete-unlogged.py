@@ -1,4 +1,4 @@
-"""With --log-writes each key that may change is logged before it is sent, and a sound log gives no NOLOG (U9, U10).
+"""With --log-writes each key that may change is logged before it is sent, and a sound log gives no NOLOG.
 
 Trigger: a DEL of over 256 keys across tags starts while its connection has 1,024 unanswered commands or parts.
 Got: only its first 256 keys are logged. Alone it then waits 3.75 s and gets NOLOG. With another command of over

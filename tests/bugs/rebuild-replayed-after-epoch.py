@@ -1,8 +1,8 @@
 """After an epoch has discarded a rebuild, submitting that proposal again rebuilds the healthy range a second
 time, and acknowledged writes are lost.
 
-Promise: `submit` "is safe to repeat" (O10); replayed commands are refused (P7); "An epoch loses and hides no
-keys, whatever it discards" (T16); a rebuild is allowed only where a majority can never return (R17).
+Promise: `submit` "is safe to repeat"; replayed commands are refused; "An epoch loses and hides no
+keys, whatever it discards"; a rebuild is allowed only where a majority can never return.
 Trigger: two nodes of a range are lost and retired. a1 is down while the range is rebuilt. The new range has
 three copies, and serves. The power fails, the other approvers stay lost, and an epoch goes on from a1's log, which lacks the
 rebuild. The operator submits the rebuild again, and a new draft of it, with no --allow, and starts the new approvers. A client

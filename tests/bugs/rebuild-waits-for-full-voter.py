@@ -1,6 +1,6 @@
 """A rebuilt range never begins if one of its two new voters has a full disk.
 
-Promise: R17, R10: after a rebuild the range serves again, with the survivor and one sound voter.
+Promise: after a rebuild the range serves again, with the survivor and one sound voter.
 Trigger: a range loses two copies for good, and operators rebuild it. One of its new voters runs, with a full disk.
 Expected: the other new voter takes the survivor's image, and the keys are served, as in ef283585.
 CONTROL=1 fills no disk.

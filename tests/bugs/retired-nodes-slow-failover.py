@@ -1,6 +1,6 @@
 """Every key is writable within a second of losing a node, and clients see only a pause.
 
-Trigger: 90 nodes (six racks, at the brief's 15 to a rack) are drained and retired, as the guide says. The 12
+Trigger: 90 nodes (six racks, at the design's 15 to a rack) are drained and retired, as the guide says. The 12
 that stay are not restarted. The cluster is idle and whole. Then one node hangs (SIGSTOP).
 Expected: every range takes a write within about a second, as in any cluster of 12 nodes. The script allows
 1.5 s.

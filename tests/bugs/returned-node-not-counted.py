@@ -1,6 +1,6 @@
 """While the approvers are down, a node that has returned does not count as heard, so two of three nodes stop serving.
 
-Promise: R3: reads, writes and elections go on with every coordinator and approver down.
+Promise: reads, writes and elections go on with every coordinator and approver down.
 Trigger: n1 is away for long enough to be declared dead. The approvers go down. n1 returns and catches up, and later
 n2 is lost.
 Expected: n1 and n3, which are most of the nodes and a majority of every range, go on serving.

@@ -1,6 +1,6 @@
 """While the approvers are down, a router that starts with no map never gets one, though every range serves.
 
-Promise: R3: reads and writes go on with every coordinator and approver down, and "a router can start while it reaches no
+Promise: reads and writes go on with every coordinator and approver down, and "a router can start while it reaches no
 approver". The manual says that it replays the log while nodes have not confirmed, but nodes keep no old blocks.
 Trigger: every process is killed while ranges split. All the nodes start again, and the approvers do not. Each node has saved its
 map at another block, and can confirm no other. A new router then starts.

@@ -1,4 +1,4 @@
-"""Every command is answered within 4 s, if its pipeline is no deeper than the router reads ahead (K8).
+"""Every command is answered within 4 s, if its pipeline is no deeper than the router reads ahead.
 
 Trigger: a router with --log-writes logs to a pipe that is read steadily at 1 MB a second, as in
 `bulk-load-outruns-log`. Four clients pipeline MSETs of 1,000 keys. Another sends one pipeline of 2,000 SETs, 65 kB in all.

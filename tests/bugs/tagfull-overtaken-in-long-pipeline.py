@@ -1,4 +1,4 @@
-"""When writes fail, sending them again in order undoes no later write of their pipeline (K9, "What fails with a write").
+"""When writes fail, sending them again in order undoes no later write of their pipeline ("What fails with a write").
 
 Trigger: a tag is full. One redis-py pipeline sets a key, writes 12,000 records of 1 kB, deletes the key, and writes one more
 record. Every SET gets TAGFULL, in one unbroken run. Once there is room, the client sends the failed commands again, in order.

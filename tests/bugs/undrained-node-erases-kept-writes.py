@@ -1,6 +1,6 @@
 """A stopped node whose drain was called off erases the dropped writes that it keeps, with no `kept` slip.
 
-Promise: D15, and "Retiring one that keeps dropped writes needs `--allow kept`" (CHANGELOG).
+Promise: "Retiring one that keeps dropped writes needs `--allow kept`" (CHANGELOG).
 Trigger: a node that keeps dropped writes is drained and stopped. Operators undrain it, retire it, and start it once.
 Got: the draft goes by the charter, in which the node no longer drains. The node goes by its own disk, and erases it.
 CONTROL=1 does not undrain it, and the draft stops with the slip.
