@@ -16,23 +16,10 @@ import time
 from pathlib import Path
 
 from kit import Cluster, isolate, until, verdict
+from kit_disputes import RIGHT, dispute_beside_absent_voter
 
 isolate()
 CONTROL = os.environ.get("CONTROL") == "1"
-RIGHT, WRONG = b"7000001234568", b"7000009234568"
-
-
-def alter(pid: int) -> None:
-    with open(f"/proc/{pid}/mem", "r+b", 0) as memory:
-        for line in Path(f"/proc/{pid}/maps").read_text().splitlines():
-            start, end = (int(word, 16) for word in line.split()[0].split("-"))
-            for part in range(start, end, 1 << 24) if line.split()[1] == "rw-p" else ():
-                memory.seek(part)
-                held, at = memory.read(min(end - part, (1 << 24) + len(RIGHT))), -1
-                while (at := held.find(RIGHT, at + 1)) >= 0:
-                    memory.seek(part + at)
-                    memory.write(WRONG)
-
 
 with Cluster(
     nodes=4,
@@ -44,26 +31,9 @@ with Cluster(
     delete_after="5s",
     balance_moves_per_minute=0,
 ) as c:
-    r = c.conn()
-    until(lambda: r("SET", "pay", 7000000000001) == b"OK", 20, "a write")
-    time.sleep(3)
+    a, lost = dispute_beside_absent_voter(c)
+    r, shown = c.conn(), lambda: c.cli("disputes").stdout
     voters = lambda: c.ask("locate", "pay")["voters"]
-    a, b, lost = voters()
-    assert r("INCRBY", "pay", 1234567) == int(RIGHT)
-    r("SET", "a", 1)
-    time.sleep(1)
-    c.enact("hold", lost, "--for", "10m")
-    c.stop([lost])
-    time.sleep(2)
-    # The row must be in the write buffer, and not in a table, when it is altered.
-    until(lambda: r("INCRBY", "pay", 0) == int(RIGHT) and r("SET", "a", 2) == b"OK", 20, "a write")
-    alter(c.processes[b]["pid"])
-    shown = lambda: c.cli("disputes").stdout
-    until(
-        lambda: (r("GET", "pay"), RIGHT.decode() in shown() and WRONG.decode() in shown())[1],
-        40,
-        "the dispute",
-    )
     c.enact("hold", lost, "--for", "0s")
     until(lambda: lost not in voters(), 40, "the repair")
     print(shown())

@@ -9,37 +9,14 @@ write is deleted after `delete_after`.
 """
 
 import os
-import shutil
-import signal
 import time
-from pathlib import Path
 
 from kit import Cluster, isolate, now, until, verdict
+from kit_old_disks import drop_a_write
 
 isolate()
 with Cluster(nodes=4, racks=4, ranges=2, dead_after="3s", balance_moves_per_minute=0) as c:
-    r, key, status = c.conn(), "key:f0000000", lambda: c.ask("status")
-    assert r("SET", key, "old") == b"OK"
-    lagging, a, dark = c.ask("locate", key)["voters"]
-    c.enact("hold", lagging, a, "--for", "1h")
-    c.stop([lagging], signal.SIGTERM)
-    until(lambda: r("SET", key, "old") == b"OK", 10, "a write")
-    time.sleep(1.5)
-    wal, backup = Path(c.processes[a]["data_dir"]) / "wal", c.scratch / "wal-before"
-    shutil.copytree(wal, backup)
-    assert r("SET", key, "new") == b"OK"
-    c.stop([a, dark])
-    shutil.rmtree(wal)
-    shutil.copytree(backup, wal)
-    shutil.rmtree(c.dir / "run" / a)
-    c.start(lagging)
-    c.start(a)
-    until(
-        lambda: any(node["stats"] and node["stats"]["unproved"] for node in status()["nodes"]), 15, "WAITING"
-    )
-    time.sleep(1)
-    c.enact("vouch")
-    until(lambda: r("GET", key) == b"old", 20, "service without the write")
+    dark, status = drop_a_write(c), lambda: c.ask("status")
     until(lambda: status()["under_replicated"] == 0, 40, "the repair")
     if not os.environ.get("CONTROL"):
         c.enact("merge", "key:80000000")
