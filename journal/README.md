@@ -268,7 +268,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [Two checks of the simulator failed a correct cluster](isolation-beside-a-slow-disk.md)
 - [A chain that no client could use replaced a good one](joined-chain-loses-intermediate.md)
 - [A key that was given in place of its file was printed](key-as-argument-printed.md)
-- [Ids ended early after `keep_once` was cut](known-a7.md)
+- [Ids ended early after `keep_once` was cut](ids-end-early-after-cut.md)
 - [A node that had missed an epoch for a day stayed dead](lapsed-epoch-strands-node.md)
 - [A follower replayed writes with large replies at a crawl](large-replies-slow-catch-up.md)
 - [Late approvers of a new cluster recorded no start of a node](late-approvers-record-no-new-node.md)

@@ -99,7 +99,7 @@ Someone who wrote none of these changes read them, and ran only the scenarios in
 
 ## With the fixes of format 5
 
-Each verdict is that of a tester who had not made the change, and most are by reading.
+Each verdict is that of an independent check, and most are by reading.
 
 | Test | Change | Verdict |
 |---|---|---|
@@ -123,7 +123,7 @@ The simulator and the rigs of nodes and routers start with a lineage of the gene
 
 ## With the later fixes of format 5
 
-Each verdict is that of a tester who had not made the change, by reading. Those testers also found the earlier changes to `costs.rs`, `verify/costs`, `old-disk-vouched` and `routers/access.rs` as strict as before.
+Each verdict is that of an independent check, by reading. Those checks also found the earlier changes to `costs.rs`, `verify/costs`, `old-disk-vouched` and `routers/access.rs` as strict as before.
 Changed tests that are not listed were judged as strict, or stricter, but for the last paragraph's.
 
 | Test | Change | Verdict |

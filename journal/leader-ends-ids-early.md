@@ -25,7 +25,7 @@ An entry that deleted ids could name any earlier charter's life, because a follo
 **Fix:** the entry carries a permit, in which two voters sign that the ids before some time have had their life (`trust/lives.rs`). Each judges by its own charter and clock when it signs, and followers check only the signatures.
 Under version 4 an entry of the old kind is taken only if it names the longest life of any charter.
 
-Putting the life in the ticks was the unbuilt plan. It needs another stored number in every range, and a permit needs none. The permit also puts the [allowance after a cut](known-a7.md) in two voters' hands.
+Putting the life in the ticks was the unbuilt plan. It needs another stored number in every range, and a permit needs none. The permit also puts the [allowance after a cut](ids-end-early-after-cut.md) in two voters' hands.
 
 **Tests.** `a_new_clusters_range_takes_no_leaders_time_before_its_first_tick`, `a_leader_that_has_not_heard_of_a_longer_period_ends_no_id_by_the_shorter`, and two tests of permits in `data/node/tests/liars/clock.rs`. The planted bug is `leaders-life`.
 The test of an earlier release's entries now runs in a cluster made under version 3.

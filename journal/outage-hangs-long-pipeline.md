@@ -9,7 +9,7 @@ write was refused, with 87 bytes where `OK` takes 5, and the replies reached the
 **Fix.** Once 8 MiB of replies wait unread, a refusal bars every tag, and the run of refusals that follows is kept as a count (`Output::push_refusal`). Counting alone
 would not do: refusals of one tag alternate with other tags' replies, and make no run.
 
-The first version began a run at every refusal. A later tester sent 500,000 transactions, whose `OK` and `QUEUED` lie between the refusals, and each run then cost three times its
+The first version began a run at every refusal. A later independent test sent 500,000 transactions, whose `OK` and `QUEUED` lie between the refusals, and each run then cost three times its
 text. A run now begins only after three refusals in a row. Transactions still make none, so about 650,000 of them behind a failure fill the session: that is a known issue.
 
 **Tests.** `failures::a_client_that_reads_only_after_a_long_pipeline_is_not_stopped_by_its_refusals`, and the script `outage-hangs-long-pipeline`.

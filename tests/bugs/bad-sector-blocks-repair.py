@@ -3,7 +3,7 @@
 Promise: a lost node is declared dead after `dead_after`, and repaired with no operator.
 Trigger: in a cluster of three, one node has met a bad sector once, and is restarted at each exit. Another node is lost, and
 operators add a new one.
-Expected: the dead node's copies are replaced at once, as in ef283585.
+Expected: the dead node's copies are replaced at once.
 Got: the first node is "stalled" in all its ranges, so the map finds no healthy majority, and orders no repair until
 that runs out, after 10 times `dead_after`. `health` says to bring nodes back or sign a rebuild.
 CONTROL=1: the sector can be read again at the restart.

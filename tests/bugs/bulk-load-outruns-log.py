@@ -2,7 +2,7 @@
 
 Trigger: a router with --log-writes logs to a pipe that is read steadily at 1 MB a second, some 5,000 lines, as
 a journal or log shipper does. One client pipelines 800 MSETs of 100 keys. Another logs in and writes by turns.
-Expected: the load goes at the log's pace, as before 8cdd8079, and nothing fails.
+Expected: the load goes at the log's pace, and nothing fails.
 Got: the router reads on, far ahead of the log, and then refuses most of the load with NOLOG.
 CONTROL=1 reads the pipe at full speed.
 """

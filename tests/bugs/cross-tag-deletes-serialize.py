@@ -2,7 +2,7 @@
 
 Trigger: no fault. One pipeline of `DEL a{n} b{n}`, `SET a{n}`, `SET b{n}` for 1,400 values of n: no two n
 share a key or a tag.
-Expected: a few round trips, as with a DEL for each key (and as on ef283585). Got: one round trip with a sync
+Expected: a few round trips, as with a DEL for each key. Got: one round trip with a sync
 for each n, since a gate holds back all later entries of every lane. It is a bug here if it takes 10 times as
 long as with single deletes.
 CONTROL=1 deletes each key on its own both times.

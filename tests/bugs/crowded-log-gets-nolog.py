@@ -1,7 +1,7 @@
 """A bulk load is slowed and not refused, and NOLOG means that the router cannot write its log.
 
 Trigger: the log is a pipe that is read steadily at 1 MB a second. 190 clients each send MSETs of 100 keys, one at a time.
-Got: since 66fc726a some get NOLOG or TRYAGAIN. Before it all were served within 4 s. CONTROL=1 has 100 clients.
+Got: some get NOLOG or TRYAGAIN. CONTROL=1 has 100 clients.
 """
 
 import collections

@@ -1,4 +1,4 @@
-"""A deep pipeline is slowed and not refused, in an idle cluster. What 4d0ac668 left of `duplicate-record-fails-bulk-load`.
+"""A deep pipeline is slowed and not refused, in an idle cluster. A variant of `duplicate-record-fails-bulk-load`.
 
 Trigger: a user with write-once records pipelines one posting whose record exists, and then 20,000 debits of an account
 that is empty.

@@ -1,7 +1,7 @@
 """A pipeline of DELs across tags does not take a round trip for each.
 
 Trigger: 3,000 pipelined `DEL {index}:n item:n`, all on different keys, with no other write and no fault.
-Expected: about as fast as the same keys in 6,000 DELs of one key, as on ef283585.
+Expected: about as fast as the same keys in 6,000 DELs of one key.
 Got: a round trip and a sync for each, since each DEL is held until the one before it has succeeded.
 CONTROL=1 gives each DEL two tags of its own.
 """

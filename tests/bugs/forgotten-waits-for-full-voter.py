@@ -1,6 +1,6 @@
 """With one follower's disk full, a router whose numbers are below a range's floor can never write to that range.
 
-Promise: one failed copy stops no range, and no date is trusted. It came with 16e3f8c9.
+Promise: one failed copy stops no range, and no date is trusted.
 Trigger: router1 has in the past been started with its date a day ahead, until the range has dropped one of its
 threads. Its date is right again, and it restarts and serves. Then one follower's disk fills up, and router1
 restarts once more.

@@ -4,7 +4,7 @@ Promise: a range serves its writes while two of its three voters are sound, what
 Trigger: one follower's disk is full, so it answers pings and takes no entries. A range has had to drop replies.
 By default, 32 clients send GETSET on a value of 1 MB at once, twice a second. No date is wrong.
 With DATE=1 a router once ran with its date a day ahead, for 32 such GETSETs. Later a router restarts, and sends INCR.
-Expected: the writes succeed, as they do with that follower stopped (STOPPED=1), and in ef283585.
+Expected: the writes succeed, as they do with that follower stopped (STOPPED=1).
 Got: the leader waits for the full follower's disclaimer, and ends the wait with `Interrupted`. So the router never
 learns which number to pass. With DATE=1 every write of that router to the range gets UNKNOWN after 3.5 s.
 REFILL=1 empties that follower's disk instead, and it is refilled at 1 MiB/s. CONTROL=1 leaves the disk alone.

@@ -1,7 +1,7 @@
 """When a command fails, commands for other tags go on (docs/commands.md), and only ranges that lack a majority stop.
 
 Trigger: one range has no majority. A pipeline has one GET for it, and then 50,000 SETs for sound ranges.
-Expected: the GET gets TRYAGAIN, and every SET OK, as before cf945101.
+Expected: the GET gets TRYAGAIN, and every SET OK.
 Got: all but the first 4,000 or so get "TRYAGAIN the cluster is overloaded", in an idle cluster.
 CONTROL=1 leaves out the GET. LARGE=1 has 20 SETs of 500 kB in place of the 50,000.
 """

@@ -1,4 +1,4 @@
-"""In an outage of the nodes, writes get NOLOG from a router whose access log is sound. It came with 3ead6dea.
+"""In an outage of the nodes, writes get NOLOG from a router whose access log is sound.
 
 Promise: NOLOG means "this router cannot write its access log. Use another" (commands.md). A command that runs
 out of time behind others gets TRYAGAIN, which clients send again.

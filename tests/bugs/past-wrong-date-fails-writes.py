@@ -5,7 +5,7 @@ Trigger: router1 is started a few times with its date a day ahead, until its thr
 under 256 sessions (here 16 starts of 16 threads; 64 starts of 4 would do, as would fewer beside more routers). Its
 date is put right, and it restarts. Clients then write through both routers, one command on each connection at a time.
 With MANY=1: no date is wrong. Twenty routers of 16 threads run, so that over 256 threads write to one range.
-Expected: every write succeeds, as in ef283585.
+Expected: every write succeeds.
 Happens: the range keeps the ended sessions, whose numbers are highest, and drops each live one as soon as it has
 written. That raises the floor over other threads' numbers, whose writes get UNKNOWN, until the date catches up.
 CONTROL=1: the same starts with the right date. With MANY=1, 8 threads each.

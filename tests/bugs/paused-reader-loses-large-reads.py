@@ -2,7 +2,7 @@
 
 Trigger: in a sound, idle cluster, a client pipelines 6,000 GETs of 200 kB values and handles each reply as it
 comes, in 50 ms. After 3 s it stops for 2 s, as for a flush or a garbage collection, and then reads on.
-Expected: every value, as before cf945101.
+Expected: every value.
 Got: the router takes the pause for an outage, and sends nothing more even when the client reads again.
 CONTROL=1 does not stop.
 """

@@ -2,7 +2,7 @@
 
 Trigger: a DEL of over 256 keys across tags starts while its connection has 1,024 unanswered commands or parts.
 Got: only its first 256 keys are logged. Alone it then waits 3.75 s and gets NOLOG. With another command of over
-256 keys behind it, it runs, and the rest of its keys are deleted with no line in the log. It came with 66fc726a.
+256 keys behind it, it runs, and the rest of its keys are deleted with no line in the log.
 CONTROL=1 sends the same commands, but waits for each one's reply.
 """
 

@@ -3,7 +3,7 @@
 Promise: docs/operating.md: a rebuild retires the nodes that it is given, and brings back their ranges.
 Trigger: n1 was replaced under its own name, and all was repaired. Later n1 is lost under a hold, so it is not called dead.
 n2 and n3 are lost too, and operators draft `rebuild n1 n2 n3`.
-Expected: R1 refuses until n1 is dead, as in fbbc755e.
+Expected: R1 refuses until n1 is dead.
 Got: the draft takes "n1" for the retired node. It goes through without n1, whose ranges stay down. Or, if n1 shares a range
 with both others, it advises to "name it as lost too".
 CONTROL=1: n1 was never replaced.

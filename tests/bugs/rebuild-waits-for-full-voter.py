@@ -2,7 +2,7 @@
 
 Promise: after a rebuild the range serves again, with the survivor and one sound voter.
 Trigger: a range loses two copies for good, and operators rebuild it. One of its new voters runs, with a full disk.
-Expected: the other new voter takes the survivor's image, and the keys are served, as in ef283585.
+Expected: the other new voter takes the survivor's image, and the keys are served.
 CONTROL=1 fills no disk.
 """
 

@@ -1,6 +1,6 @@
 """Repeats of ONCE writes use up the reserve of full disks, and the range then serves neither reads nor deletes.
 
-Promise: a node whose disk is nearly full takes reads and deletes. It came with 7fd019a0.
+Promise: a node whose disk is nearly full takes reads and deletes.
 Trigger: every disk is nearly full, and clients send `ONCE id SET key value` again for writes that were made.
 Expected: the first replies or DISKFULL, and reads and deletes go on.
 Got: each repeat is logged with its whole value, though it changes nothing. A disk runs out, and its node waits for space.

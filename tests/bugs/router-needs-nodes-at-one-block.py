@@ -5,7 +5,7 @@ approver". The manual says that it replays the log while nodes have not confirme
 Trigger: every process is killed while ranges split. All the nodes start again, and the approvers do not. Each node has saved its
 map at another block, and can confirm no other. A new router then starts.
 HALF=1 is another trigger: two of six nodes have died and been repaired around, and a third fails with the approvers.
-Expected: the new router serves every key, as the old one does, and as it did before 90c15701.
+Expected: the new router serves every key, as the old one does.
 Got: it stays at block 0, and refuses the keys that have moved since, until an approver returns.
 CONTROL=1: the log is quiet at the kill, or with HALF=1 no third node fails.
 """

@@ -88,7 +88,7 @@ enum Command {
     /// Back up a live cluster to a folder or an S3-compatible store, or verify a backup
     #[command(subcommand)]
     Backup(backup::Command),
-    /// Load a backup into a new, empty cluster
+    /// Load a backup into a new, empty cluster, or a part of one into a cluster in use
     Restore(backup::restore::Args),
     /// Add, change, remove or list the users who may log in to routers
     User(users::Args),

@@ -77,7 +77,8 @@ pub enum Amendment {
         #[arg(long, value_name = "NAME")]
         remove: Vec<String>,
     },
-    /// Put this release's rules in force. It is refused until every process runs this release. There is no way back
+    /// Put this release's rules in force. It is refused until every process runs this release, apart from nodes and
+    /// approvers that are down. There is no way back
     Upgrade {
         /// A router that may go on with DELRANGE, which version 3 of the rules refuses to any other. May be repeated
         #[arg(long, value_name = "NAME")]

@@ -18,7 +18,7 @@ use crate::upkeep::selection::serving;
 pub struct Args {
     /// The node to ask
     node: String,
-    /// List the rows that snapshots and settlements have replaced, instead of the writes that were dropped
+    /// List the rows that images and settlements have replaced, instead of the writes that were dropped
     #[arg(long)]
     rows: bool,
     /// List other nodes' versions of disputed rows instead
