@@ -295,6 +295,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [A start with 36,000 copies on a node took up to minutes](many-ranges-start-slowly.md)
 - [A range stopped when its followers' memory was cut during an outage](memory-cut-in-outage.md)
 - [A merge during a backup let the upper range's ids expire](merge-during-backup-drops-ids.md)
+- [A merge that an earlier release had logged gave another list of snapshots](merge-replays-differently.md)
 - [A range that kept absorbing its neighbours never ticked](merges-stop-id-clock.md)
 - [A map that an epoch had left wrong got honest nodes accused](mistaken-map-accuses-honest-image.md)
 - [A removal waited for ever for a voter that answered pings](move-waits-for-partly-cut-voter.md)

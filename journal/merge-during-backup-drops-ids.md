@@ -10,4 +10,4 @@
 
 **Test.** `merged_ranges_keep_the_ids_that_either_had_at_a_backups_moment`.
 
-**Cost.** The day for which a backup may keep its snapshot is shorter there by the difference. A copy that applies, after the upgrade, a merge that its fellows applied before it can differ from them in that one row while the backup lasts; the comparison mends that.
+**Cost.** The day for which a backup may keep its snapshot is shorter there by the difference. Under rules before version 4 [a merge waits for the backup instead](merge-replays-differently.md).

@@ -10,7 +10,7 @@ use countersign_types::snapshot::{
     LEASE_MS, Listed, MAX_LIFE_MS, MAX_OPEN, Phase, RangeReply, RangeStep, STOPPED_AFTER_MS, SnapshotId,
     UNKEPT_LIFE_MS,
 };
-use countersign_types::{Bytes, Millis, Span, codec};
+use countersign_types::{Bytes, Millis, RulesVersion, Span, codec};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -75,15 +75,21 @@ impl List {
 
     /// Whether the same snapshots are open, and number their old values alike.
     pub fn is_like(&self, other: &Self) -> bool {
-        self.open.len() == other.open.len() && self.joined(other).open.len() == self.open.len()
+        self.open.len() == other.open.len() && self.open.iter().all(|own| other.same_as(own).is_some())
+    }
+
+    fn same_as(&self, own: &Open) -> Option<&Open> {
+        self.open.iter().find(|open| (open.id, open.epoch) == (own.id, own.epoch))
     }
 
     /// The list of two ranges that merge. A snapshot that only one has, or that they number differently, ends.
-    pub fn joined(&self, other: &Self) -> Self {
+    /// `rules` are those of the merge's order: a step that an earlier release logged must still give what it gave there.
+    pub fn joined(&self, other: &Self, rules: RulesVersion) -> Self {
         let both = |own: &Open| {
-            let theirs = other.open.iter().find(|open| (open.id, open.epoch) == (own.id, own.epoch))?;
+            let theirs = other.same_as(own)?;
             // The ranges' clocks may have run differently, and a backup must keep the ids of both.
-            let since_ms = if own.id.is_backups() { own.since_ms.min(theirs.since_ms) } else { own.since_ms };
+            let takes_earlier = own.id.is_backups() && rules >= RulesVersion::V4;
+            let since_ms = if takes_earlier { own.since_ms.min(theirs.since_ms) } else { own.since_ms };
             Some(Open { since_ms, until_ms: own.until_ms.max(theirs.until_ms), ..own.clone() })
         };
         Self { epoch: self.epoch.max(other.epoch), open: self.open.iter().filter_map(both).collect() }
@@ -218,13 +224,26 @@ mod tests {
 
     use super::*;
 
+    fn backed_up_at(since_ms: Millis) -> List {
+        let id = SnapshotId::new(Owner::BACKUP, 0);
+        List { epoch: 1, open: vec![Open { id, epoch: 1, since_ms, until_ms: 99 }].into() }
+    }
+
     #[test]
     fn merged_ranges_keep_the_ids_that_either_had_at_a_backups_moment() {
-        let id = SnapshotId::new(Owner::BACKUP, 0);
-        let [early, late] = [10, 50].map(|since_ms| List {
-            epoch: 1,
-            open: vec![Open { id, epoch: 1, since_ms, until_ms: 99 }].into(),
-        });
-        assert_eq!([late.joined(&early), early.joined(&late)].map(|it| it.backed_up_at()), [Some(10); 2]);
+        let ([early, late], rules) = ([10, 50].map(backed_up_at), RulesVersion::NEWEST);
+        assert_eq!(
+            [late.joined(&early, rules), early.joined(&late, rules)].map(|it| it.backed_up_at()),
+            [Some(10); 2]
+        );
+    }
+
+    #[test]
+    fn a_merge_under_earlier_rules_gives_the_list_that_it_gave_in_earlier_releases() {
+        let [early, late] = [10, 50].map(backed_up_at);
+        for rules in [RulesVersion::V2, RulesVersion::V3] {
+            assert_eq!(late.joined(&early, rules), late);
+            assert_eq!(early.joined(&late, rules), early);
+        }
     }
 }

@@ -41,7 +41,8 @@ pub fn finish(
         unreachable!("a copy without its partner does not apply the step")
     };
     // A step that 0.3.0 logged must still give what it gave there.
-    let is_new = env.chain.ledger().lineage().as_of(change.warrant.header.charter).rules >= RulesVersion::V3;
+    let rules = env.chain.ledger().lineage().as_of(change.warrant.header.charter).rules;
+    let is_new = rules >= RulesVersion::V3;
     let summary = &mut copy.summary;
     summary.sessions.absorb(&upper.sessions);
     summary.sessions.fit(store)?;
@@ -65,7 +66,7 @@ pub fn finish(
     // The two clocks can be days apart.
     let [own_lead, other_lead] =
         clocks.map(|clock_ms| if is_new { clock_ms - summary.clock.ms() } else { 0 });
-    let joined = own.clone().set_back(own_lead).joined(&other.set_back(other_lead));
+    let joined = own.clone().set_back(own_lead).joined(&other.set_back(other_lead), rules);
     summary.keeping = joined.keeping();
     // A snapshot may have been renewed since either half began to count.
     copy.clock_seen = counted.filter(|_| summary.keeping.is_none());

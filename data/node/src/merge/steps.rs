@@ -8,7 +8,7 @@ use countersign_rules::step::Stage;
 use countersign_types::block::Warrant;
 use countersign_types::disk::{DiskError, Store};
 use countersign_types::order::{Change, Order, Step, Task};
-use countersign_types::{Millis, Span};
+use countersign_types::{Millis, RulesVersion, Span};
 
 use crate::env::Env;
 use crate::limits::*;
@@ -140,5 +140,10 @@ pub fn keeps_snapshots(copy: &State, store: &mut dyn Store, env: &Env) -> Result
         return Ok(false);
     };
     let own = List::load(&copy.shape().span, &mut Newest(&copy.ahead, store))?;
-    Ok(own.is_like(&List::load(&other, store)?))
+    // Under earlier rules the merged range has the lower one's moment, by which a backup could lose the upper one's ids.
+    let is_new = |warrant: Arc<Warrant>| {
+        env.chain.ledger().lineage().as_of(warrant.header.charter).rules >= RulesVersion::V4
+    };
+    let keeps_ids = own.backed_up_at().is_none() || env.chain.warrant(copy.range()).is_some_and(is_new);
+    Ok(keeps_ids && own.is_like(&List::load(&other, store)?))
 }

@@ -7,7 +7,7 @@ use countersign_types::snapshot::{
     LEASE_MS, MAX_OPEN, Manage, Managed, Owner, Phase, RangeStep, Refusal, SnapshotId,
 };
 use countersign_types::wire::replica::{Body, Cursor, ReplicaMessage};
-use countersign_types::{Message, Millis, ProcessId, Span};
+use countersign_types::{Message, Millis, ProcessId, RulesVersion, Span};
 
 use crate::altered::bodies;
 use crate::cluster::{Cluster, FIRST, Sent, bytes};
@@ -263,4 +263,39 @@ fn a_range_that_keeps_absorbing_its_neighbours_loses_no_time() {
     let clock_ms = |body| if let Body::AskElapsed(asked) = body { Some(asked.from.ms()) } else { None };
     let reached_ms = cluster.history.iter().flat_map(bodies).filter_map(clock_ms).max().unwrap();
     assert!((cluster.now_ms() - 2 * TICK_MS..cluster.now_ms()).contains(&reached_ms), "{reached_ms}");
+}
+
+#[test]
+fn a_merge_keeps_a_backups_earlier_moment_and_under_earlier_rules_waits_for_its_end() {
+    let stops_lower_clock = |sent: &Sent| {
+        let Message::Replica(ReplicaMessage::Notes { notes, .. }) = &sent.message else { return false };
+        notes.iter().any(|note| note.range == FIRST && matches!(note.body, Body::AskElapsed(_)))
+    };
+    for rules in [RulesVersion::V3, RulesVersion::V4] {
+        let mut cluster = Cluster::under(rules, 3, 2);
+        ["a", "z"].into_iter().for_each(|key| cluster.write(key));
+        // The clocks tick often while a snapshot is open, and must get far enough to be set back.
+        create(&mut cluster, 90_000, Owner::default()).unwrap();
+        cluster.run(120_000);
+        let snapshot = begin_backup(&mut cluster);
+        let age_ms = |cluster: &mut Cluster, key| {
+            let step = RangeStep { span: Span::prefixed(key), snapshot, phase: Phase::List };
+            match cluster.ask(0, Command::Snapshot(step.into())) {
+                Ok(Reply::Snapshot(reply)) => reply.open.last().unwrap().age_ms,
+                other => panic!("{other:?}"),
+            }
+        };
+        cluster.lose(stops_lower_clock);
+        cluster.run(60_000);
+        let [lower_ms, upper_ms] = [b"a", b"z"].map(|key| age_ms(&mut cluster, key));
+        assert!(lower_ms < upper_ms);
+
+        cluster.order_merge();
+        cluster.run(2_000);
+        assert_eq!(cluster.map().range_count(), if rules == RulesVersion::V4 { 1 } else { 2 });
+        assert!(age_ms(&mut cluster, b"z") >= upper_ms, "rules {rules}");
+        cluster.heal();
+        cluster.ask(0, Command::Snapshots(Manage::Drop(snapshot).into())).unwrap();
+        cluster.run_until("they merged", |it| it.map().range_count() == 1);
+    }
 }
