@@ -357,6 +357,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [A repair over a slow link sent its data six times](repair-slow-link.md)
 - [An alert lost the key on which copies differed](repeat-hides-the-key.md)
 - [Replaced batches hid the report of a flood](replaced-batches-hide-flood.md)
+- [A repeat that was changed, or had others behind it, ran without its `WATCH`](changed-exec-loses-watch.md)
 - [A transaction that was sent again ran without its `WATCH`](resent-exec-loses-watch.md)
 - [A restore dropped keys that begin `countersign:unfinished-restore`](reserved-prefix-dropped.md)
 - [Ordinary restarts raised `late-statement` against honest nodes](restart-raises-late-statement.md)

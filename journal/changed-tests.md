@@ -213,3 +213,5 @@ Another reader who wrote none of it found sixteen rows as strict, and three loos
 
 No one else has checked these later changes: the simulator's excuse for [a holder's restart](second-images.md); the small disk of the store's tests, which now refuses what does not fit; the planted bug `one-source-unsigned`,
 which no longer names the simulator and so is looser; and the scripts `flipped-key-never-mended` and `emptied-beside-lost-advice-circles`, which follow their fixes.
+
+Nor has anyone checked this one. `a_watched_transaction_that_failed_aborts_if_it_is_sent_again_without_its_watch` expected a changed repeat to run, which was [a bug](changed-exec-loses-watch.md). It now expects an abort.

@@ -10,7 +10,7 @@
 
 **Rejected.** Keeping the watches, or aborting whatever comes next, would spoil the next borrower's transaction on a pooled connection.
 
-**Left.** A client that pipelines the next `WATCH` behind its `EXEC`, or changes its commands, must itself begin again at `WATCH`. The manual now says so.
+**Left.** A client that pipelined the next `WATCH` behind its `EXEC`, or changed its commands, still lost its watch. [That was fixed later](changed-exec-loses-watch.md), partly in the way rejected here.
 
 **Test.** `a_watched_transaction_that_failed_aborts_if_it_is_sent_again_without_its_watch`.
 

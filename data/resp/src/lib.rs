@@ -28,6 +28,7 @@ mod lanes;
 mod limits;
 mod listing;
 mod login;
+mod lost_watches;
 mod parser;
 mod purge;
 mod refused_keys;

@@ -7,7 +7,7 @@
 //! A `WATCH` that gets no mark aborts the next transaction on its tag. One on another tag could never have been
 //! its own: a pool has lent the connection again, and stock clients send no `UNWATCH` after a `WATCH` that failed.
 //!
-//! An `EXEC` that fails uses up its watches too. If its client sends the same commands again without them, they abort.
+//! An `EXEC` that fails uses up its watches too. If its client sends it again without them, [it aborts](crate::lost_watches).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::BuildHasher;
@@ -20,6 +20,7 @@ use foldhash::fast::FixedState;
 
 use crate::frame::Frame;
 use crate::limits::MAX_WATCHED_KEYS;
+use crate::lost_watches::{LostWatches, Print};
 
 /// The commands since `MULTI`.
 #[derive(Debug, Default)]
@@ -32,14 +33,6 @@ struct Queue {
     doomed: bool,
 }
 
-/// The last transaction that had watches, by the hash of its operations. `WATCH` runs alone, so no `EXEC` before it
-/// is unanswered.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Guarded {
-    Unanswered(u64),
-    Failed(u64),
-}
-
 #[derive(Debug, Default)]
 pub(crate) struct Transaction {
     watches: BTreeMap<Bytes, Mark>,
@@ -49,7 +42,7 @@ pub(crate) struct Transaction {
     failed_tags: BTreeSet<u64>,
     /// Whether the next `EXEC` aborts, whatever its tag.
     watch_refused: bool,
-    guarded: Option<Guarded>,
+    pub(crate) lost: LostWatches,
     queue: Option<Queue>,
     bytes: usize,
 }
@@ -66,13 +59,12 @@ impl Transaction {
     }
 
     pub(crate) fn buffered_bytes(&self) -> usize {
-        self.bytes
+        self.bytes + self.lost.bytes()
     }
 
     /// Notes the keys, and returns one that needs a mark, if any does. They share a range, so one mark serves all.
     pub(crate) fn watch(&mut self, keys: Vec<Bytes>) -> Result<Option<Bytes>, Frame> {
         self.drop_unmarked();
-        self.guarded = None;
         keys.into_iter().try_for_each(|key| self.add_watch(key))?;
         Ok(self.unmarked.first().cloned())
     }
@@ -105,23 +97,7 @@ impl Transaction {
 
     /// Forgets the watches and the queue.
     pub(crate) fn discard(&mut self) {
-        *self = Self { guarded: self.guarded, ..Self::default() };
-    }
-
-    pub(crate) fn unwatch(&mut self) {
-        *self = Self::default();
-    }
-
-    /// For the reply to each `EXEC`, as it is given.
-    pub(crate) fn note_reply(&mut self, frame: &Frame) {
-        if let Some(Guarded::Unanswered(hash)) = self.guarded {
-            self.guarded =
-                (frame.asks_for_repeat() || frame.asks_for_room()).then_some(Guarded::Failed(hash));
-        }
-    }
-
-    pub(crate) fn awaits_reply(&self) -> bool {
-        matches!(self.guarded, Some(Guarded::Unanswered(_)))
+        *self = Self { lost: std::mem::take(&mut self.lost), ..Self::default() };
     }
 
     /// Forgets the queue, but leaves the watches to guard the client's next try.
@@ -152,12 +128,13 @@ impl Transaction {
         }
     }
 
-    pub(crate) fn execute(&mut self) -> Execution {
+    /// Its client `has_heard` of every failure on its tag, or could have.
+    pub(crate) fn execute(&mut self, has_heard: bool) -> Execution {
+        let tag = self.first_key().map(tag_hash);
         let is_unguarded = self.watch_refused
-            || (!self.failed_tags.is_empty()
-                && self.first_key().is_none_or(|key| self.failed_tags.contains(&tag_hash(key))));
-        let Self { watches, queue, guarded, .. } = std::mem::take(self);
-        self.guarded = guarded;
+            || (!self.failed_tags.is_empty() && tag.is_none_or(|tag| self.failed_tags.contains(&tag)));
+        let Self { watches, queue, lost, .. } = std::mem::take(self);
+        self.lost = lost;
         let Queue { ops, replies, doomed, .. } = queue.unwrap_or_default();
         if doomed {
             return Execution::Reply(Frame::error(
@@ -166,10 +143,9 @@ impl Transaction {
             ));
         }
         let hash = || FixedState::default().hash_one(codec::encode(&ops));
-        let has_lost_watches =
-            self.guarded.take_if(|it| matches!(it, Guarded::Failed(of) if *of == hash())).is_some();
-        if !watches.is_empty() {
-            self.guarded = Some(Guarded::Unanswered(hash()));
+        let has_lost_watches = tag.is_some_and(|tag| self.lost.is_repeat(tag, hash, has_heard));
+        if let Some(tag) = tag.filter(|_| !watches.is_empty()) {
+            self.lost.await_reply(Print { tag, ops: hash() });
         }
         if is_unguarded || has_lost_watches {
             Execution::Reply(Frame::NullArray)
@@ -211,7 +187,7 @@ impl Transaction {
         Frame::Status("QUEUED")
     }
 
-    fn first_key(&self) -> Option<&[u8]> {
+    pub(crate) fn first_key(&self) -> Option<&[u8]> {
         let watched = self.watches.keys().next().or(self.unmarked.first()).map(|key| &key[..]);
         watched.or_else(|| self.queue.as_ref()?.ops.first().map(Op::key))
     }

@@ -157,8 +157,8 @@ impl Session {
     fn answer(&mut self, service: &mut Service, frame: Frame) {
         let entry = &self.lanes[self.lanes.answered];
         service.counts.record(entry.name, Some(&frame), service.now_ms.saturating_sub(entry.arrived_ms));
-        if self.transaction.awaits_reply() && entry.name.is_some_and(|it| it.name() == "exec") {
-            self.transaction.note_reply(&frame);
+        if self.transaction.lost.awaits_reply() && entry.name.is_some_and(|it| it.name() == "exec") {
+            self.transaction.lost.note_reply(&frame);
         }
         let (protocol, is_whole) = (entry.protocol, entry.part.is_none());
         let is_across_tags = entry.writes() && (!is_whole || entry.is_purge());

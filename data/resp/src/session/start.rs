@@ -6,7 +6,7 @@ use countersign_types::command::{Command, Op};
 use countersign_types::keys::group;
 use countersign_types::{Bytes, Span};
 
-use super::Session;
+use super::{Session, lane_of};
 use crate::access::Event;
 use crate::bars::Scope;
 use crate::frame::Frame;
@@ -19,7 +19,7 @@ use crate::purge::Purge;
 use crate::request::{CommandId, Request};
 use crate::scatter::Scatter;
 use crate::service::Service;
-use crate::transaction::{Execution, cross_slot, tag_hash};
+use crate::transaction::{Execution, Transaction, cross_slot, tag_hash};
 
 /// Each that goes to the cluster says whether it writes.
 pub(super) enum Start {
@@ -72,7 +72,7 @@ impl Session {
             Request::Quit => Ok(Start::Done(Frame::OK)),
             Request::Reset => {
                 self.login.reset();
-                self.transaction.unwatch();
+                self.transaction = Transaction::default();
                 Ok(Start::Done(Frame::Status("RESET")))
             }
             Request::Login(request) if !self.transaction.is_open() || !self.is_authenticated() => {
@@ -99,7 +99,10 @@ impl Session {
             Request::Info(sections) => self.start_count(service, Some(sections)),
             Request::Unwatch => {
                 self.login.user()?;
-                self.transaction.unwatch();
+                self.transaction.discard();
+                if self.bars.is_empty() {
+                    self.transaction.lost.forget();
+                }
                 Ok(Start::Done(Frame::OK))
             }
             Request::Multi => {
@@ -128,15 +131,28 @@ impl Session {
                 self.transaction.discard();
                 Ok(Start::Done(Frame::OK))
             }
-            Request::Exec => Ok(match self.transaction.execute() {
-                Execution::Reply(frame) => Start::Done(frame),
-                Execution::Send { command, replies } => {
-                    let writes = command.ops().iter().any(Op::writes);
-                    self.note_writes(service, command.ops())?;
-                    Start::Send(command, Task::Exec { replies }, writes)
-                }
-            }),
+            Request::Exec => self.start_exec(service),
             _ => Err(not_in_transaction()),
+        }
+    }
+
+    fn start_exec(&mut self, service: &mut Service) -> Result<Start, Frame> {
+        let has_heard = self.transaction.first_key().is_none_or(|key| self.has_heard(service, key));
+        Ok(match self.transaction.execute(has_heard) {
+            Execution::Reply(frame) => Start::Done(frame),
+            Execution::Send { command, replies } => {
+                let writes = command.ops().iter().any(Op::writes);
+                self.note_writes(service, command.ops())?;
+                Start::Send(command, Task::Exec { replies }, writes)
+            }
+        })
+    }
+
+    /// Whether the request that is being started came after the replies to all failed writes on this key's tag had left.
+    fn has_heard(&self, service: &Service, key: &[u8]) -> bool {
+        self.bars.is_empty() || {
+            let lane = lane_of(service, key);
+            !self.bars.covers(lane) && self.bars.full(lane).is_none()
         }
     }
 
@@ -162,6 +178,12 @@ impl Session {
         for key in &keys {
             self.allow(service, |user| user.check_key(key))?;
             check_limits(&Command::Watch { key: key.clone() })?;
+        }
+        if let Some(key) = keys.first().filter(|key| self.has_heard(service, key)) {
+            self.transaction.lost.begin_again(tag_hash(key));
+        }
+        if self.bars.is_empty() {
+            self.transaction.lost.go_on();
         }
         let Some(key) = self.transaction.watch(keys)? else { return Ok(Start::Done(Frame::OK)) };
         Ok(Start::Send(Command::Watch { key }, Task::Watch, false))

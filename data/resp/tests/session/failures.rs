@@ -249,7 +249,7 @@ fn a_watched_transaction_that_failed_aborts_if_it_is_sent_again_without_its_watc
     for failure in [Failure::Unavailable, Failure::Unknown, Failure::DiskFull] {
         for (again, replies) in [
             ("MULTI; SET a 1; EXEC", "+OK +QUEUED *-1"),
-            ("MULTI; SET a 2; EXEC; MULTI; SET a 1; EXEC", "+OK +QUEUED *1 +OK +OK +QUEUED *-1"),
+            ("MULTI; SET a 2; EXEC; MULTI; SET a 1; EXEC", "+OK +QUEUED *-1 +OK +QUEUED *-1"),
             ("WATCH a; MULTI; SET a 1; EXEC", "+OK +OK +QUEUED *1 +OK"),
             ("UNWATCH; MULTI; SET a 1; EXEC", "+OK +OK +QUEUED *1 +OK"),
         ] {
@@ -264,4 +264,64 @@ fn a_watched_transaction_that_failed_aborts_if_it_is_sent_again_without_its_watc
     }
     let twice = "WATCH a; MULTI; SET a 1; EXEC; MULTI; SET a 1; EXEC";
     World::new().script(&format!("{twice} => +OK +OK +QUEUED *1 +OK +OK +QUEUED *1 +OK"));
+}
+
+/// Has the first `EXEC` of these requests fail, and runs the rest.
+fn fail_exec(requests: &str, failure: Failure) -> World {
+    let mut world = World::new();
+    world.script("WATCH a; MULTI; SET a 1 => +OK +OK +QUEUED");
+    world.send(requests);
+    let exec = world.take_only_command();
+    world.fail(exec, failure);
+    world.run_commands();
+    assert!(world.take_output().starts_with('-'));
+    world
+}
+
+#[test]
+fn nothing_that_was_sent_behind_a_failed_exec_lets_its_repeat_run_unguarded() {
+    for failure in [Failure::Unavailable, Failure::Unknown, Failure::DiskFull] {
+        for behind in [
+            "PING",
+            "UNWATCH",
+            "WATCH a",
+            "WATCH b; UNWATCH",
+            "WATCH b; MULTI; SET b 1; EXEC",
+            "WATCH a; MULTI; GET a; EXEC",
+            "WATCH b; UNWATCH; MULTI; SET a 1; EXEC",
+        ] {
+            for value in [1, 2] {
+                let mut world = fail_exec(&format!("EXEC; {behind}"), failure.clone());
+                let replies = world.call(&format!("MULTI; SET a {value}; EXEC"));
+                assert_eq!(replies, "+OK +QUEUED *-1", "{failure:?}, {behind}, {value}");
+                world.script("WATCH a; MULTI; SET a 1; EXEC => +OK +OK +QUEUED *1 +OK");
+            }
+        }
+    }
+}
+
+#[test]
+fn each_failed_transaction_of_a_pipeline_aborts_if_it_is_sent_again_without_its_watch() {
+    let mut world = World::new();
+    world.send("WATCH a; MULTI; SET a 1; EXEC; WATCH b; MULTI; SET b 1; EXEC");
+    for _ in ["a", "b"] {
+        let watch = world.take_only_command();
+        world.complete(watch);
+        let exec = world.take_only_command();
+        world.fail(exec, Failure::Unavailable);
+    }
+    world.take_output();
+    world.script("MULTI; SET a 1; EXEC; MULTI; SET b 2; EXEC => +OK +QUEUED *-1 +OK +QUEUED *-1");
+}
+
+#[test]
+fn a_failed_exec_spoils_no_transaction_that_cannot_be_its_repeat() {
+    for between in
+        ["UNWATCH", "WATCH a", "WATCH b; MULTI; EXEC", "MULTI; SET a 1; EXEC", "MULTI; SET a 3; EXEC"]
+    {
+        let mut world = fail_exec("EXEC", Failure::Unavailable);
+        world.script("MULTI; SET c 1; EXEC => +OK +QUEUED *1 +OK");
+        world.call(between);
+        world.script("MULTI; SET a 2; EXEC => +OK +QUEUED *1 +OK");
+    }
 }
