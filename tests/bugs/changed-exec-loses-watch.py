@@ -27,14 +27,14 @@ with Cluster(nodes=3, racks=3, ranges=1, dead_after="10m") as c:
     second, nodes, lost = c.conn(), c.named(role="node"), []
     for case, (stamp, behind) in CASES.items():
         key, first = f"{{{case}}}balance", c.conn()
-        until(lambda: first("SET", key, 100) == b"OK", 20, "the range serves")  # noqa: B023
+        until(lambda: first("SET", key, 100) == b"OK", 20, "the range serves")
         assert first("WATCH", key) == b"OK"
         c.send(nodes, signal.SIGSTOP)
         first("GET", "other")  # By its end the router knows that no node answers.
         refusal = first.pipe(debit(case, 100, 1) + behind)[3]
         c.send(nodes, signal.SIGCONT)
         assert isinstance(refusal, Err) and refusal.startswith("TRYAGAIN"), refusal
-        until(lambda: second("ONCE", "deposit", "INCRBY", key, 1000) == 1100, 30, "the deposit")  # noqa: B023
+        until(lambda: second("ONCE", "deposit", "INCRBY", key, 1000) == 1100, 30, "the deposit")
         time.sleep(0.2)
         balance = int(first.pipe([("WATCH", key), ("GET", key)])[1]) if os.environ.get("CONTROL") else 100
         first.pipe(debit(case, balance, stamp))

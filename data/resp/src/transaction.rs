@@ -31,6 +31,8 @@ struct Queue {
     /// Those that `ops` name.
     keys: usize,
     doomed: bool,
+    /// Whether its user has changed meanwhile.
+    has_lapsed: bool,
 }
 
 #[derive(Debug, Default)]
@@ -128,8 +130,19 @@ impl Transaction {
         }
     }
 
+    /// The same, because its user has changed. The same commands may be sent again, so that `EXEC` leaves the watches on.
+    pub(crate) fn lapse(&mut self) {
+        if let Some(queue) = &mut self.queue {
+            queue.has_lapsed = true;
+        }
+    }
+
     /// Its client `has_heard` of every failure on its tag, or could have.
     pub(crate) fn execute(&mut self, has_heard: bool) -> Execution {
+        if self.queue.as_ref().is_some_and(|queue| queue.has_lapsed) {
+            self.discard_queue();
+            return Execution::Reply(discarded());
+        }
         let tag = self.first_key().map(tag_hash);
         let is_unguarded = self.watch_refused
             || (!self.failed_tags.is_empty() && tag.is_none_or(|tag| self.failed_tags.contains(&tag)));
@@ -137,10 +150,7 @@ impl Transaction {
         self.lost = lost;
         let Queue { ops, replies, doomed, .. } = queue.unwrap_or_default();
         if doomed {
-            return Execution::Reply(Frame::error(
-                "EXECABORT",
-                "Transaction discarded because of previous errors.",
-            ));
+            return Execution::Reply(discarded());
         }
         let hash = || FixedState::default().hash_one(codec::encode(&ops));
         let has_lost_watches = tag.is_some_and(|tag| self.lost.is_repeat(tag, hash, has_heard));
@@ -201,6 +211,10 @@ impl Transaction {
         self.bytes += bytes;
         Ok(())
     }
+}
+
+fn discarded() -> Frame {
+    Frame::error("EXECABORT", "Transaction discarded because of previous errors.")
 }
 
 pub(crate) fn tag_hash(key: &[u8]) -> u64 {

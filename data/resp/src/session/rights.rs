@@ -18,7 +18,7 @@ impl Session {
     /// in again and carry on, and must not find its next commands running alone or unguarded.
     pub(super) fn check_login(&mut self, service: &mut Service) {
         if self.login.lapses(service) {
-            self.transaction.doom();
+            self.transaction.lapse();
             self.has_lapsed = true;
         }
     }

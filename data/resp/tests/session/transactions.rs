@@ -92,6 +92,18 @@ fn a_watch_outlives_a_change_of_password() {
 }
 
 #[test]
+fn a_watch_outlives_a_transaction_that_a_change_of_password_has_aborted() {
+    for (elsewhere, reply) in [("SET k theirs", "*-1"), ("GET k", "*1 +OK")] {
+        let mut world = World::new();
+        world.script("WATCH k; MULTI; SET k mine => +OK +OK +QUEUED");
+        world.call_elsewhere(elsewhere);
+        change_the_password(&mut world);
+        world.script("AUTH new; EXEC => +OK -EXECABORT...");
+        world.script(&format!("MULTI; SET k mine; EXEC => +OK +QUEUED {reply}"));
+    }
+}
+
+#[test]
 fn no_part_of_a_transaction_runs_alone_after_a_change_of_password() {
     let mut world = World::new();
     world.script("MULTI; DECR {a}from => +OK +QUEUED");
