@@ -39,8 +39,9 @@ pub(crate) struct Denial {
 }
 
 impl Denial {
+    /// Rights are checked before lengths, so what is too long for a key is cut. It would flood the access log.
     fn new(reason: &'static str, key: &[u8]) -> Self {
-        Self { reason, key: Bytes::copy_from_slice(key) }
+        Self { reason, key: Bytes::copy_from_slice(&key[..key.len().min(keys::MAX_KEY_BYTES)]) }
     }
 }
 

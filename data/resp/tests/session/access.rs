@@ -3,6 +3,7 @@
 use countersign_resp::access::{AccessLog, Record};
 use countersign_resp::{Admission, CommandCount};
 use countersign_types::Bytes;
+use countersign_types::keys::MAX_KEY_BYTES;
 
 use crate::world::World;
 
@@ -90,4 +91,15 @@ fn a_password_that_is_sent_as_a_name_is_not_logged() {
     let records = world.records.0.lock().unwrap();
     let names: Vec<_> = records.iter().map(|record| record.user.clone()).collect();
     assert_eq!(names, [None, None, Some("reader".into())]);
+}
+
+#[test]
+fn a_refusal_logs_no_more_than_a_key_can_hold() {
+    let mut world = World::unauthenticated(1);
+    world.call("AUTH tenant secret");
+    let long = "k".repeat(5 * MAX_KEY_BYTES);
+    world.call(&format!("RANGE {long} z; WATCH {long}; DELRANGE {long} z"));
+    let records = world.records.0.lock().unwrap();
+    let lengths: Vec<_> = records.iter().filter_map(|record| Some(record.key.as_ref()?.len())).collect();
+    assert_eq!(lengths, [MAX_KEY_BYTES; 3]);
 }
