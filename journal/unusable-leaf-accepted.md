@@ -10,7 +10,7 @@
 
 **What failed.** At first the last two were refused at a start too. The independent test of the fix showed that OpenSSL's clients take some such certificates, so an upgrade would have stopped a working router.
 
-**Left.** A renewal is still taken if it is signed with RSA-PSS over SHA-1, or names other hosts than clients ask for.
+**Left.** A renewal was still taken if it was signed with RSA-PSS over SHA-1, or named other hosts. [That was fixed later](renewal-for-other-hosts.md).
 
 **Test.** `a_certificate_that_only_some_clients_take_serves_but_replaces_no_better_one`. Only the script has SHA-1.
 

@@ -1,5 +1,6 @@
 //! Loads a server's certificate and key, and refuses a pair that clients could not use.
 
+use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -12,7 +13,11 @@ use rustls::{Error, InconsistentKeys, ServerConfig};
 use x509_parser::certificate::X509Certificate;
 use x509_parser::der_parser::oid;
 use x509_parser::error::X509Error;
-use x509_parser::oid_registry::{OID_PKCS1_MD5WITHRSAENC, OID_PKCS1_RSASSAPSS, OID_PKCS1_SHA1WITHRSA};
+use x509_parser::extensions::GeneralName;
+use x509_parser::oid_registry::{
+    OID_HASH_SHA1, OID_PKCS1_MD5WITHRSAENC, OID_PKCS1_RSASSAPSS, OID_PKCS1_SHA1WITHRSA,
+};
+use x509_parser::signature_algorithm::SignatureAlgorithm;
 use x509_parser::time::ASN1Time;
 use x509_parser::x509::X509Version;
 
@@ -36,6 +41,15 @@ pub struct Tls {
     pub expires_unix_ms: Millis,
     /// What some clients refuse it for, and others overlook.
     flaws: Vec<&'static str>,
+    /// The names, in lower case, and the addresses that it is for.
+    hosts: Vec<String>,
+}
+
+impl Tls {
+    fn is_for(&self, host: &str) -> bool {
+        let wildcard = host.split_once('.').map(|(_, domain)| format!("*.{domain}"));
+        self.hosts.iter().any(|own| own == host || Some(own) == wildcard.as_ref())
+    }
 }
 
 impl TlsFiles {
@@ -44,6 +58,12 @@ impl TlsFiles {
         let renewed = self.load()?;
         if let Some(flaw) = in_force.and_then(|old| renewed.flaws.iter().find(|it| !old.flaws.contains(it))) {
             return Err(FileError::new(&self.certificate, format!("unlike the one in force, {flaw}")));
+        }
+        // Any of its hosts may be the one that clients ask for, unless it has expired and so has no clients.
+        let in_use = in_force.filter(|old| old.expires_unix_ms >= countersign_net::now().unix_ms);
+        if let Some(host) = in_use.and_then(|old| old.hosts.iter().find(|it| !renewed.is_for(it))) {
+            let reason = format!("unlike the one in force, it is not for {host}; restart if that is meant");
+            return Err(FileError::new(&self.certificate, reason));
         }
         Ok(renewed)
     }
@@ -54,7 +74,7 @@ impl TlsFiles {
         let chain: Vec<_> = CertificateDer::pem_slice_iter(read_pem(&self.certificate)?.as_bytes())
             .collect::<Result<_, _>>()
             .map_err(|error| bad_certificate(pem_fault(&error).into()))?;
-        let (expires_unix_ms, flaws) =
+        let Checked { expires_unix_ms, flaws, hosts } =
             check_chain(&chain, countersign_net::now().unix_ms).map_err(bad_certificate)?;
 
         #[allow(deprecated, reason = "rustls warns that ring has no post-quantum key exchange")]
@@ -79,7 +99,7 @@ impl TlsFiles {
             .expect("ring supports TLS 1.3")
             .with_no_client_auth()
             .with_cert_resolver(Arc::new(SingleCertAndKey::from(pair)));
-        Ok(Tls { config: Arc::new(config), expires_unix_ms, flaws })
+        Ok(Tls { config: Arc::new(config), expires_unix_ms, flaws, hosts })
     }
 }
 
@@ -112,8 +132,14 @@ fn pem_fault(error: &pem::Error) -> &'static str {
     }
 }
 
-/// Returns when the chain expires, and its flaws.
-fn check_chain(chain: &[CertificateDer], now_unix_ms: Millis) -> Result<(Millis, Vec<&'static str>), String> {
+/// What [`Tls`] keeps of a chain.
+struct Checked {
+    expires_unix_ms: Millis,
+    flaws: Vec<&'static str>,
+    hosts: Vec<String>,
+}
+
+fn check_chain(chain: &[CertificateDer], now_unix_ms: Millis) -> Result<Checked, String> {
     let parsed = chain.iter().zip(1..).map(|(der, number)| {
         let parsed = x509_parser::parse_x509_certificate(der).map(|(_, certificate)| certificate);
         parsed.map_err(|error| format!("its certificate {number} is damaged: {error}"))
@@ -133,7 +159,7 @@ fn check_chain(chain: &[CertificateDer], now_unix_ms: Millis) -> Result<(Millis,
             name(position),
             chain[position].issuer()
         )),
-        None => Ok((end, flaws(&chain))),
+        None => Ok(Checked { expires_unix_ms: end, flaws: flaws(&chain), hosts: hosts(&chain[0]) }),
     }
 }
 
@@ -193,10 +219,14 @@ fn check_purpose(certificate: &X509Certificate) -> Result<(), String> {
 
 fn flaws(chain: &[X509Certificate]) -> Vec<&'static str> {
     let (leaf, ecdsa_with_sha1) = (&chain[0], oid!(1.2.840.10045.4.1));
-    let broken = [OID_PKCS1_MD5WITHRSAENC, OID_PKCS1_SHA1WITHRSA, ecdsa_with_sha1];
+    let broken = [OID_PKCS1_MD5WITHRSAENC, OID_PKCS1_SHA1WITHRSA, ecdsa_with_sha1, OID_HASH_SHA1];
     // Clients do not check a root's own signature.
     let is_weak = |it: &X509Certificate| {
-        broken.contains(&it.signature_algorithm.algorithm) && it.subject() != it.issuer()
+        let is_broken = match SignatureAlgorithm::try_from(&it.signature_algorithm) {
+            Ok(SignatureAlgorithm::RSASSA_PSS(pss)) => broken.contains(pss.hash_algorithm_oid()),
+            _ => broken.contains(&it.signature_algorithm.algorithm),
+        };
+        is_broken && it.subject() != it.issuer()
     };
     let may_not_sign = leaf.key_usage().is_ok_and(|it| it.is_some_and(|it| !it.value.digital_signature()));
     let found = [
@@ -205,6 +235,19 @@ fn flaws(chain: &[X509Certificate]) -> Vec<&'static str> {
         (chain.iter().any(is_weak), "it has a signature by SHA-1 or MD5"),
     ];
     found.into_iter().filter_map(|(is_so, flaw)| is_so.then_some(flaw)).collect()
+}
+
+fn hosts(leaf: &X509Certificate) -> Vec<String> {
+    let Ok(Some(names)) = leaf.subject_alternative_name() else { return Vec::new() };
+    let host = |name: &GeneralName| match *name {
+        GeneralName::DNSName(name) => Some(name.to_ascii_lowercase()),
+        GeneralName::IPAddress(bytes) => {
+            let v4 = <[u8; 4]>::try_from(bytes).map(IpAddr::from);
+            v4.or_else(|_| <[u8; 16]>::try_from(bytes).map(IpAddr::from)).ok().map(|it| it.to_string())
+        }
+        _ => None,
+    };
+    names.value.general_names.iter().filter_map(host).collect()
 }
 
 fn check_dates(certificate: &X509Certificate, now_unix_ms: Millis) -> Result<Millis, String> {

@@ -3,6 +3,7 @@
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 
+use countersign_credentials::FileError;
 use countersign_gateway::{Tls, TlsFiles};
 use rcgen::{CertificateParams, ExtendedKeyUsagePurpose, Issuer, KeyPair, KeyUsagePurpose, date_time_ymd};
 
@@ -19,6 +20,32 @@ N+G7
 -----END CERTIFICATE-----
 ";
 
+/// As `openssl x509 -req -sigopt rsa_padding_mode:pss` made them, with `-sha1` and `-sha256`.
+const PSS_SHA1: &str = "\
+-----BEGIN CERTIFICATE-----
+MIIBNDCBmQIUcT33+UbX1omYyH5n7QCst+Q7RVUwEgYJKoZIhvcNAQEKMAWiAwIB
+ajAPMQ0wCwYDVQQDDARyb290MCAXDTI3MDEwODA1MTkwNVoYDzIxMjYxMjE1MDUx
+OTA1WjAOMQwwCgYDVQQDDANwc3MwKjAFBgMrZXADIQDQvGVdN+z4NQUbYBHnNyLx
+ZGqid/wVyhsOpp0Xx9EqujASBgkqhkiG9w0BAQowBaIDAgFqA4GBAHhu024+i8P6
+yP0KiCoKmnrXlZaJhMj0tcntkufZcBieEtge/J8+cQOY2qPql7XN+svfT0Gxrd7Q
+AP7fneNF38NLFKMUa7JSzXVnJ8mZlxKkOCpi5A+2DRiLzAj5/LofAE0pt+awVwhK
+YfT1oYink9fXQT39/SXTvQAKxicOBQ6O
+-----END CERTIFICATE-----
+";
+const PSS_SHA256: &str = "\
+-----BEGIN CERTIFICATE-----
+MIIBkjCByAIUZ0GDg5YbkQha4vEk15rGHyi3BlUwQQYJKoZIhvcNAQEKMDSgDzAN
+BglghkgBZQMEAgEFAKEcMBoGCSqGSIb3DQEBCDANBglghkgBZQMEAgEFAKIDAgFe
+MA8xDTALBgNVBAMMBHJvb3QwIBcNMjcwMTA4MDUxOTA1WhgPMjEyNjEyMTUwNTE5
+MDVaMA4xDDAKBgNVBAMMA3BzczAqMAUGAytlcAMhANC8ZV037Pg1BRtgEec3IvFk
+aqJ3/BXKGw6mnRfH0Sq6MEEGCSqGSIb3DQEBCjA0oA8wDQYJYIZIAWUDBAIBBQCh
+HDAaBgkqhkiG9w0BAQgwDQYJYIZIAWUDBAIBBQCiAwIBXgOBgQB5QbUniyX4Po09
+JruiUkPjw1mtvn4uzHtnOgPmJ3bvIzQGUnxT/UUogjLO2+NoaUQHa9GI2SEnav16
+J7D/5eTrcrQTTjTH5DhjD/yB4DTZNsuouYIn70e5otczkFlu9691ZBW+60c32yHj
+e07DDmPfv9ETTjoT34Z3+aNxHe13OQ==
+-----END CERTIFICATE-----
+";
+
 fn certificate(key: &KeyPair, change: impl FnOnce(&mut CertificateParams)) -> String {
     let mut params = CertificateParams::new(["localhost".to_owned()]).unwrap();
     change(&mut params);
@@ -30,12 +57,25 @@ fn load(certificate: impl AsRef<[u8]>, key: impl AsRef<[u8]>) -> Result<Tls, Str
 }
 
 fn load_with_mode(certificate: impl AsRef<[u8]>, key: impl AsRef<[u8]>, mode: u32) -> Result<Tls, String> {
+    with_files(certificate, key, mode, TlsFiles::load)
+}
+
+fn renew(in_force: &Tls, certificate: impl AsRef<[u8]>, key: impl AsRef<[u8]>) -> Result<Tls, String> {
+    with_files(certificate, key, 0o600, |files| files.renew(Some(in_force)))
+}
+
+fn with_files(
+    certificate: impl AsRef<[u8]>,
+    key: impl AsRef<[u8]>,
+    mode: u32,
+    read: impl FnOnce(&TlsFiles) -> Result<Tls, FileError>,
+) -> Result<Tls, String> {
     let folder = tempfile::tempdir().unwrap();
     let files = TlsFiles { certificate: folder.path().join("crt"), key: folder.path().join("key") };
     fs::write(&files.certificate, certificate).unwrap();
     fs::write(&files.key, key).unwrap();
     fs::set_permissions(&files.key, fs::Permissions::from_mode(mode)).unwrap();
-    files.load().map_err(|error| format!("{}: {}", error.path.file_name().unwrap().display(), error.reason))
+    read(&files).map_err(|error| format!("{}: {}", error.path.file_name().unwrap().display(), error.reason))
 }
 
 #[test]
@@ -56,11 +96,13 @@ fn an_unfit_pair_is_refused_with_the_file_and_the_cause() {
     let early = certificate(&pair, |params| params.not_before = date_time_ymd(2999, 1, 1));
     let clients =
         certificate(&pair, |params| params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ClientAuth]);
+    let may_not_sign = certificate(&pair, |params| params.key_usages = vec![KeyUsagePurpose::KeyCertSign]);
     for (loaded, file, cause) in [
         (load(&expired, &key), "crt", "expired on Jan  1 00:00:00 2020"),
         (load(good.clone() + &expired, &key), "crt", "certificate 2"),
         (load(early, &key), "crt", "not valid until"),
         (load(clients, &key), "crt", "serverAuth"),
+        (renew(&load(&good, &key).unwrap(), may_not_sign, &key), "crt", "digitalSignature"),
         (load(VERSION_1, &key), "crt", "not X.509 version 3"),
         (load(good.clone() + &good[..200], &key), "crt", "cut short"),
         (load(&key, &good), "crt", "no certificate"),
@@ -151,4 +193,38 @@ fn a_certificate_that_only_some_clients_take_serves_but_replaces_no_better_one()
         assert!(files.renew(Some(&files.load().unwrap())).is_ok());
         assert!(files.renew(Some(&sound)).unwrap_err().reason.contains(cause));
     }
+}
+
+#[test]
+fn a_renewal_is_refused_for_rsa_pss_only_over_sha_1() {
+    let pair = KeyPair::generate().unwrap();
+    let (good, key) = (certificate(&pair, |_| {}), pair.serialize_pem());
+    let in_force = load(&good, &key).unwrap();
+    renew(&in_force, good.clone() + PSS_SHA256, &key).unwrap();
+    assert!(renew(&in_force, good + PSS_SHA1, &key).unwrap_err().contains("SHA-1"));
+}
+
+#[test]
+fn a_renewal_must_be_for_every_host_of_a_certificate_in_use() {
+    let pair = KeyPair::generate().unwrap();
+    let key = pair.serialize_pem();
+    let naming = |hosts: &str| {
+        let hosts: Vec<_> = hosts.split(' ').map(str::to_owned).collect();
+        CertificateParams::new(hosts).unwrap().self_signed(&pair).unwrap().pem()
+    };
+    let mut in_force = load(naming("one.db.test 10.0.0.1 ::1"), &key).unwrap();
+    for hosts in ["::1 10.0.0.1 ONE.db.test two.db.test", "*.db.test 10.0.0.1 ::1"] {
+        renew(&in_force, naming(hosts), &key).unwrap();
+    }
+    for (hosts, lacking) in [
+        ("two.db.test 10.0.0.1 ::1", "one.db.test"),
+        ("*.test 10.0.0.1 ::1", "one.db.test"),
+        ("one.db.test 10.0.0.2 ::1", "10.0.0.1"),
+        ("one.db.test 10.0.0.1", "::1"),
+    ] {
+        let error = renew(&in_force, naming(hosts), &key).unwrap_err();
+        assert!(error.contains(&format!("not for {lacking};")), "{error}");
+    }
+    in_force.expires_unix_ms = 0;
+    renew(&in_force, naming("two.db.test"), &key).unwrap();
 }
