@@ -1,11 +1,17 @@
-# Near a slow log's capacity, writes get `NOLOG`
+# Near a slow log's capacity, writes got `NOLOG`
 
-**Found by** the independent test of [the fix that logs in lots](logged-delete-stalls-router.md), which caused it. **It is open.**
+**Found by** the independent test of [the fix that logs in lots](logged-delete-stalls-router.md), which caused it. **It is still open for commands of over 256 keys.**
 
-**How it shows.** The log takes 1 MB a second, and 180 to 200 clients send `MSET`s of 100 keys. From 11 to 40% get `NOLOG` or `TRYAGAIN`, where all had been served. With 150 clients none does.
+**How it showed.** The log takes 1 MB a second, and 180 to 200 clients send `MSET`s of 100 keys. From 11 to 40% got `NOLOG` or `TRYAGAIN`, where all had been served. With 150 clients none did.
 
-**Likely cause.** Above 1 MiB of backlog, commands no longer get into the log in the order in which they came.
+**Cause.** Above 1 MiB of backlog, commands waited outside the log, where threads contend for room in no order. So some waited far longer than the rest.
 
-**Why that fix stays.** The old bug stopped a whole thread for seconds with a sound log. This one refuses writes, and only at a slow log's limit.
+**Wrong guess.** That the log's writes of 1 MiB rounded each wait up by a second. With 256 or 128 KiB, 15 to 24% still failed.
 
-**Test.** The script `crowded-log-gets-nolog` is expected to fail.
+**Fix.** A command of up to 256 keys joins the log as it comes, as it did before, until that is 4 MiB behind. Longer ones still stop at 1 MiB, so that one of them cannot use up everyone's time.
+
+**Test.** `a_short_command_takes_its_place_in_a_crowded_log_as_it_comes`, and the script `crowded-log-gets-nolog`.
+
+**Cost.** Short commands can keep a long one waiting, and can again put a slow log over 2 s behind, when it counts as failing.
+
+**Left.** With 63 clients and 300 keys each, 29 to 32% fail. That needs one queue for all threads' waiting commands. The script `crowded-log-refuses-long-commands` is expected to fail.

@@ -11,4 +11,6 @@
 - Letting each connection hold a thousand lines makes fifty loaders of small writes queue over 8 s of lines. The log then counts as failing, for everyone.
 - One allowance for all small writes, as large as the largest waiting command, would be fairer. It can double a turn of the log, and so pass the 2 s, and 4,000 `SET`s would still be late.
 
+**Tried.** Letting less wait in the log, so that its turns are shorter. On a busy machine the pipeline took 13 s with 1 or 4 MiB, 21 s with 256 KiB, and 27 s with 128 KiB.
+
 **Test.** The script, which is expected to fail.

@@ -14,6 +14,7 @@ import time
 from kit import Cluster, Conn, isolate, now, until, verdict
 
 isolate()
+KEYS = int(os.environ.get("KEYS", "100"))
 
 with Cluster(nodes=3, racks=3, ranges=2) as c:
     argv = c.processes["router1"]["argv"]
@@ -30,13 +31,13 @@ with Cluster(nodes=3, racks=3, ranges=2) as c:
 
     threading.Thread(target=read, daemon=True).start()
     time.sleep(2)
-    conns = [c.conn() for _ in range(100 if os.environ.get("CONTROL") else 190)]
+    conns = [c.conn() for _ in range((10_000 if os.environ.get("CONTROL") else 19_000) // KEYS)]
     until(lambda: conns[0]("SET", "k", 1) == b"OK", 20, "the ranges serve")
     replies: list[str] = []
     end = now() + 12
 
     def load(number: int, conn: Conn) -> None:
-        words = [word for key in range(100) for word in (f"{{t{number}}}{key}", 1)]
+        words = [word for key in range(KEYS) for word in (f"{{t{number}}}{key}", 1)]
         while now() < end:
             replies.append(str(conn("MSET", *words)).split()[0])
             time.sleep(0.05)

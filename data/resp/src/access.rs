@@ -79,13 +79,15 @@ pub(crate) enum Awaited {
 pub(crate) struct Lines {
     common: Record,
     changes: vec::IntoIter<(Event, Option<Bytes>)>,
+    /// Whether the command has no more than a lot of them.
+    is_short: bool,
     /// What the log had lost before the first.
     lost: u64,
 }
 
 impl Lines {
     pub(crate) fn new(log: &AccessLog, common: Record, changes: Vec<(Event, Option<Bytes>)>) -> Self {
-        Self { common, changes: changes.into_iter(), lost: log.lost() }
+        Self { common, is_short: changes.len() <= LOT_LINES, changes: changes.into_iter(), lost: log.lost() }
     }
 
     pub(crate) fn is_empty(&self) -> bool {
@@ -98,7 +100,9 @@ impl Lines {
 
     /// Returns whether there was one to give, and room for it.
     pub(crate) fn give_lot(&mut self, service: &mut Service) -> bool {
-        if self.is_empty() || service.access.sink.as_ref().is_some_and(|sink| !sink.has_room()) {
+        let has_room =
+            |sink: &Arc<dyn Sink>| if self.is_short { sink.has_spare_room() } else { sink.has_room() };
+        if self.is_empty() || !service.access.sink.as_ref().is_none_or(has_room) {
             return false;
         }
         let mut key_bytes = 0;
@@ -140,6 +144,12 @@ pub trait Sink: Debug + Send + Sync {
     /// Whether it can hold another lot of a command's records.
     fn has_room(&self) -> bool {
         true
+    }
+
+    /// The same for a command that has just one lot. Those should wait in the sink, which keeps them in the order of their
+    /// deadlines. Threads that contend for room do not.
+    fn has_spare_room(&self) -> bool {
+        self.has_room()
     }
 
     /// How many records it has had to leave out, ever.

@@ -43,6 +43,10 @@ impl Sink for Log {
         !self.is_crowded()
     }
 
+    fn has_spare_room(&self) -> bool {
+        !self.is_packed()
+    }
+
     fn lost(&self) -> u64 {
         self.lost_ever()
     }

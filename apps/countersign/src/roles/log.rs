@@ -28,8 +28,10 @@ use super::stop::SignalFlag;
 
 /// Further lines are lost, and counted. This holds some 40,000 logins.
 const MAX_UNWRITTEN_BYTES: usize = 8 << 20;
-/// With this much to write, commands keep their further lines to themselves. So none of those is lost.
+/// With this much to write, long commands keep their further lines to themselves, and leave room for others'.
 const CROWDED_BYTES: usize = 1 << 20;
+/// With this much all commands do. So none of their lines is lost.
+const PACKED_BYTES: usize = MAX_UNWRITTEN_BYTES / 2;
 /// The name of the events whose author calls [`Log::try_flush`] after the last, and so need not wait for each.
 pub const FLUSHED_LATER: &str = "flushed later";
 /// A sound log takes a line in this time.
@@ -175,6 +177,10 @@ impl Log {
 
     pub fn is_crowded(&self) -> bool {
         self.lock().unwritten.len() >= CROWDED_BYTES
+    }
+
+    pub fn is_packed(&self) -> bool {
+        self.lock().unwritten.len() >= PACKED_BYTES
     }
 
     /// A sync that succeeds does not bring back what an earlier one has lost.
@@ -517,6 +523,10 @@ mod tests {
         let asked = log.lock().asked;
         tracing::subscriber::with_default(log.clone().subscriber(LevelFilter::OFF), || {
             while log.has_room() && log.lost() == 0 {
+                Sink::write(&*log, record.clone());
+            }
+            assert!(log.has_spare_room());
+            while log.has_spare_room() && log.lost() == 0 {
                 Sink::write(&*log, record.clone());
             }
         });

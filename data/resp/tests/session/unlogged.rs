@@ -77,6 +77,10 @@ impl Sink for Slow {
         self.given.load(Relaxed).saturating_sub(self.written.load(Relaxed)) < 1_000
     }
 
+    fn has_spare_room(&self) -> bool {
+        self.given.load(Relaxed).saturating_sub(self.written.load(Relaxed)) < 4_000
+    }
+
     fn has_written(&self, Position(end): Position) -> bool {
         self.written.load(Relaxed) >= end
     }
@@ -221,4 +225,15 @@ fn a_delete_that_has_no_room_for_its_first_part_still_logs_every_key() {
         world.run_commands();
     }
     assert_eq!((world.take_output(), log.given.load(Relaxed)), (":0 :0 :0".into(), 2_048));
+}
+
+#[test]
+fn a_short_command_takes_its_place_in_a_crowded_log_as_it_comes() {
+    for (backlog, keys, given) in [(2_000, 256, 256), (2_000, 257, 0), (4_000, 1, 0)] {
+        let (mut world, log) = slowly_logged();
+        log.given.store(backlog, Relaxed);
+        world.send(&delete("{a}", keys));
+        assert_eq!(log.given.load(Relaxed) - backlog, given, "{keys} keys behind {backlog} lines");
+        assert_eq!(world.take_commands(), []);
+    }
 }
