@@ -167,6 +167,7 @@ and is not kept up to date. [The manual](../README.md#documentation) describes t
 
 Each page tells who found one bug, how it showed, its cause, its fix, its test and what the fix cost. Most are named after a script in [`tests/bugs`](../tests/bugs).
 
+- [A transaction that a new password had aborted was repeated without its `WATCH`](aborted-exec-loses-watch.md)
 - [A power cut could lose the lines of writes that took effect](access-log-not-synced.md)
 - [A reporter's wrong date hid its alert](alert-dated-by-reporter.md)
 - [An alert that had been shown was gone after a restart](alert-lost-in-restart.md)
@@ -185,6 +186,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [`can-stop` counted a router that had just hung](can-stop-counts-hung-router.md)
 - [`can-stop` called a node safe to stop with two approvers and no coordinator](can-stop-ignores-other-roles.md)
 - [A voter behind a slow link never caught up](catch-up-slow-link.md)
+- [A repeat that was changed, or had others behind it, ran without its `WATCH`](changed-exec-loses-watch.md)
 - [A node filled its own small disk for good](churn-wedges-small-disk.md)
 - [A clean stop proved nothing after two approvers were replaced](clean-stop-unproved-after-new-approvers.md)
 - [A reader could stall a router, or fill its memory](config-get-stalls-router.md)
@@ -196,8 +198,9 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [Each copy kept memory in the size of its largest command](copies-keep-tables.md)
 - [After 1,024 starts, a vouch covered an old disk again](crash-loop-ends-fencing.md)
 - [Each DEL across tags took a round trip of its own](cross-tag-deletes-serialize.md)
-- [Near a slow log's capacity, writes get `NOLOG`](crowded-log-gets-nolog.md)
+- [Near a slow log's capacity, writes got `NOLOG`](crowded-log-gets-nolog.md)
 - [Damage before a split left the upper half trusted](damaged-before-split.md)
+- [A router that dies while it makes a snapshot can leave it open](dead-router-leaves-snapshot.md)
 - [Declined postings behind one duplicate failed the pipeline](declines-after-duplicate-fail-pipeline.md)
 - [Commands of a pipeline were answered late, or refused for their size](deep-pipeline-late-in-outage.md)
 - [Deep pipelines and large counts ran out of time in a healthy cluster](deep-pipeline-refused.md)
@@ -347,17 +350,18 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [New snapshots of a rebuilt range held old values](rebuild-revives-old-values.md)
 - [A rebuilt range never began beside a new voter with a full disk](rebuild-waits-for-full-voter.md)
 - [A voter that had missed a step of a move stopped every rebuild](rebuild-waits-for-stale-voter.md)
+- [A few refused requests filled the access log's disk](refusal-floods-log.md)
 - [A snapshot that was refused stayed open](refused-snapshot-stays.md)
 - [A failed WATCH was forgotten, or never let go](refused-watch-forgotten.md)
 - [A refused WATCH aborted a pooled connection's next transaction](refused-watch-spoils-pool.md)
 - [Removed operators' keys and one approver captured a starting router](removed-operators-capture-new-router.md)
+- [A renewal for another host, or with RSA-PSS over SHA-1, replaced a good certificate](renewal-for-other-hosts.md)
 - [A write could run twice under a new number](renumbered-write.md)
 - [Remembered replies took a repairing node far past its memory](repair-memory-old-replies.md)
 - [The console overstated a repair of overwritten data](repair-overstated.md)
 - [A repair over a slow link sent its data six times](repair-slow-link.md)
 - [An alert lost the key on which copies differed](repeat-hides-the-key.md)
 - [Replaced batches hid the report of a flood](replaced-batches-hide-flood.md)
-- [A repeat that was changed, or had others behind it, ran without its `WATCH`](changed-exec-loses-watch.md)
 - [A transaction that was sent again ran without its `WATCH`](resent-exec-loses-watch.md)
 - [A restore dropped keys that begin `countersign:unfinished-restore`](reserved-prefix-dropped.md)
 - [Ordinary restarts raised `late-statement` against honest nodes](restart-raises-late-statement.md)

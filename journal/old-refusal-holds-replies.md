@@ -10,4 +10,6 @@
 
 **Test.** `a_refusal_that_ended_long_ago_does_not_hold_the_next_ones_replies`.
 
+**Cost.** One more check before each read of a connection. That was not measured.
+
 **Still open.** A stream that never pauses gets its refusals ever later, in the end after over 4 s (`known_issue_a_stream_that_never_pauses_gets_its_refusals_ever_later`). A cap would leave a client with a longer queue refused for good.

@@ -8,7 +8,7 @@
 
 **Fix.** After its answer the router goes on dropping until every range has replied.
 
-**Left.** It gives that up while more than four of a thread's eight places are taken, or a range that stays down would block every snapshot command. A router that dies forgets it too. Operators can list and drop those.
+**Left.** It gives that up while more than four of a thread's eight places are taken, or a range that stays down would block every snapshot command. [A router that dies](dead-router-leaves-snapshot.md) forgets it too. Operators can list and drop those.
 
 **Test.** `a_snapshot_that_was_refused_in_an_outage_is_dropped_after_it`. Its first form ran the simulated clock for less than a tick at a time, and never ended.
 
