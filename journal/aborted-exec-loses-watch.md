@@ -8,7 +8,7 @@
 
 **Fix.** They outlive both.
 
-**Test.** `a_watch_outlives_a_transaction_that_a_change_of_password_has_aborted`.
+**Test.** `a_watch_outlives_a_transaction_that_a_change_of_password_has_aborted`. It was seen to fail without the fix.
 
 **Cost.** A client that gives that transaction up must send `UNWATCH`, as after `NOAUTH`.
 

@@ -8,7 +8,7 @@
 
 **Fix.** It remembers each failure, up to 4,096, with its tag. A request that came before the failure's reply had left makes it forget none. The same operations abort once, and so does the next other transaction on that tag, as after a failed `WATCH`.
 
-**Tests.** The last three in `data/resp/tests/session/failures.rs`, and one case of the first fix's test, which [had asked for the bug](changed-tests.md).
+**Tests.** The last three in `data/resp/tests/session/failures.rs`, and one case of the first fix's test, which [had asked for the bug](changed-tests.md). All failed before the fix but the last, which guards against needless aborts.
 
 **Cost.** If a client gives up such a transaction and sends neither `WATCH` nor `UNWATCH`, the connection's next one on that tag gets a needless nil.
 

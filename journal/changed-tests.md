@@ -215,3 +215,4 @@ No one else has checked these later changes: the simulator's excuse for [a holde
 which no longer names the simulator and so is looser; and the scripts `flipped-key-never-mended` and `emptied-beside-lost-advice-circles`, which follow their fixes.
 
 Nor has anyone checked this one. `a_watched_transaction_that_failed_aborts_if_it_is_sent_again_without_its_watch` expected a changed repeat to run, which was [a bug](changed-exec-loses-watch.md). It now expects an abort.
+Three tests only gained something: `an_unfit_pair_is_refused_with_the_file_and_the_cause` its case of `digitalSignature`, the log's test of crowding a check of the second limit, and `crowded-log-gets-nolog` a setting for its keys.

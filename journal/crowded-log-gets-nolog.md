@@ -10,7 +10,7 @@
 
 **Fix.** A command of up to 256 keys joins the log as it comes, as it did before, until that is 4 MiB behind. Longer ones still stop at 1 MiB, so that one of them cannot use up everyone's time.
 
-**Test.** `a_short_command_takes_its_place_in_a_crowded_log_as_it_comes`, and the script `crowded-log-gets-nolog`.
+**Test.** `a_short_command_takes_its_place_in_a_crowded_log_as_it_comes`, and the script `crowded-log-gets-nolog`. Both were seen to fail without the fix.
 
 **Cost.** Short commands can keep a long one waiting, and can again put a slow log over 2 s behind, when it counts as failing.
 

@@ -8,6 +8,6 @@
 
 **Fix.** An empty span is read ascending, which gives the same nothing.
 
-**Test.** `every_method_does_what_it_says`.
+**Test.** `every_method_does_what_it_says`. It was seen to fail with the fix taken out.
 
 **Cost.** None.

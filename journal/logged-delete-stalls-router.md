@@ -11,6 +11,6 @@ The command is held until its last line is synced, as before, and its connection
 
 **Rejected.** Logging each part of a `DEL` as it is made needs a sync for each thousand keys, and a log that fails midway would leave it half done.
 
-**Tests.** `a_command_gives_its_lines_in_lots_that_the_log_has_room_for_and_leaves_only_after_the_last`, `a_command_whose_time_ends_amid_its_lines_never_leaves_and_blames_only_a_log_that_has_stopped` and `the_lines_of_changes_are_not_handed_over_one_by_one_and_crowd_the_log_before_any_is_lost`.
+**Tests.** `a_command_gives_its_lines_in_lots_that_the_log_has_room_for_and_leaves_only_after_the_last`, `a_command_whose_time_ends_amid_its_lines_never_leaves_and_blames_only_a_log_that_has_stopped` and `the_lines_of_changes_are_not_handed_over_one_by_one_and_crowd_the_log_before_any_is_lost`. The second was seen to fail when a lot does not count as the log's moving, and when a command's lines outlast its time.
 
 **Cost.** A command with over 256 keys waits a turn more. Its lines may have others' between them, and some may be logged for a command that never leaves. Logging still counts towards its 4 s.

@@ -8,6 +8,6 @@ intermediate with the right key but another name, or with `CA:FALSE`, still repl
 **Fix.** An issuer must have the right name and must not deny being an authority. Its signature is held against it only for kinds that the library verifies fully.
 
 **Tests.** `a_chain_loads_whole_however_it_was_joined_and_only_if_its_links_hold` has the renamed issuer. The tests' library cannot make RSA-PSS, so the scripts
-`pss-chain-refused` and `unusable-intermediate-accepted` show the rest.
+`pss-chain-refused` and `unusable-intermediate-accepted` show the rest. The test was seen to fail when names are not compared.
 
 **Cost.** An RSA-PSS intermediate with the right name and the wrong key is not noticed.

@@ -8,7 +8,7 @@
 
 **Fix.** Every refusal's key is cut to the 4 KiB that a key may have.
 
-**Test.** `a_refusal_logs_no_more_than_a_key_can_hold`.
+**Test.** `a_refusal_logs_no_more_than_a_key_can_hold`. It was seen to fail without the fix.
 
 **Cost.** None.
 

@@ -20,6 +20,6 @@ And a TLS key that anyone could read was accepted.
 A refused login names its user only if there is one of that name. TLS keys and age identities must be private, as the cluster's keys are.
 
 **Tests.** `a_key_that_has_lost_its_line_breaks_is_not_quoted` and the mode in `io/gateway/tests/certificates.rs`, `no_error_repeats_a_value` in `io/credentials`, and
-`a_password_that_is_sent_as_a_name_is_not_logged`. Tests that wrote keys with the usual mode now write them privately, and two that expected an unknown name in the log no longer do.
+`a_password_that_is_sent_as_a_name_is_not_logged`. Tests that wrote keys with the usual mode now write them privately, and two that expected an unknown name in the log no longer do. The two of certificates were seen to fail with their fixes taken out.
 
 **Cost.** A key file of mode 640 or 644 needs `chmod 600`. The log no longer shows a mistyped name. The console's password file and the webhook's are no keys, and their modes are not checked.

@@ -12,6 +12,6 @@
 
 **Left.** A renewal was still taken if it was signed with RSA-PSS over SHA-1, or named other hosts. [That was fixed later](renewal-for-other-hosts.md).
 
-**Test.** `a_certificate_that_only_some_clients_take_serves_but_replaces_no_better_one`. Only the script has SHA-1.
+**Test.** `a_certificate_that_only_some_clients_take_serves_but_replaces_no_better_one`. Only the script has SHA-1. The test was seen to fail without the check of `subjectAltName`, and without that of the key usage.
 
 **Cost.** Such a renewal takes a restart, if it is meant.

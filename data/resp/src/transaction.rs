@@ -145,7 +145,8 @@ impl Transaction {
         }
         let tag = self.first_key().map(tag_hash);
         let is_unguarded = self.watch_refused
-            || (!self.failed_tags.is_empty() && tag.is_none_or(|tag| self.failed_tags.contains(&tag)));
+            || (!self.failed_tags.is_empty()
+                && self.first_key().is_none_or(|key| self.failed_tags.contains(&tag_hash(key))));
         let Self { watches, queue, lost, .. } = std::mem::take(self);
         self.lost = lost;
         let Queue { ops, replies, doomed, .. } = queue.unwrap_or_default();
