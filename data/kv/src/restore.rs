@@ -68,6 +68,14 @@ pub fn decide(step: &RestoreStep, closed: &[Closed], bounds: &Span) -> Option<Re
     Some(Reply::Restore(Box::new(Standing { end, closed: after.unwrap_or(before), has_changed })))
 }
 
+/// Whether the range's list was too full for the step. Otherwise a repeat of it would have nothing left to do.
+pub fn lacked_room(step: &RestoreStep, standing: &Standing) -> bool {
+    let RestoreStep::Advance { restore, span, from, to } = step else { return false };
+    let span = span.intersection(&Span { start: Bytes::new(), end: standing.end.clone() });
+    let closed = within(&span, &standing.closed);
+    advance(&closed, restore, &span, from, *to) != closed
+}
+
 fn advance(
     before: &[Closed],
     restore: &Restore,
@@ -180,6 +188,26 @@ mod tests {
             [(span("c", "d"), 1, Writing), (span("d", "e"), 1, Written), (span("e", "f"), 1, Writing)]
         );
         assert_eq!(step(1, span("a", "z"), Some(Writing), Some(Written)), [(span("c", "f"), 1, Written)]);
+    }
+
+    #[test]
+    fn a_reply_shows_whether_the_list_had_room_for_the_step() {
+        let stages = [None, Some(Stage::Writing), Some(Stage::Written)];
+        let (bounds, mut closed) = (span("b", "y"), Vec::new());
+        let spans = [span("b", ""), span("c", "f"), span("d", "z"), span("e", "f"), span("b", "e")];
+        let mut lacks_room = |restore: Restore, span: &Span, from, to| {
+            let step =
+                RestoreStep::Advance { restore: restore.into(), span: span.clone(), from: vec![from], to };
+            let Some(Reply::Restore(standing)) = decide(&step, &closed, &bounds) else { panic!() };
+            closed.clone_from(&standing.closed);
+            lacked_room(&step, &standing)
+        };
+        let large = Restore { under: vec![0; MAX_CLOSED_BYTES].into(), ..restore(3) };
+        assert!(lacks_room(large, &spans[1], None, stages[1]));
+        for n in 0..900 {
+            let id = restore((n / 7 % 2) as u128);
+            assert!(!lacks_room(id, &spans[n % 5], stages[n % 3], stages[n / 4 % 3]), "{n}");
+        }
     }
 
     #[test]

@@ -304,9 +304,16 @@ impl<'a> Closure<'a> {
     async fn step(&self, span: &Span, from: &[Option<Stage>], to: Option<Stage>) -> Result<Standing> {
         let (restore, from) = (Box::new(self.restore.clone()), from.to_vec());
         let step = RestoreStep::Advance { restore, span: span.clone(), from, to };
-        let reply = self.cluster.insist(Command::Restore(Box::new(step))).await;
+        let reply = self.cluster.insist(Command::Restore(Box::new(step.clone()))).await;
         let failed = || format!("cannot reach the keys {}", SpanText::from(span));
         let Reply::Restore(standing) = reply.with_context(failed)? else { bail!(Error::Unintelligible) };
+        // Giving up must go on, since that is what makes room.
+        ensure!(
+            matches!(to, None | Some(Erasing)) || !countersign_kv::restore::lacked_room(&step, &standing),
+            "the range of the key \"{}\" has no room to note more closed keys; first run the shares between those that \
+             are done, or end other unfinished restores",
+            span.start.escape_ascii()
+        );
         Ok(Standing { closed: countersign_kv::restore::within(span, &standing.closed), ..*standing })
     }
 

@@ -6,7 +6,7 @@ use countersign_client::{Client, Options};
 use countersign_testkit::{Cluster, Reply, eventually};
 use countersign_types::Span;
 use countersign_types::command::{self, Command};
-use countersign_types::restore::{Closed, Restore, RestoreStep, Stage};
+use countersign_types::restore::{Closed, Restore, RestoreId, RestoreStep, Stage};
 use serde_json::{Value, json};
 
 use crate::options::{assert_fails, contents, create, restore};
@@ -153,4 +153,29 @@ fn resuming_erases_the_later_ids_of_a_range_that_was_set_back_behind_the_head() 
         pay(&mut client, "{eve}", 0..6);
         assert_eq!(balance(&mut client, "{eve}"), 6, "{stage:?}");
     }
+}
+
+#[test]
+fn a_restore_changes_nothing_if_one_of_its_ranges_has_no_room_to_close_its_keys() {
+    let (cluster, place) = (bank(), tempfile::tempdir().unwrap());
+    let (place, mut client) = (place.path().join("backup"), cluster.client());
+    call(&mut client, "SET {ann}balance 1");
+    create(&cluster, &place, &[]).unwrap();
+    call(&mut client, "DEL {ann}balance");
+    // Other restores fill the last range's list, with ever smaller entries.
+    let (stages, mut count) = (Stages::of(&cluster), 0);
+    for bytes in [4_000, 400, 0] {
+        let other = |id| Restore { id: RestoreId(id), under: vec![b'~'; bytes].into(), ..Restore::default() };
+        let tag = |id| Span::prefixed(format!("{{zoe{id:04}}}").as_bytes());
+        let mut has_room = true;
+        while has_room {
+            count += 1;
+            let closed = stages.advance(&other(count), &tag(count), &[None], Some(Stage::Checking));
+            has_room = closed.iter().any(|it| it.restore.id.0 == count);
+        }
+    }
+    let keys = ["--start={ann}", "--end={fay}"];
+    assert_fails(restore(&cluster, &place, &keys), "has no room");
+    assert_fails(cluster.ask(&["restore", "--give-up", keys[0], keys[1]]), "no restore");
+    assert_eq!(balance(&mut client, "{ann}"), 0);
 }
