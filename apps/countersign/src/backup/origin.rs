@@ -80,8 +80,17 @@ pub async fn check_signature(vault: &Vault, loaded: &Loaded, signer: PublicKey) 
     Ok(())
 }
 
-/// Finds damage to the signature, whoever made it. Returns whether it could check all of it.
-pub async fn check_for_damage(vault: &Vault, loaded: &Loaded) -> Result<bool> {
+/// What kind of signature a backup has, which goes by the release that took it.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Form {
+    Absent,
+    /// Only its form can be checked.
+    WithoutKey,
+    WithKey,
+}
+
+/// Finds damage to the signature, whoever made it.
+pub async fn check_for_damage(vault: &Vault, loaded: &Loaded) -> Result<Form> {
     let damaged = |how| {
         format!(
             "the signature of {vault} is {how}, so it restores only by --digest, and nothing can build on it"
@@ -89,10 +98,10 @@ pub async fn check_for_damage(vault: &Vault, loaded: &Loaded) -> Result<bool> {
     };
     match read(vault, loaded).await? {
         // The earliest backups had none.
-        None if loaded.manifest.terms.is_none() => Ok(true),
+        None if loaded.manifest.terms.is_none() => Ok(Form::Absent),
         None => bail!(damaged("missing")),
-        Some(Some((None, _))) => Ok(false),
-        Some(Some((Some(signer), signature))) if loaded.is_signed(signer, &signature) => Ok(true),
+        Some(Some((None, _))) => Ok(Form::WithoutKey),
+        Some(Some((Some(signer), signature))) if loaded.is_signed(signer, &signature) => Ok(Form::WithKey),
         Some(_) => bail!(damaged("damaged")),
     }
 }

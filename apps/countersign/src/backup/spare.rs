@@ -8,7 +8,7 @@ use countersign_types::{Bytes, codec};
 
 use super::limits::*;
 use super::manifest::Loaded;
-use super::origin;
+use super::origin::{self, Form};
 use super::vault::Vault;
 
 #[derive(serde::Serialize, serde::Deserialize)]
@@ -39,13 +39,16 @@ impl Spare {
         spare.with_context(|| damaged(vault, &digest))
     }
 
-    /// Earlier releases wrote none, and their manifests are no different. So one that is missing is not noticed.
+    /// Only for a backup whose signature names its key. The releases that signed otherwise wrote no spare.
     pub async fn check_for_damage(vault: &Vault, backup: &Loaded) -> Result<()> {
         let digest = backup.digest_text();
-        let Some(Self { manifest, signature }) = Self::read(vault, &digest).await? else { return Ok(()) };
+        let missing = || format!("{} of {vault} is missing; the backup restores without it", name(&digest));
+        let Self { manifest, signature } = Self::read(vault, &digest).await?.with_context(missing)?;
         let copy = Loaded::parse(&manifest, Some(signature), vault).ok();
         let is_sound = match copy.filter(|copy| copy.digest == backup.digest) {
-            Some(copy) => origin::check_for_damage(vault, &copy).await.is_ok_and(|is_checked| is_checked),
+            Some(copy) => {
+                origin::check_for_damage(vault, &copy).await.is_ok_and(|form| form == Form::WithKey)
+            }
             None => false,
         };
         ensure!(is_sound, damaged(vault, &digest));

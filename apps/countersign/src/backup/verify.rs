@@ -8,7 +8,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use super::Common;
 use super::chain::Chain;
 use super::cipher::IdentityFiles;
-use super::origin::{self, Origin};
+use super::origin::{self, Form, Origin};
 use super::progress::Progress;
 use super::spare::Spare;
 use super::vault::Vault;
@@ -44,10 +44,12 @@ pub async fn run(Args { place, origin, identities, split_keys, common }: Args) -
     stream::iter(parts).map(Ok).try_for_each_concurrent(usize::from(common.parallel), check).await?;
     let mut unchecked = Vec::new();
     for (vault, backup) in chain.backups() {
-        let is_checked = origin::check_for_damage(vault, backup).await?;
-        Spare::check_for_damage(vault, backup).await?;
+        let form = origin::check_for_damage(vault, backup).await?;
+        if form == Form::WithKey {
+            Spare::check_for_damage(vault, backup).await?;
+        }
         let is_named = origin.names_signer() && backup.digest == chain.newest().digest;
-        unchecked.extend((!is_checked && !is_named).then_some(vault));
+        unchecked.extend((form == Form::WithoutKey && !is_named).then_some(vault));
     }
     if let Some(path) = split_keys {
         let starts: Vec<_> = parts.iter().skip(1).map(|part| part.span.start.clone()).collect();

@@ -7,11 +7,11 @@ use std::thread;
 
 use countersign_kv::once::{Kept, UNDATED};
 use countersign_testkit::{Cluster, Reply, eventually};
-use countersign_types::Span;
 use countersign_types::command::{self, Command, Export};
 use countersign_types::wire::replica::Cursor;
+use countersign_types::{PublicKey, Signature, Span, codec};
 
-use crate::bucket::{Bucket, Link};
+use crate::bucket::{Bucket, Link, Response};
 use crate::options::{contents, create, restore, set_all};
 use crate::restores::call;
 use crate::{assert_refused, cluster, pay, second_cluster};
@@ -268,8 +268,30 @@ fn verify_finds_damage_anywhere_in_the_spare_manifest_of_a_chain() {
             bucket.objects().insert(name.clone(), damaged);
             assert_refused(link.run(&source, "backup verify s3://bucket/next"), "spares/");
         }
+        bucket.objects().remove(name);
+        assert_refused(link.run(&source, "backup verify s3://bucket/next"), "is missing");
     }
-    // Earlier releases wrote none.
+}
+
+#[test]
+fn verify_asks_for_no_spare_manifest_of_an_earlier_releases_backup() {
+    let (source, bucket) = (filled(1), Bucket::default());
+    let link = bucket.sound_link();
+    link.ask(&source, "backup create --to s3://bucket/full");
+    link.ask(&source, "backup create --to s3://bucket/next --base s3://bucket/full");
+    // They wrote none, and signed without naming the key.
     bucket.objects().retain(|name, _| !name.contains("/spares/"));
-    link.ask(&source, "backup verify s3://bucket/next");
+    for (_, bytes) in bucket.objects().iter_mut().filter(|(name, _)| name.ends_with("/signature")) {
+        let body = bytes.strip_prefix(b"countersign backup signature 2\n").unwrap();
+        let (_, signature): (PublicKey, Signature) = codec::decode(body).unwrap();
+        *bytes = [&b"countersign backup signature 1\n"[..], &codec::encode(&signature)].concat();
+    }
+    // S3 does not tell whoever may not list a bucket that an object is missing.
+    let without_listing = bucket.link(|bucket, request| {
+        let response = bucket.answer(request);
+        Response { status: if response.status == 404 { 403 } else { response.status }, ..response }
+    });
+    for link in [link, without_listing] {
+        link.ask(&source, "backup verify s3://bucket/next");
+    }
 }
