@@ -1,10 +1,11 @@
 //! What only the nodes can say against their retirement.
 
 use anyhow::Result;
+use countersign_chain::Lineage;
 use countersign_rules::Entry;
 use countersign_types::report::Kind;
 use countersign_types::status::{NodeState, NodeStatus};
-use countersign_types::{Role, Standing};
+use countersign_types::{ProcessId, Role, Standing};
 
 use super::proposal::charter_in;
 use crate::inspect::{Overview, Panel, alerts};
@@ -29,17 +30,20 @@ pub fn slips(panel: &mut Panel, decisions: &[Entry]) -> Result<Vec<Slip>> {
         // A node that is not heard erases them at its next start, and only its report outlasts its heartbeats.
         let has_reported = (is_dead || *state == NodeState::Suspect)
             && alerts.iter().any(|it| it.kind == Kind::WritesDropped && it.culprit.as_ref() == Some(name));
-        // It goes by the charters that it has seen, and may have missed the end of a drain.
-        let lineage = &panel.charters().lineage;
-        let drained_under =
-            |number| lineage.as_of(number).member(id).is_some_and(|it| it.standing == Standing::Draining);
         let keeps = stats.keeps_dropped_writes || has_reported;
-        let will_erase = keeps && (!is_dead || (0..=was.number).any(drained_under));
+        let will_erase = keeps && (!is_dead || has_drained(&panel.charters().lineage, was.number, id));
         slips.extend((!is_dead && stats.disputed_versions > 0).then(|| disputed(name)));
         slips.extend(will_erase.then(|| kept(name)));
         slips.extend(awaited(&overview, name));
     }
     Ok(slips)
+}
+
+/// A node goes by the charters that it has seen, and may have missed the end of a drain.
+fn has_drained(lineage: &Lineage, newest: u32, node: ProcessId) -> bool {
+    let drained_under =
+        |number| lineage.as_of(number).member(node).is_some_and(|it| it.standing == Standing::Draining);
+    (0..=newest).any(drained_under)
 }
 
 /// The map shows a majority there. Only the other voters' nodes know that their copies cannot go on without this one.
@@ -89,4 +93,22 @@ fn a_node_for_which_running_copies_wait_is_not_retired_unawares() {
         awaited(&Overview { merged, taken_at_ms: 0, approvers: Vec::new() }, &"dark".into()).is_some()
     };
     assert!(stops(&["dark", "waiting"]) && !stops(&["dark"]));
+}
+
+#[test]
+fn a_drain_that_has_been_undone_still_counts_for_a_node_that_may_not_know() {
+    use countersign_testbed::{Testbed, genesis};
+    use countersign_types::block::Succession;
+
+    let genesis = genesis(4, 4, 1);
+    let (bed, mut lineage) = (Testbed::from_genesis(&genesis), Lineage::new(&genesis));
+    for standing in [Standing::Draining, Standing::Active] {
+        let mut next = lineage.newest().clone();
+        (next.number, next.members[0].standing) = (next.number + 1, standing);
+        lineage.admit(Succession::Amendment(bed.endorse(next))).unwrap();
+    }
+    assert_eq!(
+        [0, 1].map(|node| has_drained(&lineage, lineage.newest().number, ProcessId(node))),
+        [true, false]
+    );
 }

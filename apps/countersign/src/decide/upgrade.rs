@@ -46,13 +46,37 @@ fn behind(panel: &mut Panel, rules: RulesVersion) -> Result<Vec<ProcessId>> {
     );
     let is_behind =
         |id: &ProcessId| lists.iter().filter(|list| !list.contains(id)).count() < ENOUGH_APPROVERS;
-    // A node or an approver that is down is stopped already, and cannot simply be retired. Ranges may be waiting for what
-    // the new rules allow.
-    let overview = Overview::ask(panel)?;
+    let down = down(&Overview::ask(panel)?, panel.charter());
+    Ok(panel.charter().serving().map(|(id, _)| id).filter(|id| !down.contains(id) && is_behind(id)).collect())
+}
+
+/// A node or an approver that is down is stopped already, and cannot simply be retired. Ranges may be waiting for what
+/// the new rules allow.
+fn down(overview: &Overview, charter: &Charter) -> BTreeSet<ProcessId> {
     let down = overview.nodes.iter().filter(|node| Duration::from_millis(node.silent_ms) >= GREETED_WITHIN);
     let approvers =
         overview.others.iter().filter(|it| it.role == Role::Approver && !it.live).map(|it| &it.name);
     let down = down.map(|node| &node.name).chain(approvers);
-    let down: BTreeSet<_> = down.filter_map(|name| panel.charter().by_name(name)).collect();
-    Ok(panel.charter().serving().map(|(id, _)| id).filter(|id| !down.contains(id) && is_behind(id)).collect())
+    down.filter_map(|name| charter.by_name(name)).collect()
+}
+
+#[test]
+fn an_upgrade_passes_over_an_approver_that_is_down_but_no_coordinator() {
+    use countersign_types::status::{ProcessStatus, Status};
+
+    let charter = countersign_testbed::genesis(3, 3, 1).charter;
+    let process = |(name, role, live): (&str, _, _)| ProcessStatus {
+        name: name.into(),
+        role,
+        live,
+        age_ms: None,
+        log_height: 0,
+        version: None,
+        serving: None,
+    };
+    let others =
+        [("a0", Role::Approver, true), ("a1", Role::Approver, false), ("c0", Role::Coordinator, false)];
+    let merged = Status { others: others.map(process).into(), ..Status::default() };
+    let down = down(&Overview { merged, taken_at_ms: 0, approvers: Vec::new() }, &charter);
+    assert_eq!(Vec::from_iter(down.into_iter().map(|id| charter.name(id))), ["a1"]);
 }

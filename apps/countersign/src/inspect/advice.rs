@@ -422,6 +422,13 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_repair_that_no_one_holds_up_is_not_called_safe_and_has_no_one_revoked() {
+        let Advice { safety, next, .. } = Advice::for_alert(Kind::RepairHeld, None);
+        assert_eq!(safety, Safety::AtRisk);
+        assert!(next.contains("draft vouch") && !next.contains("revoke"), "{next}");
+    }
+
+    #[test]
     fn every_kind_is_explained_in_whole_sentences_with_or_without_a_culprit() {
         let kinds: Vec<Kind> = (0..).map_while(|number: u8| codec::decode(&[number]).ok()).collect();
         assert!(kinds.contains(&Kind::CopiesDisputed));

@@ -219,8 +219,13 @@ fn member_accused(alert: &Alert) -> Option<ProcessId> {
 
 /// Every approver's alerts, so that none of them can hide one. Accusations come first, and in each class the newest.
 pub fn gather(panel: &mut Panel) -> Result<Vec<Alert>> {
+    let answers = panel.ask_all(Question::Alerts { date_ms: countersign_net::now().unix_ms })?;
+    Ok(merge_all(&panel.charters().lineage, answers))
+}
+
+fn merge_all(lineage: &Lineage, answers: BTreeMap<ProcessId, Answer>) -> Vec<Alert> {
     let mut offered = BTreeMap::<_, BTreeMap<ProcessId, Alert>>::new();
-    for (approver, answer) in panel.ask_all(Question::Alerts { date_ms: countersign_net::now().unix_ms })? {
+    for (approver, answer) in answers {
         let Answer::Alerts(alerts) = answer else { continue };
         for alert in alerts {
             offered
@@ -229,10 +234,9 @@ pub fn gather(panel: &mut Panel) -> Result<Vec<Alert>> {
                 .insert(approver, alert);
         }
     }
-    let mut merged: Vec<_> =
-        offered.into_values().filter_map(|it| merge(&panel.charters().lineage, it)).collect();
+    let mut merged: Vec<_> = offered.into_values().filter_map(|it| merge(lineage, it)).collect();
     merged.sort_by_key(|alert| Reverse((alert.accusation, alert.last_seen_ms)));
-    Ok(merged)
+    merged
 }
 
 /// One alert from several approvers' versions of it. It has the best evidence that any gave, so a liar cannot spoil
@@ -365,4 +369,37 @@ fn show(alerts: &[Checked]) {
         say(format_args!("\n{}: {}", word(&alert.kind), alert.advice.summary));
         alert.advice.lines().iter().for_each(|line| say(format_args!("  {line}")));
     }
+}
+
+#[test]
+fn a_retired_members_alert_does_not_hide_its_namesakes() {
+    use countersign_testbed::{Testbed, genesis, key};
+    use countersign_types::report::Report;
+    use countersign_types::{Member, Standing};
+
+    let mut genesis = genesis(3, 3, 1);
+    let members = &mut genesis.charter.members;
+    let namesakes = [ProcessId(0), ProcessId(members.len() as u16)];
+    members.push(Member { key: key("retired").public(), standing: Standing::Retired, ..members[0].clone() });
+    let (bed, lineage) = (Testbed::from_genesis(&genesis), Lineage::new(&genesis));
+    let approvers = bed.with_role(Role::Approver);
+    let alert = |culprit| {
+        let report = Report::observed(Kind::DiskOld, culprit, None, String::new());
+        let notice = Notice { report, count: 1, first_seen_ms: 1, last_seen_ms: 1 };
+        Alert {
+            kind: Kind::DiskOld,
+            accusation: false,
+            culprit: Some("n0".into()),
+            count: 1,
+            first_seen_ms: 1,
+            last_seen_ms: 1,
+            detail: String::new(),
+            reporters: vec!["a0".into()],
+            evidence: bed.identity(approvers[0]).sign(notice),
+        }
+    };
+    let answers = approvers.iter().map(|&id| (id, Answer::Alerts(namesakes.map(alert).into())));
+    let merged = merge_all(&lineage, answers.collect());
+    let shown = merged.iter().filter_map(|alert| Checked::new(&lineage, alert, false).member);
+    assert_eq!(Vec::from_iter(shown), namesakes);
 }

@@ -127,3 +127,11 @@ pub fn listed<'a>(names: impl IntoIterator<Item = &'a String>) -> Option<String>
     let more = if others.is_empty() { String::new() } else { format!(" and {} more", others.len()) };
     (!shown.is_empty()).then(|| shown.join(", ") + &more)
 }
+
+#[test]
+fn namesakes_problems_are_not_the_same() {
+    let meaning =
+        Meaning { severity: Health::Warning, code: "", effect: "", data: (Safety::Safe, ""), next: "" };
+    let of = |id| Problem { culprit: Some("n1".into()), member: Some(ProcessId(id)), ..meaning.found("") };
+    assert!(of(1).is_same(&of(1)) && !of(1).is_same(&of(2)));
+}

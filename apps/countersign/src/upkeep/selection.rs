@@ -107,3 +107,18 @@ fn a_lost_node_can_be_named_although_a_successor_has_its_name() {
         }
     }
 }
+
+#[test]
+fn a_named_successor_that_has_copies_is_lost_as_soon_as_it_does_not_run() {
+    use countersign_testbed::{Testbed, genesis, key};
+
+    let mut genesis = genesis(3, 3, 1);
+    let members = &mut genesis.charter.members;
+    let (retired, successor) = (ProcessId(0), ProcessId(members.len() as u16));
+    members.push(Member { key: key("successor").public(), ..members[0].clone() });
+    members[0].standing = countersign_types::Standing::Retired;
+    let named = Selection { names: vec![members[0].name.clone()], racks: Vec::new() };
+    let map = &Testbed::from_genesis(&genesis).map;
+    assert_eq!(named.lost_nodes(map, |_| true).unwrap(), [retired]);
+    assert_eq!(named.lost_nodes(map, |_| false).unwrap(), [retired, successor]);
+}
