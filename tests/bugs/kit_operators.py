@@ -117,7 +117,9 @@ def open_dispute(c: Cluster, key: str, altered: str, down: str) -> None:
     """Writes EUR-0001000, stops one voter, and turns the value into EUR-0009000 in another's memory."""
     conn, reader = c.conn(), ["--key", c.dir / "keys/backup.key"]
     time.sleep(2)
-    c.stop([down])
+    # A repair that came before the dispute would bring a third copy, which outvotes the altered one.
+    coordinators = c.named(role="coordinator")
+    c.stop([*coordinators, down])
     time.sleep(1.5)
     for _ in range(8):  # The change must hit the value before a checkpoint has saved it.
         fill(conn, [(key, "EUR-0001000")])
@@ -130,3 +132,5 @@ def open_dispute(c: Cluster, key: str, altered: str, down: str) -> None:
         30,
         "the dispute",
     )
+    for name in coordinators:
+        c.start(name)
