@@ -254,6 +254,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [After a power cut in mid-merge, a range served nothing without approvers](frozen-range-needs-approvers.md)
 - [An empty copy on a full disk erased another range's rows](full-empty-copy-erases-neighbour.md)
 - [One full follower failed a router's writes](full-follower-blocks-renumbering.md)
+- [A restore went on although a range had not closed its keys](full-list-leaves-keys-open.md)
 - [The node that filled first never applied the deletes](full-node-never-purges.md)
 - [Deletes freed nothing once another file had filled the disk](full-node-stays-full.md)
 - [A payment that had been made got `TAGFULL` when it was repeated](full-tag-refuses-repeat.md)
@@ -433,6 +434,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [Ids that an earlier release had restored expired before their keys opened](upgrade-in-restore-expires-ids.md)
 - [After a clean stop of 0.3.0, ranges waited for operators if one node did not return](upgrade-laggard-waits.md)
 - [A lying node could stop a range for good by using up its terms](used-up-terms.md)
+- [`backup verify` could not tell whether a spare manifest should be there](verify-misjudges-missing-spare.md)
 - [`verify` passed a backup whose signature was damaged](verify-skips-signature.md)
 - [`backup verify` passed a damaged spare manifest](verify-skips-spare.md)
 - [Operators vouched for a clone whose original still served](vouched-clone-old-read.md)

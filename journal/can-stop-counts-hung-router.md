@@ -10,6 +10,6 @@
 
 **A wrong guess.** The first script had the router exit. That closes its links, and held before the fix too.
 
-**Test.** `a_process_counts_only_if_it_was_heard_after_the_command_began`.
+**Test.** `a_process_counts_only_if_it_was_heard_after_the_command_began`, seen to fail when any live process counts.
 
 **Cost.** A refusal takes a second longer.

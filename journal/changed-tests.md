@@ -216,3 +216,10 @@ which no longer names the simulator and so is looser; and the scripts `flipped-k
 
 Nor has anyone checked this one. `a_watched_transaction_that_failed_aborts_if_it_is_sent_again_without_its_watch` expected a changed repeat to run, which was [a bug](changed-exec-loses-watch.md). It now expects an abort.
 Three tests only gained something: `an_unfit_pair_is_refused_with_the_file_and_the_cause` its case of `digitalSignature`, the log's test of crowding a check of the second limit, and `crowded-log-gets-nolog` a setting for its keys.
+
+## With the last fixes of backups
+
+| Test | Change |
+|---|---|
+| `verify_finds_damage_anywhere_in_the_spare_manifest_of_a_chain` | It had a new backup pass without its spares, standing in for an earlier release's. That must now fail, and a test of its own gives the backup an earlier release's signature |
+| `open_dispute`, the set-up of seven scripts | It [stops the coordinators](split-shows-absent-version.md) until the dispute is open, so that no repair comes first. The assertions are the same |

@@ -6,6 +6,6 @@
 
 **Fix.** Without a culprit the alert says that data is at risk, and to bring the other voters back or vouch. `disk-old` no longer says that no help is ever needed.
 
-**Test.** The script.
+**Test.** `a_repair_that_no_one_holds_up_is_not_called_safe_and_has_no_one_revoked`, seen to fail with the old advice, and the script.
 
 **Cost.** A copy that only gets no piece of an image for 30 s has the graver text too.

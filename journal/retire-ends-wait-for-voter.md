@@ -15,6 +15,6 @@
 
 **What failed.** At first `submit` checked the new slip too, and so stopped scripts that give `--allow majority` only to `draft`.
 
-**Tests.** `a_node_for_which_running_copies_wait_is_not_retired_unawares`, and both scripts. The second had tried the old messages' steps, and now checks that all three give the new ones, and follows them.
+**Tests.** `a_node_for_which_running_copies_wait_is_not_retired_unawares`, seen to fail when the rule gives no slip, and both scripts. The second script had tried the old messages' steps, and now checks that all three give the new ones, and follows them.
 
 **Cost.** The emptied node needs a new key afterwards.

@@ -8,6 +8,6 @@
 
 **Fix.** Commands merge by the id as well, and the console and the webhook tell the two apart by it.
 
-**Test.** The script `reused-name-hides-alert`.
+**Test.** `a_retired_members_alert_does_not_hide_its_namesakes` and `namesakes_problems_are_not_the_same`, each seen to fail with the id left out, and the script `reused-name-hides-alert`.
 
 **Cost.** None. Two alerts can now have the same kind and name, and their metric is the sum.

@@ -8,6 +8,6 @@
 
 **Fix.** Unless every node answers, each dispute must have ended at two nodes that had it open.
 
-**Test.** The script `settle-claims-success`, and `silence_is_not_the_end_of_a_dispute` for the rule.
+**Test.** The script `settle-claims-success`, and `silence_is_not_the_end_of_a_dispute` for the rule. That was seen to fail with the old rule, by which a dispute that had been seen open had ended.
 
 **Cost.** With a node down, `submit` can fail though the settlement is in force. It says so, and is safe to repeat.

@@ -8,6 +8,6 @@
 
 **Fix.** A dead node that keeps writes gets the slip if it has drained under any charter.
 
-**Test.** The script.
+**Test.** `a_drain_that_has_been_undone_still_counts_for_a_node_that_may_not_know`, seen to fail when only today's charter counts, and the script.
 
 **Cost.** The slip may come for a node that would not erase anything.

@@ -8,6 +8,6 @@
 
 **Fix.** It passes over an approver that is down, and waits for the others. A coordinator or a router still holds it up, since those can be retired.
 
-**Test.** The script.
+**Test.** `an_upgrade_passes_over_an_approver_that_is_down_but_no_coordinator`, seen to fail with approvers left out, and the script. Only the script covers the wait for approvers that have just started.
 
 **Cost.** That approver must return with the new release.

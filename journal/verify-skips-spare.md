@@ -10,4 +10,4 @@
 
 **Test.** `verify_finds_damage_anywhere_in_the_spare_manifest_of_a_chain`.
 
-**Cost.** One more read for each backup. A spare that is missing goes unnoticed, since earlier releases wrote none.
+**Cost.** One more read for each backup. A spare that was missing went unnoticed until [a later fix](verify-misjudges-missing-spare.md).

@@ -44,4 +44,6 @@ with tempfile.TemporaryDirectory() as folder:
             verdict(False, f"its keys give {[it[:8] if isinstance(it, Err) else it for it in seen]}")
         ends = [restore("--under", UNDER, f"--share={share}/{SHARES}").returncode for share in left]
         wrong = [key for key, value in pairs if conn("GET", UNDER + key) != b"%d" % value]
-        verdict(not any(ends) and not wrong, f"its keys give {seen}; the first restore lacks {len(wrong)} keys")
+        verdict(
+            not any(ends) and not wrong, f"its keys give {seen}; the first restore lacks {len(wrong)} keys"
+        )

@@ -211,6 +211,20 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "the restore stays")]
+    fn known_issue_a_list_that_a_merge_has_made_too_long_cannot_be_shortened() {
+        let entry = |id: u8| Closed {
+            span: Span::prefixed(&[id]),
+            restore: Restore { under: vec![0; 12 << 10].into(), ..restore(id.into()) },
+            stage: Stage::Checking,
+        };
+        let (closed, Closed { span, restore, stage }) = (Vec::from_iter((0..100).map(entry)), entry(0));
+        let step = RestoreStep::Advance { restore: restore.into(), span, from: vec![Some(stage)], to: None };
+        let reply = decide(&step, &closed, &Span::default()).unwrap();
+        assert!(changed_by(&reply).is_some(), "the restore stays");
+    }
+
+    #[test]
     fn closed_keys_take_only_the_writes_of_their_own_restore_at_its_stage() {
         let closed = [Closed { span: Span::prefixed(b"{a}"), restore: restore(1), stage: Stage::Writing }];
         let items = |key: &'static str| vec![Item { key: key.into(), id: None, value: Some("1".into()) }];
