@@ -1,6 +1,7 @@
 //! File systems that fill up.
 
 use std::io;
+use std::os::unix::fs::MetadataExt;
 
 use countersign_types::disk::Pressure;
 
@@ -65,6 +66,8 @@ fn a_disk_that_is_small_beside_the_memory_keeps_its_reserve_and_is_freed_by_dele
     let used = || faults::small_disk(dir.path()).unwrap().1;
     let (mut wal, mut store) = open_node(dir.path(), Options::default(), Arc::new(|| ())).unwrap();
     assert_eq!(wal.replay(0, &mut |_| ()), Ok(true));
+    // A ballast that was given up would grow again, but as another file.
+    let ballasts = ["reserve", "reserve-compaction"].map(|name| File::open(dir.path().join(name)).unwrap());
     let (mut rows, random) = (0, &mut seeded(0));
     while !store.nearly_full() {
         write(&mut wal, &mut store, rows, Some(noise(random, 1000).into()));
@@ -72,6 +75,7 @@ fn a_disk_that_is_small_beside_the_memory_keeps_its_reserve_and_is_freed_by_dele
         rows += 100;
     }
     checkpoint(&mut store);
+    assert_eq!(ballasts.map(|file| file.metadata().unwrap().nlink()), [1, 1], "a ballast was given up");
     assert!(used() < CAPACITY_BYTES, "it took {} bytes", used());
     assert!(rows * 1000 > CAPACITY_BYTES / 2, "it held only {rows} rows");
 
