@@ -12,9 +12,9 @@ A balance or stray move to such a node is abandoned as one to a full disk is, an
 
 **Tests.** `a_bad_sector_with_no_node_to_spare_holds_up_no_later_repair`, `two_voters_with_bad_sectors_are_replaced_in_turn`, `no_copy_moves_back_to_a_node_that_still_has_its_bad_sector`, and `tests/bugs/bad-sector-blocks-repair.py`.
 
-**Cost.** With no node to spare, only `disk-damaged` shows the trouble, and the ranges are not listed as degraded. The coordinator does not know of the sector, so each range may try the node again when its skip has run out.
+**Cost.** With no node to spare, only `disk-damaged` showed the trouble, until [the node listed its copies as behind](can-stop-counts-bad-sector.md). The coordinator does not know of the sector, so each range may try the node again when its skip has run out.
 
 **Not built.** Letting the rules count a stalled voter that lives. They cannot tell this one from one that no fellow reaches, and a range that is really down would no longer be reported as such.
 
-**What is left.** The one range whose own rows are on the sector has a single whole copy once another voter dies. It was not repaired in 100 s, before this change or after it.
+**What is left.** The one range whose own rows are on the sector has a single whole copy once another voter dies. It was [not repaired](bad-sector-beside-lost-voter.md) in 100 s, before this change or after it.
 By reasoning: if the move is abandoned and another voter dies before the next is ordered, the repair still waits for the skip to run out.

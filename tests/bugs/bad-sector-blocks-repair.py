@@ -56,13 +56,13 @@ with Cluster(nodes=3, racks=3, ranges=4, dead_after="8s", memory="128MiB") as c:
     c.enact("add", enrol(c, "node", "n4", c.processes[lost]["rack"], 7990))
     c.start("n4")
     start = now()
-    limit = float(os.environ.get("WAIT", 30))
-    while now() - start < limit and c.ask("status")["moves_done"] < 3:
+    limit, wanted = float(os.environ.get("WAIT", 30)), int(os.environ.get("RANGES", 3))
+    while now() - start < limit and c.ask("status")["moves_done"] < wanted:
         time.sleep(1)
     status = c.ask("status")
     print(c.cli("health").stdout[:900])
     verdict(
-        status["moves_done"] >= 3,
+        status["moves_done"] >= wanted,
         f"{now() - start:.0f} s after n4 joined: {status['moves_done']} moves, {status['without_majority']} ranges "
         f"without a majority; SET gives {patiently(c, 1, 'SET', key(19_000), 1)!r}; {victim} exited {len(lives)} times more",
     )

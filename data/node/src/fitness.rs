@@ -37,6 +37,10 @@ impl Survey {
         if !replica.state.shape().has_voter(env.me) {
             return;
         }
+        // The node exits at any read of that sector, whichever range it is in.
+        if env.local.isolation.has_bad_sector {
+            list_behind(env.me);
+        }
         let mark @ (commit, applied) = (raft.commit().index, replica.state.applied());
         let (due, applied_before) = last.marks.get(&range).copied().unwrap_or(mark);
         if raft.is_ready() && !replica.is_pulling() {

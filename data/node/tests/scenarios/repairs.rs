@@ -1,7 +1,7 @@
 //! What is reported while a range is short of a copy.
 
 use std::cell::RefCell;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use countersign_types::command::{Op, Write};
@@ -279,6 +279,28 @@ fn a_bad_sector_with_no_node_to_spare_holds_up_no_later_repair() {
     cluster.run(5_000);
     assert!(!cluster.voters().contains(&lost));
     cluster.assert_holds("a");
+}
+
+/// Otherwise `status` would call its ranges whole, and `can-stop` would count on it.
+#[test]
+fn a_node_with_a_bad_sector_lists_its_copies_as_behind_whether_or_not_they_lead() {
+    let mut cluster = Cluster::new(3, 1);
+    let (voters, behind) = (cluster.voters(), Rc::new(RefCell::new(BTreeMap::new())));
+    let seen = behind.clone();
+    cluster.lose(move |sent| {
+        if let Message::Health(HealthMessage::Heartbeat(beat)) = &sent.message {
+            seen.borrow_mut().insert(sent.from.id, beat.stats.behind.clone());
+        }
+        false
+    });
+    for node in voters {
+        for has_bad_sector in [true, false] {
+            cluster.disk(node).set_bad_sector(has_bad_sector);
+            cluster.run(2_000);
+            let listed: Vec<_> = behind.borrow().values().flatten().copied().collect();
+            assert_eq!(listed, Vec::from_iter(has_bad_sector.then_some((FIRST, node))));
+        }
+    }
 }
 
 #[test]
