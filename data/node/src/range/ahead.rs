@@ -56,15 +56,16 @@ struct Place {
 
 impl Place {
     fn is_of(&self, hash: u64, space: Space, key: &[u8], effects: &[Effect]) -> bool {
-        let effect = || &effects[self.effect as usize];
-        self.hash == hash && effect().space == space && effect().key == key
+        self.hash == hash
+            && effects.get(self.effect as usize).is_some_and(|it| it.space == space && it.key == key)
     }
 }
 
-/// The effects of the entry at `index`, among outcomes that end at `last`.
+/// The effects of the entry at `index`, among outcomes that end at `last`. One that has been applied has none. A
+/// [`Place`] can outlast its entry, since it is removed by a key that may have been altered in memory.
 fn effects_at(outcomes: &VecDeque<(Term, Outcome)>, last: Index, index: Index) -> &[Effect] {
-    match &outcomes[outcomes.len() - 1 - (last - index) as usize] {
-        (_, Outcome::Write(written)) => &written.effects,
+    match outcomes.iter().nth_back((last - index) as usize) {
+        Some((_, Outcome::Write(written))) => &written.effects,
         _ => &[],
     }
 }
@@ -122,8 +123,8 @@ impl Ahead {
         }
     }
 
-    fn effect(&self, place: &Place) -> &Effect {
-        &effects_at(&self.outcomes, self.through.index, place.index)[place.effect as usize]
+    fn effect(&self, place: &Place) -> Option<&Effect> {
+        effects_at(&self.outcomes, self.through.index, place.index).get(place.effect as usize)
     }
 
     fn find(&self, space: Space, key: &[u8]) -> Option<&Place> {
@@ -139,7 +140,7 @@ impl Ahead {
         if space == Space::Data && later.any(|(_, span)| span.contains(key)) {
             return Some(&None);
         }
-        place.map(|place| &self.effect(place).value)
+        Some(&self.effect(place?)?.value)
     }
 
     /// What it has worked out for this entry, if that is a write and is among these.
@@ -226,7 +227,7 @@ impl Ahead {
                 }
             }
         }
-        if self.outcomes.is_empty() && self.newest.capacity() > KEPT_ROWS {
+        if self.outcomes.is_empty() && (self.newest.capacity() > KEPT_ROWS || !self.newest.is_empty()) {
             self.newest = HashTable::new();
         }
         Some((Position { term, index }, outcome))
@@ -326,7 +327,7 @@ impl Ahead {
             Command::At(_) => false,
             _ if !self.purges.is_empty() => true,
             Command::Page { span, .. } => {
-                let mut effects = self.newest.iter().map(|place| self.effect(place));
+                let mut effects = self.newest.iter().filter_map(|place| self.effect(place));
                 effects.any(|effect| effect.space == Space::Data && span.contains(&effect.key))
             }
             _ => true,
@@ -358,7 +359,7 @@ impl Rows for Newest<'_> {
         if self.0.newest.len() > OVERLAY_PER_LISTED_KEY * most {
             return Ok(None);
         }
-        let effects = self.0.newest.iter().map(|place| self.0.effect(place));
+        let effects = self.0.newest.iter().filter_map(|place| self.0.effect(place));
         let ahead = effects.filter(|it| it.space == space && span.contains(&it.key)).map(|it| it.key.clone());
         Ok(self.1.keys_at_hand(space, span, most)?.map(|stored| stored.into_iter().chain(ahead).collect()))
     }
@@ -378,4 +379,20 @@ fn a_copy_keeps_little_memory_once_its_large_entries_are_applied() {
     while ahead.pop().is_some() {}
     let capacities = [ahead.outcomes.capacity(), ahead.newest.capacity(), ahead.overwrites.capacity()];
     assert!(capacities.iter().all(|&places| places <= KEPT_ROWS), "{capacities:?}");
+}
+
+#[test]
+fn a_key_that_is_altered_in_memory_leaves_nothing_behind_its_entry() {
+    let write = |key: &'static str| {
+        let effects = [Effect { space: Space::Data, key: key.into(), value: None }].into_iter().collect();
+        Outcome::Write(Written { client: None, clock_ms: 0, effects })
+    };
+    let mut ahead = Ahead::default();
+    ["a", "b"].into_iter().for_each(|key| ahead.push(1, write(key)));
+    ahead.outcomes[0].1 = write("c");
+    ahead.pop();
+    assert_eq!([b"a", b"b"].map(|key| ahead.get(Space::Data, key).is_some()), [false, true]);
+    ahead.push(1, write("a"));
+    while ahead.pop().is_some() {}
+    assert!(ahead.newest.is_empty());
 }
