@@ -12,4 +12,4 @@
 
 **Test.** `restarts_amid_purges_do_not_use_up_what_a_node_may_tell_the_log`.
 
-**Cost.** One more small file. An emptied disk still starts with a full allowance, so a node that is emptied twice within two hours of unbroken purges can be named.
+**Cost.** One more small file. [Its loss](damaged-file-gets-flood.md) was dealt with later.

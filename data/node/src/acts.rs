@@ -107,6 +107,11 @@ impl Acts {
             Some(_) => self.unrecorded.change().offered = None,
             None => {}
         }
+        // The log has records that the account knows nothing of, so its file was lost. Approvers still count them.
+        if last > 0 && self.log_space.available(0, RECORDS) == RECORDS.burst {
+            let spent_bytes = RECORDS.burst - RECORD_BYTES_AFTER_LOSS;
+            self.log_space.change().charge(env.chain.map().time_ms(), RECORDS, spent_bytes);
+        }
         let is_due = |it: &Waiting| {
             it.seen.is_none_or(|(first, latest)| now >= (latest + ACT_ENDED_MS).min(first + LONG_ACT_MS))
         };

@@ -265,6 +265,8 @@ pub const RECORD_BYTES: usize = 16 << 10;
 pub const RECORD_OVERHEAD_BYTES: usize = 700;
 /// Half of what approvers let a node add to the log beyond real events.
 pub const RECORDS: Rate = Rate { per_s: 32, burst: 256 << 10 };
+/// What a node takes to be left of that once it has lost its account. The other half has room for this a few times.
+pub const RECORD_BYTES_AFTER_LOSS: u64 = RECORDS.burst / 8;
 
 // Images
 

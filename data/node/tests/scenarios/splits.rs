@@ -1,6 +1,7 @@
 //! Splits that the map, or one of the voters, is slow to learn of, and wishes to split that must not be lost.
 
 use countersign_types::command::{Command, Write};
+use countersign_types::disk::Files;
 use countersign_types::report::Kind;
 use countersign_types::wire::replica::ReplicaMessage;
 use countersign_types::{Message, Millis, Role, Span};
@@ -129,6 +130,15 @@ fn a_split_that_was_given_up_is_not_asked_for_again_without_a_cause() {
 
 #[test]
 fn restarts_amid_purges_do_not_use_up_what_a_node_may_tell_the_log() {
+    restart_amid_purges(|_| ());
+}
+
+#[test]
+fn nor_does_the_loss_of_its_own_account_of_that() {
+    restart_amid_purges(|files| files.replace("log-space", &[]).unwrap());
+}
+
+fn restart_amid_purges(spoil: impl Fn(&mut dyn Files)) {
     let mut cluster = Cluster::new(3, 1);
     for round in 0..9 {
         for number in 0..40 {
@@ -138,6 +148,9 @@ fn restarts_amid_purges_do_not_use_up_what_a_node_may_tell_the_log() {
         }
         cluster.run(5_000);
         for node in cluster.voters() {
+            if round == 4 {
+                spoil(&mut cluster.disk(node).files());
+            }
             cluster.restart(node);
             cluster.settle();
         }
