@@ -72,9 +72,14 @@ fn find_damaged(
     let mut verified_bytes = 0;
     for facts in manifest.tables().rev() {
         verified_bytes += facts.file_bytes;
-        let verify = is_suspect(facts.id) || verified_bytes <= VERIFY_BYTES_MAX;
-        if unless_damaged(if verify { tables.verify(facts) } else { tables.open(facts).map(drop) })?.is_none()
-        {
+        let checked = if is_suspect(facts.id) {
+            tables.verify(facts).and_then(|()| tables.verify_order(facts))
+        } else if verified_bytes <= VERIFY_BYTES_MAX {
+            tables.verify(facts)
+        } else {
+            tables.open(facts).map(drop)
+        };
+        if unless_damaged(checked)?.is_none() {
             damaged.insert(facts.id);
         }
     }
@@ -114,7 +119,11 @@ fn rewrite(
             run.push(listed);
             continue;
         }
-        let (entries, gap) = read_around_damage(tables, &listed)?;
+        let (mut entries, mut gap) = read_around_damage(tables, &listed)?;
+        // There is no telling which key is the altered one, or which row it has replaced.
+        if !entries.is_sorted_by(|lower, upper| lower.key < upper.key) {
+            (entries, gap) = (Vec::new(), Some(listed.span()));
+        }
         if let Some(gap) = gap {
             tables.folder.keep_aside(&file_name(listed.facts.id))?;
             lost.extend(Some(gap).filter(|gap| !gap.is_empty()));

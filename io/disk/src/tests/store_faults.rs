@@ -158,6 +158,51 @@ fn damage_that_compaction_finds_is_reported_and_salvaged() {
     assert!(!open_store(dir.path()).take_damage().is_empty());
 }
 
+/// Earlier releases wrote such a table when a key was altered in memory.
+#[test]
+fn a_table_that_is_out_of_order_under_valid_checksums_is_salvaged() {
+    for altered in [b"key-000010", b"key-002000"] {
+        let dir = tempfile::tempdir().unwrap();
+        let open = || open_node(dir.path(), Options::default(), Arc::new(|| ())).unwrap().1;
+        let mut store = open();
+        let rows = |value: u8| (0..ROWS).map(move |number| (key(number), Some(vec![value; 1000].into())));
+        rows(1).for_each(|(key, value)| store.put(Space::Data, key, value));
+        store.put(Space::Meta, key(0), Some(key(0)));
+        checkpoint(&mut store);
+        drop(store);
+
+        // The first key of a block is stored whole.
+        let table = &data_tables(dir.path())[0];
+        let (mut bytes, mut block) = (fs::read(table).unwrap(), 0..0);
+        for _ in 0..100 {
+            let length = u32::from_le_bytes(bytes[block.end + 4..][..4].try_into().unwrap());
+            block = block.end..block.end + 12 + length as usize;
+        }
+        let block_bytes = &mut bytes[block.clone()];
+        let at = block_bytes.windows(4).position(|it| it == b"key-").unwrap();
+        block_bytes[at..at + 10].copy_from_slice(altered);
+        let id: u32 = table.file_stem().unwrap().to_str().unwrap().parse().unwrap();
+        let mut sum = crc32fast::Hasher::new_with_initial(id.rotate_left(24) ^ block.start as u32);
+        sum.update(&block_bytes[4..]);
+        block_bytes[..4].copy_from_slice(&sum.finalize().to_le_bytes());
+        fs::write(table, bytes).unwrap();
+
+        let mut store = open();
+        assert_eq!(store.take_damage(), []);
+        rows(2).step_by(2).chain(rows(2).skip(1).step_by(4)).for_each(|(k, v)| store.put(Space::Data, k, v));
+        store.checkpoint();
+        wait_until(|| store.checkpointed().is_err());
+        assert!(matches!(store.checkpointed(), Err(DiskError::Damaged(_))), "{:?}", store.checkpointed());
+        drop(store);
+
+        let mut store = open();
+        let lost = store.take_damage();
+        assert!((0..ROWS).all(|it| lost.iter().any(|(_, span)| span.contains(&key(it)))), "{lost:?}");
+        assert_eq!(contents(&mut store, Space::Data), Ok(BTreeMap::new()));
+        assert_eq!(store.get(Space::Meta, &key(0)), Ok(Some(key(0))));
+    }
+}
+
 #[test]
 fn a_failed_sync_is_never_forgotten() {
     let dir = tempfile::tempdir().unwrap();
