@@ -138,11 +138,16 @@ impl Work {
         } else {
             plan::choose_tier(&bytes, free, floor_bytes)
         };
+        // Each checkpoint saves the busy copies anew, with their unapplied entries. Those can be far larger than the
+        // oldest run, which is the only one that is sampled.
+        let is_replaced = |first: usize| {
+            self.space == Space::Meta && bytes[first..bytes.len() - 1].iter().sum::<u64>() >= floor_bytes
+        };
         self.merges.extend(first.map(|first| Merge {
             runs: first..runs.len(),
             next: Bytes::new(),
             began: Instant::now(),
-            frees_space: first == 0 && hidden_bytes > 0,
+            frees_space: (first == 0 && hidden_bytes > 0) || is_replaced(first),
         }));
         if first == Some(0) {
             self.sampled.iter_mut().for_each(|it| it.hidden_bytes = 0);

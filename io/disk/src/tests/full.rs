@@ -118,6 +118,24 @@ fn scattered_deletes_free_a_disk_that_another_file_has_filled() {
     }
 }
 
+/// Each checkpoint saves every busy copy anew, with the entries that it has not applied.
+#[test]
+fn a_nearly_full_disk_drops_what_earlier_checkpoints_saved_of_the_copies() {
+    const CAPACITY_BYTES: u64 = 400 << 20;
+    const SAVED_BYTES: u64 = 1 << 20;
+    let dir = tempfile::tempdir().unwrap();
+    fs::write(dir.path().join(faults::CAPACITY), CAPACITY_BYTES.to_string()).unwrap();
+    File::create(dir.path().join("intruder")).unwrap().set_len(CAPACITY_BYTES - (20 << 20)).unwrap();
+    let (mut store, random) =
+        (open_node(dir.path(), Options::default(), Arc::new(|| ())).unwrap().1, &mut seeded(0));
+    assert!(store.nearly_full());
+    for bytes in [100, SAVED_BYTES, SAVED_BYTES, SAVED_BYTES, SAVED_BYTES, 100] {
+        store.put(Space::Meta, key(0), Some(noise(random, bytes as usize).into()));
+        checkpoint(&mut store);
+        wait_until(|| store.usage().stored_bytes < 3 * SAVED_BYTES);
+    }
+}
+
 #[test]
 fn the_ballast_of_compaction_does_not_grow_back_into_the_room_for_a_step() {
     const CAPACITY_BYTES: u64 = 1 << 30;
