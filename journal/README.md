@@ -174,6 +174,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [New approvers knew nothing of earlier alerts](alerts-lost-with-disks.md)
 - [Past 256 alerts of a kind, new ones were hidden](alerts-past-256-hidden.md)
 - [`backup create` exited 0 with no backup](backup-exits-0-unfinished.md)
+- [A range is not repaired when one voter dies and another has its rows on a bad sector](bad-sector-beside-lost-voter.md)
 - [One bad sector held up the repair of another node's copies](bad-sector-blocks-repair.md)
 - [One unreadable sector kept a node restarting for ever](bad-sector-never-repaired.md)
 - [An honest coordinator signed too large a batch, and never balanced](balance-batch-too-large.md)
@@ -182,7 +183,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [After an outage, a connection that filled its link was refused for good](busy-connection-refused-for-good.md)
 - [A coordinator that ordered repairs as fast as it could was dismissed](busy-coordinator-dismissed.md)
 - [A value that was altered in the leader's cache made its key unreadable](cached-row-altered.md)
-- [`can-stop` counts on a node with a bad sector](can-stop-counts-bad-sector.md)
+- [`can-stop` counted on a node with a bad sector](can-stop-counts-bad-sector.md)
 - [`can-stop` counted a router that had just hung](can-stop-counts-hung-router.md)
 - [`can-stop` called a node safe to stop with two approvers and no coordinator](can-stop-ignores-other-roles.md)
 - [A voter behind a slow link never caught up](catch-up-slow-link.md)
@@ -201,6 +202,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [Near a slow log's capacity, writes got `NOLOG`](crowded-log-gets-nolog.md)
 - [Damage before a split left the upper half trusted](damaged-before-split.md)
 - [A router that dies while it makes a snapshot can leave it open](dead-router-leaves-snapshot.md)
+- [A node that had lost a small file was named in `flood`](damaged-file-gets-flood.md)
 - [Declined postings behind one duplicate failed the pipeline](declines-after-duplicate-fail-pipeline.md)
 - [Commands of a pipeline were answered late, or refused for their size](deep-pipeline-late-in-outage.md)
 - [Deep pipelines and large counts ran out of time in a healthy cluster](deep-pipeline-refused.md)
@@ -250,6 +252,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [False testimony, repeats and outdated commands raised no alert](false-testimony-unreported.md)
 - [`charter --fetch` kept an amendment that the log had refused](fetch-keeps-refused-amendment.md)
 - [One flipped bit of a key left a copy that no image could mend](flipped-key-never-mended.md)
+- [A key that flipped before its write was applied made the node panic later](flipped-key-stops-node.md)
 - [Both sides of a fork gave one id to different ranges](fork-gives-one-id-twice.md)
 - [After a power cut in mid-merge, a range served nothing without approvers](frozen-range-needs-approvers.md)
 - [An empty copy on a full disk erased another range's rows](full-empty-copy-erases-neighbour.md)
@@ -264,6 +267,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [A wrong date at an approver's start prolonged a maintenance hold, or ended it](hold-outlives-wrong-date.md)
 - [A voter with a hung disk was let back in again and again](hung-voter-let-back.md)
 - [A crowd of silent connections kept operators out](idle-crowd-keeps-members-out.md)
+- [Large deletes that freed nothing used up a full disk's reserve](idle-deletes-use-up-reserve.md)
 - [An idle node with real data never noticed that its log had hung](idle-hung-disk-with-data.md)
 - [Restored ids expired before their keys were served](ids-expire-in-unfinished-restore.md)
 - [A refill near the margin began again without end](image-restarts-near-full.md)
@@ -287,6 +291,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [One logged delete of many keys stalled a router's thread](logged-delete-stalls-router.md)
 - [A burst of TLS clients let almost none log in](login-storm-livelock.md)
 - [An epoch on a lone approver's log could be signed, and never submitted](lone-approver-epoch-refused.md)
+- [Long keys take a node past its `--memory`](long-keys-memory.md)
 - [One tag with a long name let a neighbour's command stall every copy](long-keys-stall.md)
 - [A node whose memory was lowered passes it as it replays its log](long-log-memory.md)
 - [`health` said ok about a router that had trouble with its files](long-reload-error-hides-router.md)
@@ -426,6 +431,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [A node that had missed the end of its drain erased the writes that it kept](undrained-node-erases-kept-writes.md)
 - [A purge that got UNKNOWN deleted later writes](unknown-delrange-lands-late.md)
 - [A restart stopped a split's upper half while the log was stopped](unmapped-child-lacks-copy.md)
+- [A table that an earlier release wrote out of order stopped its node for good](unsorted-table-stops-node.md)
 - [An epoch that was signed and never submitted stayed usable](unsubmitted-epoch-stays-usable.md)
 - [Three kinds of unusable certificate replaced a good one](unusable-leaf-accepted.md)
 - [An upgrade beside a down approver could not be signed](upgrade-advises-retiring-approver.md)

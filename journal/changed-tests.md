@@ -211,6 +211,8 @@ Another reader who wrote none of it found sixteen rows as strict, and three loos
 | The drill `log-flood` | Its 10 s now time the first `flood` alert, and no longer the refusal. It is stricter about the log's growth |
 | The simulator's isolation | Slow reads are back. But a node counted as having read slowly by the bound of a read, and not by the delay drawn, which excused nearly every probation |
 
+`a_disk_that_is_small_beside_the_memory_…` now also asserts that its load gave up neither ballast. It fails if the store takes writes until the disk refuses one.
+
 No one else has checked these later changes: the simulator's excuse for [a holder's restart](second-images.md); the small disk of the store's tests, which now refuses what does not fit; the planted bug `one-source-unsigned`,
 which no longer names the simulator and so is looser; and the scripts `flipped-key-never-mended` and `emptied-beside-lost-advice-circles`, which follow their fixes.
 

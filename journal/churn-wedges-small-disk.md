@@ -5,6 +5,9 @@
 **How it shows.** On disks of 80 MiB, with overwrites, deletes, a snapshot every 12 s and a kill every 7 s, one node's tables took all its space and both reserves. It was still full 30 s after every key was deleted. The others went on serving.
 It showed in 4 of 6 runs. It held with 400 MiB (one run), and without the kills or the snapshots (two each).
 
-**Cause.** Not traced. The node waits in `Reserve::persist_until`.
+**Cause.** The node waits in `Reserve::persist_until`. In one stuck folder, it had been nearly full for 5 s and had saved only deletes. Then three checkpoints in 0.4 s wrote 5 MB of new values, and took what was left of both ballasts.
+By reading, a full follower sits out only while a quorum has room (`sits_out` in `replica/copy.rs`). Once a second voter is full it takes every entry, since the leader then logs only deletes. But that includes the writes that it has sat out.
+
+**Not tried.** It could refuse committed writes while it has no free byte. But a follower that is a moment behind when all disks fill at once would then be left out, where today its ballast carries it through.
 
 **Test.** The script `churn-wedges-small-disk` is expected to fail.

@@ -1,6 +1,6 @@
 # Large deletes that freed nothing used up a full disk's reserve
 
-**Found by** an independent test on real processes (`idle-deletes-use-up-reserve`).
+**Found by** the independent test of the clients (`idle-deletes-use-up-reserve`).
 
 **How it showed.** With 35 MiB free on disks of 400 MiB, eight clients sent `DELIFEQ` with values of 500 KB for rows that were gone. After some 570 every disk had nothing free, and the range served neither reads nor deletes.
 
@@ -11,3 +11,6 @@
 **Test.** `a_nearly_full_disk_drops_what_earlier_checkpoints_saved_of_the_copies`, and the script.
 
 **Cost.** Such a merge can now take the ballast of compaction, as any other that drops rows.
+
+**Left.** With 32 clients, checkpoints of 4 MB came faster than merges dropped them, and the log grew to 23 MiB. A disk ran out in 2 runs of 2, and the range stopped although only one had in the first. The script `many-deletes-outrun-merges` is expected to fail.
+Making checkpoints wait for that merge would only lengthen the log. What is missing is a bound on how fast a full node logs deletes, which was not tried.
