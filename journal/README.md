@@ -201,8 +201,8 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [Each DEL across tags took a round trip of its own](cross-tag-deletes-serialize.md)
 - [Near a slow log's capacity, writes got `NOLOG`](crowded-log-gets-nolog.md)
 - [Damage before a split left the upper half trusted](damaged-before-split.md)
-- [A router that dies while it makes a snapshot can leave it open](dead-router-leaves-snapshot.md)
 - [A node that had lost a small file was named in `flood`](damaged-file-gets-flood.md)
+- [A router that dies while it makes a snapshot can leave it open](dead-router-leaves-snapshot.md)
 - [Declined postings behind one duplicate failed the pipeline](declines-after-duplicate-fail-pipeline.md)
 - [Commands of a pipeline were answered late, or refused for their size](deep-pipeline-late-in-outage.md)
 - [Deep pipelines and large counts ran out of time in a healthy cluster](deep-pipeline-refused.md)
