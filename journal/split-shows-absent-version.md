@@ -14,5 +14,5 @@ in the node's scenarios, and the script `split-shows-absent-version`.
 
 **Cost.** None beyond the marks.
 
-**The script's set-up** failed in 3 runs of 7 on a busy machine. It stops a voter and then alters a value in another's memory, and the repair, due after 3 s, sometimes came first. The new copy then outvoted the altered one,
-which was rebuilt, as it should be, so no dispute opened. The coordinators are now stopped until the dispute is open, in all seven scripts that share this set-up. With them stopped it held in 11 runs of 11. On `ef283585` it showed the bug in 3 runs of 6.
+**The script's set-up** failed in 3 runs of 8 on a busy machine. It stops a voter and then alters a value in another's memory, and the repair, due after 3 s, sometimes came first. The new copy then outvoted the altered one,
+which was rebuilt, as it should be, so no dispute opened. The coordinators are now stopped until the dispute is open, in all seven scripts that share this set-up. With them stopped it held in 11 runs of 11. On `ef283585` it showed the bug in 3 runs of 6, and before the change in 3 of the 4 that got past the set-up.
