@@ -287,6 +287,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [What is still the leader's word](leaders-word.md)
 - [The example ledger made a debit whose credit it could never post](ledger-long-id-strands-credit.md)
 - [A lying node could stop a range for good](left-by-a-liar.md)
+- [Drops of refused snapshots kept new commands from asking any range](lingering-drops-fill-window.md)
 - [`SNAPSHOT LIST` made open snapshots last several times as long](listing-stretches-snapshots.md)
 - [One logged delete of many keys stalled a router's thread](logged-delete-stalls-router.md)
 - [A burst of TLS clients let almost none log in](login-storm-livelock.md)

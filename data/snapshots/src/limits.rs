@@ -18,6 +18,8 @@ pub const PROMPT_MS: Millis = 150;
 pub const REPLIES_PER_REQUEST: usize = 2;
 /// Ranges that failed a request are asked again after this long.
 pub const ASK_AGAIN_MS: Millis = 200;
+/// A command that has had its answer asks only so many of them, so that all such fill half of the smallest window.
+pub const LINGERING_REQUESTS: usize = *REQUESTS.start() / MAX_COMMANDS;
 /// A command gets a millisecond beyond its router's patience for so many ranges.
 pub const RANGES_PER_MS: usize = 12;
 /// A node that has not replied is asked again this often.

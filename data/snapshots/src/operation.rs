@@ -120,7 +120,7 @@ impl Operation {
                 {
                     return match self.refusal.take_if(|_| !self.is_answered) {
                         Some(refusal) => self.answer(Managed::Refused(refusal)),
-                        None => round.repeat(now_ms).map_or(Next::Wait, |spans| Next::Ask(vec![spans])),
+                        None => round.linger(now_ms).map_or(Next::Wait, |spans| Next::Ask(vec![spans])),
                     };
                 }
                 (Stage::Ranges(_), _) => {

@@ -6,7 +6,7 @@ use countersign_types::command::Reply;
 use countersign_types::snapshot::{Listed, Phase, RangeReply, Refusal, SnapshotId};
 use countersign_types::{Bytes, Failure, Millis, Span};
 
-use crate::limits::ASK_AGAIN_MS;
+use crate::limits::{ASK_AGAIN_MS, LINGERING_REQUESTS};
 
 pub struct Round {
     pub phase: Phase,
@@ -18,6 +18,8 @@ pub struct Round {
     silent: Vec<Span>,
     /// When they are to be asked again, once that is decided.
     again_ms: Option<Millis>,
+    /// How many it has asked in [`Round::linger`] since the last that failed.
+    asked_since_failure: usize,
     /// Why a range has refused, if asking again would not help.
     refusal: Option<Refusal>,
     has_full_list: bool,
@@ -28,7 +30,18 @@ pub struct Round {
 impl Round {
     pub fn new(phase: Phase, awaited: usize) -> Self {
         let (spans, holding, silent, again_ms, refusal, has_full_list, open) = Default::default();
-        Self { phase, awaited, spans, holding, silent, again_ms, refusal, has_full_list, open }
+        Self {
+            phase,
+            awaited,
+            spans,
+            holding,
+            silent,
+            again_ms,
+            asked_since_failure: 0,
+            refusal,
+            has_full_list,
+            open,
+        }
     }
 
     /// Takes in the result for `span`, and returns the part of it that lies beyond the range that answered.
@@ -43,6 +56,7 @@ impl Round {
                     _ => {}
                 }
                 self.silent.push(span);
+                self.asked_since_failure = 0;
                 return None;
             }
         };
@@ -67,10 +81,22 @@ impl Round {
 
     /// Once none is awaited: the silent ranges, when it is time to ask them again.
     pub fn repeat(&mut self, now_ms: Millis) -> Option<Vec<Span>> {
+        self.repeat_some(now_ms, usize::MAX)
+    }
+
+    /// The same for a few of them in turn, and for more only while all reply. Requests to ranges that are down keep their
+    /// places in the driver's window for seconds, and new commands need those.
+    pub fn linger(&mut self, now_ms: Millis) -> Option<Vec<Span>> {
+        let spans = self.repeat_some(now_ms, self.asked_since_failure.max(LINGERING_REQUESTS))?;
+        self.asked_since_failure += spans.len();
+        Some(spans)
+    }
+
+    fn repeat_some(&mut self, now_ms: Millis, most: usize) -> Option<Vec<Span>> {
         self.again_ms.get_or_insert(now_ms + ASK_AGAIN_MS);
         self.again_ms.take_if(|again_ms| now_ms >= *again_ms)?;
-        self.awaited = self.silent.len();
-        Some(std::mem::take(&mut self.silent))
+        self.awaited = self.silent.len().min(most);
+        Some(self.silent.drain(..self.awaited).collect())
     }
 
     /// `first_awaited` is needed only before the round is over.
@@ -119,6 +145,28 @@ mod tests {
         assert_eq!([round.repeat(0), round.repeat(ASK_AGAIN_MS)], [None, Some(vec![upper.clone()])]);
         round.absorb(upper, answer(None, true));
         assert_eq!((round.awaited, round.shortfall(), round.spans.len()), (0, None, 2));
+    }
+
+    #[test]
+    fn a_round_that_lingers_asks_few_ranges_in_turn_until_they_reply() {
+        let mut round = Round::new(Phase::Drop, 200);
+        for at in 0..200 {
+            let span = Span { start: vec![at].into(), end: Some(vec![at + 1].into()) };
+            round.absorb(span, Err(Failure::Unavailable));
+        }
+        let mut lots = Vec::new();
+        while round.is_worth_repeating() {
+            let spans = round.linger(0).or_else(|| round.linger(ASK_AGAIN_MS)).unwrap();
+            lots.push((spans[0].start[0], spans.len()));
+            for span in spans {
+                round.absorb(
+                    span,
+                    if lots.len() <= 2 { Err(Failure::Unavailable) } else { answer(None, true) },
+                );
+            }
+        }
+        assert_eq!(lots, [(0, 16), (16, 16), (32, 16), (48, 16), (64, 32), (96, 64), (160, 72)]);
+        assert_eq!(round.spans.len(), 200);
     }
 
     #[test]

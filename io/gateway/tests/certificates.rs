@@ -225,6 +225,14 @@ fn a_renewal_must_be_for_every_host_of_a_certificate_in_use() {
         let error = renew(&in_force, naming(hosts), &key).unwrap_err();
         assert!(error.contains(&format!("not for {lacking};")), "{error}");
     }
+    let unreadable = certificate(&pair, |params| {
+        params.subject_alt_names.clear();
+        params
+            .custom_extensions
+            .push(rcgen::CustomExtension::from_oid_content(&[2, 5, 29, 17], vec![48, 2, 5, 0]));
+    });
+    let error = renew(&in_force, unreadable, &key).unwrap_err();
+    assert!(error.contains("not for one.db.test;"), "{error}");
     in_force.expires_unix_ms = 0;
     renew(&in_force, naming("two.db.test"), &key).unwrap();
 }
