@@ -194,7 +194,14 @@ impl EntryCheck<'_> {
             Entry::Write(_) => return self.judge_seal(shape, Err(seals::unsealed(self.env))),
             Entry::Change(change) => match self.env.chain.verify_step(shape, change, self.own) {
                 Ok(step) => {
-                    let keys = signers::check_step(shape, change, self.env.oldest_charter(), self.env);
+                    let may_begin_void = self.leeway.needs_holder && self.env.chain.map().is_adopting();
+                    let keys = signers::check_step(
+                        shape,
+                        change,
+                        self.env.oldest_charter(),
+                        may_begin_void,
+                        self.env,
+                    );
                     if matches!(self.judge_seal(shape, keys), Verdict::Accept) {
                         return Verdict::Change(Verified(step));
                     }

@@ -33,10 +33,13 @@ pub struct Seconds {
     leeway: Option<Leeway>,
 }
 
-/// How old a sealed write may be.
+/// How old an entry may be.
 #[derive(Clone, Copy)]
 pub struct Leeway {
+    /// For a sealed write.
     pub oldest_charter: Option<u32>,
+    /// The copy may have lost the entry itself. So it also takes the first step of an order that a recent epoch has made void.
+    pub needs_holder: bool,
 }
 
 struct Wait {
@@ -118,7 +121,7 @@ impl Wait {
 impl Seconds {
     #[inline]
     pub fn leeway(&self, copy: &State, env: &Env) -> Leeway {
-        let usual = || Leeway { oldest_charter: env.oldest_charter() };
+        let usual = || Leeway { oldest_charter: env.oldest_charter(), needs_holder: false };
         self.leeway.filter(|_| !copy.raft.has_recovered()).unwrap_or_else(usual)
     }
 
@@ -216,7 +219,7 @@ impl Seconds {
         if self.leeway.is_none()
             && self.wait.take_if(|wait| wait.is_spurned && copy.raft.is_unproved()).is_some()
         {
-            self.leeway = Some(Leeway { oldest_charter: Some(env.local.lapse.at_start) });
+            self.leeway = Some(Leeway { oldest_charter: Some(env.local.lapse.at_start), needs_holder: true });
         }
         if !self.wait.as_ref().is_some_and(|wait| wait.can_do_without_holder(copy, env)) {
             self.wait.iter_mut().for_each(|wait| wait.is_spurned = false);

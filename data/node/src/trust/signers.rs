@@ -64,7 +64,14 @@ pub fn check_two<T: Signable + Copy>(
 }
 
 /// For a step that is sound by the keys of its order's time. Keys count as in [`keys`].
-pub fn check_step(shape: &Shape, change: &Change, oldest: Option<u32>, env: &Env) -> Result<(), Flaw> {
+/// With `may_begin_void`, it is enough that the voters have consented, which they did while their maps had the order.
+pub fn check_step(
+    shape: &Shape,
+    change: &Change,
+    oldest: Option<u32>,
+    may_begin_void: bool,
+    env: &Env,
+) -> Result<(), Flaw> {
     let (warrant, first) = (&change.warrant, oldest.unwrap_or(env.chain.charter().number));
     if warrant.header.charter >= first {
         return Ok(());
@@ -77,7 +84,7 @@ pub fn check_step(shape: &Shape, change: &Change, oldest: Option<u32>, env: &Env
     // A range must end an order that an epoch has made void, but has no cause to begin one.
     let is_void = change.version == warrant.order.version
         && env.chain.ledger().lineage().through(first).is_void(&warrant.header);
-    if is_void || step::check_consents(shape, change.step, consents).is_err() {
+    if (is_void && !may_begin_void) || step::check_consents(shape, change.step, consents).is_err() {
         Err(Flaw::Old)
     } else {
         Ok(())

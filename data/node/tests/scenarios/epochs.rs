@@ -1,5 +1,6 @@
 //! Epochs that discard blocks whose orders the ranges have carried out.
 
+use countersign_rules::bounds::ADOPTION_MS;
 use countersign_rules::{Entry, Map, Unpin};
 use countersign_types::block::{Epoch, Head};
 use countersign_types::order::Shape;
@@ -241,4 +242,49 @@ fn the_map_follows_a_move_that_ended_with_no_receipt_although_a_voter_is_lost() 
         cluster.run_until("it was repaired", |it| !it.voters().contains(&lost));
         cluster.catch_up_and_check();
     }
+}
+
+/// Only the leader has logged the first step of a move when the power fails, and an epoch then makes the order void.
+/// Returns the voters, of which none runs.
+fn strand_a_void_step() -> (Cluster, [ProcessId; 3]) {
+    let (mut cluster, _) = filled(4);
+    cluster.amend(|charter| charter.limits.dead_after_ms = 600_000);
+    cluster.run(1_000);
+    let (parent, voters @ [leader, .., drained]) = (cluster.head(), cluster.voters());
+    let before = cluster.copy(leader, FIRST).unwrap().last;
+    cluster.drain(drained);
+    cluster.run_until("the leader logged a step", |it| it.copy(leader, FIRST).unwrap().last > before);
+    assert!(voters[1..].iter().all(|&node| cluster.copy(node, FIRST).unwrap().last == before));
+    voters.into_iter().for_each(|node| cluster.lose_power(node));
+    cluster.begin_epoch(parent);
+    (cluster, voters)
+}
+
+/// The followers cannot prove that their disks never held the step, so they cannot do without it.
+#[test]
+fn a_range_needs_no_operator_after_a_power_cut_at_the_first_step_of_an_order_that_an_epoch_discards() {
+    for restarts_again in [false, true] {
+        let (mut cluster, [leader, followers @ ..]) = strand_a_void_step();
+        followers.into_iter().for_each(|node| cluster.start(node));
+        cluster.run(11_000);
+        followers.into_iter().filter(|_| restarts_again).for_each(|node| cluster.restart(node));
+        cluster.start(leader);
+        cluster.write("b");
+        cluster.catch_up_and_check();
+        assert!(cluster.tickets().is_empty());
+    }
+}
+
+/// Or a lying leader could save the step up for any later power cut.
+#[test]
+#[should_panic(expected = "b cannot be written")]
+fn known_issue_a_range_with_such_a_step_needs_no_operator_if_it_returns_over_an_hour_after_the_epoch() {
+    let (mut cluster, [leader, followers @ ..]) = strand_a_void_step();
+    cluster.now.steady_ms += ADOPTION_MS;
+    cluster.now.unix_ms += ADOPTION_MS;
+    followers.into_iter().for_each(|node| cluster.start(node));
+    cluster.run_until("the hour was over", |it| !it.map().is_adopting());
+    cluster.run(11_000);
+    cluster.start(leader);
+    cluster.write("b");
 }
