@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Instant;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use countersign_chain::Ledger;
 use countersign_rules::{Entry, Map, Rebuild};
 use countersign_types::command::Route;
@@ -50,16 +50,16 @@ pub fn draft(
         !begins_empty || next.rules >= RulesVersion::V4,
         "the rules in force cannot rebuild a range of which no copy is left; sign `draft upgrade` first"
     );
-    let founder = |range| {
-        let window = map.window(map.route(Route::At(&survey.span(range).start)));
-        let mut nodes = window.into_iter().chain(next.with_role(Role::Node));
-        nodes.find(|&node| next.role(node).is_some() && !map.is_dead(node))
-    };
+    let live = next.with_role(Role::Node).filter(|&node| begins_empty && !map.is_dead(node));
+    let founders = Survey::ask(access, panel, (map, &next), live)?;
     let survivor = |range| match is_gone(range) {
-        false => survey.best(range),
-        true => begins_empty.then(|| survey.best(range).or_else(|| founder(range)))?,
+        false => Ok(survey.best(range)),
+        true if begins_empty => survey.best(range).map_or_else(|| founders.founder(range), Ok).map(Some),
+        true => Ok(None),
     };
-    let mut ranges: Vec<_> = ranges.into_iter().filter_map(|range| Some((range, survivor(range)?))).collect();
+    let named =
+        ranges.into_iter().filter_map(|range| Some(survivor(range).transpose()?.map(|it| (range, it))));
+    let mut ranges = named.collect::<Result<Vec<_>>>()?;
     ranges.sort_unstable();
     ensure!(
         !ranges.is_empty() || !has_gone,
@@ -168,10 +168,19 @@ impl<'a> Survey<'a> {
         (map, next): (&'a Map, &'a Charter),
         ranges: &[RangeId],
     ) -> Result<Self> {
-        let mut nodes = Nodes::with_key(&access.key_path()?, panel)?;
         let asked = ranges.iter().flat_map(|&range| holders(map, next, range));
         // On a branch that an epoch has discarded, a range may have gone anywhere.
         let asked = asked.chain(next.with_role(Role::Node).filter(|_| map.takes_outlines()));
+        Self::ask(access, panel, (map, next), asked)
+    }
+
+    fn ask(
+        access: &Access,
+        panel: &Panel,
+        (map, next): (&'a Map, &'a Charter),
+        asked: impl Iterator<Item = ProcessId>,
+    ) -> Result<Self> {
+        let mut nodes = Nodes::with_key(&access.key_path()?, panel)?;
         let mut pages: BTreeMap<_, _> = asked.map(|node| (node, None)).collect();
         let mut answers = BTreeMap::<_, Result<Vec<Holding>, _>>::new();
         while !pages.is_empty() {
@@ -232,12 +241,26 @@ impl<'a> Survey<'a> {
     /// Whether nothing is left of the range. A repair may have been ordered between its voters' deaths, and never begun.
     fn is_gone(&self, range: RangeId) -> bool {
         let span = self.span(range);
-        let has_nothing = |node| {
-            let answer = self.answers.get(&node).and_then(|answer| answer.as_ref().ok());
-            answer.is_some_and(|all| all.iter().all(|it| !it.span.overlaps(&span)))
-        };
         has_no_voter(self.map, self.next, range)
-            && holders(self.map, self.next, range).into_iter().all(has_nothing)
+            && holders(self.map, self.next, range).into_iter().all(|node| self.has_nothing(node, &span))
+    }
+
+    fn has_nothing(&self, node: ProcessId, span: &Span) -> bool {
+        let answer = self.answers.get(&node).and_then(|answer| answer.as_ref().ok());
+        answer.is_some_and(|all| all.iter().all(|it| !it.span.overlaps(span)))
+    }
+
+    /// A node that will begin the range empty. One that was repaired around may still have a copy, and would begin with that.
+    fn founder(&self, range: RangeId) -> Result<ProcessId> {
+        let span = self.span(range);
+        let window = self.map.window(self.map.route(Route::At(&span.start)));
+        let mut nodes = window.into_iter().chain(self.next.with_role(Role::Node));
+        nodes.find(|&node| self.has_nothing(node, &span)).with_context(|| {
+            format!(
+                "no live node can begin range {range} empty: each is silent, or has an outdated copy of its keys; \
+                 start those that are down, or add a node"
+            )
+        })
     }
 
     fn worth(&self, node: ProcessId, range: RangeId) -> Worth {
@@ -414,6 +437,19 @@ mod tests {
         let stale = Holding { version: 1, voters: map.voters(RANGE), ..copy(map, 1, 1) };
         let joint = Holding { version: 2, ..copy(map, 1, 2) };
         assert_eq!(judge(map, &[Some(vec![stale]), Some(vec![joint]), Some(vec![])], None), (1, vec![]));
+    }
+
+    #[test]
+    fn a_range_is_begun_empty_only_by_a_node_that_says_it_has_none_of_its_keys() {
+        let map = &Testbed::new(6, 6, 3).map;
+        let window = map.window(RANGE);
+        let founder = |answers: &[Result<Vec<Holding>, String>]| {
+            let answers = window.iter().copied().zip(answers.iter().cloned()).collect();
+            Survey { map, next: map.charter(), answers }.founder(RANGE).ok()
+        };
+        let answers = [Ok(vec![copy(map, 1, 1)]), Err(String::new()), Ok(vec![])];
+        assert_eq!(founder(&answers), Some(window[2]));
+        assert_eq!(founder(&answers[..2]), None);
     }
 
     #[test]
