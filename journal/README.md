@@ -184,6 +184,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [A coordinator that ordered repairs as fast as it could was dismissed](busy-coordinator-dismissed.md)
 - [A value that was altered in the leader's cache made its key unreadable](cached-row-altered.md)
 - [`can-stop` counted on a node with a bad sector](can-stop-counts-bad-sector.md)
+- [`can-stop` counted on a router that reached no node](can-stop-counts-cut-off-router.md)
 - [`can-stop` counted a router that had just hung](can-stop-counts-hung-router.md)
 - [`can-stop` called a node safe to stop with two approvers and no coordinator](can-stop-ignores-other-roles.md)
 - [A voter behind a slow link never caught up](catch-up-slow-link.md)
@@ -211,6 +212,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [A file system that reports no size took no write](disk-without-size-stalls.md)
 - [A process that only the approvers told of another went on voting](displaced-by-approvers-goes-on.md)
 - [A displaced process confirmed an old value](displaced-process-confirms-read.md)
+- [A drain that waited for a settlement gave no reason](disputed-drain-gives-no-reason.md)
 - [An image past a split deleted a version of a disputed row](disputed-version-lost-in-split.md)
 - [A disputed version was lost with its node](disputed-version-lost.md)
 - [`disputes` and a settlement passed what they had not checked](disputes-passes-unheard-nodes.md)
@@ -231,6 +233,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [One waiting range kept an emptied disk from all its others](emptied-disk-blocked-by-first-range.md)
 - [An emptied disk passed for a new one](emptied-disk-passes-for-new.md)
 - [A descending page of an empty span found no range](empty-page-finds-no-range.md)
+- [A range that was to begin empty began with a long-replaced copy](empty-rebuild-serves-old-copy.md)
 - [A range that was rebuilt empty waited for all its new voters](empty-rebuild-waits-for-down-voter.md)
 - [An approver that caught up accused a new key of the old key's offence](ended-alert-comes-back.md)
 - [Tools overlooked an epoch that went on from an empty log](epoch-at-genesis-misleads-tools.md)
@@ -241,7 +244,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [An epoch that replaced all four approvers stopped the log for good](epoch-of-four-dead-end.md)
 - [An epoch on a log that was behind brought a revoked key back](epoch-restores-revoked-key.md)
 - [An epoch gave out range ids again, and nodes erased saved keys](epoch-reuses-range-ids.md)
-- [After an epoch, a range waits for `draft vouch` with every voter up](epoch-strands-lone-step.md)
+- [After an epoch, a range waited for `draft vouch` with every voter up](epoch-strands-lone-step.md)
 - [After an epoch, a merge took the keys of a range that the map had forgotten](epoch-voids-splits-wrong-answers.md)
 - [After an epoch that kept a discarded change of operators, `audit` failed for good](epoch-with-new-operator-fails-audit.md)
 - [Two wrong copies outvoted three sound ones](erased-pair-outvotes-five.md)
@@ -386,6 +389,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [Lost nodes could not be named once successors had their names](reused-name-stops-rebuild.md)
 - [With the approvers down, a router that started got no map](router-needs-nodes-at-one-block.md)
 - [Repairs that took a second image](second-images.md)
+- [A settlement that had partly ended could not be confirmed while a node was down](settle-again-needs-every-node.md)
 - [`submit` called a settlement done when its holders fell silent](settle-claims-success.md)
 - [A dispute could not be settled through a copy with no version](settle-misses-leader.md)
 - [A node that missed a settlement kept its version for good](settled-version-blocks-erasure.md)
@@ -444,6 +448,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [`backup verify` could not tell whether a spare manifest should be there](verify-misjudges-missing-spare.md)
 - [`verify` passed a backup whose signature was damaged](verify-skips-signature.md)
 - [`backup verify` passed a damaged spare manifest](verify-skips-spare.md)
+- [`draft vouch` did not wait for approvers that were starting](vouch-beats-starting-approvers.md)
 - [Operators vouched for a clone whose original still served](vouched-clone-old-read.md)
 - [`status` did not say why a range waited for witnesses](wait-for-witnesses-unexplained.md)
 - [A waiver could not be submitted twice](waiver-not-repeatable.md)

@@ -17,4 +17,5 @@ A node that has not caught up since its start cannot know the log's end, so it a
 
 **Not built.** Nodes could save their recent blocks or hashes with the map. That covers only a bounded gap between their saves, and not nodes that are down.
 
-**What is left.** By reasoning: running nodes that a cut has left further apart than their recent blocks reach object to each other's maps. If the approvers are down too, and no side outnumbers the rest, a router waits for one.
+**What is left.** Running nodes that a cut has left further apart than their recent blocks reach object to each other's maps. If the approvers are down too, and no side outnumbers the rest, a router waits for one.
+That is confirmed in the approver's tests, and stays open (`known_issue_without_approvers_a_router_takes_a_map_from_two_equal_groups_of_nodes_that_a_cut_has_left_apart`). Letting a tie pass would give a router a false map whenever a thief has as many nodes as object to it.

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use countersign_chain::ChainClient;
 use countersign_rules::{Account, Backlog, Copies, Hindrance, Map};
 use countersign_types::command::Route;
-use countersign_types::order::Task;
+use countersign_types::order::{Cause, Task};
 use countersign_types::status::{
     LISTEN_MS, Location, MAX_RANGES_AT_RISK, NodeState, NodeStatus, ProcessStatus, RangeAtRisk, Status,
     count_failing,
@@ -244,6 +244,19 @@ impl View<'_> {
                 "silent, but not declared dead: {}; operators have held off their death for maintenance",
                 held.join(", ")
             ));
+        }
+        // Nodes do not say in which ranges their disputes are.
+        let has_versions =
+            |node| self.watch.node(node).is_some_and(|it| it.is_live(now) && it.stats.disputed_versions > 0);
+        let mut drains =
+            map.orders().filter(|order| matches!(order.task, Task::Move { cause: Cause::Drain, .. }));
+        if drains
+            .any(|order| map.voters(order.range).iter().filter(|seat| has_versions(seat.node)).count() > 1)
+        {
+            reasons.push(
+                "a drain cannot move a range that has rows in dispute; see `countersign disputes`, and sign `draft settle`"
+                    .to_owned(),
+            );
         }
         reasons.extend(self.backlog.blocked(map));
         reasons

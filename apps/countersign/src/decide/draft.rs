@@ -97,7 +97,7 @@ pub fn run(Args { change, out, json, allowed, access }: Args) -> Result<()> {
     };
     let mut findings = Assessment::default();
     let decisions = match change {
-        Change::Vouch => vec![vouch(&Overview::ask_now(&mut panel)?, base.map().charter())?],
+        Change::Vouch => vec![vouch(&Overview::ask(&mut panel)?, base.map().charter())?],
         Change::Rebuild(ref nodes) => {
             let overview = Overview::ask(&mut panel)?;
             let lost = nodes.lost_nodes(base.map(), |name| overview.running().any(|it| it.name == name))?;

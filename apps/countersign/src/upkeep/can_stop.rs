@@ -3,6 +3,7 @@
 //! A process that hung or was restarted a moment ago still looks healthy by its last messages. So only those that
 //! were heard after this command began are counted on.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
@@ -92,21 +93,68 @@ fn objections(map: &Map, overview: &Overview, listened: Duration, stopping: &[Pr
     let needs = [
         (Role::Approver, QUORUM, "fewer than three approvers would be left"),
         (Role::Coordinator, 1, "no coordinator would be left"),
-        (Role::Router, 1, "no router would be left"),
+        (Role::Router, 1, "no router would be left that reaches the nodes"),
     ];
+    let stops_a_router = stopping.iter().any(|&id| charter.role(id) == Some(Role::Router));
     for (role, needed, reason) in needs {
         let answered =
             |name: &str| overview.approvers.iter().any(|approver| approver.name == name && approver.fresh);
         let left = overview.others.iter().filter(|process| {
             let is_heard = process.age_ms.is_some_and(|ms| Duration::from_millis(ms) < listened);
             let works = process.live && is_heard && (role != Role::Approver || answered(&process.name));
-            process.role == role && works && staying(&process.name).is_some()
+            let stands_in = || {
+                role != Role::Router || !stops_a_router || reaches_every_range(map, overview, &process.name)
+            };
+            process.role == role && works && staying(&process.name).is_some() && stands_in()
         });
         if charter.with_role(role).next().is_some() && left.count() < needed {
             reasons.push(reason.to_owned());
         }
     }
     reasons
+}
+
+/// Whether it reaches most voters of each, as far as it has told the approvers.
+fn reaches_every_range(map: &Map, overview: &Overview, router: &String) -> bool {
+    let cut_off = overview.nodes.iter().filter(|node| node.unreachable_from.contains(router));
+    let cut_off = BTreeSet::from_iter(cut_off.filter_map(|node| map.charter().by_name(&node.name)));
+    let is_reached = |range| {
+        let voters = map.voters(range);
+        2 * voters.iter().filter(|seat| !cut_off.contains(&seat.node)).count() > voters.len()
+    };
+    cut_off.is_empty() || map.ranges().all(is_reached)
+}
+
+#[test]
+fn a_router_that_misses_most_of_a_ranges_nodes_stands_in_for_no_other() {
+    use countersign_testbed::{Testbed, genesis, member};
+    use countersign_types::status::{ProcessStatus, Status};
+
+    let mut genesis = genesis(3, 3, 1);
+    genesis.charter.members.extend(["r0", "r1"].map(|name| member(name.into(), Role::Router, String::new())));
+    let (map, charter) = (&Testbed::from_genesis(&genesis).map, &genesis.charter);
+    let has_router = |missed: usize| {
+        let node = |(at, id)| NodeStatus {
+            name: charter.name(id).into(),
+            unreachable_from: Vec::from_iter((at < missed).then(|| "r1".into())),
+            ..NodeStatus::default()
+        };
+        let other = ProcessStatus {
+            name: "r1".into(),
+            role: Role::Router,
+            live: true,
+            age_ms: Some(0),
+            log_height: 0,
+            version: None,
+            serving: None,
+        };
+        let nodes = charter.with_role(Role::Node).enumerate().map(node).collect();
+        let merged = Status { nodes, others: vec![other], ..Status::default() };
+        let overview = Overview { merged, taken_at_ms: 0, approvers: Vec::new() };
+        let reasons = objections(map, &overview, Duration::from_secs(1), &[charter.by_name("r0").unwrap()]);
+        !reasons.iter().any(|it| it.contains("no router"))
+    };
+    assert_eq!([0, 1, 2].map(has_router), [true, true, false]);
 }
 
 #[test]

@@ -106,3 +106,28 @@ fn known_issue_three_approvers_keys_give_a_false_map_to_a_router_that_hears_no_n
     cluster.run(5_000);
     assert_ne!(cluster.chain(router).head(), forged, "it took a map that the log never had");
 }
+
+/// To the router, the nodes that are behind could be the honest ones, and the rest could be confirming a thief's map.
+#[test]
+#[should_panic(expected = "it has no map")]
+fn known_issue_without_approvers_a_router_takes_a_map_from_two_equal_groups_of_nodes_that_a_cut_has_left_apart()
+ {
+    let (mut cluster, nodes) = with_nodes();
+    let (router, behind, ahead) = (cluster.routers[1], &nodes[..2], &nodes[2..4]);
+    nodes[4..].iter().for_each(|&id| cluster.crash(id));
+    let others = Vec::from_iter(cluster.processes.keys().copied().filter(|id| !behind.contains(id)));
+    cluster.separate(behind, &others);
+    cluster.run(60_000);
+    // They catch up again, but forget the block at which the others stand.
+    for &node in ahead {
+        stop(&mut cluster, node);
+        cluster.start(node);
+    }
+    cluster.run(5_000);
+    assert!(0 < cluster.height(behind[0]) && cluster.height(behind[0]) < cluster.height(ahead[0]));
+    cluster.approvers.clone().into_iter().for_each(|id| cluster.crash(id));
+    cluster.separate(&[router], &nodes[4..]);
+    cluster.start(router);
+    run_pinging(&mut cluster, router, &nodes[..4], 15_000);
+    assert!(cluster.height(router) > 0, "it has no map");
+}

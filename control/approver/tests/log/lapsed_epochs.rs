@@ -109,3 +109,24 @@ fn a_process_that_hears_of_a_lapsed_epoch_from_one_approver_asks_the_nodes() {
     cluster.run(5_000);
     assert_eq!(void.map(|id| cluster.chain(id).charter().number), [1, 1]);
 }
+
+/// It has no link to a node, and one approver may be lying.
+#[test]
+#[should_panic(expected = "it has not taken the epoch")]
+fn known_issue_a_coordinator_that_hears_of_a_lapsed_epoch_from_one_approver_takes_it() {
+    let mut cluster = Cluster::running(1);
+    let (void, witnesses) = ([cluster.coordinators[1]], [ProcessId(4), ProcessId(5)]);
+    let epoch = Entry::Epoch(signed(&cluster));
+    cluster.run(12_000);
+    let everyone = Vec::from_iter(cluster.processes.keys().copied().chain([cluster.observer]));
+    cluster.separate(&void, &everyone);
+    cluster.submit(&epoch);
+    cluster.run(200_000);
+    cluster.cut.clear();
+    cluster.separate(&void, &witnesses);
+    witnesses.into_iter().for_each(|id| cluster.start(id));
+    cluster.separate(&void, &cluster.approvers.clone()[1..]);
+    cluster.run(10_000);
+    assert_eq!(cluster.chain(cluster.approvers[0]).charter().number, 1);
+    assert_eq!(cluster.chain(void[0]).charter().number, 1, "it has not taken the epoch");
+}

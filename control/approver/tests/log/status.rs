@@ -4,11 +4,11 @@ use countersign_rules::{Command, Entry, Move};
 use countersign_types::order::Cause as MoveCause;
 use countersign_types::status::{LISTEN_MS, Status};
 use countersign_types::wire::control::{Answer, Question};
-use countersign_types::wire::health::{HEARTBEAT_MS, HealthMessage};
+use countersign_types::wire::health::{HEARTBEAT_MS, HealthMessage, Heartbeat, NodeStats};
 use countersign_types::wire::routers::{
     Cause, MAX_OUTAGES, MAX_RANGES_NAMED, MAX_SENTENCE_BYTES, Outage, RouterReport, Serving,
 };
-use countersign_types::{Charter, Machine, Millis, Outbox, ProcessId, RangeId};
+use countersign_types::{Charter, Machine, Millis, Outbox, ProcessId, RangeId, Standing};
 
 use crate::harness::{Cluster, Process};
 
@@ -176,4 +176,28 @@ fn a_range_that_loses_a_voter_and_a_held_destination_may_lack_a_majority() {
     };
     assert!(has_majority_after(6_000), "a learner is given up in this time");
     assert!(!has_majority_after(10_000));
+}
+
+#[test]
+fn a_drain_that_waits_for_a_settlement_says_so() {
+    let mut cluster = Cluster::running(1);
+    let voters = cluster.map().voters(RangeId(0));
+    let says_so = |cluster: &mut Cluster, holders: usize| {
+        let stats = NodeStats { disputed_versions: 1, ..NodeStats::default() };
+        let heartbeat = Heartbeat { healthy: true, stats, ..Heartbeat::default() };
+        let (id, now) = (cluster.approvers[0], cluster.now(cluster.approvers[0]));
+        let Some(Process::Approver(approver)) = cluster.processes.get_mut(&id) else { panic!("it is down") };
+        for seat in &voters[..holders] {
+            let message = HealthMessage::Heartbeat(Box::new(heartbeat.clone()));
+            approver.handle_message(now, seat.node.into(), message.into(), &mut Outbox::default());
+        }
+        approver.status(now).blocked.iter().any(|reason| reason.contains("draft settle"))
+    };
+    assert!(!says_so(&mut cluster, 2));
+    cluster.carries_out_orders = false;
+    let drain = |it: &mut Charter| it.members[usize::from(voters[0].node.0)].standing = Standing::Draining;
+    cluster.submit(&Entry::Amendment(cluster.keys.amendment(drain)));
+    cluster.within(5_000, "the drain", |cluster| cluster.map().order(RangeId(0)).is_some());
+    cluster.run(2 * HEARTBEAT_MS);
+    assert_eq!([0, 1, 2].map(|holders| says_so(&mut cluster, holders)), [false, false, true]);
 }
