@@ -350,6 +350,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [A range stopped for good in or after a move](range-stops-after-move.md)
 - [A pipeline that read each key before and after writing it was refused](read-back-pipeline-refused.md)
 - [A reboot waited beside a voter whose disk had hung while it was idle](reboot-beside-idle-hung-disk.md)
+- [A rebuild that was drafted again named its racks' new nodes as lost](rebuild-again-names-new-rack.md)
 - [A merge at the end of the survivor's log emptied the lower range](rebuild-amid-a-merge.md)
 - [A rebuild ended open disputes, and forgot replies](rebuild-ends-dispute.md)
 - [A rebuild from an empty survivor never served](rebuild-from-empty-only-survivor.md)

@@ -32,7 +32,7 @@ impl Selection {
     }
 
     /// Storage nodes, retired or not. A name that retired nodes had stands for them, and for a successor only if
-    /// that is dead too, or has copies and does not run.
+    /// that is dead too, or has copies and does not run. A rack with retired nodes does not stand for a node that runs there now.
     pub fn lost_nodes(&self, map: &Map, runs: impl Fn(&str) -> bool) -> Result<Vec<ProcessId>> {
         let charter = map.charter();
         let members = Vec::from_iter((0..).map(ProcessId).zip(&charter.members));
@@ -43,7 +43,14 @@ impl Selection {
             };
             let left = Vec::from_iter(members.iter().copied().filter(is_left).map(|(id, _)| id));
             let is_lost = map.is_dead(node) || (map.load(node).held > 0 && !runs(charter.name(node)));
-            lost.extend((left.is_empty() || is_lost).then_some(node));
+            let rack = &charter.members[usize::from(node.0)].rack;
+            let has_left_rack = |&(id, it): &(ProcessId, &Member)| {
+                it.role == Role::Node && it.rack == *rack && charter.role(id).is_none()
+            };
+            let is_spared = !self.names.iter().any(|name| name == charter.name(node))
+                && runs(charter.name(node))
+                && members.iter().any(has_left_rack);
+            lost.extend(((left.is_empty() && !is_spared) || is_lost).then_some(node));
             lost.extend(left);
         }
         Ok(Vec::from_iter(lost))
@@ -121,4 +128,24 @@ fn a_named_successor_that_has_copies_is_lost_as_soon_as_it_does_not_run() {
     let map = &Testbed::from_genesis(&genesis).map;
     assert_eq!(named.lost_nodes(map, |_| true).unwrap(), [retired]);
     assert_eq!(named.lost_nodes(map, |_| false).unwrap(), [retired, successor]);
+}
+
+#[test]
+fn a_rack_with_retired_nodes_does_not_stand_for_those_that_run_there_now() {
+    use countersign_testbed::{Testbed, genesis, key};
+
+    let mut genesis = genesis(3, 3, 1);
+    let (members, successor) = (&mut genesis.charter.members, ProcessId(0));
+    let (retired, standing) = (ProcessId(members.len() as u16), countersign_types::Standing::Retired);
+    members.push(Member { name: "old".into(), key: key("old").public(), standing, ..members[0].clone() });
+    let (name, rack, other_rack) =
+        (members[0].name.clone(), members[0].rack.clone(), members[1].rack.clone());
+    let map = &Testbed::from_genesis(&genesis).map;
+    let lost = |names, rack: &String, runs| {
+        Selection { names, racks: vec![rack.clone()] }.lost_nodes(map, |_| runs).unwrap()
+    };
+    assert_eq!(lost(vec![], &rack, true), [retired]);
+    assert_eq!(lost(vec![], &rack, false), [successor, retired]);
+    assert_eq!(lost(vec![name], &rack, true), [successor, retired]);
+    assert_eq!(lost(vec![], &other_rack, true), [ProcessId(1)]);
 }
