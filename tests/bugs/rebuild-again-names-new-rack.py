@@ -17,7 +17,9 @@ from kit_log import CONTROL
 from kit_operators import enrol, must, waits
 
 isolate()
-with Cluster(nodes=6, racks=6, ranges=16, dead_after="3s", memory="128MiB", balance_moves_per_minute=600) as c:
+with Cluster(
+    nodes=6, racks=6, ranges=16, dead_after="3s", memory="128MiB", balance_moves_per_minute=600
+) as c:
     lost = c.ask("locate", "key:80")["voters"]
     racks = [c.processes[name]["rack"] for name in lost]
     named = [word for rack in racks for word in ("--rack", rack)]
