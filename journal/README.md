@@ -180,6 +180,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [An honest coordinator signed too large a batch, and never balanced](balance-batch-too-large.md)
 - [A batch of writes ran twice](batch-applied-twice.md)
 - [A repair skipped its only destination for ten times `dead_after`](blamed-learner-skipped.md)
+- [A bulk load floods a router's slow link](bulk-load-floods-router-link.md)
 - [After an outage, a connection that filled its link was refused for good](busy-connection-refused-for-good.md)
 - [A coordinator that ordered repairs as fast as it could was dismissed](busy-coordinator-dismissed.md)
 - [A value that was altered in the leader's cache made its key unreadable](cached-row-altered.md)
@@ -374,6 +375,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [An alert lost the key on which copies differed](repeat-hides-the-key.md)
 - [Replaced batches hid the report of a flood](replaced-batches-hide-flood.md)
 - [A transaction that was sent again ran without its `WATCH`](resent-exec-loses-watch.md)
+- [A restore over a slow link never ends](restore-slow-link.md)
 - [A restore dropped keys that begin `countersign:unfinished-restore`](reserved-prefix-dropped.md)
 - [Ordinary restarts raised `late-statement` against honest nodes](restart-raises-late-statement.md)
 - [Restarts amid purges had a node accused of `flood`](restarts-during-purges-flood.md)

@@ -1,0 +1,9 @@
+# A restore over a slow link never ends
+
+**Found by** the independent test of slow links. **It is still open.**
+
+**How it shows.** At 10 Mbit/s, a restore of 24 MB sends about 160 MB, exits with 1 after two minutes, and leaves its keys closed. A backup fails likewise at 5 Mbit/s. Both end with `--parallel 1`.
+
+**Cause, by reading.** The command's own router [floods the link](bulk-load-floods-router-link.md), and the command repeats each batch that failed after 200 ms.
+
+**Test.** The script of this name, which is expected to fail.
