@@ -443,6 +443,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [An epoch that was signed and never submitted stayed usable](unsubmitted-epoch-stays-usable.md)
 - [Three kinds of unusable certificate replaced a good one](unusable-leaf-accepted.md)
 - [An upgrade beside a down approver could not be signed](upgrade-advises-retiring-approver.md)
+- [`draft upgrade` advised retiring the last coordinator](upgrade-advises-retiring-last-coordinator.md)
 - [An upgrade beside a down node stopped its ranges, and every advised command was refused](upgrade-beside-down-node-stalls.md)
 - [An upgrade beside a down node had a sound disk called old](upgrade-calls-sound-disk-old.md)
 - [Ids that an earlier release had restored expired before their keys opened](upgrade-in-restore-expires-ids.md)

@@ -28,7 +28,7 @@ pub fn check(panel: &mut Panel, was: &Charter, decisions: &[Entry]) -> Result<()
         ensure!(
             started.elapsed() < GREETED_WITHIN,
             "these have not reported that they know version {rules} of the rules: {}; start each with this release, \
-             or retire it",
+             or retire it. The last coordinator can be retired only once `draft add` has brought in another",
             behind.iter().map(|&id| was.name(id)).collect::<Vec<_>>().join(" ")
         );
         std::thread::sleep(ASK_EVERY);
