@@ -20,3 +20,4 @@ With an older charter file, the epoch got the number of the amendment that the n
 **Why not in the approvers.** If they refused an epoch that is behind their log, thieves with two keys could extend the log and so veto every epoch.
 
 **What is left.** If no node answers and the charter file is old, nothing knows of the amendments. The commands say how many nodes answered.
+`known_issue_an_epoch_for_which_no_node_answers_keeps_a_revocation` shows it.

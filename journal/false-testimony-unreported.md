@@ -16,3 +16,4 @@ All three are notices, since a partition or a pause can cause them.
 
 **What is left.** A command within those 2 s, and a first copy that comes just after it was logged, are byte for byte what an honest member sends over a slow link. So is a vote under a key that was replaced seconds ago
 (`known_issue_the_use_of_a_key_that_was_just_replaced_is_reported`). None has an effect. False testimony that a dead node is heard, or that the coordinator is idle, is not disputed either.
+`known_issue_false_testimony_that_a_dead_node_is_heard_is_reported` and `known_issue_false_testimony_that_the_coordinator_is_idle_is_reported` show those.

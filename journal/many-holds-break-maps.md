@@ -13,3 +13,4 @@
 **Cost.** None. A cluster that had passed the bound opens its maps again.
 
 **What is left.** The list still grows. A checkpoint may take 128 MiB, which is about 1,400 such rounds. The charter file keeps each charter whole, which is 35 KB an amendment at that size.
+`known_issue_a_checkpoint_stays_within_its_limit_however_often_nodes_are_held` measures what one hold adds, and multiplies it. A node may send only 32 MiB, so a router that starts without approvers meets its bound in a quarter of that time.

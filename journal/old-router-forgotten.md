@@ -15,3 +15,4 @@ date was tried first, but a date that is then corrected would count it twice.
 **Cost.** The requests in flight get timers once a second. No format changes. Dropping sessions by their last use would have changed replicated state.
 
 **Left.** A router whose date is behind the others' by more than the age of the 256 last sessions is still the one that is dropped, until that much time has passed.
+`known_issue_a_range_keeps_a_running_router_whose_date_is_behind_those_that_have_ended` shows it.

@@ -26,3 +26,4 @@ A file from a discarded branch whose number the epoch did not pass has to be rep
 The second let any line pass that ends in an epoch of today's operators. But a true epoch verifies on top of a false one that names the same operators, and the false one then makes a false map current.
 
 **What is left.** A process whose file and log are both from before the removal still takes the old keys for today's.
+`known_issue_their_epoch_is_refused_by_a_process_whose_file_and_log_are_from_before_their_removal` shows it.

@@ -36,3 +36,4 @@ the router's later writes have higher numbers. A range that drops threads keeps 
 The script that undid the first fix has no `UNKNOWN` now, in either of its cases. With a wrong date it made 2,100 and 2,800 writes in 5 s, against 3,400 before, on a crowded machine and with a debug build against a release one.
 
 **What is left** takes two failures: a lying leader, and a follower that it has run the write with and that the router cannot reach.
+`known_issue_a_forgotten_write_runs_once_on_a_follower_that_its_router_cannot_reach` shows it.

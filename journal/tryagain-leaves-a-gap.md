@@ -24,3 +24,4 @@ Three tests in `refusing.rs` had expected a write to run behind a refused one. T
 **Cost.** More `TRYAGAIN`s after a failure, at times for other tags. A write behind a `DEL` across tags that names its tag waits a round trip. No format changes.
 
 **What no router can do.** A write that is still in the network when the last refusal leaves cannot be told from a resend.
+`known_issue_a_write_that_crosses_the_error_of_an_earlier_one_fails_too` shows it.

@@ -30,6 +30,7 @@ holder drops the entry like any other that was never committed. A leader itself 
 | The leader drops its own entry | After a restart it cannot tell whether a silent voter and it had committed the entry |
 
 We kept a grace time of 10 s from when a running node learns of an amendment. Without it, every rotation of a busy router would depose the leaders that got the amendment last, and stop the ranges that had a voter down.
+A liar can use that time, as `known_issue_a_routers_key_seals_no_write_from_the_moment_that_it_is_replaced` shows.
 
 **What no rule can do.** With the third voter silent, a copy cannot tell a liar from an honest leader that committed the entry with that voter. So it waits, until that voter is back or operators sign for the one holder, as for an image. The simulator met this within ten seeds (`disks` 8): a rack was lost, and a node restarted with a new key.
 

@@ -186,6 +186,7 @@ mod tests {
     use countersign_types::{Charter, Role, RulesVersion};
 
     use super::*;
+    use crate::limits::MAX_CHECKPOINT_BYTES;
 
     fn log(ledger: &mut Ledger, keys: &Testbed, entry: Entry) {
         let mut draft = ledger.draft(keys.time_ms).unwrap();
@@ -235,14 +236,29 @@ mod tests {
         assert!(opened.lineage().successions().eq(ledger.lineage().successions()));
     }
 
-    #[test]
-    fn years_of_holds_leave_a_checkpoint_that_opens_and_charters_that_can_be_sent() {
+    fn with_every_node_held(times: u64) -> Ledger {
         let (mut ledger, keys) = amended(0);
-        for until_ms in 1..=140 {
+        for until_ms in 1..=times {
             let mut charter = next_charter(&ledger, 1);
             charter.members[..450].iter_mut().for_each(|node| node.maintenance_until_ms = until_ms);
             log(&mut ledger, &keys, Entry::Amendment(keys.endorse(charter)));
         }
+        ledger
+    }
+
+    /// Each hold adds the same, so a few give the size after many.
+    #[test]
+    #[should_panic(expected = "no process would take the checkpoint")]
+    fn known_issue_a_checkpoint_stays_within_its_limit_however_often_nodes_are_held() {
+        const HOLDS: u64 = 10_000;
+        let size = |holds| with_every_node_held(holds).checkpoint().unwrap().len() as u64;
+        let bytes = (size(20) - size(10)) / 10 * HOLDS;
+        assert!(bytes <= MAX_CHECKPOINT_BYTES, "no process would take the checkpoint: {bytes} bytes");
+    }
+
+    #[test]
+    fn years_of_holds_leave_a_checkpoint_that_opens_and_charters_that_can_be_sent() {
+        let ledger = with_every_node_held(140);
         let mut lineage = ledger.lineage().origin();
         Ledger::from_checkpoint(&lineage, &ledger.checkpoint().unwrap()).unwrap();
 

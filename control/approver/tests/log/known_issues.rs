@@ -1,6 +1,6 @@
 //! Bugs that are still open. Each test asserts the right behaviour, and is expected to fail at that assertion alone.
 
-use countersign_rules::Entry;
+use countersign_rules::{Entry, Testimony};
 use countersign_types::block::{Epoch, Phase, Vote};
 use countersign_types::order::{Order, Task};
 use countersign_types::wire::chain::ChainMessage;
@@ -9,7 +9,7 @@ use countersign_types::{Millis, ProcessId};
 
 use crate::checkpoints::{aged, assert_whole, start_empty};
 use crate::harness::Cluster;
-use crate::inventions::{assert_reported, tell_the_others};
+use crate::inventions::{assert_reported, tell_the_others, testify};
 use crate::old_keys::{amend, false_past, rotated, start_on_the_first_charter};
 use crate::script::N0;
 
@@ -123,4 +123,31 @@ fn known_issue_the_use_of_a_key_that_was_just_replaced_is_reported() {
     let vote = old.sign(Vote { charter, height, round: 7, phase: Phase::Prevote, block: None });
     tell_the_others(&mut cluster, ControlMessage::Votes(vec![vote]).into());
     assert_reported(&mut cluster, liar);
+}
+
+/// The first approver gives it to the others.
+fn assert_testimony_is_reported(mut cluster: Cluster, testimony: Testimony) {
+    let liar = cluster.keys.identity(cluster.approvers[0]);
+    cluster.run(15_000);
+    let message = testify(&cluster, &liar, testimony);
+    tell_the_others(&mut cluster, message);
+    assert_reported(&mut cluster, liar.id);
+}
+
+#[test]
+#[should_panic(expected = "no alert names the sender")]
+fn known_issue_false_testimony_that_a_dead_node_is_heard_is_reported() {
+    let mut cluster = Cluster::running(1);
+    cluster.lose_node(N0);
+    cluster.within(10_000, "repair", |cluster| cluster.is_repaired(N0));
+    let heard = vec![cluster.map().incarnation(N0)];
+    assert_testimony_is_reported(cluster, Testimony { heard, ..Testimony::default() });
+}
+
+#[test]
+#[should_panic(expected = "no alert names the sender")]
+fn known_issue_false_testimony_that_the_coordinator_is_idle_is_reported() {
+    let cluster = Cluster::running(1);
+    let idle = Some(cluster.map().term());
+    assert_testimony_is_reported(cluster, Testimony { idle, ..Testimony::default() });
 }

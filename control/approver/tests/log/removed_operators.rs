@@ -77,6 +77,20 @@ fn their_epoch_is_refused_when_it_is_announced_or_ends_a_checkpoint() {
 }
 
 #[test]
+#[should_panic(expected = "it took the removed operators' epoch")]
+fn known_issue_their_epoch_is_refused_by_a_process_whose_file_and_log_are_from_before_their_removal() {
+    let mut cluster = Cluster::running(1);
+    let before = replace_operators(&mut cluster);
+    let (liar, router) = (cluster.approvers[0], cluster.routers[1]);
+    let (epoch, _) = stolen_epoch(&cluster, &before, 2);
+    let announcement = ChainMessage::Charters(with_epoch(before.clone(), epoch).lineage().revisions());
+    (cluster.filed, cluster.keys.map) = (before.lineage().clone(), before.map().clone());
+    start_misled(&mut cluster, liar, router, before.head(), announcement);
+    cluster.run(10_000);
+    assert_eq!(cluster.chain(router).charter().number, 1, "it took the removed operators' epoch");
+}
+
+#[test]
 fn their_epoch_is_refused_in_a_block() {
     let mut cluster = Cluster::running(1);
     let (liar, x1) = (cluster.approvers[0], cluster.routers[1]);

@@ -128,6 +128,18 @@ fn a_routers_replaced_key_seals_no_write() {
     assert!(!holds(&range.rig, "n"), "it ran a write that was sealed with a replaced key");
 }
 
+/// To the copy this is a write that was on its way.
+#[test]
+#[should_panic(expected = "it ran a write that was sealed with a replaced key")]
+fn known_issue_a_routers_key_seals_no_write_from_the_moment_that_it_is_replaced() {
+    let mut range = Range::new();
+    range.certify(LogEntry::Amendment(range.keys.rotation(router(&range.rig.genesis.charter))));
+    tick(&mut range.rig);
+    assert_eq!(range.rig.node.chain().charter().number, 1);
+    range.rig.log(&counted(&range.rig, TICKET, None, 1));
+    assert!(!holds(&range.rig, "n"), "it ran a write that was sealed with a replaced key");
+}
+
 #[test]
 fn a_routers_replaced_key_seals_no_purge() {
     let mut range = founded_with(|charter| charter.purgers.extend([router(charter)]));

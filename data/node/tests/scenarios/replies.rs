@@ -234,3 +234,46 @@ fn a_forgotten_write_takes_a_new_number_beside_a_follower_that_takes_no_entries(
         }
     }
 }
+
+/// The leader runs the write with one follower, and keeps it from the other. It then treats the write as new.
+#[test]
+#[should_panic(expected = "the write ran twice")]
+fn known_issue_a_forgotten_write_runs_once_on_a_follower_that_its_router_cannot_reach() {
+    let mut cluster = Cluster::new(3, 1);
+    cluster.amend(|charter| charter.limits.dead_after_ms = DAY_MS);
+    cluster.write("k");
+    let ([_, second, behind], router) = (cluster.voters(), cluster.with_role(Role::Router)[0]);
+    let is_lost = move |sent: &Sent| {
+        (sent.to == behind && matches!(sent.message, Message::Replica(_)))
+            || (sent.touches(router) && sent.touches(second))
+    };
+    _ = add_one_while_losing(&mut cluster, true, is_lost);
+    let sum = cluster.ask(1, Command::One(Op::Get { key: bytes("n") }));
+    assert_ne!(sum, found("2"), "the write ran twice");
+    assert_eq!(sum, found("1"));
+}
+
+/// A range drops the session with the lowest numbers, and those follow each router's date.
+#[test]
+#[should_panic(expected = "the range drops the session of a router that is writing")]
+fn known_issue_a_range_keeps_a_running_router_whose_date_is_behind_those_that_have_ended() {
+    const AHEAD_MS: Millis = 3_600_000;
+    let mut cluster = Cluster::new(3, 1);
+    let ([leader, ..], other) = (cluster.voters(), cluster.with_role(Role::Router)[1]);
+    for _ in 0..300 {
+        cluster.now.unix_ms += AHEAD_MS;
+        cluster.restart(other);
+        cluster.now.unix_ms -= AHEAD_MS;
+        cluster.submit(1, Op::Set { key: bytes("other"), value: bytes("") });
+        cluster.await_result(1).unwrap();
+        cluster.run(100);
+    }
+    cluster.write("a");
+    let floor = cluster.sessions(leader).floor();
+    cluster.write("b");
+    assert_eq!(
+        cluster.sessions(leader).floor(),
+        floor,
+        "the range drops the session of a router that is writing"
+    );
+}

@@ -325,3 +325,32 @@ fn a_failed_exec_spoils_no_transaction_that_cannot_be_its_repeat() {
         world.script("MULTI; SET a 2; EXEC => +OK +QUEUED *1 +OK");
     }
 }
+
+/// The client sent the `WATCH` behind its `EXEC`, but the error leaves before it arrives.
+#[test]
+#[should_panic(expected = "the repeat ran unguarded")]
+fn known_issue_a_watch_that_crosses_the_error_of_an_exec_does_not_let_its_repeat_run() {
+    let mut world = fail_exec("EXEC", Failure::Unavailable);
+    world.call("WATCH a; MULTI; GET a; EXEC");
+    assert_eq!(world.call("MULTI; SET a 1; EXEC"), "+OK +QUEUED *-1", "the repeat ran unguarded");
+}
+
+#[test]
+#[should_panic(expected = "the repeat ran unguarded")]
+fn known_issue_a_changed_repeat_of_an_exec_aborts_after_a_watch_on_another_tag() {
+    let mut world = fail_exec("EXEC", Failure::Unavailable);
+    world.script("WATCH b; MULTI; SET b 1; EXEC => +OK +OK +QUEUED *1 +OK");
+    assert_eq!(world.call("MULTI; SET a 2; EXEC"), "+OK +QUEUED *-1", "the repeat ran unguarded");
+}
+
+/// The client sent both writes together, but the first one's error leaves before the second arrives.
+#[test]
+#[should_panic(expected = "a write overtook one that had failed")]
+fn known_issue_a_write_that_crosses_the_error_of_an_earlier_one_fails_too() {
+    let mut world = World::new();
+    world.send("SET a 1");
+    let first = world.take_only_command();
+    world.fail(first, Failure::Unavailable);
+    assert_replies(&mut world, "-TRYAGAIN");
+    assert_ne!(world.call("SET a 2"), "+OK", "a write overtook one that had failed");
+}
