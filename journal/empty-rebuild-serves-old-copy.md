@@ -10,4 +10,7 @@
 
 **Tests.** `a_range_is_begun_empty_only_by_a_node_that_says_it_has_none_of_its_keys`, and the script `empty-rebuild-serves-old-copy`.
 
+**A second way.** After that fix the script still failed in 1 of 6 runs. A repair had been ordered between the voters' deaths, to that very node, so its old copy passed for the move's. The rules then allow no other survivor.
+The draft now stops with the slip `outdated`, and says to give that node up too (`a_destinations_copy_from_before_its_move_stops_the_rebuild`, and the script with `STAGGER=1`).
+
 **Not built.** `submit` does not ask that node again. It could have gained an old copy since only if its disk were put back.

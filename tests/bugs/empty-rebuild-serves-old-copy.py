@@ -7,8 +7,10 @@ Expected: the keys are empty, as the draft says, and the restore brings back the
 Happens: the draft says "no copy is left", and picks that node to found the range without asking what it holds.
 The node founds it on its old copy. Clients read an old balance and a deleted key, and the restore is refused.
 CONTROL=1: the first node comes back before the loss.
+STAGGER=1: one voter dies first, so that a repair to the first node is likely to be open.
 """
 
+import os
 import time
 
 from kit import Cluster, isolate, until, verdict
@@ -33,7 +35,9 @@ with Cluster(nodes=7, racks=7, ranges=1, dead_after="3s", memory="128MiB", balan
         must(waits(c, 60))
     lost = c.ask("locate", "balance")["voters"]
     assert old not in lost
-    c.stop(lost)
+    c.stop(lost[:1])
+    time.sleep(1.2 if os.environ.get("STAGGER") else 0)
+    c.stop(lost[1:])
     if not CONTROL:
         c.start(old)
     states = lambda: {node["name"]: node["state"] for node in c.ask("status")["nodes"]}
@@ -43,6 +47,13 @@ with Cluster(nodes=7, racks=7, ranges=1, dead_after="3s", memory="128MiB", balan
     must(waits(c, 30, "--dead", *lost))
 
     print(c.cli("draft", "rebuild", *lost).stderr.strip())
+    if "--allow outdated" in (advice := c.cli("draft", "rebuild", *lost, "--allow", "empty").stderr):
+        print(advice.strip())
+        lost.append(old)
+        c.stop([old])
+        if waits(c, 8, "--dead", old).returncode:
+            c.enact("waiver", old)
+        must(waits(c, 30, "--dead", old))
     proposal, said = draft(c, "rebuild", *lost, allow=["empty"])
     print(f"{old} has the old copy.", said[said.index("LIKELY SLIP") :])
     must(c.cli("submit", proposal, "--allow", "empty"))

@@ -300,6 +300,15 @@ impl<'a> Survey<'a> {
             .map(|(node, it)| (*node, it.range))
     }
 
+    /// Whether the node is only a move's destination, and has a copy from before that move: it was once repaired around.
+    fn has_outdated_copy(&self, node: ProcessId, range: RangeId) -> bool {
+        let is_earlier = |it: &Holding| {
+            it.range < range || (it.range == range && Some(it.version) < self.map.version(range))
+        };
+        self.map.voters(range).iter().all(|seat| seat.node != node)
+            && self.whole_copies(node, &self.span(range)).iter().flatten().any(is_earlier)
+    }
+
     fn assess(&self, named: &[(RangeId, ProcessId)]) -> Assessment {
         let (mut found, mut silent) = (Assessment::default(), BTreeSet::new());
         let name = |node| self.map.charter().name(node);
@@ -341,6 +350,13 @@ impl<'a> Survey<'a> {
                      {survivor_name} has none; bring a lost node back if you can"
                 );
                 found.slips.push(Slip::new(EMPTY, reason));
+            }
+            if self.has_outdated_copy(survivor, range) {
+                let reason = format!(
+                    "{survivor_name}'s copy of range {range} is from before it was replaced, so keys {keys} would begin \
+                     with OLD values; stop it, wait until `countersign status` shows it dead, and name it as lost too"
+                );
+                found.slips.push(Slip::new("outdated", reason));
             }
             if self.whole_copies(survivor, &span).into_iter().flatten().any(|it| it.disputes > 0) {
                 found.warnings.push(format!(
@@ -407,6 +423,19 @@ mod tests {
         log.propose(vec![countersign_rules::Command::Move(request)]);
         let answers = [5, 5, 5, 6].map(|index| Some(vec![copy(&log.map, 1, index)]));
         assert_eq!(judge(&log.map, &answers, None), (3, vec![]));
+    }
+
+    #[test]
+    fn a_destinations_copy_from_before_its_move_stops_the_rebuild() {
+        let mut log = Testbed::new(6, 6, 3);
+        let source = log.map.voters(RANGE)[0].node;
+        log.amend(|charter| set_standing(charter, &[source], Standing::Draining));
+        let due = log.map.due(RANGE).unwrap().unwrap();
+        let request = due.command(RANGE, due.destinations.first().copied());
+        log.propose(vec![countersign_rules::Command::Move(request)]);
+        let parent = Holding { range: RangeId(0), span: Span::default(), ..copy(&log.map, 1, 1) };
+        let answers = [vec![], vec![], vec![], vec![parent]].map(Some);
+        assert_eq!(judge(&log.map, &answers, None), (3, vec!["outdated".into()]));
     }
 
     #[test]
