@@ -178,6 +178,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [One bad sector held up the repair of another node's copies](bad-sector-blocks-repair.md)
 - [One unreadable sector kept a node restarting for ever](bad-sector-never-repaired.md)
 - [An honest coordinator signed too large a batch, and never balanced](balance-batch-too-large.md)
+- [An incremental backup built on a base whose parts were cut short](base-cut-short.md)
 - [A batch of writes ran twice](batch-applied-twice.md)
 - [A repair skipped its only destination for ten times `dead_after`](blamed-learner-skipped.md)
 - [A bulk load floods a router's slow link](bulk-load-floods-router-link.md)
@@ -380,6 +381,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [Ordinary restarts raised `late-statement` against honest nodes](restart-raises-late-statement.md)
 - [Restarts amid purges had a node accused of `flood`](restarts-during-purges-flood.md)
 - [Nodes that restarted often never compared their large ranges](restarts-starve-comparison.md)
+- [`--resume --encrypt-to` passed for a finished backup that was not encrypted](resume-ignores-encryption.md)
 - [A resumed restore kept rows from a damaged download](resumed-restore-keeps-damaged-rows.md)
 - [The advice for waiting copies led nowhere, or made things worse](retire-ends-wait-for-voter.md)
 - [Retired nodes that woke after a rebuild went on serving](retired-majority-serves.md)
@@ -391,6 +393,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [A retired member's alerts hid those of its namesake](reused-name-hides-alert.md)
 - [Lost nodes could not be named once successors had their names](reused-name-stops-rebuild.md)
 - [With the approvers down, a router that started got no map](router-needs-nodes-at-one-block.md)
+- [One upload that S3 had timed out stopped a backup](s3-request-timeout-stops-backup.md)
 - [Repairs that took a second image](second-images.md)
 - [A settlement that had partly ended could not be confirmed while a node was down](settle-again-needs-every-node.md)
 - [`submit` called a settlement done when its holders fell silent](settle-claims-success.md)

@@ -18,7 +18,7 @@ use super::cluster::{Cluster, DataAccess, SnapshotGone};
 use super::fingerprints::{Change, Fingerprint, FingerprintKey, Fingerprints};
 use super::frames::Writer;
 use super::limits::*;
-use super::manifest::{Loaded, Manifest, Part, Terms};
+use super::manifest::{Loaded, Manifest, Object, Part, Terms};
 use super::plan::{Deleted, Plan};
 use super::progress::Progress;
 use super::share::Sharing;
@@ -64,9 +64,10 @@ pub async fn run(Args { to, base, encrypt_to, sharing, common, access }: Args) -
         match found
             .with_context(|| format!("no backup was begun in {vault}; empty it, and leave out --resume"))?
         {
-            Ok(plan) => check_agreement(plan, base, &recipients)?,
+            Ok(plan) => check_agreement(Some(&plan.terms), base, &recipients).map(|()| plan)?,
             Err(finished) => {
                 origin::check_signature(&vault, &finished, cluster.key.public()).await?;
+                check_agreement(finished.manifest.terms.as_ref(), base, &recipients)?;
                 finished.show("already backed up", common.json);
                 return Ok(());
             }
@@ -137,18 +138,17 @@ async fn begin(
 }
 
 /// Those who join or resume a backup may repeat its options, but not change them.
-fn check_agreement(plan: Plan, base: Option<String>, recipients: &Recipients) -> Result<Plan> {
-    let (Terms { base: planned, recipients: keys, .. }, given) = (&plan.terms, recipients.names());
-    let planned = planned.as_ref().map(|(name, _)| name);
+fn check_agreement(terms: Option<&Terms>, base: Option<String>, recipients: &Recipients) -> Result<()> {
+    let (planned, given) = (terms.and_then(|it| it.base.as_ref()).map(|(name, _)| name), recipients.names());
     ensure!(
         base.is_none() || base.as_ref() == planned,
         "the backup was begun with another --base, or with none"
     );
     ensure!(
-        given.is_empty() || given == *keys,
+        given.is_empty() || terms.is_some_and(|it| it.recipients == given),
         "the backup was begun with another --encrypt-to, or with none"
     );
-    Ok(plan)
+    Ok(())
 }
 
 async fn load_base(vault: &Vault, name: &str, recipients: &Recipients, cluster: &Cluster) -> Result<Chain> {
@@ -170,11 +170,13 @@ async fn load_base(vault: &Vault, name: &str, recipients: &Recipients, cluster: 
     Ok(chain)
 }
 
-/// A job that clears old files may have deleted any of the manifest's objects.
+/// A job that clears old files may have deleted any of the manifest's objects, and a copy may have cut one short.
 async fn first_missing<'a>(vault: &Vault, manifest: &'a Manifest) -> Result<Option<&'a str>> {
-    let (parts, fingerprints) = (vault.list(PARTS).await?, vault.list(FINGERPRINTS).await?);
-    for name in manifest.parts.iter().flat_map(Part::objects).map(|object| &object.name) {
-        if !parts.contains(name) && !fingerprints.contains(name) && !vault.has(name).await? {
+    let mut listed = vault.sizes(PARTS, usize::MAX).await?;
+    listed.extend(vault.sizes(FINGERPRINTS, usize::MAX).await?);
+    for Object { name, bytes, .. } in manifest.parts.iter().flat_map(Part::objects) {
+        if listed.get(name) != Some(bytes) && vault.download(name).await?.is_none_or(|it| it.bytes != *bytes)
+        {
             return Ok(Some(name));
         }
     }
@@ -191,7 +193,10 @@ async fn check_base_stored(base: &Chain) -> Result<()> {
         if let Some(name) =
             if is_there { first_missing(vault, manifest).await? } else { Some("its manifest") }
         {
-            bail!("the base {vault} has lost {}; put that back, or take a full backup", name.escape_debug());
+            bail!(
+                "the base {vault} has lost all or part of {}; put that back, or take a full backup",
+                name.escape_debug()
+            );
         }
     }
     Ok(())

@@ -1,6 +1,6 @@
 //! Where a backup is kept: a folder, or a prefix in an S3-compatible store.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::{self, Display};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -125,9 +125,14 @@ impl Vault {
 
     /// The same, but no more than `most`. The whole place is the folder with no name.
     pub async fn list_some(&self, folder: &str, most: usize) -> Result<BTreeSet<String>> {
+        Ok(self.sizes(folder, most).await?.into_keys().collect())
+    }
+
+    /// The same, each with its length.
+    pub async fn sizes(&self, folder: &str, most: usize) -> Result<BTreeMap<String, u64>> {
         let list = async || {
-            let names = self.store.list(Some(&folder.into())).take(most);
-            Ok(names.map_ok(|object| object.location.to_string()).try_collect().await?)
+            let objects = self.store.list(Some(&folder.into())).take(most);
+            Ok(objects.map_ok(|object| (object.location.to_string(), object.size)).try_collect().await?)
         };
         persist(list).await.with_context(|| format!("cannot list {self}"))
     }
@@ -149,13 +154,15 @@ impl Vault {
 }
 
 /// Repeats what fails in ways that the library does not mend: a reply that breaks off, a request that stays silent for
-/// as long as the library would go on repeating it, and an upload that the store no longer knows when it is asked again.
+/// as long as the library would go on repeating it, an upload that the store no longer knows when it is asked again, and
+/// one that it has timed out. S3 gives that the status of a bad request, and the library shows its code only as text.
 pub async fn persist<T, F: Future<Output = Result<T>>>(attempt: impl Fn() -> F) -> Result<T> {
     let is_passing = |cause: &(dyn std::error::Error + 'static)| {
         cause.downcast_ref::<HttpError>().is_some_and(|it| it.kind() != HttpErrorKind::Connect)
             || cause
                 .downcast_ref::<std::io::Error>()
                 .is_some_and(|it| it.kind() == std::io::ErrorKind::NotFound && it.get_ref().is_some())
+            || cause.to_string().contains("<Code>RequestTimeout</Code>")
     };
     let (mut first_failure, mut rest) = (None, REST);
     loop {

@@ -34,7 +34,7 @@ pub struct Response {
 }
 
 impl Response {
-    fn new(status: u16, body: impl Into<Vec<u8>>) -> Self {
+    pub fn new(status: u16, body: impl Into<Vec<u8>>) -> Self {
         Self { status, body: body.into(), breaks_after: usize::MAX }
     }
 }

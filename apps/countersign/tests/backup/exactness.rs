@@ -295,3 +295,36 @@ fn verify_asks_for_no_spare_manifest_of_an_earlier_releases_backup() {
         link.ask(&source, "backup verify s3://bucket/next");
     }
 }
+
+#[test]
+fn nothing_builds_on_a_base_with_a_part_that_was_cut_short() {
+    let (source, bucket) = (filled(2), Bucket::default());
+    let link = bucket.sound_link();
+    link.ask(&source, "backup create --to s3://bucket/full");
+    let whole = bucket.objects().clone();
+    for folder in ["full/parts/", "full/fingerprints/"] {
+        *bucket.objects() = whole.clone();
+        bucket
+            .objects()
+            .iter_mut()
+            .find(|(name, it)| name.starts_with(folder) && !it.is_empty())
+            .unwrap()
+            .1
+            .pop();
+        assert_refused(
+            link.run(&source, "backup create --to s3://bucket/next --base s3://bucket/full"),
+            "has lost",
+        );
+    }
+}
+
+#[test]
+fn a_finished_backup_does_not_pass_for_one_with_other_options() {
+    let (source, link) = (filled(1), Bucket::default().sound_link());
+    let made = link.ask(&source, "backup create --to s3://bucket/a");
+    let (resume, key) =
+        ("backup create --to s3://bucket/a --resume", age::x25519::Identity::generate().to_public());
+    assert_refused(link.run(&source, &format!("{resume} --encrypt-to {key}")), "another --encrypt-to");
+    assert_refused(link.run(&source, &format!("{resume} --base s3://bucket/b")), "another --base");
+    assert_eq!(link.ask(&source, resume), made);
+}

@@ -10,8 +10,8 @@ use std::time::{Duration, Instant};
 
 use serde_json::Value;
 
-use crate::bucket::Bucket;
-use crate::{assert_done, cluster, fill, verify};
+use crate::bucket::{Bucket, Response};
+use crate::{assert_done, assert_refused, cluster, fill, verify};
 
 const OUTAGE: Duration = Duration::from_secs(60);
 /// It begins in the middle of an upload.
@@ -88,4 +88,22 @@ fn no_reply_that_is_lost_or_breaks_off_stops_a_backup() {
         let made = link.ask(&source, "backup create --to s3://bucket/a");
         assert_eq!(bucket.sound_link().ask(&source, "backup verify s3://bucket/a"), made);
     }
+}
+
+/// Amazon's answer to an upload that has stalled. Other answers with that status are final.
+#[test]
+fn a_request_that_the_store_has_timed_out_is_repeated() {
+    let source = cluster(1, &[]);
+    let back_up = |code: &'static str| {
+        let seen = Mutex::new(BTreeSet::new());
+        let link = Bucket::default().link(move |bucket, request| {
+            if request.method == "PUT" && seen.lock().unwrap().insert(request.kind()) {
+                return Response::new(400, format!("<Error><Code>{code}</Code></Error>"));
+            }
+            bucket.answer(request)
+        });
+        link.run(&source, "backup create --to s3://bucket/a")
+    };
+    assert_done(back_up("RequestTimeout"));
+    assert_refused(back_up("InvalidArgument"), "InvalidArgument");
 }
