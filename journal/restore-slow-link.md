@@ -4,6 +4,8 @@
 
 **How it shows.** At 10 Mbit/s, a restore of 24 MB sends about 160 MB, exits with 1 after two minutes, and leaves its keys closed. A backup fails likewise at 5 Mbit/s. Both end with `--parallel 1`.
 
-**Cause, by reading.** The command's own router [floods the link](bulk-load-floods-router-link.md), and the command repeats each batch that failed after 200 ms.
+**Cause.** The command's own router [floods the link](bulk-load-floods-router-link.md), and the command repeats each batch that failed after 200 ms.
+
+**Tried, and not kept.** A window over all nodes in the router ended the restore in 38 s, but let one stuck node stop the requests for all others.
 
 **Test.** The script of this name, which is expected to fail.
