@@ -14,5 +14,6 @@ that now has its first key has answered, or until an image of that range comes. 
 **Test.** `proofs::writes_that_a_range_went_on_without_are_reported_and_kept_after_it_has_merged_and_split_again`, among the node's scenarios. The planted bug is `drop-merged-unasked`.
 
 **Cost.** A copy is saved in a new form, and the old one opens with no such histories. A range remembers 64 of them. Merges that earlier releases made have none.
+`known_issue_a_dropped_write_is_reported_however_many_merges_its_copy_was_away` shows the bound.
 
 **Not chosen.** Refusing to merge a range with a doubt would last for good, since doubts never lapse. Keeping a merged copy's whole tail without asking would list writes that the range does have, and operators are told to apply those again.

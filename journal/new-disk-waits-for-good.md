@@ -11,5 +11,6 @@
 **Test.** `proofs::witnesses::operators_can_vouch_for_a_new_disk_for_which_approvers_came_too_late`, among the node's scenarios.
 
 **Cost.** If an emptied disk's witnesses have all lost their records too, `status` offers `draft vouch` for it, and signing that can lose writes.
+`known_issue_vouching_for_an_emptied_disk_that_no_witness_knows_loses_no_write` shows that, and `known_issue_a_new_cluster_for_which_approvers_came_too_late_needs_no_operator` the wait.
 
 **Wrong guess.** In the first seed the copy had recovered, and had not yet noted that. Noting it sooner would have left the second, where it never had.

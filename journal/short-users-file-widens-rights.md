@@ -14,5 +14,6 @@ which lines to add. `dev` adds them itself if the user is the one that it made.
 **Tests.** `a_file_that_is_cut_short_or_has_lost_a_line_gives_no_user_other_rights` and `files_of_earlier_releases_load` in `io/gateway/tests/users.rs`.
 
 **Cost.** The step above. An earlier release's file that is cut between two users still loads, with fewer users, until `user` has written it again.
+`known_issue_an_earlier_releases_file_that_is_cut_between_two_users_is_refused` shows it.
 
 **Not chosen.** A digest, since people edit this file by hand.

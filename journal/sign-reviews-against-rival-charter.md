@@ -22,3 +22,4 @@ The present operators, with the newest charter file, saw only the hold. The real
 So only the rules check the hash. Demanding the newest file of every signer would have broken the guide's way of signing offline.
 
 **What is left.** An epoch may follow a charter of any branch, so it is not bound, and nor is an amendment under older rules. If the signer's file is old too, the review names every operator, and lists all that has changed since that file.
+`known_issue_sign_refuses_an_epoch_on_a_false_charter_with_the_ceremonys_file` shows it.

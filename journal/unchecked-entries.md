@@ -33,6 +33,7 @@ We kept a grace time of 10 s from when a running node learns of an amendment. Wi
 A liar can use that time, as `known_issue_a_routers_key_seals_no_write_from_the_moment_that_it_is_replaced` shows.
 
 **What no rule can do.** With the third voter silent, a copy cannot tell a liar from an honest leader that committed the entry with that voter. So it waits, until that voter is back or operators sign for the one holder, as for an image. The simulator met this within ten seeds (`disks` 8): a rack was lost, and a node restarted with a new key.
+`known_issue_a_node_with_a_new_key_needs_no_operator_beside_a_down_voter` shows the wait, and `known_issue_signing_for_a_single_source_that_is_altered_serves_no_false_value` what signing for one holder risks.
 
 **What the fix broke.** The independent test of this fix stopped ranges with every machine up (`lone-entry-stops-whole-cluster`). We had written that the others recover without the holder "by the usual proofs". After a power cut, or an upgrade from 0.3.0 after a crash, they have none.
 Either may have acknowledged the entry and lost it, so they may not drop it, and the holder may lie, so they may not take it unchecked. But they can mostly still check it as they would have when they stopped. Such a copy now counts the routers' keys of the log that it had saved, and after an upgrade from 0.3.0 [a stated time](leader-ends-ids-early.md#before-the-first-tick) up to one tick past its own, until it has recovered.

@@ -16,3 +16,4 @@ one approver's answer to a command, and a block whose certificate then failed. A
 **Wrong guess.** That the epoch should lapse once the log has gone on. Three stolen keys can make it go on as far as they like, and would so veto the epoch that replaces them.
 
 **What is left.** Within the day, nothing tells an announcement by a thief from one by operators. An epoch that an earlier release drafted has no date: `submit` refuses it, and processes do not.
+`known_issue_an_epoch_that_was_never_submitted_lapses_before_its_date_once_the_log_has_gone_on` shows the first case.

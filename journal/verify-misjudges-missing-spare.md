@@ -13,3 +13,5 @@
 **Tests.** `verify_asks_for_no_spare_manifest_of_an_earlier_releases_backup` and `verify_finds_damage_anywhere_in_the_spare_manifest_of_a_chain`, which both fail on the earlier program, and the script.
 
 **Cost.** A backup that was copied without `spares/` now fails `verify`. It still restores.
+
+**Left,** by reading. For the earliest backups, which have no signature, `verify` still asks for one and excuses only "not found".

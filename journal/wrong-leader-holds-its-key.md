@@ -11,3 +11,5 @@
 **Test.** `a_key_that_is_wrong_on_the_leader_does_not_wait_for_the_whole_range_to_be_hashed`.
 
 **Cost.** Two changes of leader, and a second comparison. With only one follower up, the key still waits for its dispute.
+
+**What is left.** The key still waits while both followers' reads hang (`known_issue_a_key_that_is_wrong_on_the_leader_is_served_while_both_followers_reads_hang`).

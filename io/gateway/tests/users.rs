@@ -89,6 +89,15 @@ fn a_file_that_is_cut_short_or_has_lost_a_line_gives_no_user_other_rights() {
 }
 
 #[test]
+#[should_panic(expected = "it loads with fewer users")]
+fn known_issue_an_earlier_releases_file_that_is_cut_between_two_users_is_refused() {
+    let saved = restricted_users();
+    let text = text_without(&saved, &["#"]);
+    let is_short = |length| load_text(&text[..length]).is_some_and(|users| users == saved[..1]);
+    assert!(!(0..text.len()).any(is_short), "it loads with fewer users");
+}
+
+#[test]
 fn files_of_earlier_releases_load() {
     let saved = restricted_users();
     assert_eq!(load_text(&text_without(&saved, &["#"])).unwrap(), saved);

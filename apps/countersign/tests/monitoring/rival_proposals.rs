@@ -142,6 +142,24 @@ fn what_is_signed_on_a_false_charter_with_the_ceremonys_file_counts_for_nothing(
 }
 
 #[test]
+#[should_panic(expected = "it signed an epoch on the removed operators' log")]
+fn known_issue_sign_refuses_an_epoch_on_a_false_charter_with_the_ceremonys_file() {
+    let cluster = small();
+    let (first, newest) = (cluster.scratch().join("first-charter"), cluster.dir().join("charter"));
+    fs::copy(&newest, &first).unwrap();
+    let removed = replace_operators(&cluster);
+    let rival = rival_log(&cluster, &CharterFile::load(&newest).unwrap(), &removed);
+    let epoch = Entry::Epoch(unsigned(Epoch {
+        parent: rival.head(),
+        charter: Charter { number: 3, follows: None, ..Charter::clone(rival.map().charter()) },
+    }));
+    let refusal = refusal(&cluster, &first, &rival, vec![epoch]);
+    // A panic would make it keep its folder.
+    drop(cluster);
+    assert!(refusal.is_some(), "it signed an epoch on the removed operators' log");
+}
+
+#[test]
 fn a_waiver_may_be_submitted_again_while_its_nodes_live_but_one_approver_cannot_vouch_for_it() {
     let cluster = small();
     cluster.enact("waiver n1");

@@ -57,6 +57,18 @@ fn an_epoch_that_was_never_submitted_lapses() {
 }
 
 #[test]
+#[should_panic(expected = "the unwanted epoch took effect")]
+fn known_issue_an_epoch_that_was_never_submitted_lapses_before_its_date_once_the_log_has_gone_on() {
+    let mut cluster = Cluster::running(1);
+    let epoch = signed(&cluster);
+    cluster.lose_node(N0);
+    cluster.within(10_000, "repair", |cluster| cluster.is_repaired(N0));
+    cluster.submit(&Entry::Epoch(epoch));
+    cluster.run(10_000);
+    assert_eq!(cluster.map().charter().number, 0, "the unwanted epoch took effect");
+}
+
+#[test]
 fn an_uncertified_block_does_not_bring_its_epoch() {
     let cluster = Cluster::running(1);
     let (epoch, mut ledger, mut forged) = (signed(&cluster), cluster.ledger(), cluster.ledger());

@@ -119,8 +119,8 @@ fn an_acknowledged_write_outlasts_its_leader_though_the_third_voter_cannot_check
     cluster.assert_holds("k");
 }
 
-#[test]
-fn a_node_with_a_new_key_takes_the_word_of_the_only_voter_left_once_operators_have_signed() {
+/// The last voter has missed a write, which was sealed for its old key, and the second is down.
+fn restart_with_a_new_key_beside_a_down_voter() -> (Cluster, ProcessId) {
     let mut cluster = Cluster::new(3, 1);
     let [_, lost, node] = cluster.voters();
     cluster.lose(move |sent| sent.to == node && matches!(sent.message, Message::Replica(_)));
@@ -132,6 +132,18 @@ fn a_node_with_a_new_key_takes_the_word_of_the_only_voter_left_once_operators_ha
     cluster.heal();
     cluster.start(node);
     cluster.run(3 * LAPSED_MS);
+    (cluster, node)
+}
+
+#[test]
+#[should_panic(expected = "b cannot be written")]
+fn known_issue_a_node_with_a_new_key_needs_no_operator_beside_a_down_voter() {
+    restart_with_a_new_key_beside_a_down_voter().0.write("b");
+}
+
+#[test]
+fn a_node_with_a_new_key_takes_the_word_of_the_only_voter_left_once_operators_have_signed() {
+    let (mut cluster, node) = restart_with_a_new_key_beside_a_down_voter();
     assert!(cluster.disk(node).contents(Space::Data).is_empty());
     cluster.sign_for_single_sources(&[node]);
     cluster.write("b");

@@ -6,6 +6,7 @@ mod statements;
 mod waits;
 mod witnesses;
 
+use countersign_rules::{Entry, Unpin};
 use countersign_types::command::{Op, Reply, Value, Write};
 use countersign_types::disk::Space;
 use countersign_types::report::Kind;
@@ -301,25 +302,51 @@ fn damage_that_keeps_a_replay_from_a_split_fences_the_upper_half() {
     assert_awaits(&mut cluster, leader, "z");
 }
 
+/// The write's range is split first, and operators vouch for all the parts. Returns the node that alone holds the write
+/// and is down, and that range.
+fn merge_after_dropping_a_write(splits: usize) -> (Cluster, ProcessId, RangeId) {
+    let mut cluster = Cluster::new(4, 2);
+    let upper = RangeId(1);
+    let voters = Vec::from_iter(cluster.map().shape(upper).unwrap().succession());
+    let (dark, forgetful, behind) = (voters[0], voters[1], voters[2]);
+    for number in 0..splits {
+        let child = cluster.split(&format!("z{number:03}"));
+        cluster.run_until("the map has the child", |it| it.map().version(child).is_some());
+    }
+    cluster.write("z");
+    cluster.run(1_000);
+    let backup = cluster.disk(forgetful).image();
+    cluster.lose(move |sent| sent.touches(behind) || carries_mark(sent));
+    cluster.set("z", "dropped");
+    [dark, forgetful].into_iter().for_each(|id| cluster.lose_power(id));
+    cluster.disk(forgetful).restore(&backup);
+    cluster.heal();
+    cluster.start_on_operators_word(forgetful);
+    cluster.run_until("it was replaced", |it| it.map().ranges_on(dark).is_empty());
+    cluster.decide(&Entry::Unpin(cluster.keys.endorse(Unpin { ranges: vec![FIRST, upper] })));
+    cluster.run_until("the ranges merged", |it| it.map().is_merged(upper));
+    if splits > 0 {
+        cluster.order_merge();
+        cluster.run_until("the rest followed", |it| it.map().range_count() == 1);
+    }
+    (cluster, dark, upper)
+}
+
+/// A range remembers the last 64 that it has absorbed with a doubt, and not every part here has one.
+#[test]
+#[should_panic(expected = "the dropped write was not reported")]
+fn known_issue_a_dropped_write_is_reported_however_many_merges_its_copy_was_away() {
+    let (mut cluster, dark, upper) = merge_after_dropping_a_write(130);
+    cluster.start(dark);
+    cluster.run_until("its copy was deleted", |it| it.copy(dark, upper).is_none());
+    cluster.run(10_000);
+    assert!(cluster.reported.contains(&Kind::WritesDropped), "the dropped write was not reported");
+}
+
 #[test]
 fn writes_that_a_range_went_on_without_are_reported_and_kept_after_it_has_merged_and_split_again() {
     for (is_split_again, restarts) in [(false, false), (true, true)] {
-        let mut cluster = Cluster::new(4, 2);
-        let upper = RangeId(1);
-        let voters = Vec::from_iter(cluster.map().shape(upper).unwrap().succession());
-        let (dark, forgetful, behind) = (voters[0], voters[1], voters[2]);
-        cluster.write("z");
-        cluster.run(1_000);
-        let backup = cluster.disk(forgetful).image();
-        cluster.lose(move |sent| sent.touches(behind) || carries_mark(sent));
-        cluster.set("z", "dropped");
-        [dark, forgetful].into_iter().for_each(|id| cluster.lose_power(id));
-        cluster.disk(forgetful).restore(&backup);
-        cluster.heal();
-        cluster.start_on_operators_word(forgetful);
-        cluster.run_until("it was replaced", |it| it.map().ranges_on(dark).is_empty());
-        cluster.order_merge();
-        cluster.run_until("the ranges merged", |it| it.map().is_merged(upper));
+        let (mut cluster, dark, upper) = merge_after_dropping_a_write(0);
         if is_split_again {
             cluster.split("c");
         }

@@ -84,6 +84,15 @@ fn a_lying_node_cannot_alter_a_range_when_another_loses_its_disk() {
 }
 
 #[test]
+#[should_panic(expected = "a client got a value that no one wrote")]
+fn known_issue_signing_for_a_single_source_that_is_altered_serves_no_false_value() {
+    let (mut cluster, [source, _, behind]) = with_one_source();
+    cluster.disk(source).store().put(Space::Data, bytes("k"), Some(bytes("altered")));
+    cluster.sign_for_single_sources(&[behind]);
+    assert_waits_for(&mut cluster, source);
+}
+
+#[test]
 fn a_signature_covers_no_later_wait_and_another_needs_no_restart() {
     let (mut cluster, voters @ [source, _, behind]) = with_one_source();
     for _ in 0..2 {

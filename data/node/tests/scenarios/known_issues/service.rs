@@ -2,8 +2,9 @@
 
 use countersign_types::Role;
 use countersign_types::command::Op;
+use countersign_types::disk::{Space, Store};
 
-use crate::cluster::{Cluster, DEAD_AFTER_MS, FIRST, bytes};
+use crate::cluster::{Cluster, DEAD_AFTER_MS, FIRST, bytes, found};
 
 /// A client tries for about 30 s.
 #[track_caller]
@@ -70,4 +71,22 @@ fn known_issue_a_path_that_fails_once_a_minute_stops_moving_leaders() {
     };
     let terms = [(); 10].map(|()| term_after_a_minute());
     assert_eq!(terms[9], terms[8], "leaders still move: {terms:?}");
+}
+
+#[test]
+#[should_panic(expected = "the key waits")]
+fn known_issue_a_key_that_is_wrong_on_the_leader_is_served_while_both_followers_reads_hang() {
+    let mut cluster = Cluster::new(3, 1);
+    let [leader, followers @ ..] = cluster.voters();
+    ["k", "sound"].into_iter().for_each(|key| cluster.write(key));
+    cluster.run(5_000);
+    cluster.slow_reads.extend(followers);
+    cluster.run(2_000);
+    cluster.disk(leader).store().put(Space::Data, bytes("k"), Some(bytes("altered")));
+    cluster.submit(0, Op::Get { key: bytes("k") });
+    let meanwhile = cluster.await_result(0);
+    cluster.assert_holds("sound");
+    cluster.slow_reads.clear();
+    cluster.assert_holds("k");
+    assert_eq!(meanwhile, found("k"), "the key waits");
 }

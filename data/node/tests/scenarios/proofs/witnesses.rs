@@ -4,12 +4,13 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
+use countersign_types::command::{Op, Reply, Value};
 use countersign_types::report::Kind;
 use countersign_types::wire::health::HealthMessage;
 use countersign_types::{Message, ProcessId, Role};
 
 use super::{assert_awaits, take_checkpoint};
-use crate::cluster::{Cluster, FIRST};
+use crate::cluster::{Cluster, DEAD_AFTER_MS, FIRST, bytes};
 use crate::stops::{carries_mark, is_health_with, is_ready};
 
 fn empty(cluster: &mut Cluster, id: ProcessId) {
@@ -18,8 +19,7 @@ fn empty(cluster: &mut Cluster, id: ProcessId) {
 }
 
 /// One approver and one voter missed the node's first start, and two approvers have lost their records of it.
-#[test]
-fn an_emptied_disk_does_not_pass_for_a_new_one_when_witnesses_lose_their_records() {
+fn with_an_emptied_disk_that_no_witness_knows() -> (Cluster, [ProcessId; 3]) {
     let mut cluster = Cluster::new(3, 1);
     let ([late, emptied, other], approvers) = (cluster.voters(), cluster.with_role(Role::Approver));
     approvers.iter().chain(&[late, emptied, other]).for_each(|&id| empty(&mut cluster, id));
@@ -32,7 +32,24 @@ fn an_emptied_disk_does_not_pass_for_a_new_one_when_witnesses_lose_their_records
     cluster.run(1_000);
     cluster.crash(approvers[2]);
     [emptied, late].into_iter().for_each(|node| cluster.start(node));
+    (cluster, [late, emptied, other])
+}
+
+#[test]
+fn an_emptied_disk_does_not_pass_for_a_new_one_when_witnesses_lose_their_records() {
+    let (mut cluster, [.., other]) = with_an_emptied_disk_that_no_witness_knows();
     assert_awaits(&mut cluster, other, "a");
+}
+
+#[test]
+#[should_panic(expected = "an acknowledged write is gone")]
+fn known_issue_vouching_for_an_emptied_disk_that_no_witness_knows_loses_no_write() {
+    let (mut cluster, [late, emptied, _]) = with_an_emptied_disk_that_no_witness_knows();
+    cluster.run(3 * DEAD_AFTER_MS);
+    [late, emptied].into_iter().for_each(|node| cluster.vouch_for(node));
+    cluster.run(3 * DEAD_AFTER_MS);
+    cluster.submit(0, Op::Get { key: bytes("a") });
+    assert_ne!(cluster.await_result(0), Ok(Reply::One(Value::Nil)), "an acknowledged write is gone");
 }
 
 /// The disk also fences itself, since they name a start that it does not know. That is a second guard, and hides this one.
@@ -72,17 +89,30 @@ fn an_approver_that_came_late_vouches_for_new_disks_once_all_the_others_have_sai
     cluster.write("a");
 }
 
-#[test]
-fn operators_can_vouch_for_a_new_disk_for_which_approvers_came_too_late() {
+/// A new cluster lacks a node and an approver, and another approver has restarted.
+fn with_approvers_that_came_too_late() -> Cluster {
     let mut cluster = Cluster::new(3, 1);
     let (voters, approvers) = (cluster.voters(), cluster.with_role(Role::Approver));
     approvers.iter().chain(&voters).for_each(|&id| empty(&mut cluster, id));
     approvers[..3].iter().for_each(|&id| cluster.start(id));
     cluster.run_until("the log began", |it| it.map().height() > 0);
-    cluster.crash(approvers[0]);
-    cluster.start(approvers[0]);
+    cluster.restart(approvers[0]);
     voters[1..].iter().for_each(|&id| cluster.start(id));
-    for node in voters[1..].iter().copied() {
+    cluster
+}
+
+#[test]
+#[should_panic(expected = "a cannot be written")]
+fn known_issue_a_new_cluster_for_which_approvers_came_too_late_needs_no_operator() {
+    let mut cluster = with_approvers_that_came_too_late();
+    cluster.run(10 * DEAD_AFTER_MS);
+    cluster.write("a");
+}
+
+#[test]
+fn operators_can_vouch_for_a_new_disk_for_which_approvers_came_too_late() {
+    let mut cluster = with_approvers_that_came_too_late();
+    for node in cluster.voters().into_iter().skip(1) {
         cluster
             .run_until("it waited for operators", |it| it.copy(node, FIRST).is_some_and(|it| it.is_unproved));
         cluster.vouch_for(node);
