@@ -322,6 +322,7 @@ fn nothing_builds_on_a_base_with_a_part_that_was_cut_short() {
 fn a_finished_backup_does_not_pass_for_one_with_other_options() {
     let (source, link) = (filled(1), Bucket::default().sound_link());
     let made = link.ask(&source, "backup create --to s3://bucket/a");
+    #[expect(deprecated, reason = "these are the keys that `age-keygen` makes by default")]
     let (resume, key) =
         ("backup create --to s3://bucket/a --resume", age::x25519::Identity::generate().to_public());
     assert_refused(link.run(&source, &format!("{resume} --encrypt-to {key}")), "another --encrypt-to");
