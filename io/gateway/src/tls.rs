@@ -1,5 +1,6 @@
 //! Loads a server's certificate and key, and refuses a pair that clients could not use.
 
+use std::fmt::{self, Display, Formatter};
 use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -41,15 +42,49 @@ pub struct Tls {
     pub expires_unix_ms: Millis,
     /// What some clients refuse it for, and others overlook.
     flaws: Vec<&'static str>,
-    /// The names, in lower case, and the addresses that it is for.
-    hosts: Vec<String>,
+    hosts: Vec<Host>,
 }
 
-impl Tls {
-    fn is_for(&self, host: &str) -> bool {
-        let wildcard = host.split_once('.').map(|(_, domain)| format!("*.{domain}"));
-        self.hosts.iter().any(|own| own == host || Some(own) == wildcard.as_ref())
+/// Something that a certificate is for. Names are in lower case.
+#[derive(Clone, Debug, PartialEq, Eq)]
+enum Host {
+    Name(String),
+    Address(IpAddr),
+    /// A common name, which only some clients go by, and only if there is no other name.
+    Subject(String),
+}
+
+impl Host {
+    /// Whether the clients that accept `old` accept this.
+    fn stands_for(&self, old: &Host) -> bool {
+        match (self, old) {
+            (Host::Address(own), Host::Name(name) | Host::Subject(name)) => name.parse() == Ok(*own),
+            (Host::Name(own), Host::Name(name) | Host::Subject(name)) if name.parse::<IpAddr>().is_err() => {
+                own == name || matches_wildcard(own, name)
+            }
+            _ => self == old,
+        }
     }
+}
+
+impl Display for Host {
+    fn fmt(&self, out: &mut Formatter<'_>) -> fmt::Result {
+        match self {
+            Host::Name(name) | Host::Subject(name) => name.fmt(out),
+            Host::Address(address) => address.fmt(out),
+        }
+    }
+}
+
+/// As OpenSSL has it: the star stands for one label before two or more, and all are of letters, digits and hyphens.
+fn matches_wildcard(pattern: &str, name: &str) -> bool {
+    let is_plain = |label: &str| {
+        !label.is_empty()
+            && label.trim_matches('-') == label
+            && label.bytes().all(|byte| byte.is_ascii_alphanumeric() || byte == b'-')
+    };
+    let domain = name.split_once('.').map(|(_, domain)| domain).filter(|domain| domain.contains('.'));
+    domain.is_some() && pattern.strip_prefix("*.") == domain && name.split('.').all(is_plain)
 }
 
 impl TlsFiles {
@@ -61,7 +96,8 @@ impl TlsFiles {
         }
         // Any of its hosts may be the one that clients ask for, unless it has expired and so has no clients.
         let in_use = in_force.filter(|old| old.expires_unix_ms >= countersign_net::now().unix_ms);
-        if let Some(host) = in_use.and_then(|old| old.hosts.iter().find(|it| !renewed.is_for(it))) {
+        let is_dropped = |old: &&Host| !renewed.hosts.iter().any(|new| new.stands_for(old));
+        if let Some(host) = in_use.and_then(|old| old.hosts.iter().find(is_dropped)) {
             let reason = format!("unlike the one in force, it is not for {host}; restart if that is meant");
             return Err(FileError::new(&self.certificate, reason));
         }
@@ -136,7 +172,7 @@ fn pem_fault(error: &pem::Error) -> &'static str {
 struct Checked {
     expires_unix_ms: Millis,
     flaws: Vec<&'static str>,
-    hosts: Vec<String>,
+    hosts: Vec<Host>,
 }
 
 fn check_chain(chain: &[CertificateDer], now_unix_ms: Millis) -> Result<Checked, String> {
@@ -237,17 +273,25 @@ fn flaws(chain: &[X509Certificate]) -> Vec<&'static str> {
     found.into_iter().filter_map(|(is_so, flaw)| is_so.then_some(flaw)).collect()
 }
 
-fn hosts(leaf: &X509Certificate) -> Vec<String> {
-    let Ok(Some(names)) = leaf.subject_alternative_name() else { return Vec::new() };
+fn hosts(leaf: &X509Certificate) -> Vec<Host> {
+    let Ok(names) = leaf.subject_alternative_name() else { return Vec::new() };
     let host = |name: &GeneralName| match *name {
-        GeneralName::DNSName(name) => Some(name.to_ascii_lowercase()),
+        GeneralName::DNSName(name) => Some(Host::Name(name.to_ascii_lowercase())),
         GeneralName::IPAddress(bytes) => {
             let v4 = <[u8; 4]>::try_from(bytes).map(IpAddr::from);
-            v4.or_else(|_| <[u8; 16]>::try_from(bytes).map(IpAddr::from)).ok().map(|it| it.to_string())
+            v4.or_else(|_| <[u8; 16]>::try_from(bytes).map(IpAddr::from)).ok().map(Host::Address)
         }
         _ => None,
     };
-    names.value.general_names.iter().filter_map(host).collect()
+    let mut hosts: Vec<_> = names.iter().flat_map(|it| &it.value.general_names).filter_map(host).collect();
+    if !hosts.iter().any(|it| matches!(it, Host::Name(_))) {
+        // Beside addresses, a single word is taken for a label that may change with each renewal.
+        let has_addresses = !hosts.is_empty();
+        let is_host = |name: &&str| !name.contains(' ') && (!has_addresses || name.contains('.'));
+        let subjects = leaf.subject().iter_common_name().filter_map(|it| it.as_str().ok()).filter(is_host);
+        hosts.extend(subjects.map(|name| Host::Subject(name.to_ascii_lowercase())));
+    }
+    hosts
 }
 
 fn check_dates(certificate: &X509Certificate, now_unix_ms: Millis) -> Result<Millis, String> {

@@ -5,7 +5,10 @@ use std::os::unix::fs::PermissionsExt;
 
 use countersign_credentials::FileError;
 use countersign_gateway::{Tls, TlsFiles};
-use rcgen::{CertificateParams, ExtendedKeyUsagePurpose, Issuer, KeyPair, KeyUsagePurpose, date_time_ymd};
+use rcgen::{
+    CertificateParams, DnType, ExtendedKeyUsagePurpose, Issuer, KeyPair, KeyUsagePurpose, SanType,
+    date_time_ymd,
+};
 
 /// As `openssl x509 -req` made it without `-extfile`.
 const VERSION_1: &str = "\
@@ -235,4 +238,41 @@ fn a_renewal_must_be_for_every_host_of_a_certificate_in_use() {
     assert!(error.contains("not for one.db.test;"), "{error}");
     in_force.expires_unix_ms = 0;
     renew(&in_force, naming("two.db.test"), &key).unwrap();
+}
+
+#[test]
+fn a_renewal_is_for_a_host_only_if_clients_would_match_it() {
+    let pair = KeyPair::generate().unwrap();
+    let key = pair.serialize_pem();
+    let naming = |words: &str| {
+        certificate(&pair, |params| {
+            params.subject_alt_names.clear();
+            for (kind, host) in words.split(' ').map(|word| word.split_once(':').unwrap()) {
+                match kind {
+                    "CN" => params.distinguished_name.push(DnType::CommonName, host),
+                    "IP" => params.subject_alt_names.push(SanType::IpAddress(host.parse().unwrap())),
+                    _ => params.subject_alt_names.push(SanType::DnsName(host.try_into().unwrap())),
+                }
+            }
+        })
+    };
+    for (in_force, bad, good) in [
+        ("IP:127.0.0.1", "DNS:127.0.0.1", "DNS:a.test IP:127.0.0.1"),
+        ("DNS:127.0.0.1", "DNS:*.0.0.1", "IP:127.0.0.1"),
+        ("DNS:router.internal", "DNS:*.internal", "DNS:Router.Internal"),
+        ("DNS:*.internal", "DNS:router.internal", "DNS:*.internal"),
+        ("DNS:router_1.a.test", "DNS:*.a.test", "DNS:router_1.a.test"),
+        ("DNS:router.a_1.test", "DNS:*.a_1.test", "DNS:router.a_1.test"),
+        ("DNS:router.a.test", "CN:router.a.test IP:10.0.0.1", "DNS:*.a.test"),
+        ("CN:router.a.test", "DNS:other.a.test", "DNS:*.a.test"),
+        ("CN:router", "CN:router DNS:other", "CN:Router"),
+        ("CN:127.0.0.1", "DNS:127.0.0.1", "IP:127.0.0.1"),
+        ("CN:a.test IP:10.0.0.1", "CN:b.test IP:10.0.0.1", "DNS:a.test IP:10.0.0.1"),
+        ("CN:first IP:10.0.0.1", "CN:first IP:10.0.0.2", "CN:second IP:10.0.0.1"),
+    ] {
+        let old = load(naming(in_force), &key).unwrap();
+        let refusal = renew(&old, naming(bad), &key).expect_err(&format!("{bad} replaced {in_force}"));
+        assert!(refusal.contains("it is not for"), "{refusal}");
+        renew(&old, naming(good), &key).expect(good);
+    }
 }
