@@ -15,7 +15,7 @@ use countersign_types::rate::Bucket;
 use countersign_types::{Bytes, Millis};
 
 use crate::frame::Frame;
-use crate::limits::{ANONYMOUS_RECORDS, LOT_KEY_BYTES, LOT_LINES, USER_RECORDS};
+use crate::limits::{ANONYMOUS_RECORDS, LOT_KEY_BYTES, LOT_LINES, REFUSED_KEY_BYTES, USER_RECORDS};
 use crate::{Outcome, Service, Ticket};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -87,7 +87,9 @@ pub(crate) struct Lines {
 
 impl Lines {
     pub(crate) fn new(log: &AccessLog, common: Record, changes: Vec<(Event, Option<Bytes>)>) -> Self {
-        Self { common, is_short: changes.len() <= LOT_LINES, changes: changes.into_iter(), lost: log.lost() }
+        let key_bytes = || changes.iter().flat_map(|(_, key)| key).map(Bytes::len).sum::<usize>();
+        let is_short = changes.len() <= LOT_LINES && key_bytes() <= LOT_KEY_BYTES;
+        Self { common, is_short, changes: changes.into_iter(), lost: log.lost() }
     }
 
     pub(crate) fn is_empty(&self) -> bool {
@@ -171,6 +173,8 @@ pub struct AccessLog {
     /// Apart, so that no one without a password can crowd users' records out.
     anonymous: Bucket,
     users: Bucket,
+    /// Apart too, so that long keys cannot crowd logins out.
+    refused_keys: Bucket,
     skipped: u64,
 }
 
@@ -188,7 +192,11 @@ impl AccessLog {
         let has_room = match record.event {
             Event::Write(_) | Event::PurgeFrom | Event::PurgeUntil => true,
             Event::WrongPassword | Event::NotLoggedIn => self.anonymous.take(now_ms, ANONYMOUS_RECORDS, 1),
-            Event::LoggedIn | Event::LoggedOut | Event::Denied(_) => self.users.take(now_ms, USER_RECORDS, 1),
+            Event::LoggedIn | Event::LoggedOut | Event::Denied(_) => {
+                let key_bytes = record.key.as_ref().map_or(0, |key| key.len() as u64);
+                self.refused_keys.take(now_ms, REFUSED_KEY_BYTES, key_bytes)
+                    && self.users.take(now_ms, USER_RECORDS, 1)
+            }
         };
         match &self.sink {
             Some(sink) if has_room => sink.write(record),

@@ -108,3 +108,5 @@ pub(crate) const LOT_KEY_BYTES: usize = 32 << 10;
 pub(crate) const ANONYMOUS_RECORDS: Rate = Rate { per_s: 10, burst: 1_000 };
 /// The same for users' logins and refusals. The burst lets every pool reconnect after a restart.
 pub(crate) const USER_RECORDS: Rate = Rate { per_s: 200, burst: 65_536 };
+/// The keys in those lines. A byte takes up to five in the log, so they at most double what the lines themselves weigh.
+pub(crate) const REFUSED_KEY_BYTES: Rate = Rate { per_s: 8 << 10, burst: 2 << 20 };

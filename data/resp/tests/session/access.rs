@@ -103,3 +103,13 @@ fn a_refusal_logs_no_more_than_a_key_can_hold() {
     let lengths: Vec<_> = records.iter().filter_map(|record| Some(record.key.as_ref()?.len())).collect();
     assert_eq!(lengths, [MAX_KEY_BYTES; 3]);
 }
+
+#[test]
+fn a_flood_of_refusals_with_long_keys_is_counted_and_hides_no_login() {
+    let mut world = World::unauthenticated(1);
+    world.call("AUTH tenant secret");
+    let refused = format!("GET {}", "k".repeat(MAX_KEY_BYTES));
+    (0..1_000).for_each(|_| world.script(&format!("{refused} => -NOPERM...")));
+    assert_eq!(world.service.access.take_skipped(), 1_000 - 512);
+    assert_eq!(logged(&mut world, "AUTH secret").last().unwrap(), "default LoggedIn -");
+}

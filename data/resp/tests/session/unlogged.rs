@@ -237,3 +237,13 @@ fn a_short_command_takes_its_place_in_a_crowded_log_as_it_comes() {
         assert_eq!(world.take_commands(), []);
     }
 }
+
+#[test]
+fn a_command_with_more_than_a_lot_of_long_keys_is_not_short() {
+    for (keys, given) in [(8, 8), (9, 0), (256, 0)] {
+        let (mut world, log) = slowly_logged();
+        log.given.store(2_000, Relaxed);
+        world.send(&delete(&format!("{{a}}{}", "k".repeat(4_000)), keys));
+        assert_eq!(log.given.load(Relaxed) - 2_000, given, "{keys} keys");
+    }
+}
