@@ -234,6 +234,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [The embedded client refused a burst after a second](embedded-burst-refused.md)
 - [One waiting range kept an emptied disk from all its others](emptied-disk-blocked-by-first-range.md)
 - [An emptied disk passed for a new one](emptied-disk-passes-for-new.md)
+- [A repeat that wrote nothing ran without its `WATCH`](empty-exec-loses-watch.md)
 - [A descending page of an empty span found no range](empty-page-finds-no-range.md)
 - [A range that was to begin empty began with a long-replaced copy](empty-rebuild-serves-old-copy.md)
 - [A range that was rebuilt empty waited for all its new voters](empty-rebuild-waits-for-down-voter.md)
@@ -297,6 +298,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [One logged delete of many keys stalled a router's thread](logged-delete-stalls-router.md)
 - [A burst of TLS clients let almost none log in](login-storm-livelock.md)
 - [An epoch on a lone approver's log could be signed, and never submitted](lone-approver-epoch-refused.md)
+- [One command with long keys got others' writes refused by a slow log](long-keys-fail-slow-log.md)
 - [Long keys take a node past its `--memory`](long-keys-memory.md)
 - [One tag with a long name let a neighbour's command stall every copy](long-keys-stall.md)
 - [A node whose memory was lowered passes it as it replays its log](long-log-memory.md)
@@ -308,6 +310,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [A machine that is put back with its memory](machine-put-back-with-memory.md)
 - [After years of maintenance holds, no map could be opened again](many-holds-break-maps.md)
 - [A start with 36,000 copies on a node took up to minutes](many-ranges-start-slowly.md)
+- [A burst of refusals with long keys filled the access log's disk](many-refusals-fill-log.md)
 - [A range stopped when its followers' memory was cut during an outage](memory-cut-in-outage.md)
 - [A merge during a backup let the upper range's ids expire](merge-during-backup-drops-ids.md)
 - [A merge that an earlier release had logged gave another list of snapshots](merge-replays-differently.md)
@@ -319,9 +322,11 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [A new node's copy waited for good beside a lost voter](new-disk-waits-for-good.md)
 - [`health` blamed a silent node while every node ran](new-keys-blame-silent-node.md)
 - [A node erased its disk at a rotation of its key, while a range needed it](new-voter-erases-itself.md)
+- [A transaction with no `WATCH` got nil, which redis-rs took for success](nil-drops-innocent-transaction.md)
 - [A write overtook one that got NOLOG](nolog-leaves-a-gap.md)
 - [A restart forgot that a witness had called the disk old](objections-lost-in-restart.md)
 - [An observer's key could raise critical accusations](observer-accuses-approvers.md)
+- [Two kinds of pipeline hid a failed `EXEC` from its repeat](odd-pipeline-loses-watch.md)
 - [An empty router with an old charter file takes a rival log](old-charter-file-takes-rival-log.md)
 - [A disk that a witness knew to be old could be vouched for](old-disk-vouched.md)
 - [Two processes counted as one node](old-host-returns.md)
@@ -369,6 +374,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [A refused WATCH aborted a pooled connection's next transaction](refused-watch-spoils-pool.md)
 - [Removed operators' keys and one approver captured a starting router](removed-operators-capture-new-router.md)
 - [A renewal for another host, or with RSA-PSS over SHA-1, replaced a good certificate](renewal-for-other-hosts.md)
+- [A renewal was taken for hosts that clients would not match with it](renewal-misjudges-hosts.md)
 - [A write could run twice under a new number](renumbered-write.md)
 - [Remembered replies took a repairing node far past its memory](repair-memory-old-replies.md)
 - [The console overstated a repair of overwritten data](repair-overstated.md)

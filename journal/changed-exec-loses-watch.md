@@ -12,5 +12,5 @@
 
 **Cost.** If a client gives up such a transaction and sends neither `WATCH` nor `UNWATCH`, the connection's next one on that tag gets a needless nil.
 
-**Left.** A `WATCH` on that tag, or an `UNWATCH`, that is still on its way when the error leaves cannot be told from a new beginning. Nor can a changed repeat be told from a new transaction once the client has gone on to watch another tag.
+**Left.** A `WATCH` on that tag, or an `UNWATCH`, that is still on its way when the error leaves cannot be told from a new beginning. Nor can a changed repeat be told from a new transaction once the client has gone on to watch another tag. [A later fix](empty-exec-loses-watch.md) narrowed that, and [the nil proved harmful](nil-drops-innocent-transaction.md).
 `known_issue_a_watch_that_crosses_the_error_of_an_exec_does_not_let_its_repeat_run` and `known_issue_a_changed_repeat_of_an_exec_aborts_after_a_watch_on_another_tag` show them.

@@ -225,3 +225,13 @@ Three tests only gained something: `an_unfit_pair_is_refused_with_the_file_and_t
 |---|---|
 | `verify_finds_damage_anywhere_in_the_spare_manifest_of_a_chain` | It had a new backup pass without its spares, standing in for an earlier release's. That must now fail, and a test of its own gives the backup an earlier release's signature |
 | `open_dispute`, the set-up of seven scripts | It [stops the coordinators](split-shows-absent-version.md) until the dispute is open, so that no repair comes first. The assertions are the same |
+
+## With the error for a lost watch
+
+| Test | Change |
+|---|---|
+| Session tests of failed watches, in `failures.rs`, `transactions.rs` and `refusing.rs`, and two new scripts | Where the transaction has no watch they ask for [`EXECABORT` in place of nil](nil-drops-innocent-transaction.md) |
+| `a_watched_transaction_that_failed_aborts_if_it_is_sent_again_without_its_watch` | The same commands after `UNWATCH` [abort once](empty-exec-loses-watch.md), where they ran |
+| `a_failed_exec_spoils_no_transaction_that_cannot_be_its_repeat` | It lost the case of a `WATCH` on another tag, which had asked for the bug |
+| `transactions_that_each_need_a_sync_are_slowed_in_a_deep_pipeline_and_never_blame_the_log` | It counts the `EXECABORT` behind a failed `WATCH`, which was a nil, with that failure |
+| The judge in `tests/promises/linearize.py` | It takes `EXECABORT` as having no effect if the transaction's own `WATCH` failed, or if it has none, once for each watched one that failed on that connection and tag. Three new lies in `doctor.py` show that it refuses any other |

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Left.** The limit still counts lines. With keys of 4 KiB that need escapes, a line has 20 kB, and a thread logs 200 a second after a burst of 65,536.
+**Left.** The limit still counts lines. With keys of 4 KiB that need escapes, a line has 20 kB, and a thread logs 200 a second after a burst of 65,536. [That was fixed later](many-refusals-fill-log.md).

@@ -14,6 +14,7 @@ TAG = GROUPS[0] + "-doctored}"
 KEY, OTHER = TAG + "a", TAG + "b"
 TRYAGAIN: Reply = {"error": "TRYAGAIN"}
 UNKNOWN: Reply = {"error": "UNKNOWN"}
+ABORTED: Reply = {"error": "EXECABORT"}
 POSTING = ["ONCE", "1", "ADJUST", KEY, "5", "MIN", "0", "SET", OTHER, "5"]
 WATCHED: list[tuple[Command, Reply]] = [(["WATCH", KEY], "OK"), (["GET", KEY], None)]
 QUEUED: list[tuple[Command, Reply]] = [(["MULTI"], "OK"), (["SET", OTHER, "x"], "QUEUED")]
@@ -39,6 +40,14 @@ STORIES: dict[str, list[tuple[Command, Reply]]] = {
         (["MSET", KEY, "1", OTHER, "1"], "OK"),
         (["DELRANGE", KEY, TAG + "c"], UNKNOWN),
         (["MGET", KEY, OTHER], [None, "1"]),
+    ],
+    "an EXEC that aborts for no reason": [*QUEUED, (["EXEC"], ABORTED)],
+    "an error for an EXEC that is watching": [*WATCHED, *QUEUED, (["EXEC"], ABORTED)],
+    "an aborted EXEC that ran": [
+        (["WATCH", KEY], TRYAGAIN),
+        *QUEUED,
+        (["EXEC"], ABORTED),
+        (["GET", OTHER], "x"),
     ],
     "a refused EXEC that ran": [*QUEUED, (["EXEC"], TRYAGAIN), (["GET", OTHER], "x")],
 }

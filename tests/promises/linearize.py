@@ -8,7 +8,7 @@ commands in flight it has seen. When a reply arrives, each world must run that c
 """
 
 import itertools
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 from typing import Any, TypeAlias
@@ -85,6 +85,8 @@ def _steps(connection: Iterator[Exchange]) -> Iterator[Step]:
     watch: Exchange | None = None
     guard: dict[str, Reply] = {}
     queued: list[Command] | None = None
+    lost: Counter[str] = Counter()
+    """By tag, the watched transactions that failed. Each may abort a later one that has no `WATCH`."""
     for exchange in connection:
         name, reply = exchange.command[0], exchange.reply
         if name == "WATCH":
@@ -92,8 +94,16 @@ def _steps(connection: Iterator[Exchange]) -> Iterator[Step]:
         elif name == "MULTI":
             queued = []
         elif name == "EXEC":
-            if queued and error_of(reply) != "TRYAGAIN" and not (watch and reply is None):
-                yield Step(exchange, queued, guard)
+            if queued:
+                step, is_aborted = Step(exchange, queued, guard), error_of(reply) == "EXECABORT"
+                if watch:
+                    lost[step.tag] += is_unanswered(reply)
+                    is_due = reply is None or (is_aborted and watch.reply != "OK")
+                else:
+                    is_due = is_aborted and lost[step.tag] > 0
+                    lost[step.tag] -= is_due
+                if error_of(reply) != "TRYAGAIN" and not is_due:
+                    yield step
             watch, guard, queued = None, {}, None
         elif queued is not None:
             queued.append(exchange.command)

@@ -71,6 +71,9 @@ pub(crate) enum Scope {
     Everything,
     /// After a failed `WATCH`. What was sent with it must not run unguarded.
     Transactions,
+    /// After a watched `EXEC` has failed on the tag with this hash. It refuses nothing, and only marks what came too early
+    /// to be an answer to that.
+    LostWatches(u64),
 }
 
 #[derive(Debug)]
@@ -148,7 +151,8 @@ impl Bars {
 
     /// Notes that the entry with this number has failed.
     pub(crate) fn raise(&mut self, scope: Scope, number: u32) {
-        let is_too_many = matches!(scope, Scope::Lane(_) | Scope::Growth(..)) && self.bars.len() >= MAX_BARS;
+        let is_too_many = matches!(scope, Scope::Lane(_) | Scope::Growth(..) | Scope::LostWatches(_))
+            && self.bars.len() >= MAX_BARS;
         let scope = if is_too_many { Scope::Everything } else { scope };
         let bar = self.bars.entry(scope).or_insert(Bar { first: number, last: number, renewed_ms: None });
         if is_before(bar.last, number) {
@@ -178,10 +182,9 @@ impl Bars {
             let mut keys = std::mem::take(&mut self.keys);
             keys.retain(|lane| self.covers(lane) || self.full(lane).is_some());
             self.keys = keys;
-            let renewed = self
-                .bars
-                .iter_mut()
-                .filter(|(scope, bar)| !matches!(scope, Scope::Growth(..)) && is_before(bar.first, end));
+            let renewed = self.bars.iter_mut().filter(|(scope, bar)| {
+                !matches!(scope, Scope::Growth(..) | Scope::LostWatches(_)) && is_before(bar.first, end)
+            });
             let stuck = renewed.filter_map(|(_, bar)| {
                 (*bar.renewed_ms.get_or_insert(now_ms) + RENEWED_BAR_MS <= now_ms).then_some(bar.last)
             });

@@ -8,6 +8,9 @@
 //! its own: a pool has lent the connection again, and stock clients send no `UNWATCH` after a `WATCH` that failed.
 //!
 //! An `EXEC` that fails uses up its watches too. If its client sends it again without them, [it aborts](crate::lost_watches).
+//!
+//! Only a transaction that has watches is aborted with nil. Any other gets an error, since redis-rs takes nil for success
+//! unless it is watching.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::BuildHasher;
@@ -20,7 +23,7 @@ use foldhash::fast::FixedState;
 
 use crate::frame::Frame;
 use crate::limits::MAX_WATCHED_KEYS;
-use crate::lost_watches::{LostWatches, Print};
+use crate::lost_watches::{Hearing, LostWatches, Print};
 
 /// The commands since `MULTI`.
 #[derive(Debug, Default)]
@@ -137,8 +140,8 @@ impl Transaction {
         }
     }
 
-    /// Its client `has_heard` of every failure on its tag, or could have.
-    pub(crate) fn execute(&mut self, has_heard: bool) -> Execution {
+    /// For the `EXEC` whose entry will have this `number`.
+    pub(crate) fn execute(&mut self, number: u32, hearing: Hearing) -> Execution {
         if self.queue.as_ref().is_some_and(|queue| queue.has_lapsed) {
             self.discard_queue();
             return Execution::Reply(discarded());
@@ -154,12 +157,13 @@ impl Transaction {
             return Execution::Reply(discarded());
         }
         let hash = || FixedState::default().hash_one(codec::encode(&ops));
-        let has_lost_watches = tag.is_some_and(|tag| self.lost.is_repeat(tag, hash, has_heard));
-        if let Some(tag) = tag.filter(|_| !watches.is_empty()) {
-            self.lost.await_reply(Print { tag, ops: hash() });
+        let is_watching = !watches.is_empty();
+        let has_lost_watches = self.lost.is_repeat((tag, ops.is_empty()), hash, is_watching, hearing);
+        if let Some(tag) = tag.filter(|_| is_watching) {
+            self.lost.await_reply(number, Print { tag, ops: hash() });
         }
         if is_unguarded || has_lost_watches {
-            Execution::Reply(Frame::NullArray)
+            Execution::Reply(if is_watching { Frame::NullArray } else { unguarded() })
         } else if watches.is_empty() && ops.is_empty() {
             Execution::Reply(Frame::Array(replies.into_iter().flatten().collect()))
         } else {
@@ -216,6 +220,14 @@ impl Transaction {
 
 fn discarded() -> Frame {
     Frame::error("EXECABORT", "Transaction discarded because of previous errors.")
+}
+
+fn unguarded() -> Frame {
+    Frame::error(
+        "EXECABORT",
+        "Transaction discarded because it may depend on an earlier WATCH, which failed or was used up by an \
+         EXEC that failed; nothing was written. Begin again at WATCH, or send UNWATCH if it needs none",
+    )
 }
 
 pub(crate) fn tag_hash(key: &[u8]) -> u64 {

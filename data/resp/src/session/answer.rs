@@ -4,6 +4,7 @@ use countersign_types::command::Reply;
 use countersign_types::{Failure, Millis, encoded, prefetch};
 
 use super::Session;
+use crate::bars::Scope;
 use crate::frame::Frame;
 use crate::lanes::{Entry, State};
 use crate::limits::{ANSWER_WITHIN_MS, OVERDUE_MS, STALLED_MS};
@@ -157,8 +158,9 @@ impl Session {
     fn answer(&mut self, service: &mut Service, frame: Frame) {
         let entry = &self.lanes[self.lanes.answered];
         service.counts.record(entry.name, Some(&frame), service.now_ms.saturating_sub(entry.arrived_ms));
-        if self.transaction.lost.awaits_reply() && entry.name.is_some_and(|it| it.name() == "exec") {
-            self.transaction.lost.note_reply(&frame);
+        let number = self.lanes.number(self.lanes.answered);
+        if let Some(tag) = self.transaction.lost.note_reply(number, &frame) {
+            self.bars.raise(Scope::LostWatches(tag), number);
         }
         let (protocol, is_whole) = (entry.protocol, entry.part.is_none());
         let is_across_tags = entry.writes() && (!is_whole || entry.is_purge());

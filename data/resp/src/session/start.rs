@@ -15,11 +15,12 @@ use crate::job::{Step, Task};
 use crate::key_count::KeyCount;
 use crate::limits::MAX_WATCHED_KEYS;
 use crate::listing::{Range, Scan};
+use crate::lost_watches::Hearing;
 use crate::purge::Purge;
 use crate::request::{CommandId, Request};
 use crate::scatter::Scatter;
 use crate::service::Service;
-use crate::transaction::{Execution, Transaction, cross_slot, tag_hash};
+use crate::transaction::{Execution, cross_slot, tag_hash};
 
 /// Each that goes to the cluster says whether it writes.
 pub(super) enum Start {
@@ -72,7 +73,7 @@ impl Session {
             Request::Quit => Ok(Start::Done(Frame::OK)),
             Request::Reset => {
                 self.login.reset();
-                self.transaction = Transaction::default();
+                self.unwatch();
                 Ok(Start::Done(Frame::Status("RESET")))
             }
             Request::Login(request) if !self.transaction.is_open() || !self.is_authenticated() => {
@@ -99,10 +100,7 @@ impl Session {
             Request::Info(sections) => self.start_count(service, Some(sections)),
             Request::Unwatch => {
                 self.login.user()?;
-                self.transaction.discard();
-                if self.bars.is_empty() {
-                    self.transaction.lost.forget();
-                }
+                self.unwatch();
                 Ok(Start::Done(Frame::OK))
             }
             Request::Multi => {
@@ -136,9 +134,16 @@ impl Session {
         }
     }
 
+    fn unwatch(&mut self) {
+        self.transaction.discard();
+        if self.bars.is_empty() {
+            self.transaction.lost.begin_again(None);
+        }
+    }
+
     fn start_exec(&mut self, service: &mut Service) -> Result<Start, Frame> {
-        let has_heard = self.transaction.first_key().is_none_or(|key| self.has_heard(service, key));
-        Ok(match self.transaction.execute(has_heard) {
+        let hearing = self.hearing(service, self.transaction.first_key());
+        Ok(match self.transaction.execute(self.lanes.next_number(), hearing) {
             Execution::Reply(frame) => Start::Done(frame),
             Execution::Send { command, replies } => {
                 let writes = command.ops().iter().any(Op::writes);
@@ -148,11 +153,19 @@ impl Session {
         })
     }
 
-    /// Whether the request that is being started came after the replies to all failed writes on this key's tag had left.
-    fn has_heard(&self, service: &Service, key: &[u8]) -> bool {
-        self.bars.is_empty() || {
-            let lane = lane_of(service, key);
-            !self.bars.covers(lane) && self.bars.full(lane).is_none()
+    /// Where the request that is being started stands to the failures on this key's tag, or on any.
+    fn hearing(&self, service: &Service, key: Option<&[u8]>) -> Hearing {
+        if self.bars.is_empty() {
+            return Hearing::Heard;
+        }
+        let Some(key) = key else { return Hearing::Unsure };
+        let lane = lane_of(service, key);
+        if self.bars.covers(lane) {
+            Hearing::Barred
+        } else if self.bars.full(lane).is_some() || self.bars.has(Scope::LostWatches(tag_hash(key))) {
+            Hearing::Unsure
+        } else {
+            Hearing::Heard
         }
     }
 
@@ -179,11 +192,8 @@ impl Session {
             self.allow(service, |user| user.check_key(key))?;
             check_limits(&Command::Watch { key: key.clone() })?;
         }
-        if let Some(key) = keys.first().filter(|key| self.has_heard(service, key)) {
-            self.transaction.lost.begin_again(tag_hash(key));
-        }
-        if self.bars.is_empty() {
-            self.transaction.lost.go_on();
+        if let Some(key) = keys.first().filter(|key| self.hearing(service, Some(key)) == Hearing::Heard) {
+            self.transaction.lost.begin_again(Some(tag_hash(key)));
         }
         let Some(key) = self.transaction.watch(keys)? else { return Ok(Start::Done(Frame::OK)) };
         Ok(Start::Send(Command::Watch { key }, Task::Watch, false))

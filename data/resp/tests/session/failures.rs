@@ -205,7 +205,7 @@ fn no_later_watch_hides_one_that_failed() {
     }
     let mut world = World::new();
     ["{a}1", "{b}1"].into_iter().for_each(|key| fail_watch(&mut world, key, false));
-    world.script("MULTI; SET {a}1 x; EXEC => +OK +QUEUED *-1");
+    world.script("MULTI; SET {a}1 x; EXEC => +OK +QUEUED -EXECABORT...");
 }
 
 #[test]
@@ -223,7 +223,7 @@ fn a_transaction_that_was_sent_with_a_failed_watch_aborts_whatever_its_tag() {
     world.send("WATCH a; MULTI; INCR c; EXEC");
     let watch = world.take_only_command();
     world.fail(watch, Failure::Unavailable);
-    assert_replies(&mut world, "-TRYAGAIN +OK +QUEUED *-1");
+    assert_replies(&mut world, "-TRYAGAIN +OK +QUEUED -EXECABORT");
 }
 
 #[test]
@@ -248,10 +248,14 @@ fn a_client_that_reads_only_after_a_long_pipeline_is_not_stopped_by_its_refusals
 fn a_watched_transaction_that_failed_aborts_if_it_is_sent_again_without_its_watch() {
     for failure in [Failure::Unavailable, Failure::Unknown, Failure::DiskFull] {
         for (again, replies) in [
-            ("MULTI; SET a 1; EXEC", "+OK +QUEUED *-1"),
-            ("MULTI; SET a 2; EXEC; MULTI; SET a 1; EXEC", "+OK +QUEUED *-1 +OK +QUEUED *-1"),
+            ("MULTI; SET a 1; EXEC", "+OK +QUEUED -EXECABORT"),
+            ("MULTI; SET a 2; EXEC; MULTI; SET a 1; EXEC", "+OK +QUEUED -EXECABORT +OK +QUEUED -EXECABORT"),
+            ("MULTI; SET a 1; EXEC; MULTI; SET a 1; EXEC", "+OK +QUEUED -EXECABORT +OK +QUEUED -EXECABORT"),
             ("WATCH a; MULTI; SET a 1; EXEC", "+OK +OK +QUEUED *1 +OK"),
-            ("UNWATCH; MULTI; SET a 1; EXEC", "+OK +OK +QUEUED *1 +OK"),
+            (
+                "UNWATCH; MULTI; SET a 1; EXEC; MULTI; SET a 1; EXEC",
+                "+OK +OK +QUEUED -EXECABORT +OK +QUEUED *1 +OK",
+            ),
         ] {
             let mut world = World::new();
             world.script("WATCH a; MULTI; SET a 1 => +OK +OK +QUEUED");
@@ -259,7 +263,8 @@ fn a_watched_transaction_that_failed_aborts_if_it_is_sent_again_without_its_watc
             let exec = world.take_only_command();
             world.fail(exec, failure.clone());
             assert!(world.take_output().starts_with('-'));
-            world.script(&format!("{again} => {replies}"));
+            world.send(again);
+            assert_replies(&mut world, replies);
         }
     }
     let twice = "WATCH a; MULTI; SET a 1; EXEC; MULTI; SET a 1; EXEC";
@@ -284,6 +289,7 @@ fn nothing_that_was_sent_behind_a_failed_exec_lets_its_repeat_run_unguarded() {
         for behind in [
             "PING",
             "UNWATCH",
+            "RESET; AUTH secret",
             "WATCH a",
             "WATCH b; UNWATCH",
             "WATCH b; MULTI; SET b 1; EXEC",
@@ -293,7 +299,10 @@ fn nothing_that_was_sent_behind_a_failed_exec_lets_its_repeat_run_unguarded() {
             for value in [1, 2] {
                 let mut world = fail_exec(&format!("EXEC; {behind}"), failure.clone());
                 let replies = world.call(&format!("MULTI; SET a {value}; EXEC"));
-                assert_eq!(replies, "+OK +QUEUED *-1", "{failure:?}, {behind}, {value}");
+                // Behind a write that found no room, a `WATCH` succeeds.
+                let is_watching = failure == Failure::DiskFull && behind == "WATCH a";
+                let abort = if is_watching { "+OK +QUEUED *-1" } else { "+OK +QUEUED -EXECABORT" };
+                assert!(replies.starts_with(abort), "{failure:?}, {behind}, {value}: {replies}");
                 world.script("WATCH a; MULTI; SET a 1; EXEC => +OK +OK +QUEUED *1 +OK");
             }
         }
@@ -311,14 +320,13 @@ fn each_failed_transaction_of_a_pipeline_aborts_if_it_is_sent_again_without_its_
         world.fail(exec, Failure::Unavailable);
     }
     world.take_output();
-    world.script("MULTI; SET a 1; EXEC; MULTI; SET b 2; EXEC => +OK +QUEUED *-1 +OK +QUEUED *-1");
+    world.send("MULTI; SET a 1; EXEC; MULTI; SET b 2; EXEC");
+    assert_replies(&mut world, "+OK +QUEUED -EXECABORT +OK +QUEUED -EXECABORT");
 }
 
 #[test]
 fn a_failed_exec_spoils_no_transaction_that_cannot_be_its_repeat() {
-    for between in
-        ["UNWATCH", "WATCH a", "WATCH b; MULTI; EXEC", "MULTI; SET a 1; EXEC", "MULTI; SET a 3; EXEC"]
-    {
+    for between in ["UNWATCH", "WATCH a", "MULTI; SET a 1; EXEC", "MULTI; SET a 3; EXEC"] {
         let mut world = fail_exec("EXEC", Failure::Unavailable);
         world.script("MULTI; SET c 1; EXEC => +OK +QUEUED *1 +OK");
         world.call(between);
@@ -326,21 +334,61 @@ fn a_failed_exec_spoils_no_transaction_that_cannot_be_its_repeat() {
     }
 }
 
-/// The client sent the `WATCH` behind its `EXEC`, but the error leaves before it arrives.
 #[test]
-#[should_panic(expected = "the repeat ran unguarded")]
-fn known_issue_a_watch_that_crosses_the_error_of_an_exec_does_not_let_its_repeat_run() {
-    let mut world = fail_exec("EXEC", Failure::Unavailable);
-    world.call("WATCH a; MULTI; GET a; EXEC");
-    assert_eq!(world.call("MULTI; SET a 1; EXEC"), "+OK +QUEUED *-1", "the repeat ran unguarded");
+fn a_repeat_aborts_whatever_the_client_has_done_since_it_could_hear_of_the_failure() {
+    for (between, value) in
+        [("WATCH a; MULTI; GET a; EXEC", 1), ("UNWATCH", 1), ("WATCH b; MULTI; SET b 1; EXEC", 2)]
+    {
+        let mut world = fail_exec("EXEC", Failure::Unavailable);
+        world.call(between);
+        world.script(&format!("MULTI; SET a {value}; EXEC => +OK +QUEUED -EXECABORT..."));
+    }
 }
 
 #[test]
+fn a_failed_transaction_that_writes_nothing_aborts_if_it_is_sent_again_without_its_watch() {
+    for (queued, again) in [("", ""), ("PING;", "PING;"), ("GET a;", "GET a;"), ("GET a;", "DEL a;")] {
+        for behind in ["PING", "WATCH a; MULTI; EXEC", "WATCH b; MULTI; EXEC"] {
+            let mut world = World::new();
+            world.script("WATCH a => +OK");
+            world.send(&format!("MULTI; {queued} EXEC; {behind}"));
+            let exec = world.take_only_command();
+            world.fail(exec, Failure::Unavailable);
+            world.run_commands();
+            assert!(world.take_output().contains("-TRYAGAIN"));
+            let replies = world.call(&format!("MULTI; {again} EXEC"));
+            assert!(replies.contains("-EXECABORT"), "{queued} {behind}; {again}: {replies}");
+            world.script("WATCH a; MULTI; EXEC => +OK +OK *0");
+        }
+    }
+}
+
+#[test]
+fn a_stray_exec_ahead_of_a_watched_one_does_not_hide_its_failure() {
+    let mut world = World::new();
+    world.script("WATCH a => +OK");
+    world.send("GET other; EXEC; MULTI; SET a 1; EXEC");
+    world.take_commands().into_iter().for_each(|command| world.fail(command, Failure::Unavailable));
+    assert_replies(&mut world, "-TRYAGAIN -ERR +OK +QUEUED -TRYAGAIN");
+    world.script("MULTI; SET a 1; EXEC => +OK +QUEUED -EXECABORT...");
+}
+
+/// The client sent the `WATCH` behind its `EXEC`, but the error leaves before it arrives.
+#[test]
 #[should_panic(expected = "the repeat ran unguarded")]
-fn known_issue_a_changed_repeat_of_an_exec_aborts_after_a_watch_on_another_tag() {
+fn known_issue_a_watch_that_crosses_the_error_of_an_exec_does_not_let_a_changed_repeat_run() {
     let mut world = fail_exec("EXEC", Failure::Unavailable);
-    world.script("WATCH b; MULTI; SET b 1; EXEC => +OK +OK +QUEUED *1 +OK");
-    assert_eq!(world.call("MULTI; SET a 2; EXEC"), "+OK +QUEUED *-1", "the repeat ran unguarded");
+    world.call("WATCH a; MULTI; GET a; EXEC");
+    assert!(world.call("MULTI; SET a 2; EXEC").contains("-EXECABORT"), "the repeat ran unguarded");
+}
+
+/// It cannot be told from a new transaction, and to refuse all of those would spoil a pooled connection for good.
+#[test]
+#[should_panic(expected = "the repeat ran unguarded")]
+fn known_issue_a_changed_repeat_of_an_exec_aborts_more_than_once() {
+    let mut world = fail_exec("EXEC", Failure::Unavailable);
+    world.script("MULTI; SET a 2; EXEC => +OK +QUEUED -EXECABORT...");
+    assert!(world.call("MULTI; SET a 3; EXEC").contains("-EXECABORT"), "the repeat ran unguarded");
 }
 
 /// The client sent both writes together, but the first one's error leaves before the second arrives.

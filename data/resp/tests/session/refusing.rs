@@ -42,7 +42,7 @@ fn a_transaction_whose_exec_is_admitted_runs_whole() {
 fn a_refused_watch_aborts_its_transaction() {
     let mut world = World::new();
     let pieces = [(Refuse, "WATCH a"), (Admit, "MULTI; INCR a; EXEC; EXISTS a")];
-    assert_eq!(run(&mut world, &pieces), "-TRYAGAIN +OK +QUEUED *-1 :0");
+    assert_eq!(run(&mut world, &pieces), "-TRYAGAIN +OK +QUEUED -EXECABORT :0");
 }
 
 #[test]

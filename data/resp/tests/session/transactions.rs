@@ -61,10 +61,10 @@ fn a_pipelined_exec_never_runs_unguarded_after_a_failed_watch() {
     world.send("WATCH a; MULTI; SET a 1; EXEC");
     let watch = world.take_only_command();
     world.fail(watch, Failure::Unavailable);
-    assert_eq!(world.take_first_words(), ["-TRYAGAIN", "+OK", "+QUEUED", "*-1"]);
+    assert_eq!(world.take_first_words(), ["-TRYAGAIN", "+OK", "+QUEUED", "-EXECABORT"]);
 
     world.send("WATCH a b; MULTI; SET a 1; EXEC");
-    assert_eq!(world.take_first_words(), ["-CROSSSLOT", "+OK", "+QUEUED", "*-1"]);
+    assert_eq!(world.take_first_words(), ["-CROSSSLOT", "+OK", "+QUEUED", "-EXECABORT"]);
     world.script("GET a => $-1");
 }
 
@@ -133,7 +133,9 @@ fn a_watch_that_is_refused_for_any_reason_aborts_the_next_exec() {
     for refused in ["WATCH", &too_long, &too_many, "RESET; WATCH k; AUTH secret"] {
         let mut world = World::new();
         world.call(refused);
-        world.script("MULTI; SET k 1; EXEC => +OK +QUEUED *-1\nMULTI; SET k 1; EXEC => +OK +QUEUED *1 +OK");
+        world.script(
+            "MULTI; SET k 1; EXEC => +OK +QUEUED -EXECABORT...\nMULTI; SET k 1; EXEC => +OK +QUEUED *1 +OK",
+        );
     }
     let mut world = World::new();
     world.call(&too_many.replace("WATCH", "MGET"));
@@ -161,10 +163,13 @@ fn a_refused_watch_aborts_its_own_transaction_and_no_later_one() {
         world.script(&format!("AUTH {user} secret => +OK"));
         for own in ["MULTI; INCR {a}1; EXEC", "WATCH {a}2; MULTI; INCR {a}1; EXEC", "MULTI; EXEC"] {
             world.script(&format!("{refused} => -..."));
-            assert!(world.call(own).ends_with("*-1"), "{refused:.20}; {own}");
+            let abort = if own.starts_with("WATCH") { "*-1" } else { "-EXECABORT" };
+            assert!(world.call(own).contains(abort), "{refused:.20}; {own}");
         }
-        assert!(world.call(&format!("{refused}; MULTI; INCR k3; EXEC")).ends_with("*-1"));
-        world.script(&format!("WATCH k3 => +OK\n{refused} => -...\nMULTI; INCR k3; EXEC => +OK +QUEUED *-1"));
+        assert!(world.call(&format!("{refused}; MULTI; INCR k3; EXEC")).contains("-EXECABORT"));
+        world.script(&format!(
+            "WATCH k3 => +OK\n{refused} => -...\nMULTI; INCR k3; EXEC => +OK +QUEUED -EXECABORT..."
+        ));
 
         world.script(&format!("{refused} => -...\nMULTI; INCR k3; EXEC => +OK +QUEUED *1 :1"));
         world.script(&format!("{refused} => -...\nWATCH k3; MULTI; INCR k3; EXEC => +OK +OK +QUEUED *1 :2"));

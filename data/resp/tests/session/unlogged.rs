@@ -207,8 +207,10 @@ fn transactions_that_each_need_a_sync_are_slowed_in_a_deep_pipeline_and_never_bl
             world.session.advance(&mut world.service);
             world.run_commands();
         }
-        let mut seen = world.take_first_words();
-        seen.retain(|word| word.starts_with('-'));
+        // A `WATCH` that fails takes its transaction with it.
+        let replies =
+            world.take_first_words().join(" ").replace("-TRYAGAIN +OK +QUEUED -EXECABORT", "-TRYAGAIN");
+        let mut seen: Vec<_> = replies.split(' ').filter(|word| word.starts_with('-')).collect();
         seen.dedup();
         assert_eq!(seen, ["-TRYAGAIN"][..errors], "{count} at {sync_ms} ms");
     }
