@@ -235,3 +235,7 @@ Three tests only gained something: `an_unfit_pair_is_refused_with_the_file_and_t
 | `a_failed_exec_spoils_no_transaction_that_cannot_be_its_repeat` | It lost the case of a `WATCH` on another tag, which had asked for the bug |
 | `transactions_that_each_need_a_sync_are_slowed_in_a_deep_pipeline_and_never_blame_the_log` | It counts the `EXECABORT` behind a failed `WATCH`, which was a nil, with that failure |
 | The judge in `tests/promises/linearize.py` | It takes `EXECABORT` as having no effect if the transaction's own `WATCH` failed, or if it has none, once for each watched one that failed on that connection and tag. Three new lies in `doctor.py` show that it refuses any other |
+
+## With the narrower salvage of unsorted tables
+
+`a_table_that_is_out_of_order_under_valid_checksums_is_salvaged` expected the whole table to be lost, which was [a bug](unsorted-tables-lose-other-ranges.md). It now expects the true key to be among fewer than 20 that are lost, and every other row to be right. It has three more alterations. No one else has checked this.

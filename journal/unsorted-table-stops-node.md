@@ -6,7 +6,7 @@
 
 **Cause.** The writer of a merge refused the key, but nothing marked the table that it came from.
 
-**Fix.** Merges, walks and comparisons take a key that does not ascend for damage, and mark its table. The next start reads that table again, so a flip in the reader's own memory loses nothing. If it is out of order, all of its span is lost and fetched again, since there is no telling which key is wrong.
+**Fix.** Merges, walks and comparisons take a key that does not ascend for damage, and mark its table. The next start reads that table again, so a flip in the reader's own memory loses nothing. If it is out of order, the rows [around the misplaced ones](unsorted-tables-lose-other-ranges.md) are lost and fetched again.
 
 **Test.** `a_table_that_is_out_of_order_under_valid_checksums_is_salvaged`, and the script `unsorted-table-stops-node`.
 

@@ -161,7 +161,7 @@ fn damage_that_compaction_finds_is_reported_and_salvaged() {
 /// Earlier releases wrote such a table when a key was altered in memory.
 #[test]
 fn a_table_that_is_out_of_order_under_valid_checksums_is_salvaged() {
-    for altered in [b"key-000010", b"key-002000"] {
+    for altered in [b"key-000010", b"key-000399", b"key-000401", b"key-000402", b"key-002000"] {
         let dir = tempfile::tempdir().unwrap();
         let open = || open_node(dir.path(), Options::default(), Arc::new(|| ())).unwrap().1;
         let mut store = open();
@@ -180,6 +180,7 @@ fn a_table_that_is_out_of_order_under_valid_checksums_is_salvaged() {
         }
         let block_bytes = &mut bytes[block.clone()];
         let at = block_bytes.windows(4).position(|it| it == b"key-").unwrap();
+        let true_key = Bytes::copy_from_slice(&block_bytes[at..at + 10]);
         block_bytes[at..at + 10].copy_from_slice(altered);
         let id: u32 = table.file_stem().unwrap().to_str().unwrap().parse().unwrap();
         let mut sum = crc32fast::Hasher::new_with_initial(id.rotate_left(24) ^ block.start as u32);
@@ -197,8 +198,13 @@ fn a_table_that_is_out_of_order_under_valid_checksums_is_salvaged() {
 
         let mut store = open();
         let lost = store.take_damage();
-        assert!((0..ROWS).all(|it| lost.iter().any(|(_, span)| span.contains(&key(it)))), "{lost:?}");
-        assert_eq!(contents(&mut store, Space::Data), Ok(BTreeMap::new()));
+        let is_lost = |key: &Bytes| lost.iter().any(|(_, span)| span.contains(key));
+        assert!(is_lost(&true_key), "{lost:?}");
+        let value = |number| Bytes::from(vec![if number % 4 == 3 { 1 } else { 2 }; 1000]);
+        let kept: BTreeMap<_, _> =
+            (0..ROWS).map(|it| (key(it), value(it))).filter(|(key, _)| !is_lost(key)).collect();
+        assert!(kept.len() as u64 > ROWS - 20, "{lost:?}");
+        assert!(contents(&mut store, Space::Data) == Ok(kept), "{lost:?}");
         assert_eq!(store.get(Space::Meta, &key(0)), Ok(Some(key(0))));
     }
 }
