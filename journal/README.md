@@ -275,6 +275,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [A crowd of silent connections kept operators out](idle-crowd-keeps-members-out.md)
 - [Large deletes that freed nothing used up a full disk's reserve](idle-deletes-use-up-reserve.md)
 - [An idle node with real data never noticed that its log had hung](idle-hung-disk-with-data.md)
+- [Ids ended early after `keep_once` was cut](ids-end-early-after-cut.md)
 - [Restored ids expired before their keys were served](ids-expire-in-unfinished-restore.md)
 - [A refill near the margin began again without end](image-restarts-near-full.md)
 - [The text of an invented alert named no approver](invented-alert-names-no-one.md)
@@ -282,7 +283,6 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [Two checks of the simulator failed a correct cluster](isolation-beside-a-slow-disk.md)
 - [A chain that no client could use replaced a good one](joined-chain-loses-intermediate.md)
 - [A key that was given in place of its file was printed](key-as-argument-printed.md)
-- [Ids ended early after `keep_once` was cut](ids-end-early-after-cut.md)
 - [A node that had missed an epoch for a day stayed dead](lapsed-epoch-strands-node.md)
 - [A follower replayed writes with large replies at a crawl](large-replies-slow-catch-up.md)
 - [Late approvers of a new cluster recorded no start of a node](late-approvers-record-no-new-node.md)
@@ -308,6 +308,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [A range that lost every copy could never be restored](lost-range-ends-backups.md)
 - [A range with no copy left held up the rebuild of all others](lost-range-with-open-repair.md)
 - [A machine that is put back with its memory](machine-put-back-with-memory.md)
+- [Large deletes came faster than a full disk could drop them](many-deletes-outrun-merges.md)
 - [After years of maintenance holds, no map could be opened again](many-holds-break-maps.md)
 - [A start with 36,000 copies on a node took up to minutes](many-ranges-start-slowly.md)
 - [A burst of refusals with long keys filled the access log's disk](many-refusals-fill-log.md)
@@ -449,6 +450,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [A purge that got UNKNOWN deleted later writes](unknown-delrange-lands-late.md)
 - [A restart stopped a split's upper half while the log was stopped](unmapped-child-lacks-copy.md)
 - [A table that an earlier release wrote out of order stopped its node for good](unsorted-table-stops-node.md)
+- [Salvaging a table that was out of order lost other ranges' rows](unsorted-tables-lose-other-ranges.md)
 - [An epoch that was signed and never submitted stayed usable](unsubmitted-epoch-stays-usable.md)
 - [Three kinds of unusable certificate replaced a good one](unusable-leaf-accepted.md)
 - [An upgrade beside a down approver could not be signed](upgrade-advises-retiring-approver.md)

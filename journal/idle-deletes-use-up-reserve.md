@@ -12,5 +12,4 @@
 
 **Cost.** Such a merge can now take the ballast of compaction, as any other that drops rows.
 
-**Left.** With 32 clients, checkpoints of 4 MB came faster than merges dropped them, and the log grew to 23 MiB. A disk ran out in 2 runs of 2, and the range stopped although only one had in the first. The script `many-deletes-outrun-merges` is expected to fail.
-Making checkpoints wait for that merge would only lengthen the log. What is missing is a bound on how fast a full node logs deletes, which was not tried.
+**Left.** That was not enough with 32 clients, or on a busy machine with 8. [A bound on the log](many-deletes-outrun-merges.md) was needed too.

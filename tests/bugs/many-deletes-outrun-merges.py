@@ -1,4 +1,4 @@
-"""Enough large deletes that free nothing still use up the reserve of full disks, and the range stops.
+"""Enough large deletes that free nothing use up the reserve of full disks, and the range stops.
 
 Promise: on a nearly full disk "reads and plain deletes still work" (commands.md).
 Trigger: that of idle-deletes-use-up-reserve.py, with 32 clients.

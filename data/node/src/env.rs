@@ -55,6 +55,9 @@ pub struct Local {
     pub disk_full: bool,
     /// When it last was.
     pub disk_full_at: Option<Millis>,
+    /// While it is, how much it may log between two checkpoints, and whether it has done so.
+    pub log_allowance: Option<Lsn>,
+    pub has_spent_allowance: bool,
     pub disk_has_passed: bool,
     pub unsynced_bytes: Lsn,
     /// Since when the log's syncs, and the store's reads and writes, have been waiting with no progress.
@@ -168,7 +171,7 @@ impl Env {
 
     /// For a range that `leader` leads. There is none while the disk is behind.
     pub fn room(&self, leader: ProcessId, store: &dyn Store) -> Room {
-        if self.is_swamped(store) {
+        if self.is_swamped(store) || self.local.has_spent_allowance {
             Room::default()
         } else {
             self.local.memory.room(leader, self.me, &self.options)
@@ -183,6 +186,12 @@ impl Env {
     pub fn may_hold(&self, own: usize, more: usize) -> bool {
         own + more <= LEAST_RANGE_BYTES
             || self.local.memory.room(self.me, self.me, &self.options).fits(own, more)
+    }
+
+    /// The same for a nearly full disk. Even a delete takes space, in the log and in each checkpoint until it is applied.
+    pub fn may_log(&self, own: usize, more: usize) -> bool {
+        let has_room = |allowance| !self.local.has_spent_allowance && (own as Lsn) < allowance;
+        self.local.log_allowance.is_none_or(has_room) || own + more <= LEAST_RANGE_BYTES
     }
 
     pub fn has_room_to_read(&self, queue: Queue) -> bool {

@@ -140,6 +140,13 @@ pub const STAGGER_BYTES: Lsn = 16 << 20;
 pub const STAGGER_STEPS: Lsn = 3;
 /// Copies that wait for a checkpoint share one, so a flood of small repairs makes few files.
 pub const CHECKPOINT_SPACING_MS: Millis = 100;
+/// A nearly full node logs this part of its free space between two checkpoints, and a range has as much under way.
+/// The log, the checkpoints that save those entries and the merge that drops them must all fit beside each other.
+pub const FULL_LOG_PART: u64 = 16;
+/// And this much however little is free, since only deletes can make more.
+pub const LEAST_FULL_LOG_BYTES: Lsn = 256 << 10;
+/// It waits no longer for a checkpoint, which may itself be waiting for space.
+pub const FULL_LOG_WAIT_MS: Millis = 2_000;
 /// They wait this much longer for each [`MANY_PARTNERS`], since a lost rack then brings every node dozens of copies.
 pub const THINNED_CHECKPOINT_MS: Millis = 250;
 /// Every process has saved its map several times by this height, which a quiet log reaches in six hours.

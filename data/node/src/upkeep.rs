@@ -75,6 +75,8 @@ pub fn watch_space(Executor { env, services, .. }: &mut Executor) {
         env.chain.report(env.clock, Report::observed(Kind::DiskDamaged, env.me, None, detail));
     }
     let is_full = services.store.nearly_full();
+    env.local.log_allowance =
+        is_full.then(|| (services.store.usage().free_bytes / FULL_LOG_PART).max(LEAST_FULL_LOG_BYTES));
     env.local.disk_full_at = is_full.then(|| env.now()).or(env.local.disk_full_at);
     if std::mem::replace(&mut env.local.disk_full, is_full) != is_full {
         env.peers.has_changed = true;
@@ -203,6 +205,8 @@ pub fn checkpoint(executor: &mut Executor, age: &DiskAge) -> Result<(), DiskErro
     if fault.is_none() && services.checkpoints.is_due(services.store.pressure(), services.wal.end(), env) {
         begin_checkpoint(executor, age);
     }
+    let Executor { env, services, .. } = executor;
+    env.local.has_spent_allowance = services.checkpoints.holds_log_back(services.wal.end(), env);
     Ok(())
 }
 

@@ -72,7 +72,8 @@ impl Writes {
 
     /// Whether there is no room for an entry of about this size.
     pub fn is_overloaded(&self, bytes: usize, store: &dyn Store, env: &Env) -> bool {
-        env.is_swamped(store) || !env.may_hold(self.answers.bytes, memory::entry_weight(bytes, 0))
+        let (own, more) = (self.answers.bytes, memory::entry_weight(bytes, 0));
+        env.is_swamped(store) || !env.may_hold(own, more) || !env.may_log(own, more)
     }
 
     /// `is_tag_full` says that the call's tag has outgrown a range.

@@ -51,6 +51,16 @@ impl Checkpoints {
         self.stall.map(|(_, since)| since)
     }
 
+    fn has_spent_allowance(&self, log_end: Lsn, env: &Env) -> bool {
+        env.local.log_allowance.is_some_and(|allowance| log_end - self.replay_from >= allowance)
+    }
+
+    /// Whether a nearly full disk's log should wait for the next one to begin.
+    pub fn holds_log_back(&self, log_end: Lsn, env: &Env) -> bool {
+        let is_stuck = self.running.is_some() && env.clock.steady_ms - self.started_at >= FULL_LOG_WAIT_MS;
+        self.has_spent_allowance(log_end, env) && !is_stuck
+    }
+
     pub fn is_due(&mut self, pressure: Pressure, log_end: Lsn, env: &Env) -> bool {
         let (node, now) = (env.me, env.clock.steady_ms);
         // A full buffer does not wait, or a small one would cap the rate of writes.
@@ -62,6 +72,7 @@ impl Checkpoints {
         let first_bytes = STAGGER_BYTES * (1 + Lsn::from(node.0) % STAGGER_STEPS);
         (self.is_wanted && now - self.started_at >= CHECKPOINT_SPACING_MS + self.extra_spacing_ms)
             || pressure > Pressure::Low
+            || self.has_spent_allowance(log_end, env)
             || replay_bytes >= REPLAY_BYTES.min(env.options.pending_bytes as Lsn / 2)
             || (replay_bytes >= first_bytes && !std::mem::replace(&mut self.is_staggered, true))
     }

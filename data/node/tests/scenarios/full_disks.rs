@@ -180,6 +180,51 @@ fn an_empty_copy_on_a_full_disk_erases_no_range_that_has_split_from_it() {
     assert!(has(&cluster, b"c") && has(&cluster, b"z"));
 }
 
+const LARGE_DELETES: usize = 40;
+
+/// Fills these voters' disks, and sends 4 MB of deletes that free nothing.
+fn send_large_deletes(cluster: &mut Cluster, full: &[ProcessId]) {
+    cluster.write("a");
+    full.iter().for_each(|&node| cluster.disk(node).set_full(true));
+    cluster.run(5_000);
+    cluster.slow_checkpoints.extend(full);
+    for number in 0..LARGE_DELETES {
+        let (key, value) = (bytes(&key(number)), bytes(&"x".repeat(100_000)));
+        cluster.submit(0, Write::DeleteIfEqual { key, value }.into());
+    }
+}
+
+fn logged_bytes(cluster: &Cluster, node: ProcessId) -> usize {
+    cluster.disk(node).durable_records().iter().map(|record| record.len()).sum()
+}
+
+#[test]
+fn a_full_node_logs_large_deletes_no_faster_than_checkpoints_release_its_log() {
+    for with_room in [0, 1] {
+        let mut cluster = Cluster::new(3, 1);
+        let full = &cluster.voters()[with_room..];
+        send_large_deletes(&mut cluster, full);
+        cluster.run(1_000);
+        let logged: Vec<_> = full.iter().map(|&node| logged_bytes(&cluster, node)).collect();
+        assert!(logged.iter().all(|&bytes| bytes < 2_000_000), "{logged:?}");
+
+        cluster.slow_checkpoints.clear();
+        (0..LARGE_DELETES).for_each(|_| assert!(cluster.await_result(0).is_ok()));
+    }
+}
+
+#[test]
+fn a_checkpoint_that_does_not_end_keeps_no_delete_from_a_full_node() {
+    let mut cluster = Cluster::new(3, 1);
+    let voters = cluster.voters();
+    send_large_deletes(&mut cluster, &voters);
+    cluster.run(500);
+    let since = cluster.now_ms();
+    assert!(cluster.ask(1, Command::One(Write::Take { key: bytes("a") }.into())).is_ok());
+    assert!(cluster.now_ms() - since < 100, "a small delete has waited");
+    (0..LARGE_DELETES).for_each(|_| assert!(cluster.await_result(0).is_ok()));
+}
+
 /// The full voter has missed eight times what its disk holds when another fails. Returns both.
 fn lose_a_voter_beside_one_that_is_full_and_far_behind(cluster: &mut Cluster) -> [ProcessId; 2] {
     let ((small, _), lost) = (fill(cluster, 800), cluster.voters()[1]);
@@ -218,4 +263,21 @@ fn known_issue_a_range_stops_when_a_voter_fails_and_another_has_no_room_for_what
     lose_a_voter_beside_one_that_is_full_and_far_behind(&mut cluster);
     let span = Span { start: bytes(&key(0)), end: Some(bytes("l")) };
     assert!(cluster.ask(0, Command::Purge { span }).is_ok(), "the range takes no deletes");
+}
+
+#[test]
+#[should_panic(expected = "it has taken all")]
+fn known_issue_a_full_voter_takes_all_that_it_has_missed_when_a_second_disk_fills() {
+    let mut cluster = Cluster::storing_missed(3, 1, u64::MAX);
+    cluster.log_bytes = 8 << 20;
+    cluster.voters().into_iter().for_each(|node| cluster.restart(node));
+    cluster.settle();
+    let ((small, count), second) = (fill(&mut cluster, 4_000), cluster.voters()[1]);
+    cluster.disk(second).set_full(true);
+    cluster.run(20_000);
+    assert!(keys_on(&cluster, small) < count / 2, "it has taken all");
+
+    cluster.assert_holds("a");
+    purge_from(&mut cluster, 0);
+    cluster.run_until("it had room", |it| !is_full(it, small));
 }
