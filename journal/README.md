@@ -270,6 +270,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [A full voter cannot stand in for one that fails](full-voter-cannot-stand-in.md)
 - [`restore --give-up` reported what it had not done](give-up-reports-unchanged.md)
 - [After an outage of two approvers, a slow date halted the log for as long again](halt-after-outage-with-slow-date.md)
+- [A sector that could be read again still counted as bad](healed-sector-blocks-restarts.md)
 - [A wrong date at an approver's start prolonged a maintenance hold, or ended it](hold-outlives-wrong-date.md)
 - [A voter with a hung disk was let back in again and again](hung-voter-let-back.md)
 - [A crowd of silent connections kept operators out](idle-crowd-keeps-members-out.md)
@@ -383,11 +384,11 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [An alert lost the key on which copies differed](repeat-hides-the-key.md)
 - [Replaced batches hid the report of a flood](replaced-batches-hide-flood.md)
 - [A transaction that was sent again ran without its `WATCH`](resent-exec-loses-watch.md)
-- [A restore over a slow link never ends](restore-slow-link.md)
 - [A restore dropped keys that begin `countersign:unfinished-restore`](reserved-prefix-dropped.md)
 - [Ordinary restarts raised `late-statement` against honest nodes](restart-raises-late-statement.md)
 - [Restarts amid purges had a node accused of `flood`](restarts-during-purges-flood.md)
 - [Nodes that restarted often never compared their large ranges](restarts-starve-comparison.md)
+- [A restore over a slow link never ends](restore-slow-link.md)
 - [`--resume --encrypt-to` passed for a finished backup that was not encrypted](resume-ignores-encryption.md)
 - [A resumed restore kept rows from a damaged download](resumed-restore-keeps-damaged-rows.md)
 - [The advice for waiting copies led nowhere, or made things worse](retire-ends-wait-for-voter.md)

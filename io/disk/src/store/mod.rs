@@ -83,6 +83,7 @@ pub struct DirStore {
     readers: Readers,
     checkpointer: Worker,
     _compactor: Worker,
+    unreadable: unreadable::Watch,
     unwaiting: Tables,
     shared: Arc<Shared>,
     /// Its latest puts are filed, and enter the cache, together and before anything reads either.
@@ -101,7 +102,6 @@ pub struct DirStore {
     checkpoints: u64,
     last_checkpoint: Option<Instant>,
     damage_taken: bool,
-    unreadable_tables: Vec<u64>,
 }
 
 impl DirStore {
@@ -153,6 +153,7 @@ impl DirStore {
         Ok(Self {
             checkpointer,
             _compactor: compactor,
+            unreadable: unreadable::Watch::begin(&shared, unreadable_tables)?,
             readers: Readers::new(&shared),
             unwaiting: shared.tables.unwaiting(),
             shared,
@@ -167,7 +168,6 @@ impl DirStore {
             checkpoints: 0,
             last_checkpoint: None,
             damage_taken: false,
-            unreadable_tables,
         })
     }
 
@@ -503,8 +503,7 @@ impl Store for DirStore {
     }
 
     fn has_bad_sector(&self) -> bool {
-        let is_used = |&id: &u64| self.shared.version().tables().any(|table| table.facts.id == id);
-        self.unreadable_tables.iter().any(is_used)
+        self.unreadable.is_any_used(&self.shared)
     }
 
     fn usage(&self) -> Usage {

@@ -1,18 +1,26 @@
 //! Tells a bad sector from an I/O error that passes.
 //!
 //! A read that gets such an error marks its table, and ends the process. The next one reads that table again. It gives up
-//! no data either way, since the error may have struck every copy of a range.
+//! no data either way, since the error may have struck every copy of a range. It goes on trying that table, since the
+//! error may still pass.
 
 use std::fs::File;
 use std::io;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use rustix::io::Errno;
 
 use super::manifest::Version;
+use super::shared::Shared;
 use super::table::Tables;
 use crate::folder::Folder;
+use crate::worker::{Worker, lock};
 
 const MARK: &str = ".failed";
+/// The rest between two tries doubles, since a read of a bad sector can hold up the whole disk.
+const FIRST_REST: Duration = Duration::from_secs(1);
+const LONGEST_REST: Duration = Duration::from_secs(300);
 
 fn is_io_error(error: &io::Error) -> bool {
     Errno::from_io_error(error) == Some(Errno::IO)
@@ -39,4 +47,38 @@ pub fn find(tables: &Tables, version: &Version) -> io::Result<Vec<u64>> {
         }
     }
     Ok(unreadable)
+}
+
+/// The tables that could not be read at the start, and have not been since.
+pub struct Watch {
+    tables: Arc<Mutex<Vec<u64>>>,
+    _reader: Option<Worker>,
+}
+
+impl Watch {
+    pub fn begin(shared: &Arc<Shared>, unreadable: Vec<u64>) -> io::Result<Self> {
+        let (is_any, tables) = (!unreadable.is_empty(), Arc::new(Mutex::new(unreadable)));
+        let (shared, left) = (shared.clone(), tables.clone());
+        let reader = is_any.then(|| {
+            Worker::spawn("reread", move |stop| {
+                let mut rest = FIRST_REST;
+                while !lock(&left).is_empty() {
+                    std::thread::park_timeout(rest);
+                    if stop.is_raised() {
+                        return;
+                    }
+                    // If it cannot tell, they stay.
+                    if let Ok(found) = find(&shared.tables, &shared.version()) {
+                        *lock(&left) = found;
+                    }
+                    rest = (2 * rest).min(LONGEST_REST);
+                }
+            })
+        });
+        Ok(Self { tables, _reader: reader.transpose()? })
+    }
+
+    pub fn is_any_used(&self, shared: &Shared) -> bool {
+        lock(&self.tables).iter().any(|&id| shared.version().tables().any(|table| table.facts.id == id))
+    }
 }

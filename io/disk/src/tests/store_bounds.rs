@@ -121,3 +121,19 @@ fn no_table_is_given_up_for_an_error_in_reading_it() {
     let mut store = open(dir.path());
     assert_eq!((store.take_damage(), contents(&mut store, Space::Data).unwrap().len()), (Vec::new(), 100));
 }
+
+#[test]
+fn a_bad_sector_that_can_be_read_again_stops_counting_without_a_restart() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut store = with_rows(dir.path(), (0..100).map(|number| (key(number), 10)));
+    let fault = files_in(&dir.path().join("store"), ".table")[0].with_extension("bad-sector");
+    File::create(&fault).unwrap();
+    assert!(store.get(Space::Data, &key(0)).is_err());
+    drop(store);
+    let store = open(dir.path());
+    // Past its first new try.
+    std::thread::sleep(std::time::Duration::from_millis(1_500));
+    assert!(store.has_bad_sector());
+    fs::remove_file(fault).unwrap();
+    wait_until(|| !store.has_bad_sector());
+}
