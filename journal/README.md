@@ -278,6 +278,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [An idle node with real data never noticed that its log had hung](idle-hung-disk-with-data.md)
 - [Ids ended early after `keep_once` was cut](ids-end-early-after-cut.md)
 - [Restored ids expired before their keys were served](ids-expire-in-unfinished-restore.md)
+- [A voter that misses a move's step takes an image if an approver's key was replaced meanwhile](image-after-a-replaced-approver.md)
 - [A refill near the margin began again without end](image-restarts-near-full.md)
 - [The text of an invented alert named no approver](invented-alert-names-no-one.md)
 - [Messages about things that do not exist raised no alert](invented-things-unreported.md)

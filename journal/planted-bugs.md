@@ -67,5 +67,5 @@ The slowest seeds to find were 984 for `ack-before-sync`, 314 for `run-renumbere
 - **The simulator is not known to catch `one-source-unsigned`,** and is no longer named for it. Seeds 0 to 1,999 and 4,000 to 4,999 of `disks` miss it at `767055c1`, and the rest were not run. The simulator has no check that operators signed, so the source would have to be altered too. A scenario catches the bug.
 - `sweep-lost-to-dispute` names a scenario in place of the simulator, which needed 2,246 seeds.
 - The simulator's other 25 trials ran before [its checks were made stricter](changed-tests.md#the-simulators-excuses-made-narrow), and its seeds have changed since.
-- With no bug, seeds 1233 and 4724 of `disks` fail at `767055c1`: a copy takes a second image. We did not trace them.
+- With no bug, seeds 1233 and 4724 of `disks` fail: [a copy takes a second image](image-after-a-replaced-approver.md).
 - A test that fails for any reason counts as a catch. Read the reason that the script prints.

@@ -201,3 +201,40 @@ fn copies_that_cannot_check_a_running_voters_entry_blame_no_silent_node_and_take
     cluster.write("b");
     ["a", "stranded"].into_iter().for_each(|key| cluster.assert_holds(key));
 }
+
+/// A move is ordered, some approvers get new keys, and the move ends while a voter hears nothing from its range.
+/// Returns whether that voter then takes an image.
+fn a_voter_misses_a_move(new_keys: usize) -> bool {
+    let mut cluster = Cluster::storing_missed(4, 1, 1 << 20);
+    let [_, source, laggard] = cluster.voters();
+    let (spare, is_replica) = (cluster.spare(), |sent: &Sent| matches!(sent.message, Message::Replica(_)));
+    cluster.write("a");
+    cluster.lose(move |sent| sent.touches(spare) && is_replica(sent));
+    cluster.drain(source);
+    cluster.run_until("the move was ordered", |it| it.map().order(FIRST).is_some());
+    for approver in cluster.with_role(Role::Approver).into_iter().take(new_keys) {
+        replace_key(&mut cluster, approver);
+        cluster.restart(approver);
+    }
+    cluster.heal();
+    cluster.run_until("the new copy votes", |it| it.copy(laggard, FIRST).unwrap().shape.has_voter(spare));
+    cluster.lose(move |sent| sent.to == laggard && is_replica(sent));
+    cluster.run_until("the move ended", |it| it.map().order(FIRST).is_none());
+    cluster.run(500);
+    cluster.history.clear();
+    cluster.heal();
+    cluster.settle();
+    assert!(cluster.voters().contains(&laggard));
+    has_sent_an_image(&cluster)
+}
+
+#[test]
+fn a_voter_that_has_missed_a_moves_last_step_takes_no_image() {
+    assert!(!a_voter_misses_a_move(0));
+}
+
+#[test]
+#[should_panic(expected = "it took an image")]
+fn known_issue_a_voter_takes_no_image_for_a_step_that_replaced_approvers_keys_ordered() {
+    assert!(!a_voter_misses_a_move(2), "it took an image");
+}
