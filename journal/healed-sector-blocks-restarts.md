@@ -8,6 +8,6 @@
 
 **Fix.** While it has such tables, a thread reads them again, after 1 s at first and every 5 minutes at last (`io/disk/src/store/unreadable.rs`).
 
-**Test.** `a_bad_sector_that_can_be_read_again_stops_counting_without_a_restart` failed before the fix. The script is `healed-sector-blocks-restarts`.
+**Test.** `a_bad_sector_that_can_be_read_again_stops_counting_without_a_restart` failed before the fix. The script `healed-sector-blocks-restarts` then held in three runs of three.
 
 **Cost.** A disk with a bad sector is asked for it again at that pace, and a stop waits for such a read.
