@@ -236,6 +236,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [An emptied disk passed for a new one](emptied-disk-passes-for-new.md)
 - [A repeat that wrote nothing ran without its `WATCH`](empty-exec-loses-watch.md)
 - [A descending page of an empty span found no range](empty-page-finds-no-range.md)
+- [A range that was signed to begin empty began with the old copy of one that it had absorbed](empty-rebuild-serves-merged-copy.md)
 - [A range that was to begin empty began with a long-replaced copy](empty-rebuild-serves-old-copy.md)
 - [A range that was rebuilt empty waited for all its new voters](empty-rebuild-waits-for-down-voter.md)
 - [An approver that caught up accused a new key of the old key's offence](ended-alert-comes-back.md)
@@ -344,6 +345,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [A sound access log was blamed for an outage](outage-gets-nolog.md)
 - [After an outage, a long pipeline hung on its own refusals](outage-hangs-long-pipeline.md)
 - [A long pipeline of transactions hung after a short outage](outage-hangs-pipeline-of-transactions.md)
+- [The advice for an outdated survivor could lose another range](outdated-advice-loses-last-copy.md)
 - [Rows that shorter ones replaced kept their space](overwritten-space.md)
 - [The cluster's own pace of repair had every leader blamed](paced-repair-blames-leaders.md)
 - [Read errors that passed made nodes throw sound tables away](passing-read-errors.md)
@@ -371,6 +373,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [New snapshots of a rebuilt range held old values](rebuild-revives-old-values.md)
 - [A rebuilt range never began beside a new voter with a full disk](rebuild-waits-for-full-voter.md)
 - [A voter that had missed a step of a move stopped every rebuild](rebuild-waits-for-stale-voter.md)
+- [A rebuilt range waits for operators if one new voter is down and another was paused](rebuilt-range-waits-after-pause.md)
 - [A few refused requests filled the access log's disk](refusal-floods-log.md)
 - [A snapshot that was refused stayed open](refused-snapshot-stays.md)
 - [A failed WATCH was forgotten, or never let go](refused-watch-forgotten.md)

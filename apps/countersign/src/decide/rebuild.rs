@@ -303,7 +303,9 @@ impl<'a> Survey<'a> {
     /// Whether the node is only a move's destination, and has a copy from before that move: it was once repaired around.
     fn has_outdated_copy(&self, node: ProcessId, range: RangeId) -> bool {
         let is_earlier = |it: &Holding| {
-            it.range < range || (it.range == range && Some(it.version) < self.map.version(range))
+            it.range < range
+                || self.map.is_replaced(it.range)
+                || (it.range == range && Some(it.version) < self.map.version(range))
         };
         self.map.voters(range).iter().all(|seat| seat.node != node)
             && self.whole_copies(node, &self.span(range)).iter().flatten().any(is_earlier)
@@ -352,9 +354,22 @@ impl<'a> Survey<'a> {
                 found.slips.push(Slip::new(EMPTY, reason));
             }
             if self.has_outdated_copy(survivor, range) {
+                let is_needed = |&&(other, node): &&(RangeId, ProcessId)| {
+                    node == survivor
+                        && !self.has_nothing(node, &self.span(other))
+                        && !self.has_outdated_copy(node, other)
+                };
+                let advice = match named.iter().find(is_needed) {
+                    Some((other, _)) => format!(
+                        "it also has what is left of range {other}, so keep it: allow this, and DELRANGE and restore those \
+                         keys before clients use them"
+                    ),
+                    None => "stop it, wait until `countersign status` shows it dead, and name it as lost too"
+                        .into(),
+                };
                 let reason = format!(
                     "{survivor_name}'s copy of range {range} is from before it was replaced, so keys {keys} would begin \
-                     with OLD values; stop it, wait until `countersign status` shows it dead, and name it as lost too"
+                     with OLD values; {advice}"
                 );
                 found.slips.push(Slip::new("outdated", reason));
             }
@@ -378,6 +393,7 @@ impl<'a> Survey<'a> {
 
 #[cfg(test)]
 mod tests {
+    use countersign_rules::Unpin;
     use countersign_testbed::Testbed;
     use countersign_types::order::Seat;
     use countersign_types::{Bytes, CopyId};
@@ -416,26 +432,62 @@ mod tests {
     #[test]
     fn a_moves_destination_can_be_the_survivor() {
         let mut log = Testbed::new(6, 6, 3);
+        order_move(&mut log);
+        let answers = [5, 5, 5, 6].map(|index| Some(vec![copy(&log.map, 1, index)]));
+        assert_eq!(judge(&log.map, &answers, None), (3, vec![]));
+    }
+
+    fn order_move(log: &mut Testbed) {
         let source = log.map.voters(RANGE)[0].node;
         log.amend(|charter| set_standing(charter, &[source], Standing::Draining));
         let due = log.map.due(RANGE).unwrap().unwrap();
         let request = due.command(RANGE, due.destinations.first().copied());
         log.propose(vec![countersign_rules::Command::Move(request)]);
-        let answers = [5, 5, 5, 6].map(|index| Some(vec![copy(&log.map, 1, index)]));
-        assert_eq!(judge(&log.map, &answers, None), (3, vec![]));
     }
 
     #[test]
     fn a_destinations_copy_from_before_its_move_stops_the_rebuild() {
         let mut log = Testbed::new(6, 6, 3);
-        let source = log.map.voters(RANGE)[0].node;
-        log.amend(|charter| set_standing(charter, &[source], Standing::Draining));
-        let due = log.map.due(RANGE).unwrap().unwrap();
-        let request = due.command(RANGE, due.destinations.first().copied());
-        log.propose(vec![countersign_rules::Command::Move(request)]);
+        order_move(&mut log);
         let parent = Holding { range: RangeId(0), span: Span::default(), ..copy(&log.map, 1, 1) };
         let answers = [vec![], vec![], vec![], vec![parent]].map(Some);
         assert_eq!(judge(&log.map, &answers, None), (3, vec!["outdated".into()]));
+    }
+
+    #[test]
+    fn so_does_its_copy_of_a_range_that_has_since_been_absorbed() {
+        let (mut log, upper) = (Testbed::new(4, 4, 3), RangeId(2));
+        let absorbed = Holding { range: upper, span: log.map.span(upper).unwrap(), ..copy(&log.map, 1, 1) };
+        log.log(&[Entry::Unpin(log.endorse(Unpin { ranges: vec![RANGE, upper] }))]);
+        log.offer_to_merge(&[RANGE, upper], &[upper]);
+        while !log.map.is_merged(upper) {
+            if let Some(Ok(due)) = log.map.due(upper).filter(|_| log.map.order(upper).is_none()) {
+                let request = due.command(upper, due.destinations.first().copied());
+                log.propose(vec![countersign_rules::Command::Move(request)]);
+            }
+            assert!(log.map.orders().next().is_some());
+            log.finish_orders();
+        }
+        order_move(&mut log);
+        let answers = [vec![], vec![], vec![], vec![absorbed]].map(Some);
+        assert!(judge(&log.map, &answers, None).1.contains(&"outdated".into()));
+    }
+
+    #[test]
+    fn no_one_is_told_to_give_up_the_last_copy_of_another_range() {
+        let mut log = Testbed::new(4, 4, 8);
+        order_move(&mut log);
+        let (map, node) = (&log.map, *holders(&log.map, log.map.charter(), RANGE).last().unwrap());
+        let has_it = |&it: &RangeId| it > RANGE && map.voters(it).iter().any(|seat| seat.node == node);
+        let other = map.ranges().find(has_it).unwrap();
+        let good = Holding { range: other, span: map.span(other).unwrap(), ..copy(map, 1, 1) };
+        let old = Holding { range: RangeId(0), ..copy(map, 1, 1) };
+        let survey = Survey { map, next: map.charter(), answers: [(node, Ok(vec![old, good]))].into() };
+        let is_told = |named: &[_]| {
+            let slips = survey.assess(named).slips;
+            slips.iter().find(|slip| slip.name == "outdated").unwrap().reason.contains("name it as lost")
+        };
+        assert!(is_told(&[(RANGE, node)]) && !is_told(&[(RANGE, node), (other, node)]));
     }
 
     #[test]
