@@ -117,14 +117,14 @@ Each verdict is that of an independent check, and most are by reading.
 moments, and the test failed in 4 runs of 8. It now also requires that no range lists that snapshot. The manual has always said that each range ends one by itself.
 
 `a_read_and_a_write_allocate_little` counted 0.15 to 2.21 allocations for a read on a busy machine, against a limit of 0.3. Its cluster rested for 4 s of its own clock in far less real
-time, while the stores' threads run in real time. The rest now takes that long, and ten runs all gave 0.15. That nodes took their disks for hung is likely, and was not traced. The limits are unchanged, and no one else has checked the change.
+time, while the stores' threads run in real time. The rest now takes that long, and ten runs all gave 0.15. That nodes took their disks for hung is likely, and was not traced. The limits are unchanged.
 
 The simulator and the rigs of nodes and routers start with a lineage of the genesis alone, so the checks against a later charter file never run there.
 
 ## With the later fixes of format 5
 
 Each verdict is that of an independent check, by reading. Those checks also found the earlier changes to `costs.rs`, `verify/costs`, `old-disk-vouched` and `routers/access.rs` as strict as before.
-Changed tests that are not listed were judged as strict, or stricter, but for the last paragraph's.
+Changed tests that are not listed were judged as strict, or stricter, but for those that [a later reader took](#earlier-changes-checked-late).
 
 | Test | Change | Verdict |
 |---|---|---|
@@ -139,9 +139,6 @@ Changed tests that are not listed were judged as strict, or stricter, but for th
 | `fixed_keys_by_range` in `reading.rs` | It follows `PARTIAL`, a documented reply at which it had panicked | As strict, once it had a bound |
 | The judge of the 4 s in `tests/promises` | It times every command of a pipeline again | Stricter. `--strain overload` fails it on a crowded machine |
 | The expected failure of a fast coordinator | Its set-up counts all orders, and not each second's | Looser, in the set-up only |
-
-No one else has checked these: three tests of the approvers that sent an empty batch as an honest one, and now send a legal move; `paced-repair-blames-leaders`, which fills its charter with observers; the rules' `merges.rs` and `starts.rs`, as they were made strict again; three of Raft's scripts, which each lose a message to a follower that is not heard; the tests of crash loops and of epochs that no node answers; `epoch-never-adopts-last-move`, which tries its set-up up to five times;
-and whatever changed in answer to the verdicts above.
 
 ## Scripts whose set-up a later fix had ended
 
@@ -185,8 +182,6 @@ Someone who wrote none of it read the changes from `ef283585` to `29482383` in t
 | `model/range.rs` | Two new fields | As strict. It has no second process of a node, so it does not test the new one |
 | `world.rs`, later | Reads were made quick while a node is cut off | An easier set-up, since undone |
 
-No one else has checked these: [the changes to three drills](drills-on-a-slow-log.md), **two of which give an alert more time;** the timer of notices in Raft's model, which is 1 where it was 0; and [the planted bugs that were changed](planted-bugs.md#the-second-run) after `fbbc755e`.
-
 ## The changes up to `fbbc755e`, checked
 
 Someone who wrote none of it read every change to an existing test since `29482383`. About forty were as strict, among them the first row above. Nine were looser:
@@ -213,10 +208,7 @@ Another reader who wrote none of it found sixteen rows as strict, and three loos
 
 `a_disk_that_is_small_beside_the_memory_…` now also asserts that its load gave up neither ballast. It fails if the store takes writes until the disk refuses one.
 
-No one else has checked these later changes: the simulator's excuse for [a holder's restart](second-images.md); the small disk of the store's tests, which now refuses what does not fit; the planted bug `one-source-unsigned`,
-which no longer names the simulator and so is looser; and the scripts `flipped-key-never-mended` and `emptied-beside-lost-advice-circles`, which follow their fixes.
-
-Nor has anyone checked this one. `a_watched_transaction_that_failed_aborts_if_it_is_sent_again_without_its_watch` expected a changed repeat to run, which was [a bug](changed-exec-loses-watch.md). It now expects an abort.
+`a_watched_transaction_that_failed_aborts_if_it_is_sent_again_without_its_watch` expected a changed repeat to run, which was [a bug](changed-exec-loses-watch.md). It now expects an abort.
 Three tests only gained something: `an_unfit_pair_is_refused_with_the_file_and_the_cause` its case of `digitalSignature`, the log's test of crowding a check of the second limit, and `crowded-log-gets-nolog` a setting for its keys.
 
 ## With the last fixes of backups
@@ -238,4 +230,57 @@ Three tests only gained something: `an_unfit_pair_is_refused_with_the_file_and_t
 
 ## With the narrower salvage of unsorted tables
 
-`a_table_that_is_out_of_order_under_valid_checksums_is_salvaged` expected the whole table to be lost, which was [a bug](unsorted-tables-lose-other-ranges.md). It now expects the true key to be among fewer than 20 that are lost, and every other row to be right. It has three more alterations. No one else has checked this.
+`a_table_that_is_out_of_order_under_valid_checksums_is_salvaged` expected the whole table to be lost, which was [a bug](unsorted-tables-lose-other-ranges.md). It now expects the true key to be among fewer than 20 that are lost, and every other row to be right. It has three more alterations.
+
+## The changes up to `5873f61e`, checked
+
+These are the verdicts of an independent reader of the changes since `f25a5df5`. A second reader checked the two mends.
+
+| Test | Verdict | Now |
+|---|---|---|
+| `checks/transfers.rs` | It excuses [a restart between a piece's send and its take](second-images.md). Looser than just before, and stricter than at `fbbc755e` | Left |
+| The planted bug `one-source-unsigned` | Looser. It lost the simulator | Left |
+| The small disk's test | It could pass by spending its reserve | Mended. It holds both ballasts open, and the store can give one up only by unlinking it |
+| `an_unfit_pair_is_refused_…` | It lost its case of `digitalSignature` | Mended. The case is a renewal now, since such a certificate may serve at a start |
+
+## The changes up to `72b18dc6`, checked
+
+Someone who wrote none of it read every change to an existing test since `5873f61e`, and ran nothing. Five are looser:
+
+| Test | How | To make it as strict |
+|---|---|---|
+| The judge in `linearize.py` | A failed watched transaction earns an excuse that never lapses. The router drops its suspicion of other commands at the next `WATCH` on that tag, so a needless abort after that passes. `doctor.py` has no lie with a second abort, or one on another tag. No write is excused | Clear the tag's count at a `WATCH` that succeeds, and add those three lies |
+| The salvage of a table that is out of order | It is stricter about how much is lost. But all old rows have one value and every altered key is also a true one, so a row that is kept under a wrong key looks right | Put each row's number in its value |
+| `open_dispute`, now in nine scripts | The set-up holds the repair back, so no dispute opens while one is ordered. The assertions are the same. Only `split-shows-absent-version` is recorded as still showing its bug | Let the coordinators run, and take a new cluster if the repair comes first |
+| `a_refused_watch_aborts_its_own_transaction_and_no_later_one` | It looks for `EXECABORT` anywhere in the replies, which a command that was refused in the queue also gives. Nil could not come from that | Ask for the reply before it too, `+QUEUED` or `+OK` |
+| The repeat after `UNWATCH`, and a `WATCH` on another tag in `a_failed_exec_spoils_no_…` | They no longer ask that the next transaction runs. The product promises less there, and tests ask for the abort | Only by undoing [the fix](empty-exec-loses-watch.md) |
+
+| Test | Verdict |
+|---|---|
+| The other session tests of watches | As strict. `EXECABORT` takes the place of nil, and the deep pipeline passes over it only right behind a failed `WATCH`. A changed repeat must now abort, which is stricter |
+| The spare manifest | Stricter. A missing spare must be found, and the earlier release's case has its own test, also where listing is forbidden |
+| `kit_captures.py`, `kit_disputes.py` and `kit_old_disks.py` | As strict. Their nine scripts keep every step, limit and verdict |
+| `can-stop-counts-bad-sector`, `epoch-strands-lone-step`, `crowded-log-gets-nolog` and `many-deletes-outrun-merges`, which left `open.txt` | The same workloads and verdicts. The new settings of the third, and of `bad-sector-blocks-repair`, default to the old numbers |
+| Shared set-ups in `keys.rs`, `proofs.rs`, `witnesses.rs`, `splits.rs`, `epochs.rs`, `certificates.rs`, `rebuild.rs`, `checkpoint.rs` and `list.rs` | As strict |
+
+No planted bug and no check of the simulator changed.
+
+### Earlier changes, checked late
+
+The same reader read these.
+
+| Test | Verdict |
+|---|---|
+| The node that is not in a crash loop | **Looser.** It runs for 4 s at a time, and not 2, since the product now replaces a node that never runs for as long as a death takes. The case that must be replaced gained one |
+| `flipped-key-never-mended`, against the script that found the bug | **Looser.** The node may exit, if it says that keys are out of order, which is the fix. The listings and the bound on images are the same |
+| `emptied-beside-lost-advice-circles`, against the same | It follows the new advice, which three commands must give. **It no longer tries the steps that were wrongly advised** |
+| `epoch-never-adopts-last-move`, and the drill `false-stall` | **Looser, in the set-up only.** The script tries up to five clusters while no move is open, and the drill another move if it is deposed. Neither repeats a verdict |
+| `paced-repair-blames-leaders` | As strict. Observers slow the pace as retired nodes did. It no longer has retired members |
+| `a_read_and_a_write_allocate_little` | The same limits and work. Its rest is an easier set-up only for the stores' threads |
+| Three tests of the approvers that now send a legal move, and three of Raft's scripts that lose a message | As strict. An empty batch is now an offence, and the scripts still compare every message |
+| The rules' `merges.rs`, `starts.rs`, and the epoch that no node answers | As strict, or stricter. The merges run under both versions, and the short list with gaps is back |
+| The drill `flood` | Stricter, by one forged block. The other [two drills](drills-on-a-slow-log.md) are [judged above](#the-changes-up-to-f25a5df5-checked) |
+| The timer of notices in Raft's model, and the small disk that refuses what does not fit | As strict, and stricter |
+| [The planted bugs that changed](planted-bugs.md#the-second-run) after `fbbc755e` | As strict, but for `one-source-unsigned`. The scenario of `one-manifest` now catches only a bug of two edits, and a test of liars has the single one |
+
+No one else has checked whatever else changed in answer to the verdicts on [the later fixes of format 5](#with-the-later-fixes-of-format-5), beyond what the sections after it name.
