@@ -234,6 +234,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [The embedded client refused a burst after a second](embedded-burst-refused.md)
 - [One waiting range kept an emptied disk from all its others](emptied-disk-blocked-by-first-range.md)
 - [An emptied disk passed for a new one](emptied-disk-passes-for-new.md)
+- [An approver on an empty disk stays at block 0 if two others' keys were replaced first](empty-approver-misses-new-keys.md)
 - [A repeat that wrote nothing ran without its `WATCH`](empty-exec-loses-watch.md)
 - [A descending page of an empty span found no range](empty-page-finds-no-range.md)
 - [A range that was signed to begin empty began with the old copy of one that it had absorbed](empty-rebuild-serves-merged-copy.md)

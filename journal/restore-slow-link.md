@@ -8,4 +8,7 @@
 
 **Tried, and not kept.** A window over all nodes in the router ended the restore in 38 s, but let one stuck node stop the requests for all others.
 
+A limit in the commands themselves, which each failure halved and each prompt answer raised, ended the restore in 84 to 94 s in three runs, and the backup in two. It still sent over four times the data.
+One range that was down could also hold up every other command, a lease's renewal among them, and no one had tested that. `--parallel 1` ends the restore in 25 s.
+
 **Test.** The script of this name, which is expected to fail.

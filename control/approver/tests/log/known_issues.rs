@@ -151,3 +151,38 @@ fn known_issue_false_testimony_that_the_coordinator_is_idle_is_reported() {
     let idle = Some(cluster.map().term());
     assert_testimony_is_reported(cluster, Testimony { idle, ..Testimony::default() });
 }
+
+/// An approver starts on an empty disk, and hears no one until some of the others have new keys.
+fn an_empty_approver_catches_up_after(new_keys: usize) -> bool {
+    let mut cluster = aged();
+    let (others, empty) = (cluster.approvers[..3].to_vec(), cluster.approvers[3]);
+    cluster.keys.time_ms = cluster.map().time_ms();
+    start_empty(&mut cluster, empty);
+    cluster.separate(&[empty], &Vec::from_iter(cluster.processes.keys().copied()));
+    for &approver in &others[..new_keys] {
+        let amendment = cluster.keys.rotation(approver);
+        amend(&mut cluster, amendment);
+        cluster.run(1_000);
+        cluster.crash(approver);
+        cluster.start(approver);
+        cluster.run(1_000);
+    }
+    cluster.run(15_000);
+    cluster.cut.clear();
+    // It can open no link to approvers whose keys it does not know, and no other process keeps the log's first blocks.
+    let is_useless = |id: &ProcessId| !others[new_keys..].contains(id);
+    cluster.separate(&[empty], &Vec::from_iter(cluster.processes.keys().copied().filter(is_useless)));
+    cluster.run(60_000);
+    cluster.height(empty) > 0
+}
+
+#[test]
+fn an_empty_approver_catches_up_after_one_other_has_had_its_key_replaced() {
+    assert!(an_empty_approver_catches_up_after(1));
+}
+
+#[test]
+#[should_panic(expected = "it has no block")]
+fn known_issue_an_empty_approver_catches_up_after_two_others_have_had_their_keys_replaced() {
+    assert!(an_empty_approver_catches_up_after(2), "it has no block");
+}
