@@ -62,10 +62,13 @@ An independent reader found that the answers to the first run had made four entr
 
 The slowest seeds to find were 984 for `ack-before-sync`, 314 for `run-renumbered-write` and 274 for `open-after-change`. The script now names each seed that fails with no bug.
 
+## The third run
+
+One whole run at `5873f61e` caught the bugs of 271 trials in 272, in 70 minutes at a load average of 60 to 190. The drill `stuff-log` missed `skip-quota`: the slow log had taken 2.0 MB when the drill ended, and 2.6 count as an effect. Two other drills caught that bug.
+
 ## What is left
 
 - **The simulator is not known to catch `one-source-unsigned`,** and is no longer named for it. Seeds 0 to 1,999 and 4,000 to 4,999 of `disks` miss it at `767055c1`, and the rest were not run. The simulator has no check that operators signed, so the source would have to be altered too. A scenario catches the bug.
 - `sweep-lost-to-dispute` names a scenario in place of the simulator, which needed 2,246 seeds.
-- The simulator's other 25 trials ran before [its checks were made stricter](changed-tests.md#the-simulators-excuses-made-narrow), and its seeds have changed since.
 - With no bug, seeds 1233 and 4724 of `disks` fail: [a copy takes a second image](image-after-a-replaced-approver.md).
 - A test that fails for any reason counts as a catch. Read the reason that the script prints.

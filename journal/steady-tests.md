@@ -73,3 +73,16 @@ the store afresh. It also hung whenever the build was on tmpfs, whose pages cann
 
 **A rotation that is submitted whole.** On tmpfs a dead rack is repaired so fast that the next step became safe just after `--within` had run out. `submit` then
 said that the step "may still get" into the log, though it had never sent it. The test was right, and the command was mended.
+
+## Failures under a load average of 150 to 300
+
+Each of these failed in a run of CI beside other clusters and the simulator. None was changed.
+
+| Test | What happened |
+|---|---|
+| `a_read_and_a_write_allocate_little` | It counted 2.19 allocations for a read, in a run that took two minutes. Untraced: 49 further runs gave 0.11 to 0.17, with slow syncs, slow reads and writes, late wake-ups, an emptied page cache or one core. So [our guess about hung disks](changed-tests.md) is unproven |
+| `keys_rotate_while_moves_are_open` | Its moves had ended before its last rotation |
+| `a_hundred_trial_balances_…` | A listing got `PARTIAL` after 4 s, which its reader does not follow |
+| The drills `fickle-node` and `forged-membership` | Neither took effect, but one alert did not come in the drill's time, and the other took 13 s |
+
+Linux shares the cores between sessions first, and applies `nice` only within one. So 24 simulators at the lowest priority, each started by `setsid`, took 24 of the 32 cores from the tests.

@@ -8,7 +8,7 @@ commands in flight it has seen. When a reply arrives, each world must run that c
 """
 
 import itertools
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 from typing import Any, TypeAlias
@@ -85,23 +85,36 @@ def _steps(connection: Iterator[Exchange]) -> Iterator[Step]:
     watch: Exchange | None = None
     guard: dict[str, Reply] = {}
     queued: list[Command] | None = None
-    lost: Counter[str] = Counter()
-    """By tag, the watched transactions that failed. Each may abort a later one that has no `WATCH`."""
+    lost: list[tuple[Step, bool]] = []
+    """Watched transactions that failed, each with whether its client has since begun again.
+
+    Each may abort one that has no `WATCH`: any on its tag before that, and afterwards only the same commands.
+    """
+    last_reply = float("-inf")
     for exchange in connection:
         name, reply = exchange.command[0], exchange.reply
+        has_heard, last_reply = exchange.sent > last_reply, exchange.done
         if name == "WATCH":
             watch, guard = exchange, {} if reply == "OK" else dict(FAILED_WATCH)
+            if has_heard and reply == "OK":
+                tag = Step(exchange, [exchange.command]).tag
+                lost = [(failed, is_over or failed.tag == tag) for failed, is_over in lost]
         elif name == "MULTI":
             queued = []
         elif name == "EXEC":
             if queued:
                 step, is_aborted = Step(exchange, queued, guard), error_of(reply) == "EXECABORT"
                 if watch:
-                    lost[step.tag] += is_unanswered(reply)
+                    lost += [(step, False)] * is_unanswered(reply)
                     is_due = reply is None or (is_aborted and watch.reply != "OK")
                 else:
-                    is_due = is_aborted and lost[step.tag] > 0
-                    lost[step.tag] -= is_due
+                    causes = [
+                        (failed, is_over)
+                        for failed, is_over in lost
+                        if (failed.commands == queued if is_over else failed.tag == step.tag)
+                    ]
+                    if is_due := is_aborted and bool(causes):
+                        lost.remove(causes[0])
                 if error_of(reply) != "TRYAGAIN" and not is_due:
                     yield step
             watch, guard, queued = None, {}, None

@@ -163,10 +163,14 @@ fn a_refused_watch_aborts_its_own_transaction_and_no_later_one() {
         world.script(&format!("AUTH {user} secret => +OK"));
         for own in ["MULTI; INCR {a}1; EXEC", "WATCH {a}2; MULTI; INCR {a}1; EXEC", "MULTI; EXEC"] {
             world.script(&format!("{refused} => -..."));
-            let abort = if own.starts_with("WATCH") { "*-1" } else { "-EXECABORT" };
+            let abort = match own {
+                _ if own.starts_with("WATCH") => "*-1",
+                "MULTI; EXEC" => "+OK -EXECABORT",
+                _ => "+QUEUED -EXECABORT",
+            };
             assert!(world.call(own).contains(abort), "{refused:.20}; {own}");
         }
-        assert!(world.call(&format!("{refused}; MULTI; INCR k3; EXEC")).contains("-EXECABORT"));
+        assert!(world.call(&format!("{refused}; MULTI; INCR k3; EXEC")).contains("+QUEUED -EXECABORT"));
         world.script(&format!(
             "WATCH k3 => +OK\n{refused} => -...\nMULTI; INCR k3; EXEC => +OK +QUEUED -EXECABORT..."
         ));

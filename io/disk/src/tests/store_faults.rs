@@ -165,7 +165,8 @@ fn a_table_that_is_out_of_order_under_valid_checksums_is_salvaged() {
         let dir = tempfile::tempdir().unwrap();
         let open = || open_node(dir.path(), Options::default(), Arc::new(|| ())).unwrap().1;
         let mut store = open();
-        let rows = |value: u8| (0..ROWS).map(move |number| (key(number), Some(vec![value; 1000].into())));
+        let value = |number, fill: u8| Bytes::from([&u64::to_be_bytes(number)[..], &[fill; 992]].concat());
+        let rows = |fill| (0..ROWS).map(move |number| (key(number), Some(value(number, fill))));
         rows(1).for_each(|(key, value)| store.put(Space::Data, key, value));
         store.put(Space::Meta, key(0), Some(key(0)));
         checkpoint(&mut store);
@@ -200,7 +201,7 @@ fn a_table_that_is_out_of_order_under_valid_checksums_is_salvaged() {
         let lost = store.take_damage();
         let is_lost = |key: &Bytes| lost.iter().any(|(_, span)| span.contains(key));
         assert!(is_lost(&true_key), "{lost:?}");
-        let value = |number| Bytes::from(vec![if number % 4 == 3 { 1 } else { 2 }; 1000]);
+        let value = |number| value(number, if number % 4 == 3 { 1 } else { 2 });
         let kept: BTreeMap<_, _> =
             (0..ROWS).map(|it| (key(it), value(it))).filter(|(key, _)| !is_lost(key)).collect();
         assert!(kept.len() as u64 > ROWS - 20, "{lost:?}");
