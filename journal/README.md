@@ -273,6 +273,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [`restore --give-up` reported what it had not done](give-up-reports-unchanged.md)
 - [After an outage of two approvers, a slow date halted the log for as long again](halt-after-outage-with-slow-date.md)
 - [A sector that could be read again still counted as bad](healed-sector-blocks-restarts.md)
+- [A bad sector that came back as zeros stopped counting](healed-sector-hides-damage.md)
 - [A wrong date at an approver's start prolonged a maintenance hold, or ended it](hold-outlives-wrong-date.md)
 - [A voter with a hung disk was let back in again and again](hung-voter-let-back.md)
 - [A crowd of silent connections kept operators out](idle-crowd-keeps-members-out.md)

@@ -80,7 +80,7 @@ Each of these failed in a run of CI beside other clusters and the simulator. Non
 
 | Test | What happened |
 |---|---|
-| `a_read_and_a_write_allocate_little` | It counted 2.19 allocations for a read, in a run that took two minutes. Untraced: 49 further runs gave 0.11 to 0.17, with slow syncs, slow reads and writes, late wake-ups, an emptied page cache or one core. So [our guess about hung disks](changed-tests.md) is unproven |
+| `a_read_and_a_write_allocate_little` | It counted 2.19 allocations for a read, in a run that took two minutes. Untraced: 47 further runs gave 0.11 to 0.17, with slow syncs, slow reads and writes, late wake-ups, an emptied page cache or one core. So [our guess about hung disks](changed-tests.md) is unproven |
 | `keys_rotate_while_moves_are_open` | Its moves had ended before its last rotation |
 | `a_hundred_trial_balances_…` | A listing got `PARTIAL` after 4 s, which its reader does not follow |
 | The drills `fickle-node` and `forged-membership` | Neither took effect, but one alert did not come in the drill's time, and the other took 13 s |

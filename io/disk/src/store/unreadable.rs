@@ -33,14 +33,14 @@ pub fn note(folder: &Folder, table: u64, error: &io::Error) {
     }
 }
 
-/// The marked tables that still cannot be read. The others lose their marks.
+/// The marked tables that still cannot be read whole: a disk may give zeros for a sector that it has given up. The others
+/// lose their marks.
 pub fn find(tables: &Tables, version: &Version) -> io::Result<Vec<u64>> {
     let mut unreadable = Vec::new();
     for name in tables.folder.names()? {
         let Some(id) = name.strip_suffix(MARK).and_then(|id| id.parse().ok()) else { continue };
         let table = version.tables().find(|table| table.facts.id == id);
-        if table.is_some_and(|it| tables.uncached().verify(&it.facts).is_err_and(|error| is_io_error(&error)))
-        {
+        if table.is_some_and(|it| tables.uncached().verify(&it.facts).is_err()) {
             unreadable.push(id);
         } else {
             tables.folder.remove(&name)?;

@@ -137,3 +137,20 @@ fn a_bad_sector_that_can_be_read_again_stops_counting_without_a_restart() {
     fs::remove_file(fault).unwrap();
     wait_until(|| !store.has_bad_sector());
 }
+
+#[test]
+fn a_bad_sector_that_comes_back_with_other_contents_still_counts() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut store = with_rows(dir.path(), (0..100).map(|number| (key(number), 10)));
+    let table = &files_in(&dir.path().join("store"), ".table")[0];
+    File::create(table.with_extension("bad-sector")).unwrap();
+    assert!(store.get(Space::Data, &key(0)).is_err());
+    drop(store);
+    let store = open(dir.path());
+    std::os::unix::fs::FileExt::write_all_at(&File::options().write(true).open(table).unwrap(), &[0; 64], 16)
+        .unwrap();
+    fs::remove_file(table.with_extension("bad-sector")).unwrap();
+    // Past its first new try.
+    std::thread::sleep(std::time::Duration::from_millis(2_000));
+    assert!(store.has_bad_sector());
+}
