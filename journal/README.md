@@ -167,6 +167,7 @@ and is not kept up to date. [The manual](../README.md#documentation) describes t
 
 Each page tells who found one bug, how it showed, its cause, its fix, its test and what the fix cost. Most are named after a script in [`tests/bugs`](../tests/bugs).
 
+- [Behind `TAGFULL`, a delete overtook an aborted transaction](aborted-exec-lets-delete-pass.md)
 - [A transaction that a new password had aborted was repeated without its `WATCH`](aborted-exec-loses-watch.md)
 - [A power cut could lose the lines of writes that took effect](access-log-not-synced.md)
 - [A reporter's wrong date hid its alert](alert-dated-by-reporter.md)
@@ -255,10 +256,12 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [Two wrong copies outvoted three sound ones](erased-pair-outvotes-five.md)
 - [A retired node's erasure left its map and its reports](erasure-leaves-small-files.md)
 - [An export replaced an earlier file](export-replaces-file.md)
+- [redis-rs takes an aborted transaction for done, after a read has failed under `WATCH`](failed-read-leaves-watch.md)
 - [A WATCH that was left behind spoiled a pooled connection for good](failed-read-spoils-node-pool.md)
 - [False entries in a block beyond a gap raised no alert](false-entries-beyond-a-gap.md)
 - [False testimony, repeats and outdated commands raised no alert](false-testimony-unreported.md)
 - [`charter --fetch` kept an amendment that the log had refused](fetch-keeps-refused-amendment.md)
+- [Snapshots that are repeated in an outage blame sound ranges](first-drops-fill-window.md)
 - [One flipped bit of a key left a copy that no image could mend](flipped-key-never-mended.md)
 - [A key that flipped before its write was applied made the node panic later](flipped-key-stops-node.md)
 - [Both sides of a fork gave one id to different ranges](fork-gives-one-id-twice.md)
@@ -349,6 +352,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [A long pipeline of transactions hung after a short outage](outage-hangs-pipeline-of-transactions.md)
 - [The advice for an outdated survivor could lose another range](outdated-advice-loses-last-copy.md)
 - [Rows that shorter ones replaced kept their space](overwritten-space.md)
+- [A follower with far less room falls behind large deletes, and cannot catch up](paced-follower-left-behind.md)
 - [The cluster's own pace of repair had every leader blamed](paced-repair-blames-leaders.md)
 - [Read errors that passed made nodes throw sound tables away](passing-read-errors.md)
 - [A password that was given in place of its file was printed](password-as-argument-printed.md)
@@ -357,6 +361,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [With two approvers down, woken nodes ignored routers for a minute](paused-nodes-shut-out-routers.md)
 - [A pipeline of commands that cross ranges was refused in an idle cluster](pipeline-of-purges-refused.md)
 - [Pipelined deletes removed keys that were never logged](pipelined-delete-unlogged.md)
+- [A watched transaction that only reads runs unguarded at its third repeat](pipelined-watch-ends-aborts.md)
 - [A node went on probation after its trouble had ended](probation-for-a-fading-cost.md)
 - [The check of a certificate chain refused good ones, and passed bad ones](pss-chain-refused.md)
 - [Many small purges swelled the manifest](purge-pieces-memory.md)
@@ -377,11 +382,13 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [A voter that had missed a step of a move stopped every rebuild](rebuild-waits-for-stale-voter.md)
 - [A rebuilt range waits for operators if one new voter is down and another was paused](rebuilt-range-waits-after-pause.md)
 - [A few refused requests filled the access log's disk](refusal-floods-log.md)
+- [A burst of refusals gets others' writes refused on a slow log](refusals-fail-slow-log.md)
 - [A snapshot that was refused stayed open](refused-snapshot-stays.md)
 - [A failed WATCH was forgotten, or never let go](refused-watch-forgotten.md)
 - [A refused WATCH aborted a pooled connection's next transaction](refused-watch-spoils-pool.md)
 - [Removed operators' keys and one approver captured a starting router](removed-operators-capture-new-router.md)
 - [A renewal for another host, or with RSA-PSS over SHA-1, replaced a good certificate](renewal-for-other-hosts.md)
+- [Renewals of a certificate with only a common name were misjudged](renewal-misjudges-common-name.md)
 - [A renewal was taken for hosts that clients would not match with it](renewal-misjudges-hosts.md)
 - [A write could run twice under a new number](renumbered-write.md)
 - [Remembered replies took a repairing node far past its memory](repair-memory-old-replies.md)

@@ -38,7 +38,7 @@ pub fn changes(op: &Op) -> impl Iterator<Item = (&Bytes, Option<Change>)> {
     })
 }
 
-fn adds_nothing(op: &Op) -> bool {
+pub fn adds_nothing(op: &Op) -> bool {
     op.once_id().is_none() && changes(op).all(|(_, change)| matches!(change, None | Some(Change::Delete)))
 }
 

@@ -22,7 +22,7 @@ use countersign_types::command::Effect;
 use countersign_types::disk::Space;
 use countersign_types::{Bytes, Millis, Span};
 
-pub use changes::{Change, changes, may_be_repeat, only_deletes};
+pub use changes::{Change, adds_nothing, changes, may_be_repeat, only_deletes};
 pub use evaluate::{read, write};
 pub use execute::{execute, execute_all, parse_integer};
 pub use limits::{

@@ -202,6 +202,10 @@ impl Transaction {
         Frame::Status("QUEUED")
     }
 
+    pub(crate) fn adds_data(&self) -> bool {
+        self.queue.as_ref().is_some_and(|queue| !queue.ops.iter().all(countersign_kv::adds_nothing))
+    }
+
     pub(crate) fn first_key(&self) -> Option<&[u8]> {
         let watched = self.watches.keys().next().or(self.unmarked.first()).map(|key| &key[..]);
         watched.or_else(|| self.queue.as_ref()?.ops.first().map(Op::key))

@@ -52,6 +52,8 @@ enum Host {
     Address(IpAddr),
     /// A common name, which only some clients go by, and only if there is no other name.
     Subject(String),
+    /// One of a single word, beside addresses. It may change with each renewal.
+    Label(String),
 }
 
 impl Host {
@@ -62,6 +64,9 @@ impl Host {
             (Host::Name(own), Host::Name(name) | Host::Subject(name)) if name.parse::<IpAddr>().is_err() => {
                 own == name || matches_wildcard(own, name)
             }
+            (Host::Subject(own) | Host::Label(own), Host::Subject(name)) => {
+                own == name || matches_wildcard(own, name)
+            }
             _ => self == old,
         }
     }
@@ -70,7 +75,7 @@ impl Host {
 impl Display for Host {
     fn fmt(&self, out: &mut Formatter<'_>) -> fmt::Result {
         match self {
-            Host::Name(name) | Host::Subject(name) => name.fmt(out),
+            Host::Name(name) | Host::Subject(name) | Host::Label(name) => name.fmt(out),
             Host::Address(address) => address.fmt(out),
         }
     }
@@ -96,7 +101,9 @@ impl TlsFiles {
         }
         // Any of its hosts may be the one that clients ask for, unless it has expired and so has no clients.
         let in_use = in_force.filter(|old| old.expires_unix_ms >= countersign_net::now().unix_ms);
-        let is_dropped = |old: &&Host| !renewed.hosts.iter().any(|new| new.stands_for(old));
+        let is_dropped = |old: &&Host| {
+            !matches!(old, Host::Label(_)) && !renewed.hosts.iter().any(|new| new.stands_for(old))
+        };
         if let Some(host) = in_use.and_then(|old| old.hosts.iter().find(is_dropped)) {
             let reason = format!("unlike the one in force, it is not for {host}; restart if that is meant");
             return Err(FileError::new(&self.certificate, reason));
@@ -285,11 +292,13 @@ fn hosts(leaf: &X509Certificate) -> Vec<Host> {
     };
     let mut hosts: Vec<_> = names.iter().flat_map(|it| &it.value.general_names).filter_map(host).collect();
     if !hosts.iter().any(|it| matches!(it, Host::Name(_))) {
-        // Beside addresses, a single word is taken for a label that may change with each renewal.
         let has_addresses = !hosts.is_empty();
-        let is_host = |name: &&str| !name.contains(' ') && (!has_addresses || name.contains('.'));
-        let subjects = leaf.subject().iter_common_name().filter_map(|it| it.as_str().ok()).filter(is_host);
-        hosts.extend(subjects.map(|name| Host::Subject(name.to_ascii_lowercase())));
+        let host = |name: &str| match name.to_ascii_lowercase() {
+            name if has_addresses && !name.contains('.') => Host::Label(name),
+            name => Host::Subject(name),
+        };
+        let subjects = leaf.subject().iter_common_name().filter_map(|it| it.as_str().ok());
+        hosts.extend(subjects.filter(|name| !name.contains(' ')).map(host));
     }
     hosts
 }

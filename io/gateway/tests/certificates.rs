@@ -269,6 +269,8 @@ fn a_renewal_is_for_a_host_only_if_clients_would_match_it() {
         ("CN:127.0.0.1", "DNS:127.0.0.1", "IP:127.0.0.1"),
         ("CN:a.test IP:10.0.0.1", "CN:b.test IP:10.0.0.1", "DNS:a.test IP:10.0.0.1"),
         ("CN:first IP:10.0.0.1", "CN:first IP:10.0.0.2", "CN:second IP:10.0.0.1"),
+        ("CN:router", "CN:other IP:10.0.0.1", "CN:router IP:10.0.0.1"),
+        ("CN:router.a.test", "CN:*.b.test", "CN:*.a.test"),
     ] {
         let old = load(naming(in_force), &key).unwrap();
         let refusal = renew(&old, naming(bad), &key).expect_err(&format!("{bad} replaced {in_force}"));

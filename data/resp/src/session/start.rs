@@ -160,9 +160,10 @@ impl Session {
         }
         let Some(key) = key else { return Hearing::Unsure };
         let lane = lane_of(service, key);
-        if self.bars.covers(lane) {
+        let is_full = self.bars.full(lane).is_some();
+        if self.bars.covers(lane) || (is_full && self.transaction.adds_data()) {
             Hearing::Barred
-        } else if self.bars.full(lane).is_some() || self.bars.has(Scope::LostWatches(tag_hash(key))) {
+        } else if is_full || self.bars.has(Scope::LostWatches(tag_hash(key))) {
             Hearing::Unsure
         } else {
             Hearing::Heard

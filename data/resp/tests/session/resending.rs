@@ -244,3 +244,12 @@ proptest! {
         prop_assert_eq!(world.call(all), patient.call(all));
     }
 }
+
+#[test]
+fn a_watched_transaction_behind_one_that_found_no_room_fails_likewise_and_bars_its_keys() {
+    let mut world = World::new();
+    world.script("WATCH {a}1; MULTI; SET {a}1 x => +OK +OK +QUEUED");
+    world.send("EXEC; WATCH {a}2; MULTI; SET {a}2 x; EXEC; DEL {a}2");
+    run_without_room(&mut world, &Failure::TagFull);
+    assert_eq!(world.take_first_words().join(" "), "-TAGFULL +OK +OK +QUEUED -TAGFULL -TAGFULL");
+}
