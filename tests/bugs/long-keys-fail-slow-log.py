@@ -7,12 +7,11 @@ Got: it counts as short, and puts the log over 2 s behind, so that others' SETs 
 
 import collections
 import os
-import signal
-import subprocess
 import threading
 import time
 
 from kit import Cluster, Conn, isolate, now, until, verdict
+from kit_slow_log import restart_on_slow_log
 
 isolate()
 KEYS = int(os.environ.get("KEYS", "257" if os.environ.get("CONTROL") else "256"))
@@ -21,20 +20,7 @@ LOADERS = int(os.environ.get("LOADERS", "1"))
 BYTE = bytes.fromhex(os.environ.get("BYTE", "ff"))
 
 with Cluster(nodes=3, racks=3, ranges=2) as c:
-    argv = c.processes["router1"]["argv"]
-    del argv[argv.index("--log-file") : argv.index("--log-file") + 2]
-    c.stop(["router1"], signal.SIGTERM)
-    router = c.start("router1", "--log-writes", stderr=subprocess.PIPE)
-
-    def read() -> None:
-        assert router.stderr
-        due = now()
-        while piece := os.read(router.stderr.fileno(), 1 << 16):
-            due = max(due, now() - 0.01) + len(piece) / 1e6
-            time.sleep(max(0, due - now()))
-
-    threading.Thread(target=read, daemon=True).start()
-    time.sleep(2)
+    restart_on_slow_log(c)
     conns = [c.conn() for _ in range(LOADERS + 4)]
     until(lambda: conns[0]("SET", "k", 1) == b"OK", 20, "the ranges serve")
     loads, small = collections.Counter[str](), collections.Counter[str]()

@@ -7,12 +7,10 @@ Got: the burst of 2 MiB of keys is 10 MB of lines, and others' SETs get NOLOG. C
 
 import collections
 import os
-import signal
-import subprocess
-import threading
 import time
 
 from kit import Cluster, Conn, isolate, now, until, verdict
+from kit_slow_log import restart_on_slow_log
 
 isolate()
 KEY = bytes.fromhex(os.environ.get("BYTE", "ff")) * int(
@@ -22,20 +20,7 @@ COUNT = int(os.environ.get("COUNT", "500"))
 
 with Cluster(nodes=3, racks=3, ranges=1) as c:
     added = c.cli("user", "--users", c.dir / "users.toml", "add", "ann", "--read-only", "--prefix", "report:")
-    argv = c.processes["router1"]["argv"]
-    del argv[argv.index("--log-file") : argv.index("--log-file") + 2]
-    c.stop(["router1"], signal.SIGTERM)
-    router = c.start("router1", "--log-writes", stderr=subprocess.PIPE)
-
-    def read() -> None:
-        assert router.stderr
-        due = now()
-        while piece := os.read(router.stderr.fileno(), 1 << 16):
-            due = max(due, now() - 0.01) + len(piece) / 1e6
-            time.sleep(max(0, due - now()))
-
-    threading.Thread(target=read, daemon=True).start()
-    time.sleep(2)
+    restart_on_slow_log(c)
     teller, ann = c.conn(), Conn(c.routers[0], "ann", added.stdout.split()[-1])
     until(lambda: teller("SET", "k", 1) == b"OK", 20, "the range serves")
     assert all(ann("GET", KEY).startswith("NOPERM") for _ in range(COUNT))

@@ -10,7 +10,7 @@ use countersign_types::{Millis, ProcessId};
 use crate::checkpoints::{aged, assert_whole, start_empty};
 use crate::harness::Cluster;
 use crate::inventions::{assert_reported, tell_the_others, testify};
-use crate::old_keys::{amend, false_past, rotated, start_on_the_first_charter};
+use crate::old_keys::{amend, false_past, rotate, rotated, start_on_the_first_charter};
 use crate::script::N0;
 
 #[test]
@@ -160,12 +160,7 @@ fn an_empty_approver_catches_up_after(new_keys: usize) -> bool {
     start_empty(&mut cluster, empty);
     cluster.separate(&[empty], &Vec::from_iter(cluster.processes.keys().copied()));
     for &approver in &others[..new_keys] {
-        let amendment = cluster.keys.rotation(approver);
-        amend(&mut cluster, amendment);
-        cluster.run(1_000);
-        cluster.crash(approver);
-        cluster.start(approver);
-        cluster.run(1_000);
+        rotate(&mut cluster, approver);
     }
     cluster.run(15_000);
     cluster.cut.clear();

@@ -27,17 +27,21 @@ pub fn amend(cluster: &mut Cluster, amendment: Endorsed<Charter>) {
     cluster.within(3_000, "amendment", |cluster| cluster.map().charter().number == number);
 }
 
+pub fn rotate(cluster: &mut Cluster, approver: ProcessId) {
+    let amendment = cluster.keys.rotation(approver);
+    amend(cluster, amendment);
+    cluster.run(1_000);
+    cluster.crash(approver);
+    cluster.start(approver);
+    cluster.run(1_000);
+}
+
 /// A cluster whose four approvers have new keys, and three of the old ones.
 pub fn rotated() -> (Cluster, Vec<Identity>) {
     let mut cluster = Cluster::running(1);
     let old: Vec<_> = cluster.approvers[..3].iter().map(|&id| cluster.keys.identity(id)).collect();
     for approver in cluster.approvers.clone() {
-        let amendment = cluster.keys.rotation(approver);
-        amend(&mut cluster, amendment);
-        cluster.run(1_000);
-        cluster.crash(approver);
-        cluster.start(approver);
-        cluster.run(1_000);
+        rotate(&mut cluster, approver);
     }
     cluster.run(6_000);
     (cluster, old)

@@ -1,10 +1,16 @@
 //! What the store holds in memory, and owes its next checkpoint, stays bounded whatever the sizes of keys and values.
 
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+use std::time::Duration;
+
 use countersign_types::disk::{Pressure, Queue};
 
 use super::*;
 
 const MEMORY_BYTES: usize = 32 << 20;
+/// The store has by then read a table with a bad sector again.
+const PAST_THE_FIRST_TRY: Duration = Duration::from_secs(2);
 
 fn open(dir: &Path) -> DirStore {
     open_node(dir, Options { memory_bytes: MEMORY_BYTES }, Arc::new(|| ())).unwrap().1
@@ -122,17 +128,22 @@ fn no_table_is_given_up_for_an_error_in_reading_it() {
     assert_eq!((store.take_damage(), contents(&mut store, Space::Data).unwrap().len()), (Vec::new(), 100));
 }
 
-#[test]
-fn a_bad_sector_that_can_be_read_again_stops_counting_without_a_restart() {
-    let dir = tempfile::tempdir().unwrap();
-    let mut store = with_rows(dir.path(), (0..100).map(|number| (key(number), 10)));
-    let fault = files_in(&dir.path().join("store"), ".table")[0].with_extension("bad-sector");
+/// Opens a store again after a read has failed. Returns it with the table and the file that makes its reads fail.
+fn with_bad_sector(dir: &Path) -> (DirStore, PathBuf, PathBuf) {
+    let mut store = with_rows(dir, (0..100).map(|number| (key(number), 10)));
+    let table = files_in(&dir.join("store"), ".table").remove(0);
+    let fault = table.with_extension("bad-sector");
     File::create(&fault).unwrap();
     assert!(store.get(Space::Data, &key(0)).is_err());
     drop(store);
-    let store = open(dir.path());
-    // Past its first new try.
-    std::thread::sleep(std::time::Duration::from_millis(1_500));
+    (open(dir), table, fault)
+}
+
+#[test]
+fn a_bad_sector_that_can_be_read_again_stops_counting_without_a_restart() {
+    let dir = tempfile::tempdir().unwrap();
+    let (store, _, fault) = with_bad_sector(dir.path());
+    std::thread::sleep(PAST_THE_FIRST_TRY);
     assert!(store.has_bad_sector());
     fs::remove_file(fault).unwrap();
     wait_until(|| !store.has_bad_sector());
@@ -141,16 +152,9 @@ fn a_bad_sector_that_can_be_read_again_stops_counting_without_a_restart() {
 #[test]
 fn a_bad_sector_that_comes_back_with_other_contents_still_counts() {
     let dir = tempfile::tempdir().unwrap();
-    let mut store = with_rows(dir.path(), (0..100).map(|number| (key(number), 10)));
-    let table = &files_in(&dir.path().join("store"), ".table")[0];
-    File::create(table.with_extension("bad-sector")).unwrap();
-    assert!(store.get(Space::Data, &key(0)).is_err());
-    drop(store);
-    let store = open(dir.path());
-    std::os::unix::fs::FileExt::write_all_at(&File::options().write(true).open(table).unwrap(), &[0; 64], 16)
-        .unwrap();
-    fs::remove_file(table.with_extension("bad-sector")).unwrap();
-    // Past its first new try.
-    std::thread::sleep(std::time::Duration::from_millis(2_000));
+    let (store, table, fault) = with_bad_sector(dir.path());
+    File::options().write(true).open(table).unwrap().write_all_at(&[0; 64], 16).unwrap();
+    fs::remove_file(fault).unwrap();
+    std::thread::sleep(PAST_THE_FIRST_TRY);
     assert!(store.has_bad_sector());
 }
