@@ -463,7 +463,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [A node that had missed the end of its drain erased the writes that it kept](undrained-node-erases-kept-writes.md)
 - [A purge that got UNKNOWN deleted later writes](unknown-delrange-lands-late.md)
 - [A restart stopped a split's upper half while the log was stopped](unmapped-child-lacks-copy.md)
-- [A table that an earlier release wrote out of order stopped its node for good](unsorted-table-stops-node.md)
+- [A table that an earlier release wrote out of order stops its node for good](unsorted-table-stops-node.md)
 - [Salvaging a table that was out of order lost other ranges' rows](unsorted-tables-lose-other-ranges.md)
 - [An epoch that was signed and never submitted stayed usable](unsubmitted-epoch-stays-usable.md)
 - [Three kinds of unusable certificate replaced a good one](unusable-leaf-accepted.md)

@@ -255,7 +255,7 @@ Someone who wrote none of it read every change to an existing test since `5873f6
 | `a_refused_watch_aborts_its_own_transaction_and_no_later_one` | It looks for `EXECABORT` anywhere in the replies, which a command that was refused in the queue also gives. Nil could not come from that | Ask for the reply before it too, `+QUEUED` or `+OK` |
 | The repeat after `UNWATCH`, and a `WATCH` on another tag in `a_failed_exec_spoils_no_…` | They no longer ask that the next transaction runs. The product promises less there, and tests ask for the abort | Only by undoing [the fix](empty-exec-loses-watch.md) |
 
-The first, second and fourth have since been mended as the table says. The judge keeps one excuse after a new `WATCH`, for the same commands, which the router still aborts. `doctor.py` has the three lies.
+The first, second and fourth have since been mended as the table says, and the second is now [an expected failure](unsorted-table-stops-node.md). The judge keeps one excuse after a new `WATCH`, for the same commands, which the router still aborts. `doctor.py` has the three lies.
 
 | Test | Verdict |
 |---|---|

@@ -8,7 +8,7 @@
 
 **Fix.** Whatever writes a table fails at a key that does not ascend. The node then stops, and its next start replays the true key from the log.
 
-**Left.** A table that an earlier release wrote so then stopped its node at each compaction that read it. [That is now salvaged](unsorted-table-stops-node.md).
+**Left.** A table that an earlier release wrote so now [stops its node](unsorted-table-stops-node.md) at each compaction that reads it.
 
 **Test.** `no_table_or_run_is_written_out_of_order`. The script showed the bug in about half its attempts, and now starts the node again if it has stopped.
 

@@ -6,8 +6,9 @@
 
 **Cause.** The salvage gave up the table's whole span, which holds sound copies of other ranges.
 
-**Fix.** It removes the fewest rows that restore the order, and gives up the keys between their neighbours, where the true ones lie. If those rows are several, it also gives up the keys that they state, since they may be sound rows that a merge held back.
+**The second form** (`d0bf8816`) gave up only the keys between the misplaced rows' neighbours and, if those rows were several, the keys that they state. Another independent test broke that too (`stray-block-loses-sound-range`).
+One bit turned a block's `key:` into `Key:` on each node, those keys fell in the first range, and all three gave up their sound copies of it.
 
-**Test.** `a_table_that_is_out_of_order_under_valid_checksums_is_salvaged`, `only_the_neighbourhood_of_misplaced_keys_is_lost`, and the script `unsorted-tables-lose-other-ranges`.
+**Fix.** The salvage was taken out, so nothing is erased. The three nodes now exit again and again, and both scripts are expected to fail for that.
 
-**Cost.** If an earlier merge let the altered key replace a row elsewhere, that is left to comparisons, as for a key that was altered and stayed in order.
+**Cost.** [The first bug](unsorted-table-stops-node.md) is open again.

@@ -72,14 +72,9 @@ fn find_damaged(
     let mut verified_bytes = 0;
     for facts in manifest.tables().rev() {
         verified_bytes += facts.file_bytes;
-        let checked = if is_suspect(facts.id) {
-            tables.verify(facts).and_then(|()| tables.verify_order(facts))
-        } else if verified_bytes <= VERIFY_BYTES_MAX {
-            tables.verify(facts)
-        } else {
-            tables.open(facts).map(drop)
-        };
-        if unless_damaged(checked)?.is_none() {
+        let verify = is_suspect(facts.id) || verified_bytes <= VERIFY_BYTES_MAX;
+        if unless_damaged(if verify { tables.verify(facts) } else { tables.open(facts).map(drop) })?.is_none()
+        {
             damaged.insert(facts.id);
         }
     }
@@ -119,14 +114,13 @@ fn rewrite(
             run.push(listed);
             continue;
         }
-        let ((mut entries, gap), span) = (read_around_damage(tables, &listed)?, listed.span());
-        let misplaced = remove_misplaced(&mut entries);
-        if gap.is_some() || !misplaced.is_empty() {
+        let (entries, gap) = read_around_damage(tables, &listed)?;
+        if let Some(gap) = gap {
             tables.folder.keep_aside(&file_name(listed.facts.id))?;
-            let gaps = misplaced.iter().map(|gap| gap.intersection(&span)).chain(gap);
-            lost.extend(gaps.filter(|gap| !gap.is_empty()));
+            lost.extend(Some(gap).filter(|gap| !gap.is_empty()));
         }
         let mut writer = RunWriter::new(tables, listed.facts.space, u64::MAX);
+        let span = listed.span();
         for entry in entries {
             if span.contains(entry.key()) && !without.contains(entry.key()) {
                 writer.add(entry)?;
@@ -135,37 +129,6 @@ fn rewrite(
         run.extend(writer.keep()?.0.iter().map(Listed::from));
     }
     Ok(())
-}
-
-/// Removes the fewest entries that restore the order, and returns the spans in which their true keys lie. A table holds
-/// rows of many ranges, and the other copies of those may have faults of their own.
-fn remove_misplaced(entries: &mut Vec<Entry>) -> Vec<Span> {
-    let (mut gaps, mut at) = (Vec::new(), 1);
-    while at < entries.len() {
-        let (before, after) = entries.split_at(at);
-        let too_high = before.iter().rev().take_while(|it| it.key >= after[0].key).count();
-        let too_low = after.iter().take_while(|it| it.key <= before[at - 1].key).count();
-        if too_high == 0 {
-            at += 1;
-            continue;
-        }
-        // With as many on each side there is no telling which are the altered ones.
-        let start = if too_high <= too_low { at - too_high } else { at };
-        let end = if too_low <= too_high { at + too_low } else { at };
-        gaps.push(Span {
-            start: entries[..start].last().map_or_else(Bytes::new, |it| successor(it.key())),
-            end: entries.get(end).map(|it| it.key.clone()),
-        });
-        // Several may also be sound rows, which a merge held back behind the altered one.
-        if end - start > 1 {
-            let keys = entries[start..end].iter().map(|it| &it.key);
-            let bounds = keys.clone().min().zip(keys.max());
-            gaps.extend(bounds.map(|(min, max)| Span { start: min.clone(), end: Some(successor(max)) }));
-        }
-        entries.drain(start..end);
-        at = start.max(1);
-    }
-    gaps
 }
 
 /// Returns the readable entries of a table in order, and the span between those before and after the damage.
@@ -201,30 +164,4 @@ fn read_until_damage(source: Source<'_>) -> io::Result<(Vec<Entry>, bool)> {
         }
     }
     Ok((entries, true))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn only_the_neighbourhood_of_misplaced_keys_is_lost() {
-        for (keys, kept, lost) in [
-            ("abcdefgh", "abcdefgh", ""),
-            ("abcdeagh", "abcdegh", "f"),
-            ("ahcdefgh", "acdefgh", "b"),
-            ("abcedfgh", "abcfgh", "de"),
-            ("abcddfgh", "abcfgh", "de"),
-            ("ahcdeagh", "acdegh", "bf"),
-            ("abcdebch", "abcdeh", "bcfg"),
-            ("aghdefgh", "adefgh", "bcgh"),
-        ] {
-            let entry = |key| Entry { key: vec![key].into(), value: None };
-            let mut entries: Vec<_> = keys.bytes().map(entry).collect();
-            let gaps = remove_misplaced(&mut entries);
-            assert_eq!(String::from_iter(entries.iter().map(|it| char::from(it.key[0]))), kept);
-            let is_lost = |key: &char| gaps.iter().any(|gap| gap.contains(&[*key as u8]));
-            assert_eq!(String::from_iter(('a'..='h').filter(is_lost)), lost, "{keys}");
-        }
-    }
 }

@@ -133,19 +133,6 @@ fn read_error(id: u64, error: io::Error) -> io::Error {
     }
 }
 
-/// A key that does not ascend is damage. Earlier releases wrote such tables when a key was altered in memory.
-fn ascending(entries: Source<'_>) -> Source<'_> {
-    let mut last: Option<Vec<u8>> = None;
-    Box::new(entries.map(move |entry| {
-        let entry = entry?;
-        if last.as_deref().is_some_and(|last| last >= entry.key()) {
-            return Err(damaged("its keys are out of order"));
-        }
-        entry.key().clone_into(last.get_or_insert_default());
-        Ok(entry)
-    }))
-}
-
 /// A handle on the tables of one folder. All handles share their caches.
 #[derive(Clone)]
 pub struct Tables {
@@ -323,8 +310,6 @@ impl Tables {
             Reader::Released(_) if !self.may_wait => Box::new(iter::once(Err(ErrorKind::WouldBlock.into()))),
             Reader::Released(file) => file.scan(&table.facts, &span, reverse),
         };
-        // Clients' listings are spared the check. A merge or a comparison comes to every table in time.
-        let entries = if self.fills_cache || reverse { entries } else { ascending(entries) };
         Box::new(entries.map(|entry| entry.map_err(|error| self.suspect(table.facts.id, error))))
     }
 
@@ -368,11 +353,6 @@ impl Tables {
             Format::Released(checks) => released::scan_blocks(&self.folder.path(&file_name(id)), checks),
         };
         Box::new(entries.map(move |entry| entry.map_err(|error| read_error(id, error))))
-    }
-
-    /// Fails if the keys of a table do not ascend, or cannot all be read.
-    pub fn verify_order(&self, facts: &Facts) -> io::Result<()> {
-        ascending(self.scan_blocks(facts)).try_for_each(|entry| entry.map(drop))
     }
 
     /// Reads a whole file, and fails if any byte of it has changed.
