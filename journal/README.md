@@ -488,3 +488,4 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [Writers outrun a very slow new copy](writers-outrun-repair.md)
 - [A bulk load left small disks full for good](writes-use-up-reserve.md)
 - [A key that was wrong on the leader waited for its whole range to be hashed](wrong-leader-holds-its-key.md)
+- [A sector of filters that came back as zeros was never salvaged](zeroed-sector-never-salvaged.md)

@@ -6,8 +6,8 @@
 
 **Cause.** The router took the second for a possible repeat of the first, and aborted it. An abort bars no keys, as `TAGFULL` does.
 
-**Fix.** A transaction that the full tag's bar will refuse anyway is left to that bar.
+**Fix.** A transaction that the full tag's bar will refuse anyway is left to that bar. The first fix covered only those that add data, and the next independent test showed the same with one that deletes a refused key (`aborted-delete-lets-delete-pass`).
 
-**Test.** `a_watched_transaction_behind_one_that_found_no_room_fails_likewise_and_bars_its_keys` failed before the fix. The script of this name then held in three runs of three.
+**Test.** `a_watched_transaction_behind_one_that_found_no_room_fails_likewise_and_bars_its_keys` and the test after it failed before their fixes. Both scripts then held in three runs of three.
 
 **Cost.** None.

@@ -10,4 +10,4 @@
 
 **Test.** `a_bad_sector_that_comes_back_with_other_contents_still_counts` failed before the fix. The script of this name then held in three runs of three.
 
-**Cost.** The node's ranges are not whole until a read or a comparison has met the damage, and they have been refilled.
+**Cost.** The node's ranges are not whole until a read has met the damage or [the node is restarted](zeroed-sector-never-salvaged.md), and they have been refilled.

@@ -202,8 +202,12 @@ impl Transaction {
         Frame::Status("QUEUED")
     }
 
-    pub(crate) fn adds_data(&self) -> bool {
-        self.queue.as_ref().is_some_and(|queue| !queue.ops.iter().all(countersign_kv::adds_nothing))
+    /// Whether it is a write that must stay behind those that found no room, which name the keys that are `is_refused`.
+    pub(crate) fn needs_room(&self, is_refused: impl Fn(&[u8]) -> bool) -> bool {
+        let ops = self.queue.as_ref().map_or(&[][..], |queue| &queue.ops);
+        let mut keys = ops.iter().flat_map(Op::keys).chain(self.watches.keys());
+        ops.iter().any(Op::writes)
+            && (!ops.iter().all(countersign_kv::adds_nothing) || keys.any(|key| is_refused(key)))
     }
 
     pub(crate) fn first_key(&self) -> Option<&[u8]> {

@@ -161,7 +161,9 @@ impl Session {
         let Some(key) = key else { return Hearing::Unsure };
         let lane = lane_of(service, key);
         let is_full = self.bars.full(lane).is_some();
-        if self.bars.covers(lane) || (is_full && self.transaction.adds_data()) {
+        if self.bars.covers(lane)
+            || (is_full && self.transaction.needs_room(|key| self.bars.has_key(lane, key)))
+        {
             Hearing::Barred
         } else if is_full || self.bars.has(Scope::LostWatches(tag_hash(key))) {
             Hearing::Unsure

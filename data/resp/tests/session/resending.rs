@@ -253,3 +253,12 @@ fn a_watched_transaction_behind_one_that_found_no_room_fails_likewise_and_bars_i
     run_without_room(&mut world, &Failure::TagFull);
     assert_eq!(world.take_first_words().join(" "), "-TAGFULL +OK +OK +QUEUED -TAGFULL -TAGFULL");
 }
+
+#[test]
+fn so_does_one_that_only_deletes_a_refused_key() {
+    let mut world = World::new();
+    world.script("WATCH {a}1; MULTI; SET {a}1 x => +OK +OK +QUEUED");
+    world.send("EXEC; WATCH {a}2; MULTI; DEL {a}1; EXEC; DEL {a}2");
+    run_without_room(&mut world, &Failure::TagFull);
+    assert_eq!(world.take_first_words().join(" "), "-TAGFULL +OK +OK +QUEUED -TAGFULL -TAGFULL");
+}

@@ -40,7 +40,10 @@ pub fn find(tables: &Tables, version: &Version) -> io::Result<Vec<u64>> {
     for name in tables.folder.names()? {
         let Some(id) = name.strip_suffix(MARK).and_then(|id| id.parse().ok()) else { continue };
         let table = version.tables().find(|table| table.facts.id == id);
-        if table.is_some_and(|it| tables.uncached().verify(&it.facts).is_err()) {
+        // Reads may never meet the damage, as in a filter. Its mark has the next start salvage the table.
+        let verified =
+            table.map(|it| tables.uncached().verify(&it.facts).map_err(|error| tables.suspect(id, error)));
+        if verified.is_some_and(|it| it.is_err()) {
             unreadable.push(id);
         } else {
             tables.folder.remove(&name)?;

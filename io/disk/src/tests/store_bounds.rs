@@ -157,4 +157,5 @@ fn a_bad_sector_that_comes_back_with_other_contents_still_counts() {
     fs::remove_file(fault).unwrap();
     std::thread::sleep(PAST_THE_FIRST_TRY);
     assert!(store.has_bad_sector());
+    wait_until(|| !files_in(&dir.path().join("store"), ".suspect").is_empty());
 }

@@ -269,7 +269,7 @@ impl Tables {
     }
 
     /// Classifies an error in reading a table, and marks the table if it is damaged.
-    fn suspect(&self, id: u64, error: io::Error) -> io::Error {
+    pub fn suspect(&self, id: u64, error: io::Error) -> io::Error {
         super::unreadable::note(&self.folder, id, &error);
         let error = read_error(id, error);
         // If the mark is lost, the damage is merely found again.
