@@ -331,6 +331,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [A new node's copy waited for good beside a lost voter](new-disk-waits-for-good.md)
 - [`health` blamed a silent node while every node ran](new-keys-blame-silent-node.md)
 - [A node erased its disk at a rotation of its key, while a range needed it](new-voter-erases-itself.md)
+- [A release with newer rules could not have signed its own upgrade](next-rules-lose-settings.md)
 - [A transaction with no `WATCH` got nil, which redis-rs took for success](nil-drops-innocent-transaction.md)
 - [A write overtook one that got NOLOG](nolog-leaves-a-gap.md)
 - [A restart forgot that a witness had called the disk old](objections-lost-in-restart.md)

@@ -65,6 +65,8 @@ These waits include the router and the links, where the bystander's read follows
 every fault that left the cluster running, each range took a write within 512 ms. [Performance](past-performance.md#failover) has the times of
 failovers, and [the journal](injecting-faults.md#soaks) the older soaks, and a loss of power on separate machines.
 
+At `5873f61e`, 30 minutes with seed 41 on a busy machine passed too: 233 faults of 20 kinds, 39.9 million operations and 5,629 moves. The slowest request took 3.5 s.
+
 ## Drills
 
 On a busy 32-core AMD EPYC virtual machine (load average 44 to 149), with Cargo's `dev` profile and loopback links.
@@ -536,6 +538,19 @@ In it a disk was emptied, a second copy was behind, and the third was altered an
 | `outages` | 25,000 | 26 | 8 repairs did not end in time, 14 ranges served late, and 4 false reports |
 
 [The journal](simulated-outages.md#what-is-open) has the known causes.
+
+### The run before the last fixes
+
+It had 20,800 new seeds: 6,900 of `promises`, 4,700 of `liar`, 3,450 of `disks`, 2,350 of `outages`, 1,850 of `proofs`, 1,550 of `fuzz`. It followed the code from `fbbc755e` to `f25a5df5`, and the last 5,850 ran on `767055c1` or later.
+**Five failed, and none of them lost data or gave a wrong answer.** At least five more ended, as they may, with a range that waits because its only source may have been altered.
+
+| Seed | What happened | Now |
+|---|---|---|
+| `promises` 10005149 | A range stopped, after [a message for a process that had long ended](late-witness-fences-again.md) | Open. A scenario shows it |
+| `outages` 9100010 | A restart beside a down voter waited, [in a cluster with no block yet](late-approvers-record-no-new-node.md) | Fixed |
+| `outages` 9200173 | A sound node [handed over its ranges](probation-for-a-fading-cost.md) | Fixed |
+| `disks` 10005483 | A slow disk's node rightly handed over its ranges | [The check was wrong](isolation-beside-a-slow-disk.md) |
+| `promises` 10011112 | A copy rightly took a second image, since both holders had restarted | [The check was wrong](second-images.md) |
 
 ### Planted bugs
 

@@ -108,7 +108,7 @@ impl<'de> Visitor<'de> for Parts {
             RulesVersion::V1 => Default::default(),
             _ => parts.next_element()?.ok_or_else(cut_short)?,
         };
-        let has_settings = (RulesVersion::V3..=RulesVersion::V4).contains(&rules);
+        let has_settings = (RulesVersion::V3..=RulesVersion::NEWEST).contains(&rules);
         let settings = has_settings.then(|| read_settings(&extensions)).flatten();
         let extensions = if settings.is_some() { Bytes::new() } else { extensions };
         let (purgers, vouched_starts, follows, lapses_ms) = settings.unwrap_or_default();
