@@ -367,6 +367,7 @@ Each page tells who found one bug, how it showed, its cause, its fix, its test a
 - [The check of a certificate chain refused good ones, and passed bad ones](pss-chain-refused.md)
 - [Many small purges swelled the manifest](purge-pieces-memory.md)
 - [COMMAND in a full transaction stalled a router](queued-command-stalls-router.md)
+- [A rack's loss on one crowded machine fails requests](rack-loss-on-one-machine.md)
 - [A range stopped for good in or after a move](range-stops-after-move.md)
 - [A pipeline that read each key before and after writing it was refused](read-back-pipeline-refused.md)
 - [A reboot waited beside a voter whose disk had hung while it was idle](reboot-beside-idle-hung-disk.md)
