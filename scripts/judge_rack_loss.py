@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Prints the figures of one `scripts/rack-loss` run that journal/past-performance.md has targets for."""
+"""Prints the figures of one `scripts/rack-loss` run that journal/measurements/past-performance.md has targets for."""
 
 import argparse
 import json

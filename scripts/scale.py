@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Measurements of a large test cluster that `countersign dev` or `countersign host` is running.
 
-Each command acts only on the processes listed in DIR/cluster.json. docs/performance.md combines them.
+Each command acts only on the processes listed in DIR/cluster.json. docs/operate/performance.md combines them.
 """
 
 import argparse

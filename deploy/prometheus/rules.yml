@@ -1,4 +1,4 @@
-# Example alert rules. docs/monitoring.md and docs/alerts.md say what to do about each `code`.
+# Example alert rules. docs/operate/monitoring.md and docs/operate/alerts.md say what to do about each `code`.
 groups:
   - name: countersign
     rules:

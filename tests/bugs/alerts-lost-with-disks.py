@@ -1,7 +1,7 @@
 """Accusations that are in the command log vanish from `alerts` once each approver has had a new disk.
 
 Promise: "An alert stays listed for good. It counts in `health` until it has ended, or for 15 minutes after
-its last report" (docs/alerts.md).
+its last report" (docs/operate/alerts.md).
 
 Trigger: a coordinator's illegal command raises `illegal-command` (by `countersign-drill delete-range`), and a
 node reports `disk-old`. The log grows by 70 blocks. Then the approvers get an empty disk, one at a time: each

@@ -1,6 +1,6 @@
 """A node with one unreadable sector exits and restarts for ever, and is never replaced.
 
-Promise: docs/architecture.md: a lost node is declared dead after `dead_after`, and repaired with no operator.
+Promise: docs/internals/architecture.md: a lost node is declared dead after `dead_after`, and repaired with no operator.
 Trigger: one sector of one table gives EIO (bad-sector.c), and a client reads a key in it a few times a second. The node
 is restarted 5 s after each exit, as by deploy/systemd/countersign-node@.service.
 Expected: the table is salvaged and its range fetched again, or the node's copies are replaced.

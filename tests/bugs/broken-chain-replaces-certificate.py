@@ -1,4 +1,4 @@
-"""docs/clients.md: "A pair that clients could not use never replaces the one in force, and `health`
+"""docs/use/clients.md: "A pair that clients could not use never replaces the one in force, and `health`
 says why."
 
 Trigger: the authority has moved to a new intermediate. The renewed certificate is joined with last time's

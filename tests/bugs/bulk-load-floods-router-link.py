@@ -1,6 +1,6 @@
 """A bulk load that fills a router's link to the nodes gets UNKNOWN and TRYAGAIN, and is not slowed.
 
-Promise: "a bulk load or a deep pipeline is slowed and not refused" (docs/clients.md, Overload).
+Promise: "a bulk load or a deep pipeline is slowed and not refused" (docs/use/clients.md, Overload).
 Trigger: the router reaches the nodes at 100 Mbit/s, and 16 clients each pipeline 40 values of 100 KB.
 What happens: the router keeps its windows of 6 MiB for each node full, whatever the link carries. Writes time
 out in the link's queue, and their resends queue behind them. Most fail, and most of the link carries repeats.

@@ -1,7 +1,7 @@
 """A value that is altered in the leader's row cache makes its key unreadable for good, although two sound
 copies are up.
 
-Promise: "an outvoted copy is rebuilt unaided", and the first example of docs/second-opinions.md: a balance of
+Promise: "an outvoted copy is rebuilt unaided", and the first example of docs/trust/second-opinions.md: a balance of
 1000 turns into 9000 on the leader, "two say 1000, so the leader's copy is reported and rebuilt from them".
 Trigger: a value has reached the store's tables, and is then read, so that it is cached. It is changed in the
 leader's memory. No node is down.

@@ -1,6 +1,6 @@
 """`can-stop` counts on a node that has reported a bad sector, and exits whenever it meets it.
 
-Promise: docs/operating.md: `can-stop` succeeds only if every range would keep a majority.
+Promise: docs/operate/operating.md: `can-stop` succeeds only if every range would keep a majority.
 Trigger: in a cluster of three, one node has met a bad sector, and is restarted 5 s after each exit, as by systemd.
 The operator asks `can-stop` for another node, and stops it.
 Expected: `can-stop` fails, or the ranges serve on.

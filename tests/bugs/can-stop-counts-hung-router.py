@@ -1,6 +1,6 @@
 """`can-stop` counts on a router or a coordinator that hung before the command began.
 
-Promise: docs/operating.md: "`can-stop` succeeds only if ... three approvers, a coordinator and a router
+Promise: docs/operate/operating.md: "`can-stop` succeeds only if ... three approvers, a coordinator and a router
 would be left."
 Trigger: router1 hangs, or its host loses power. The operator then asks `can-stop router2`. The same for c1
 and c2.

@@ -1,11 +1,11 @@
 """`can-stop` says "safe to stop" of a node although only two approvers run, and no coordinator.
 
-Promise: docs/operating.md: "`can-stop` succeeds only if every range would keep a majority of such copies,
+Promise: docs/operate/operating.md: "`can-stop` succeeds only if every range would keep a majority of such copies,
 and three approvers, a coordinator and a router would be left."
 Trigger: two approvers and both coordinators are down. The operator asks `can-stop n1`, as before a restart or
 a rotation of its key.
 Expected: it fails. With n1 stopped in that state, nothing can be repaired or submitted, and no other node can
-restart (docs/outages.md).
+restart (docs/operate/outages.md).
 What happens: it succeeds. Each count is checked only if a process of that same role is among those named. The
 script goes on to show the cost: with n1 stopped, a second node's process dies and starts again at once, and
 its keys are not served.

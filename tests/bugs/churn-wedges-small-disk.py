@@ -1,6 +1,6 @@
 """Overwrites and deletes alone fill a small disk to its last byte, and its node waits for space for good.
 
-Promise: CHANGELOG.md: "A full node frees its space once keys are deleted"; docs/storage.md, on the margin.
+Promise: CHANGELOG.md: "A full node frees its space once keys are deleted"; docs/internals/storage.md, on the margin.
 Trigger: disks of 80 MiB, no other file, overwrites and deletes, a 6 s snapshot every 12 s, a kill every 7 s.
 SNAPSHOTS=0 and KILLS=0 leave those out. CONTROL=1 has disks of 400 MiB.
 """

@@ -1,7 +1,7 @@
 """A node that stopped cleanly cannot prove it if two approvers were replaced meanwhile, so its ranges wait
 for a down voter.
 
-Promise: with another voter down, a node that stopped cleanly serves within 2 s of its start. docs/outages.md
+Promise: with another voter down, a node that stopped cleanly serves within 2 s of its start. docs/operate/outages.md
 asks only for the answers of three approvers and of another voter. Here all four approvers are up.
 Trigger: n1 is stopped with SIGTERM, under a hold. Two approvers are replaced, one after the other, as the
 guide says. n2 fails, and n1 is started.

@@ -1,7 +1,7 @@
 """Keep_once is cut while a backup runs. The backup exits 0 without ids that were kept at its moment, and a
 resent payment applies twice.
 
-Promise: docs/backup.md: "A range keeps the ids of the backup's moment until the backup has read it,
+Promise: docs/operate/backup.md: "A range keeps the ids of the backup's moment until the backup has read it,
 however short keep_once is".
 Trigger: keep_once is 2 minutes. A payment is 12 s old at the backup's moment. Between its two shares,
 keep_once is cut to 3 s.

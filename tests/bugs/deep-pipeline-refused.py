@@ -1,4 +1,4 @@
-""" "a bulk load or a deep pipeline is slowed and not refused" (docs/clients.md, Overload).
+""" "a bulk load or a deep pipeline is slowed and not refused" (docs/use/clients.md, Overload).
 
 Trigger: none but the pipeline. In a healthy, idle cluster one connection streams postings to one tag, each
 followed by a read of the balance. The connection reads its replies as they come. Syncs are made to take at

@@ -1,7 +1,7 @@
 """Nodes on the discarded side of a fork refuse to start, even after the epoch, if the kept side replaced
 operators. They advise emptying their disks.
 
-Promise (docs/command-log.md): in a fork "reads and writes go on", and after an epoch "processes on another
+Promise (docs/trust/command-log.md): in a fork "reads and writes go on", and after an epoch "processes on another
 branch take a checkpoint".
 Trigger: a2 and a3 certify two branches. On one, which a4, n2 and n3 follow, a limit is changed. On the other,
 two operators are replaced. Operators settle it with an epoch on the second. n2, n3 and a4 then start with the

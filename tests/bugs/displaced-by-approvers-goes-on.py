@@ -1,7 +1,7 @@
 """A process that the approvers tell of another start goes on voting, and makes a majority with a lagging
 copy.
 
-Promise: docs/outages.md, "Two processes with one key": "while both run they take A's place from each other,
+Promise: docs/operate/outages.md, "Two processes with one key": "while both run they take A's place from each other,
 and lose nothing".
 Trigger: B is cut off, so A has shut it out. A's host freezes, and A is started on a new host from a snapshot
 of its disk (`draft edit --address`). That start is proved, and acknowledges a write with C. Then the new host

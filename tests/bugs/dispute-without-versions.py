@@ -1,7 +1,7 @@
 """Once both nodes that held a disputed row's versions have been replaced, the dispute cannot be listed or
 settled: the key is DISPUTED for good.
 
-Promise: `draft settle` ends any dispute. docs/second-opinions.md, Limits: "A disputed version is lost if its
+Promise: `draft settle` ends any dispute. docs/trust/second-opinions.md, Limits: "A disputed version is lost if its
 node dies ... `--set` can still put the row right."
 Trigger: a dispute opens. Before operators settle it, its two holders are lost, one after the other, and each
 is repaired around.

@@ -1,6 +1,6 @@
 """A drain that waits for a settlement gives no reason.
 
-Promise: docs/cli.md: `blocked` says why moves cannot go on.
+Promise: docs/operate/cli.md: `blocked` says why moves cannot go on.
 Trigger: a node is drained while a row of its range is in dispute.
 Expected: `wait` names the dispute, and the drain ends once that is settled.
 Happens: `wait` shows only a range to move, for ever.

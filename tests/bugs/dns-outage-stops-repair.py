@@ -1,4 +1,4 @@
-"""docs/operating.md: "Running processes outlast an outage of DNS". A lost node is repaired with
+"""docs/operate/operating.md: "Running processes outlast an outage of DNS". A lost node is repaired with
 no operator.
 
 Trigger: nine nodes have names, and approvers IP addresses. All have been running and serving. Names stop

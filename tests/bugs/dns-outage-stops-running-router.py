@@ -1,4 +1,4 @@
-"""docs/operating.md: "Running processes outlast an outage of DNS".
+"""docs/operate/operating.md: "Running processes outlast an outage of DNS".
 
 Trigger: nodes have names, as the guide advises, and approvers IP addresses. A router with four threads has
 been serving one client. Names then stop resolving, and more clients connect. Nothing restarts, and no node

@@ -1,6 +1,6 @@
 """Beside one node that its peers cannot reach, a drain never ends, and both honest coordinators are dismissed.
 
-Promise: docs/operating.md: a drain finishes. docs/alerts.md: `coordinator-idle` means that feasible work was left undone.
+Promise: docs/operate/operating.md: a drain finishes. docs/operate/alerts.md: `coordinator-idle` means that feasible work was left undone.
 Trigger: in a cluster of six, n1 loses its links to the other nodes, and n2 is drained. Four sound racks are left.
 Expected: n2's copies go to those four, as they do when n1 is simply down (CONTROL=1).
 Got: n1 still counts in the fair shares, so the four reach their caps, which a drain may not pass once the range has

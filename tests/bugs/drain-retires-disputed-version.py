@@ -1,7 +1,7 @@
 """A drain and a retirement take away the only right version of a disputed row, with no warning, if its node
 had been repaired around.
 
-Promise: docs/second-opinions.md ("no drain takes a version away"; "A disputed version
+Promise: docs/trust/second-opinions.md ("no drain takes a version away"; "A disputed version
 is lost with its node's disk").
 Trigger: the node with the right version is stopped for longer than dead_after, and returns. It is then
 drained and retired.

@@ -1,6 +1,6 @@
 """A drain takes away the only right version of a disputed row, if another voter was away when it began.
 
-Promise: docs/second-opinions.md: "The range's moves wait, apart from repairs, so that no drain takes a
+Promise: docs/trust/second-opinions.md: "The range's moves wait, apart from repairs, so that no drain takes a
 version away."
 Trigger: the third voter is down under a hold, and a value is altered in B's memory, so a dispute opens
 between A and B. A, which has the right value, is drained. The third voter misses more than is kept, and

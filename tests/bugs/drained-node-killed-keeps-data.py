@@ -1,6 +1,6 @@
 """A drained node that is killed or powered off as soon as `wait` ends never erases its data.
 
-Promise: docs/operating.md ("so start it once if it was not running").
+Promise: docs/operate/operating.md ("so start it once if it was not running").
 Trigger: drain, wait, SIGKILL, retire, start once.
 What happens: it exits with 1, as "its own map does not show it drained"; a retired node cannot fetch the
 blocks that it lacks.

@@ -2,7 +2,7 @@
 up.
 
 Promise: honest work raises no `drift` report, and a crash alone blames nobody. `drift` says that a
-coordinator steered copies, and tells operators to replace its key (docs/alerts.md).
+coordinator steered copies, and tells operators to replace its key (docs/operate/alerts.md).
 
 Trigger: a4 is down while operators add a node and it takes its share of copies. Then a4 starts again.
 

@@ -1,6 +1,6 @@
 """With one voter lost for good and another's disk replaced, every command that the tools advise is refused.
 
-Promise: docs/outages.md: on an empty, damaged or old disk, "the range serves again when C returns, or after a
+Promise: docs/operate/outages.md: on an empty, damaged or old disk, "the range serves again when C returns, or after a
 rebuild". `status` says "sign a rebuild", and `draft vouch` says "for one that is lost for good there is
 `draft rebuild`".
 Trigger: one voter is lost for good, and a second restarts on an empty disk before the repair. The third is sound.

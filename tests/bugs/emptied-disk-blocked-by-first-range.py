@@ -1,6 +1,6 @@
 """An emptied disk is refilled for none of its ranges, while one of them waits for a voter that is down.
 
-Promise: docs/processes.md: a range that cannot commit does not stop its node's other ranges. docs/promises.md: an
+Promise: docs/internals/processes.md: a range that cannot commit does not stop its node's other ranges. docs/trust/promises.md: an
 empty disk is refilled unaided.
 Trigger: the cluster began with one range, which has since split, and its parts have spread over the nodes. A voter of
 the first range gets a new disk while another voter of that range is down.

@@ -1,6 +1,6 @@
 """A range that operators sign to begin EMPTY begins with a long-replaced copy, and serves its old values.
 
-Promise: docs/operating.md: with `--allow empty` the keys "begin empty, so that you can restore them".
+Promise: docs/operate/operating.md: with `--allow empty` the keys "begin empty, so that you can restore them".
 Trigger: a node dies, and its range is repaired without it. Writes go on, and a backup is taken. All three voters
 are then lost, and the first node is started again. No majority is left to tell its copy that it is out.
 Expected: the keys are empty, as the draft says, and the restore brings back the backup's values.

@@ -1,7 +1,7 @@
 """After an epoch that voids some splits, the map lacks ranges for good: they are never repaired, and one
 more loss stops their keys.
 
-Promise: docs/command-log.md admits this only for "a range that replaced most of its copies" on the discarded
+Promise: docs/trust/command-log.md admits this only for "a range that replaced most of its copies" on the discarded
 branch. Here no copy ever moves on that branch.
 Trigger: two approvers fail, and operators draft an epoch. While they sign, one approver comes back, and a
 growing range splits by itself a few times. Operators submit the epoch. Later a node is added, and one is lost

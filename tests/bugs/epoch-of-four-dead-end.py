@@ -2,7 +2,7 @@
 nothing can go on.
 
 Promise: "Keep one old approver, or copy its data folder to a new one. [...] If no approver keeps its key,
-restart the other processes with the new charter file" (docs/command-log.md). `submit` updates the charter
+restart the other processes with the new charter file" (docs/trust/command-log.md). `submit` updates the charter
 file, and is safe to repeat.
 
 Trigger: `draft epoch --retire a1 a2 a3 a4 --add ...`, as after a theft of all their keys; sign; submit. Then

@@ -1,7 +1,7 @@
 """An epoch that leaves splits behind makes the log give out their range ids again, and saved keys vanish.
 
 Promise: an epoch "loses no write"; a range that the map does not catch up with "keeps its data and gives no
-wrong answer" (docs/command-log.md).
+wrong answer" (docs/trust/command-log.md).
 
 Trigger, with honest members only. Two approvers go down, and operators draft and sign an epoch as the guide
 says. Before it is submitted the two come back, so the log goes on, and ranges split (here by `draft split`;

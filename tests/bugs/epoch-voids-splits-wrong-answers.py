@@ -1,7 +1,7 @@
 """After an epoch that voids two splits of one range, a merge takes over the keys of a range that the map has
 forgotten: reads give old values.
 
-Promise: an epoch "loses no write". docs/command-log.md says even of a range that moved on the discarded
+Promise: an epoch "loses no write". docs/trust/command-log.md says even of a range that moved on the discarded
 branch that it "keeps its data and gives no wrong answer".
 Trigger: two approvers and the coordinators' hosts fail at different times. Operators draft an epoch, as the
 guide says. While they sign, one of the approvers comes back, and the log goes on: a range splits, the new

@@ -1,7 +1,7 @@
 """After an epoch that keeps a discarded change of operators, `audit` fails for good, and blames every
 approver.
 
-Promise (docs/command-log.md): "An epoch keeps the amendments of the blocks that it discards ... and the
+Promise (docs/trust/command-log.md): "An epoch keeps the amendments of the blocks that it discards ... and the
 operators of the last one sign."
 Trigger: a1 is down while one operator is replaced. The other three approvers are lost. Today's operators, the
 new one among them, sign an epoch on a1's log.

@@ -2,7 +2,7 @@
 is behind.
 
 Promise: the log goes on while three approvers run, and a lost node is repaired with no operator. Where dates
-are behind the log's time, it "runs at half speed" (docs/command-log.md); "the approver with the earliest date
+are behind the log's time, it "runs at half speed" (docs/trust/command-log.md); "the approver with the earliest date
 can always get a block accepted" (control/approver/src/clock.rs).
 
 Trigger: a3 and a4 are down for 75 s, and start again with a date that is an hour behind. All four now run and

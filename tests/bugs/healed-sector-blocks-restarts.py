@@ -1,6 +1,6 @@
 """A sector that can be read again still counts as bad, so `can-stop` refuses the restart that would clear it.
 
-Promise: docs/storage.md: an I/O error "may pass". `wait` ends, and ranges are whole, once copies are well.
+Promise: docs/internals/storage.md: an I/O error "may pass". `wait` ends, and ranges are whole, once copies are well.
 Trigger: on two of three nodes (NODES) one sector gives EIO across one restart, and can then be read again.
 Expected: the ranges are whole again, or `can-stop` at least lets one of those nodes be restarted.
 Got: every range stays short of copies, `wait` never ends, and `can-stop` refuses every node.

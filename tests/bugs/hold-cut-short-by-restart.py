@@ -1,7 +1,7 @@
 """A maintenance hold ends early if approvers restart while their dates are ahead.
 
 Promise: "If all their dates jump ahead together, budgets and rest times end early. [...] Deaths and
-maintenance holds go by steady clocks, and are not affected" (docs/command-log.md).
+maintenance holds go by steady clocks, and are not affected" (docs/trust/command-log.md).
 
 Trigger: operators hold n1 for an hour and stop it. The approvers' dates jump two hours ahead, and the
 approvers restart one at a time.

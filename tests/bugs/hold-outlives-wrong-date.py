@@ -2,7 +2,7 @@
 date.
 
 Promise: a lost node is declared dead after `dead_after` and repaired with no operator. "Deaths and
-maintenance holds go by steady clocks, and are not affected" by dates (docs/command-log.md).
+maintenance holds go by steady clocks, and are not affected" by dates (docs/trust/command-log.md).
 
 Trigger: operators hold n1 for 3 s, and the hold runs out. Later a3 and a4 restart, one after the other, with
 a date that is a day behind, as a machine's is until its time service runs. Each date is corrected 2 s after

@@ -1,4 +1,4 @@
-"""No flood stops the log or the alerts. docs/processes.md: connections that have proved no key are
+"""No flood stops the log or the alerts. docs/internals/processes.md: connections that have proved no key are
 few and short-lived.
 
 Trigger: 1,100 connections to each approver's port, which send nothing. Each has its own address, and is made

@@ -1,7 +1,7 @@
 """An idle node that holds real amounts of data never notices that its log has hung, so a reboot of another voter
 stops their ranges until operators vouch.
 
-Promise: docs/outages.md: "A node whose disk hangs falls silent within about 2 s, even if no client writes, since
+Promise: docs/operate/outages.md: "A node whose disk hangs falls silent within about 2 s, even if no client writes, since
 comparisons of copies do", and a reboot a second or more after the other voter failed serves within 2 s.
 Trigger: as `reboot-beside-idle-hung-disk`, but the range holds 60 MB. n3's log hangs, no client writes for 15 s,
 and n1 reboots.

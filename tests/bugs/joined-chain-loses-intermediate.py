@@ -1,4 +1,4 @@
-"""docs/clients.md: "A pair that clients could not use never replaces the one in force, and `health`
+"""docs/use/clients.md: "A pair that clients could not use never replaces the one in force, and `health`
 says why."
 
 Trigger: the renewed certificate's file has no line break at its end, and is joined with its intermediate by

@@ -1,4 +1,4 @@
-"""Operators' steps from docs/operating.md, for a `dev` cluster of the kit."""
+"""Operators' steps from docs/operate/operating.md, for a `dev` cluster of the kit."""
 
 import glob
 import subprocess

@@ -1,6 +1,6 @@
 """A node that was away for a day after an epoch never learns of it, and stays dead.
 
-Promise: a process that has missed a lapsed epoch takes it "from two approvers or two nodes" (docs/command-log.md), and
+Promise: a process that has missed a lapsed epoch takes it "from two approvers or two nodes" (docs/trust/command-log.md), and
 returning nodes are revived.
 Trigger: operators replace three approvers by an epoch, and the log goes on while they sign. n4 stops before they submit, and
 returns with the charter file that it had, once the epoch has lapsed. The draft's date is put back so as not to wait a day. The

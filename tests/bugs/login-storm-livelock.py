@@ -2,7 +2,7 @@
 
 Trigger: 3,000 clients with the right password connect over TLS at once, as pools do when a router has
 restarted. Like redis-py, each gives up after 5 s, and tries again. The router has one thread, which is the
-default on the four cores that docs/operating.md plans for, and an RSA key of 4,096 bits (KIND=rsa2048
+default on the four cores that docs/operate/operating.md plans for, and an RSA key of 4,096 bits (KIND=rsa2048
 CLIENTS=6000 does as well). Expected: some log in each second, and all within 90 s.
 What happens: next to none ever logs in, nor does a lone newcomer, and `health` shows only `router-full`,
 after a while. A client's second message waits behind every other client's first, and the router goes on

@@ -1,6 +1,6 @@
 """With one approver left whose last block bears a replaced key, an epoch can be drafted but never submitted.
 
-Promise: an epoch with one surviving approver restarts the log. docs/command-log.md: "If only one is
+Promise: an epoch with one surviving approver restarts the log. docs/trust/command-log.md: "If only one is
 left, and the last block bears a replaced key, `--branch NAME` takes its log on your word."
 Trigger: a4 is lost. a2's key is revoked, in a block that a1, a2 and a3 sign. Then a2 and a3 are lost.
 Operators draft and sign an epoch with `--branch a1`.

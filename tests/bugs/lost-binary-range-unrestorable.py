@@ -1,6 +1,6 @@
 """A lost range whose bounds are binary keys cannot be restored, and the bounds as the tools print them restore other keys.
 
-Promise: a range that has lost every copy begins again empty "so that you can restore" its keys (docs/operating.md).
+Promise: a range that has lost every copy begins again empty "so that you can restore" its keys (docs/operate/operating.md).
 Binary keys and split keys are supported.
 Trigger: keys are `id:` and a big-endian number, so the range's bounds hold a zero byte. `--start` and `--end` take only raw
 bytes, and an argument cannot hold a zero. The `\\xNN` spelling of `review --json` and `status` is taken literally.

@@ -1,6 +1,6 @@
 """A merge during a backup expires the upper range's ONCE ids before the backup has read them.
 
-Promise: docs/backup.md: "A range keeps the ids of the backup's moment until the backup has read it, however
+Promise: docs/operate/backup.md: "A range keeps the ids of the backup's moment until the backup has read it, however
 short `keep_once` is", so after a restore a resent payment gets its first reply.
 Trigger: keep_once is 10 s. The upper of two ranges has had an outage. A payment is made in it, and a backup
 begins. Then the lower range has an outage, and the two merge before the backup has read them.

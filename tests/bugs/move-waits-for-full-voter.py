@@ -1,6 +1,6 @@
 """A move never ends in a range that has a voter with a full disk, and that voter can then not be drained.
 
-Promise: drains finish under load and docs/alerts.md advises moving copies for `disk-full`.
+Promise: drains finish under load and docs/operate/alerts.md advises moving copies for `disk-full`.
 Trigger: n1's disk fills up while clients write. A move of one of its fellow voters is ordered: here by a
 drain of n2, but a new node, a split or balancing would do. Then operators drain n1.
 Expected: both drains end.

@@ -1,6 +1,6 @@
 """A move never ends if its third voter hears the source, but not the other voter or the destination.
 
-Promise: docs/operating.md: a drain finishes. docs/rules.md: a stalled voter leaves in the source's place.
+Promise: docs/operate/operating.md: a drain finishes. docs/trust/rules.md: a stalled voter leaves in the source's place.
 Trigger: n1 loses its links to every node but n2, and n2 is drained.
 Expected: n2 or n1 leaves each range that they share, as when n1 is cut off from n2 as well (CONTROL=1).
 Got: each range on both n1 and n2 stays joint for as long as the cut lasts. Only a leader gathers consents, the source

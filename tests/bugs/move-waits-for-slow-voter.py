@@ -1,6 +1,6 @@
 """A move never ends beside a third voter that answers pings but cannot keep up, and that voter is never replaced.
 
-Promise: docs/operating.md: a drain finishes under load. docs/rules.md: a stalled voter leaves in the source's place.
+Promise: docs/operate/operating.md: a drain finishes under load. docs/trust/rules.md: a stalled voter leaves in the source's place.
 Trigger: each read of one follower's disk takes 100 ms (slow-reads.c), while a client increments uncached keys.
 Another follower is drained.
 Expected: the drain ends, as with CONTROL=1, where no disk is slow.

@@ -1,6 +1,6 @@
 """A voter that stalls while its range is moving another copy is never replaced, and the move never ends.
 
-Promise: docs/rules.md: a copy is repaired if "a majority of the voters say that it is stalled", and a failed
+Promise: docs/trust/rules.md: a copy is repaired if "a majority of the voters say that it is stalled", and a failed
 copy goes first.
 Trigger: one node, n1, loses its links to the other nodes, but still reaches the approvers, so it is never
 declared dead. Within twice `dead_after` of that (two minutes by default), a move of one of its fellow voters

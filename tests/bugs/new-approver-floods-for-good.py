@@ -2,7 +2,7 @@
 blocks are refused.
 
 Promise: an approver can be replaced; a notice that "repeats with no such cause" means that the named key is
-stolen (docs/alerts.md); "a quiet log gets an empty block every 5 s".
+stolen (docs/operate/alerts.md); "a quiet log gets an empty block every 5 s".
 
 Trigger: some drills have left accusations, which the log holds. The log grows by 70 blocks. Operators replace
 a1 by a5.

@@ -3,7 +3,7 @@
 Trigger: a node is stopped and backed up, and started again while the approvers are down, which is allowed. Its
 fellow voters record that start. It acknowledges writes, and is later put back from the backup, with one voter
 down.
-Expected (docs/outages.md): a witness names a start that the disk does not know, so the node reports
+Expected (docs/operate/outages.md): a witness names a start that the disk does not know, so the node reports
 `disk-old` and waits for every voter, whatever operators sign. CONTROL=1 keeps the approvers up, and that is
 what happens. Happens: the witness's answer only withholds the proof. `status` shows WAITING, `health` advises
 a vouch, no alert says that the disk is old, the vouch covers it, and GET returns the value from before an

@@ -1,4 +1,4 @@
-"""docs/clients.md: "A range remembers the writes of 256 such threads and embedded clients, so keep a
+"""docs/use/clients.md: "A range remembers the writes of 256 such threads and embedded clients, so keep a
 cluster's total below that." On SIGTERM a node hands over and no request fails. A pipeline is
 slowed and not refused.
 

@@ -1,6 +1,6 @@
 """A copy whose disk was once full for a moment keeps none of the rows that it later gives up.
 
-Promise: docs/second-opinions.md: when a copy is rebuilt, `kept` lists the rows that it gave up, for `delete_after`.
+Promise: docs/trust/second-opinions.md: when a copy is rebuilt, `kept` lists the rows that it gave up, for `delete_after`.
 Trigger: another file fills a follower's disk for a few seconds, and is deleted. The follower catches up. Later, with
 plenty of room, one value is altered in its memory, and it is outvoted and rebuilt.
 Expected: `kept` lists its version of that row, and only that row is replaced.

@@ -1,4 +1,4 @@
-"""When a command fails, commands for other tags go on (docs/commands.md), and only ranges that lack a majority stop.
+"""When a command fails, commands for other tags go on (docs/use/commands.md), and only ranges that lack a majority stop.
 
 Trigger: one range has no majority. A pipeline has one GET for it, and then 50,000 SETs for sound ranges.
 Expected: the GET gets TRYAGAIN, and every SET OK.

@@ -1,7 +1,7 @@
 """When one copy alone has a range's data, `alerts` calls the data safe, and advises revoking the node that
 it names.
 
-Promise: each alert says "whether data is safe and what to do next". docs/second-opinions.md: the remedy is
+Promise: each alert says "whether data is safe and what to do next". docs/trust/second-opinions.md: the remedy is
 a second copy or `draft vouch`, and `health` sends operators to "the source that `countersign alerts`
 names".
 Trigger: two voters restart on empty disks, and need an image.

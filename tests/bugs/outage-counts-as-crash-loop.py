@@ -1,7 +1,7 @@
 """A long outage of the network is held against a sound node, which short pauses then get replaced.
 
-Promise: docs/storage.md: a node is replaced if "the process keeps failing soon after each start", "once it has been
-away for twice `dead_after` more than it has run". docs/architecture.md: a silence under `dead_after` moves nothing.
+Promise: docs/internals/storage.md: a node is replaced if "the process keeps failing soon after each start", "once it has been
+away for twice `dead_after` more than it has run". docs/internals/architecture.md: a silence under `dead_after` moves nothing.
 Trigger: the whole network is down for 60 s, and no one dies of it. Afterwards one node restarts three times, 3 s
 down and 7 s up. `dead_after` is 10 s.
 Expected: nothing moves.

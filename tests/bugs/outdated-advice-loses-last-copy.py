@@ -1,6 +1,6 @@
 """The slip `outdated` advises giving up a node that has another range's only copy, and following it loses that range.
 
-Promise: docs/operating.md: a rebuild "makes a new range from the best surviving copy of each range".
+Promise: docs/operate/operating.md: a rebuild "makes a new range from the best surviving copy of each range".
 Trigger: nodes X and P die. One range of X is repaired without it, and another, which has both, cannot be. The other
 nodes are lost, and X is started again, so that the first range's repair to X is open.
 Expected: the advice keeps X's good copy, or says that X has one.

@@ -1,6 +1,6 @@
 """In an outage, a pipeline of some hundred commands is answered nearly a second past the promised 4 s.
 
-Promise: docs/commands.md: "Every command is answered within 4 s, if only with an error". Stock clients resend after 5 s.
+Promise: docs/use/commands.md: "Every command is answered within 4 s, if only with an error". Stock clients resend after 5 s.
 Trigger: one range has no majority. A client pipelines commands for it that each need a round trip, such as `RANGE` and
 `INCR` by turns, and among them commands for a range that serves. Nothing is overloaded.
 Expected: every reply within 4 s, as in the previous release, and with CONTROL=1, which sends only 20 such groups.

@@ -1,4 +1,4 @@
-"""docs/cli.md: the program "refuses a key file that others can read".
+"""docs/operate/cli.md: the program "refuses a key file that others can read".
 
 Trigger: the router's and the console's --tls-key has mode 644, as a copy under the usual umask does.
 Expected: each refuses to start. What happens: both serve, and neither says anything.

@@ -1,6 +1,6 @@
 """The manual's "draft the same rebuild again" names the lost racks' new nodes, and advises stopping them.
 
-Promise: docs/operating.md: "When you are ready to restore its keys, draft the same rebuild again with
+Promise: docs/operate/operating.md: "When you are ready to restore its keys, draft the same rebuild again with
 `--allow empty`", after its own `draft rebuild --rack ...`.
 Trigger: three racks are lost and rebuilt around, and a range has no copy left. The racks get new nodes with new
 names. Operators then draft the same rebuild again.

@@ -1,7 +1,7 @@
 """With three copies, `draft rebuild` accepts a survivor whose disk is empty. The range then never serves,
 and nothing gets its keys back in use.
 
-Promise: docs/operating.md (a rebuild "makes a new range from each surviving copy"; `possible-data-loss`
+Promise: docs/operate/operating.md (a rebuild "makes a new range from each surviving copy"; `possible-data-loss`
 says that "the range serves again").
 Trigger: two nodes are down, and the third returns with a new disk. Operators follow `draft vouch`'s advice,
 and rebuild.

@@ -1,7 +1,7 @@
 """With three copies and a move under way, `draft rebuild` never considers the move's destination, although
 it alone has the latest writes.
 
-Promise: docs/operating.md: "Writes that had reached only the two lost copies are gone. ... A range in the
+Promise: docs/operate/operating.md: "Writes that had reached only the two lost copies are gone. ... A range in the
 middle of a move has four copies, and is rebuilt too if it has lost two."
 Trigger: voter B is stopped for maintenance, under a hold. Voter C is drained, so its copy moves to D. D
 becomes a voter, and takes part in every write, but the move cannot end without B. A and C are then lost, and

@@ -1,6 +1,6 @@
 """`draft rebuild` builds on the stale one of two surviving copies, and destroys the current one.
 
-Promise: docs/operating.md, "Rebuild from the surviving copies": only writes "that had reached only the
+Promise: docs/operate/operating.md, "Rebuild from the surviving copies": only writes "that had reached only the
 lost copies are gone".
 Trigger: five copies. One node is stopped for maintenance, under a hold, and misses some writes. Three other
 nodes are lost for good. The held node is started again, so two copies survive: one that has every write, and

@@ -1,6 +1,6 @@
 """`draft rebuild` takes a lost node's name or rack for its live successor, if the lost node has no copy left.
 
-Promise: `draft rebuild --rack A --rack B` retires the lost nodes, and brings back their ranges (docs/operating.md).
+Promise: `draft rebuild --rack A --rack B` retires the lost nodes, and brings back their ranges (docs/operate/operating.md).
 Trigger: two racks are lost, and each node is replaced under its old name. One of the lost nodes held no copy of a stopped range.
 Expected: the rebuild leaves the successors alone.
 Got: it retires a healthy successor with no --allow.

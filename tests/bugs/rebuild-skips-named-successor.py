@@ -1,6 +1,6 @@
 """`draft rebuild` silently leaves out a lost node that it was given, if a retired node once had its name.
 
-Promise: docs/operating.md: a rebuild retires the nodes that it is given, and brings back their ranges.
+Promise: docs/operate/operating.md: a rebuild retires the nodes that it is given, and brings back their ranges.
 Trigger: n1 was replaced under its own name, and all was repaired. Later n1 is lost under a hold, so it is not called dead.
 n2 and n3 are lost too, and operators draft `rebuild n1 n2 n3`.
 Expected: R1 refuses until n1 is dead.

@@ -1,6 +1,6 @@
 """`draft rebuild` calls a lost range alive, and tells operators to wait for a map that will never catch up.
 
-Promise: docs/operating.md: the slip `alive` means that a node holds the range in a state that "has a
+Promise: docs/operate/operating.md: the slip `alive` means that a node holds the range in a state that "has a
 majority. Wait a minute", and allowing it loses "writes that the live range takes".
 Trigger: a range moves a copy from C to D. The voter A stops while D is a learner, and so misses D's
 promotion. The move then rests at its joint step. B and D are lost for good, and A comes back.

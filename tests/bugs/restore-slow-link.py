@@ -1,7 +1,7 @@
 """A restore from a machine with a slow link fills that link with resends, and never ends.
 
 Promise: only "a range that cannot be read for two minutes" stops a backup, and a restore goes on "from any
-machine" (docs/backup.md).
+machine" (docs/operate/backup.md).
 Trigger: the link carries 10 Mbit/s, so the 8 batches of 512 KiB that are in flight take over 3 s.
 Expected: 24 MB are restored in about 20 s.
 What happens: each batch times out in the link's queue, and is queued again behind its own copies. After two

@@ -1,7 +1,7 @@
 """`draft rebuild` advises retiring the very node that waiting copies need, and `draft retire` gives no warning.
 
-Promise: docs/operating.md: drafts stop at a likely slip, such as "a change that would cut off a range's majority".
-docs/outages.md: while copies wait after a power cut, "the best remedy is to bring the machine back".
+Promise: docs/operate/operating.md: drafts stop at a likely slip, such as "a change that would cut off a range's majority".
+docs/operate/outages.md: while copies wait after a power cut, "the best remedy is to bring the machine back".
 Trigger: a power cut, after which one machine stays dark. `health` leads with `no-majority`, and names
 `draft rebuild`. That fails with "name every lost node, or use `draft retire`", and never mentions `draft vouch`.
 Expected: the retirement stops at a slip, or at least warns, since it cannot be undone and ranges wait for that node.

@@ -1,7 +1,7 @@
 """A drained node that was not running when it was retired never erases its data, if its host has the current
 charter file.
 
-Promise: docs/operating.md, "Retire a rack": "A drained node erases its data when it finds itself retired,
+Promise: docs/operate/operating.md, "Retire a rack": "A drained node erases its data when it finds itself retired,
 so start it once if it was not running." The same guide says to copy the charter file to every host, and its
 `start` does so before every start.
 Trigger: drain a node, wait, stop it, retire it, and start it once.

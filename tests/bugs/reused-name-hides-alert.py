@@ -1,7 +1,7 @@
 """After a process is replaced by one with the same name, its successor's alerts are hidden, or shown as ended.
 
 Promise: an alert is `ended` only once the culprit's key is replaced or it is retired; every report is listed, and
-counts in `health` for 15 minutes (docs/alerts.md). The charter lets a retired member's name be used again.
+counts in `health` for 15 minutes (docs/operate/alerts.md). The charter lets a retired member's name be used again.
 Trigger: n4's disk is emptied (`disk-old`). It is then replaced by a new n4, whose disk is emptied too.
 CONTROL=1: the successor is named n5.
 """

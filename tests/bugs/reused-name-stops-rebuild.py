@@ -1,6 +1,6 @@
 """Once lost nodes have been replaced by new ones with the same names, `draft rebuild` cannot name the lost ones.
 
-Promise: `draft rebuild` brings back the ranges that lost their majority (docs/operating.md). It takes retired nodes too.
+Promise: `draft rebuild` brings back the ranges that lost their majority (docs/operate/operating.md). It takes retired nodes too.
 Trigger: two racks are lost, and each dead node is replaced (`draft replace n1 n1.toml`) under its old name and rack.
 CONTROL=1: the successors get new names.
 """

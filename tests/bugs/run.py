@@ -1,4 +1,4 @@
-"""Runs scripts that each show one bug on real processes. docs/testing.md says what they need.
+"""Runs scripts that each show one bug on real processes. docs/internals/testing.md says what they need.
 
 A script that open.txt lists is expected to fail, and no outcome of it fails the run, since timing decides some.
 """

@@ -1,6 +1,6 @@
 """One `400 RequestTimeout` from S3 stops a backup at once.
 
-Promise: "A request that fails is repeated for two minutes" (docs/backup.md).
+Promise: "A request that fails is repeated for two minutes" (docs/operate/backup.md).
 Trigger: one upload of a part gets Amazon's answer to a body that stalled for some seconds. Its SDKs repeat that.
 CONTROL=1: the same upload gets `503 SlowDown`.
 """

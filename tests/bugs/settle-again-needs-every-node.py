@@ -1,6 +1,6 @@
 """`submit` fails for a settlement of which a ruling has ended already, while any node is down.
 
-Promise: docs/operating.md: `submit` returns once the change is in force, and is safe to repeat.
+Promise: docs/operate/operating.md: `submit` returns once the change is in force, and is safe to repeat.
 Trigger: a settlement is in force, and is submitted again while the range's third voter is still down.
 Expected: "these disputes had ended already".
 Happens: "n3 did not answer; submit it again when they do", and exit 1.

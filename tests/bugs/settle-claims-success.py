@@ -1,6 +1,6 @@
 """`submit` of a settlement prints "the disputes have ended" and exits 0, although no copy took it.
 
-Promise: `submit` returns once the change is in force (docs/operating.md).
+Promise: `submit` returns once the change is in force (docs/operate/operating.md).
 Trigger: the range has no majority while `submit` runs, and the last node that lists the dispute then stops.
 CONTROL=1: that node keeps running, and `submit` fails.
 """

@@ -4,7 +4,7 @@ stays DISPUTED.
 Promise: `draft settle` ends any dispute.
 Trigger: a voter is lost, a value is altered in another's memory, and a dispute opens. The range is repaired,
 as usual after `dead_after`. The new copy has no version of the row, and here is the range's usual leader, as
-it is for one range in three. Operators settle as docs/second-opinions.md says.
+it is for one range in three. Operators settle as docs/trust/second-opinions.md says.
 Expected: `submit` ends the dispute, and GET gives the chosen value.
 What happens: `submit` sends the settlement only to nodes that show a version, and only the leader can log it.
 It fails after `--within` with "some copies have yet to take it: check that `countersign locate` shows a

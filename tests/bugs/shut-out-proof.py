@@ -2,7 +2,7 @@
 
 Trigger: the link between the followers A and C is down, so A has shut C out. The leader L, whose disk is slow
 for a few milliseconds, acknowledges a write that A and C have synced. Then L's process crashes, C goes down,
-and A's machine reboots with its disk's last write lost (the drive cache of docs/outages.md). Only that one
+and A's machine reboots with its disk's last write lost (the drive cache of docs/operate/outages.md). Only that one
 disk is at fault.
 Expected: GET gives the new value, or TRYAGAIN until C returns. CONTROL=1 leaves L's disk fast, and gives the
 new value. A leader that waits for its own sync does not acknowledge the write at all. Then either value is

@@ -1,6 +1,6 @@
 """A leader whose disk reads slowly goes on leading, while its clients' requests fail.
 
-Promise: docs/architecture.md: a node hands over all its ranges "when requests have lately waited there for 10 ms on
+Promise: docs/internals/architecture.md: a node hands over all its ranges "when requests have lately waited there for 10 ms on
 average, and four times as long as at its peers".
 Trigger: each read of the leader's disk takes 300 ms, as on a failing or throttled disk (slow-reads.c), while clients
 read 200 uncached keys a second and write a few.

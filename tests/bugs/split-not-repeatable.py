@@ -1,6 +1,6 @@
 """A repeated `submit` of a split that the log holds fails, and says to draft it again.
 
-Promise: "`submit FILE` returns once the change is in the command log ... It is safe to repeat" (docs/operating.md).
+Promise: "`submit FILE` returns once the change is in the command log ... It is safe to repeat" (docs/operate/operating.md).
 Trigger: the split is still under way, here because two voters are paused. A quick repeat in a calm cluster also meets it.
 CONTROL=1: the split has ended.
 """

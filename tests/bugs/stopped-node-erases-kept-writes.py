@@ -1,7 +1,7 @@
 """A drained node that is stopped before its retirement erases the dropped writes that it keeps, with no `kept` slip.
 
 Promise: "Retiring one that keeps dropped writes needs `--allow kept`" (CHANGELOG); a node "keeps them until you
-confirm its retirement" (docs/second-opinions.md).
+confirm its retirement" (docs/trust/second-opinions.md).
 Trigger: the drained node is not running (and so is declared dead) when it is retired. It is then started once, as
 the guide says.
 CONTROL=1: the node runs, and the draft stops with the slip.

@@ -1,4 +1,4 @@
-"""A tag gets TAGFULL above four times range_bytes. docs/ledgers.md: "Deleting old records makes room too."
+"""A tag gets TAGFULL above four times range_bytes. docs/use/ledgers.md: "Deleting old records makes room too."
 
 Trigger: a tag is filled until it gets TAGFULL (range_bytes is 32 MiB). A client deletes one record, and 2.4 s
 later the oldest 40% of them. So the second delete comes while the leader is measuring the tag because of the

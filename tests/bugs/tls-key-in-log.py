@@ -1,4 +1,4 @@
-"""No log line holds a secret. docs/threat-model.md: an observer's key reads only the log, alerts and
+"""No log line holds a secret. docs/trust/threat-model.md: an observer's key reads only the log, alerts and
 status.
 
 Trigger: a renewed TLS key is saved on one line, as `echo $KEY >tls.key` or a paste from a secrets store does,

@@ -1,6 +1,6 @@
 """A table that an earlier release wrote out of order stops its node at each merge, for good.
 
-Promise: an altered copy is rebuilt unaided. docs/storage.md: a damaged table is salvaged at the next start.
+Promise: an altered copy is rebuilt unaided. docs/internals/storage.md: a damaged table is salvaged at the next start.
 Trigger: one key in a stopped node's table is altered under a valid checksum, as when it flipped in the memory of an earlier
 release. Clients then overwrite keys, and the node is restarted at each exit.
 Expected: the node exits once at most, and is refilled.

@@ -1,6 +1,6 @@
 """`draft vouch` fails at once while the approvers are starting, where other drafts wait.
 
-Promise: docs/outages.md: after a power cut, `draft vouch` ends the wait of ranges that have no proof.
+Promise: docs/operate/outages.md: after a power cut, `draft vouch` ends the wait of ranges that have no proof.
 Trigger: every approver has just restarted, and one node is dark, so that they go on listening for it.
 Expected: the draft waits for them, and then says whether any range needs it.
 Happens: "the approvers have just started or resumed".

@@ -1,6 +1,6 @@
 """A WATCH does not survive a move if the new copy comes to lead.
 
-Promise: docs/commands.md says that a WATCH survives a move.
+Promise: docs/use/commands.md says that a WATCH survives a move.
 Trigger: in an idle cluster, one key of each range is watched, and a node is drained. Nothing is written.
 Expected: every EXEC runs. Got: it aborts in each range that the move's destination now leads.
 CONTROL=1 drains no node.

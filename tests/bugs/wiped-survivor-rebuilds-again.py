@@ -1,7 +1,7 @@
 """A node that was once a rebuild's survivor makes the range anew, empty and "whole", whenever it starts with
 a new disk. `draft rebuild` then takes it with no slip.
 
-Promise: "never takes an empty copy for whole", docs/operating.md (`empty` stops the
+Promise: "never takes an empty copy for whole", docs/operate/operating.md (`empty` stops the
 draft).
 Trigger: a range is rebuilt and has not moved or split since. Later its old survivor gets a new disk while the
 other two voters are down.

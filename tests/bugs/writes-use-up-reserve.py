@@ -2,7 +2,7 @@
 deletes cannot free them.
 
 Promise: below the margin a node takes only deletes and reads, deleted rows free their space and
-docs/storage.md on full disks.
+docs/internals/storage.md on full disks.
 Trigger: three nodes, each on its own small file system, and a bulk load that goes on until it gets DISKFULL.
 No fault.
 Expected: reads and deletes work, and once every key is deleted, writes are taken again.

@@ -1,4 +1,4 @@
-"""What each command does to one tag, as docs/commands.md says."""
+"""What each command does to one tag, as docs/use/commands.md says."""
 
 from typing import Any, TypeAlias
 

@@ -9,10 +9,16 @@ fn root() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../..")
 }
 
+fn pages_under(path: PathBuf) -> Vec<PathBuf> {
+    match path.read_dir() {
+        Ok(entries) => entries.flat_map(|entry| pages_under(entry.unwrap().path())).collect(),
+        Err(_) => Vec::from_iter(path.extension().is_some_and(|it| it == "md").then_some(path)),
+    }
+}
+
 fn pages() -> Vec<PathBuf> {
-    let folders = ["", "docs", "journal"].map(|folder| root().join(folder).read_dir().unwrap());
-    let files = folders.into_iter().flatten().map(|entry| entry.unwrap().path());
-    files.filter(|file| file.extension().is_some_and(|extension| extension == "md")).collect()
+    let places = ["README.md", "CHANGELOG.md", "docs", "journal"];
+    places.into_iter().flat_map(|place| pages_under(root().join(place))).collect()
 }
 
 /// Each link's target, and its text if that is code.
@@ -79,21 +85,17 @@ fn every_link_leads_to_its_file_heading_or_function() {
 
 #[test]
 fn a_missing_file_heading_or_function_is_noticed() {
-    let tour = root().join("docs/tour.md");
-    assert!(links(&tour).contains(&("../data/raft/src/raft.rs".into(), Some("Raft::propose".into()))));
+    let tour = root().join("docs/internals/tour.md");
+    assert!(links(&tour).contains(&("../../data/raft/src/raft.rs".into(), Some("Raft::propose".into()))));
     assert!(!leads_somewhere(&tour, "nothing.md", None));
     assert!(!leads_somewhere(&tour, "architecture.md#nothing", None));
-    assert!(!leads_somewhere(&tour, "../data/raft/src/raft.rs", Some("Raft::nothing")));
+    assert!(!leads_somewhere(&tour, "../../data/raft/src/raft.rs", Some("Raft::nothing")));
 }
 
 #[test]
-fn the_readme_lists_every_page_and_the_journal_every_entry() {
-    for (index, folder) in [("README.md", "docs"), ("journal/README.md", "journal")] {
-        let index = root().join(index);
-        let listed: Vec<_> = links(&index).iter().map(|(target, _)| index.with_file_name(target)).collect();
-        let mut unlisted = pages();
-        unlisted
-            .retain(|page| page.starts_with(root().join(folder)) && *page != index && !listed.contains(page));
-        assert!(unlisted.is_empty(), "{} lacks {unlisted:?}", index.display());
-    }
+fn the_readme_lists_every_page_of_the_manual() {
+    let listed: Vec<_> = links(&root().join("README.md")).iter().map(|(it, _)| root().join(it)).collect();
+    let mut unlisted = pages_under(root().join("docs"));
+    unlisted.retain(|page| !listed.contains(page));
+    assert!(unlisted.is_empty(), "the README lacks {unlisted:?}");
 }

@@ -12,7 +12,7 @@
 //! | What a job reads, and what it returns | `env`, `action` |
 //! | What all copies share | `storage`, `liveness`, `work`, `cuts`, `memory`, `burden`, `unread`, `outgoing`, `partners`, `permit`, `limits` |
 //!
-//! `docs/tour.md` follows a write, a read and a move through them.
+//! `docs/internals/tour.md` follows a write, a read and a move through them.
 
 mod action;
 mod acts;

@@ -149,7 +149,7 @@ fn timed<T>(what: &str, work: impl FnOnce() -> T) -> T {
     result
 }
 
-/// The figures of `docs/performance.md`. It writes 18 GB under `TMPDIR`. `DAYS` shortens the log.
+/// The figures of `docs/operate/performance.md`. It writes 18 GB under `TMPDIR`. `DAYS` shortens the log.
 #[test]
 #[ignore]
 fn five_years_at_full_size() {

@@ -26,8 +26,8 @@ use serde_json::Value;
 
 use self::console::Console;
 
-const ALERTS_RUNBOOK: &str = include_str!("../../../../docs/alerts.md");
-const MONITORING_GUIDE: &str = include_str!("../../../../docs/monitoring.md");
+const ALERTS_RUNBOOK: &str = include_str!("../../../../docs/operate/alerts.md");
+const MONITORING_GUIDE: &str = include_str!("../../../../docs/operate/monitoring.md");
 
 fn lists(problems: &Value, code: &str) -> bool {
     problems.as_array().unwrap().iter().any(|problem| problem["code"] == code)

@@ -10,7 +10,7 @@ use countersign_testkit::{Group, Load, LoadSpec, Reservation, Routers, program};
 use serde_json::Value;
 use tempfile::TempDir;
 
-const GUIDE: &str = include_str!("../../../../docs/operating.md");
+const GUIDE: &str = include_str!("../../../../docs/operate/operating.md");
 pub const PRELUDE: &str = "Before you start";
 /// The guide uses fewer than this many ports, so a second cluster fits in one reservation.
 const PORTS_USED: u16 = 50;

@@ -1,4 +1,4 @@
-//! Follows docs/operating.md word for word, without `dev`, while checked load runs.
+//! Follows docs/operate/operating.md word for word, without `dev`, while checked load runs.
 
 mod auditing;
 mod awkward;

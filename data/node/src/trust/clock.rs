@@ -2,7 +2,7 @@
 //!
 //! Each signs for no more time than it has counted since it applied the tick before. A voter that is away, has just
 //! restarted or will not sign only makes things last longer. What is made just before a tick looks older by that whole
-//! tick, so a tick has a greatest size, and everything is kept for that much more. See `journal/the-ranges-clock.md`.
+//! tick, so a tick has a greatest size, and everything is kept for that much more. See `journal/decisions/the-ranges-clock.md`.
 
 use countersign_kv::Clock;
 use countersign_raft::{Environment, Index};

@@ -1,5 +1,5 @@
 //! Real nodes, routers, approvers and coordinators on disks in memory, each test taking them through one order of
-//! events that once went wrong here or in another store. `docs/testing.md` says how to add one.
+//! events that once went wrong here or in another store. `docs/internals/testing.md` says how to add one.
 
 mod altered;
 mod cluster;

@@ -29,7 +29,7 @@ fn write(wal: &mut DirWal, store: &mut DirStore, first: u64, value: Option<Bytes
 }
 
 #[test]
-#[ignore = "fills the file system at COUNTERSIGN_SMALL_DISK; see docs/testing.md"]
+#[ignore = "fills the file system at COUNTERSIGN_SMALL_DISK; see docs/internals/testing.md"]
 fn a_full_disk_refuses_early_restarts_and_deletes() {
     let Some(small_disk) = std::env::var_os("COUNTERSIGN_SMALL_DISK") else { return };
     let dir = tempfile::tempdir_in(small_disk).unwrap();

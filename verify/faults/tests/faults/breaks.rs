@@ -63,7 +63,7 @@ fn read_during(rig: &mut Rig, meanwhile: impl FnOnce(&mut Rig)) -> (usize, Durat
     })
 }
 
-/// It also runs against older programs. See journal/unreachable-nodes.md.
+/// It also runs against older programs. See journal/decisions/unreachable-nodes.md.
 #[test]
 #[ignore = "a measurement"]
 fn reads_that_fail_in_a_break() {

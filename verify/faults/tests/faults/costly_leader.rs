@@ -115,7 +115,7 @@ fn endure(tactic: impl Fn((Term, Position)) -> Vec<Body>) -> (Vec<String>, u64) 
     (long.collect(), countersign_faults::memory_bytes(cluster.pid("n1"), "VmHWM:"))
 }
 
-/// The node's `liars` tests count the same work. See docs/threat-model.md.
+/// The node's `liars` tests count the same work. See docs/trust/threat-model.md.
 #[test]
 #[ignore = "a measurement, for a release build on an idle machine"]
 fn no_leader_makes_a_long_turn_or_takes_a_node_past_its_memory() {

@@ -161,7 +161,7 @@ fn ranges_that_cannot_commit_hold_up_no_other_range_of_their_leaders() {
     assert_within_memory(&cluster, "once all have committed");
 }
 
-/// A node of 128 MiB misses this, as docs/storage.md says.
+/// A node of 128 MiB misses this, as docs/internals/storage.md says.
 #[test]
 fn the_largest_commands_from_many_clients_leave_a_node_of_256_mib_within_its_memory() {
     let cluster = start_with_tags(Spec { arguments: arguments("--memory=256MiB"), ..small_nodes(8) });

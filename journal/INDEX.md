@@ -1,0 +1,512 @@
+# Every page of the journal
+
+`scripts/journal-index` writes this file.
+
+## Decisions: checking
+
+- [What the code assumes of others](decisions/assumptions.md). What the code assumes of its libraries.
+- [Checking a hundred million operations](decisions/checking-histories.md). Unique values in place of a search.
+- [Checking the promises from outside](decisions/checking-promises.md). A record of clients' traffic, judged from outside.
+- [Model-checking the real Raft, and planting bugs from outside](decisions/checking-the-real-raft.md). A model check of the product's code, and mutations.
+- [Checking answers from two copies](decisions/checking-two-copies.md). Alterations without exemptions, and why kin wait for a third copy. **Later reversed in part.** Kin are gone.
+- [The time that every check takes](decisions/ci-time.md). Steps side by side. **Later reversed in part.** Test programs now run side by side too.
+- [Drills, and what they found](decisions/drills.md). How a drill knows what it achieved.
+- [Injecting faults into real processes](decisions/injecting-faults.md). A preloaded library, which needs no privileges.
+- [A second adversary](decisions/second-adversary.md). Attacks that were written without sight of the drills.
+- [Simulated outages, new keys, and what "whole" means](decisions/simulated-outages.md). Timed probes the moment that a range is called whole, and one definition of that. **Not met:** 121 of 100,000 seeds fail.
+- [What the simulator found](decisions/simulator.md). Storms with calms between them, and the bugs that they found. **Later reversed in part.** Its hand-written models and kept seeds are gone.
+- [Ranges that stop, and repairs that never end](decisions/stalls.md). Eight causes of ranges that stopped or repairs that never ended, and those that remain.
+- [Tests that failed only sometimes](decisions/steady-tests.md). The cause of each, and checkpoints that are paced by merging.
+- [Stray messages, and one source's word](decisions/stray-messages.md). Screen every message for its key, its head and its question, and agree each shown field by itself.
+- [Cutting the manual](decisions/the-manual.md). A page keeps what a reader acts on or must believe, and the code keeps its own numbers.
+
+## Decisions: links and operators
+
+- [Keeping the whole history for the console's search](decisions/console-search.md). It keeps the whole history.
+- [One judgement behind the page, the metrics and the webhook](decisions/console.md). One judgement behind the page, the metrics and the webhook.
+- [The first seed, and what an offline signer can trust](decisions/key-ceremony.md). A first seed that no one picks.
+- [Stopping at what an operator did not mean](decisions/likely-slips.md). Unusual values need a confirmation.
+- [One loop per process, and links that own no buffers](decisions/links.md). One loop for each process, and links that own no buffers.
+- [A monitor must be able to say that it does not know](decisions/not-knowing.md). A monitor says when its figures are old.
+- [Operator's commands that one approver cannot mislead](decisions/operator-commands.md). Answers that one approver cannot bend.
+- [Messages that can change under a running cluster](decisions/rolling-upgrades.md). Each link agrees on a protocol.
+- [One round of signatures for every key](decisions/rotating-every-key.md). One round of signatures.
+- [When will the repair be over?](decisions/time-left.md). Forecasting a repair.
+- [What one key may cost a process](decisions/what-a-key-may-cost.md). Kind and size first, and a share for each key.
+
+## Decisions: routers and commands
+
+- [An access log that holds](decisions/a-log-that-holds.md). A command is logged before it is queued, or refused.
+- [Declined payments, and an account that never fills](decisions/declined-and-settled.md). A refusal is noted before it is reported, and a busy account has a tag for each minute.
+- [Deleting a span under an open snapshot](decisions/deleting-spans.md). Old values are copied aside first, and then the span goes at once.
+- [A router with more clients than descriptors](decisions/full-routers.md). Descriptors that clients cannot take.
+- [Guards that outlast a reload, an expiry and a user's ingenuity](decisions/guards-that-hold.md). Reloads, expired ids and write-once users.
+- [A router of identical threads](decisions/identical-threads.md). No request changes threads, and a lane keeps reads out of its writes.
+- [Large requests beside small ones](decisions/large-requests.md). Two large values in flight, and rests between slow writes.
+- [Making the safe way to move money the easy way](decisions/ledger-commands.md). `ONCE` and `ADJUST`.
+- [Commands that outlast their time](decisions/long-commands.md). An error that says where to go on, and no estimate in place of a count.
+- [One record for a request, in its encoding](decisions/one-record.md). Commands and replies stay encoded, and a tag keeps one command in flight. **Not met:** a router's budget, by a factor of two.
+- [Pipelines: one command in flight for each tag, and the rest in a batch](decisions/pipelines.md). One command in flight for each tag, and the rest in a batch.
+- [A request's path through its router, and its seal](decisions/request-table.md). SipHash stays, a request is encoded once, and why instructions misled. **Not met:** the budgets for a read and a `SET`.
+- [Replies of unknown size](decisions/room-for-replies.md). A window of its own for large values.
+- [When the router refuses work](decisions/router-overload.md). Input waits in its socket.
+- [What a request costs its router](decisions/router-path.md). Workers read in rounds; no shards, and no `io_uring`. **Later reversed in part.** Shards, after all.
+- [How the router retries](decisions/router-retries.md). Trouble is learnt once for each node and range.
+- [A router's threads](decisions/router-threads.md). Workers for sockets, and one thread for the cluster. **Later reversed.** Identical threads.
+
+## Decisions: speed and scale
+
+- [Congestion that feeds itself](decisions/congestion.md). Retries that do not feed on themselves.
+- [Fewer partners for each node](decisions/fewer-partners.md). No cells: they raise the peak, but not the rate within 10 ms.
+- [Leaders and splits that follow the load](decisions/following-the-load.md). Leaders compare their nodes' work, and hand over or split.
+- [Gathering messages on cold links](decisions/gathering.md). A busy loop's turns, and the log's syncs, start a gap apart. Writes to a link no longer stay a round trip apart.
+- [Links, the codec and the log's file](decisions/links-and-the-log.md). Slices on request, one decoder, and zeros in step with the log.
+- [Stalls under ordinary traffic](decisions/pauses.md). Huge pages, elections after splits, and the row cache.
+- [A flood of repairs](decisions/repair-flood.md). Spreading the starts of moves. **Later reversed in part.** Nodes that share a machine no longer take turns.
+- [Separate cores for busy loops](decisions/separate-cores.md). A busy loop claims a core.
+- [Where the time went, and the designs that lost](decisions/speed.md). Where the time went, and the designs that lost. **Later reversed in part.** The router now asks a follower about each read, where the leader used to.
+- [The cost of an operation on a node](decisions/the-cost-of-an-operation.md). Sorted arrays, inline keys, and why the node is not three times as fast.
+- [The path of a write inside the nodes](decisions/the-path-of-a-write.md). The sealed bytes as the entry, one acknowledgment, and prefetching. **Not met:** the nodes take about twice their budget.
+- [What the slowest requests wait for](decisions/the-tail.md). Background work rests, and no longer yields. Idle priority and short turns of the router were tried.
+
+## Decisions: storage
+
+- [The store's share of a turn](decisions/a-lighter-store.md). A buffer that is sorted only for a scan, and cold lookups in batches. **Not met:** a read's budget, and the rate of cold data.
+- [Data larger than memory: the allocator, and reads from the disk](decisions/cold-reads.md). Memory that was not counted, and reads from the disk. **Later reversed in part.** Short turns replaced its way of leaving the loop.
+- [Erasing a retired node](decisions/erasing-a-retired-node.md). It deletes its folders once the approvers refuse its key after a drain.
+- [An even hour, and memory within its setting](decisions/even-store.md). Cold rows come from threads, memory goes back early, and deleted stretches are cut out.
+- [Getting out of a full disk](decisions/full-disks.md). Room that is kept for deleting.
+- [Memory for the node](decisions/memory-for-the-node.md). One derived account, room as a part of what is free, and replies that are paged locally.
+- [The state store: our own tree over lsm-tree's tables](decisions/state-store.md). Our own tree over a library's tables. **Later reversed in part.** The tables are now our own too.
+- [Choosing the store again](decisions/store-again.md). Our own tree stays, after a fair comparison with RocksDB and Fjall.
+- [Telling a torn log from a damaged one](decisions/torn-or-damaged.md). Telling a crash from a flipped bit in the log.
+- [Telling whose a data folder is](decisions/whose-folder.md). A stamp for the cluster and the member.
+
+## Decisions: the data path
+
+- [The agreed image](decisions/agreed-image.md). A copy takes only data on which two voters agree.
+- [An altered copy must not outvote a sound one](decisions/altered-copies.md). A copy remembers its ancestors until it has been compared. **Later reversed** by the agreed image. A settlement ends a tie.
+- [Backups of one moment](decisions/backups-of-one-moment.md). A plan with receipts, and fingerprints to find what changed.
+- [A backup in which balances agree with their records](decisions/backups.md). Each range is read with a catch-up from its log. **Later reversed.** A backup now reads a snapshot of the cluster.
+- [Proving a stopped disk current](decisions/clean-stops.md). Witnesses remember starts, and vouch for a stopped disk. **Later reversed in part.** They keep that on disk.
+- [Copying a range without the event loop handling its rows](decisions/copying-ranges.md). Rows pass the event loop in bulk. **Later reversed in part.** Reading ahead gave way to short turns.
+- [The floor and the claim](decisions/floor-and-claim.md). Writes wait behind an unknown one, and a read is dated by the keys that writes name.
+- [One rack holds both ends of a move](decisions/joint-moves.md). Both ends of a move share one vote.
+- [A leader that lies](decisions/lying-nodes.md). Seals, receipts and followers that ask each other, and why no second is fixed. **Later reversed in part.** Followers no longer ask each other.
+- [The main job, and what we took from others](decisions/main-job.md). What the store is for, and what it took from others.
+- [Keeping what a voter has missed](decisions/missed-entries.md). Every copy stores what a voter lacks, and the voter pulls it.
+- [Rebuilding an old disk's copies in place](decisions/old-disks.md). Every copy recovers at every start, and is rebuilt in place. **Later reversed in part.** Starts have ids, and a clean stop spares the wait.
+- [One way to compare copies, and the last second source](decisions/one-comparison.md). Manifests settle every doubt, and a sole holder keeps the entries that make a second source.
+- [One cost decides who leads](decisions/one-cost.md). A mean wait that fades, in place of three measures and handover for load. Giving way by lateness is not measured.
+- [Our own Raft, with effects in the log](decisions/own-raft.md). No Raft library; effects in the log. **Later reversed in part.** The log now holds commands, which every copy works out, and the store has views of one moment.
+- [Reads in place, from a cache of two visits](decisions/reads-in-place.md). A row cache of two visits, and a short path for plain reads. **Not met:** a read's budget.
+- [The read's path](decisions/reads.md). A follower vouches for each version that its leader may have applied, with one hash for each read.
+- [Rebuilding the node around a Raft crate](decisions/rebuilding-the-node.md). Raft as a crate, and jobs that return actions.
+- [Restarts that rest on proof](decisions/restart-proofs.md). One proof for a stop, a crash and a reboot, and no timer.
+- [A restore as one change](decisions/restores.md). Each range keeps the spans that a restore has closed, and the first tag decides its end.
+- [Ending a dispute, and keeping what is given up](decisions/settling-disputes.md). Operators sign what a disputed row holds, and nodes keep what they give up.
+- [Short turns: views of the store, and counted budgets](decisions/short-turns.md). Counted budgets, reads on other threads, and a limit on one command.
+- [A node that is slow, but not down](decisions/slow-nodes.md). A node compares its own lag with its peers'.
+- [Owners and leases for snapshots](decisions/snapshot-leases.md). The owner is in the token, and a backup renews an hour's lease.
+- [One moment of the whole cluster](decisions/the-cut.md). Nodes pause for one round trip, ranges open a snapshot later, and checkpoints read the old values.
+- [The hot path, rebuilt once](decisions/the-hot-path.md). The budget, what each step gained, and what is left.
+- [A range's clock](decisions/the-ranges-clock.md). It moves only by ticks that two voters sign, so no one node ends an id early.
+- [Tuned builds](decisions/tuned-builds.md). A script compiles the program with a profile of its own run.
+- [Who asks the second copy](decisions/two-copies.md). The router asks both at once, and what that costs.
+- [A node that runs and cannot be reached](decisions/unreachable-nodes.md). Routers complain, and leaders hand over.
+- [Repair gives way to clients](decisions/yielding-to-clients.md). Repair slows while requests queue.
+
+## Decisions: the rules and the command log
+
+- [Beginning the log in the middle](decisions/checkpoints.md). Approvers cut their log at snapshots, which need no signatures of their own.
+- [Dated statements](decisions/dated-statements.md). A node's word counts once, and real events pay for its room in the log.
+- [Following the log, and reporting](decisions/following-the-log.md). Freshness, warrants and what counts as an accusation.
+- [Draws for keys that grow at one end](decisions/growth-spreads.md). A split by size draws again once its child is home.
+- [Proving guilt without keeping old maps](decisions/guilt-without-history.md). Heights of change in place of old maps. **Later reversed in part.** Approvers also take the map back, for a second verdict.
+- [A ceiling on the log](decisions/log-growth.md). What one key may add. **Later reversed in part.** A node's share is now earned.
+- [A thousand amendments](decisions/many-amendments.md). Keeping a thousand charters.
+- [The map's digest, and trying a block](decisions/map-digest.md). A Merkle tree, and undoing a block that was tried.
+- [Merging ranges](decisions/merging-ranges.md). Same nodes, a seal, and no window that the keys have not paid for. **Later reversed in part.** Operators can waive that.
+- [Neglect, and refusals that no one hears of](decisions/neglect-and-refusals.md). No batch ends unheard, and no traffic puts off the standby.
+- [Ordered merges, and false alarms](decisions/ordered-merges.md). Operators lift a merge's limits for a week; a return is told from a false death.
+- [Ordering the command log](decisions/ordering-the-log.md). Voting among four approvers. **Later reversed in part.** Neglect is now timed by its outcome.
+- [No one source sets the pace](decisions/pace-of-sources.md). Ask a second source as well, and read all approvers' copies side by side.
+- [The patient attacker: a cap per pair, and what to warn about](decisions/patient-attacker.md). A cap and a target for each pair of nodes, and a test for pairing.
+- [The power to destroy](decisions/power-to-destroy.md). The charter says who may purge, every copy records it, and links notice a shared key.
+- [Replaced keys, and amendments that the log refused](decisions/replaced-keys.md). What today's keys have not signed waits for two of today's approvers.
+- [Lost racks that come back after a rebuild](decisions/returning-racks.md). Lost copies that come back after a rebuild.
+- [Changing the rules without breaking old logs](decisions/versions-of-the-rules.md). The charter names the rules in force.
+
+## Measurements
+
+- [The baseline](measurements/baseline.md). The cluster before any work on its speed.
+- [Tests that changed with the code](measurements/changed-tests.md). Which changes to fault tests were looser, and what became of each.
+- [Checking time without service](measurements/checking-service.md). Trials of second losses, restarts and restores, judged from clients' records.
+- [What the fixes cost in speed](measurements/cost-of-the-fixes.md). Peaks and lone writes, before and after the fixes.
+- [Do the tests of 0.2.0's faults fail on 0.2.0?](measurements/faults-of-0.2.0.md). Each fault's test, run against the release that had it.
+- [Past performance](measurements/past-performance.md). Every run of 0.3.0 and earlier that the page on performance once held.
+- [Past runs](measurements/past-runs.md). The manual keeps each method, and the figures of earlier builds are here.
+- [Running every planted bug](measurements/planted-bugs.md). Which checks no longer catch their bugs, and why. **Later reversed in part.** Each of 225 is caught, but no one whole run has passed.
+- [A rack's loss on one crowded machine fails requests](measurements/rack-loss-on-one-machine.md)
+- [What broke at scale](measurements/scale.md). What broke with hundreds of nodes.
+- [A second attacker, written from the documents alone](measurements/second-attacker.md). Test the defences with an attacker written from the documents alone, which must first beat 0.3.0.
+- [A third attacker](measurements/third-attacker.md). The same test after the second round of fixes. **It still won:** seven kinds of message raise no alert.
+
+## Bugs: backups
+
+- [`backup create` exited 0 with no backup](bugs/backups/backup-exits-0-unfinished.md)
+- [An incremental backup built on a base whose parts were cut short](bugs/backups/base-cut-short.md)
+- [A router that dies while it makes a snapshot can leave it open](bugs/backups/dead-router-leaves-snapshot.md)
+- [A dropped recipient could read balances from later backups](bugs/backups/dropped-recipient-reads-backup.md)
+- [An epoch on a log that was behind brought a revoked key back](bugs/backups/epoch-restores-revoked-key.md)
+- [Snapshots that are repeated in an outage blame sound ranges](bugs/backups/first-drops-fill-window.md)
+- [A restore went on although a range had not closed its keys](bugs/backups/full-list-leaves-keys-open.md)
+- [`restore --give-up` reported what it had not done](bugs/backups/give-up-reports-unchanged.md)
+- [Restored ids expired before their keys were served](bugs/backups/ids-expire-in-unfinished-restore.md)
+- [A run that woke late rewrote a finished backup](bugs/backups/late-run-rewrites-finished-backup.md)
+- [Drops of refused snapshots kept new commands from asking any range](bugs/backups/lingering-drops-fill-window.md)
+- [`SNAPSHOT LIST` made open snapshots last several times as long](bugs/backups/listing-stretches-snapshots.md)
+- [A lost range with binary bounds could not be restored](bugs/backups/lost-binary-range-unrestorable.md)
+- [A range that lost every copy could never be restored](bugs/backups/lost-range-ends-backups.md)
+- [A merge during a backup let the upper range's ids expire](bugs/backups/merge-during-backup-drops-ids.md)
+- [One failed request stopped a backup to S3](bugs/backups/one-s3-fault-stops-backup.md)
+- [A snapshot that was refused stayed open](bugs/backups/refused-snapshot-stays.md)
+- [A restore dropped keys that begin `countersign:unfinished-restore`](bugs/backups/reserved-prefix-dropped.md)
+- [A restore over a slow link never ends](bugs/backups/restore-slow-link.md)
+- [`--resume --encrypt-to` passed for a finished backup that was not encrypted](bugs/backups/resume-ignores-encryption.md)
+- [A resumed restore kept rows from a damaged download](bugs/backups/resumed-restore-keeps-damaged-rows.md)
+- [One upload that S3 had timed out stopped a backup](bugs/backups/s3-request-timeout-stops-backup.md)
+- [A slow backup lacked the ids of its moment](bugs/backups/slow-backup-lacks-ids.md)
+- [Listings of a snapshot that never answered](bugs/backups/snapshot-listing-scans-old-values.md)
+- [Small writes over large values stopped a node's writes under a snapshot](bugs/backups/snapshot-overwrites-stall-writes.md)
+- [An open snapshot saturated nodes with many ranges](bugs/backups/snapshot-saturates-nodes.md)
+- [New snapshots made a purge begin again](bugs/backups/snapshots-restart-purge.md)
+- [Regular short snapshots kept ids from expiring](bugs/backups/snapshots-stop-id-clock.md)
+- [Stopped backups ended a running one's snapshot](bugs/backups/stopped-backups-evict-running-one.md)
+- [`backup verify` could not tell whether a spare manifest should be there](bugs/backups/verify-misjudges-missing-spare.md)
+- [`verify` passed a backup whose signature was damaged](bugs/backups/verify-skips-signature.md)
+- [`backup verify` passed a damaged spare manifest](bugs/backups/verify-skips-spare.md)
+
+## Bugs: checks
+
+- [Three drills depended on the pace of the log](bugs/checks/drills-on-a-slow-log.md)
+- [Two checks of the simulator failed a correct cluster](bugs/checks/isolation-beside-a-slow-disk.md)
+
+## Bugs: clients
+
+- [Behind `TAGFULL`, a delete overtook an aborted transaction](bugs/clients/aborted-exec-lets-delete-pass.md)
+- [A transaction that a new password had aborted was repeated without its `WATCH`](bugs/clients/aborted-exec-loses-watch.md)
+- [A power cut could lose the lines of writes that took effect](bugs/clients/access-log-not-synced.md)
+- [A batch of writes ran twice](bugs/clients/batch-applied-twice.md)
+- [A bulk load floods a router's slow link](bugs/clients/bulk-load-floods-router-link.md)
+- [After an outage, a connection that filled its link was refused for good](bugs/clients/busy-connection-refused-for-good.md)
+- [A repeat that was changed, or had others behind it, ran without its `WATCH`](bugs/clients/changed-exec-loses-watch.md)
+- [A reader could stall a router, or fill its memory](bugs/clients/config-get-stalls-router.md)
+- [Each DEL across tags took a round trip of its own](bugs/clients/cross-tag-deletes-serialize.md)
+- [Near a slow log's capacity, writes got `NOLOG`](bugs/clients/crowded-log-gets-nolog.md)
+- [Declined postings behind one duplicate failed the pipeline](bugs/clients/declines-after-duplicate-fail-pipeline.md)
+- [Commands of a pipeline were answered late, or refused for their size](bugs/clients/deep-pipeline-late-in-outage.md)
+- [Deep pipelines and large counts ran out of time in a healthy cluster](bugs/clients/deep-pipeline-refused.md)
+- [One duplicate failed most of an add-only user's pipeline](bugs/clients/duplicate-record-fails-bulk-load.md)
+- [The embedded client refused a burst after a second](bugs/clients/embedded-burst-refused.md)
+- [A repeat that wrote nothing ran without its `WATCH`](bugs/clients/empty-exec-loses-watch.md)
+- [A descending page of an empty span found no range](bugs/clients/empty-page-finds-no-range.md)
+- [redis-rs takes an aborted transaction for done, after a read has failed under `WATCH`](bugs/clients/failed-read-leaves-watch.md)
+- [A WATCH that was left behind spoiled a pooled connection for good](bugs/clients/failed-read-spoils-node-pool.md)
+- [One full follower failed a router's writes](bugs/clients/full-follower-blocks-renumbering.md)
+- [A payment that had been made got `TAGFULL` when it was repeated](bugs/clients/full-tag-refuses-repeat.md)
+- [Ids ended early after `keep_once` was cut](bugs/clients/ids-end-early-after-cut.md)
+- [The example ledger made a debit whose credit it could never post](bugs/clients/ledger-long-id-strands-credit.md)
+- [One logged delete of many keys stalled a router's thread](bugs/clients/logged-delete-stalls-router.md)
+- [One command with long keys got others' writes refused by a slow log](bugs/clients/long-keys-fail-slow-log.md)
+- [A burst of refusals with long keys filled the access log's disk](bugs/clients/many-refusals-fill-log.md)
+- [A range that kept absorbing its neighbours never ticked](bugs/clients/merges-stop-id-clock.md)
+- [A transaction with no `WATCH` got nil, which redis-rs took for success](bugs/clients/nil-drops-innocent-transaction.md)
+- [A write overtook one that got NOLOG](bugs/clients/nolog-leaves-a-gap.md)
+- [Two kinds of pipeline hid a failed `EXEC` from its repeat](bugs/clients/odd-pipeline-loses-watch.md)
+- [A refusal that had long ended held the next one's replies](bugs/clients/old-refusal-holds-replies.md)
+- [A range forgot the router that had run longest](bugs/clients/old-router-forgotten.md)
+- [A sound access log was blamed for an outage](bugs/clients/outage-gets-nolog.md)
+- [After an outage, a long pipeline hung on its own refusals](bugs/clients/outage-hangs-long-pipeline.md)
+- [A long pipeline of transactions hung after a short outage](bugs/clients/outage-hangs-pipeline-of-transactions.md)
+- [A write took effect with some of its keys missing from the access log](bugs/clients/paused-log-loses-writes.md)
+- [A pipeline of commands that cross ranges was refused in an idle cluster](bugs/clients/pipeline-of-purges-refused.md)
+- [Pipelined deletes removed keys that were never logged](bugs/clients/pipelined-delete-unlogged.md)
+- [A watched transaction that only reads runs unguarded at its third repeat](bugs/clients/pipelined-watch-ends-aborts.md)
+- [COMMAND in a full transaction stalled a router](bugs/clients/queued-command-stalls-router.md)
+- [A pipeline that read each key before and after writing it was refused](bugs/clients/read-back-pipeline-refused.md)
+- [A few refused requests filled the access log's disk](bugs/clients/refusal-floods-log.md)
+- [A burst of refusals gets others' writes refused on a slow log](bugs/clients/refusals-fail-slow-log.md)
+- [A failed WATCH was forgotten, or never let go](bugs/clients/refused-watch-forgotten.md)
+- [A refused WATCH aborted a pooled connection's next transaction](bugs/clients/refused-watch-spoils-pool.md)
+- [A write could run twice under a new number](bugs/clients/renumbered-write.md)
+- [A transaction that was sent again ran without its `WATCH`](bugs/clients/resent-exec-loses-watch.md)
+- [The example settlement account lost a posting with a fractional date](bugs/clients/settlement-float-date.md)
+- [A short pipeline of slow listings was answered late, and a deep one of logged transactions refused](bugs/clients/short-pipeline-answered-late.md)
+- [A users file that was cut short widened rights](bugs/clients/short-users-file-widens-rights.md)
+- [A client that wrote before it read lost its replies](bugs/clients/sigterm-drops-pipelines-replies.md)
+- [A log that was read slowly stalled all of a router's clients](bugs/clients/slow-log-stalls-router.md)
+- [Beside bulk loads on a slow log, a short pipeline is answered late](bugs/clients/slow-log-starves-short-pipeline.md)
+- [A log that no one read hung the router](bugs/clients/stalled-log-hangs-router.md)
+- [In a long pipeline a delete still overtook a write that got TAGFULL](bugs/clients/tagfull-overtaken-in-long-pipeline.md)
+- [A write overtook one that got DISKFULL, TAGFULL or DISPUTED](bugs/clients/tagfull-overtaken.md)
+- [`TAGFULL` outlasted both of its cures](bugs/clients/tagfull-sticks.md)
+- [Writes overtook one that had failed](bugs/clients/tryagain-leaves-a-gap.md)
+- [A purge that got UNKNOWN deleted later writes](bugs/clients/unknown-delrange-lands-late.md)
+- [A move aborted a transaction for no reason](bugs/clients/watch-lost-in-move.md)
+- [Three small faults of a session](bugs/clients/write-once-refusal-unlogged.md)
+
+## Bugs: command log
+
+- [An honest coordinator signed too large a batch, and never balanced](bugs/command-log/balance-batch-too-large.md)
+- [A coordinator that ordered repairs as fast as it could was dismissed](bugs/command-log/busy-coordinator-dismissed.md)
+- [A clean stop proved nothing after two approvers were replaced](bugs/command-log/clean-stop-unproved-after-new-approvers.md)
+- [A node that had lost a small file was named in `flood`](bugs/command-log/damaged-file-gets-flood.md)
+- [A process that only the approvers told of another went on voting](bugs/command-log/displaced-by-approvers-goes-on.md)
+- [A revoked approver's share blocked every later draw](bugs/command-log/draw-stuck-after-revoke.md)
+- [An approver that caught up reported drift](bugs/command-log/drift-after-catching-up.md)
+- [An approver on an empty disk stays at block 0 if two others' keys were replaced first](bugs/command-log/empty-approver-misses-new-keys.md)
+- [An epoch was drafted on an empty log, beside an approver that had all of it](bugs/command-log/epoch-draft-drops-whole-log.md)
+- [An epoch was drafted although no node had answered](bugs/command-log/epoch-drafted-unheard.md)
+- [After an epoch, the map lacked ranges for good](bugs/command-log/epoch-forgets-split-ranges.md)
+- [An epoch on a log with no block could not be signed](bugs/command-log/epoch-from-the-genesis.md)
+- [An epoch that replaced all four approvers stopped the log for good](bugs/command-log/epoch-of-four-dead-end.md)
+- [An epoch gave out range ids again, and nodes erased saved keys](bugs/command-log/epoch-reuses-range-ids.md)
+- [After an epoch, a range waited for `draft vouch` with every voter up](bugs/command-log/epoch-strands-lone-step.md)
+- [After an epoch, a merge took the keys of a range that the map had forgotten](bugs/command-log/epoch-voids-splits-wrong-answers.md)
+- [After an epoch that kept a discarded change of operators, `audit` failed for good](bugs/command-log/epoch-with-new-operator-fails-audit.md)
+- [False entries in a block beyond a gap raised no alert](bugs/command-log/false-entries-beyond-a-gap.md)
+- [False testimony, repeats and outdated commands raised no alert](bugs/command-log/false-testimony-unreported.md)
+- [Both sides of a fork gave one id to different ranges](bugs/command-log/fork-gives-one-id-twice.md)
+- [After a power cut in mid-merge, a range served nothing without approvers](bugs/command-log/frozen-range-needs-approvers.md)
+- [After an outage of two approvers, a slow date halted the log for as long again](bugs/command-log/halt-after-outage-with-slow-date.md)
+- [A wrong date at an approver's start prolonged a maintenance hold, or ended it](bugs/command-log/hold-outlives-wrong-date.md)
+- [A voter that misses a move's step takes an image if an approver's key was replaced meanwhile](bugs/command-log/image-after-a-replaced-approver.md)
+- [The text of an invented alert named no approver](bugs/command-log/invented-alert-names-no-one.md)
+- [Messages about things that do not exist raised no alert](bugs/command-log/invented-things-unreported.md)
+- [A node that had missed an epoch for a day stayed dead](bugs/command-log/lapsed-epoch-strands-node.md)
+- [Late approvers of a new cluster recorded no start of a node](bugs/command-log/late-approvers-record-no-new-node.md)
+- [An epoch on a lone approver's log could be signed, and never submitted](bugs/command-log/lone-approver-epoch-refused.md)
+- [After years of maintenance holds, no map could be opened again](bugs/command-log/many-holds-break-maps.md)
+- [A map that an epoch had left wrong got honest nodes accused](bugs/command-log/mistaken-map-accuses-honest-image.md)
+- [An observer's key could raise critical accusations](bugs/command-log/observer-accuses-approvers.md)
+- [An empty router with an old charter file takes a rival log](bugs/command-log/old-charter-file-takes-rival-log.md)
+- [One approver can make the audit of a sound log fail](bugs/command-log/one-approver-fails-audit.md)
+- [An approver that had been paused disputed honest testimony](bugs/command-log/pause-counts-as-hearing.md)
+- [Removed operators' keys and one approver captured a starting router](bugs/command-log/removed-operators-capture-new-router.md)
+- [Replaced batches hid the report of a flood](bugs/command-log/replaced-batches-hide-flood.md)
+- [Ordinary restarts raised `late-statement` against honest nodes](bugs/command-log/restart-raises-late-statement.md)
+- [Restarts amid purges had a node accused of `flood`](bugs/command-log/restarts-during-purges-flood.md)
+- [With the approvers down, a router that started got no map](bugs/command-log/router-needs-nodes-at-one-block.md)
+- [Three approvers on empty disks began the log again, and `audit` passed it](bugs/command-log/three-empty-approvers-restart-log.md)
+- [Three approvers on old disks forked the log](bugs/command-log/three-old-approvers-fork-log.md)
+- [After a fork, `audit --verify` called a true export a violation](bugs/command-log/true-export-fails-after-fork.md)
+- [An epoch that was signed and never submitted stayed usable](bugs/command-log/unsubmitted-epoch-stays-usable.md)
+
+## Bugs: disks
+
+- [A range is not repaired when one voter dies and another has its rows on a bad sector](bugs/disks/bad-sector-beside-lost-voter.md)
+- [One bad sector held up the repair of another node's copies](bugs/disks/bad-sector-blocks-repair.md)
+- [One unreadable sector kept a node restarting for ever](bugs/disks/bad-sector-never-repaired.md)
+- [A node filled its own small disk for good](bugs/disks/churn-wedges-small-disk.md)
+- [Each copy kept memory in the size of its largest command](bugs/disks/copies-keep-tables.md)
+- [Deletes of cold, large values took a node to twice its memory](bugs/disks/delete-memory.md)
+- [A file system that reports no size took no write](bugs/disks/disk-without-size-stalls.md)
+- [An empty copy on a full disk erased another range's rows](bugs/disks/full-empty-copy-erases-neighbour.md)
+- [The node that filled first never applied the deletes](bugs/disks/full-node-never-purges.md)
+- [Deletes freed nothing once another file had filled the disk](bugs/disks/full-node-stays-full.md)
+- [A full voter cannot stand in for one that fails](bugs/disks/full-voter-cannot-stand-in.md)
+- [A sector that could be read again still counted as bad](bugs/disks/healed-sector-blocks-restarts.md)
+- [A bad sector that came back as zeros stopped counting](bugs/disks/healed-sector-hides-damage.md)
+- [Large deletes that freed nothing used up a full disk's reserve](bugs/disks/idle-deletes-use-up-reserve.md)
+- [An idle node with real data never noticed that its log had hung](bugs/disks/idle-hung-disk-with-data.md)
+- [A refill near the margin began again without end](bugs/disks/image-restarts-near-full.md)
+- [Long keys take a node past its `--memory`](bugs/disks/long-keys-memory.md)
+- [A node whose memory was lowered passes it as it replays its log](bugs/disks/long-log-memory.md)
+- [Large deletes came faster than a full disk could drop them](bugs/disks/many-deletes-outrun-merges.md)
+- [A start with 36,000 copies on a node took up to minutes](bugs/disks/many-ranges-start-slowly.md)
+- [A range stopped when its followers' memory was cut during an outage](bugs/disks/memory-cut-in-outage.md)
+- [Reads that worked hid one that hung](bugs/disks/one-table-hangs.md)
+- [Rows that shorter ones replaced kept their space](bugs/disks/overwritten-space.md)
+- [A follower with far less room falls behind large deletes, and cannot catch up](bugs/disks/paced-follower-left-behind.md)
+- [Read errors that passed made nodes throw sound tables away](bugs/disks/passing-read-errors.md)
+- [Many small purges swelled the manifest](bugs/disks/purge-pieces-memory.md)
+- [Remembered replies took a repairing node far past its memory](bugs/disks/repair-memory-old-replies.md)
+- [A leader whose disk read slowly went on leading](bugs/disks/slow-reads-keep-leader.md)
+- [A lost or old store passed for a sound disk](bugs/disks/store-folder-lost.md)
+- [A leader whose checkpoint hung refused writes for good](bugs/disks/store-sync-hangs.md)
+- [A table that an earlier release wrote out of order stops its node for good](bugs/disks/unsorted-table-stops-node.md)
+- [Salvaging a table that was out of order lost other ranges' rows](bugs/disks/unsorted-tables-lose-other-ranges.md)
+- [A bulk load left small disks full for good](bugs/disks/writes-use-up-reserve.md)
+- [A sector of filters that came back as zeros was never salvaged](bugs/disks/zeroed-sector-never-salvaged.md)
+
+## Bugs: disputes
+
+- [A value that was altered in the leader's cache made its key unreadable](bugs/disputes/cached-row-altered.md)
+- [Damage before a split left the upper half trusted](bugs/disputes/damaged-before-split.md)
+- [A drain that waited for a settlement gave no reason](bugs/disputes/disputed-drain-gives-no-reason.md)
+- [An image past a split deleted a version of a disputed row](bugs/disputes/disputed-version-lost-in-split.md)
+- [A disputed version was lost with its node](bugs/disputes/disputed-version-lost.md)
+- [`disputes` and a settlement passed what they had not checked](bugs/disputes/disputes-passes-unheard-nodes.md)
+- [A retirement took a disputed version from a node that had been repaired around](bugs/disputes/drain-retires-disputed-version.md)
+- [A drain took the only right version of a disputed row](bugs/disputes/drain-takes-disputed-version.md)
+- [Two wrong copies outvoted three sound ones](bugs/disputes/erased-pair-outvotes-five.md)
+- [One flipped bit of a key left a copy that no image could mend](bugs/disputes/flipped-key-never-mended.md)
+- [A key that flipped before its write was applied made the node panic later](bugs/disputes/flipped-key-stops-node.md)
+- [A settlement that had partly ended could not be confirmed while a node was down](bugs/disputes/settle-again-needs-every-node.md)
+- [`submit` called a settlement done when its holders fell silent](bugs/disputes/settle-claims-success.md)
+- [A dispute could not be settled through a copy with no version](bugs/disputes/settle-misses-leader.md)
+- [A node that missed a settlement kept its version for good](bugs/disputes/settled-version-blocks-erasure.md)
+- [A lying leader could use a settlement twice](bugs/disputes/settlement-used-twice.md)
+- [One copy's altered value was served](bugs/disputes/single-source-altered.md)
+- [A split made a sound copy lose a vote](bugs/disputes/split-copies-disputed-list.md)
+- [After a split, `disputes` invented the version "absent"](bugs/disputes/split-shows-absent-version.md)
+- [A key that was wrong on the leader waited for its whole range to be hashed](bugs/disputes/wrong-leader-holds-its-key.md)
+
+## Bugs: links
+
+- [Running processes did not outlast an outage of DNS](bugs/links/dns-outage-stops-running-router.md)
+- [A crowd of silent connections kept operators out](bugs/links/idle-crowd-keeps-members-out.md)
+- [A chain that no client could use replaced a good one](bugs/links/joined-chain-loses-intermediate.md)
+- [A burst of TLS clients let almost none log in](bugs/links/login-storm-livelock.md)
+- [The check of a certificate chain refused good ones, and passed bad ones](bugs/links/pss-chain-refused.md)
+- [A renewal for another host, or with RSA-PSS over SHA-1, replaced a good certificate](bugs/links/renewal-for-other-hosts.md)
+- [Renewals of a certificate with only a common name were misjudged](bugs/links/renewal-misjudges-common-name.md)
+- [A renewal was taken for hosts that clients would not match with it](bugs/links/renewal-misjudges-hosts.md)
+- [Three kinds of unusable certificate replaced a good one](bugs/links/unusable-leaf-accepted.md)
+
+## Bugs: operators
+
+- [A reporter's wrong date hid its alert](bugs/operators/alert-dated-by-reporter.md)
+- [An alert that had been shown was gone after a restart](bugs/operators/alert-lost-in-restart.md)
+- [New approvers knew nothing of earlier alerts](bugs/operators/alerts-lost-with-disks.md)
+- [Past 256 alerts of a kind, new ones were hidden](bugs/operators/alerts-past-256-hidden.md)
+- [`can-stop` counted on a node with a bad sector](bugs/operators/can-stop-counts-bad-sector.md)
+- [`can-stop` counted on a router that reached no node](bugs/operators/can-stop-counts-cut-off-router.md)
+- [`can-stop` counted a router that had just hung](bugs/operators/can-stop-counts-hung-router.md)
+- [`can-stop` called a node safe to stop with two approvers and no coordinator](bugs/operators/can-stop-ignores-other-roles.md)
+- [After an epoch the console's search lacked its history for 30 s](bugs/operators/console-history-after-epoch.md)
+- [Two hung approvers made the console blame itself](bugs/operators/console-hung-approvers.md)
+- [The console drew a key's spaces as one](bugs/operators/console-key-spaces.md)
+- [The console made a file that was named after a password](bugs/operators/console-makes-password-a-file.md)
+- [The console said more of a repair than it knew](bugs/operators/console-says-too-much.md)
+- [`draft` gave up on approvers that were starting](bugs/operators/draft-beats-starting-approver.md)
+- [An approver that caught up accused a new key of the old key's offence](bugs/operators/ended-alert-comes-back.md)
+- [Tools overlooked an epoch that went on from an empty log](bugs/operators/epoch-at-genesis-misleads-tools.md)
+- [An export replaced an earlier file](bugs/operators/export-replaces-file.md)
+- [`charter --fetch` kept an amendment that the log had refused](bugs/operators/fetch-keeps-refused-amendment.md)
+- [A key that was given in place of its file was printed](bugs/operators/key-as-argument-printed.md)
+- [`health` said ok about a router that had trouble with its files](bugs/operators/long-reload-error-hides-router.md)
+- [A command whose result was lost exited with 0](bugs/operators/lost-output-exits-0.md)
+- [A new accusation was shown as ended](bugs/operators/new-accusation-shown-as-ended.md)
+- [`health` blamed a silent node while every node ran](bugs/operators/new-keys-blame-silent-node.md)
+- [An alert called a range's last copy safe, and advised revoking it](bugs/operators/one-source-alert-says-safe.md)
+- [A password that was given in place of its file was printed](bugs/operators/password-as-argument-printed.md)
+- [The console overstated a repair of overwritten data](bugs/operators/repair-overstated.md)
+- [An alert lost the key on which copies differed](bugs/operators/repeat-hides-the-key.md)
+- [The advice for waiting copies led nowhere, or made things worse](bugs/operators/retire-ends-wait-for-voter.md)
+- [A retired member's alerts hid those of its namesake](bugs/operators/reused-name-hides-alert.md)
+- [`sign` showed a hold, and the signatures gave the cluster to removed operators](bugs/operators/sign-reviews-against-rival-charter.md)
+- [Submitting a split again failed while it was under way](bugs/operators/split-not-repeatable.md)
+- [Errors quoted secrets](bugs/operators/tls-key-in-log.md)
+- [`draft` and `disputes` went on with one approver's word](bugs/operators/unconfirmed-charter.md)
+- [An upgrade beside a down approver could not be signed](bugs/operators/upgrade-advises-retiring-approver.md)
+- [`draft upgrade` advised retiring the last coordinator](bugs/operators/upgrade-advises-retiring-last-coordinator.md)
+- [`draft vouch` did not wait for approvers that were starting](bugs/operators/vouch-beats-starting-approvers.md)
+- [`status` did not say why a range waited for witnesses](bugs/operators/wait-for-witnesses-unexplained.md)
+- [A waiver could not be submitted twice](bugs/operators/waiver-not-repeatable.md)
+- [`status` can call a range whole for a heartbeat too long](bugs/operators/whole-for-a-heartbeat.md)
+
+## Bugs: rebuilds
+
+- [A copy that was away for over 32 terms did not report the writes that it dropped](bugs/rebuilds/dropped-after-many-terms.md)
+- [Dropped writes went unreported once their range had merged](bugs/rebuilds/dropped-after-merge.md)
+- [A range that was signed to begin empty began with the old copy of one that it had absorbed](bugs/rebuilds/empty-rebuild-serves-merged-copy.md)
+- [A range that was to begin empty began with a long-replaced copy](bugs/rebuilds/empty-rebuild-serves-old-copy.md)
+- [A range that was rebuilt empty waited for all its new voters](bugs/rebuilds/empty-rebuild-waits-for-down-voter.md)
+- [A range with no copy left held up the rebuild of all others](bugs/rebuilds/lost-range-with-open-repair.md)
+- [A copy that had once been full kept nothing at a later rebuild](bugs/rebuilds/once-full-keeps-nothing.md)
+- [The advice for an outdated survivor could lose another range](bugs/rebuilds/outdated-advice-loses-last-copy.md)
+- [A rebuild that was drafted again named its racks' new nodes as lost](bugs/rebuilds/rebuild-again-names-new-rack.md)
+- [A merge at the end of the survivor's log emptied the lower range](bugs/rebuilds/rebuild-amid-a-merge.md)
+- [A rebuild ended open disputes, and forgot replies](bugs/rebuilds/rebuild-ends-dispute.md)
+- [A rebuild from an empty survivor never served](bugs/rebuilds/rebuild-from-empty-only-survivor.md)
+- [A rebuild took half an image for a whole copy](bugs/rebuilds/rebuild-from-half-an-image.md)
+- [A rebuild took a stale survivor, and destroyed the current one](bugs/rebuilds/rebuild-ignores-new-voter.md)
+- [A whole range was rebuilt again after an epoch, and lost writes](bugs/rebuilds/rebuild-replayed-after-epoch.md)
+- [A rebuild retired a lost node's healthy successor](bugs/rebuilds/rebuild-retires-namesake.md)
+- [New snapshots of a rebuilt range held old values](bugs/rebuilds/rebuild-revives-old-values.md)
+- [A rebuilt range never began beside a new voter with a full disk](bugs/rebuilds/rebuild-waits-for-full-voter.md)
+- [A voter that had missed a step of a move stopped every rebuild](bugs/rebuilds/rebuild-waits-for-stale-voter.md)
+- [A rebuilt range waits for operators if one new voter is down and another was paused](bugs/rebuilds/rebuilt-range-waits-after-pause.md)
+- [Retired nodes that woke after a rebuild went on serving](bugs/rebuilds/retired-majority-serves.md)
+- [Retired nodes that were cut off went on serving](bugs/rebuilds/retired-nodes-cut-off.md)
+- [Lost nodes could not be named once successors had their names](bugs/rebuilds/reused-name-stops-rebuild.md)
+- [A lying survivor could alter a rebuilt range that had served](bugs/rebuilds/survivor-fills-late-voter.md)
+- [A former survivor with a new disk made its range again, empty](bugs/rebuilds/wiped-survivor-rebuilds-again.md)
+
+## Bugs: repair
+
+- [A repair skipped its only destination for ten times `dead_after`](bugs/repair/blamed-learner-skipped.md)
+- [A voter behind a slow link never caught up](bugs/repair/catch-up-slow-link.md)
+- [A drain never ended beside a node that its peers could not reach](bugs/repair/drain-blocked-beside-cut-node.md)
+- [A drained node that was killed as soon as `wait` ended never erased its data](bugs/repair/drained-node-killed-keeps-data.md)
+- [One waiting range kept an emptied disk from all its others](bugs/repair/emptied-disk-blocked-by-first-range.md)
+- [A retired node's erasure left its map and its reports](bugs/repair/erasure-leaves-small-files.md)
+- [A follower replayed writes with large replies at a crawl](bugs/repair/large-replies-slow-catch-up.md)
+- [A removal waited for ever for a voter that answered pings](bugs/repair/move-waits-for-partly-cut-voter.md)
+- [A move never ended beside a third voter that was stalled or full](bugs/repair/move-waits-for-stalled-voter.md)
+- [A node erased its disk at a rotation of its key, while a range needed it](bugs/repair/new-voter-erases-itself.md)
+- [The cluster's own pace of repair had every leader blamed](bugs/repair/paced-repair-blames-leaders.md)
+- [A range stopped for good in or after a move](bugs/repair/range-stops-after-move.md)
+- [A repair over a slow link sent its data six times](bugs/repair/repair-slow-link.md)
+- [A drained node could not erase its data with the current charter file](bugs/repair/retired-node-keeps-data.md)
+- [Retired nodes stretched every timeout](bugs/repair/retired-nodes-slow-failover.md)
+- [Retiring a node erased the dropped writes that it kept](bugs/repair/retirement-erases-kept-writes.md)
+- [Repairs that took a second image](bugs/repair/second-images.md)
+- [An emptied disk regained four copies in three seconds](bugs/repair/slow-refill.md)
+- [Reverse listings kept a range from splitting](bugs/repair/split-at-range-end.md)
+- [A queue's range never split again](bugs/repair/stale-split-key.md)
+- [A drained node that was down at its retirement erased the writes that it kept](bugs/repair/stopped-node-erases-kept-writes.md)
+- [A node that had missed the end of its drain erased the writes that it kept](bugs/repair/undrained-node-erases-kept-writes.md)
+- [Writers outrun a very slow new copy](bugs/repair/writers-outrun-repair.md)
+
+## Bugs: replication
+
+- [After 1,024 starts, a vouch covered an old disk again](bugs/replication/crash-loop-ends-fencing.md)
+- [Nodes on a fork's discarded side refused to start, and advised emptying their disks](bugs/replication/discarded-branch-node-refuses-start.md)
+- [A displaced process confirmed an old value](bugs/replication/displaced-process-confirms-read.md)
+- [An emptied disk passed for a new one](bugs/replication/emptied-disk-passes-for-new.md)
+- [A voter with a hung disk was let back in again and again](bugs/replication/hung-voter-let-back.md)
+- [A witness's late answer fenced a copy again](bugs/replication/late-witness-fences-again.md)
+- [A leader could end ids early](bugs/replication/leader-ends-ids-early.md)
+- [A leader said that all held entries which its own disk lacked](bugs/replication/leader-tail-not-kept.md)
+- [What is still the leader's word](bugs/replication/leaders-word.md)
+- [A lying node could stop a range for good](bugs/replication/left-by-a-liar.md)
+- [One tag with a long name let a neighbour's command stall every copy](bugs/replication/long-keys-stall.md)
+- [A machine that is put back with its memory](bugs/replication/machine-put-back-with-memory.md)
+- [A new node's copy waited for good beside a lost voter](bugs/replication/new-disk-waits-for-good.md)
+- [A restart forgot that a witness had called the disk old](bugs/replication/objections-lost-in-restart.md)
+- [A disk that a witness knew to be old could be vouched for](bugs/replication/old-disk-vouched.md)
+- [Two processes counted as one node](bugs/replication/old-host-returns.md)
+- [A sound node was replaced for an outage that was not its own](bugs/replication/outage-counts-as-crash-loop.md)
+- [With two approvers down, woken nodes ignored routers for a minute](bugs/replication/paused-nodes-shut-out-routers.md)
+- [A node went on probation after its trouble had ended](bugs/replication/probation-for-a-fading-cost.md)
+- [A reboot waited beside a voter whose disk had hung while it was idle](bugs/replication/reboot-beside-idle-hung-disk.md)
+- [Nodes that restarted often never compared their large ranges](bugs/replication/restarts-starve-comparison.md)
+- [Two of three nodes stopped serving while the approvers were down](bugs/replication/returned-node-not-counted.md)
+- [A leader committed before its own sync](bugs/replication/shut-out-proof.md)
+- [A range never served again behind a long uncommitted log](bugs/replication/tails-deadlock.md)
+- [A copy ran entries that it could not check](bugs/replication/unchecked-entries.md)
+- [A restart stopped a split's upper half while the log was stopped](bugs/replication/unmapped-child-lacks-copy.md)
+- [A lying node could stop a range for good by using up its terms](bugs/replication/used-up-terms.md)
+- [Operators vouched for a clone whose original still served](bugs/replication/vouched-clone-old-read.md)
+
+## Bugs: upgrades
+
+- [A merge that an earlier release had logged gave another list of snapshots](bugs/upgrades/merge-replays-differently.md)
+- [A release with newer rules could not have signed its own upgrade](bugs/upgrades/next-rules-lose-settings.md)
+- [An upgrade beside a down node stopped its ranges, and every advised command was refused](bugs/upgrades/upgrade-beside-down-node-stalls.md)
+- [An upgrade beside a down node had a sound disk called old](bugs/upgrades/upgrade-calls-sound-disk-old.md)
+- [Ids that an earlier release had restored expired before their keys opened](bugs/upgrades/upgrade-in-restore-expires-ids.md)
+- [After a clean stop of 0.3.0, ranges waited for operators if one node did not return](bugs/upgrades/upgrade-laggard-waits.md)

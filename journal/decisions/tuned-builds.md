@@ -1,0 +1,46 @@
+# Tuned builds
+
+> **The data path.** A script compiles the program with a profile of its own run.
+
+**Problem.** [The first design](the-hot-path.md) of the hot path cut instructions by two fifths and time by a fifth, and left a flat profile with under one instruction a cycle.
+The guests that we measure on have no hardware counters, so we could not ask the processor what it waited for.
+
+## The roofline of memory
+
+A small C program followed a random chain through an array, and then read random places that did not depend on each other. It ran once, on an AMD EPYC guest with 1 MiB of L2, beside other work.
+
+| Array, in huge pages | ns for a dependent load | For an independent one |
+|---|---|---|
+| 512 KiB | 5 | 3 |
+| 8 MiB | 199 | 9 |
+| 512 MiB | 312 | 14 |
+
+So the shared L3 was of almost no use, and one miss cost as much as 700 instructions. Data can be prefetched, and [the read's path](reads-in-place.md) now does that. Code cannot be.
+By our estimate a turn copies about a megabyte through its buffers, which evicts the code that the next turn needs. We guessed that this was why no function stood out, and a profile-guided build is the cheapest test of that guess: it changes only layout and inlining.
+
+## The trial
+
+Both builds are `f292430` with thin LTO, on three nodes and six cores of an idle machine, in three alternating runs of 6 s.
+
+| `realistic` | Plain | Tuned |
+|---|---|---|
+| Peak, thousands a second | 313, 303, 353 | **353, 412, 427** |
+| Its user time, µs | 12.0, 12.5, 10.6 | 10.4, 8.4, 8.8 |
+| Write p99 in ms, at 200,000 one by one | 18.4, 15.2, 12.3 | 14.5, 12.5, 13.0 |
+
+The training ran `realistic`, `values` and `payments` on a tenth of the keys. Those are the kinds of load that we measure, so traffic of another kind will gain less.
+
+**That trial overstated the gain.** After the read path had been rebuilt, and against a release build with fat LTO, the tuned build peaked only [a tenth higher](../../docs/operate/performance.md#speed). We did not find out which of the two took the rest.
+
+## How to ship it
+
+| Option | Verdict |
+|---|---|
+| Commit a profile, and have every release build use it | It is 17 MB. It names functions by their mangled symbols, which change with any dependency, feature or compiler, and the gain would then go without a word. The flag also needs an absolute path |
+| Mark the rare branches `#[cold]` by hand | The first design did much of that, and this gain came on top |
+| **A script that builds, trains and builds again** | Chosen. It is never stale, but it takes two builds and a tool that Rust does not install by default |
+
+## A design that was not built
+
+About a fifth of a write's time at a follower is in its unapplied entries: a list of effects and a value for each, both allocated, and a hash table that is searched again as each is applied.
+One buffer of rows for each range, with chains that need no unlinking, would make applying a read in order. The profile puts that at about 5% of all CPU. The path of a write in the nodes has still had only one design.
