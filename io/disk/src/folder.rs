@@ -17,10 +17,10 @@ use crate::limits::*;
 
 /// The version is the name of an empty file, where no flipped bit in a file's contents can change it.
 const FORMAT_PREFIX: &str = "format-";
-const FORMAT: &str = "format-5";
+const FORMAT: &str = "format-6";
 /// Their contents are read as they are. They are marked anew, since their programs would not heed an owner's
 /// stamp, and could not read what is added.
-const EARLIER_FORMATS: [&str; 4] = ["format-1", "format-2", "format-3", "format-4"];
+const EARLIER_FORMATS: [&str; 5] = ["format-1", "format-2", "format-3", "format-4", "format-5"];
 
 /// What direct writes need on any disk.
 pub const DIRECT_ALIGNMENT: usize = 4096;

@@ -114,9 +114,11 @@ impl RulesVersion {
     pub const V2: Self = Self(2);
     /// The release of format 4.
     pub const V3: Self = Self(3);
-    /// The releases from format 5 on.
+    /// The release of format 5.
     pub const V4: Self = Self(4);
-    pub const NEWEST: Self = Self::V4;
+    /// The releases from format 6 on.
+    pub const V5: Self = Self(5);
+    pub const NEWEST: Self = Self::V5;
 
     pub fn check_known(self) -> Result<(), UnknownRules> {
         if (Self::V1..=Self::NEWEST).contains(&self) { Ok(()) } else { Err(UnknownRules(self)) }
