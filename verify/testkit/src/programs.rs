@@ -23,7 +23,7 @@ pub fn program(name: &str) -> PathBuf {
 }
 
 /// Such as `target/debug`.
-pub(crate) fn profile_folder() -> PathBuf {
+fn profile_folder() -> PathBuf {
     let mut folder = env::current_exe().expect("the test has a path");
     folder.pop();
     if folder.ends_with("deps") || folder.ends_with("examples") {

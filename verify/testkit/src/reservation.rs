@@ -1,14 +1,13 @@
 //! Shares one machine among the clusters of many tests. Both kinds of claim are file locks, so they work
-//! across processes and end with their owner.
+//! across processes and checkouts, and end with their owner.
 
 use std::fs::{self, File};
 use std::net::{Ipv4Addr, TcpListener};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::thread;
 use std::time::Duration;
 
 use crate::eventually;
-use crate::programs::profile_folder;
 
 /// A dozen processes under load keep about this many cores busy.
 const CORES_PER_CLUSTER: usize = 4;
@@ -54,16 +53,19 @@ impl Reservation {
     }
 }
 
+/// One folder for all of this user's checkouts.
+fn lock_folder(kind: &str) -> PathBuf {
+    std::env::temp_dir().join(format!("countersign-{kind}-{}", rustix::process::getuid().as_raw()))
+}
+
 fn claim_ports(first: u16) -> Option<File> {
-    let folder =
-        std::env::temp_dir().join(format!("countersign-ports-{}", rustix::process::getuid().as_raw()));
-    let lock = try_lock(&folder, first.into())?;
+    let lock = try_lock(&lock_folder("ports"), first.into())?;
     let is_free = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok();
     (first..first + PORTS_PER_CLUSTER).all(is_free).then_some(lock)
 }
 
 fn wait_for_turn() -> File {
-    let folder = profile_folder().join("cluster-turns");
+    let folder = lock_folder("turns");
     let cores = thread::available_parallelism().expect("the core count is known").get();
     // Only the holder of this looks for a turn, so tests get theirs in about the order in which they asked.
     let first_in_line = lock_file(&folder, "line");
