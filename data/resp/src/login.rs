@@ -21,15 +21,25 @@ pub(crate) struct Login {
     name: Option<Bytes>,
     /// The edition of the service's users against which `user` was last checked.
     users_edition: u64,
+    /// Whether it has had a user who was then changed or removed.
+    pub(crate) has_lapsed: bool,
 }
 
 impl Login {
     pub(crate) fn new(id: i64) -> Self {
-        Self { id, address: None, user: None, protocol: Protocol::default(), name: None, users_edition: 0 }
+        Self {
+            id,
+            address: None,
+            user: None,
+            protocol: Protocol::default(),
+            name: None,
+            users_edition: 0,
+            has_lapsed: false,
+        }
     }
 
     pub(crate) fn reset(&mut self) {
-        *self = Self { address: self.address, ..Self::new(self.id) };
+        *self = Self { address: self.address, has_lapsed: self.has_lapsed, ..Self::new(self.id) };
     }
 
     /// Logs the user out if they have been changed or removed, and returns whether it did.
@@ -39,7 +49,7 @@ impl Login {
             && self.user.as_ref().is_some_and(|user| !service.has_user(user));
         if lapses {
             service.log(self.record(Event::LoggedOut));
-            self.user = None;
+            (self.user, self.has_lapsed) = (None, true);
         }
         lapses
     }

@@ -7,7 +7,7 @@ use super::Session;
 use crate::bars::Scope;
 use crate::frame::Frame;
 use crate::lanes::{Entry, State};
-use crate::limits::{ANSWER_WITHIN_MS, OVERDUE_MS, STALLED_MS};
+use crate::limits::ANSWER_WITHIN_MS;
 use crate::scatter::Joined;
 use crate::service::Service;
 
@@ -20,36 +20,18 @@ impl Session {
     /// Answers the requests that are out of time. Call it at least every 100 ms.
     pub fn handle_tick(&mut self, service: &mut Service, now_ms: Millis) {
         self.check_login(service);
-        if std::mem::take(&mut self.had_large_reply) {
-            self.flowing_until_ms = now_ms + ANSWER_WITHIN_MS;
-        }
-        if self.unlogged.is_empty() {
-            self.unlogged_ms = now_ms;
-        }
-        let since_ms = now_ms.saturating_sub(self.moved_ms);
-        if self.had_result && since_ms < STALLED_MS && self.was_deep {
-            self.paced_ms += since_ms;
-        }
-        if std::mem::take(&mut self.had_result) || self.lanes.unanswered().len() == 0 {
-            self.moved_ms = now_ms;
-        }
-        self.is_stalled = now_ms >= self.moved_ms + STALLED_MS;
-        let is_old = |oldest: &Entry| now_ms >= oldest.arrived_ms + OVERDUE_MS;
-        self.is_overdue = self.is_stalled
-            && now_ms >= self.flowing_until_ms
-            && self.lanes.unanswered().next().is_some_and(is_old)
-            && (self.is_overdue || self.is_full() && self.waits_for_cluster());
+        self.logging.tick(now_ms);
+        self.tick_pace(now_ms);
         self.advance(service);
-        if std::mem::take(&mut self.has_logged) {
-            self.unlogged_ms = now_ms;
-        }
+        self.logging.note_progress(now_ms);
         while self.must_give_up(now_ms) {
-            let (mut has_left, mut is_advancing) = (self.joined.has_left, self.joined.is_advancing);
+            let (mut has_left, mut is_advancing) =
+                (self.parts.joined.has_left, self.parts.joined.is_advancing);
             for entry in self.lanes.unanswered().take(self.oldest_entries()) {
                 (has_left, is_advancing) = (has_left || entry.has_left, is_advancing || entry.is_advancing);
             }
             let oldest = self.lanes.answered;
-            let awaits_log = self.unlogged.front().is_some_and(|&(it, _)| it == self.lanes.number(oldest));
+            let awaits_log = self.logging.holds_first(self.lanes.number(oldest));
             let late = &mut self.lanes[oldest];
             let own = late
                 .job
@@ -61,20 +43,13 @@ impl Session {
                 }
                 _ if has_left => Frame::failure(&Failure::Unknown, late.writes()),
                 // Even a sound log has yet to take the line of a write that has only just started.
-                _ if awaits_log && now_ms >= self.unlogged_ms + STALLED_MS => Frame::unlogged(),
+                _ if awaits_log && self.logging.is_stalled(now_ms) => Frame::unlogged(),
                 _ if awaits_log => Frame::error("TRYAGAIN", UNLOGGED),
                 _ => Frame::error("TRYAGAIN", BEHIND),
             });
             self.answer(service, frame);
             self.advance(service);
         }
-    }
-
-    /// Whether the cluster is what holds up most of its requests, and not its own client, its log or one that is stuck.
-    fn waits_for_cluster(&self) -> bool {
-        let open = self.lanes.unanswered().filter(|entry| entry.is_open()).count();
-        let finished = self.lanes.unanswered().filter(|entry| entry.has_left && !entry.is_open()).count();
-        self.lanes.has_flights() && open > finished + self.waiting.len()
     }
 
     /// Whether the oldest request is out of time. A read may outlast its own while large replies keep coming, since
@@ -85,11 +60,12 @@ impl Session {
             entry.arrived_ms + entry.job.as_ref().map_or(ANSWER_WITHIN_MS, |job| job.task.patience_ms())
                 <= now_ms
         };
-        let mut unstarted = self.waiting.front().map(|it| it.began_ms(self.paced_ms)).into_iter();
+        let mut unstarted = self.waiting.front().map(|it| it.began_ms(self.pace.paced_ms)).into_iter();
         self.lanes.unanswered().next().is_some_and(is_late)
-            && (now_ms >= self.flowing_until_ms
+            && (!self.pace.is_flowing(now_ms)
                 || self.lanes.unanswered().any(|entry| entry.writes() && is_late(entry))
                 || self
+                    .parts
                     .scattering
                     .as_ref()
                     .is_some_and(|it| it.writes && it.arrived_ms + ANSWER_WITHIN_MS <= now_ms)
@@ -120,19 +96,21 @@ impl Session {
     fn answer_oldest(&mut self, service: &mut Service) {
         let oldest = self.lanes.answered;
         let state = std::mem::take(&mut self.lanes[oldest].state);
-        if self.scattering.is_some() && matches!(state, State::Settled(Err(_))) && self.is_oldest_scattering()
+        if self.parts.scattering.is_some()
+            && matches!(state, State::Settled(Err(_)))
+            && self.is_oldest_scattering()
         {
             self.stop_scattering();
         }
         let entry = &self.lanes[oldest];
         let frame = match (state, entry.part) {
             (State::Settled(result), Some(part)) => {
-                self.joined.has_left |= entry.has_left;
-                self.joined.is_advancing |= entry.is_advancing;
-                if entry.writes() && self.deletes.follows_a_failure() {
-                    self.joined.failure.get_or_insert(Failure::Unavailable);
+                self.parts.joined.has_left |= entry.has_left;
+                self.parts.joined.is_advancing |= entry.is_advancing;
+                if entry.writes() && self.order.deletes.follows_a_failure() {
+                    self.parts.joined.failure.get_or_insert(Failure::Unavailable);
                 }
-                let Some(frame) = self.joined.add(part, &result, entry.protocol, entry.writes()) else {
+                let Some(frame) = self.parts.joined.add(part, &result, entry.protocol, entry.writes()) else {
                     return self.pass();
                 };
                 frame
@@ -160,7 +138,7 @@ impl Session {
         service.counts.record(entry.name, Some(&frame), service.now_ms.saturating_sub(entry.arrived_ms));
         let number = self.lanes.number(self.lanes.answered);
         if let Some(tag) = self.transaction.lost.note_reply(number, &frame) {
-            self.bars.raise(Scope::LostWatches(tag), number);
+            self.order.bars.raise(Scope::LostWatches(tag), number);
         }
         let (protocol, is_whole) = (entry.protocol, entry.part.is_none());
         let is_across_tags = entry.writes() && (!is_whole || entry.is_purge());
@@ -170,13 +148,13 @@ impl Session {
         if is_whole {
             self.pass();
         } else {
-            if self.scattering.is_some() && self.is_oldest_scattering() {
+            if self.parts.scattering.is_some() && self.is_oldest_scattering() {
                 self.stop_scattering();
             }
-            self.joined = Joined::default();
+            self.parts.joined = Joined::default();
             (0..self.oldest_entries()).for_each(|_| self.pass());
         }
-        let (deleted, held) = is_delete.then(|| self.deletes.pop(has_failed)).unzip();
+        let (deleted, held) = is_delete.then(|| self.order.deletes.pop(has_failed)).unzip();
         if has_failed {
             self.bar_after_answer(self.lanes.answered - 1, deleted);
         }
@@ -186,8 +164,8 @@ impl Session {
     #[inline]
     fn pass(&mut self) {
         let entry = &self.lanes[self.lanes.answered];
-        self.pending_bytes -= entry.bytes as usize;
-        self.writing_bytes -= entry.writing_bytes as usize;
+        self.held.pending_bytes -= entry.bytes as usize;
+        self.held.writing_bytes -= entry.writing_bytes as usize;
         self.lanes.answered += 1;
     }
 

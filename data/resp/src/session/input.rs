@@ -13,10 +13,7 @@ use countersign_types::keys::MAX_KEY_BYTES;
 use super::{Session, Waiting};
 use crate::frame::{Frame, OVERLOADED};
 use crate::lanes::{Entry, State};
-use crate::limits::{
-    HELD_BACK_MS, LEAST_REQUEST_BYTES, MAX_HELD_BYTES, MAX_PARTS, MAX_QUEUED_TRIPS, MAX_REQUESTS,
-    MAX_UNAUTHENTICATED_BYTES, MAX_WRITING_BYTES, SHARE_REQUESTS,
-};
+use crate::limits::{MAX_HELD_BYTES, MAX_PARTS, MAX_UNAUTHENTICATED_BYTES};
 use crate::parser::{Arguments, ParseError};
 use crate::request::{CommandId, Request};
 use crate::scatter::{self, Part};
@@ -42,15 +39,14 @@ impl Session {
         arrived_ms: Millis,
         mut input: &'a [u8],
     ) -> &'a [u8] {
-        let is_held_back = self.is_stalled && self.is_deep();
-        let arrived_ms = arrived_ms.saturating_sub(if is_held_back { HELD_BACK_MS } else { 0 });
+        let arrived_ms = self.input_began_ms(arrived_ms);
         let mut parser = std::mem::take(&mut self.parser);
         while !self.ending {
             let is_authenticated = self.is_authenticated();
             let max_bytes = if is_authenticated { MAX_COMMAND_BYTES } else { MAX_UNAUTHENTICATED_BYTES };
             // A waiting request may yet log in, or open a transaction.
             let is_settled =
-                self.waiting.is_empty() && self.scattering.is_none() && !self.transaction.is_open();
+                self.waiting.is_empty() && self.parts.scattering.is_none() && !self.transaction.is_open();
             let (command, request, bytes) = match parser.next(&mut input, max_bytes) {
                 Ok(None) => break,
                 Ok(Some(arguments)) => {
@@ -60,10 +56,10 @@ impl Session {
                         self.refuse_unread(service, command);
                         continue;
                     }
-                    self.usual_bytes = (7 * self.usual_bytes + arguments.sent_bytes()) / 8;
+                    self.pace.note_request(arguments.sent_bytes());
                     if is_plain
                         && self.may_start(false)
-                        && self.bars.is_empty()
+                        && self.order.bars.is_empty()
                         && self.begin_plain(service, command, arguments.clone(), arrived_ms)
                     {
                         if self.is_paced() {
@@ -92,14 +88,15 @@ impl Session {
             };
             self.ending = matches!(request, Request::Quit | Request::Fatal(_));
             let bytes = size_of::<Waiting>() + bytes + request.extra_bytes();
-            self.pending_bytes += bytes;
-            let admission = if self.is_overdue { Admission::Refuse } else { admission };
-            let request = Waiting { command, request, admission, arrived_ms, paced_ms: self.paced_ms, bytes };
+            self.held.pending_bytes += bytes;
+            let admission = if self.pace.is_overdue() { Admission::Refuse } else { admission };
+            let request =
+                Waiting { command, request, admission, arrived_ms, paced_ms: self.pace.paced_ms, bytes };
             if self.waiting.is_empty() && self.may_start(request.request.runs_alone()) {
                 self.begin(service, request);
             } else {
                 self.waiting.push_back(request);
-                self.was_deep = self.is_deep() || (self.was_deep && self.waiting.len() > 1);
+                self.pace.was_deep = self.is_deep() || (self.pace.was_deep && self.waiting.len() > 1);
             }
             self.advance(service);
             if self.held_bytes() >= MAX_HELD_BYTES || self.is_paced() {
@@ -111,38 +108,6 @@ impl Session {
             self.answer_settled(service);
         }
         if self.ending { &[] } else { input }
-    }
-
-    /// How much to read next: none while the session is full, or else the connection's fair share.
-    pub fn wanted_bytes(&self) -> usize {
-        // A client that writes a whole pipeline before it reads is owed its replies, though its login lapses meanwhile.
-        let is_trusted = self.is_authenticated() || self.has_lapsed;
-        let max_bytes = if is_trusted { MAX_HELD_BYTES } else { MAX_UNAUTHENTICATED_BYTES };
-        // A run of refusals takes one entry.
-        let has_room = match self.is_overdue {
-            true => self.waiting.len() + self.lanes.len() < 4 * MAX_REQUESTS,
-            false => !self.is_full(),
-        };
-        if self.ending || self.is_paced() || !has_room || self.held_bytes() >= max_bytes {
-            return 0;
-        }
-        max_bytes.min(SHARE_REQUESTS * self.usual_bytes.max(LEAST_REQUEST_BYTES))
-    }
-
-    #[inline]
-    pub(super) fn is_full(&self) -> bool {
-        self.waiting.len() + self.lanes.len() >= MAX_REQUESTS || self.writing_bytes >= MAX_WRITING_BYTES
-    }
-
-    /// Whether further requests would use up their time behind those that it has.
-    #[inline]
-    fn is_paced(&self) -> bool {
-        (self.is_deep() && !self.is_stalled) || self.outruns_log
-    }
-
-    #[inline]
-    fn is_deep(&self) -> bool {
-        self.lanes.is_deep() || self.waiting.len() >= 2 * MAX_QUEUED_TRIPS
     }
 
     /// Whether it takes no more input, after `QUIT` or a protocol error.
@@ -168,7 +133,7 @@ impl Session {
             (Some(CommandId::GET), Some(1)) | (Some(CommandId::SET), Some(2))
                 if let (Some(key), value) = (words.next(), words.next())
                     && allows(key, value.is_some())
-                    && self.deletes.is_empty() =>
+                    && self.order.deletes.is_empty() =>
             {
                 self.push_command(service, entry(None), EncodedCommand::plain(key, value), value.is_some());
             }
@@ -185,7 +150,7 @@ impl Session {
             }
             _ => return false,
         }
-        self.running_alone = false;
+        self.order.running_alone = false;
         true
     }
 
@@ -197,14 +162,14 @@ impl Session {
             self.lanes.last_unanswered()
         {
             (*count, *bytes) = (*count + 1, *bytes + OVERLOADED.len() as u32);
-            self.pending_bytes += OVERLOADED.len();
+            self.held.pending_bytes += OVERLOADED.len();
         } else {
             self.push(Entry { state: State::Done(frame), ..Entry::default() }, 0);
         }
         if command.is_some_and(CommandId::writes) {
             self.bar_after_refusal(Admission::Refuse, []);
         }
-        self.bars.count_start();
-        self.bars.lift(service.now_ms);
+        self.order.bars.count_start();
+        self.order.bars.lift(service.now_ms);
     }
 }

@@ -5,11 +5,24 @@
 //! 1. `waiting`, usually for no time at all. It stays here while a request that runs alone is in the way.
 //! 2. `lanes`, until it and every request before it have their replies.
 //! 3. `output`, until the caller has written its reply.
+//!
+//! | File | Job |
+//! |---|---|
+//! | `input` | Parses requests, or refuses them unread |
+//! | `start`, `rights` | Checks a request, and makes its first command |
+//! | `parts` | Divides a request that spans tags |
+//! | `order` | Keeps later requests from overtaking a write that has failed |
+//! | `logging` | Holds a write until the access log has its lines |
+//! | `pace` | Decides how much to read and to send |
+//! | `answer`, `output` | Gives the replies, in order and in time |
 
 mod answer;
-mod failures;
 mod input;
+mod logging;
+mod order;
 mod output;
+mod pace;
+mod parts;
 mod rights;
 mod start;
 
@@ -22,24 +35,23 @@ use countersign_types::encoded::EncodedCommand;
 use countersign_types::snapshot::SnapshotId;
 use countersign_types::{Failure, Millis, keys};
 
-use crate::access::{Awaited, Lines, Record, changes_write_once_key};
-use crate::bars::{Barred, Bars, Full, Scope};
-use crate::deletes::Deletes;
+use crate::access::{Awaited, Record, changes_write_once_key};
+use crate::bars::{Barred, Full, Scope};
 use crate::frame::Frame;
 use crate::job::{Job, Step, Task};
 use crate::lanes::{Entry, Flight, Lanes, Outcome, State, Ticket, passed_on};
-use crate::limits::{
-    ANSWER_WITHIN_MS, KEPT_REQUESTS, LARGE_REPLY_BYTES, MAX_HELD_BYTES, MAX_PARTS, MAX_QUEUED_MS,
-    MAX_REQUESTS,
-};
+use crate::limits::{ANSWER_WITHIN_MS, KEPT_REQUESTS, LARGE_REPLY_BYTES, MAX_QUEUED_MS, MAX_REQUESTS};
 use crate::login::Login;
 use crate::parser::Parser;
 use crate::request::{CommandId, Request};
-use crate::scatter::{Joined, Scatter};
 use crate::service::Service;
 use crate::transaction::Transaction;
 pub use input::Admission;
+use logging::Logging;
+use order::Order;
 use output::Output;
+use pace::Pace;
+use parts::{Parts, Scattering};
 use start::Start;
 
 /// Roughly what an entry costs with its buffer, beyond its keys and values.
@@ -63,18 +75,6 @@ impl Waiting {
     }
 }
 
-/// The last request, while some of its parts have no entry yet.
-#[derive(Debug)]
-struct Scattering {
-    scatter: Scatter,
-    name: Option<CommandId>,
-    arrived_ms: Millis,
-    snapshot: Option<SnapshotId>,
-    writes: bool,
-    unlogged: Option<Awaited>,
-    bytes: usize,
-}
-
 /// The request that is being started.
 #[derive(Debug, Default)]
 struct Starting {
@@ -90,49 +90,27 @@ struct Starting {
     bars: Vec<Scope>,
 }
 
+/// The bytes held by requests that are unanswered, and by the started ones that write.
+#[derive(Debug, Default)]
+struct Held {
+    pending_bytes: usize,
+    writing_bytes: usize,
+}
+
 /// After input or a tick, drain [`Session::poll_command`] and write [`Session::output`].
 #[derive(Debug)]
 pub struct Session {
     parser: Parser,
-    /// A moving average of the size of its requests.
-    usual_bytes: usize,
-    /// Whether a large result has come since the last tick, and until when the latest excuses late reads.
-    had_large_reply: bool,
-    flowing_until_ms: Millis,
-    /// The last tick that had no request waiting or followed a result, and whether that was long ago.
-    had_result: bool,
-    moved_ms: Millis,
-    is_stalled: bool,
-    /// Whether the requests that wait are of a [deep pipeline](MAX_QUEUED_MS), and for how long results have kept coming so.
-    was_deep: bool,
-    paced_ms: Millis,
-    /// Whether the input that it has no room for is [about to be late](crate::limits::OVERDUE_MS).
-    is_overdue: bool,
     login: Login,
-    /// Whether it has had a user who was then changed or removed.
-    has_lapsed: bool,
     transaction: Transaction,
     waiting: VecDeque<Waiting>,
-    scattering: Option<Box<Scattering>>,
-    lanes: Lanes,
-    joined: Joined,
-    bars: Bars,
-    deletes: Deletes,
-    /// The numbers of the entries that are held for the access log, in order, and what they wait for.
-    unlogged: VecDeque<(u32, Awaited)>,
-    /// The last request's, while it waits for [`Session::log_more`]. No other starts meanwhile.
-    lines: Option<Box<Lines>>,
-    /// Whether the log has taken any of their lines since the last tick, and the last tick at which it had or owed none.
-    has_logged: bool,
-    unlogged_ms: Millis,
-    /// Whether it has such entries, and it or the log has much to write.
-    outruns_log: bool,
-    /// Whether the last request started must finish before another may.
-    running_alone: bool,
     starting: Starting,
-    /// The bytes held by requests that are unanswered, and by the started ones that write.
-    pending_bytes: usize,
-    writing_bytes: usize,
+    lanes: Lanes,
+    parts: Parts,
+    order: Order,
+    logging: Logging,
+    pace: Pace,
+    held: Held,
     output: Output,
     /// Set by `QUIT` and by a protocol error, after which input is ignored.
     ending: bool,
@@ -142,33 +120,16 @@ impl Session {
     pub fn new(service: &mut Service) -> Self {
         Self {
             parser: Parser::default(),
-            usual_bytes: 0,
-            had_large_reply: false,
-            flowing_until_ms: 0,
-            had_result: true,
-            moved_ms: 0,
-            is_stalled: false,
-            was_deep: false,
-            paced_ms: 0,
-            is_overdue: false,
             login: Login::new(service.next_connection_id()),
-            has_lapsed: false,
             transaction: Transaction::default(),
             waiting: VecDeque::new(),
-            scattering: None,
-            lanes: Lanes::default(),
-            joined: Joined::default(),
-            bars: Bars::default(),
-            deletes: Deletes::default(),
-            unlogged: VecDeque::new(),
-            lines: None,
-            has_logged: false,
-            unlogged_ms: 0,
-            outruns_log: false,
-            running_alone: false,
             starting: Starting::default(),
-            pending_bytes: 0,
-            writing_bytes: 0,
+            lanes: Lanes::default(),
+            parts: Parts::default(),
+            order: Order::default(),
+            logging: Logging::default(),
+            pace: Pace::default(),
+            held: Held::default(),
             output: Output::default(),
             ending: false,
         }
@@ -191,19 +152,6 @@ impl Session {
         self.lanes.is_ready(|| self.reach())
     }
 
-    /// How many unanswered entries may have their commands leave.
-    #[inline]
-    fn reach(&self) -> usize {
-        // Replies that wait for the oldest request can be freed only by finishing it.
-        // And those that are on their way must fit too, so a pipeline runs less far ahead when they are large.
-        match self.held_bytes() {
-            // What left now would have no time, and keep the session full after its reply.
-            _ if self.is_overdue => 0,
-            MAX_HELD_BYTES.. => usize::from(self.output.len() < MAX_HELD_BYTES),
-            _ => 1 + (MAX_HELD_BYTES >> (1 + self.lanes.usual_reply_bytes).next_power_of_two().ilog2()),
-        }
-    }
-
     /// Asks for the memory that this ticket's result will need, or else for that which input will.
     #[inline]
     pub fn prefetch(&self, ticket: Option<Ticket>) {
@@ -214,11 +162,11 @@ impl Session {
     #[inline]
     pub fn handle_result(&mut self, service: &mut Service, ticket: Ticket, result: Outcome) -> Flight {
         let mut usual_bytes = self.lanes.usual_reply_bytes;
-        self.had_result |= result.is_ok();
-        self.is_overdue &= result.is_err();
+        if result.is_ok() {
+            self.pace.note_success();
+        }
         // Sizes are not known beforehand, so more large values may have been asked for than could come in their time.
-        let is_flowing = self.had_large_reply || service.now_ms < self.flowing_until_ms;
-        if is_flowing
+        if self.pace.is_flowing(service.now_ms)
             && result.as_ref().is_err_and(|failure| failure.is_transient() || *failure == Failure::Unknown)
             && let Some(flight) = self.lanes.read_again(ticket)
         {
@@ -229,7 +177,7 @@ impl Session {
             match &result {
                 _ if !entry.writes() => {}
                 Err(failure) if passed_on(failure).is_some() => {
-                    self.bars.raise(Scope::Lane(entry.lane), number)
+                    self.order.bars.raise(Scope::Lane(entry.lane), number)
                 }
                 Err(failure @ (Failure::DiskFull | Failure::TagFull | Failure::Disputed(_))) => {
                     refused = Some((number, entry.keys(), Full::of(failure)));
@@ -238,7 +186,7 @@ impl Session {
                     if entry.part.is_some()
                         && matches!(reply.decode(), Some(Reply::One(Value::Integer(_)))) =>
                 {
-                    released.append(&mut self.deletes.succeed(number));
+                    released.append(&mut self.order.deletes.succeed(number));
                 }
                 _ => {}
             }
@@ -249,10 +197,12 @@ impl Session {
             entry.is_advancing |= result.is_ok() && service.now_ms > entry.arrived_ms + ANSWER_WITHIN_MS / 2;
             let before = entry.bytes;
             entry.bytes = before.saturating_add(bytes as u32);
-            self.pending_bytes += (entry.bytes - before) as usize;
+            self.held.pending_bytes += (entry.bytes - before) as usize;
             absorb(service, &mut self.transaction, entry, result);
             // A listing's pages do not excuse its own lateness.
-            self.had_large_reply |= bytes >= LARGE_REPLY_BYTES && !entry.is_open();
+            if bytes >= LARGE_REPLY_BYTES && !entry.is_open() {
+                self.pace.note_large_reply();
+            }
         });
         self.lanes.usual_reply_bytes = usual_bytes;
         if let Some((number, keys, full)) = refused {
@@ -269,8 +219,8 @@ impl Session {
             self.answer_settled(service);
             self.scatter(service);
             self.release_logged(service);
-            if !self.bars.is_empty() && self.scattering.is_none() {
-                self.bars.lift(service.now_ms);
+            if !self.order.bars.is_empty() && self.parts.scattering.is_none() {
+                self.order.bars.lift(service.now_ms);
             }
             if !self.waiting.front().is_some_and(|next| self.may_start(next.request.runs_alone())) {
                 return;
@@ -299,7 +249,8 @@ impl Session {
     pub fn shrink(&mut self) {
         let is_answered = self.lanes.unanswered().len() == 0;
         if is_answered && self.lanes.capacity().max(self.waiting.capacity()) > KEPT_REQUESTS {
-            (self.waiting, self.unlogged) = Default::default();
+            self.waiting = VecDeque::new();
+            self.logging.shrink();
             self.lanes.shrink();
         }
     }
@@ -315,43 +266,43 @@ impl Session {
 
     /// Roughly the memory that the connection holds.
     pub fn buffered_bytes(&self) -> usize {
-        let for_failures = self.bars.bytes() + self.deletes.bytes();
+        let for_failures = self.order.bars.bytes() + self.order.deletes.bytes();
         let input = self.parser.buffered_bytes() + self.transaction.buffered_bytes();
-        self.held_bytes() + input + for_failures + self.lines.as_deref().map_or(0, Lines::bytes)
+        self.held_bytes() + input + for_failures + self.logging.bytes()
     }
 
     /// What will be freed without further input.
     #[inline]
     fn held_bytes(&self) -> usize {
-        self.pending_bytes + self.joined.text.len() + self.output.len()
+        self.held.pending_bytes + self.parts.joined.text.len() + self.output.len()
     }
 
     #[inline]
     fn may_start(&self, runs_alone: bool) -> bool {
         let unanswered = self.lanes.unanswered().len();
-        let is_held_up = self.running_alone || runs_alone || unanswered >= 2 * MAX_REQUESTS;
-        self.scattering.is_none() && self.lines.is_none() && (unanswered == 0 || !is_held_up)
+        let is_held_up = self.order.running_alone || runs_alone || unanswered >= 2 * MAX_REQUESTS;
+        self.parts.scattering.is_none() && !self.logging.has_lots() && (unanswered == 0 || !is_held_up)
     }
 
     fn begin(&mut self, service: &mut Service, next: Waiting) {
-        let arrived_ms = next.began_ms(self.paced_ms);
+        let arrived_ms = next.began_ms(self.pace.paced_ms);
         let Waiting { command: name, request, admission, bytes, .. } = next;
         let admission = self.admission(admission);
-        self.bars.count_start();
-        self.running_alone = request.runs_alone();
+        self.order.bars.count_start();
+        self.order.running_alone = request.runs_alone();
         self.starting = Starting { command: name, admission, ..Starting::default() };
         let start = self.start(service, request);
         let (denial, snapshot) = (self.starting.denial.take(), self.starting.snapshot);
         let entry = Entry { name, arrived_ms, protocol: self.login.protocol, ..Entry::default() };
         let is_refused = admission == Admission::Refuse && !matches!(start, Start::Done(_));
         service.refused += u64::from(is_refused);
-        self.pending_bytes -= bytes;
+        self.held.pending_bytes -= bytes;
         match start {
             Start::Done(frame) => {
                 self.push_done(service, entry, frame);
                 let number = self.lanes.next_number().wrapping_sub(1);
                 for scope in std::mem::take(&mut self.starting.bars) {
-                    self.bars.raise(scope, number);
+                    self.order.bars.raise(scope, number);
                 }
             }
             Start::Scatter(scatter, writes) => {
@@ -378,7 +329,7 @@ impl Session {
         let admission = self.starting.admission;
         let barred = if self.is_barred(&job.task, lane) {
             Some(Barred::Failure)
-        } else if writes && !self.bars.is_empty() {
+        } else if writes && !self.order.bars.is_empty() {
             self.bar_for_room(self.lanes.next_number(), lane, &command.decode())
         } else {
             None
@@ -403,71 +354,6 @@ impl Session {
         }
     }
 
-    /// A delete is refused whole, since one that ran in part would get `UNKNOWN`.
-    fn begin_scattering(&mut self, service: &mut Service, entry: Entry, scattering: Scattering) {
-        let (admission, writes) = (self.starting.admission, scattering.writes);
-        let keys = if writes || !self.bars.is_empty() { scattering.scatter.keys() } else { &[] };
-        let lanes: Vec<_> = keys.iter().map(|key| lane_of(service, key)).collect();
-        let is_barred = lanes.iter().any(|&lane| self.bars.covers(lane))
-            || (writes && keys.iter().zip(&lanes).any(|(key, &lane)| self.bars.has_key(lane, key)));
-        if admission == Admission::Refuse || is_barred {
-            let frame = if admission == Admission::Refuse { Frame::Overloaded(1) } else { Frame::Barred };
-            self.push_done(service, entry, frame);
-            if writes {
-                self.bar_after_refusal(admission, lanes.into_iter().map(Scope::Lane));
-            }
-            return;
-        }
-        if writes {
-            self.deletes.begin(self.lanes.next_number(), lanes);
-        }
-        self.pending_bytes += scattering.bytes;
-        self.scattering = Some(Box::new(scattering));
-        self.scatter(service);
-    }
-
-    /// Makes more parts, if there is room for them.
-    fn scatter(&mut self, service: &Service) {
-        while self.scattering.is_some()
-            && self.lanes.unanswered().len() < MAX_PARTS
-            && let Some(Scattering { scatter, name, arrived_ms, snapshot, writes, unlogged, .. }) =
-                self.scattering.as_deref_mut()
-            && let Some((part, command)) = scatter.next_part()
-        {
-            let ((lane, command), writes, unlogged) =
-                (encode(service, command, *snapshot), *writes, *unlogged);
-            let (name, arrived_ms, protocol) = (*name, *arrived_ms, self.login.protocol);
-            let is_barred = self.bars.covers(lane) || (writes && self.bars.has_key(lane, command.key()));
-            let barred = is_barred.then_some(Barred::Failure);
-            let entry =
-                Entry { name, arrived_ms, protocol, lane, barred, part: Some(part), ..Entry::default() };
-            if writes {
-                self.push_write(entry, command, unlogged);
-                self.deletes.note_trips(self.lanes[self.lanes.len() - 1].trips);
-            } else {
-                self.push_in_lane(entry, command, false);
-            }
-            if part.is_last {
-                self.stop_scattering();
-            }
-        }
-    }
-
-    /// The parts that it has made are all that there will be.
-    fn stop_scattering(&mut self) {
-        if let Some(scattering) = self.scattering.take() {
-            self.pending_bytes -= scattering.bytes;
-            if scattering.writes {
-                self.deletes.end();
-            }
-            self.lanes
-                .last_unanswered()
-                .and_then(|it| it.part.as_mut())
-                .into_iter()
-                .for_each(|it| it.is_last = true);
-        }
-    }
-
     #[inline(always)]
     fn push_command(&mut self, service: &Service, entry: Entry, command: EncodedCommand, writes: bool) {
         self.push_in_lane(Entry { lane: lane_of(service, command.key()), ..entry }, command, writes);
@@ -476,8 +362,8 @@ impl Session {
     /// It is held for any delete across its tag, and for its lines if they are `unlogged`.
     fn push_write(&mut self, entry: Entry, command: EncodedCommand, unlogged: Option<Awaited>) {
         let number = self.lanes.next_number();
-        let trips = self.deletes.hold(number, entry.lane, entry.part.is_some());
-        self.unlogged.extend(unlogged.map(|awaited| (number, awaited)));
+        let trips = self.order.deletes.hold(number, entry.lane, entry.part.is_some());
+        self.logging.hold(number, unlogged);
         let holds = u8::from(trips.is_some()) + u8::from(unlogged.is_some());
         self.push_in_lane(Entry { holds, trips: trips.unwrap_or(0), ..entry }, command, true);
     }
@@ -486,7 +372,7 @@ impl Session {
     fn push_in_lane(&mut self, entry: Entry, command: EncodedCommand, writes: bool) {
         let bytes = command.weight();
         let writing_bytes = if writes { bytes as u32 } else { 0 };
-        self.writing_bytes += writing_bytes as usize;
+        self.held.writing_bytes += writing_bytes as usize;
         self.push(Entry { state: State::Command(command), writing_bytes, ..entry }, bytes);
     }
 
@@ -500,7 +386,7 @@ impl Session {
     #[inline(always)]
     fn push(&mut self, entry: Entry, bytes: usize) {
         let bytes = ENTRY_BYTES + entry.bytes as usize + bytes;
-        self.pending_bytes += bytes;
+        self.held.pending_bytes += bytes;
         self.lanes.push(Entry { bytes: bytes as u32, ..entry });
     }
 }

@@ -3,11 +3,10 @@
 use countersign_types::Bytes;
 use countersign_types::command::Op;
 
-use super::{Admission, Session, lane_of};
-use crate::access::{Awaited, Denials, Event, Lines, Record};
+use super::{Session, lane_of};
+use crate::access::{Denials, Event, Record};
 use crate::bars::Scope;
 use crate::frame::Frame;
-use crate::lanes::is_before;
 use crate::request::CommandId;
 use crate::service::Service;
 use crate::user::{Denial, User};
@@ -19,7 +18,6 @@ impl Session {
     pub(super) fn check_login(&mut self, service: &mut Service) {
         if self.login.lapses(service) {
             self.transaction.lapse();
-            self.has_lapsed = true;
         }
     }
 
@@ -38,72 +36,6 @@ impl Session {
             service.log(self.record(Event::Denied(reason), Some(key)));
             Frame::error("NOPERM", reason)
         })
-    }
-
-    /// Logs what the request that is being started may change. It must not be sent unless this succeeds, nor before
-    /// the lines are written.
-    pub(super) fn log_changes(
-        &mut self,
-        service: &mut Service,
-        changes: impl IntoIterator<Item = (Event, Option<Bytes>)>,
-    ) -> Result<(), Frame> {
-        if self.starting.admission == Admission::Refuse {
-            return Ok(());
-        }
-        // Refused commands must not fill the memory in which unwritten lines wait.
-        service.access.flush().map_err(|_| Frame::unlogged())?;
-        let changes: Vec<_> = changes.into_iter().collect();
-        let Some(&(first, _)) = changes.first() else { return Ok(()) };
-        let mut lines = Lines::new(&service.access, self.record(first, None), changes);
-        lines.give_lot(service);
-        if lines.is_empty() {
-            self.starting.unlogged = lines.flush(&service.access)?;
-        } else {
-            (self.starting.unlogged, self.lines) = (Some(Awaited::Lots), Some(Box::new(lines)));
-        }
-        Ok(())
-    }
-
-    /// Gives the access log the next lot of lines, if it holds writes for that. Returns whether anything has moved.
-    pub fn log_more(&mut self, service: &mut Service) -> bool {
-        let Some(lines) = &mut self.lines else { return false };
-        let has_given = lines.give_lot(service);
-        self.has_logged |= has_given;
-        // If lines were lost the request stays held, and is refused when its time is up.
-        let Some(Ok(awaited)) = lines.is_empty().then(|| lines.flush(&service.access)) else {
-            return has_given;
-        };
-        let own = self.unlogged.split_off(self.unlogged.partition_point(|&(_, it)| it != Awaited::Lots));
-        for (number, _) in own {
-            match awaited {
-                Some(awaited) => self.unlogged.push_back((number, awaited)),
-                None => self.lanes.release(number),
-            }
-        }
-        self.scattering.iter_mut().for_each(|it| it.unlogged = awaited);
-        self.advance(service);
-        true
-    }
-
-    /// If it holds writes for the access log: whether [`Session::advance`] would let the first go.
-    pub fn awaited_lines_are_written(&self, service: &Service) -> Option<bool> {
-        self.unlogged.front().map(|&(_, end)| service.access.has_written(end))
-    }
-
-    /// Lets go of the writes whose lines have been written, and of those that have their replies and will never leave.
-    pub(super) fn release_logged(&mut self, service: &Service) {
-        let oldest = self.lanes.number(self.lanes.answered);
-        let is_due =
-            |&mut (number, end): &mut _| is_before(number, oldest) || service.access.has_written(end);
-        while let Some((number, _)) = self.unlogged.pop_front_if(is_due) {
-            self.has_logged |= !is_before(number, oldest);
-            self.lanes.release(number);
-        }
-        // A request whose parts wait for room has no entry yet.
-        let awaited =
-            [self.unlogged.back().map(|it| it.1), self.scattering.as_ref().and_then(|it| it.unlogged)];
-        self.lines.take_if(|_| !awaited.contains(&Some(Awaited::Lots)));
-        self.outruns_log = self.lines.is_some() || (!self.unlogged.is_empty() && service.access.is_behind());
     }
 
     pub(super) fn note_writes(&mut self, service: &mut Service, ops: &[Op]) -> Result<(), Frame> {

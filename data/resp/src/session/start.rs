@@ -105,7 +105,7 @@ impl Session {
             }
             Request::Multi => {
                 self.login.user()?;
-                self.transaction.begin(self.bars.has(Scope::Transactions));
+                self.transaction.begin(self.order.bars.has(Scope::Transactions));
                 Ok(Start::Done(Frame::OK))
             }
             Request::Exec => {
@@ -136,7 +136,7 @@ impl Session {
 
     fn unwatch(&mut self) {
         self.transaction.discard();
-        if self.bars.is_empty() {
+        if self.order.bars.is_empty() {
             self.transaction.lost.begin_again(None);
         }
     }
@@ -155,17 +155,17 @@ impl Session {
 
     /// Where the request that is being started stands to the failures on this key's tag, or on any.
     fn hearing(&self, service: &Service, key: Option<&[u8]>) -> Hearing {
-        if self.bars.is_empty() {
+        if self.order.bars.is_empty() {
             return Hearing::Heard;
         }
         let Some(key) = key else { return Hearing::Unsure };
         let lane = lane_of(service, key);
-        let is_full = self.bars.full(lane).is_some();
-        if self.bars.covers(lane)
-            || (is_full && self.transaction.needs_room(|key| self.bars.has_key(lane, key)))
+        let is_full = self.order.bars.full(lane).is_some();
+        if self.order.bars.covers(lane)
+            || (is_full && self.transaction.needs_room(|key| self.order.bars.has_key(lane, key)))
         {
             Hearing::Barred
-        } else if is_full || self.bars.has(Scope::LostWatches(tag_hash(key))) {
+        } else if is_full || self.order.bars.has(Scope::LostWatches(tag_hash(key))) {
             Hearing::Unsure
         } else {
             Hearing::Heard

@@ -1,0 +1,137 @@
+//! Holds each write until the [access log](crate::access) has its lines.
+
+use std::collections::VecDeque;
+
+use countersign_types::{Bytes, Millis};
+
+use super::{Admission, Session};
+use crate::access::{Awaited, Event, Lines};
+use crate::frame::Frame;
+use crate::lanes::is_before;
+use crate::limits::STALLED_MS;
+use crate::service::Service;
+
+#[derive(Debug, Default)]
+pub(super) struct Logging {
+    /// The numbers of the entries that are held, in order, and what they wait for.
+    held: VecDeque<(u32, Awaited)>,
+    /// The last request's, while it waits for [`Session::log_more`]. No other starts meanwhile.
+    lines: Option<Box<Lines>>,
+    /// Whether the log has taken any of their lines since the last tick, and the last tick at which it had or owed none.
+    has_moved: bool,
+    moved_ms: Millis,
+    /// Whether entries are held, and the session or the log has much to write.
+    pub(super) is_behind: bool,
+}
+
+impl Logging {
+    pub(super) fn hold(&mut self, number: u32, awaited: Option<Awaited>) {
+        self.held.extend(awaited.map(|awaited| (number, awaited)));
+    }
+
+    pub(super) fn holds_first(&self, number: u32) -> bool {
+        self.held.front().is_some_and(|&(first, _)| first == number)
+    }
+
+    /// Whether the last request has lines that the log has not been given yet.
+    #[inline]
+    pub(super) fn has_lots(&self) -> bool {
+        self.lines.is_some()
+    }
+
+    pub(super) fn tick(&mut self, now_ms: Millis) {
+        if self.held.is_empty() {
+            self.moved_ms = now_ms;
+        }
+    }
+
+    pub(super) fn note_progress(&mut self, now_ms: Millis) {
+        if std::mem::take(&mut self.has_moved) {
+            self.moved_ms = now_ms;
+        }
+    }
+
+    pub(super) fn is_stalled(&self, now_ms: Millis) -> bool {
+        now_ms >= self.moved_ms + STALLED_MS
+    }
+
+    pub(super) fn bytes(&self) -> usize {
+        self.lines.as_deref().map_or(0, Lines::bytes)
+    }
+
+    pub(super) fn shrink(&mut self) {
+        self.held = VecDeque::new();
+    }
+}
+
+impl Session {
+    /// Logs what the request that is being started may change. It must not be sent unless this succeeds, nor before
+    /// the lines are written.
+    pub(super) fn log_changes(
+        &mut self,
+        service: &mut Service,
+        changes: impl IntoIterator<Item = (Event, Option<Bytes>)>,
+    ) -> Result<(), Frame> {
+        if self.starting.admission == Admission::Refuse {
+            return Ok(());
+        }
+        // Refused commands must not fill the memory in which unwritten lines wait.
+        service.access.flush().map_err(|_| Frame::unlogged())?;
+        let changes: Vec<_> = changes.into_iter().collect();
+        let Some(&(first, _)) = changes.first() else { return Ok(()) };
+        let mut lines = Lines::new(&service.access, self.record(first, None), changes);
+        lines.give_lot(service);
+        if lines.is_empty() {
+            self.starting.unlogged = lines.flush(&service.access)?;
+        } else {
+            (self.starting.unlogged, self.logging.lines) = (Some(Awaited::Lots), Some(Box::new(lines)));
+        }
+        Ok(())
+    }
+
+    /// Gives the access log the next lot of lines, if it holds writes for that. Returns whether anything has moved.
+    pub fn log_more(&mut self, service: &mut Service) -> bool {
+        let Some(lines) = &mut self.logging.lines else { return false };
+        let has_given = lines.give_lot(service);
+        self.logging.has_moved |= has_given;
+        // If lines were lost the request stays held, and is refused when its time is up.
+        let Some(Ok(awaited)) = lines.is_empty().then(|| lines.flush(&service.access)) else {
+            return has_given;
+        };
+        let own =
+            self.logging.held.split_off(self.logging.held.partition_point(|&(_, it)| it != Awaited::Lots));
+        for (number, _) in own {
+            match awaited {
+                Some(awaited) => self.logging.held.push_back((number, awaited)),
+                None => self.lanes.release(number),
+            }
+        }
+        self.parts.scattering.iter_mut().for_each(|it| it.unlogged = awaited);
+        self.advance(service);
+        true
+    }
+
+    /// If it holds writes for the access log: whether [`Session::advance`] would let the first go.
+    pub fn awaited_lines_are_written(&self, service: &Service) -> Option<bool> {
+        self.logging.held.front().map(|&(_, end)| service.access.has_written(end))
+    }
+
+    /// Lets go of the writes whose lines have been written, and of those that have their replies and will never leave.
+    pub(super) fn release_logged(&mut self, service: &Service) {
+        let oldest = self.lanes.number(self.lanes.answered);
+        let is_due =
+            |&mut (number, end): &mut _| is_before(number, oldest) || service.access.has_written(end);
+        while let Some((number, _)) = self.logging.held.pop_front_if(is_due) {
+            self.logging.has_moved |= !is_before(number, oldest);
+            self.lanes.release(number);
+        }
+        // A request whose parts wait for room has no entry yet.
+        let awaited = [
+            self.logging.held.back().map(|it| it.1),
+            self.parts.scattering.as_ref().and_then(|it| it.unlogged),
+        ];
+        self.logging.lines.take_if(|_| !awaited.contains(&Some(Awaited::Lots)));
+        self.logging.is_behind =
+            self.logging.lines.is_some() || (!self.logging.held.is_empty() && service.access.is_behind());
+    }
+}

@@ -1,0 +1,160 @@
+//! How fast a connection is read, and when its requests' time begins and ends.
+//!
+//! A request's time begins when it is read. So a session that has much work queued stops reading, and leaves the rest
+//! in the socket. But if its results have stopped coming it reads on, so that in an outage a pipeline's requests run out
+//! of time together and not one lot after another.
+
+use countersign_types::Millis;
+
+use super::Session;
+use crate::lanes::Entry;
+use crate::limits::{
+    ANSWER_WITHIN_MS, HELD_BACK_MS, LEAST_REQUEST_BYTES, MAX_HELD_BYTES, MAX_QUEUED_TRIPS, MAX_REQUESTS,
+    MAX_UNAUTHENTICATED_BYTES, MAX_WRITING_BYTES, OVERDUE_MS, SHARE_REQUESTS, STALLED_MS,
+};
+
+/// Whether results are coming.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum Progress {
+    #[default]
+    Moving,
+    /// None has come for [`STALLED_MS`].
+    Stalled,
+    /// The same, and the input that the session has no room for is [about to be late](OVERDUE_MS).
+    Overdue,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Pace {
+    /// A moving average of the size of requests.
+    usual_bytes: usize,
+    progress: Progress,
+    /// Whether no result has come since the last tick, and the last tick that followed one or had no request waiting.
+    is_quiet: bool,
+    moved_ms: Millis,
+    /// Whether a large result has come since the last tick, and until when the latest excuses late reads.
+    had_large_reply: bool,
+    flowing_until_ms: Millis,
+    /// Whether the requests that wait are of a [deep pipeline](crate::limits::MAX_QUEUED_MS), and for how long results
+    /// have kept coming so.
+    pub(super) was_deep: bool,
+    pub(super) paced_ms: Millis,
+}
+
+impl Pace {
+    #[inline]
+    pub(super) fn note_request(&mut self, bytes: usize) {
+        self.usual_bytes = (7 * self.usual_bytes + bytes) / 8;
+    }
+
+    #[inline]
+    pub(super) fn note_success(&mut self) {
+        self.is_quiet = false;
+        if self.is_overdue() {
+            self.progress = Progress::Stalled;
+        }
+    }
+
+    #[inline]
+    pub(super) fn note_large_reply(&mut self) {
+        self.had_large_reply = true;
+    }
+
+    #[inline]
+    pub(super) fn is_overdue(&self) -> bool {
+        self.progress == Progress::Overdue
+    }
+
+    /// Whether large replies keep coming, so that a late read waits only for its turn.
+    #[inline]
+    pub(super) fn is_flowing(&self, now_ms: Millis) -> bool {
+        self.had_large_reply || now_ms < self.flowing_until_ms
+    }
+}
+
+impl Session {
+    /// How much to read next: none while the session is full, or else the connection's fair share.
+    pub fn wanted_bytes(&self) -> usize {
+        // A client that writes a whole pipeline before it reads is owed its replies, though its login lapses meanwhile.
+        let is_trusted = self.is_authenticated() || self.login.has_lapsed;
+        let max_bytes = if is_trusted { MAX_HELD_BYTES } else { MAX_UNAUTHENTICATED_BYTES };
+        // A run of refusals takes one entry.
+        let has_room = match self.pace.is_overdue() {
+            true => self.waiting.len() + self.lanes.len() < 4 * MAX_REQUESTS,
+            false => !self.is_full(),
+        };
+        if self.ending || self.is_paced() || !has_room || self.held_bytes() >= max_bytes {
+            return 0;
+        }
+        max_bytes.min(SHARE_REQUESTS * self.pace.usual_bytes.max(LEAST_REQUEST_BYTES))
+    }
+
+    /// When the time of input begins that the caller dates at `arrived_ms`.
+    #[inline]
+    pub(super) fn input_began_ms(&self, arrived_ms: Millis) -> Millis {
+        let is_held_back = self.pace.progress != Progress::Moving && self.is_deep();
+        arrived_ms.saturating_sub(if is_held_back { HELD_BACK_MS } else { 0 })
+    }
+
+    pub(super) fn tick_pace(&mut self, now_ms: Millis) {
+        let pace = &mut self.pace;
+        if std::mem::take(&mut pace.had_large_reply) {
+            pace.flowing_until_ms = now_ms + ANSWER_WITHIN_MS;
+        }
+        let had_result = !std::mem::replace(&mut pace.is_quiet, true);
+        let since_ms = now_ms.saturating_sub(pace.moved_ms);
+        if had_result && since_ms < STALLED_MS && pace.was_deep {
+            pace.paced_ms += since_ms;
+        }
+        if had_result || self.lanes.unanswered().len() == 0 {
+            pace.moved_ms = now_ms;
+        }
+        let is_old = |oldest: &Entry| now_ms >= oldest.arrived_ms + OVERDUE_MS;
+        self.pace.progress = if now_ms < self.pace.moved_ms + STALLED_MS {
+            Progress::Moving
+        } else if !self.pace.is_flowing(now_ms)
+            && self.lanes.unanswered().next().is_some_and(is_old)
+            && (self.pace.is_overdue() || self.is_full() && self.waits_for_cluster())
+        {
+            Progress::Overdue
+        } else {
+            Progress::Stalled
+        };
+    }
+
+    /// How many unanswered entries may have their commands leave.
+    #[inline]
+    pub(super) fn reach(&self) -> usize {
+        // Replies that wait for the oldest request can be freed only by finishing it.
+        // And those that are on their way must fit too, so a pipeline runs less far ahead when they are large.
+        match self.held_bytes() {
+            // What left now would have no time, and keep the session full after its reply.
+            _ if self.pace.is_overdue() => 0,
+            MAX_HELD_BYTES.. => usize::from(self.output.len() < MAX_HELD_BYTES),
+            _ => 1 + (MAX_HELD_BYTES >> (1 + self.lanes.usual_reply_bytes).next_power_of_two().ilog2()),
+        }
+    }
+
+    /// Whether further requests would use up their time behind those that it has.
+    #[inline]
+    pub(super) fn is_paced(&self) -> bool {
+        (self.is_deep() && self.pace.progress == Progress::Moving) || self.logging.is_behind
+    }
+
+    #[inline]
+    pub(super) fn is_deep(&self) -> bool {
+        self.lanes.is_deep() || self.waiting.len() >= 2 * MAX_QUEUED_TRIPS
+    }
+
+    #[inline]
+    fn is_full(&self) -> bool {
+        self.waiting.len() + self.lanes.len() >= MAX_REQUESTS || self.held.writing_bytes >= MAX_WRITING_BYTES
+    }
+
+    /// Whether the cluster is what holds up most of its requests, and not its own client, its log or one that is stuck.
+    fn waits_for_cluster(&self) -> bool {
+        let open = self.lanes.unanswered().filter(|entry| entry.is_open()).count();
+        let finished = self.lanes.unanswered().filter(|entry| entry.has_left && !entry.is_open()).count();
+        self.lanes.has_flights() && open > finished + self.waiting.len()
+    }
+}

@@ -1,0 +1,100 @@
+//! Gives a request that [spans tags](crate::scatter) an entry for each of its parts, as there is room for them.
+
+use countersign_types::Millis;
+use countersign_types::snapshot::SnapshotId;
+
+use super::{Admission, Session, encode, lane_of};
+use crate::access::Awaited;
+use crate::bars::{Barred, Scope};
+use crate::frame::Frame;
+use crate::lanes::Entry;
+use crate::limits::MAX_PARTS;
+use crate::request::CommandId;
+use crate::scatter::{Joined, Scatter};
+use crate::service::Service;
+
+#[derive(Debug, Default)]
+pub(super) struct Parts {
+    pub(super) scattering: Option<Box<Scattering>>,
+    pub(super) joined: Joined,
+}
+
+/// The last request, while some of its parts have no entry yet.
+#[derive(Debug)]
+pub(super) struct Scattering {
+    pub(super) scatter: Scatter,
+    pub(super) name: Option<CommandId>,
+    pub(super) arrived_ms: Millis,
+    pub(super) snapshot: Option<SnapshotId>,
+    pub(super) writes: bool,
+    pub(super) unlogged: Option<Awaited>,
+    pub(super) bytes: usize,
+}
+
+impl Session {
+    /// A delete is refused whole, since one that ran in part would get `UNKNOWN`.
+    pub(super) fn begin_scattering(&mut self, service: &mut Service, entry: Entry, scattering: Scattering) {
+        let (admission, writes) = (self.starting.admission, scattering.writes);
+        let keys = if writes || !self.order.bars.is_empty() { scattering.scatter.keys() } else { &[] };
+        let lanes: Vec<_> = keys.iter().map(|key| lane_of(service, key)).collect();
+        let is_barred = lanes.iter().any(|&lane| self.order.bars.covers(lane))
+            || (writes && keys.iter().zip(&lanes).any(|(key, &lane)| self.order.bars.has_key(lane, key)));
+        if admission == Admission::Refuse || is_barred {
+            let frame = if admission == Admission::Refuse { Frame::Overloaded(1) } else { Frame::Barred };
+            self.push_done(service, entry, frame);
+            if writes {
+                self.bar_after_refusal(admission, lanes.into_iter().map(Scope::Lane));
+            }
+            return;
+        }
+        if writes {
+            self.order.deletes.begin(self.lanes.next_number(), lanes);
+        }
+        self.held.pending_bytes += scattering.bytes;
+        self.parts.scattering = Some(Box::new(scattering));
+        self.scatter(service);
+    }
+
+    /// Makes more parts, if there is room for them.
+    pub(super) fn scatter(&mut self, service: &Service) {
+        while self.parts.scattering.is_some()
+            && self.lanes.unanswered().len() < MAX_PARTS
+            && let Some(Scattering { scatter, name, arrived_ms, snapshot, writes, unlogged, .. }) =
+                self.parts.scattering.as_deref_mut()
+            && let Some((part, command)) = scatter.next_part()
+        {
+            let ((lane, command), writes, unlogged) =
+                (encode(service, command, *snapshot), *writes, *unlogged);
+            let (name, arrived_ms, protocol) = (*name, *arrived_ms, self.login.protocol);
+            let is_barred =
+                self.order.bars.covers(lane) || (writes && self.order.bars.has_key(lane, command.key()));
+            let barred = is_barred.then_some(Barred::Failure);
+            let entry =
+                Entry { name, arrived_ms, protocol, lane, barred, part: Some(part), ..Entry::default() };
+            if writes {
+                self.push_write(entry, command, unlogged);
+                self.order.deletes.note_trips(self.lanes[self.lanes.len() - 1].trips);
+            } else {
+                self.push_in_lane(entry, command, false);
+            }
+            if part.is_last {
+                self.stop_scattering();
+            }
+        }
+    }
+
+    /// The parts that it has made are all that there will be.
+    pub(super) fn stop_scattering(&mut self) {
+        if let Some(scattering) = self.parts.scattering.take() {
+            self.held.pending_bytes -= scattering.bytes;
+            if scattering.writes {
+                self.order.deletes.end();
+            }
+            self.lanes
+                .last_unanswered()
+                .and_then(|it| it.part.as_mut())
+                .into_iter()
+                .for_each(|it| it.is_last = true);
+        }
+    }
+}
