@@ -25,7 +25,7 @@ use crate::range::evaluate;
 use crate::range::purge::Listed;
 use crate::range::query::{Query, Read, SlowRead};
 use crate::range::writes::Attempt;
-use crate::replica::copy::Served;
+use crate::replica::leader::Served;
 use crate::replica::turn::Done;
 use crate::work::background::Task;
 use crate::work::budget::{Blocked, Class};

@@ -1,0 +1,195 @@
+//! A copy's part in replication: it checks the entries that other copies send, and passes them and the answers to Raft.
+
+use countersign_raft::{Output, Position, Raft, RaftMessage, Slice, SliceView, Term, Verdict};
+use countersign_types::dispute::History;
+use countersign_types::order::Seat;
+use countersign_types::wire::replica::{Body, Matched, Usual, UsualRaft};
+
+use super::copy::Replica;
+use super::rest::Rest;
+use super::turn::Turn;
+use crate::limits::*;
+use crate::membership::verify::{EntryCheck, Sender};
+use crate::range::state::Verified;
+use crate::trust::clock;
+
+/// How a message's entries come, as in [`Sender`] and [`EntryCheck`].
+#[derive(Default)]
+struct Offered {
+    is_author: bool,
+    is_swamped: bool,
+}
+
+impl Replica {
+    #[inline]
+    pub fn handle_usual(&mut self, sender: (Seat, Term), body: &Usual, turn: &mut Turn) {
+        match *body {
+            Usual::Raft(UsualRaft::Append(ref slice)) => self.append(sender, slice, turn),
+            Usual::Raft(UsualRaft::Appended { index, commit, ready }) => {
+                self.state.raft.appended(sender, (index, commit, ready), turn.env, &mut turn.out.raft)
+            }
+            Usual::Matched(ref matched) => self.handle_matched(sender, matched, turn),
+        }
+    }
+
+    #[inline]
+    pub(super) fn handle_matched(
+        &mut self,
+        (from, term): (Seat, Term),
+        matched: &Matched<impl AsRef<[u8]>>,
+        turn: &mut Turn,
+    ) {
+        let (raft, env) = (&mut self.state.raft, turn.env);
+        if let Some((commit, ready)) = matched.appended {
+            raft.appended((from, term), (matched.through, commit, ready), env, &mut turn.out.raft);
+        }
+        let is_current = raft.observe_term(term, env) && raft.leads();
+        if let Some(leader) = self.leader.as_mut().filter(|_| is_current) {
+            leader.writes.answers.note(from, matched);
+        }
+    }
+
+    pub(super) fn step(&mut self, from: Seat, term: Term, message: RaftMessage, turn: &mut Turn) {
+        let raft = &self.state.raft;
+        match &message {
+            // A removed copy gets no entries to compare its own with, though a late note may have told it the term.
+            RaftMessage::AskStatus { .. } if term < raft.term() || !raft.members().includes(from) => {
+                self.tell_history(from, turn)
+            }
+            RaftMessage::Status { nonce, status } => {
+                self.removal.handle_status(self.state.raft.me().copy, from, *nonce, status)
+            }
+            _ => {}
+        }
+        // None of these has entries.
+        self.state.raft.step((from, term), message, |_, _| Verdict::Refuse, turn.env, &mut turn.out.raft);
+    }
+
+    pub(super) fn take_fetched(
+        &mut self,
+        sender: (Seat, Term),
+        slice: &SliceView,
+        last: Position,
+        turn: &mut Turn,
+    ) {
+        let env = turn.env;
+        self.seconds.note_last(sender.0, last);
+        let take = |raft: &mut Raft<_>, slice: &SliceView, check: &mut EntryCheck, out: &mut _| {
+            let fetched = RaftMessage::Fetched { slice: slice.to_slice(), last };
+            raft.step(sender, fetched, |shape, entry| check.check(shape, entry), env, out)
+        };
+        if self.take_entries(sender, slice, Offered::default(), turn, take) {
+            self.state.raft.fall_behind(sender.0, &mut turn.out.raft);
+        }
+    }
+
+    pub(super) fn append(&mut self, sender @ (from, term): (Seat, Term), slice: &SliceView, turn: &mut Turn) {
+        if !self.may_take(sender, slice, turn) {
+            return;
+        }
+        let (env, copy) = (turn.env, &self.state);
+        self.checker.repeat();
+        if !slice.entries.is_empty() {
+            self.consents.note_request(env);
+        }
+        // A full disk sits out while the others can commit without it. Otherwise the leader takes only deletes.
+        let sits_out = env.local.disk_full
+            && copy.has_room(env)
+            && !(copy.needs_full_voters(env) && turn.store.usage().free_bytes > 0);
+        let is_swamped = env.is_swamped(turn.store)
+            || (copy.applied() < copy.raft.commit().index
+                && copy.is_whole()
+                && env.local.memory.log > PINNED_LOG_FACTOR * env.options.log_bytes)
+            || sits_out;
+        let offered = Offered { is_author: slice.after.term == term, is_swamped };
+        let (last, mut rest) = (copy.raft.log().last(), None);
+        let append = |raft: &mut Raft<_>, slice: &SliceView, check: &mut EntryCheck, out: &mut _| {
+            let through = raft.append(sender, slice, |shape, entry| check.check(shape, entry), env, out);
+            rest = through.zip(check.burden.refused).map(|(through, weight)| {
+                let has_grown = raft.log().last() != last;
+                Box::new(Rest { term, taken: (slice.after.index, through), weight, has_grown })
+            });
+        };
+        let is_stuck = self.take_entries(sender, slice, offered, turn, append);
+        self.rest = rest;
+        // The deletes that it waits for may lie behind an entry that it has no room for.
+        let is_left_behind = sits_out
+            && !slice.entries.is_empty()
+            && slice.commit > slice.after.index
+            && self.state.raft.log().last() == slice.after;
+        if is_stuck || (is_left_behind && self.images.wants_smaller(&self.state, env)) {
+            self.state.raft.fall_behind(from, &mut turn.out.raft);
+        }
+        turn.out.decoded.prefetch(turn.store);
+    }
+
+    pub(super) fn take_missed(&mut self, sender: (Seat, Term), slice: &Slice, turn: &mut Turn) {
+        // A sender that has committed less may have a tail that was overruled itself.
+        if slice.after.index <= slice.commit && !self.may_take(sender, &slice.view(), turn) {
+            return;
+        }
+        let (env, before) = (turn.env, self.state.raft.commit().index);
+        self.take_entries(sender, &slice.view(), Offered::default(), turn, |raft, slice, check, out| {
+            raft.take_committed(sender, &slice.to_slice(), |shape, entry| check.check(shape, entry), env, out)
+        });
+        self.images.note_missed(&mut self.state, before, slice, turn);
+    }
+
+    /// Has Raft `take` a slice, with the check for its entries. Returns whether the copy is stuck at one.
+    #[inline]
+    fn take_entries(
+        &mut self,
+        (from, term): (Seat, Term),
+        slice: &SliceView,
+        Offered { is_author, is_swamped }: Offered,
+        Turn { env, store, out, .. }: &mut Turn,
+        take: impl FnOnce(&mut Raft<Verified>, &SliceView, &mut EntryCheck, &mut Vec<Output>),
+    ) -> bool {
+        let seconded = self.seconds.seconded(&self.state, from, slice, env, out);
+        let times = clock::StatedTimes::of(&self.state);
+        let (leeway, raft) = (self.seconds.leeway(&self.state, env), &mut self.state.raft);
+        // Without a leader nothing is committed before the copy has the whole of the best log, and can vote.
+        let may_commit = raft.log().last().term == term && raft.following(*env).is_some();
+        let burden = self.hoard.burden((from.node, slice.commit), may_commit, *store, env);
+        let mut check = EntryCheck {
+            from: Sender { node: from.node, is_author, is_seconded: seconded.is_some() },
+            own: self.consents.given.as_deref(),
+            is_swamped,
+            is_stuck: false,
+            needs_second: false,
+            leeway,
+            times,
+            env,
+            out: &mut out.list,
+            decoded: &mut out.decoded,
+            burden,
+        };
+        take(raft, seconded.as_ref().unwrap_or(slice), &mut check, &mut out.raft);
+        self.hoard.add(from.node, raft.log(), &check.burden);
+        out.work += check.burden.work;
+        check.decoded.end_at(raft.log().last().index);
+        let EntryCheck { is_stuck, needs_second, .. } = check;
+        is_stuck || (needs_second && self.seconds.note_refused(&mut self.state, from, slice, env, out))
+    }
+
+    /// Not before it has kept what the slice would replace, and not if it has committed any of that.
+    #[inline]
+    fn may_take(&mut self, sender: (Seat, Term), slice: &SliceView, turn: &mut Turn) -> bool {
+        let is_overruled = self.tail.is_overruled_by(&self.state, sender, slice, turn.out);
+        if is_overruled == Some(true) && !self.images.is_past_catching_up() {
+            // Only an image on which the voters agree can show that the sender is right.
+            self.state.raft.fall_behind(sender.0, &mut Vec::new());
+            self.images.want(&mut self.state, turn);
+        }
+        is_overruled == Some(false)
+    }
+
+    /// Sets aside the entries that the range went on without. Returns false if some are left to keep.
+    pub fn handle_history(&mut self, history: &History, turn: &mut Turn) -> bool {
+        self.tail.handle_history(&self.state, history, turn.out)
+    }
+
+    pub(super) fn tell_history(&self, to: Seat, turn: &mut Turn) {
+        turn.out.send(to, Body::History(Box::new(self.state.summary.history.clone())));
+    }
+}

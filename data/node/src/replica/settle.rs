@@ -1,0 +1,182 @@
+//! What follows any call to a copy: its jobs take up Raft's role, and entries are evaluated and then applied.
+
+use countersign_raft::{NextTick, Output};
+use countersign_types::order::{Ending, Seat, Shape};
+
+use super::copy::Replica;
+use super::leader::Leader;
+use super::turn::{Child, Finished, Turn};
+use crate::action::Action;
+use crate::env::Env;
+use crate::merge::absorb;
+use crate::range::past;
+use crate::range::state::Applied;
+use crate::split::Splits;
+use crate::trust::clock;
+use crate::work::scheduler::Duty;
+
+impl Replica {
+    /// Brings the jobs into line with Raft, applies what is committed, and asks for the next call. Every write comes
+    /// through here several times, so each job is asked only if a field that is at hand says that it has work.
+    pub fn settle(&mut self, turn: &mut Turn) {
+        while let Some((node, index)) = turn.out.diverged.pop() {
+            self.leader.iter_mut().for_each(|leader| leader.driver.void_consent(node, index));
+        }
+        self.follow_role(turn);
+        self.check(turn);
+        // Copies that have waited go first.
+        if self.state.has_unapplied() && !turn.env.local.has_unapplied {
+            self.apply(turn);
+        }
+        if turn.out.raft.iter().any(|output| !matches!(output, Output::Send { .. })) {
+            self.follow_outputs(turn);
+        }
+        let env = turn.env;
+        if let Some(leader) = &mut self.leader {
+            leader.writes.hasten_listing(&mut self.state, env, turn.out);
+            leader.writes.answers.release(&self.state, env, turn.out, turn.outgoing);
+        }
+        if !self.waiting.is_empty() {
+            self.review_waiting(turn);
+        }
+        self.poster.post(&self.state, env);
+        let raft = &self.state.raft;
+        // A leader wants no earlier tick than this one, unless it is handing over.
+        if !(raft.leads() && self.books.queued.contains(Duty::TickLater)) || raft.is_transferring() {
+            match raft.next_tick(env) {
+                NextTick::Soon => turn.out.need(Duty::Tick),
+                NextTick::Later => turn.out.need(Duty::TickLater),
+                NextTick::ForNotice => turn.out.need(Duty::TickForNotice),
+                NextTick::Never => {}
+            }
+        }
+        if raft.needs_flush() {
+            turn.out.need(Duty::Flush);
+        }
+        if self.state.has_unapplied() {
+            turn.out.need(Duty::Apply);
+        }
+        self.hoard.release(self.state.applied(), raft.log());
+        self.rest.take_if(|rest| rest.ask(&self.state, &self.hoard, turn));
+    }
+
+    #[cold]
+    fn follow_outputs(&mut self, turn: &mut Turn) {
+        let (mut has_progressed, mut origin) = (false, None);
+        for output in &turn.out.raft {
+            match *output {
+                Output::FetchImage(source) => origin = Some(source),
+                Output::RecoveredAlone => {
+                    self.tail.doubt(&self.state);
+                    turn.out.duties.insert(Duty::TickLater);
+                }
+                Output::Progress => has_progressed = true,
+                _ => {}
+            }
+        }
+        if let Some(origin) = origin.filter(|_| !self.images.is_pulling()) {
+            self.images.fetch_from(&mut self.state, origin, turn);
+        }
+        if let Some(leader) = self.leader.as_mut().filter(|_| has_progressed) {
+            leader.drive(&mut self.state, &mut self.consents, turn);
+            self.check(turn);
+        }
+    }
+
+    #[inline]
+    pub(super) fn follow_role(&mut self, turn: &mut Turn) {
+        if self.leader.as_ref().map(|leader| leader.term)
+            != self.state.raft.leads().then(|| self.state.raft.term())
+        {
+            self.change_role(turn);
+        }
+    }
+
+    #[cold]
+    fn change_role(&mut self, turn: &mut Turn) {
+        if let Some(deposed) = self.leader.take() {
+            self.tail.note_deposed(deposed.term, &deposed.writes.answers);
+            deposed.interrupt(turn);
+            turn.out.need(Duty::Tick);
+        }
+        self.leader = self.state.raft.leads().then(|| Box::new(Leader::new(&self.state, turn)));
+    }
+
+    #[inline]
+    pub(super) fn check(&mut self, turn: &mut Turn) {
+        let copy = &mut self.state;
+        if copy.ahead.through == copy.raft.log().last() && copy.is_whole() && !turn.env.local.is_replaying {
+            return;
+        }
+        match self.checker.check(copy, turn.store, turn.env, turn.out) {
+            Ok(fetch) => turn.spawn(fetch, Finished::Fetched),
+            Err(error) => turn.out.push(Action::Halt(error)),
+        }
+        self.state.ahead.note_stop();
+        turn.out.decoded.clear();
+    }
+
+    pub(super) fn apply(&mut self, turn: &mut Turn) {
+        while self.state.has_unapplied() {
+            turn.out.need(Duty::Save);
+            if !self.state.is_settled() && absorb::lacks_partner(&self.state, turn.env) {
+                return self.state.raft.discard_data(turn.env, &mut turn.out.raft);
+            }
+            let stop = self.images.source.next_stop();
+            match self.state.apply(stop, turn.store, turn.env, turn.out) {
+                Some(Applied::Step(child)) => self.follow_step(child, turn),
+                Some(Applied::Failed(error)) => return turn.out.push(Action::Halt(error)),
+                Some(Applied::Query(query)) => self.scrubbing().read(query, turn),
+                Some(Applied::Dispute(step)) => self.scrubbing().follow_dispute(&step, turn),
+                Some(Applied::Tick { elapsed, is_leap }) => {
+                    clock::apply(&mut self.state, elapsed, is_leap, turn.env, turn.out)
+                }
+                Some(Applied::Purge) => turn.out.acts.extend(crate::acts::last_purge(&self.state)),
+                None if self.state.has_unapplied() && self.state.applied() < stop => return,
+                None => {}
+            }
+            self.images.freeze(&mut self.state, turn);
+            if self.checker.may_go_on(&self.state) {
+                self.check(turn);
+            }
+        }
+    }
+
+    fn follow_step(&mut self, child: Option<Shape>, turn: &mut Turn) {
+        let shapes = child.iter().chain([self.state.shape()]);
+        shapes.filter(|_| !turn.env.local.is_replaying).for_each(|shape| log_membership(shape, turn.env));
+        match absorb::finish(&mut self.state, turn.store, turn.env, turn.out) {
+            Ok(Some(upper)) => {
+                turn.spawned.absorbed.push(upper);
+                self.leader.iter_mut().for_each(|leader| leader.follow_merge(&self.state));
+            }
+            Ok(None) => {}
+            Err(error) => turn.out.push(Action::Halt(error)),
+        }
+        if let Some(shape) = child {
+            if let Err(error) = past::copy_list(&self.state.shape().span, &shape.span, turn.store) {
+                turn.out.push(Action::Halt(error));
+            }
+            let (mut state, parent) = (self.state.split_off(shape, turn.env), &self.state.summary);
+            if let Some(split) = parent.steps.last() {
+                past::pass_on_dispute(parent, &mut state.summary, &split.warrant, turn.env, turn.out);
+            }
+            turn.spawned.children.push(Child { state, awaits_save: self.state.raft.awaits_save() });
+            // The old measurements are of another span.
+            self.leader.iter_mut().for_each(|leader| leader.splits = Splits::default());
+            turn.out.need(Duty::CountLoad);
+        } else if matches!(self.state.summary.ending, Some(Ending::Abandoned { .. })) {
+            self.leader.iter_mut().for_each(|leader| leader.splits.forget_wish(turn.out));
+        }
+        self.follow_map(turn);
+    }
+}
+
+/// Logs a committed membership, so that its history can be checked from outside.
+fn log_membership(shape: &Shape, env: &Env) {
+    let describe = |seat: &Seat| format!("{}:{}", env.chain.charter().name(seat.node), seat.copy.0);
+    let voters: Vec<_> = shape.voters.iter().map(describe).collect();
+    let learner = shape.learner.as_ref().map(describe).unwrap_or_default();
+    let (range, version) = (shape.range.0, shape.version);
+    tracing::info!(range, version, voters = voters.join(","), learner, "membership committed");
+}
