@@ -2,12 +2,16 @@
 
 pub mod ahead;
 pub mod answers;
+pub mod apply;
 pub mod call;
+pub mod changes;
 pub mod check;
 pub mod decoded;
 pub mod disputed;
 pub mod evaluate;
 pub mod expiry;
+pub mod gate;
+pub mod inherit;
 pub mod lookback;
 pub mod opening;
 pub mod past;

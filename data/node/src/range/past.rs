@@ -48,12 +48,6 @@ pub fn pass_on_dispute(from: &Summary, made: &mut Summary, warrant: &Warrant, en
     }
 }
 
-/// Writes a row as operators have decided it. That corrects the row in the snapshots that share it, too.
-pub fn settle(row: Effect, summary: &mut Summary, store: &mut dyn Store) {
-    let keeping = if row.space == Space::Past { &mut summary.keeping } else { &mut None };
-    kv::store(&[row], (&summary.shape.span, keeping), store);
-}
-
 /// What a copy's own list allows of the effects that a leader's sweep has found.
 pub fn confirm(
     found: &[Effect],

@@ -83,12 +83,6 @@ pub fn basis(copy: &State, index: Index, env: &Env) -> Basis {
     Basis { range: shape.range, term, version: shape.version, index, rests_on: 0, votes, pairs }
 }
 
-/// Whether a follower may give opinions. Only an entry of the leader's term shows that its log so far is the leader's.
-#[inline]
-pub fn may_judge(copy: &State) -> bool {
-    copy.raft.witnessed_term() == Some(copy.ahead.through.term) && !copy.latest().is_frozen
-}
-
 /// Evaluates a read against what is applied, with `changes` laid over that.
 pub fn query(
     copy: &State,

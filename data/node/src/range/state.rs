@@ -2,33 +2,26 @@
 //!
 //! An entry is first evaluated, which puts its outcome [`Ahead`], and is applied from there once it is committed.
 
-use std::sync::Arc;
-
 use countersign_chain::VerifiedStep;
-use countersign_kv as kv;
-use countersign_raft::{Data, Environment, Index, Raft};
+use countersign_raft::{Data, Environment, Index, Raft, Saved};
 use countersign_rules::step::{self, Stage};
 use countersign_types::Millis;
-use countersign_types::clock::{Elapsed, RangeClock};
-use countersign_types::command::{Effect, Reply, Route};
-use countersign_types::disk::{DiskError, Space, Store};
-use countersign_types::dispute::DisputeStep;
+use countersign_types::clock::RangeClock;
+use countersign_types::command::Route;
+use countersign_types::disk::DiskError;
 use countersign_types::order::{Order, Seat, Shape};
 use countersign_types::report::{Kind, Report};
-use countersign_types::sessions::{Recall, Ticket};
-use countersign_types::wire::replica::{Action, LongRead, Summary, Written};
+use countersign_types::sessions::Ticket;
+use countersign_types::wire::replica::{Action, Summary, Written};
 use countersign_types::{ProcessId, RangeId, Version, codec};
 use serde::Serialize;
 
 use super::ahead::{Ahead, Outcome};
-use super::disputed;
 use super::payload::Payload;
 use super::shed::ShedWrites;
 use crate::action::Actions;
 use crate::env::Env;
 use crate::limits::*;
-use crate::storage::walk;
-use crate::work::budget::{Class, WRITE_WORK, bytes_work};
 use crate::work::scheduler::Duty;
 
 /// Raft takes a membership entry only with this, which only the check of a warrant and its consents can make.
@@ -40,6 +33,7 @@ impl countersign_raft::Change for Verified {
     }
 }
 
+/// [`inherit`](super::inherit) says what becomes of each field at a split, a merge, a rebuild and an image.
 pub struct State {
     pub raft: Raft<Verified>,
     /// A copy applies entries as soon as it knows that they are committed, and a turn has room.
@@ -76,23 +70,9 @@ pub struct Ticks {
     pub owed_ms: Millis,
 }
 
-/// An entry that has just been applied, and that concerns other jobs.
-pub enum Applied {
-    /// With the range that it creates, if it is a split.
-    Step(Option<Shape>),
-    Query(Arc<LongRead>),
-    Failed(DiskError),
-    /// The caller must carry it out.
-    Dispute(Arc<DisputeStep>),
-    Tick {
-        elapsed: Elapsed,
-        is_leap: bool,
-    },
-    Purge,
-}
-
 impl State {
-    pub fn new(raft: Raft<Verified>, summary: Summary, env: &Env) -> Self {
+    pub fn new(me: Seat, summary: Summary, data: Data, env: &Env) -> Self {
+        let raft = Raft::new(Saved { me, commit: summary.applied, shape: summary.shape.clone(), data });
         Self {
             ahead: Ahead::after(summary.applied),
             shed: ShedWrites::unknown(&summary, env.now()),
@@ -194,13 +174,6 @@ impl State {
         self.serves() && self.is_settled() && !self.raft.is_transferring()
     }
 
-    /// Whether it may log an entry for its own upkeep.
-    pub fn may_log_upkeep(&self, env: &Env) -> bool {
-        // A settlement changes rows only when it is applied.
-        let is_worked_out = !self.has_unchecked() && self.applied() >= self.ahead.dispute_at;
-        self.is_steady() && !self.shape().is_frozen && is_worked_out && self.raft.hears_majority(env)
-    }
-
     /// The copy that leads, which may be this one.
     pub fn leader(&self, env: &Env) -> Option<Seat> {
         self.raft.following(env).or(self.raft.leads().then(|| self.raft.me()))
@@ -287,125 +260,9 @@ impl State {
             "a leader builds on all the entries in its log"
         );
     }
-
-    /// Applies committed entries through `stop`, until the turn has no more room or one concerns other jobs.
-    pub fn apply(
-        &mut self,
-        stop: Index,
-        store: &mut dyn Store,
-        env: &Env,
-        out: &mut Actions,
-    ) -> Option<Applied> {
-        while self.has_unapplied()
-            && self.applied() < stop
-            && (env.budgets.allows(Class::Apply) || env.local.is_replaying)
-        {
-            let (summary, (position, outcome)) = (&mut self.summary, self.ahead.pop()?);
-            assert_eq!(position.index, summary.applied.index + 1, "outcomes follow the applied entry");
-            if std::mem::replace(&mut summary.applied, position).term != position.term {
-                let starts = &mut summary.history.starts;
-                starts.drain(..(starts.len() + 1).saturating_sub(REMEMBERED_TERMS));
-                starts.push(position);
-            }
-            env.budgets
-                .charge(Class::Apply, if matches!(outcome, Outcome::Dispute(_)) { DISPUTE_WORK } else { 1 });
-            match outcome {
-                Outcome::Nothing => {}
-                Outcome::Write(Written { client, clock_ms, effects }) => {
-                    kv::store(&effects, (&summary.shape.span, &mut summary.keeping), store);
-                    let bytes = stored_bytes(&effects);
-                    env.budgets.charge(Class::Apply, effects.len() * WRITE_WORK + bytes_work(bytes));
-                    summary.written_bytes = summary.written_bytes.saturating_add(bytes as u64);
-                    let purged = self.ahead.pop_purge(position.index);
-                    if let Some(span) = &purged {
-                        self.has_deleted = true;
-                        store.delete_span(Space::Data, span);
-                        // It is all that tells a survey to look again at a tag that was full.
-                        summary.written_bytes = summary.written_bytes.saturating_add(1);
-                    }
-                    self.has_deleted |=
-                        effects.iter().any(|it| it.space == Space::Data && it.value.is_none());
-                    out.spare.give(effects);
-                    summary.clock.follow(clock_ms);
-                    if let Some(Err(error)) =
-                        client.map(|client| remember(client, summary, &mut self.shed, store, env))
-                    {
-                        return Some(Applied::Failed(error));
-                    }
-                    if purged.is_some() {
-                        return Some(Applied::Purge);
-                    }
-                }
-                Outcome::Inspect(inspection) => summary.clock.follow(inspection.clock_ms),
-                Outcome::Query(query) => return Some(Applied::Query(query)),
-                Outcome::Dispute(step) => return Some(Applied::Dispute(step)),
-                Outcome::Doubt(since) => summary.history.doubt(since..position.term, REMEMBERED_TERMS),
-                Outcome::Tick { elapsed, is_leap } => return Some(Applied::Tick { elapsed, is_leap }),
-                Outcome::Step => return Some(self.apply_step()),
-            }
-        }
-        None
-    }
-
-    fn apply_step(&mut self) -> Applied {
-        let (index, Verified(step)) = self.raft.pop_change().expect("a membership entry was verified");
-        assert_eq!(index, self.applied(), "membership entries are applied in order");
-        let (summary, change, next) = (&mut self.summary, step.change(), step.next().clone());
-        if change.version == change.warrant.order.version {
-            summary.steps.clear();
-        }
-        summary.steps.push(change.clone());
-        self.ahead.still_since.take_if(|_| !summary.shape.span.covers(&next.shape.span));
-        (summary.shape, summary.ending) = (next.shape, next.ending);
-        if next.child.is_some() {
-            // Where the bytes lie is unknown, so both halves measure themselves if they are large.
-            summary.written_bytes += std::mem::take(&mut summary.surveyed_bytes);
-        }
-        Applied::Step(next.child)
-    }
-
-    /// The upper half of the split that has just been applied. It already has its data in the store.
-    pub fn split_off(&mut self, shape: Shape, env: &Env) -> Self {
-        let raft = self.raft.split_off(self.summary.applied, shape.clone(), env);
-        let disputes = disputed::within(&shape.span, &self.summary.disputes);
-        self.summary.disputes.retain(|dispute| !disputes.contains(dispute));
-        let closed = kv::restore::within(&shape.span, &self.summary.closed);
-        self.summary.closed = kv::restore::within(&self.summary.shape.span, &self.summary.closed);
-        let summary =
-            Summary { shape, steps: Vec::new(), ending: None, disputes, closed, ..self.summary.clone() };
-        let mut child = Self::new(raft, summary, env);
-        (child.ahead.still_since, child.clock_seen) = (self.ahead.still_since, self.clock_seen);
-        (child.is_unchecked, child.shed) = (self.is_unchecked, self.shed.clone());
-        child.upgraded_at_ms = self.upgraded_at_ms;
-        child.accused_at = if self.is_accused() { child.applied() } else { 0 };
-        child
-    }
-}
-
-/// It reads the store only for a restore's repeated step, or for a range that remembers all that it may.
-fn remember(
-    (ticket, reply): (Ticket, Reply),
-    summary: &mut Summary,
-    shed: &mut ShedWrites,
-    store: &mut dyn Store,
-    env: &Env,
-) -> Result<(), DiskError> {
-    // A step that a leader has logged again only recalls its reply.
-    if let Some(closed) = kv::restore::changed_by(&reply)
-        && summary.sessions.recall(ticket, store)? == Recall::New
-    {
-        summary.closed = kv::restore::within(&summary.shape.span, closed);
-    }
-    shed.note(ticket, summary.sessions.record(ticket, reply), env.now());
-    shed.note(ticket, summary.sessions.fit(store)?, env.now());
-    Ok(())
 }
 
 /// The node stops at this. When it starts again, it takes the entry from its disk or from another copy.
 pub fn altered(range: RangeId, index: Index) -> DiskError {
     DiskError::Damaged(format!("entry {index} of range {range} has been altered in memory"))
-}
-
-fn stored_bytes(effects: &[Effect]) -> usize {
-    effects.iter().map(|it| walk::item_bytes(&it.key, it.value.as_deref().unwrap_or_default())).sum()
 }

@@ -4,22 +4,20 @@
 //! then they stay. The new range inherits their disputes and doubts, and the replies that routers may ask for again.
 //! Only a whole copy counts. Where there is none, the new range begins empty, and whatever rows lay there are kept.
 
-use countersign_kv::{self as kv, restore};
-use countersign_raft::{Data, Environment, Position, Trust};
-use countersign_types::clock::RangeClock;
+use countersign_kv::{self as kv};
+use countersign_raft::{Environment, Position, Trust};
 use countersign_types::disk::{DiskError, Space};
 use countersign_types::holding::{self, Holding};
 use countersign_types::order::Shape;
-use countersign_types::wire::replica::{Cursor, Summary};
+use countersign_types::wire::replica::Cursor;
 use countersign_types::{RangeId, Span};
 
 use super::leftovers::{self, Leftovers};
 use super::{holdings, origins};
 use crate::executor::Executor;
-use crate::range::disputed;
 use crate::range::state::State;
+use crate::range::{disputed, inherit};
 use crate::replica::copy::Replica;
-use crate::replica::saved;
 use crate::replicas::Replicas;
 use crate::storage::walk;
 use crate::transfer::first_copy::REBUILT_TERM;
@@ -146,34 +144,15 @@ fn create(executor: &mut Executor, shape: Shape) -> Result<Option<Replica>, Disk
     // Snapshots end, since writes may be lost. Their old values go too, or a new snapshot could take them for its own.
     store.delete_span(Space::Past, &kv::span_in(Space::Past, &span));
 
-    let sources: Vec<_> = origin.iter().rev().filter_map(|it| replicas.state(it.range)).collect();
-    let last = origin.iter().map(|it| it.last.index).max().unwrap_or(0);
-    let mut summary = Summary {
-        // Its log starts beyond the survivor's, so the other voters take an image, and do not serve before.
-        applied: Position { term: REBUILT_TERM, index: last + 1 },
-        shape,
-        clock: replicas
-            .overlapping(&span)
-            .map(|it| it.summary.clock)
-            .reduce(RangeClock::joined)
-            .unwrap_or_default(),
-        closed: restore::within(&span, sources.iter().flat_map(|it| &it.summary.closed)),
-        ..Summary::default()
-    };
-    for source in &sources {
-        summary.sessions.absorb(&source.summary.sessions.whole(store)?);
-        summary.history.forgot_below = summary.history.forgot_below.max(source.summary.history.forgot_below);
-        summary.disputes.extend(disputed::within(&span, &source.summary.disputes));
-        summary.written_bytes = summary.written_bytes.saturating_add(source.estimated_bytes());
-    }
-    summary.disputes.retain(|dispute| dispute.row.space != Space::Past);
     let deleted =
         env.local.versions.within(&span).filter(|it| {
             it.row.space == Space::Past || gaps.iter().any(|gap| disputed::is_within(gap, &it.row))
         });
     Vec::from_iter(deleted.cloned()).iter().for_each(|it| _ = env.local.versions.unmark(it));
 
-    let mut replica = saved::create(seat.copy, summary, Data::Whole, env);
-    replica.state.is_unchecked = origin.iter().any(|it| it.is_doubted);
-    Ok(Some(replica))
+    // Its log starts beyond the survivor's, so the other voters take an image, and do not serve before.
+    let last = origin.iter().map(|it| it.last.index).max().unwrap_or(0);
+    let (applied, old) =
+        (Position { term: REBUILT_TERM, index: last + 1 }, Vec::from_iter(replicas.overlapping(&span)));
+    Ok(Some(Replica::new(inherit::rebuild((seat, shape, applied), (&old, &origin), store, env)?)))
 }

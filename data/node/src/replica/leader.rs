@@ -1,6 +1,5 @@
 //! The jobs that a copy has only while it leads. They begin afresh in each term.
 
-use countersign_kv as kv;
 use countersign_raft::{Environment, Index, Term};
 use countersign_types::command::{Command, Mark, Op, Reply};
 use countersign_types::disk::{DiskError, Store};
@@ -20,6 +19,7 @@ use crate::range::ahead::Newest;
 use crate::range::call::Call;
 use crate::range::evaluate;
 use crate::range::expiry::{self, Expired, Expiry};
+use crate::range::gate::{self, Service};
 use crate::range::lookback::Lookback;
 use crate::range::opening::Opener;
 use crate::range::past::{self, Sweeper, Swept};
@@ -99,28 +99,6 @@ impl Leader {
             (copy.applied(), Splits::default(), Box::default(), Box::default());
     }
 
-    /// Requests wait while the leader opens its term or changes the range's keys, some of which may get another leader.
-    #[inline]
-    pub fn pauses_reads(copy: &State) -> bool {
-        let is_changing = || copy.latest().span != copy.shape().span || copy.latest().is_frozen;
-        !copy.serves() || copy.shape().is_frozen || (!copy.is_settled() && is_changing())
-    }
-
-    /// Those that need an entry also wait while it hands over, ticks, begins or ends a dispute, closes or opens keys, or drops a session.
-    pub fn pauses_writes(copy: &State) -> bool {
-        Self::pauses_reads(copy)
-            || copy.raft.is_transferring()
-            || copy.has_unchecked()
-            || copy.applied() < copy.ahead.dispute_at
-            || copy.ahead.may_shed(&copy.summary.sessions)
-    }
-
-    /// Whether changes to the data must wait a moment, for a snapshot's cut or for a copy that is catching up.
-    pub fn holds_changes(&self, copy: &State, env: &Env) -> bool {
-        env.local.cuts.is_pausing(env.now())
-            || self.pace.as_ref().is_some_and(|pace| pace.holds_writes(copy, env))
-    }
-
     /// Whether a read that it is unfit for must wait or be refused is for [`Self::serve`] to say.
     pub fn claim(
         &mut self,
@@ -130,8 +108,11 @@ impl Leader {
         env: &Env,
         out: &mut Actions,
     ) -> Result<Query, DiskError> {
-        let may_refuse = self.disputes.is_any(copy) || !copy.summary.closed.is_empty();
-        if Self::pauses_reads(copy) || (may_refuse && self.refusal(copy, read.command).is_some()) {
+        let disputes = Some(&self.disputes);
+        let is_refused = || {
+            !gate::refuses_nothing(copy, disputes) && gate::refusal(copy, disputes, read.command).is_some()
+        };
+        if !copy.may_serve(Service::Claim, env) || is_refused() {
             return Ok(Query::Unfit);
         }
         let keys = read.command.ops().iter().flat_map(Op::keys).map(|key| &key[..]);
@@ -150,11 +131,6 @@ impl Leader {
         Ok(query)
     }
 
-    fn refusal(&self, copy: &State, command: &Command) -> Option<Outcome> {
-        let is_closed = || kv::restore::refuses(&copy.summary.closed, command);
-        self.disputes.refusal(copy, command).or_else(|| is_closed().then_some(Outcome::Restoring))
-    }
-
     /// Takes a command through the log.
     pub fn serve(&mut self, copy: &mut State, call: &mut Call, turn: &mut Turn) -> Result<Served, DiskError> {
         let (env, writes) = (turn.env, call.command.writes());
@@ -162,10 +138,13 @@ impl Leader {
         if !copy.raft.hears_majority(env) || self.writes.answers.is_stalled(copy, env) {
             return Ok(Served::Refused(Outcome::NotLeader(None)));
         }
-        if Self::pauses_writes(copy) || (self.holds_changes(copy, env) && call.command.changes_data()) {
+        let changes_data = call.command.changes_data();
+        if !copy
+            .may_serve(if changes_data { Service::Change(self.pace.as_ref()) } else { Service::Entry }, env)
+        {
             return Ok(Served::Wait);
         }
-        if let Some(refusal) = self.refusal(copy, &call.command) {
+        if let Some(refusal) = gate::refusal(copy, Some(&self.disputes), &call.command) {
             return Ok(Served::Refused(refusal));
         }
         let route = call.command.route();
@@ -178,7 +157,7 @@ impl Leader {
             return Ok(Served::Write(Attempt::Blocked(blocked)));
         }
         let Turn { env, store, out, .. } = turn;
-        let is_tag_full = self.splits.is_full(route, env) && call.command.changes_data();
+        let is_tag_full = self.splits.is_full(route, env) && changes_data;
         let attempt = self.writes.write(copy, (call, is_tag_full), *store, env, out)?;
         if let (Command::Snapshot(step), Attempt::Logged) = (&call.command, &attempt) {
             self.sweeper.note_step(copy);

@@ -6,11 +6,12 @@ use countersign_types::disk::{DiskError, Store};
 use countersign_types::wire::client::{Basis, Outcome, Wanted};
 
 use super::copy::Replica;
-use super::leader::{Leader, Served};
+use super::leader::Served;
 use super::turn::Turn;
 use crate::action::{Action, Actions};
 use crate::env::Env;
 use crate::range::call::Call;
+use crate::range::gate::{self, Service};
 use crate::range::query::{self, Query, Read};
 use crate::work::scheduler::Duty;
 
@@ -54,8 +55,8 @@ impl Replica {
             _ if !read.command.is_comparable() => Ok(Query::Unfit),
             (Wanted::Claim, Some(leader)) => leader.claim(copy, read, store, env, out),
             (Wanted::Opinion, None)
-                if query::may_judge(copy)
-                    && !countersign_kv::restore::refuses(&copy.summary.closed, read.command) =>
+                if copy.may_serve(Service::Opinion, env)
+                    && gate::refusal(copy, None, read.command).is_none() =>
             {
                 self.consents.note_request(env);
                 query::opinion(copy, read, store, env)
@@ -75,13 +76,15 @@ impl Replica {
         out: &mut Actions,
     ) -> Option<Basis> {
         let (copy, route) = (&self.state, Route::At(keys[0]));
+        if !copy.holds(route) || !gate::refuses_nothing(copy, self.leader.as_ref().map(|it| &it.disputes)) {
+            return None;
+        }
         let index = match (wanted, &mut self.leader) {
-            _ if !copy.holds(route) || !copy.summary.closed.is_empty() => return None,
-            (Wanted::Claim, Some(leader)) if !Leader::pauses_reads(copy) && !leader.disputes.is_any(copy) => {
+            (Wanted::Claim, Some(leader)) if copy.may_serve(Service::Claim, env) => {
                 leader.splits.count_request(route, work as u64, out);
                 leader.writes.changed_at(copy, keys.iter().copied())
             }
-            (Wanted::Opinion, None) if query::may_judge(copy) => {
+            (Wanted::Opinion, None) if copy.may_serve(Service::Opinion, env) => {
                 self.consents.note_request(env);
                 copy.ahead.through.index
             }
@@ -110,8 +113,9 @@ impl Replica {
     #[cold]
     pub(super) fn review_waiting(&mut self, turn: &mut Turn) {
         let (env, copy) = (turn.env, &self.state);
-        let is_paused = || copy.raft.leads() && Leader::pauses_writes(copy) && copy.raft.hears_majority(env);
-        if self.leader.as_ref().is_some_and(|leader| leader.holds_changes(copy, env)) {
+        let is_paused =
+            || copy.raft.leads() && !copy.may_serve(Service::Entry, env) && copy.raft.hears_majority(env);
+        if self.leader.as_ref().is_some_and(|leader| gate::holds_changes(copy, leader.pace.as_ref(), env)) {
             turn.out.need(Duty::Tick);
         } else if !copy.raft.is_candidate() && !is_paused() {
             self.release_waiting(turn);

@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 
 use countersign_chain::VerifiedStep;
-use countersign_raft::{Data, Entry, Raft, Saved, Unwritten};
+use countersign_raft::{Data, Entry, Unwritten};
 use countersign_types::disk::DiskError;
 use countersign_types::order::{Seat, Shape};
 use countersign_types::wire::replica::{Action, Summary};
@@ -15,14 +15,9 @@ use crate::range::payload::Payload;
 use crate::range::state::{State, Verified};
 use crate::storage::record::{LiveCopy, SavedCopy};
 
-fn state(me: Seat, summary: Summary, data: Data, env: &Env) -> State {
-    let raft = Raft::new(Saved { me, commit: summary.applied, shape: summary.shape.clone(), data });
-    State::new(raft, summary, env)
-}
-
 /// With no data, the summary's shape only tells the copy whom to ask.
 pub fn create(copy: CopyId, summary: Summary, data: Data, env: &Env) -> Replica {
-    Replica::new(state(Seat { node: env.me, copy }, summary, data, env))
+    Replica::new(State::new(Seat { node: env.me, copy }, summary, data, env))
 }
 
 pub fn save(replica: &Replica) -> SavedCopy<'_> {
@@ -53,7 +48,7 @@ pub fn restore(
     env: &Env,
 ) -> Result<(Replica, bool), DiskError> {
     let mut state =
-        state(Seat { node: env.me, copy: saved.copy }, saved.summary.into_owned(), saved.data, env);
+        State::new(Seat { node: env.me, copy: saved.copy }, saved.summary.into_owned(), saved.data, env);
     state.consistent_at = saved.consistent_at;
     state.is_unchecked = !is_checked;
     let after = state.applied();

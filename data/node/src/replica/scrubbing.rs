@@ -10,10 +10,11 @@ use countersign_types::wire::replica::{Body, Cursor, Digest, LongRead};
 
 use super::leader::Leader;
 use super::turn::{Finished, Turn};
+use crate::range::changes::{self, Change};
+use crate::range::disputed;
 use crate::range::query::{self, Queried};
 use crate::range::shed::ShedWrites;
 use crate::range::state::State;
-use crate::range::{disputed, past};
 use crate::scrub::comparison::Comparison;
 use crate::work::budget::{Class, WRITE_WORK};
 use crate::work::scheduler::Duty;
@@ -87,7 +88,7 @@ impl Scrubbing<'_> {
         }
         turn.env.budgets.charge(Class::Apply, rulings.len() * WRITE_WORK);
         for (Cursor { space, key }, value) in rulings {
-            past::settle(Effect { space, key, value }, &mut copy.summary, turn.store);
+            changes::store(Change::Ruling(Effect { space, key, value }), &mut copy.summary, turn.store);
         }
         turn.out.need(Duty::Tick);
         if let Some(leader) = leader {

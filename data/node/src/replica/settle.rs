@@ -9,8 +9,8 @@ use super::turn::{Child, Finished, Turn};
 use crate::action::Action;
 use crate::env::Env;
 use crate::merge::absorb;
-use crate::range::past;
-use crate::range::state::Applied;
+use crate::range::apply::Applied;
+use crate::range::inherit;
 use crate::split::Splits;
 use crate::trust::clock;
 use crate::work::scheduler::Duty;
@@ -154,13 +154,7 @@ impl Replica {
             Err(error) => turn.out.push(Action::Halt(error)),
         }
         if let Some(shape) = child {
-            if let Err(error) = past::copy_list(&self.state.shape().span, &shape.span, turn.store) {
-                turn.out.push(Action::Halt(error));
-            }
-            let (mut state, parent) = (self.state.split_off(shape, turn.env), &self.state.summary);
-            if let Some(split) = parent.steps.last() {
-                past::pass_on_dispute(parent, &mut state.summary, &split.warrant, turn.env, turn.out);
-            }
+            let state = inherit::split(&mut self.state, shape, turn.store, turn.env, turn.out);
             turn.spawned.children.push(Child { state, awaits_save: self.state.raft.awaits_save() });
             // The old measurements are of another span.
             self.leader.iter_mut().for_each(|leader| leader.splits = Splits::default());

@@ -16,7 +16,7 @@ use crate::action::Action;
 use crate::env::Env;
 use crate::limits::*;
 use crate::membership::verify;
-use crate::range::shed::ShedWrites;
+use crate::range::inherit;
 use crate::range::state::State;
 use crate::range::tail::Tail;
 use crate::storage::trash;
@@ -463,9 +463,5 @@ fn begin(copy: &mut State, summary: Summary, receiver: &mut Receiver, Turn { env
     ended.into_iter().for_each(|dispute| out.push(Action::UnmarkVersion(Box::new(dispute.clone()))));
     // Without a version of a disputed row, it could side with a copy that has lost the row.
     let is_checked = receiver.manifest.is_checked && receiver.spared.len() == summary.disputes.len();
-    copy.raft.begin_image(summary.applied, summary.shape.clone(), *env, &mut out.raft);
-    copy.upgraded_at_ms = None;
-    (copy.consistent_at, copy.summary, copy.clock_seen) = (summary.applied.index, summary, None);
-    (copy.is_unchecked, copy.accused_at, copy.shed) =
-        (!is_checked, 0, ShedWrites::unknown(&copy.summary, env.now()));
+    inherit::image(copy, summary, is_checked, env, out);
 }

@@ -1,0 +1,144 @@
+//! Applies a copy's committed entries, whose outcomes it has already worked out.
+
+use std::sync::Arc;
+
+use countersign_kv as kv;
+use countersign_raft::{Environment, Index};
+use countersign_types::clock::Elapsed;
+use countersign_types::command::{Effect, Reply};
+use countersign_types::disk::{DiskError, Space, Store};
+use countersign_types::dispute::DisputeStep;
+use countersign_types::order::Shape;
+use countersign_types::sessions::{Recall, Ticket};
+use countersign_types::wire::replica::{LongRead, Summary, Written};
+
+use super::ahead::Outcome;
+use super::changes::{self, Change};
+use super::shed::ShedWrites;
+use super::state::{State, Verified};
+use crate::action::Actions;
+use crate::env::Env;
+use crate::limits::*;
+use crate::storage::walk;
+use crate::work::budget::{Class, WRITE_WORK, bytes_work};
+
+/// An entry that has just been applied, and that concerns other jobs.
+pub enum Applied {
+    /// With the range that it creates, if it is a split.
+    Step(Option<Shape>),
+    Query(Arc<LongRead>),
+    Failed(DiskError),
+    /// The caller must carry it out.
+    Dispute(Arc<DisputeStep>),
+    Tick {
+        elapsed: Elapsed,
+        is_leap: bool,
+    },
+    Purge,
+}
+
+impl State {
+    /// Applies committed entries through `stop`, until the turn has no more room or one concerns other jobs.
+    pub fn apply(
+        &mut self,
+        stop: Index,
+        store: &mut dyn Store,
+        env: &Env,
+        out: &mut Actions,
+    ) -> Option<Applied> {
+        while self.has_unapplied()
+            && self.applied() < stop
+            && (env.budgets.allows(Class::Apply) || env.local.is_replaying)
+        {
+            let (summary, (position, outcome)) = (&mut self.summary, self.ahead.pop()?);
+            assert_eq!(position.index, summary.applied.index + 1, "outcomes follow the applied entry");
+            if std::mem::replace(&mut summary.applied, position).term != position.term {
+                let starts = &mut summary.history.starts;
+                starts.drain(..(starts.len() + 1).saturating_sub(REMEMBERED_TERMS));
+                starts.push(position);
+            }
+            env.budgets
+                .charge(Class::Apply, if matches!(outcome, Outcome::Dispute(_)) { DISPUTE_WORK } else { 1 });
+            match outcome {
+                Outcome::Nothing => {}
+                Outcome::Write(written) => {
+                    if let applied @ Some(_) = self.apply_write(written, store, env, out) {
+                        return applied;
+                    }
+                }
+                Outcome::Inspect(inspection) => summary.clock.follow(inspection.clock_ms),
+                Outcome::Query(query) => return Some(Applied::Query(query)),
+                Outcome::Dispute(step) => return Some(Applied::Dispute(step)),
+                Outcome::Doubt(since) => summary.history.doubt(since..position.term, REMEMBERED_TERMS),
+                Outcome::Tick { elapsed, is_leap } => return Some(Applied::Tick { elapsed, is_leap }),
+                Outcome::Step => return Some(self.apply_step()),
+            }
+        }
+        None
+    }
+
+    #[inline]
+    fn apply_write(
+        &mut self,
+        Written { client, clock_ms, effects }: Written,
+        store: &mut dyn Store,
+        env: &Env,
+        out: &mut Actions,
+    ) -> Option<Applied> {
+        let (purged, summary) = (self.ahead.pop_purge(self.applied()), &mut self.summary);
+        changes::store(Change::Write { effects: &effects, purged: purged.as_ref() }, summary, store);
+        let bytes = stored_bytes(&effects);
+        env.budgets.charge(Class::Apply, effects.len() * WRITE_WORK + bytes_work(bytes));
+        // A purge counts as one byte, which is all that tells a survey to look again at a tag that was full.
+        summary.written_bytes =
+            summary.written_bytes.saturating_add(bytes as u64 + u64::from(purged.is_some()));
+        self.has_deleted |=
+            purged.is_some() || effects.iter().any(|it| it.space == Space::Data && it.value.is_none());
+        out.spare.give(effects);
+        summary.clock.follow(clock_ms);
+        match client.map(|client| remember(client, summary, &mut self.shed, store, env)) {
+            Some(Err(error)) => Some(Applied::Failed(error)),
+            _ => purged.map(|_| Applied::Purge),
+        }
+    }
+
+    fn apply_step(&mut self) -> Applied {
+        let (index, Verified(step)) = self.raft.pop_change().expect("a membership entry was verified");
+        assert_eq!(index, self.applied(), "membership entries are applied in order");
+        let (summary, change, next) = (&mut self.summary, step.change(), step.next().clone());
+        if change.version == change.warrant.order.version {
+            summary.steps.clear();
+        }
+        summary.steps.push(change.clone());
+        self.ahead.still_since.take_if(|_| !summary.shape.span.covers(&next.shape.span));
+        (summary.shape, summary.ending) = (next.shape, next.ending);
+        if next.child.is_some() {
+            // Where the bytes lie is unknown, so both halves measure themselves if they are large.
+            summary.written_bytes += std::mem::take(&mut summary.surveyed_bytes);
+        }
+        Applied::Step(next.child)
+    }
+}
+
+/// It reads the store only for a restore's repeated step, or for a range that remembers all that it may.
+fn remember(
+    (ticket, reply): (Ticket, Reply),
+    summary: &mut Summary,
+    shed: &mut ShedWrites,
+    store: &mut dyn Store,
+    env: &Env,
+) -> Result<(), DiskError> {
+    // A step that a leader has logged again only recalls its reply.
+    if let Some(closed) = kv::restore::changed_by(&reply)
+        && summary.sessions.recall(ticket, store)? == Recall::New
+    {
+        summary.closed = kv::restore::within(&summary.shape.span, closed);
+    }
+    shed.note(ticket, summary.sessions.record(ticket, reply), env.now());
+    shed.note(ticket, summary.sessions.fit(store)?, env.now());
+    Ok(())
+}
+
+fn stored_bytes(effects: &[Effect]) -> usize {
+    effects.iter().map(|it| walk::item_bytes(&it.key, it.value.as_deref().unwrap_or_default())).sum()
+}

@@ -1,0 +1,34 @@
+//! The one way by which a range's log changes its rows. A copy passes each change through [`store`] in the order of
+//! the log, while its summary's `applied` is the position of the entry that makes the change.
+//!
+//! A node that restarts passes the changes since its last checkpoint again. A copy that takes an image, or is rebuilt,
+//! gets rows that never come this way: see [`inherit`](super::inherit).
+
+use countersign_kv as kv;
+use countersign_types::Span;
+use countersign_types::command::Effect;
+use countersign_types::disk::{Space, Store};
+use countersign_types::wire::replica::Summary;
+
+pub enum Change<'a> {
+    /// A client's write or the range's own upkeep. A purge also deletes a span of clients' keys.
+    Write { effects: &'a [Effect], purged: Option<&'a Span> },
+    /// A disputed row, as operators have decided it.
+    Ruling(Effect),
+}
+
+#[inline]
+pub fn store(change: Change, summary: &mut Summary, store: &mut dyn Store) {
+    let Summary { shape, keeping, .. } = summary;
+    match change {
+        Change::Write { effects, purged } => {
+            kv::store(effects, (&shape.span, keeping), store);
+            purged.into_iter().for_each(|span| store.delete_span(Space::Data, span));
+        }
+        // The old value is not kept, so that the ruling also corrects the snapshots that share the row.
+        Change::Ruling(row) => {
+            let keeping = if row.space == Space::Past { keeping } else { &mut None };
+            kv::store(&[row], (&shape.span, keeping), store);
+        }
+    }
+}

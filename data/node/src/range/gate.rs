@@ -1,0 +1,75 @@
+//! Whether a copy may serve. Every path that answers a router or logs an entry asks here, so a new reason to wait or
+//! to refuse is added once.
+//!
+//! [`State::may_serve`] judges the copy as a whole. [`refusal`] then judges the keys of one command.
+
+use countersign_kv::restore;
+use countersign_raft::Environment;
+use countersign_types::command::Command;
+use countersign_types::wire::client::Outcome;
+
+use super::state::State;
+use crate::env::Env;
+use crate::scrub::disputes::Disputes;
+use crate::transfer::pace::Pace;
+
+/// What a copy is asked to do.
+#[derive(Clone, Copy)]
+pub enum Service<'a> {
+    /// As a follower, answer a read, so that the router can check the leader's answer.
+    Opinion,
+    /// As the leader, answer a read without the log.
+    Claim,
+    /// Log a request that leaves the data as it is.
+    Entry,
+    /// Log a request that changes the data, at the pace that a copy which is catching up can follow.
+    Change(Option<&'a Pace>),
+    /// Log an entry of the leader's own, such as a tick of the range's clock.
+    Upkeep,
+}
+
+impl State {
+    #[inline(always)]
+    pub fn may_serve(&self, service: Service, env: &Env) -> bool {
+        // A step that changes the range's keys may give some of them another leader.
+        let keeps_keys = || self.latest().span == self.shape().span && !self.latest().is_frozen;
+        let may_claim = || self.serves() && !self.shape().is_frozen && (self.is_settled() || keeps_keys());
+        // A tick, a dispute, or the closing or opening of keys has its effect only once it is applied.
+        let is_worked_out = || !self.has_unchecked() && self.applied() >= self.ahead.dispute_at;
+        let may_log = || may_claim() && !self.raft.is_transferring() && is_worked_out();
+        let may_log_request = || may_log() && !self.ahead.may_shed(&self.summary.sessions);
+        match service {
+            // Only an entry of the leader's term shows that the follower's log so far is the leader's.
+            Service::Opinion => {
+                self.raft.witnessed_term() == Some(self.ahead.through.term) && !self.latest().is_frozen
+            }
+            Service::Claim => may_claim(),
+            Service::Entry => may_log_request(),
+            Service::Change(pace) => may_log_request() && !holds_changes(self, pace, env),
+            Service::Upkeep => may_log() && self.is_settled() && self.raft.hears_majority(env),
+        }
+    }
+
+    pub fn may_log_upkeep(&self, env: &Env) -> bool {
+        self.may_serve(Service::Upkeep, env)
+    }
+}
+
+/// Whether changes to the data wait a moment, for a snapshot's cut or for a copy that is catching up. No message need
+/// end such a wait, so the leader must look again at its next tick.
+pub fn holds_changes(copy: &State, pace: Option<&Pace>, env: &Env) -> bool {
+    env.local.cuts.is_pausing(env.now()) || pace.is_some_and(|pace| pace.holds_writes(copy, env))
+}
+
+/// Whether [`refusal`] is `None` for every command. Only a leader has `disputes`.
+#[inline]
+pub fn refuses_nothing(copy: &State, disputes: Option<&Disputes>) -> bool {
+    copy.summary.closed.is_empty() && !disputes.is_some_and(|it| it.is_any(copy))
+}
+
+/// The answer to a command that touches a disputed row, or keys that a restore has closed.
+#[inline]
+pub fn refusal(copy: &State, disputes: Option<&Disputes>, command: &Command) -> Option<Outcome> {
+    let is_closed = || restore::refuses(&copy.summary.closed, command);
+    disputes.and_then(|it| it.refusal(copy, command)).or_else(|| is_closed().then_some(Outcome::Restoring))
+}
