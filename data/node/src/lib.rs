@@ -62,7 +62,9 @@ mod work;
 
 pub use boot::{Disks, OpenError};
 pub use limits::{Options, PINNED_LOG_FACTOR};
-pub use node::{CopyView, Node, Stopping};
+pub use node::Node;
+pub use node::stop::Stopping;
+pub use node::view::CopyView;
 pub use range::payload::claim;
 #[cfg(feature = "alterations")]
 pub use transfer::agreement;

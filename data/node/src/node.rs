@@ -1,29 +1,30 @@
 //! The node's turn: inputs, ticks, and the flush that ends each batch of them.
 
+mod health;
+mod stats;
+pub mod stop;
+pub mod view;
+
 use std::sync::Arc;
 
-use countersign_chain::{ChainClient, Touched};
-use countersign_raft::{Environment, Index, Position, Term};
+use countersign_chain::Touched;
+use countersign_raft::Environment;
 use countersign_types::block::Head;
-use countersign_types::disk::{DiskError, Usage};
-use countersign_types::dispute::Dispute;
-use countersign_types::order::Shape;
+use countersign_types::disk::DiskError;
 use countersign_types::report::{Kind, Report};
-use countersign_types::snapshot;
 use countersign_types::wire::client::ClientMessage;
-use countersign_types::wire::health::{HealthMessage, Isolation, NodeStats};
+use countersign_types::wire::health::HealthMessage;
 use countersign_types::wire::replica::ReplicaMessage;
 use countersign_types::{
-    Charter, CopyId, Height, LinkEvent, Machine, Message, Millis, Now, Outbox, Peer, ProcessId, RangeId,
-    Role, Standing,
+    Charter, Height, LinkEvent, Machine, Message, Millis, Now, Outbox, Peer, ProcessId, RangeId, Role,
+    Standing,
 };
 
-use crate::env::Env;
 use crate::executor::Executor;
 use crate::fitness::Survey;
 use crate::limits::*;
-use crate::liveness::heartbeats::{Heard, Heartbeats};
-use crate::liveness::starts::{Admission, SavedStarts};
+use crate::liveness::heartbeats::Heartbeats;
+use crate::liveness::starts::Admission;
 use crate::liveness::unrecorded::{Batch, Unrecorded};
 use crate::membership::lag::Lags;
 use crate::rebuild::{holdings, leftovers, origins};
@@ -33,10 +34,7 @@ use crate::serve::Server;
 use crate::statements::Teller;
 use crate::storage::age::DiskAge;
 use crate::storage::blocks;
-use crate::storage::record::Record;
-use crate::storage::wal::SharedWal;
 use crate::strays::{self, Strays};
-use crate::transfer::single_source;
 use crate::trust::signers;
 use crate::unread::Unread;
 use crate::work::budget::Class;
@@ -251,6 +249,16 @@ impl Node {
         }
     }
 
+    /// Whether work was left for the next turn, which should therefore begin without waiting.
+    pub fn has_backlog(&self) -> bool {
+        let Executor { env, services, released, .. } = &self.executor;
+        self.server.has_backlog()
+            || !self.unread.is_empty()
+            || !released.is_empty()
+            || env.local.has_unapplied
+            || services.background.has_results()
+    }
+
     fn begin(&mut self, now: Now) {
         let Executor { env, services, .. } = &mut self.executor;
         env.clock = now;
@@ -311,54 +319,6 @@ impl Node {
         }
     }
 
-    fn handle_health(&mut self, from: Peer, message: HealthMessage) {
-        let Executor { env, services, .. } = &mut self.executor;
-        let is_witness = matches!(env.role(from.id), Some(Role::Node | Role::Approver));
-        if is_witness && let Some(finding) = env.starts.handle(from.id, &message, env.chain.charter()) {
-            return restart::heed(&mut self.executor, from.id, finding);
-        }
-        if is_witness && matches!(message, HealthMessage::NewStart(_) | HealthMessage::Witnessed(_)) {
-            return;
-        }
-        let Some(Heard { head, remembered }) =
-            self.heartbeats.handle(from, message, env, &mut services.outgoing.out)
-        else {
-            return self.refuse_role(from, "a liveness message");
-        };
-        if remembered.is_some_and(|mark| self.age.compare(from.id, mark, services.wal.synced, env)) {
-            // The proofs must be gone from the disk before it says that its test is over.
-            env.starts.disown();
-            services.wal.append(&Record::Starts(env.starts.saved.clone()));
-            self.age.log(&mut services.wal);
-            // This very process may have been put back, with its machine's memory.
-            restart::recover_all_anew(&mut self.executor);
-        }
-        head.into_iter().for_each(|head| self.note_head(from, head));
-    }
-
-    fn tick_health(&mut self) {
-        let now = self.executor.env.now();
-        let stats = self.heartbeats.is_due(now).then(|| self.stats());
-        restart::note_recoveries(&mut self.executor, stats.is_some());
-        restart::shut_out_the_silent(&mut self.executor, self.heartbeats.answered_at());
-        let Executor { env, replicas, services, .. } = &mut self.executor;
-        if stats.is_some() {
-            env.local.isolation.lagging = self.lags.review(|range| replicas.state(range), env);
-        }
-        self.age.tick(&mut services.wal, env);
-        self.heartbeats.tick(env, &mut services.outgoing.out);
-        if let Some(stats) = stats {
-            self.heartbeats.beat(
-                self.age.mark(services.wal.synced, env),
-                &stats,
-                env,
-                &mut services.outgoing.out,
-            );
-        }
-        env.local.disk_has_passed = self.age.has_passed();
-        env.local.presence.follow(&env.chain, env.clock);
-    }
-
     fn follow_map(&mut self) {
         let Executor { env, services, .. } = &mut self.executor;
         let (vouched, start) =
@@ -409,187 +369,5 @@ impl Node {
         let env = &mut self.executor.env;
         env.chain
             .report(env.clock, Report::observed(Kind::WrongRole, from.id, None, format!("it sent {what}")));
-    }
-
-    fn stats(&mut self) -> NodeStats {
-        let mut counted = self.executor.stats().clone();
-        let Executor { env, replicas, services, .. } = &self.executor;
-        let Usage { stored_bytes, free_bytes, row_bytes, keys } = services.store.usage();
-        let mut estimated_bytes = 0_u64;
-        let last = std::mem::take(&mut self.survey);
-        let mut waits = Vec::new();
-        // One pass, since each copy is a miss in the processor's cache.
-        for replica in replicas.all() {
-            let copy = &replica.state;
-            counted.copies += 1;
-            if copy.raft.awaits_silent_voter(env) {
-                counted.unproved.get_or_insert((env.starts.saved.history.first_id(), 0)).1 += 1;
-            }
-            waits.extend(replica.unsigned_wait(env));
-            counted.short_of_sources += u32::from(replica.lacks_a_source(env));
-            counted.short_of_witnesses +=
-                u32::from(env.starts.awaits_witnesses(env.me, &copy.latest().voters));
-            counted.leaders += u32::from(copy.serves());
-            counted.snapshots.extend(replica.open_snapshots());
-            counted.restoring += u32::from(copy.serves() && !copy.summary.closed.is_empty());
-            self.survey.add(replica, &last, env, &mut counted);
-            if env.chain.map().orders().len() > 0 {
-                counted.bytes_to_copy = counted.bytes_to_copy.saturating_add(replica.bytes_to_copy(env));
-                estimated_bytes = estimated_bytes.saturating_add(copy.estimated_bytes());
-            }
-        }
-        // The copies' estimates count overwrites as growth, and the store knows what all of them come to.
-        if estimated_bytes > row_bytes {
-            let scaled = u128::from(counted.bytes_to_copy) * u128::from(row_bytes);
-            counted.bytes_to_copy = scaled.div_ceil(estimated_bytes.into()) as u64;
-        }
-        counted.snapshots = snapshot::gather(counted.snapshots);
-        counted.snapshots.truncate(2 * snapshot::MAX_OPEN);
-        let (cost, now) = (&self.heartbeats.cost, env.now());
-        NodeStats {
-            disk_full: env.local.disk_full,
-            keeps_dropped_writes: services.keep.has_pinned(),
-            disputed_versions: env.local.versions.all().count() as u32,
-            single_source: single_source::ticket(waits.into_iter(), env),
-            lacks_page: services.wal.page.is_none(),
-            stored_bytes,
-            free_bytes,
-            keys,
-            sync_ms: cost.recent_sync_ms(now).max(services.wal.waiting_since.map_or(0, |since| now - since)),
-            paused_percent: cost.paused_percent(),
-            ..counted
-        }
-    }
-}
-
-/// All that is left of a node that has stopped. A crash before its log is durable costs only time.
-pub struct Stopping(SharedWal);
-
-impl Stopping {
-    pub fn is_durable(&mut self) -> Result<bool, DiskError> {
-        self.0.is_durable()
-    }
-}
-
-/// One copy as an outside check sees it.
-#[derive(Clone, Copy, Debug)]
-pub struct CopyView<'a> {
-    pub copy: CopyId,
-    /// The applied shape.
-    pub shape: &'a Shape,
-    pub term: Term,
-    pub applied: Position,
-    pub last: Position,
-    pub leads: bool,
-    /// It has recovered, and holds all its data.
-    pub ready: bool,
-    /// It is at the first step of its recovery.
-    pub is_asking: bool,
-    /// It is behind its leader's log, and asks for missed entries or an image.
-    pub is_pulling: bool,
-    /// It waits for a silent voter, or for operators to vouch for the node's start.
-    pub is_unproved: bool,
-    /// The store holds exactly the state at `applied`.
-    pub consistent: bool,
-    /// Its data is known to share no other copy's fault.
-    pub checked: bool,
-    /// The index of its latest image, or of its latest comparison with the other voters' images.
-    pub imaged_at: Index,
-    pub disputes: &'a [Dispute],
-    /// The epoch under which it keeps old values.
-    pub keeping: Option<u64>,
-}
-
-fn view<'a>(replica @ Replica { state, .. }: &'a Replica, env: &Env) -> CopyView<'a> {
-    CopyView {
-        copy: state.raft.me().copy,
-        shape: state.shape(),
-        term: state.raft.term(),
-        applied: state.summary.applied,
-        last: state.raft.log().last(),
-        leads: state.raft.leads(),
-        ready: state.raft.is_ready(),
-        is_asking: state.raft.is_asking(),
-        is_unproved: state.raft.awaits_silent_voter(env),
-        is_pulling: replica.is_pulling(),
-        consistent: state.is_whole() && state.applied() >= state.consistent_at,
-        checked: state.is_checked(),
-        imaged_at: state.consistent_at,
-        disputes: &state.summary.disputes,
-        keeping: state.summary.keeping,
-    }
-}
-
-/// For the runtime, and for checks.
-impl Node {
-    /// Hands leadership away and tells others that this node is unhealthy, so that stopping fails no request.
-    pub fn begin_shutdown(&mut self) {
-        self.executor.env.local.is_stopping = true;
-        self.executor.env.peers.has_changed = true;
-    }
-
-    pub fn can_stop(&self) -> bool {
-        let Executor { env, replicas, services, .. } = &self.executor;
-        !self.has_backlog()
-            && !services.background.serves_clients()
-            && !replicas.all().any(|replica| replica.has_successor(env))
-    }
-
-    /// Ends the node, and records that its disk holds all that it has promised.
-    pub fn stop(mut self) -> Stopping {
-        let Executor { env, actions, .. } = &mut self.executor;
-        actions.acts.drain(..).for_each(|act| self.teller.acts.note(act, env));
-        self.teller.acts.save(env);
-        restart::note_recoveries(&mut self.executor, true);
-        let Executor { env, mut services, fault, .. } = self.executor;
-        services
-            .wal
-            .append(&Record::Starts(SavedStarts { has_stopped: fault.is_none(), ..env.starts.saved }));
-        services.wal.submit(env.clock.steady_ms);
-        Stopping(services.wal)
-    }
-
-    /// Whether work was left for the next turn, which should therefore begin without waiting.
-    pub fn has_backlog(&self) -> bool {
-        let Executor { env, services, released, .. } = &self.executor;
-        self.server.has_backlog()
-            || !self.unread.is_empty()
-            || !released.is_empty()
-            || env.local.has_unapplied
-            || services.background.has_results()
-    }
-
-    /// What operators name to vouch for this start.
-    pub fn start_id(&self) -> u64 {
-        self.executor.env.starts.saved.history.first_id()
-    }
-
-    /// What operators name to let its waiting copies take their data from one source, and each one's range and source.
-    pub fn single_sources(&self) -> Option<(u64, Vec<(RangeId, ProcessId)>)> {
-        let Executor { env, replicas, .. } = &self.executor;
-        let waits = || replicas.all().filter_map(|it| Some((it.state.range(), it.unsigned_wait(env)?)));
-        let (ticket, _) = single_source::ticket(waits().map(|(_, wait)| wait), env)?;
-        Some((ticket, waits().map(|(range, wait)| (range, wait.source.node)).collect()))
-    }
-
-    /// Whether it has a version of a disputed row, which may have outlasted its copy.
-    pub fn has_disputed_version(&self) -> bool {
-        self.executor.env.local.versions.all().next().is_some()
-    }
-
-    pub fn isolation(&self) -> &Isolation {
-        &self.executor.env.local.isolation
-    }
-
-    pub fn chain(&self) -> &ChainClient {
-        &self.executor.env.chain
-    }
-
-    pub fn copies(&self) -> impl Iterator<Item = CopyView<'_>> {
-        self.executor.replicas.all().map(|it| view(it, &self.executor.env))
-    }
-
-    pub fn copy(&self, range: RangeId) -> Option<CopyView<'_>> {
-        self.executor.replicas.get(range).map(|it| view(it, &self.executor.env))
     }
 }

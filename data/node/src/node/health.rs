@@ -1,0 +1,61 @@
+//! The node's part in liveness: heartbeats, the witnesses of its starts, and the test of its disk's age.
+
+use countersign_raft::Environment;
+use countersign_types::wire::health::HealthMessage;
+use countersign_types::{Peer, Role};
+
+use super::Node;
+use crate::executor::Executor;
+use crate::liveness::heartbeats::Heard;
+use crate::restart;
+use crate::storage::record::Record;
+
+impl Node {
+    pub(super) fn handle_health(&mut self, from: Peer, message: HealthMessage) {
+        let Executor { env, services, .. } = &mut self.executor;
+        let is_witness = matches!(env.role(from.id), Some(Role::Node | Role::Approver));
+        if is_witness && let Some(finding) = env.starts.handle(from.id, &message, env.chain.charter()) {
+            return restart::heed(&mut self.executor, from.id, finding);
+        }
+        if is_witness && matches!(message, HealthMessage::NewStart(_) | HealthMessage::Witnessed(_)) {
+            return;
+        }
+        let Some(Heard { head, remembered }) =
+            self.heartbeats.handle(from, message, env, &mut services.outgoing.out)
+        else {
+            return self.refuse_role(from, "a liveness message");
+        };
+        if remembered.is_some_and(|mark| self.age.compare(from.id, mark, services.wal.synced, env)) {
+            // The proofs must be gone from the disk before it says that its test is over.
+            env.starts.disown();
+            services.wal.append(&Record::Starts(env.starts.saved.clone()));
+            self.age.log(&mut services.wal);
+            // This very process may have been put back, with its machine's memory.
+            restart::recover_all_anew(&mut self.executor);
+        }
+        head.into_iter().for_each(|head| self.note_head(from, head));
+    }
+
+    pub(super) fn tick_health(&mut self) {
+        let now = self.executor.env.now();
+        let stats = self.heartbeats.is_due(now).then(|| self.stats());
+        restart::note_recoveries(&mut self.executor, stats.is_some());
+        restart::shut_out_the_silent(&mut self.executor, self.heartbeats.answered_at());
+        let Executor { env, replicas, services, .. } = &mut self.executor;
+        if stats.is_some() {
+            env.local.isolation.lagging = self.lags.review(|range| replicas.state(range), env);
+        }
+        self.age.tick(&mut services.wal, env);
+        self.heartbeats.tick(env, &mut services.outgoing.out);
+        if let Some(stats) = stats {
+            self.heartbeats.beat(
+                self.age.mark(services.wal.synced, env),
+                &stats,
+                env,
+                &mut services.outgoing.out,
+            );
+        }
+        env.local.disk_has_passed = self.age.has_passed();
+        env.local.presence.follow(&env.chain, env.clock);
+    }
+}

@@ -1,0 +1,62 @@
+//! What a node says about itself in its heartbeats.
+
+use countersign_raft::Environment;
+use countersign_types::disk::Usage;
+use countersign_types::snapshot;
+use countersign_types::wire::health::NodeStats;
+
+use super::Node;
+use crate::executor::Executor;
+use crate::transfer::single_source;
+
+impl Node {
+    pub(super) fn stats(&mut self) -> NodeStats {
+        let mut counted = self.executor.stats().clone();
+        let Executor { env, replicas, services, .. } = &self.executor;
+        let Usage { stored_bytes, free_bytes, row_bytes, keys } = services.store.usage();
+        let mut estimated_bytes = 0_u64;
+        let last = std::mem::take(&mut self.survey);
+        let mut waits = Vec::new();
+        // One pass, since each copy is a miss in the processor's cache.
+        for replica in replicas.all() {
+            let copy = &replica.state;
+            counted.copies += 1;
+            if copy.raft.awaits_silent_voter(env) {
+                counted.unproved.get_or_insert((env.starts.saved.history.first_id(), 0)).1 += 1;
+            }
+            waits.extend(replica.unsigned_wait(env));
+            counted.short_of_sources += u32::from(replica.lacks_a_source(env));
+            counted.short_of_witnesses +=
+                u32::from(env.starts.awaits_witnesses(env.me, &copy.latest().voters));
+            counted.leaders += u32::from(copy.serves());
+            counted.snapshots.extend(replica.open_snapshots());
+            counted.restoring += u32::from(copy.serves() && !copy.summary.closed.is_empty());
+            self.survey.add(replica, &last, env, &mut counted);
+            if env.chain.map().orders().len() > 0 {
+                counted.bytes_to_copy = counted.bytes_to_copy.saturating_add(replica.bytes_to_copy(env));
+                estimated_bytes = estimated_bytes.saturating_add(copy.estimated_bytes());
+            }
+        }
+        // The copies' estimates count overwrites as growth, and the store knows what all of them come to.
+        if estimated_bytes > row_bytes {
+            let scaled = u128::from(counted.bytes_to_copy) * u128::from(row_bytes);
+            counted.bytes_to_copy = scaled.div_ceil(estimated_bytes.into()) as u64;
+        }
+        counted.snapshots = snapshot::gather(counted.snapshots);
+        counted.snapshots.truncate(2 * snapshot::MAX_OPEN);
+        let (cost, now) = (&self.heartbeats.cost, env.now());
+        NodeStats {
+            disk_full: env.local.disk_full,
+            keeps_dropped_writes: services.keep.has_pinned(),
+            disputed_versions: env.local.versions.all().count() as u32,
+            single_source: single_source::ticket(waits.into_iter(), env),
+            lacks_page: services.wal.page.is_none(),
+            stored_bytes,
+            free_bytes,
+            keys,
+            sync_ms: cost.recent_sync_ms(now).max(services.wal.waiting_since.map_or(0, |since| now - since)),
+            paused_percent: cost.paused_percent(),
+            ..counted
+        }
+    }
+}

@@ -1,0 +1,99 @@
+//! A node and its copies as the runtime and outside checks see them.
+
+use countersign_chain::ChainClient;
+use countersign_raft::{Index, Position, Term};
+use countersign_types::dispute::Dispute;
+use countersign_types::order::Shape;
+use countersign_types::wire::health::Isolation;
+use countersign_types::{CopyId, ProcessId, RangeId};
+
+use super::Node;
+use crate::env::Env;
+use crate::executor::Executor;
+use crate::replica::copy::Replica;
+use crate::transfer::single_source;
+
+/// One copy as an outside check sees it.
+#[derive(Clone, Copy, Debug)]
+pub struct CopyView<'a> {
+    pub copy: CopyId,
+    /// The applied shape.
+    pub shape: &'a Shape,
+    pub term: Term,
+    pub applied: Position,
+    pub last: Position,
+    pub leads: bool,
+    /// It has recovered, and holds all its data.
+    pub ready: bool,
+    /// It is at the first step of its recovery.
+    pub is_asking: bool,
+    /// It is behind its leader's log, and asks for missed entries or an image.
+    pub is_pulling: bool,
+    /// It waits for a silent voter, or for operators to vouch for the node's start.
+    pub is_unproved: bool,
+    /// The store holds exactly the state at `applied`.
+    pub consistent: bool,
+    /// Its data is known to share no other copy's fault.
+    pub checked: bool,
+    /// The index of its latest image, or of its latest comparison with the other voters' images.
+    pub imaged_at: Index,
+    pub disputes: &'a [Dispute],
+    /// The epoch under which it keeps old values.
+    pub keeping: Option<u64>,
+}
+
+fn view<'a>(replica @ Replica { state, .. }: &'a Replica, env: &Env) -> CopyView<'a> {
+    CopyView {
+        copy: state.raft.me().copy,
+        shape: state.shape(),
+        term: state.raft.term(),
+        applied: state.summary.applied,
+        last: state.raft.log().last(),
+        leads: state.raft.leads(),
+        ready: state.raft.is_ready(),
+        is_asking: state.raft.is_asking(),
+        is_unproved: state.raft.awaits_silent_voter(env),
+        is_pulling: replica.is_pulling(),
+        consistent: state.is_whole() && state.applied() >= state.consistent_at,
+        checked: state.is_checked(),
+        imaged_at: state.consistent_at,
+        disputes: &state.summary.disputes,
+        keeping: state.summary.keeping,
+    }
+}
+
+impl Node {
+    /// What operators name to vouch for this start.
+    pub fn start_id(&self) -> u64 {
+        self.executor.env.starts.saved.history.first_id()
+    }
+
+    /// What operators name to let its waiting copies take their data from one source, and each one's range and source.
+    pub fn single_sources(&self) -> Option<(u64, Vec<(RangeId, ProcessId)>)> {
+        let Executor { env, replicas, .. } = &self.executor;
+        let waits = || replicas.all().filter_map(|it| Some((it.state.range(), it.unsigned_wait(env)?)));
+        let (ticket, _) = single_source::ticket(waits().map(|(_, wait)| wait), env)?;
+        Some((ticket, waits().map(|(range, wait)| (range, wait.source.node)).collect()))
+    }
+
+    /// Whether it has a version of a disputed row, which may have outlasted its copy.
+    pub fn has_disputed_version(&self) -> bool {
+        self.executor.env.local.versions.all().next().is_some()
+    }
+
+    pub fn isolation(&self) -> &Isolation {
+        &self.executor.env.local.isolation
+    }
+
+    pub fn chain(&self) -> &ChainClient {
+        &self.executor.env.chain
+    }
+
+    pub fn copies(&self) -> impl Iterator<Item = CopyView<'_>> {
+        self.executor.replicas.all().map(|it| view(it, &self.executor.env))
+    }
+
+    pub fn copy(&self, range: RangeId) -> Option<CopyView<'_>> {
+        self.executor.replicas.get(range).map(|it| view(it, &self.executor.env))
+    }
+}
