@@ -159,6 +159,11 @@ pub enum Command {
         span: Span,
     },
     Restore(Box<RestoreStep>),
+    /// Takes the place of a write to `key`, under that write's own ticket. A range runs one command for each ticket, so
+    /// the reply is either the write's own, or [`Reply::Cancelled`].
+    Cancel {
+        key: Bytes,
+    },
 }
 
 /// A request for the next piece of the part of `span` that lies in the range at its start.
@@ -348,7 +353,7 @@ impl Command {
                 let watched = watches.first().map(|(key, _)| &key[..]);
                 Route::At(ops.first().map(Op::key).or(watched).unwrap_or_default())
             }
-            Command::Watch { key } => Route::At(key),
+            Command::Watch { key } | Command::Cancel { key } => Route::At(key),
             Command::Page { span, reverse: false, .. } => Route::At(&span.start),
             Command::Page { span, reverse: true, .. } => Route::Below(span.end.as_deref()),
             Command::Export(export) => Route::At(&export.span.start),
@@ -382,7 +387,8 @@ impl Command {
             | Command::Purge { .. }
             | Command::Snapshot(_)
             | Command::Snapshots(_)
-            | Command::Restore(_) => true,
+            | Command::Restore(_)
+            | Command::Cancel { .. } => true,
             Command::Watch { .. } | Command::Page { .. } | Command::Export(_) | Command::At(_) => false,
         }
     }
@@ -390,7 +396,8 @@ impl Command {
     /// Whether it is more than a reader's key may send.
     #[inline]
     pub fn changes_data(&self) -> bool {
-        self.writes() && !matches!(self, Command::Snapshot(_) | Command::Snapshots(_))
+        self.writes()
+            && !matches!(self, Command::Snapshot(_) | Command::Snapshots(_) | Command::Cancel { .. })
     }
 }
 
@@ -493,6 +500,8 @@ pub enum Reply {
         rest: Option<Box<Span>>,
     },
     Restore(Box<Standing>),
+    /// The ticket's write has not run, and never will.
+    Cancelled,
 }
 
 const _: () = assert!(size_of::<Reply>() == size_of::<Value>());

@@ -135,6 +135,8 @@ pub enum Form {
     Guarded,
     Watch,
     Snapshots,
+    /// One range's part in those.
+    SnapshotStep,
     /// It goes to the range below its key, or to the last range.
     Below,
     Last,
@@ -262,6 +264,7 @@ impl From<Command> for EncodedCommand {
             Command::At(at) if let Read::One(op) = &at.read => (aim, std::slice::from_ref(op)),
             Command::Watch { .. } => (Form::Watch, &[][..]),
             Command::Snapshots(_) => (Form::Snapshots, &[][..]),
+            Command::Snapshot(_) => (Form::SnapshotStep, &[][..]),
             _ => (aim, &[][..]),
         };
         let sum =

@@ -55,7 +55,7 @@ pub fn only_deletes(command: &Command) -> bool {
         Command::Atomic { ops, .. } => ops.iter().all(adds_nothing),
         // A backup is most wanted when disks are full, and keeps no old values while nothing is written.
         Command::Snapshot(step) => step.snapshot.is_backups() || !matches!(step.phase, Phase::Keep { .. }),
-        Command::Purge { .. } => true,
+        Command::Purge { .. } | Command::Cancel { .. } => true,
         Command::Restore(step) => !matches!(**step, RestoreStep::Load(..)),
         Command::Import { .. } | Command::Snapshots(_) => false,
         Command::Watch { .. } | Command::Page { .. } | Command::Export(_) | Command::At(_) => true,

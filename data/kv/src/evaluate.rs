@@ -36,6 +36,7 @@ pub fn write(
             let reply = purge::run(span, bounds, clock, None, source, effects)?;
             Ok(reply.unwrap_or_else(|| purge::unfinished(span)))
         }
+        Command::Cancel { .. } => Ok(Reply::Cancelled),
         _ => unreachable!("no other command writes"),
     }
 }

@@ -159,7 +159,7 @@ fn any_command_bytes(command: &Command) -> usize {
         Command::Atomic { watches, ops } => {
             watches.iter().map(|(key, _)| item_bytes(key)).chain(ops.iter().map(op_bytes)).sum()
         }
-        Command::Watch { key } => item_bytes(key),
+        Command::Watch { key } | Command::Cancel { key } => item_bytes(key),
         Command::Page { span, .. } | Command::Purge { span } => {
             span.end.iter().chain([&span.start]).map(|key| item_bytes(key)).sum()
         }
@@ -207,7 +207,7 @@ fn any_reply_bytes(reply: &Reply) -> usize {
     match reply {
         Reply::One(value) => value_bytes(value),
         Reply::Each(values) => values.iter().map(value_bytes).sum(),
-        Reply::Aborted | Reply::Mark(_) => ITEM_OVERHEAD_BYTES,
+        Reply::Aborted | Reply::Mark(_) | Reply::Cancelled => ITEM_OVERHEAD_BYTES,
         Reply::Page { pairs, .. } => {
             pairs.iter().map(|(key, value)| item_bytes(key) + item_bytes(value)).sum()
         }
@@ -238,7 +238,7 @@ fn check_any(command: &Command) -> Result<(), String> {
             check_total(marks.chain(ops.iter().map(check_op)).sum::<Result<_, _>>()?)?;
             check_one_group(watched.chain(ops.iter().flat_map(Op::keys)))
         }
-        Command::Watch { key } => check_key(key),
+        Command::Watch { key } | Command::Cancel { key } => check_key(key),
         Command::Page { limit: 0, .. } => Err("a page must have a limit of at least 1".into()),
         Command::Page { span, .. } => {
             // Paging resumes from a key's successor, which is one byte longer than the key.

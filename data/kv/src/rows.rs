@@ -27,7 +27,7 @@ pub fn depends_on(command: &Command, space: Space, key: &[u8]) -> bool {
         _ => op.once_id().is_some_and(|id| *once::key(op.key(), id) == *key),
     };
     match command {
-        Command::Watch { .. } => false,
+        Command::Watch { .. } | Command::Cancel { .. } => false,
         // A write looks at the list of snapshots, and for its row's old value.
         _ if space == Space::Past => {
             (command.writes() || matches!(command, Command::At(_)))

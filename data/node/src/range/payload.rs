@@ -145,7 +145,10 @@ fn read_claim(fingerprint: Fingerprint) -> Claim {
 /// The keys that any copy may change when it runs a write, whatever it holds. `None` stands for all.
 #[inline]
 pub fn named_keys(command: &Command) -> Option<impl Iterator<Item = &Bytes>> {
-    let is_named = matches!(command, Command::One(_) | Command::Atomic { .. } | Command::Snapshot(_));
+    let is_named = matches!(
+        command,
+        Command::One(_) | Command::Atomic { .. } | Command::Snapshot(_) | Command::Cancel { .. }
+    );
     is_named.then(|| command.ops().iter().filter(|op| op.writes()).flat_map(Op::keys))
 }
 
