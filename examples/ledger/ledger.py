@@ -299,8 +299,8 @@ class Ledger:
 def _is_passing(error: redis.RedisError) -> bool:
     if isinstance(error, redis.AuthenticationError):
         return False
-    passing = (redis.ConnectionError, redis.TimeoutError, redis.exceptions.TryAgainError)
-    return isinstance(error, passing) or str(error).startswith(("TRYAGAIN", "UNKNOWN", "NOLOG"))
+    passing = (redis.ConnectionError, redis.TimeoutError)
+    return isinstance(error, passing) or str(error).startswith(("TRYAGAINLATER", "UNKNOWN", "NOLOG"))
 
 
 @contextlib.contextmanager

@@ -52,7 +52,7 @@ with Cluster(nodes=3, racks=3, ranges=1, dead_after="120s") as c:
         c.send(nodes, signal.SIGCONT)
         writer.join()
         kinds = [
-            it.split()[0] if isinstance(it, Err) else "aborted" if it is None else "ok"
+            it[:8] if isinstance(it, Err) else "aborted" if it is None else "ok"
             for (it, _), words in zip(replies, commands)
             if words[0] in ("SET", "EXEC") and it != b"QUEUED"
         ]

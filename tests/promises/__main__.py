@@ -17,7 +17,9 @@ from .strain_judge import STRAIN_PROMISES
 
 
 def _options() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(prog="python3 -m tests.promises", description="See docs/trust/promises.md.")
+    parser = argparse.ArgumentParser(
+        prog="python3 -m tests.promises", description="See docs/trust/promises.md."
+    )
     parser.add_argument("--long", action="store_true", help="every fault and every drill")
     parser.add_argument("--strain", choices=STRAINS, help="faults in an overload, or with data on disk")
     parser.add_argument("--upgrade-from", type=Path, metavar="FOLDER", help="begin on these older programs")

@@ -12,7 +12,7 @@ from .record import READER, Command, Exchange, Record, Reply
 
 TAG = GROUPS[0] + "-doctored}"
 KEY, OTHER = TAG + "a", TAG + "b"
-TRYAGAIN: Reply = {"error": "TRYAGAIN"}
+TRYAGAINLATER: Reply = {"error": "TRYAGAINLATER"}
 UNKNOWN: Reply = {"error": "UNKNOWN"}
 ABORTED: Reply = {"error": "EXECABORT"}
 POSTING = ["ONCE", "1", "ADJUST", KEY, "5", "MIN", "0", "SET", OTHER, "5"]
@@ -22,12 +22,12 @@ LOST: list[tuple[Command, Reply]] = [
     *WATCHED,
     (["MULTI"], "OK"),
     (["SET", OTHER, "lost"], "QUEUED"),
-    (["EXEC"], TRYAGAIN),
+    (["EXEC"], TRYAGAINLATER),
 ]
 
 STORIES: dict[str, list[tuple[Command, Reply]]] = {
     "a stale read": [(["SET", KEY, "1"], "OK"), (["SET", KEY, "2"], "OK"), (["GET", KEY], "1")],
-    "a TRYAGAIN that was written": [(["INCR", KEY], TRYAGAIN), (["GET", KEY], "1")],
+    "a TRYAGAINLATER that was written": [(["INCR", KEY], TRYAGAINLATER), (["GET", KEY], "1")],
     "an UNKNOWN that lands late": [
         (["SET", KEY, "1"], UNKNOWN),
         (["SET", KEY, "2"], "OK"),
@@ -37,7 +37,7 @@ STORIES: dict[str, list[tuple[Command, Reply]]] = {
     "half an MSET": [(["MSET", KEY, "1", OTHER, "1"], UNKNOWN), (["MGET", KEY, OTHER], ["1", None])],
     "a ONCE that runs twice": [(POSTING, 5), (POSTING, 10)],
     "an overdraft": [([*POSTING[:4], "-5", *POSTING[5:]], -5)],
-    "an EXEC after a failed WATCH": [(["WATCH", KEY], TRYAGAIN), *QUEUED, (["EXEC"], ["OK"])],
+    "an EXEC after a failed WATCH": [(["WATCH", KEY], TRYAGAINLATER), *QUEUED, (["EXEC"], ["OK"])],
     "half an ATOMIC": [
         (["ATOMIC", "SET", KEY, "1", "EXISTS", OTHER], {"error": "CONDITION"}),
         (["GET", KEY], "1"),
@@ -57,12 +57,12 @@ STORIES: dict[str, list[tuple[Command, Reply]]] = {
         (["EXEC"], ABORTED),
     ],
     "an aborted EXEC that ran": [
-        (["WATCH", KEY], TRYAGAIN),
+        (["WATCH", KEY], TRYAGAINLATER),
         *QUEUED,
         (["EXEC"], ABORTED),
         (["GET", OTHER], "x"),
     ],
-    "a refused EXEC that ran": [*QUEUED, (["EXEC"], TRYAGAIN), (["GET", OTHER], "x")],
+    "a refused EXEC that ran": [*QUEUED, (["EXEC"], TRYAGAINLATER), (["GET", OTHER], "x")],
 }
 """Each is one pipeline, so only the order of sending shows what is wrong."""
 
@@ -134,7 +134,7 @@ def _lies(record: Record) -> Iterator[tuple[str, Promise, Record]]:
         listings,
         edited(".", is_final, lambda each: {"reply": [*each.reply[:-1], "x"]}),
     )
-    refused = edited(".", is_saved, lambda _: {"reply": TRYAGAIN})
+    refused = edited(".", is_saved, lambda _: {"reply": TRYAGAINLATER})
     yield "a refused parcel that arrived", judge.tryagain_was_not_written, refused
     late = edited(".", is_saved, lambda each: {"done": each.sent + 4.1})
     yield "a late answer", judge.answers_come_within_4_s, late

@@ -81,7 +81,7 @@ def pair_an_old_disk_with_a_lagging_copy(bed: Testbed, victims: Victims) -> None
 
 
 def lose_a_majority(bed: Testbed, victims: Victims) -> None:
-    """For longer than a router waits, so that clients get `TRYAGAIN` and `UNKNOWN`."""
+    """For longer than a router waits, so that clients get `TRYAGAINLATER` and `UNKNOWN`."""
     with bed.paused(victims.follower, victims.third):
         sleep(0.3)
         with bed.killed(victims.leader):

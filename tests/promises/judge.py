@@ -32,7 +32,7 @@ def _is_about_parcels(exchange: Exchange) -> bool:
 
 
 def each_tag_is_linearizable(record: Record) -> Iterator[str]:
-    """Covers what every command means, pipeline order, `TRYAGAIN`, `UNKNOWN`, and writes that were lost."""
+    """Covers what commands mean, pipeline order, `TRYAGAINLATER`, `UNKNOWN`, and writes that were lost."""
     by_group: dict[str | None, list[Exchange]] = defaultdict(list)
     for exchange in moments.as_of_single_tags(record):
         if exchange.command[0] in ("MULTI", "EXEC"):
@@ -60,7 +60,7 @@ def tryagain_was_not_written(record: Record) -> Iterator[str]:
         exchange.command[2]: exchange
         for exchange in record.exchanges
         if exchange.command[0] in ("SET", "SETNX", "MSET", "MSETNX")
-        and error_of(exchange.reply) == "TRYAGAIN"
+        and error_of(exchange.reply) == "TRYAGAINLATER"
     }
     for exchange in record.exchanges:
         for word in exchange.reply if isinstance(exchange.reply, list) else [exchange.reply]:

@@ -1,7 +1,8 @@
 """Looks for one order of a tag's commands that explains every reply.
 
-The order must respect real time and each connection's order of sending. A `TRYAGAIN` has no place in it. An
-`UNKNOWN` or a lost reply may have one, but not after its connection's next acknowledged write to the tag.
+The order must respect real time and each connection's order of sending. A `TRYAGAINLATER` has no place in
+it. An `UNKNOWN` or a lost reply may have one, but not after its connection's next acknowledged write to the
+tag.
 
 The search sweeps through time with every *world* that is still possible: a state of the tag, and which of the
 commands in flight it has seen. When a reply arrives, each world must run that command, perhaps after others.
@@ -115,12 +116,12 @@ def _steps(connection: Iterator[Exchange]) -> Iterator[Step]:
                     ]
                     if is_due := is_aborted and bool(causes):
                         lost.remove(causes[0])
-                if error_of(reply) != "TRYAGAIN" and not is_due:
+                if error_of(reply) != "TRYAGAINLATER" and not is_due:
                     yield step
             watch, guard, queued = None, {}, None
         elif queued is not None:
             queued.append(exchange.command)
-        elif error_of(reply) != "TRYAGAIN" and not (name in READS and is_unanswered(reply)):
+        elif error_of(reply) != "TRYAGAINLATER" and not (name in READS and is_unanswered(reply)):
             if watch:
                 guard[exchange.command[1]] = reply
             yield Step(exchange, [exchange.command])

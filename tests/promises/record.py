@@ -26,7 +26,7 @@ def error_of(reply: Reply) -> str | None:
 
 
 def is_unanswered(reply: Reply) -> bool:
-    return error_of(reply) in ("TRYAGAIN", "UNKNOWN", LOST)
+    return error_of(reply) in ("TRYAGAINLATER", "UNKNOWN", LOST)
 
 
 @dataclass(frozen=True, slots=True)

@@ -63,7 +63,7 @@ def _purge_while_a_node_fails(bed: Testbed, session: Session, node: str) -> None
 def _kill_a_restore(bed: Testbed, session: Session, restore: list[str], after_s: float) -> None:
     argv = [str(bed.programs / "countersign"), *restore, "--parallel=1", f"--dir={bed.folder}"]
     with subprocess.Popen(argv, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as process:
-        while error_of(session.send(["GET", TAGS[-1] + "balance"])[0]) != "TRYAGAIN":
+        while error_of(session.send(["GET", TAGS[-1] + "balance"])[0]) != "TRYAGAINLATER":
             if process.poll() is not None:
                 raise ClusterError(f"the restore ended with {process.returncode}, and no key was refused")
         time.sleep(after_s)
@@ -87,8 +87,8 @@ def purge_and_restore(bed: Testbed, random: Random) -> None:
         return str(random.choice(bed.ask("locate", random.choice(TAGS))["voters"]))
 
     def stays_closed(what: str) -> None:
-        _expect(bed, session, what, [["GET", tag + "balance"] for tag in SAMPLE], "TRYAGAIN")
-        _expect(bed, session, what, [["SET", tag + "balance", "1"] for tag in SAMPLE], "TRYAGAIN")
+        _expect(bed, session, what, [["GET", tag + "balance"] for tag in SAMPLE], "TRYAGAINLATER")
+        _expect(bed, session, what, [["SET", tag + "balance", "1"] for tag in SAMPLE], "TRYAGAINLATER")
         if "restore-unfinished" not in str(bed.ask("health")):
             bed.events.add("trouble", what=f"{what}: health did not say restore-unfinished")
 

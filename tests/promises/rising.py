@@ -143,7 +143,7 @@ def each_rising_key_is_linearizable(record: Record) -> Iterator[str]:
             yield f"unexpected: {each}"
         for sight in _sights(each):
             by_key[sight.key].append(sight)
-        if (key := _written_key(each.command)) and error_of(each.reply) != "TRYAGAIN":
+        if (key := _written_key(each.command)) and error_of(each.reply) != "TRYAGAINLATER":
             offers[key].append(each)
     for key, sights in by_key.items():
         yield from _never_falls(sights, offers[key])

@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from dataclasses import replace
 
 from . import judge
-from .doctor import TRYAGAIN
+from .doctor import TRYAGAINLATER
 from .judge import Promise
 from .record import READER, Record, error_of
 
@@ -31,7 +31,7 @@ def the_cluster_was_strained(record: Record) -> Iterator[str]:
         return
     floods = (each for each in record.exchanges if each.client.startswith("flooder"))
     outcomes = Counter((each.command[0], error_of(each.reply)) for each in floods)
-    for outcome in itertools.product(REFUSABLE, (None, "TRYAGAIN")):
+    for outcome in itertools.product(REFUSABLE, (None, "TRYAGAINLATER")):
         if outcomes[outcome] < FEWEST_OF_EACH:
             yield f"only {outcomes[outcome]} of {outcome}"
 
@@ -49,7 +49,7 @@ def the_judge_catches_a_doctored_tag(record: Record) -> Iterator[str]:
     stories = {
         "the truth": [write, shown],
         "a lost write": [write, replace(shown, reply=[])],
-        "a refused write that shows": [replace(write, reply=TRYAGAIN), shown],
+        "a refused write that shows": [replace(write, reply=TRYAGAINLATER), shown],
     }
     for name, story in stories.items():
         if any(judge.each_tag_is_linearizable(Record(story, []))) == (name == "the truth"):

@@ -7,7 +7,7 @@ from .record import READER, Command, Event, Exchange, Record, Reply
 
 TAG = rising.HOT_TAGS[0]
 N, A, B = TAG + "n", TAG + "a0", TAG + "b0"
-TRYAGAIN: Reply = {"error": "TRYAGAIN"}
+TRYAGAINLATER: Reply = {"error": "TRYAGAINLATER"}
 UNKNOWN: Reply = {"error": "UNKNOWN"}
 
 Story = list[tuple[Command, Reply]]
@@ -17,7 +17,7 @@ IN_TURN: dict[str, Story] = {
     "a read that goes back": [(["INCR", N], UNKNOWN), (["GET", N], "1"), (["MGET", N], [None])],
     "a read from the future": [(["GET", N], "1"), (["INCR", N], UNKNOWN)],
     "a write that counts twice": [(["INCR", N], UNKNOWN), (["GET", N], "2")],
-    "a refused write that shows": [(["SET", A, "1"], TRYAGAIN), (["GET", A], "1")],
+    "a refused write that shows": [(["SET", A, "1"], TRYAGAINLATER), (["GET", A], "1")],
     "an UNKNOWN that lands late": [(["SET", A, "1"], UNKNOWN), (["SET", A, "2"], "OK"), (["GET", A], "1")],
 }
 PIPELINED: dict[str, Story] = {
@@ -44,7 +44,7 @@ def _lies() -> Iterator[tuple[str, Iterator[str]]]:
     window = {"event": "window", "expect": "unbroken", "name": "", "since": 0, "at": 99}
     served = service.no_request_fails_or_waits_2_s
     yield "a wait of 2 s", served(_record(PROBED, window, client="probe", took_s=2))
-    yield "a failure", served(_record([*PROBED, (["GET", N], TRYAGAIN)], window, client="probe"))
+    yield "a failure", served(_record([*PROBED, (["GET", N], TRYAGAINLATER)], window, client="probe"))
     believed = _record(PROBED, window | {"expect": "refused"}, client="probe")
     yield "a disk that is believed", service.an_unproved_disk_is_not_believed(believed)
     repair = {"event": "repair", "since_ms": 0, "unix_ms": 9}

@@ -12,7 +12,9 @@ pub enum Failure {
     Unproved,
     #[error("the cluster is overloaded; nothing was written")]
     Overloaded,
-    #[error("the write may or may not have happened; read the key, or repeat the write under ONCE")]
+    #[error(
+        "the write may or may not have happened; repeat it only if it was under ONCE, and otherwise read the key"
+    )]
     Unknown,
     #[error("the disk that holds this key is nearly full; only reads and deletes are accepted")]
     DiskFull,

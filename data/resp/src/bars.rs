@@ -51,7 +51,7 @@ pub(crate) enum Barred {
 }
 
 impl Barred {
-    /// A client that sends again on `TRYAGAIN` by itself must not put a write ahead of one that found no room.
+    /// A client that sends again on `TRYAGAINLATER` by itself must not put a write ahead of one that found no room.
     pub(crate) fn reply(self) -> Frame {
         let text = "it came behind a write of this connection that found no room; nothing was written";
         match self {

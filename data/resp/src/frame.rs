@@ -8,9 +8,12 @@ use countersign_types::snapshot::{Listed, Managed};
 use countersign_types::{Bytes, Failure};
 
 pub(crate) const CRLF: &[u8] = b"\r\n";
-pub(crate) const OVERLOADED: &[u8] = b"-TRYAGAIN the cluster is overloaded; nothing was written\r\n";
+/// The first word of an error after which the same command may be sent again. It is not Redis's `TRYAGAIN`, on which
+/// go-redis resends a whole pipeline, with the writes in it that succeeded.
+pub(crate) const TRY_AGAIN: &str = "TRYAGAINLATER";
+pub(crate) const OVERLOADED: &[u8] = b"-TRYAGAINLATER the cluster is overloaded; nothing was written\r\n";
 const BARRED: &[u8] =
-    b"-TRYAGAIN it came behind a write of this connection that failed; nothing was written\r\n";
+    b"-TRYAGAINLATER it came behind a write of this connection that failed; nothing was written\r\n";
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) enum Protocol {
@@ -24,9 +27,9 @@ pub(crate) enum Frame {
     Status(&'static str),
     /// Begins with the word by which clients tell errors apart.
     Error(String),
-    /// This many replies in a row that say `TRYAGAIN` for overload. A flood of them must cost next to nothing.
+    /// This many replies in a row that say `TRYAGAINLATER` for overload. A flood of them must cost next to nothing.
     Overloaded(usize),
-    /// `TRYAGAIN` for a [bar](crate::bars).
+    /// `TRYAGAINLATER` for a [bar](crate::bars).
     Barred,
     Integer(i64),
     Bulk(Bytes),
@@ -69,14 +72,12 @@ impl Frame {
         Frame::Bulk(Bytes::copy_from_slice(text.as_bytes()))
     }
 
-    /// Some clients resend on `TRYAGAIN` by themselves, so it is given only if nothing can have happened.
+    /// `TRYAGAINLATER` is given only if nothing can have happened.
     pub(crate) fn failure(failure: &Failure, writes: bool) -> Frame {
         match failure {
             Failure::Unknown if writes => Frame::error("UNKNOWN", failure),
-            Failure::Unknown => Frame::error("TRYAGAIN", "the read got no answer in time"),
-            Failure::Unavailable | Failure::Restoring | Failure::Unproved => {
-                Frame::error("TRYAGAIN", failure)
-            }
+            Failure::Unknown => Frame::error(TRY_AGAIN, "the read got no answer in time"),
+            Failure::Unavailable | Failure::Restoring | Failure::Unproved => Frame::error(TRY_AGAIN, failure),
             Failure::Overloaded => Frame::Overloaded(1),
             Failure::DiskFull => Frame::error("DISKFULL", failure),
             Failure::TagFull => Frame::error("TAGFULL", failure),
@@ -98,7 +99,7 @@ impl Frame {
     /// Whether it tells the client to send the request again, or what is left of it, with no delete of its own first.
     pub(crate) fn asks_for_repeat(&self) -> bool {
         matches!(self, Frame::Overloaded(_) | Frame::Barred)
-            || self.is_error_of(&["TRYAGAIN ", "UNKNOWN ", "PARTIAL ", "NOLOG ", "DISPUTED "])
+            || self.is_error_of(&["TRYAGAINLATER ", "UNKNOWN ", "PARTIAL ", "NOLOG ", "DISPUTED "])
     }
 
     pub(crate) fn asks_for_room(&self) -> bool {
@@ -206,7 +207,7 @@ impl From<Managed> for Frame {
             Managed::Dropped(true) => Frame::OK,
             Managed::Dropped(false) => Frame::error("NOSNAPSHOT", "no snapshot with this token is open"),
             Managed::Refused(refusal) => {
-                Frame::error(if refusal.is_transient() { "TRYAGAIN" } else { "ERR" }, refusal)
+                Frame::error(if refusal.is_transient() { TRY_AGAIN } else { "ERR" }, refusal)
             }
         }
     }

@@ -5,7 +5,7 @@
 //! range may take effect in either order.
 //!
 //! When a command fails, those queued behind it fail too, unsent. They may have relied on it, and sending them
-//! to a range in trouble would turn a certain `TRYAGAIN` into an `UNKNOWN`.
+//! to a range in trouble would turn a certain `TRYAGAINLATER` into an `UNKNOWN`.
 //!
 //! A write may still be in flight after its client has been told that time ran out, and its lane waits for it. A purge
 //! has keys in every lane, so it is never in flight beside another write.

@@ -420,9 +420,9 @@ mod tests {
         pair.read();
         assert_eq!(pair.take_keys(), [b"b"]);
         pair.write();
-        let mut first = [0; 14];
+        let mut first = [0; 19];
         pair.client.read_exact(&mut first).unwrap();
-        assert_eq!(&first, b"+OK\r\n-TRYAGAIN");
+        assert_eq!(&first, b"+OK\r\n-TRYAGAINLATER");
     }
 
     #[test]

@@ -190,7 +190,7 @@ fn a_flood_is_refused_unsent_and_exactly_the_acknowledged_writes_apply() {
         assert!(reply == "+OK" || reply == "-UNKNOWN", "{key} was written, but got {reply}");
     }
     for (key, reply) in outcomes {
-        assert!(reply == "-TRYAGAIN" || reply == "-UNKNOWN", "{key} is missing, but got {reply}");
+        assert!(reply == "-TRYAGAINLATER" || reply == "-UNKNOWN", "{key} is missing, but got {reply}");
     }
     served.stop();
 }

@@ -251,7 +251,7 @@ impl Clerk {
 
 /// Whether a write certainly did not happen.
 fn is_refusal(reply: &Reply) -> bool {
-    matches!(reply.error_code(), Some("TRYAGAIN" | "DISKFULL"))
+    reply.asks_to_try_again() || reply.error_code() == Some("DISKFULL")
 }
 
 /// The values that `MGET` returned, where a missing key counts as zero.

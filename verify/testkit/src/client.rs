@@ -28,15 +28,20 @@ impl Reply {
         Self::Bulk(bytes.as_ref().to_vec())
     }
 
-    /// The first word of an error, such as `TRYAGAIN`.
+    /// The first word of an error, such as `TRYAGAINLATER`.
     pub fn error_code(&self) -> Option<&str> {
         let Self::Error(text) = self else { return None };
         text.split(' ').next()
     }
 
+    /// Whether it is `TRYAGAINLATER`, or the `TRYAGAIN` of an earlier release.
+    pub fn asks_to_try_again(&self) -> bool {
+        self.error_code().is_some_and(|code| code.starts_with("TRYAGAIN"))
+    }
+
     /// Whether the cluster could not serve the command just now.
     pub fn is_unavailable(&self) -> bool {
-        matches!(self.error_code(), Some("TRYAGAIN" | "UNKNOWN"))
+        self.asks_to_try_again() || self.error_code() == Some("UNKNOWN")
     }
 
     /// An integer, or a string that spells one.

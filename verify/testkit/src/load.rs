@@ -295,7 +295,8 @@ impl Shared {
                     None => Outcome::Unknown,
                     Some(reply) => match reply.error_code() {
                         Some("UNKNOWN") => Outcome::Unknown,
-                        Some("TRYAGAIN" | "DISKFULL") => Outcome::Refused,
+                        Some("DISKFULL") => Outcome::Refused,
+                        _ if reply.asks_to_try_again() => Outcome::Refused,
                         _ if reply == Reply::ok() => Outcome::Applied,
                         _ => return Err(format!("SET got {reply:?}").into()),
                     },

@@ -48,7 +48,7 @@ fn assert_closed(client: &mut Client, account: &str) {
     for request in reads.chain([payment(account, 0)]) {
         eventually("the range answers", || match client.call(&request) {
             Ok(Reply::Error(error)) if error.contains("being restored") => Ok(()),
-            Ok(Reply::Error(error)) if error.starts_with("TRYAGAIN") => Err(error),
+            Ok(Reply::Error(error)) if error.starts_with("TRYAGAINLATER") => Err(error),
             other => panic!("{request:?} got {other:?}"),
         });
     }

@@ -5,7 +5,7 @@ use countersign_types::{Failure, Millis, encoded, prefetch};
 
 use super::Session;
 use crate::bars::Scope;
-use crate::frame::Frame;
+use crate::frame::{Frame, TRY_AGAIN};
 use crate::lanes::{Entry, State};
 use crate::limits::ANSWER_WITHIN_MS;
 use crate::scatter::Joined;
@@ -39,13 +39,13 @@ impl Session {
                 .and_then(|job| job.task.when_late(has_left, is_advancing, &service.cursors));
             let frame = own.unwrap_or_else(|| match late.part {
                 Some(_) if is_advancing => {
-                    Frame::error(if late.writes() { "UNKNOWN" } else { "TRYAGAIN" }, TOO_LONG)
+                    Frame::error(if late.writes() { "UNKNOWN" } else { TRY_AGAIN }, TOO_LONG)
                 }
                 _ if has_left => Frame::failure(&Failure::Unknown, late.writes()),
                 // Even a sound log has yet to take the line of a write that has only just started.
                 _ if awaits_log && self.logging.is_stalled(now_ms) => Frame::unlogged(),
-                _ if awaits_log => Frame::error("TRYAGAIN", UNLOGGED),
-                _ => Frame::error("TRYAGAIN", BEHIND),
+                _ if awaits_log => Frame::error(TRY_AGAIN, UNLOGGED),
+                _ => Frame::error(TRY_AGAIN, BEHIND),
             });
             self.answer(service, frame);
             self.advance(service);

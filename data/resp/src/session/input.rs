@@ -24,7 +24,7 @@ use crate::service::Service;
 pub enum Admission {
     #[default]
     Admit,
-    /// They get `TRYAGAIN`, in their place among the replies.
+    /// They get `TRYAGAINLATER`, in their place among the replies.
     Refuse,
 }
 

@@ -55,7 +55,7 @@ fn no_purge_leaves_while_a_write_that_was_answered_may_still_run() {
     world.send("DELRANGE c d");
     assert_eq!(world.take_commands(), []);
     world.wait_until(2 * ANSWER_WITHIN_MS);
-    assert_replies(&mut world, "-TRYAGAIN");
+    assert_replies(&mut world, "-TRYAGAINLATER");
     world.send("DELRANGE c d");
     world.complete(write);
     world.script("GET c1 => +OK $-1");
@@ -70,7 +70,7 @@ fn a_write_that_runs_out_of_time_takes_its_tags_younger_ones_with_it() {
     world.send("SET {a}1 newer; INCR b");
     world.wait_until(ANSWER_WITHIN_MS);
     world.complete(read);
-    assert_replies(&mut world, "-TRYAGAIN -TRYAGAIN -TRYAGAIN :1");
+    assert_replies(&mut world, "-TRYAGAINLATER -TRYAGAINLATER -TRYAGAINLATER :1");
     world.script("GET {a}1; SET {a}1 older => $-1 +OK");
 }
 
@@ -109,7 +109,7 @@ fn a_write_that_comes_while_the_failures_reply_waits_fails_too() {
     world.run_commands();
     world.complete(slow);
     world.send("SET {a}1 x");
-    assert_replies(&mut world, ":1 -TRYAGAIN -TRYAGAIN :1 -TRYAGAIN");
+    assert_replies(&mut world, ":1 -TRYAGAINLATER -TRYAGAINLATER :1 -TRYAGAINLATER");
     world.script("INCR {a}1 => :1");
 }
 
@@ -120,9 +120,9 @@ fn a_write_that_had_begun_to_come_fails_too() {
     let first = world.take_only_command();
     world.send_bytes(b"INCR");
     world.fail(first, Failure::Unavailable);
-    assert_replies(&mut world, "-TRYAGAIN");
+    assert_replies(&mut world, "-TRYAGAINLATER");
     world.send_bytes(b" a\r\n");
-    assert_replies(&mut world, "-TRYAGAIN");
+    assert_replies(&mut world, "-TRYAGAINLATER");
     world.script("INCR a => :1");
 }
 
@@ -140,7 +140,7 @@ fn writes_that_follow_one_refused_for_overload_fail_too() {
 
 #[test]
 fn writes_behind_an_unfinished_purge_fail() {
-    for (ranges_done, expected) in [(0, "-TRYAGAIN -TRYAGAIN"), (1, "-PARTIAL -TRYAGAIN")] {
+    for (ranges_done, expected) in [(0, "-TRYAGAINLATER -TRYAGAINLATER"), (1, "-PARTIAL -TRYAGAINLATER")] {
         let mut world = purger();
         world.send("DELRANGE a z; SET k4 x");
         for _ in 0..ranges_done {
@@ -163,7 +163,7 @@ fn a_delete_across_tags_that_fails_in_one_is_overtaken_in_none() {
     commands.into_iter().for_each(|command| world.complete(command));
     world.run_commands();
     world.fail(b, Failure::Unavailable);
-    assert_replies(&mut world, "-TRYAGAIN -TRYAGAIN :1");
+    assert_replies(&mut world, "-TRYAGAINLATER -TRYAGAINLATER :1");
     world.script("GET a; DEL a b; SET a x => $-1 :0 +OK");
 }
 
@@ -192,7 +192,7 @@ fn fail_watch(world: &mut World, key: &str, is_late: bool) {
         world.wait_until(world.now_ms + ANSWER_WITHIN_MS);
     }
     world.fail(watch, Failure::Unavailable);
-    assert_replies(world, "-TRYAGAIN");
+    assert_replies(world, "-TRYAGAINLATER");
 }
 
 #[test]
@@ -223,7 +223,7 @@ fn a_transaction_that_was_sent_with_a_failed_watch_aborts_whatever_its_tag() {
     world.send("WATCH a; MULTI; INCR c; EXEC");
     let watch = world.take_only_command();
     world.fail(watch, Failure::Unavailable);
-    assert_replies(&mut world, "-TRYAGAIN +OK +QUEUED -EXECABORT");
+    assert_replies(&mut world, "-TRYAGAINLATER +OK +QUEUED -EXECABORT");
 }
 
 #[test]
@@ -355,7 +355,7 @@ fn a_failed_transaction_that_writes_nothing_aborts_if_it_is_sent_again_without_i
             let exec = world.take_only_command();
             world.fail(exec, Failure::Unavailable);
             world.run_commands();
-            assert!(world.take_output().contains("-TRYAGAIN"));
+            assert!(world.take_output().contains("-TRYAGAINLATER"));
             let replies = world.call(&format!("MULTI; {again} EXEC"));
             assert!(replies.contains("-EXECABORT"), "{queued} {behind}; {again}: {replies}");
             world.script("WATCH a; MULTI; EXEC => +OK +OK *0");
@@ -369,7 +369,7 @@ fn a_stray_exec_ahead_of_a_watched_one_does_not_hide_its_failure() {
     world.script("WATCH a => +OK");
     world.send("GET other; EXEC; MULTI; SET a 1; EXEC");
     world.take_commands().into_iter().for_each(|command| world.fail(command, Failure::Unavailable));
-    assert_replies(&mut world, "-TRYAGAIN -ERR +OK +QUEUED -TRYAGAIN");
+    assert_replies(&mut world, "-TRYAGAINLATER -ERR +OK +QUEUED -TRYAGAINLATER");
     world.script("MULTI; SET a 1; EXEC => +OK +QUEUED -EXECABORT...");
 }
 
@@ -399,6 +399,6 @@ fn known_issue_a_write_that_crosses_the_error_of_an_earlier_one_fails_too() {
     world.send("SET a 1");
     let first = world.take_only_command();
     world.fail(first, Failure::Unavailable);
-    assert_replies(&mut world, "-TRYAGAIN");
+    assert_replies(&mut world, "-TRYAGAINLATER");
     assert_ne!(world.call("SET a 2"), "+OK", "a write overtook one that had failed");
 }

@@ -129,12 +129,15 @@ fn every_long_command_names_the_true_cause() {
     let (cursor, keys) = scanned(&world.call_slowly("SCAN 0", 1_000));
     assert_eq!(keys, ["a"]);
     world.script(&format!("SCAN {cursor} => *2 $1 0 *1 $1 z"));
-    for (command, kind) in [("MGET", "-TRYAGAIN"), ("EXISTS", "-TRYAGAIN"), ("DEL", "-UNKNOWN")] {
+    for (command, kind) in [("MGET", "-TRYAGAINLATER"), ("EXISTS", "-TRYAGAINLATER"), ("DEL", "-UNKNOWN")] {
         let reply = world.call_slowly(&format!("{command} 1 2 3 4 5"), 1_000);
         assert!(reply.starts_with(kind) && reply.ends_with("name fewer at once"), "{reply}");
     }
     let replies = world.call_slowly("RANGE a ~; GET a", 1_000);
-    assert!(replies.contains("-TRYAGAIN it ran out of time behind this connection's earlier"), "{replies}");
+    assert!(
+        replies.contains("-TRYAGAINLATER it ran out of time behind this connection's earlier"),
+        "{replies}"
+    );
 
     // Here one range takes the time, so a repeat may do better.
     world.send("RANGE a ~");
@@ -142,7 +145,7 @@ fn every_long_command_names_the_true_cause() {
     world.complete(first);
     world.take_only_command();
     world.wait_until(world.now_ms + ANSWER_WITHIN_MS);
-    assert_eq!(world.take_output(), "-TRYAGAIN the read got no answer in time");
+    assert_eq!(world.take_output(), "-TRYAGAINLATER the read got no answer in time");
 }
 
 #[test]

@@ -181,8 +181,8 @@ fn slow_large_reads(last: &str, served: usize) -> Vec<String> {
 #[test]
 fn reads_outlast_their_time_while_large_replies_come_but_not_a_writes_time() {
     assert_eq!(slow_large_reads("GET other", 7), [""; 0]);
-    assert_eq!(slow_large_reads("GET other", 5), ["-TRYAGAIN"; 2]);
-    assert_eq!(slow_large_reads("SET other 1", 7), ["-TRYAGAIN", "-TRYAGAIN", "-UNKNOWN"]);
+    assert_eq!(slow_large_reads("GET other", 5), ["-TRYAGAINLATER"; 2]);
+    assert_eq!(slow_large_reads("SET other 1", 7), ["-TRYAGAINLATER", "-TRYAGAINLATER", "-UNKNOWN"]);
 }
 
 #[test]
@@ -193,13 +193,13 @@ fn only_writes_that_were_sent_are_unknown() {
     world.send("INCR a; INCR b");
     world.fail(batch, Failure::Unknown);
     world.run_commands();
-    assert_eq!(world.take_first_words(), ["-UNKNOWN", "-TRYAGAIN", "-TRYAGAIN", ":1"]);
+    assert_eq!(world.take_first_words(), ["-UNKNOWN", "-TRYAGAINLATER", "-TRYAGAINLATER", ":1"]);
     world.script("GET a => $-1");
 }
 
 #[test]
 fn a_delete_across_groups_that_half_happened_is_unknown() {
-    for (setup, expected) in [("SET a 1", "-UNKNOWN"), ("DEL a", "-TRYAGAIN")] {
+    for (setup, expected) in [("SET a 1", "-UNKNOWN"), ("DEL a", "-TRYAGAINLATER")] {
         let mut world = World::new();
         world.call(setup);
         world.send("DEL a b");
@@ -222,7 +222,7 @@ fn every_request_is_answered_in_time_and_a_late_write_is_not_overtaken() {
     world.wait_until(ANSWER_WITHIN_MS - 1);
     assert_eq!(world.take_output(), "");
     world.wait_until(ANSWER_WITHIN_MS);
-    assert_eq!(world.take_first_words(), ["-UNKNOWN", "-TRYAGAIN", "-TRYAGAIN", "-TRYAGAIN"]);
+    assert_eq!(world.take_first_words(), ["-UNKNOWN", "-TRYAGAINLATER", "-TRYAGAINLATER", "-TRYAGAINLATER"]);
 
     world.send("SET a last GET");
     assert_eq!(world.take_commands(), []);
@@ -234,7 +234,7 @@ fn every_request_is_answered_in_time_and_a_late_write_is_not_overtaken() {
 fn a_reply_of_the_wrong_shape_is_not_believed() {
     for (requests, expected) in [
         ("INCR a", vec!["-UNKNOWN"]),
-        ("SET a 1; GET a", vec!["-UNKNOWN", "-TRYAGAIN"]),
+        ("SET a 1; GET a", vec!["-UNKNOWN", "-TRYAGAINLATER"]),
         ("INCR a; INCR a", vec!["-UNKNOWN"; 2]),
     ] {
         let mut world = World::new();
@@ -355,7 +355,7 @@ fn reads_allocate_nothing_once_a_thread_has_its_buffers() {
 #[test]
 fn a_command_of_many_parts_gives_one_reply_when_one_fails_or_time_runs_out() {
     for (request, count, late) in
-        [("MGET", 3, "-TRYAGAIN"), ("MGET", 3_000, "-TRYAGAIN"), ("DEL", 3_000, "-UNKNOWN")]
+        [("MGET", 3, "-TRYAGAINLATER"), ("MGET", 3_000, "-TRYAGAINLATER"), ("DEL", 3_000, "-UNKNOWN")]
     {
         let keys: String = (0..count).map(|at| format!(" k{at}")).collect();
         for is_late in [false, true] {
@@ -370,7 +370,7 @@ fn a_command_of_many_parts_gives_one_reply_when_one_fails_or_time_runs_out() {
             world.send("INCR other");
             world.fail(second, Failure::Unavailable);
             world.run_commands();
-            assert_eq!(world.take_first_words(), [if is_late { late } else { "-TRYAGAIN" }, ":1"]);
+            assert_eq!(world.take_first_words(), [if is_late { late } else { "-TRYAGAINLATER" }, ":1"]);
             assert!(world.session.is_idle() && world.session.buffered_bytes() == 0);
         }
     }

@@ -57,7 +57,7 @@ fn it_needs_the_right_and_no_protected_key() {
 #[test]
 fn it_says_how_far_it_got() {
     let cases = [
-        (0, Some(Failure::Unavailable), "-TRYAGAIN", "nothing was written"),
+        (0, Some(Failure::Unavailable), "-TRYAGAINLATER", "nothing was written"),
         (2, Some(Failure::Unavailable), "-PARTIAL", "go on from \"k3\""),
         (2, Some(Failure::Unknown), "-UNKNOWN", "go on from \"k3\""),
         (3, None, "-UNKNOWN", "go on from \"k30\""),

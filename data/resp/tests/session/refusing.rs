@@ -18,7 +18,10 @@ fn run(world: &mut World, pieces: &[(countersign_resp::Admission, &str)]) -> Str
 fn refusals_keep_their_places_among_the_replies_and_change_nothing() {
     let mut world = World::new();
     let pieces = [(Admit, "INCR a"), (Refuse, "INCR a; DEL a b; PING; SCAN 0; FLY"), (Admit, "INCR a")];
-    assert_eq!(run(&mut world, &pieces), ":1 -TRYAGAIN -TRYAGAIN +PONG -TRYAGAIN -ERR -TRYAGAIN");
+    assert_eq!(
+        run(&mut world, &pieces),
+        ":1 -TRYAGAINLATER -TRYAGAINLATER +PONG -TRYAGAINLATER -ERR -TRYAGAINLATER"
+    );
     assert_eq!((world.service.refused(), world.cluster.commands_run), (4, 1));
     world.script("INCR a => :2");
 }
@@ -27,7 +30,7 @@ fn refusals_keep_their_places_among_the_replies_and_change_nothing() {
 fn a_refused_exec_ends_its_transaction_whole() {
     let mut world = World::new();
     let pieces = [(Admit, "MULTI; INCR a"), (Refuse, "INCR a; EXEC; INCR a"), (Admit, "INCR a")];
-    assert_eq!(run(&mut world, &pieces), "+OK +QUEUED +QUEUED -TRYAGAIN -TRYAGAIN -TRYAGAIN");
+    assert_eq!(run(&mut world, &pieces), "+OK +QUEUED +QUEUED -TRYAGAINLATER -TRYAGAINLATER -TRYAGAINLATER");
     world.script("INCR a => :1");
 }
 
@@ -42,22 +45,22 @@ fn a_transaction_whose_exec_is_admitted_runs_whole() {
 fn a_refused_watch_aborts_its_transaction() {
     let mut world = World::new();
     let pieces = [(Refuse, "WATCH a"), (Admit, "MULTI; INCR a; EXEC; EXISTS a")];
-    assert_eq!(run(&mut world, &pieces), "-TRYAGAIN +OK +QUEUED -EXECABORT :0");
+    assert_eq!(run(&mut world, &pieces), "-TRYAGAINLATER +OK +QUEUED -EXECABORT :0");
 }
 
 #[test]
 fn requests_that_wait_behind_a_watch_are_refused_or_not_as_they_arrived() {
     let mut world = World::new();
     let pieces = [(Admit, "WATCH a; MULTI"), (Refuse, "INCR a; EXEC; DEL a b"), (Admit, "INCR a")];
-    assert_eq!(run(&mut world, &pieces), "+OK +OK +QUEUED -TRYAGAIN -TRYAGAIN -TRYAGAIN");
+    assert_eq!(run(&mut world, &pieces), "+OK +OK +QUEUED -TRYAGAINLATER -TRYAGAINLATER -TRYAGAINLATER");
     let pieces = [(Admit, "WATCH a; MULTI"), (Refuse, "GET a; EXEC; MGET a b"), (Admit, "INCR a")];
-    assert_eq!(run(&mut world, &pieces), "+OK +OK +QUEUED -TRYAGAIN -TRYAGAIN :1");
+    assert_eq!(run(&mut world, &pieces), "+OK +OK +QUEUED -TRYAGAINLATER -TRYAGAINLATER :1");
 }
 
 #[test]
 fn a_stranger_may_log_in_meanwhile() {
     let mut world = World::unauthenticated(1);
-    assert_eq!(run(&mut world, &[(Refuse, "GET a; AUTH secret; GET a")]), "-NOAUTH +OK -TRYAGAIN");
+    assert_eq!(run(&mut world, &[(Refuse, "GET a; AUTH secret; GET a")]), "-NOAUTH +OK -TRYAGAINLATER");
 }
 
 #[test]

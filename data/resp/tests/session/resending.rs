@@ -41,7 +41,7 @@ fn no_write_overtakes_one_that_found_no_room_or_a_dispute() {
     let failures = [
         (Failure::DiskFull, "-DISKFULL"),
         (Failure::TagFull, "-TAGFULL"),
-        (Failure::Disputed("the key".into()), "-TRYAGAIN"),
+        (Failure::Disputed("the key".into()), "-TRYAGAINLATER"),
     ];
     for ((failure, word), is_queued) in failures.iter().flat_map(|it| [(it, false), (it, true)]) {
         for (later, expected) in [
@@ -49,8 +49,8 @@ fn no_write_overtakes_one_that_found_no_room_or_a_dispute() {
             ("INCR {a}3", word),
             ("DEL {a}1", word),
             ("ONCE id DEL {a}9", word),
-            ("DEL b {a}1", "-TRYAGAIN"),
-            ("DELRANGE {a}1 {a}2", "-TRYAGAIN"),
+            ("DEL b {a}1", "-TRYAGAINLATER"),
+            ("DELRANGE {a}1 {a}2", "-TRYAGAINLATER"),
             ("INCR b", ":1"),
         ] {
             let (mut world, replies) = behind_a_failure(failure.clone(), later, is_queued);
@@ -88,9 +88,11 @@ fn stream(world: &mut World, requests: impl IntoIterator<Item = String>) -> Vec<
 #[test]
 fn a_refused_key_stays_barred_as_long_as_its_tag_and_other_deletes_still_pass() {
     for count in [3, 5_000] {
-        for (delete, refusal) in
-            [("DEL {a}hold", "-TAGFULL"), ("DEL b {a}hold", "-TRYAGAIN"), ("DELRANGE {a}h {a}i", "-TRYAGAIN")]
-        {
+        for (delete, refusal) in [
+            ("DEL {a}hold", "-TAGFULL"),
+            ("DEL b {a}hold", "-TRYAGAINLATER"),
+            ("DELRANGE {a}h {a}i", "-TRYAGAINLATER"),
+        ] {
             let mut world = World::new();
             world.script("AUTH purger secret; MSET {a}old1 1 {a}old2 1 {a}old3 1 => +OK +OK");
             let mut requests = vec!["SET {a}hold 1".to_string()];
@@ -151,7 +153,7 @@ fn a_full_tag_stops_no_other_on_a_connection_that_never_pauses() {
         world.send(&format!("INCR other{step}; INCR {{a}}1; DEL {{a}}old{step}"));
         let earlier = std::mem::replace(&mut in_flight, world.take_commands());
         earlier.into_iter().for_each(|command| world.complete(command));
-        assert!(!world.take_output().contains("TRYAGAIN"));
+        assert!(!world.take_output().contains("TRYAGAINLATER"));
     }
 }
 
@@ -186,7 +188,7 @@ fn a_delete_that_has_run_fails_with_an_earlier_one_whose_tag_it_shares_and_so_do
     }
     world.fail(lost.unwrap(), Failure::Unavailable);
     world.run_commands();
-    assert_eq!(world.take_first_words(), ["-UNKNOWN", "-UNKNOWN", "-TRYAGAIN", "-TRYAGAIN", "+OK"]);
+    assert_eq!(world.take_first_words(), ["-UNKNOWN", "-UNKNOWN", "-TRYAGAINLATER", "-TRYAGAINLATER", "+OK"]);
 }
 
 fn write() -> impl Strategy<Value = String> {

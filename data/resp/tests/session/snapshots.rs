@@ -63,7 +63,7 @@ fn only_a_refusal_that_passes_is_tryagain() {
         let reply = Reply::Snapshots(Box::new(Managed::Refused(refusal)));
         world.answer(ticket, Ok(reply));
     }
-    assert_eq!(world.take_first_words(), ["-TRYAGAIN", "-ERR"]);
+    assert_eq!(world.take_first_words(), ["-TRYAGAINLATER", "-ERR"]);
 }
 
 #[test]
@@ -75,5 +75,5 @@ fn a_large_cluster_gets_longer_to_make_a_snapshot() {
     world.wait_until(ANSWER_WITHIN_MS + 14_999);
     assert_eq!(world.take_output(), "");
     world.wait_until(ANSWER_WITHIN_MS + 15_000);
-    assert_eq!(world.take_first_words(), ["-TRYAGAIN"]);
+    assert_eq!(world.take_first_words(), ["-TRYAGAINLATER"]);
 }

@@ -61,7 +61,7 @@ fn a_pipelined_exec_never_runs_unguarded_after_a_failed_watch() {
     world.send("WATCH a; MULTI; SET a 1; EXEC");
     let watch = world.take_only_command();
     world.fail(watch, Failure::Unavailable);
-    assert_eq!(world.take_first_words(), ["-TRYAGAIN", "+OK", "+QUEUED", "-EXECABORT"]);
+    assert_eq!(world.take_first_words(), ["-TRYAGAINLATER", "+OK", "+QUEUED", "-EXECABORT"]);
 
     world.send("WATCH a b; MULTI; SET a 1; EXEC");
     assert_eq!(world.take_first_words(), ["-CROSSSLOT", "+OK", "+QUEUED", "-EXECABORT"]);

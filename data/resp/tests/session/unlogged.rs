@@ -38,7 +38,7 @@ fn no_write_overtakes_one_that_could_not_be_logged() {
         ("ONCE id INCR {a}2", ":1"),
         ("MULTI; SET {a}1 older; EXEC", ":1"),
         ("DEL b {a}1", ":1"),
-        ("DELRANGE {a} {b}", "-TRYAGAIN"),
+        ("DELRANGE {a} {b}", "-TRYAGAINLATER"),
     ] {
         let mut world = World::new();
         world.script("AUTH purger secret => +OK");
@@ -48,7 +48,7 @@ fn no_write_overtakes_one_that_could_not_be_logged() {
         world.send("SET {a}1 newer; INCR c");
         world.run_commands();
         let replies = world.take_first_words();
-        assert_eq!(replies[replies.len() - 3..], ["-NOLOG", "-TRYAGAIN", other_tag], "{refused}");
+        assert_eq!(replies[replies.len() - 3..], ["-NOLOG", "-TRYAGAINLATER", other_tag], "{refused}");
         world.script("GET {a}1; SET {a}1 newer => $-1 +OK");
     }
 }
@@ -103,7 +103,7 @@ fn a_write_waits_for_a_slow_log_and_is_refused_when_its_time_is_up() {
         world.send("SET {a}1 later");
         world.run_commands();
         let replies = world.take_first_words();
-        assert_eq!(replies[replies.len() - 2..], ["-NOLOG", "-TRYAGAIN"], "{late}");
+        assert_eq!(replies[replies.len() - 2..], ["-NOLOG", "-TRYAGAINLATER"], "{late}");
         world.script("GET {a}1; SET {a}1 again => $5 early +OK");
     }
 }
@@ -129,7 +129,7 @@ fn the_log_is_not_blamed_for_a_write_whose_time_the_cluster_has_used_up() {
         world.service.access = AccessLog::new(Arc::<Slow>::default(), true);
         world.send(&format!("RANGE a z; RANGE a z; {write}"));
         world.wait_until(ANSWER_WITHIN_MS);
-        assert_eq!(world.take_first_words(), ["-TRYAGAIN"; 3], "{write}");
+        assert_eq!(world.take_first_words(), ["-TRYAGAINLATER"; 3], "{write}");
     }
 }
 
@@ -177,7 +177,7 @@ fn a_command_gives_its_lines_in_lots_that_the_log_has_room_for_and_leaves_only_a
 
 #[test]
 fn a_command_whose_time_ends_amid_its_lines_never_leaves_and_blames_only_a_log_that_has_stopped() {
-    for (is_sound, error) in [(true, "-TRYAGAIN"), (false, "-NOLOG")] {
+    for (is_sound, error) in [(true, "-TRYAGAINLATER"), (false, "-NOLOG")] {
         let (mut world, log) = slowly_logged();
         world.send(&delete("k", 20_000));
         for now_ms in (0..=ANSWER_WITHIN_MS).step_by(250) {
@@ -208,11 +208,13 @@ fn transactions_that_each_need_a_sync_are_slowed_in_a_deep_pipeline_and_never_bl
             world.run_commands();
         }
         // A `WATCH` that fails takes its transaction with it.
-        let replies =
-            world.take_first_words().join(" ").replace("-TRYAGAIN +OK +QUEUED -EXECABORT", "-TRYAGAIN");
+        let replies = world
+            .take_first_words()
+            .join(" ")
+            .replace("-TRYAGAINLATER +OK +QUEUED -EXECABORT", "-TRYAGAINLATER");
         let mut seen: Vec<_> = replies.split(' ').filter(|word| word.starts_with('-')).collect();
         seen.dedup();
-        assert_eq!(seen, ["-TRYAGAIN"][..errors], "{count} at {sync_ms} ms");
+        assert_eq!(seen, ["-TRYAGAINLATER"][..errors], "{count} at {sync_ms} ms");
     }
 }
 

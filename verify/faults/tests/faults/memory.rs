@@ -50,7 +50,7 @@ fn take(client: &mut Client, tag: &str, count: usize, value: &[u8]) {
         keys.iter().for_each(|key| assert_eq!(client.insist(&[b"SET", key.as_bytes(), value]), Reply::ok()));
         [vec!["MULTI".into()], command("MGET"), command("DEL")].iter().for_each(|it| drop(client.call(it)));
         let reply = client.call(&["EXEC"]).unwrap();
-        if reply.error_code() != Some("TRYAGAIN") {
+        if reply.error_code() != Some("TRYAGAINLATER") {
             let values = Reply::Array(vec![Reply::bulk(value); count]);
             return assert!(reply == Reply::Array(vec![values, Reply::Integer(count as i64)]), "in {tag}");
         }
