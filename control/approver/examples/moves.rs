@@ -29,7 +29,7 @@ fn main() {
     cluster.max_delay_ms = 0;
     let folder = tempfile::tempdir().expect("a temporary folder");
     for id in cluster.approvers.clone().into_iter().skip(1) {
-        let files = DirFiles::open(&folder.path().join(id.0.to_string())).expect("an approver's folder");
+        let files = DirFiles::open(folder.path().join(id.0.to_string())).expect("an approver's folder");
         cluster.start_on(id, Box::new(files));
     }
     cluster.start(cluster.coordinators[0]);

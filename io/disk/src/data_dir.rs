@@ -1,17 +1,16 @@
-//! A [`DataFolder`] on a real file system.
+//! A [`DataFolder`] on a file system.
 
 use std::collections::BTreeMap;
-use std::fs::{self, File};
 use std::io;
-use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use countersign_types::disk::{DiskError, Lsn};
 use countersign_types::folder::{DataFolder, Owner, Part, Stamp};
 use countersign_types::{Bytes, ProcessId};
 
-use crate::folder::{Folder, create_dir, disk_error, lock};
-use crate::{files, store, wal};
+use crate::file_system::File;
+use crate::folder::{Folder, disk_error};
+use crate::{Disk, files, store, wal};
 
 /// A stamp is the name of an empty file, like the format: it needs no space, and has no contents to be damaged.
 const STAMP_PREFIX: &str = "owner-";
@@ -31,27 +30,24 @@ fn parse_stamp(stamp: &str) -> Option<Owner> {
 
 /// Keeps every other process out of the directory while it lives. Drop it before opening the parts.
 pub struct DataDir {
-    path: PathBuf,
+    disk: Disk,
     parts: BTreeMap<Part, Arc<Folder>>,
     /// Two processes must not both find the directory empty.
-    whole: File,
+    _whole: File,
 }
 
 impl DataDir {
     /// Makes the directory if it is missing, and changes nothing in it.
-    pub fn lock(path: &Path) -> Result<Self, DiskError> {
-        let lock_whole = || {
-            create_dir(&std::path::absolute(path)?)?;
-            File::open(path).and_then(|whole| lock(&whole).map(|()| whole))
-        };
-        let whole = lock_whole().map_err(|error| disk_error(path, &error))?;
+    pub fn lock(disk: impl Into<Disk>) -> Result<Self, DiskError> {
+        let disk = disk.into();
+        let whole = disk.lock(&disk.dir).map_err(|error| disk_error(&disk.dir, &error))?;
         let mut parts = BTreeMap::new();
         for part in [Part::Wal, Part::Store, Part::Files] {
-            if path.join(name(part)).exists() {
-                parts.insert(part, Arc::new(Folder::lock(path, name(part))?));
+            if disk.fs.metadata(&disk.dir.join(name(part))).is_ok() {
+                parts.insert(part, Arc::new(Folder::lock(&disk, name(part))?));
             }
         }
-        Ok(Self { path: path.to_owned(), parts, whole })
+        Ok(Self { disk, parts, _whole: whole })
     }
 
     fn peek<T: Default>(&self, part: Part, read: impl FnOnce(&Arc<Folder>) -> io::Result<T>) -> T {
@@ -66,9 +62,8 @@ fn read_stamp(folder: &Folder) -> io::Result<Stamp> {
     let names = folder.names()?;
     match names.iter().filter_map(|name| name.strip_prefix(STAMP_PREFIX)).collect::<Vec<_>>()[..] {
         [] => {
-            let holds_data = |name: &String| {
-                fs::metadata(folder.path(name)).is_ok_and(|file| file.is_file() && file.len() > 0)
-            };
+            let holds_data =
+                |name: &String| folder.metadata(name).is_ok_and(|file| file.is_file && file.bytes > 0);
             Ok(if names.iter().any(holds_data) { Stamp::Missing } else { Stamp::Unused })
         }
         [stamp] => parse_stamp(stamp)
@@ -86,7 +81,7 @@ impl DataFolder for DataDir {
 
     fn stamp(&mut self, part: Part, Owner { cluster, member }: Owner) -> Result<(), DiskError> {
         if !self.parts.contains_key(&part) {
-            self.parts.insert(part, Arc::new(Folder::lock(&self.path, name(part))?));
+            self.parts.insert(part, Arc::new(Folder::lock(&self.disk, name(part))?));
         }
         let folder = &self.parts[&part];
         let stamped = folder.create(&format!("{STAMP_PREFIX}{cluster}-{}", member.0));
@@ -106,14 +101,6 @@ impl DataFolder for DataDir {
     }
 
     fn visit_wal(&self, from: Lsn, visit: &mut dyn FnMut(&[u8])) {
-        self.peek(Part::Wal, |folder| wal::peek(&self.path, folder, from, visit));
-    }
-}
-
-impl Drop for DataDir {
-    fn drop(&mut self) {
-        self.parts.clear();
-        // Closing would not unlock while a child that is being spawned shares the descriptor.
-        self.whole.unlock().ok();
+        self.peek(Part::Wal, |folder| wal::peek(folder, from, visit));
     }
 }

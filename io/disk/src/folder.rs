@@ -2,18 +2,14 @@
 //!
 //! Within this crate errors are [`io::Error`]s, and [`ErrorKind::InvalidData`] means damage.
 
-use std::fs::{self, DirBuilder, File, TryLockError};
-use std::io::{self, ErrorKind, Write};
-use std::os::unix::fs::{DirBuilderExt, MetadataExt};
+use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::thread;
-use std::time::Instant;
 
 use countersign_types::disk::DiskError;
 
-use crate::faults;
-use crate::limits::*;
+use crate::file_system::{Access, File, Metadata, if_found};
+use crate::{Disk, faults};
 
 /// The version is the name of an empty file, where no flipped bit in a file's contents can change it.
 const FORMAT_PREFIX: &str = "format-";
@@ -21,16 +17,6 @@ const FORMAT: &str = "format-6";
 /// Their contents are read as they are. They are marked anew, since their programs would not heed an owner's
 /// stamp, and could not read what is added.
 const EARLIER_FORMATS: [&str; 5] = ["format-1", "format-2", "format-3", "format-4", "format-5"];
-
-/// What direct writes need on any disk.
-pub const DIRECT_ALIGNMENT: usize = 4096;
-
-/// Asks for direct writes. They only save time, so a file system is free to decline.
-pub fn bypass_page_cache(file: File) -> File {
-    #[cfg(target_os = "linux")]
-    rustix::fs::fcntl_setfl(&file, rustix::fs::OFlags::DIRECT).ok();
-    file
-}
 
 pub fn damaged(what: impl Into<String>) -> io::Error {
     io::Error::new(ErrorKind::InvalidData, what.into())
@@ -45,38 +31,8 @@ pub fn disk_error(path: &Path, error: &io::Error) -> DiskError {
     if is_damage(error) { DiskError::Damaged(text) } else { DiskError::Failed(text) }
 }
 
-/// Turns "not found" into `None`.
-pub fn if_found<T>(result: io::Result<T>) -> io::Result<Option<T>> {
-    match result {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
-        other => other.map(Some),
-    }
-}
-
-/// Creates a directory and its parents, for the owner only, so that they survive a power cut.
-pub fn create_dir(path: &Path) -> io::Result<()> {
-    let Some(parent) = path.parent().filter(|_| !path.is_dir()) else { return Ok(()) };
-    create_dir(parent)?;
-    DirBuilder::new().recursive(true).mode(0o700).create(path)?;
-    File::open(parent)?.sync_all()
-}
-
-pub fn lock(handle: &File) -> io::Result<()> {
-    let deadline = Instant::now() + LOCK_WAIT;
-    loop {
-        match handle.try_lock() {
-            Ok(()) => return Ok(()),
-            Err(TryLockError::Error(error)) => return Err(error),
-            Err(TryLockError::WouldBlock) if Instant::now() < deadline => thread::sleep(LOCK_WAIT / 100),
-            Err(TryLockError::WouldBlock) => {
-                return Err(io::Error::other("in use by another process; stop it, or use another directory"));
-            }
-        }
-    }
-}
-
 pub struct Folder {
-    data_dir: PathBuf,
+    pub disk: Disk,
     name: &'static str,
     path: PathBuf,
     handle: File,
@@ -90,11 +46,11 @@ impl Folder {
     /// Opens a folder within a data directory. A new one is given to `initialize` before it is marked with
     /// its format, so a marked folder is known to have held what `initialize` writes.
     pub fn open(
-        data_dir: &Path,
+        disk: &Disk,
         name: &'static str,
         initialize: impl FnOnce(&Self) -> io::Result<()>,
     ) -> Result<Self, DiskError> {
-        let folder = Self::lock(data_dir, name)?;
+        let folder = Self::lock(disk, name)?;
         let mark = || match folder.format()? {
             Some(format) if format == FORMAT => Ok(()),
             Some(earlier) => folder.rename(&earlier, FORMAT),
@@ -106,15 +62,12 @@ impl Folder {
     }
 
     /// Locks a folder whose format this program knows, and changes nothing in it. A missing one is made.
-    pub fn lock(data_dir: &Path, name: &'static str) -> Result<Self, DiskError> {
+    pub fn lock(disk: &Disk, name: &'static str) -> Result<Self, DiskError> {
         let open = || {
-            let data_dir = std::path::absolute(data_dir)?;
-            let path = data_dir.join(name);
-            create_dir(&path)?;
-            let handle = File::open(&path)?;
-            lock(&handle)?;
+            let path = disk.dir.join(name);
+            let handle = disk.lock(&path)?;
             let folder = Self {
-                data_dir,
+                disk: disk.clone(),
                 name,
                 path,
                 handle,
@@ -123,7 +76,7 @@ impl Folder {
             };
             folder.format().map(|_| folder)
         };
-        open().map_err(|error| disk_error(&data_dir.join(name), &error))
+        open().map_err(|error| disk_error(&disk.dir.join(name), &error))
     }
 
     fn format(&self) -> io::Result<Option<String>> {
@@ -145,47 +98,51 @@ impl Folder {
         self.path.join(name)
     }
 
-    /// The path for a file that is about to be created.
-    pub fn new_path(&self, name: &str) -> io::Result<PathBuf> {
-        faults::before_create(&self.data_dir).map(|()| self.path(name))
+    pub fn names(&self) -> io::Result<Vec<String>> {
+        self.disk.fs.names(&self.path)
     }
 
-    pub fn names(&self) -> io::Result<Vec<String>> {
-        fs::read_dir(&self.path)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
+    pub fn has(&self, name: &str) -> io::Result<bool> {
+        self.disk.fs.exists(&self.path(name))
+    }
+
+    pub fn metadata(&self, name: &str) -> io::Result<Metadata> {
+        self.disk.fs.metadata(&self.path(name))
+    }
+
+    pub fn open_file(&self, name: &str, access: Access) -> io::Result<File> {
+        self.disk.fs.open(&self.path(name), access)
     }
 
     pub fn create(&self, name: &str) -> io::Result<File> {
-        File::create(self.new_path(name)?)
+        faults::before_create(&self.disk.dir).and_then(|()| self.open_file(name, Access::Create))
     }
 
     pub fn rename(&self, from: &str, to: &str) -> io::Result<()> {
-        fs::rename(self.path(from), self.path(to))
+        self.disk.fs.rename(&self.path(from), &self.path(to))
     }
 
+    /// A file that is missing is no error.
     pub fn remove(&self, name: &str) -> io::Result<()> {
-        if_found(fs::remove_file(self.path(name))).map(drop)
+        if_found(self.disk.fs.remove(&self.path(name))).map(drop)
     }
 
     /// Writes at the end of a new file.
-    pub fn append(&self, mut file: &File, bytes: &[u8]) -> io::Result<()> {
-        faults::before_growth(&self.data_dir, bytes.len()).and_then(|()| file.write_all(bytes))
-    }
-
-    /// Makes a file's contents and length durable.
-    pub fn sync(&self, file: &File) -> io::Result<()> {
-        self.sync_with(|| file.sync_data())
+    pub fn append(&self, file: &File, bytes: &[u8]) -> io::Result<()> {
+        faults::before_growth(&self.disk.dir, bytes.len()).and_then(|()| file.append(bytes))
     }
 
     /// Makes creations, renames and removals durable.
     pub fn sync_names(&self) -> io::Result<()> {
-        self.sync_with(|| self.handle.sync_all())
+        self.sync(&self.handle)
     }
 
-    fn sync_with(&self, sync: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
+    /// Makes a file's contents and length durable.
+    pub fn sync(&self, file: &File) -> io::Result<()> {
         if self.sync_failed.load(Ordering::Acquire) {
             return Err(io::Error::other("an earlier sync failed"));
         }
-        faults::before_sync(&self.data_dir).and_then(|()| sync()).map_err(|error| {
+        faults::before_sync(&self.disk.dir).and_then(|()| file.sync()).map_err(|error| {
             self.sync_failed.store(true, Ordering::Release);
             io::Error::other(format!("a sync failed: {error}"))
         })?;
@@ -195,9 +152,8 @@ impl Folder {
 
     /// Writes a checksum and the contents, and syncs them.
     pub fn write_checked(&self, name: &str, contents: &[u8]) -> io::Result<()> {
-        let mut file = self.create(name)?;
-        match file.write_all(&crc32fast::hash(contents).to_le_bytes()).and_then(|()| file.write_all(contents))
-        {
+        let file = self.create(name)?;
+        match file.append(&crc32fast::hash(contents).to_le_bytes()).and_then(|()| file.append(contents)) {
             Ok(()) => self.sync(&file),
             // On a full disk, half a file would take the room that others wait for.
             Err(error) => self.remove(name).and(Err(error)),
@@ -213,7 +169,7 @@ impl Folder {
     }
 
     pub fn read_checked(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
-        let Some(bytes) = if_found(fs::read(self.path(name)))? else { return Ok(None) };
+        let Some(bytes) = if_found(self.disk.fs.read(&self.path(name)))? else { return Ok(None) };
         match bytes.split_first_chunk() {
             Some((sum, contents)) if *sum == crc32fast::hash(contents).to_le_bytes() => {
                 Ok(Some(contents.into()))
@@ -224,22 +180,15 @@ impl Folder {
 
     /// Gives a damaged file a second name under `damaged/`, which outlives the first and takes no new space.
     pub fn keep_aside(&self, name: &str) -> io::Result<()> {
-        let Some(metadata) = if_found(fs::metadata(self.path(name)))? else { return Ok(()) };
-        let aside = self.data_dir.join("damaged");
-        create_dir(&aside)?;
+        let Some(metadata) = if_found(self.metadata(name))? else { return Ok(()) };
+        let (fs, aside) = (&self.disk.fs, self.disk.dir.join("damaged"));
+        fs.create_dir(&aside)?;
         // Names come round again, but an inode that is kept here cannot.
-        let kept = aside.join(format!("{}-{name}-{}", self.name, metadata.ino()));
-        if !kept.exists() {
-            fs::hard_link(self.path(name), &kept)?;
+        let kept = aside.join(format!("{}-{name}-{}", self.name, metadata.inode));
+        if !fs.exists(&kept)? {
+            fs.link(&self.path(name), &kept)?;
             tracing::warn!(file = %kept.display(), "kept a damaged file aside");
         }
-        File::open(aside)?.sync_all()
-    }
-}
-
-impl Drop for Folder {
-    fn drop(&mut self) {
-        // Closing would not unlock while a child that is being spawned shares the descriptor.
-        self.handle.unlock().ok();
+        fs.sync_directory(&aside)
     }
 }

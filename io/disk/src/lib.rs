@@ -1,5 +1,5 @@
 //! The write-ahead log, the ordered store and small files: the storage traits of
-//! [`countersign_types::disk`] on a real file system.
+//! [`countersign_types::disk`] on a [file system](file_system).
 //!
 //! ```text
 //! DIR/wal/      a node's log                        open_node
@@ -14,7 +14,9 @@
 //! The log and the store are called from an event loop, so all their syncs happen on threads of their own.
 
 mod data_dir;
+mod disk;
 mod faults;
+pub mod file_system;
 mod files;
 mod folder;
 mod limits;
@@ -32,8 +34,8 @@ use std::sync::Arc;
 use countersign_types::disk::DiskError;
 
 pub use data_dir::DataDir;
+pub use disk::Disk;
 pub use files::DirFiles;
-pub use folder::create_dir;
 pub use page::FilePage;
 pub use store::DirStore;
 pub use wal::DirWal;
@@ -55,23 +57,35 @@ impl Default for Options {
 
 const DATA_FOLDERS: [&str; 3] = [wal::FOLDER, store::FOLDER, "damaged"];
 
-pub fn has_node_data(dir: &Path) -> bool {
-    DATA_FOLDERS.iter().any(|name| dir.join(name).exists())
+/// Creates a directory and its parents, for the owner only, so that they survive a power cut.
+pub fn create_dir(path: &Path) -> std::io::Result<()> {
+    Disk::from(path).fs.create_dir(path)
+}
+
+pub fn has_node_data(disk: impl Into<Disk>) -> bool {
+    let Disk { fs, dir, .. } = disk.into();
+    DATA_FOLDERS.iter().any(|name| fs.metadata(&dir.join(name)).is_ok())
 }
 
 /// Deletes all that a node has stored, which must be closed. Its map goes last, since that shows whether an erasure
 /// that was cut short may go on.
-pub fn erase_node(dir: &Path) -> std::io::Result<()> {
+pub fn erase_node(disk: impl Into<Disk>) -> std::io::Result<()> {
+    let Disk { fs, dir, .. } = disk.into();
     for name in DATA_FOLDERS.into_iter().chain([files::FOLDER]) {
-        folder::if_found(std::fs::remove_dir_all(dir.join(name)))?;
+        file_system::if_found(fs.remove_directory(&dir.join(name)))?;
     }
-    std::fs::File::open(dir)?.sync_all()
+    fs.sync_directory(&dir)
 }
 
 /// Opens or creates a node's log and store, and salvages the store if it is damaged. Both stay locked
 /// until they are dropped, so drop them before opening the same directory again.
-pub fn open_node(dir: &Path, options: Options, wake: Wake) -> Result<(DirWal, DirStore), DiskError> {
-    let reserve = Arc::new(reserve::Reserve::new(dir));
-    let wal = DirWal::open(dir, reserve.clone(), wake.clone())?;
-    Ok((wal, DirStore::open(dir, &options, reserve, wake)?))
+pub fn open_node(
+    disk: impl Into<Disk>,
+    options: Options,
+    wake: Wake,
+) -> Result<(DirWal, DirStore), DiskError> {
+    let disk = &disk.into();
+    let reserve = Arc::new(reserve::Reserve::new(disk));
+    let wal = DirWal::open(disk, reserve.clone(), wake.clone())?;
+    Ok((wal, DirStore::open(disk, &options, reserve, wake)?))
 }

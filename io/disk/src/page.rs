@@ -1,12 +1,12 @@
 //! A node's [`RunPage`], as a small file that is never synced. The kernel keeps it when the process dies.
 
-use std::fs::{self, File};
-use std::io;
-use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::{fs, io};
 
 use countersign_types::codec;
 use countersign_types::disk::{DiskError, Progress, RunPage};
+
+use crate::Disk;
+use crate::file_system::{Access, File};
 
 pub struct FilePage {
     file: File,
@@ -16,15 +16,15 @@ pub struct FilePage {
 }
 
 impl FilePage {
-    pub fn open(dir: &Path, name: &str) -> io::Result<Self> {
+    pub fn open(disk: impl Into<Disk>, name: &str) -> io::Result<Self> {
         let boot_id = fs::read_to_string("/proc/sys/kernel/random/boot_id")?;
-        fs::create_dir_all(dir)?;
-        let file = File::options().create(true).write(true).truncate(false).open(dir.join(name))?;
-        let bytes = fs::read(dir.join(name))?;
+        let Disk { fs, dir, .. } = disk.into();
+        fs.create_dir(&dir)?;
+        let (file, bytes) = (fs.open(&dir.join(name), Access::Update)?, fs.read(&dir.join(name))?);
         let found =
             codec::decode_prefix::<(String, Progress)>(&bytes, 1 << 10).ok().filter(|(id, _)| *id == boot_id);
         // This takes the space that later writes need.
-        file.write_all_at(&[0], 255)?;
+        file.write_at(&[0], 255)?;
         Ok(Self { file, boot_id, found: found.map(|(_, progress)| progress) })
     }
 }
@@ -35,7 +35,7 @@ impl RunPage for FilePage {
     }
 
     fn write(&mut self, progress: Progress) -> Result<(), DiskError> {
-        let written = self.file.write_all_at(&codec::encode(&(&self.boot_id, progress)), 0);
+        let written = self.file.write_at(&codec::encode(&(&self.boot_id, progress)), 0);
         written.map_err(|error| DiskError::Failed(format!("cannot write the page in --run-dir: {error}")))
     }
 }

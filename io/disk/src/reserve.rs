@@ -9,17 +9,16 @@
 //! and it frees none unless deletes can still be logged and saved. Its ballast goes whenever a merge that may
 //! drop rows lacks the room for a step, and never grows back into that room.
 
-use std::fs::{self, File};
 use std::io::{self, ErrorKind};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::thread;
 
-use rustix::fs::{FallocateFlags, fallocate, statvfs};
-
-use crate::faults;
+use crate::file_system::{Access, Capacity, FileSystem};
 use crate::limits::*;
 use crate::worker::Stop;
+use crate::{Disk, faults};
 
 pub fn is_full(error: &io::Error) -> bool {
     matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
@@ -34,11 +33,14 @@ fn step_bytes(margin_bytes: u64) -> u64 {
     ROOM_PER_STEP * most_table_bytes(margin_bytes) + BALLAST_MIN_BYTES
 }
 
-struct Ballast(PathBuf);
+struct Ballast {
+    fs: Arc<dyn FileSystem>,
+    path: PathBuf,
+}
 
 impl Ballast {
     fn held_bytes(&self) -> u64 {
-        fs::metadata(&self.0).map_or(0, |file| file.len())
+        self.fs.metadata(&self.path).map_or(0, |file| file.bytes)
     }
 
     fn missing_bytes(&self, stored_bytes: u64) -> u64 {
@@ -46,18 +48,17 @@ impl Ballast {
     }
 
     fn grow(&self, bytes: u64) -> io::Result<()> {
-        let file = File::options().create(true).append(true).open(&self.0)?;
-        Ok(fallocate(file, FallocateFlags::empty(), self.held_bytes(), bytes)?)
+        self.fs.open(&self.path, Access::Update)?.allocate(self.held_bytes(), bytes)
     }
 
     /// Returns whether there was one.
     fn give_up(&self) -> bool {
-        fs::remove_file(&self.0).is_ok()
+        self.fs.remove(&self.path).is_ok()
     }
 }
 
 pub struct Reserve {
-    data_dir: PathBuf,
+    disk: Disk,
     for_writes: Ballast,
     for_compaction: Ballast,
     low: AtomicBool,
@@ -70,11 +71,12 @@ pub struct Reserve {
 }
 
 impl Reserve {
-    pub fn new(data_dir: &Path) -> Self {
+    pub fn new(disk: &Disk) -> Self {
+        let ballast = |name| Ballast { fs: disk.fs.clone(), path: disk.dir.join(name) };
         Self {
-            data_dir: data_dir.into(),
-            for_writes: Ballast(data_dir.join("reserve")),
-            for_compaction: Ballast(data_dir.join("reserve-compaction")),
+            disk: disk.clone(),
+            for_writes: ballast("reserve"),
+            for_compaction: ballast("reserve-compaction"),
             low: AtomicBool::new(false),
             blocked: AtomicU64::new(0),
             free_bytes: AtomicU64::new(0),
@@ -103,16 +105,15 @@ impl Reserve {
 
     /// The margin, and the free space.
     fn measure(&self) -> io::Result<(u64, u64)> {
-        if let Some((capacity, used)) = faults::small_disk(&self.data_dir) {
+        if let Some((capacity, used)) = faults::small_disk(&self.disk.dir) {
             return Ok((capacity / 8, capacity.saturating_sub(used)));
         }
-        let disk = statvfs(&self.data_dir)?;
-        if disk.f_blocks == 0 {
+        let Capacity { total_bytes, free_bytes } = self.disk.fs.capacity(&self.disk.dir)?;
+        if total_bytes == 0 {
             return Ok((MARGIN_MAX_BYTES, UNSIZED_FREE_BYTES));
         }
-        let free_blocks = if faults::is_set(&self.data_dir, faults::NO_SPACE) { 0 } else { disk.f_bavail };
-        let margin = (disk.f_blocks.saturating_mul(disk.f_frsize) / 8).min(MARGIN_MAX_BYTES);
-        Ok((margin, free_blocks.saturating_mul(disk.f_frsize)))
+        let free_bytes = if faults::is_set(&self.disk.dir, faults::NO_SPACE) { 0 } else { free_bytes };
+        Ok(((total_bytes / 8).min(MARGIN_MAX_BYTES), free_bytes))
     }
 
     /// Decides whether space is low, and grows the ballasts if there is room.
@@ -135,7 +136,7 @@ impl Reserve {
         self.room_bytes.store(free.max(margin), Ordering::Relaxed);
         let low = free < margin
             || self.blocked.load(Ordering::Relaxed) > 0
-            || faults::is_set(&self.data_dir, faults::NEARLY_FULL);
+            || faults::is_set(&self.disk.dir, faults::NEARLY_FULL);
         if self.low.swap(low, Ordering::Relaxed) != low {
             tracing::warn!(nearly_full = low, "free disk space crossed its margin");
         }
@@ -177,7 +178,7 @@ impl Reserve {
                         break Err(error);
                     } else {
                         if !std::mem::replace(&mut waiting, true) {
-                            tracing::error!(dir = %self.data_dir.display(), "the disk is full; waiting for space");
+                            tracing::error!(dir = %self.disk.dir.display(), "the disk is full; waiting for space");
                         }
                         thread::sleep(RETRY_PAUSE);
                     }

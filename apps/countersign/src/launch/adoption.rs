@@ -17,7 +17,7 @@ pub(super) fn adopt_young_nodes(folder: &Folder, charters: &CharterFile) -> Resu
         names.filter(|name| folder.key(name).exists() && folder.data(name).exists()).collect();
     for name in &names {
         let start = Credentials::with_charters(&folder.key(name), charters.clone())?.start();
-        match ownership::check(&DataDir::lock(&folder.data(name))?, &start) {
+        match ownership::check(&DataDir::lock(folder.data(name))?, &start) {
             Ok(()) => {}
             Err(ClaimError::Unproven(_)) => unproven.push((folder.data(name), start)),
             Err(_) => return Ok(()),
@@ -27,7 +27,7 @@ pub(super) fn adopt_young_nodes(folder: &Folder, charters: &CharterFile) -> Resu
         return Ok(());
     }
     for name in &names {
-        histories.push(ownership::histories(&DataDir::lock(&folder.data(name))?));
+        histories.push(ownership::histories(&DataDir::lock(folder.data(name))?));
     }
     if ownership::vouch_for_each_other(&histories) {
         for (path, start) in &unproven {

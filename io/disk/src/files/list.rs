@@ -3,11 +3,10 @@
 //! A record is synced before its entry is written, so an entry never points at a torn record, and a record
 //! that fails its checksum is known to be damaged. Opening a list reads only the end of its index.
 
-use std::fs::File;
 use std::io;
-use std::os::unix::fs::FileExt;
 
 use super::file_name;
+use crate::file_system::{Access, Caching, File};
 use crate::folder::{Folder, damaged};
 
 /// An entry holds the record's offset (8 bytes), length (4) and checksum (4). It never crosses a sector.
@@ -34,15 +33,12 @@ pub struct List {
 
 impl List {
     pub fn open(folder: &Folder, name: &str) -> io::Result<Self> {
-        let open = |suffix| {
-            let path = folder.path(&file_name(name, suffix)?);
-            File::options().read(true).write(true).create(true).truncate(false).open(path)
-        };
+        let open = |suffix| folder.open_file(&file_name(name, suffix)?, Access::Update);
         let (records, index) = (open("records")?, open("index")?);
         // An earlier process may have been killed before it synced its last entry.
         folder.sync(&index)?;
         folder.sync_names()?;
-        let (records_bytes, count) = (records.metadata()?.len(), index.metadata()?.len() / ENTRY_BYTES);
+        let (records_bytes, count) = (records.length()?, index.length()? / ENTRY_BYTES);
         let mut list = Self { name: name.into(), records, records_bytes, index, count };
         // A power cut can leave the index longer without its new entry.
         if count > 0 && list.read_entry(count - 1)? == 0 {
@@ -57,7 +53,7 @@ impl List {
 
     fn read_entry(&self, index: u64) -> io::Result<u128> {
         let mut bytes = [0; ENTRY_BYTES as usize];
-        self.index.read_exact_at(&mut bytes, index * ENTRY_BYTES)?;
+        self.index.read_at(&mut bytes, index * ENTRY_BYTES, Caching::Usual)?;
         Ok(u128::from_le_bytes(bytes))
     }
 
@@ -69,7 +65,7 @@ impl List {
         let (offset, length) = offset_and_length(stored);
         if offset.saturating_add(length) <= self.records_bytes {
             let mut record = vec![0; length as usize];
-            self.records.read_exact_at(&mut record, offset)?;
+            self.records.read_at(&mut record, offset, Caching::Usual)?;
             if entry(index, offset, &record) == stored {
                 return Ok(Some(record));
             }
@@ -87,9 +83,9 @@ impl List {
             entries.extend(entry(index, self.records_bytes + bytes.len() as u64, record).to_le_bytes());
             bytes.extend_from_slice(record);
         }
-        self.records.write_all_at(&bytes, self.records_bytes)?;
+        self.records.write_at(&bytes, self.records_bytes)?;
         folder.sync(&self.records)?;
-        self.index.write_all_at(&entries, first * ENTRY_BYTES)?;
+        self.index.write_at(&entries, first * ENTRY_BYTES)?;
         folder.sync(&self.index)?;
         self.records_bytes += bytes.len() as u64;
         self.count = self.count.max(first + records.len() as u64);
@@ -101,7 +97,7 @@ impl List {
         if count >= self.count {
             return Ok(());
         }
-        self.index.set_len(count * ENTRY_BYTES)?;
+        self.index.set_length(count * ENTRY_BYTES)?;
         folder.sync(&self.index)?;
         self.count = count;
         Ok(())

@@ -3,15 +3,15 @@
 mod list;
 
 use std::collections::BTreeMap;
-use std::path::Path;
 use std::sync::{Arc, Mutex, OnceLock};
-use std::{fs, io, thread};
+use std::{io, thread};
 
 use countersign_types::Bytes;
 use countersign_types::disk::{DiskError, Files};
 use rustix::io::Errno;
 
-use crate::folder::{Folder, if_found};
+use crate::Disk;
+use crate::folder::Folder;
 use crate::limits::*;
 use crate::reserve::{Reserve, is_full};
 use crate::worker::{Stop, Worker, lock};
@@ -33,7 +33,7 @@ pub fn peek(folder: &Folder, name: &str) -> io::Result<Option<Vec<u8>>> {
 }
 
 pub fn peek_first(folder: &Folder, list: &str) -> io::Result<Option<Vec<u8>>> {
-    let exists = |suffix| folder.path(&file_name(list, suffix)?).try_exists();
+    let exists = |suffix| folder.has(&file_name(list, suffix)?);
     if exists("records")? && exists("index")? { List::open(folder, list)?.record(0) } else { Ok(None) }
 }
 
@@ -95,8 +95,9 @@ pub struct DirFiles {
 }
 
 impl DirFiles {
-    pub fn open(dir: &Path) -> Result<Self, DiskError> {
-        let folder = Folder::open(dir, FOLDER, |_| Ok(()))?;
+    pub fn open(disk: impl Into<Disk>) -> Result<Self, DiskError> {
+        let disk = &disk.into();
+        let folder = Folder::open(disk, FOLDER, |_| Ok(()))?;
         let shared = Arc::new(Shared { folder, later: Mutex::default(), on_failure: OnceLock::new() });
         let background = shared.clone();
         let writer = Worker::spawn("files", move |stop| background.write_in_background(stop))
@@ -104,7 +105,7 @@ impl DirFiles {
         Ok(Self {
             writer,
             shared,
-            reserve: Reserve::new(dir),
+            reserve: Reserve::new(disk),
             lists: Vec::new(),
             is_stopping: Box::new(|| false),
         })
@@ -175,9 +176,9 @@ impl Files for DirFiles {
         self.lists.retain(|(name, _)| name != list);
         let folder = &self.shared.folder;
         // The index goes first, since records without one are an empty list.
-        let remove = |suffix| match if_found(fs::remove_file(folder.path(&file_name(list, suffix)?)))? {
-            Some(()) => folder.sync_names(),
-            None => Ok(()),
+        let remove = |suffix| {
+            let name = file_name(list, suffix)?;
+            if folder.has(&name)? { folder.remove(&name).and_then(|()| folder.sync_names()) } else { Ok(()) }
         };
         ["index", "records"].into_iter().try_for_each(remove).map_err(|error| folder.error(&error))
     }

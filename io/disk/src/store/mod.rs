@@ -40,7 +40,6 @@ mod trim;
 mod unreadable;
 
 use std::any::Any;
-use std::path::Path;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, OnceLock, Weak};
 use std::time::Instant;
@@ -57,7 +56,7 @@ use crate::folder::Folder;
 use crate::limits::*;
 use crate::reserve::Reserve;
 use crate::worker::{Stop, Worker, lock};
-use crate::{Options, Wake};
+use crate::{Disk, Options, Wake};
 use buffer::Buffer;
 use cache::RowCache;
 use key::{KEY_MAX_BYTES, Key};
@@ -106,16 +105,16 @@ pub struct DirStore {
 
 impl DirStore {
     pub(crate) fn open(
-        dir: &Path,
+        disk: &Disk,
         options: &Options,
         reserve: Arc<Reserve>,
         wake: Wake,
     ) -> Result<Self, DiskError> {
-        let initialize = |folder: &Folder| match folder.path(manifest::FILE).try_exists()? {
+        let initialize = |folder: &Folder| match folder.has(manifest::FILE)? {
             true => Ok(()),
             false => Manifest::default().write(folder),
         };
-        let folder = Arc::new(Folder::open(dir, FOLDER, initialize)?);
+        let folder = Arc::new(Folder::open(disk, FOLDER, initialize)?);
         Self::start(folder.clone(), options, reserve, wake).map_err(|error| folder.error(&error))
     }
 

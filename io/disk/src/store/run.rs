@@ -194,7 +194,7 @@ impl Drop for RunWriter<'_> {
 #[test]
 fn no_table_or_run_is_written_out_of_order() {
     let dir = tempfile::tempdir().unwrap();
-    let folder = crate::folder::Folder::open(dir.path(), "store", |_| Ok(())).unwrap();
+    let folder = crate::folder::Folder::open(&dir.path().into(), "store", |_| Ok(())).unwrap();
     let tables = Tables::new(folder.into(), 0).unwrap();
     for table_bytes in [1, u64::MAX] {
         let mut writer = RunWriter::new(&tables, Space::Data, table_bytes);

@@ -4,7 +4,6 @@
 //! no data either way, since the error may have struck every copy of a range. It goes on trying that table, since the
 //! error may still pass.
 
-use std::fs::File;
 use std::io;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -14,6 +13,7 @@ use rustix::io::Errno;
 use super::manifest::Version;
 use super::shared::Shared;
 use super::table::Tables;
+use crate::file_system::Access;
 use crate::folder::Folder;
 use crate::worker::{Worker, lock};
 
@@ -29,7 +29,7 @@ fn is_io_error(error: &io::Error) -> bool {
 /// If the mark is lost, the error is merely met again.
 pub fn note(folder: &Folder, table: u64, error: &io::Error) {
     if is_io_error(error) {
-        File::create(folder.path(&format!("{table}{MARK}"))).ok();
+        folder.open_file(&format!("{table}{MARK}"), Access::Create).ok();
     }
 }
 

@@ -143,7 +143,7 @@ fn the_ballast_of_compaction_does_not_grow_back_into_the_room_for_a_step() {
     let dir = tempfile::tempdir().unwrap();
     fs::write(dir.path().join(faults::CAPACITY), CAPACITY_BYTES.to_string()).unwrap();
     let free = || CAPACITY_BYTES - faults::small_disk(dir.path()).unwrap().1;
-    let reserve = Reserve::new(dir.path());
+    let reserve = Reserve::new(&dir.path().into());
     let table_bytes = reserve.most_table_bytes().unwrap();
     reserve.refresh(STORED_BYTES, 0).unwrap();
     let left_bytes = 1 << 20;

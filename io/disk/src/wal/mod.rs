@@ -9,7 +9,6 @@ mod sector;
 mod segments;
 mod writer;
 
-use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::{Duration, Instant};
@@ -18,11 +17,11 @@ use std::{io, mem, thread};
 use countersign_types::disk::{DiskError, Lsn, Wal};
 use countersign_types::rate::Gathering;
 
-use crate::Wake;
 use crate::folder::Folder;
 use crate::limits::*;
 use crate::reserve::Reserve;
 use crate::worker::{Stop, Worker, lock};
+use crate::{Disk, Wake};
 use segments::Segments;
 use writer::Writer;
 
@@ -93,8 +92,8 @@ impl Shared {
 }
 
 /// Visits the records of a log that is not open.
-pub fn peek(dir: &Path, folder: &Arc<Folder>, from: Lsn, visit: &mut dyn FnMut(&[u8])) -> io::Result<()> {
-    let segments = Segments::list(folder.clone(), Arc::new(Reserve::new(dir)), Arc::default())?;
+pub fn peek(folder: &Arc<Folder>, from: Lsn, visit: &mut dyn FnMut(&[u8])) -> io::Result<()> {
+    let segments = Segments::list(folder.clone(), Arc::new(Reserve::new(&folder.disk)), Arc::default())?;
     replay::replay(folder, segments.live(), from, visit).map(drop)
 }
 
@@ -108,9 +107,9 @@ pub struct DirWal {
 }
 
 impl DirWal {
-    pub(crate) fn open(dir: &Path, reserve: Arc<Reserve>, wake: Wake) -> Result<Self, DiskError> {
+    pub(crate) fn open(disk: &Disk, reserve: Arc<Reserve>, wake: Wake) -> Result<Self, DiskError> {
         let shared = Shared {
-            folder: Arc::new(Folder::open(dir, FOLDER, |_| Ok(()))?),
+            folder: Arc::new(Folder::open(disk, FOLDER, |_| Ok(()))?),
             reserve,
             wake,
             buffers: Mutex::default(),
@@ -135,7 +134,7 @@ impl DirWal {
             })?;
             folder.sync_names()?;
         }
-        let marked = folder.path(DAMAGE_MARK).try_exists()?;
+        let marked = folder.has(DAMAGE_MARK)?;
         self.end = outcome.end;
         shared.synced.store(outcome.end, Ordering::Release);
         // A log with no segment passes for a wiped one once there is a checkpoint. Any other segment is left

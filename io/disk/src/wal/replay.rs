@@ -4,17 +4,17 @@
 //! fails its checksum, if a later sector was written after this place had been synced, or if a later
 //! segment begins further on.
 
-use std::fs::File;
-use std::io::{self, BufReader, Read, Seek, SeekFrom};
+use std::io;
 
 use countersign_types::disk::Lsn;
 
 use super::frame;
 use super::sector::{self, Contents, PAYLOAD_BYTES, Place, SECTOR_BYTES};
 use super::segments::Segment;
+use crate::file_system::{Access, Caching, File};
 use crate::folder::Folder;
 
-const READ_BYTES: usize = 256 << 10;
+const READ_SECTORS: usize = 512;
 
 pub struct Outcome<'a> {
     /// Where appends continue.
@@ -35,7 +35,7 @@ pub fn replay<'a>(
     };
     let mut reader = frame::Reader { end: from, rest: Vec::new() };
     for (at, segment) in live.iter().enumerate().skip(first) {
-        let file = File::open(folder.path(&segment.name()))?;
+        let file = folder.open_file(&segment.name(), Access::Read)?;
         // A killed process may have written records without syncing them. Now they will be relied on.
         folder.sync(&file)?;
         let offset = |position: Lsn| position.saturating_sub(segment.start) as usize;
@@ -55,19 +55,22 @@ pub fn replay<'a>(
 /// Returns false if `take` does, or if anything that was once synced is missing.
 fn read_stream(
     segment: &Segment,
-    mut file: File,
+    file: File,
     mut offset: usize,
     until: Option<usize>,
     mut take: impl FnMut(&[u8]) -> bool,
 ) -> io::Result<bool> {
     let (first, limit) = (offset / PAYLOAD_BYTES, segment.capacity().min(until.unwrap_or(usize::MAX)));
-    let sectors = file.metadata()?.len().min(segment.bytes) as usize / SECTOR_BYTES;
-    file.seek(SeekFrom::Start((first * SECTOR_BYTES) as u64))?;
-    let (mut file, mut bytes) = (BufReader::with_capacity(READ_BYTES, file), [0; SECTOR_BYTES]);
+    let sectors = file.length()?.min(segment.bytes) as usize / SECTOR_BYTES;
+    let mut buffer = vec![[0; SECTOR_BYTES]; READ_SECTORS];
     let mut has_ended = offset >= limit;
     for index in first..sectors {
-        file.read_exact(&mut bytes)?;
-        match sector::read(&bytes, Place { generation: segment.generation, index }) {
+        let at = (index - first) % READ_SECTORS;
+        if at == 0 {
+            let unread = buffer[..READ_SECTORS.min(sectors - index)].as_flattened_mut();
+            file.read_at(unread, (index * SECTOR_BYTES) as u64, Caching::Usual)?;
+        }
+        match sector::read(&buffer[at], Place { generation: segment.generation, index }) {
             _ if has_ended && until.is_some() => break,
             Contents::Written { payload, synced } => {
                 let fresh = payload.get(offset % PAYLOAD_BYTES..).filter(|_| !has_ended).unwrap_or_default();

@@ -6,9 +6,7 @@
 //! tail is cut off without being touched.
 
 use std::collections::VecDeque;
-use std::fs::{self, File};
-use std::io::{self, Write};
-use std::os::unix::fs::MetadataExt;
+use std::io;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
@@ -16,7 +14,8 @@ use std::thread::{self, JoinHandle};
 use countersign_types::disk::Lsn;
 
 use super::sector::{PAYLOAD_BYTES, SECTOR_BYTES};
-use crate::folder::{DIRECT_ALIGNMENT, Folder, bypass_page_cache};
+use crate::file_system::{Access, DIRECT_ALIGNMENT, File, Hint};
+use crate::folder::Folder;
 use crate::limits::*;
 use crate::reserve::{Reserve, is_full};
 use crate::worker::Stop;
@@ -65,14 +64,14 @@ impl Segment {
 /// A sync waits for all that its disk has been given, so the zeros go a little at a time, with a `pause` between.
 fn create_spare(folder: &Folder, bytes: u64, mut pause: impl FnMut()) -> io::Result<Segment> {
     let spare = Segment { generation: 0, start: 0, bytes };
-    let (mut file, zeros) =
-        (bypass_page_cache(folder.create(SPARE_DRAFT)?), vec![0; ZEROS_BYTES + DIRECT_ALIGNMENT]);
+    let (file, zeros) = (folder.create(SPARE_DRAFT)?, vec![0; ZEROS_BYTES + DIRECT_ALIGNMENT]);
+    file.hint(Hint::DirectWrites);
     let zeros = &zeros[zeros.as_ptr().addr().wrapping_neg() % DIRECT_ALIGNMENT..][..ZEROS_BYTES];
     let filled = (0..bytes).step_by(ZEROS_BYTES).try_for_each(|at| {
         if at >= SEGMENT_MIN_BYTES {
             pause();
         }
-        file.write_all(zeros)
+        file.append(zeros)
     });
     match filled {
         Ok(()) => folder.sync(&file).and_then(|()| folder.rename(SPARE_DRAFT, &spare.name())).map(|()| spare),
@@ -157,7 +156,9 @@ impl Segments {
             let thread = thread::Builder::new().name("wal-spare".into()).spawn(fill)?;
             self.spare = Some(Spare { thread, steps, bytes, allowed_bytes: SEGMENT_MIN_BYTES });
         }
-        Ok((segment, File::options().write(true).open(self.folder.path(&segment.name()))?))
+        let file = self.folder.open_file(&segment.name(), Access::Write)?;
+        file.hint(Hint::DirectWrites);
+        Ok((segment, file))
     }
 
     /// The spare is to be ready when the last segment is three quarters full.
@@ -187,9 +188,9 @@ impl Segments {
     fn take_free(&mut self) -> io::Result<Segment> {
         self.collect()?;
         while let Some(segment) = self.free.pop_front() {
-            let file = fs::metadata(self.folder.path(&segment.name()))?;
+            let file = self.folder.metadata(&segment.name())?;
             // A file with a second name has been kept aside, and must not be overwritten.
-            if file.nlink() == 1 && file.len() == segment.bytes {
+            if file.links == 1 && file.bytes == segment.bytes {
                 return Ok(segment);
             }
             self.folder.remove(&segment.name())?;

@@ -3,16 +3,15 @@
 //! Writes are whole aligned blocks that bypass the page cache. A batch that ends inside a block leaves that
 //! block in the buffer, and the next batch writes it again with the same bytes and more.
 
-use std::fs::File;
 use std::io;
-use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
 use countersign_types::disk::Lsn;
 
 use super::sector::{self, PAYLOAD_BYTES, Place, SECTOR_BYTES, Sector};
 use super::segments::{Segment, Segments};
-use crate::folder::{DIRECT_ALIGNMENT, Folder, bypass_page_cache};
+use crate::file_system::{DIRECT_ALIGNMENT, File};
+use crate::folder::Folder;
 use crate::reserve::Reserve;
 use crate::worker::Stop;
 
@@ -44,7 +43,7 @@ impl Writer {
         stop: &Stop,
     ) -> io::Result<Self> {
         let (segment, file) = segments.begin(start, stop)?;
-        let (file, buffer) = (bypass_page_cache(file), vec![0; BUFFER_SECTORS * SECTOR_BYTES + BLOCK_BYTES]);
+        let buffer = vec![0; BUFFER_SECTORS * SECTOR_BYTES + BLOCK_BYTES];
         Ok(Self { folder, reserve, segments, segment, file, filled: 0, written: 0, synced: 0, buffer })
     }
 
@@ -53,8 +52,8 @@ impl Writer {
         while !stream.is_empty() {
             if self.filled == self.segment.capacity() {
                 self.sync(stop)?;
-                let (segment, file) = self.segments.begin(self.segment.start + self.filled as u64, stop)?;
-                (self.segment, self.file) = (segment, bypass_page_cache(file));
+                (self.segment, self.file) =
+                    self.segments.begin(self.segment.start + self.filled as u64, stop)?;
                 (self.filled, self.written, self.synced) = (0, 0, 0);
             }
             let (index, used) = (self.filled / PAYLOAD_BYTES, self.filled % PAYLOAD_BYTES);
@@ -93,7 +92,7 @@ impl Writer {
         sectors[used..padded].fill([0; SECTOR_BYTES]);
         // Where the file system copies on write, even an overwrite needs space.
         let (blocks, offset) = (sectors[..padded].as_flattened(), (first * SECTOR_BYTES) as u64);
-        self.reserve.persist(stop, || self.file.write_all_at(blocks, offset))?;
+        self.reserve.persist(stop, || self.file.write_at(blocks, offset))?;
         sectors.copy_within(padded - BLOCK_SECTORS..padded, 0);
         self.written = self.filled;
         Ok(())

@@ -16,7 +16,6 @@ mod reading;
 mod released;
 mod warmth;
 
-use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::iter;
 use std::ops::RangeInclusive;
@@ -31,6 +30,7 @@ use serde::{Deserialize, Serialize};
 
 use super::merge::Source;
 use super::sample::Sample;
+use crate::file_system::Access;
 use crate::folder::{Folder, damaged, is_damage};
 pub use builder::Builder;
 use index::{Index, Section};
@@ -233,11 +233,14 @@ impl Tables {
     }
 
     pub fn open(&self, facts: &Facts) -> io::Result<Table> {
-        let path = self.folder.path(&file_name(facts.id));
+        let name = file_name(facts.id);
         let open = || match facts.format {
-            _ if fs::metadata(&path)?.len() != facts.file_bytes => Err(damaged("its length has changed")),
+            _ if self.folder.metadata(&name)?.bytes != facts.file_bytes => {
+                Err(damaged("its length has changed"))
+            }
             Format::Released(checks) => {
-                released::Table::open(path, facts, checks, &self.released).map(Reader::Released)
+                released::Table::open(self.folder.path(&name), facts, checks, &self.released)
+                    .map(Reader::Released)
             }
             Format::Current { sections_at } => {
                 self.reading(facts).index(sections_at..facts.file_bytes as u32).map(Reader::Current)
@@ -274,7 +277,7 @@ impl Tables {
         let error = read_error(id, error);
         // If the mark is lost, the damage is merely found again.
         if is_damage(&error)
-            && let Err(failure) = File::create(self.folder.path(&suspect_mark(id)))
+            && let Err(failure) = self.folder.open_file(&suspect_mark(id), Access::Create)
         {
             return failure;
         }

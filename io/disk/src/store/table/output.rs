@@ -1,11 +1,11 @@
 //! Puts a table's blocks into its file.
 
-use std::fs::File;
 use std::io;
 use std::sync::atomic::Ordering;
 
 use super::block::{self, Address};
-use crate::folder::{DIRECT_ALIGNMENT, Folder, bypass_page_cache};
+use crate::file_system::{DIRECT_ALIGNMENT, File, Hint};
+use crate::folder::Folder;
 use crate::limits::*;
 
 pub struct Output<'a> {
@@ -22,7 +22,9 @@ pub struct Output<'a> {
 impl<'a> Output<'a> {
     /// Filling the page cache costs more than all else in writing a table, and pushes out what clients read.
     pub fn new(folder: &'a Folder, table: u64, file: File, fills_page_cache: bool) -> Self {
-        let file = if fills_page_cache { file } else { bypass_page_cache(file) };
+        if !fills_page_cache {
+            file.hint(Hint::DirectWrites);
+        }
         let mut buffer = Vec::<u8>::with_capacity(DISK_BYTES + DIRECT_ALIGNMENT);
         let start = buffer.as_ptr().addr().wrapping_neg() % DIRECT_ALIGNMENT;
         buffer.resize(start, 0);
@@ -59,7 +61,7 @@ impl<'a> Output<'a> {
         self.buffer
             .resize(self.start + (self.buffer.len() - self.start).next_multiple_of(DIRECT_ALIGNMENT), 0);
         self.folder.append(&self.file, &self.buffer[self.start..])?;
-        self.file.set_len(self.end.into())?;
+        self.file.set_length(self.end.into())?;
         self.folder.sync(&self.file).map(|()| self.end)
     }
 }

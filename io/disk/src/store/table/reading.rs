@@ -1,9 +1,7 @@
 //! Reads a table. Indexes and filters are cached here, and a few blocks of rows for short listings.
 
-use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::{iter, mem};
 
@@ -17,9 +15,10 @@ use serde::de::DeserializeOwned;
 use super::super::merge::Source;
 use super::block::{Address, Cursor, unpack};
 use super::index::{Index, Section};
-use super::warmth::{Warmth, read_once};
+use super::warmth::Warmth;
 use super::{Entry, Facts, Tables, file_name, filter};
 use crate::faults;
+use crate::file_system::{Access, Caching, File, Hint};
 use crate::folder::damaged;
 use crate::limits::*;
 
@@ -126,10 +125,9 @@ impl<'a> Reading<'a> {
         if !self.tables.may_wait {
             return Err(ErrorKind::WouldBlock.into());
         }
-        let file = Arc::new(File::open(self.tables.folder.path(&file_name(self.id)))?);
+        let file = Arc::new(self.tables.folder.open_file(&file_name(self.id), Access::Read)?);
         // Scans read ahead by themselves, and the kernel's guesses would only burden the disk.
-        #[cfg(target_os = "linux")]
-        rustix::fs::fadvise(&*file, 0, None, rustix::fs::Advice::Random).ok();
+        file.hint(Hint::RandomReads);
         files.insert(self.id, file.clone());
         Ok(file)
     }
@@ -144,9 +142,9 @@ impl<'a> Reading<'a> {
         if !may_wait {
             caches.warmth.try_read(&file, &mut bytes, at)?;
         } else if !fills_cache {
-            read_once(&file, &mut bytes, at)?;
+            file.read_at(&mut bytes, at, Caching::Once)?;
         } else if !(self.tables.is_cold() && caches.warmth.try_read(&file, &mut bytes, at).is_ok()) {
-            file.read_exact_at(&mut bytes, at)?;
+            file.read_at(&mut bytes, at, Caching::Usual)?;
         }
         Ok(bytes.freeze())
     }
@@ -261,9 +259,9 @@ impl<'a> Reading<'a> {
 
     fn whole_file(self) -> io::Result<ByteView> {
         faults::before_read(|name| self.tables.folder.path(name), self.id, 0)?;
-        let file = File::open(self.tables.folder.path(&file_name(self.id)))?;
-        let mut bytes = ByteView::builder(file.metadata()?.len() as usize);
-        file.read_exact_at(&mut bytes, 0)?;
+        let file = self.tables.folder.open_file(&file_name(self.id), Access::Read)?;
+        let mut bytes = ByteView::builder(file.length()? as usize);
+        file.read_at(&mut bytes, 0, Caching::Usual)?;
         Ok(bytes.freeze())
     }
 

@@ -4,10 +4,10 @@
 //! than handing the read to another thread. So while most blocks are missing the loop does not ask, and those
 //! threads keep count in its place.
 
-use std::fs::File;
-use std::io::{self, ErrorKind};
-use std::os::unix::fs::FileExt;
+use std::io;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+
+use crate::file_system::{Caching, File};
 
 /// It takes this many more misses than hits to stop asking, so one evicted table changes nothing.
 const COLD_FROM: u32 = 64;
@@ -21,9 +21,9 @@ impl Warmth {
         self.0.load(Relaxed) >= COLD_FROM
     }
 
-    /// Fails with [`ErrorKind::WouldBlock`] unless all the bytes are in the kernel's cache.
+    /// Fails with [`io::ErrorKind::WouldBlock`] unless all the bytes are in the kernel's cache.
     pub fn try_read(&self, file: &File, bytes: &mut [u8], offset: u64) -> io::Result<()> {
-        let result = read_warm(file, bytes, offset);
+        let result = file.read_at(bytes, offset, Caching::OnlyIfWarm);
         self.note(result.is_ok());
         result
     }
@@ -35,35 +35,6 @@ impl Warmth {
             Relaxed,
         );
     }
-}
-
-/// Leaves nothing in the page cache that was not there, if the kernel knows how.
-pub fn read_once(file: &File, bytes: &mut [u8], offset: u64) -> io::Result<()> {
-    #[cfg(target_os = "linux")]
-    {
-        const DONTCACHE: rustix::io::ReadWriteFlags = rustix::io::ReadWriteFlags::from_bits_retain(0x80);
-        if rustix::io::preadv2(file, &mut [io::IoSliceMut::new(bytes)], offset, DONTCACHE) == Ok(bytes.len())
-        {
-            return Ok(());
-        }
-    }
-    file.read_exact_at(bytes, offset)
-}
-
-/// Where the kernel cannot tell, as on a file system in memory, it just reads.
-fn read_warm(file: &File, bytes: &mut [u8], offset: u64) -> io::Result<()> {
-    #[cfg(target_os = "linux")]
-    match rustix::io::preadv2(
-        file,
-        &mut [io::IoSliceMut::new(bytes)],
-        offset,
-        rustix::io::ReadWriteFlags::NOWAIT,
-    ) {
-        Ok(read) if read == bytes.len() => return Ok(()),
-        Ok(_) | Err(rustix::io::Errno::AGAIN) => return Err(ErrorKind::WouldBlock.into()),
-        Err(_) => {}
-    }
-    file.read_exact_at(bytes, offset)
 }
 
 #[test]
