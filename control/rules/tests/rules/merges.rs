@@ -251,12 +251,16 @@ fn a_merge_wins_back_no_draw() {
 fn a_coordinator_can_neither_steer_the_upper_range_nor_move_the_lower() {
     let (mut log, child) = with_child();
     log.wait(600_000);
-    let away = balance(&log, RANGE);
+    let to = spare(&log, RANGE);
+    let away: Vec<_> =
+        voters(&log, RANGE).into_iter().map(|from| move_of(&log, RANGE, from, to, Cause::Balance)).collect();
     assert!(pairs(&mut log, RANGE, child));
     // At each of its moves, the upper range is offered every node but the lower one's.
     let mut moves = 0;
     while log.map.order(RANGE).is_none() {
-        assert_eq!(conviction(&log, Command::Move(away.clone())), Merging);
+        // The upper range's moves may fill the cap of a pair of nodes, which is checked first.
+        let refusals: Vec<_> = away.iter().map(|it| conviction(&log, Command::Move(it.clone()))).collect();
+        assert!(refusals.contains(&Merging), "{refusals:?}");
         let (due, taken) = (due_move(&log, child), [RANGE, child].map(|it| voters(&log, it)).concat());
         for aside in log.with_role(Role::Node).into_iter().filter(|node| !taken.contains(node)) {
             let astray = Move { add: [aside][..].into(), ..due.clone() };
