@@ -1,13 +1,15 @@
 //! The quick set of seeds, with real signatures.
 
 use std::fmt::Write;
+use std::ops::Range;
 
 use countersign_sim::{Mode, Tally, run};
+use rayon::prelude::*;
 
-fn run_all(mode: Mode, seeds: impl Iterator<Item = u64>) -> Tally {
+fn run_all(mode: Mode, seeds: Range<u64>) -> Tally {
     let mut total = Tally::default();
-    for seed in seeds {
-        total.merge(&run(seed, mode, None).unwrap_or_else(|failure| panic!("{failure}")));
+    for result in seeds.into_par_iter().map(|seed| run(seed, mode, None)).collect::<Vec<_>>() {
+        total.merge(&result.unwrap_or_else(|failure| panic!("{failure}")));
     }
     total
 }
