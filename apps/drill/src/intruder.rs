@@ -49,6 +49,7 @@ pub fn pong(nonce: u64, head: Head) -> HealthMessage {
         isolation,
         cost_ms: 0,
         pending_bytes: u64::MAX,
+        word: Default::default(),
     }
 }
 

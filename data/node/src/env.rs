@@ -119,6 +119,12 @@ impl Env {
         self.keys.borrow_mut().with(peer, self.chain.identity(), self.chain.charter())
     }
 
+    /// A node that this one's charter has yet to list is not retired.
+    #[inline]
+    fn is_retired(&self, node: ProcessId) -> bool {
+        self.chain.charter().member(node).is_some() && self.role(node).is_none()
+    }
+
     pub fn is_dead(&self, node: ProcessId) -> bool {
         self.chain.map().is_dead(node)
     }
@@ -223,6 +229,11 @@ impl Environment for Env {
 
     fn hears(&self, node: ProcessId) -> bool {
         if node == self.me { self.is_healthy() } else { self.peers.hears(node) }
+    }
+
+    #[inline]
+    fn is_out(&self, node: ProcessId) -> bool {
+        self.peers.alone.is_out(node) || self.is_retired(node)
     }
 
     fn knows_of_start(&self, node: ProcessId) -> bool {

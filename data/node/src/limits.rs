@@ -2,7 +2,7 @@
 
 use countersign_types::disk::{Lsn, Queue};
 use countersign_types::rate::{Backoff, Rate};
-use countersign_types::wire::health::{COMPLAINT_MS, HEARTBEAT_MS};
+use countersign_types::wire::health::{COMPLAINT_MS, HEARTBEAT_MS, LEASE_MS};
 use countersign_types::wire::raft::Index;
 use countersign_types::{Height, Millis};
 
@@ -199,6 +199,16 @@ pub const LEAST_TOUCH_MS: Millis = 2500;
 pub const MOST_TOUCH_MS: Millis = 30_000;
 /// A router's complaint lapses. Several repeats may be lost, or be given to a node that cannot pass them on.
 pub const COMPLAINT_LAPSE_MS: Millis = 6 * COMPLAINT_MS;
+/// A peer is listed in routers' leases for this long before it is out. That outlasts any earlier lease, unless the router's
+/// clock runs slower than this node's by over a quarter.
+pub const LISTED_MS: Millis = LEASE_MS * 4 / 3;
+/// So many other peers are pinged then. One of them may lie, and another be in the same lost rack.
+pub const CONTROL_PINGS: usize = 3;
+/// A node that has failed itself puts a silent peer out after this long, even if no approver has missed that peer. It is
+/// longer than a peer takes to dial again and be heard.
+pub const OWN_FAILURE_MS: Millis = 5000;
+/// A node that is stopping waits at most this long for its peers to go on without it.
+pub const SIT_OUT_MS: Millis = 2 * SILENT_AFTER_MS;
 /// Status needs no more than these to show that a node is busy.
 pub const HOT_RANGES_LISTED: usize = 8;
 

@@ -134,7 +134,7 @@ impl Machine for Node {
         env.clock = now;
         env.chain.handle_link_down(now, peer, &mut services.outgoing.out);
         if peer.guest == 0 && env.role(peer.id) == Some(Role::Node) {
-            env.peers.lose(peer.id, now.steady_ms);
+            env.peers.note_closed_link(peer.id, now.steady_ms);
         }
     }
 

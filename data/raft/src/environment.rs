@@ -16,6 +16,12 @@ pub trait Environment {
     /// Whether `node` answers and is healthy. The copy's own node is asked about too.
     fn hears(&self, node: ProcessId) -> bool;
 
+    /// Whether the copy may back answers without a promise from `node`. That takes more than not hearing it: the copy's
+    /// own node must have found it silent or been told that it sits out, and have let routers know.
+    fn is_out(&self, _node: ProcessId) -> bool {
+        false
+    }
+
     /// Whether `node`, or else a quorum of approvers, has recorded this start, and so can vouch for no older disk.
     fn knows_of_start(&self, _node: ProcessId) -> bool {
         true

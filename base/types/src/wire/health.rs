@@ -15,6 +15,8 @@ use crate::{Bytes, Millis, ProcessId, RangeId, Signable, Signed, Span};
 pub const HEARTBEAT_MS: Millis = 500;
 /// How often a router repeats [`HealthMessage::Unreached`].
 pub const COMPLAINT_MS: Millis = 500;
+/// A [`Lease`] covers the reads that begin within this time of the router's asking for it.
+pub const LEASE_MS: Millis = 150;
 /// The most nodes that an [`Isolation`] names.
 pub const MAX_CUT_OFF: usize = 64;
 /// The most copies in each list of [`NodeStats`].
@@ -50,6 +52,8 @@ pub enum HealthMessage {
         cost_ms: Millis,
         /// Its memory for entries that are not yet applied.
         pending_bytes: u64,
+        /// For a node that has asked.
+        word: Word,
     },
     Heartbeat(Box<Heartbeat>),
     /// An approver's answer to a heartbeat. It asks the node to probe `suspects`, dead nodes included.
@@ -91,6 +95,47 @@ pub enum HealthMessage {
     /// Between approvers: which starts of these nodes are on record?
     AskStarts(Vec<ProcessId>),
     Starts(Vec<(ProcessId, Witnessed)>),
+    /// Between nodes: the sender's [`Word`] has changed, so ping it. Only an answer shows that a link works both ways.
+    NewWord,
+    /// From a router to a node. `asked_ms` is by the router's steady clock, which starts anew with its `session`.
+    AskLease {
+        session: u64,
+        asked_ms: Millis,
+    },
+    Lease {
+        session: u64,
+        lease: Lease,
+    },
+}
+
+/// What a node tells a peer, so that each can judge whether to go on without the other.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Word {
+    pub fitness: Fitness,
+    /// The sender goes on without the receiver.
+    pub has_left_you_out: bool,
+}
+
+/// Whether a node's peers should wait for it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Fitness {
+    #[default]
+    Fit,
+    /// Its event loop or its network is far slower than its peers'.
+    Slow,
+    /// It is unhealthy, or the two have yet to record each other's starts and so drop each other's notes.
+    Unfit,
+}
+
+/// A node's promise to a router that for [`LEASE_MS`] it will back no answer without telling the peers that it does not list.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lease {
+    /// From the request.
+    pub asked_ms: Millis,
+    /// The same was true for this long before the node answered.
+    pub calm_ms: Millis,
+    /// In the order of their ids, each with whether the node goes on without it already.
+    pub listed: Vec<(ProcessId, bool)>,
 }
 
 /// Whom a running node is cut off from, by its own account. Ranges prefer the leader that is least so.

@@ -152,6 +152,9 @@ kinds! {
     Control::HeldAlerts:  APPROVER    => APPROVER,    LARGEST;
     Client::Renounce:     CLIENTS     => NODE,        SMALL;
     Client::Renounced:    NODE        => CLIENTS,     SMALL;
+    Health::NewWord:      NODE        => NODE,        SMALL;
+    Health::AskLease:     CLIENTS     => NODE,        SMALL;
+    Health::Lease:        NODE        => CLIENTS,     MEDIUM;
 }
 
 impl MessageKind {

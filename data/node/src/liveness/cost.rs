@@ -10,13 +10,33 @@ use countersign_types::machine::TICK_MS;
 
 use crate::limits::*;
 
+/// A mean of waits, and whether it is far above what is usual among peers.
 #[derive(Default)]
-pub struct Cost {
+struct Wait {
     mean_ms: f64,
     /// What that was when it was last judged.
     judged_ms: f64,
-    /// The node then declines to lead.
+}
+
+impl Wait {
+    /// A wait that is fading does not become too long, since those of peers may only have faded sooner.
+    fn is_too_long(&mut self, was_too_long: bool, usual_ms: Millis) -> bool {
+        let limit_ms = SLOW_COST_MS.max(SLOW_COST_FACTOR * usual_ms) as f64;
+        let before_ms = std::mem::replace(&mut self.judged_ms, self.mean_ms);
+        self.mean_ms >= if was_too_long { limit_ms / 2.0 } else { limit_ms.max(before_ms) }
+    }
+}
+
+#[derive(Default)]
+pub struct Cost {
+    whole: Wait,
+    /// If that is too long, the node declines to lead.
     pub on_probation: bool,
+    /// The part that a promise to a peer waits for too: the event loop and the network. It leaves out the disk and routers'
+    /// complaints, which a lying node can bring about.
+    for_promises: Wait,
+    /// If that is too long, the node asks its peers not to wait for it.
+    pub sits_out: bool,
     /// The event loop's part, over the last few ticks.
     pub late_ms: f64,
     paused_ms: f64,
@@ -47,22 +67,32 @@ fn fade(elapsed_ms: Millis) -> f64 {
     COST_WINDOW_MS as f64 / (COST_WINDOW_MS + elapsed_ms) as f64
 }
 
+/// In a longer stall peers take the node's ranges, and clients wait no more for it.
+fn stall_cost(length_ms: Millis) -> f64 {
+    (length_ms.min(SILENT_AFTER_MS) as f64).powi(2) / 2.0 / COST_WINDOW_MS as f64
+}
+
 impl Cost {
-    /// `outside_ms` is what a request now loses on its way to the node.
-    pub fn note_tick(&mut self, now: Millis, outside_ms: Millis) {
+    /// Any message now loses `network_ms` on its way to the node, and a request `unreached_ms` besides.
+    pub fn note_tick(&mut self, now: Millis, network_ms: Millis, unreached_ms: Millis) {
         let gap_ms = self.ticked_at.replace(now).map_or(0, |at| now - at);
         let late_ms = gap_ms.saturating_sub(TICK_MS);
-        let stall_ms = self.note_stall(late_ms);
+        let stall_ms = late_ms.min(SILENT_AFTER_MS) as f64;
         self.late_ms += (stall_ms - self.late_ms) / LATE_TICKS;
-        self.mean_ms += (stall_ms + outside_ms as f64) * TICK_MS as f64 / COST_WINDOW_MS as f64;
         self.count_lookups();
-        self.mean_ms *= fade(gap_ms);
+        for (wait, outside_ms) in
+            [(&mut self.whole, network_ms + unreached_ms), (&mut self.for_promises, network_ms)]
+        {
+            wait.mean_ms +=
+                stall_cost(late_ms) + (stall_ms + outside_ms as f64) * TICK_MS as f64 / COST_WINDOW_MS as f64;
+            wait.mean_ms *= fade(gap_ms);
+        }
         // A loop that is merely busy may miss one tick.
         self.paused_ms = (self.paused_ms + late_ms.saturating_sub(TICK_MS) as f64) * fade(gap_ms);
     }
 
     pub fn note_sync(&mut self, now: Millis, took_ms: Millis) {
-        self.note_stall(took_ms);
+        self.whole.mean_ms += stall_cost(took_ms);
         self.syncs = self.syncs * fade(now - std::mem::replace(&mut self.synced_at, now)) + 1.0;
         self.sync_ms += (took_ms as f64 - self.sync_ms) / self.syncs;
     }
@@ -80,33 +110,25 @@ impl Cost {
         let Lookups { ended, busy_ms, summed_ms, counted, .. } = &mut self.lookups;
         if ended > counted {
             let took_ms = (std::mem::take(summed_ms) / (*ended - *counted)).min(SILENT_AFTER_MS) as f64;
-            self.mean_ms +=
+            self.whole.mean_ms +=
                 took_ms * std::mem::take(busy_ms).min(SILENT_AFTER_MS) as f64 / COST_WINDOW_MS as f64;
             self.lookup_ms += (took_ms - self.lookup_ms) / LATE_TICKS;
             *counted = *ended;
         }
     }
 
-    /// Returns the part that counts. In a longer stall peers take the node's ranges, and clients wait no more for it.
-    fn note_stall(&mut self, length_ms: Millis) -> f64 {
-        let length_ms = length_ms.min(SILENT_AFTER_MS) as f64;
-        self.mean_ms += length_ms * length_ms / 2.0 / COST_WINDOW_MS as f64;
-        length_ms
+    pub fn judge(&mut self, usual_ms: Millis) {
+        self.on_probation = self.whole.is_too_long(self.on_probation, usual_ms);
     }
 
-    /// Compares the cost with what is usual among peers. One that is fading begins no probation, since theirs may
-    /// only have faded sooner.
-    pub fn judge(&mut self, usual_ms: Millis) {
-        let limit_ms = SLOW_COST_MS.max(SLOW_COST_FACTOR * usual_ms) as f64;
-        let before_ms = std::mem::replace(&mut self.judged_ms, self.mean_ms);
-        self.on_probation =
-            self.mean_ms >= if self.on_probation { limit_ms / 2.0 } else { limit_ms.max(before_ms) };
+    pub fn judge_promises(&mut self, usual_ms: Millis) {
+        self.sits_out = self.for_promises.is_too_long(self.sits_out, usual_ms);
     }
 
     /// For peers to compare theirs with. Where all disks or links are slow, a node that has been busy must not stand
     /// out from one that is idle or has just started.
     pub fn told_ms(&self, network_ms: Millis) -> Millis {
-        network_ms.max(self.mean_ms.max(self.sync_ms.max(self.lookup_ms) / 2.0) as Millis)
+        network_ms.max(self.whole.mean_ms.max(self.sync_ms.max(self.lookup_ms) / 2.0) as Millis)
     }
 
     pub fn recent_sync_ms(&self, now: Millis) -> Millis {
@@ -129,7 +151,7 @@ mod tests {
             (0..120_000).step_by(20).filter(|now| *now >= 60_000 || now % period_ms < period_ms - stall_ms);
         let changes = ticks.filter(|&now| {
             let was = cost.on_probation;
-            cost.note_tick(now, 0);
+            cost.note_tick(now, 0, 0);
             cost.judge(usual_ms);
             was != cost.on_probation
         });
@@ -152,7 +174,7 @@ mod tests {
             let mut cost = Cost::default();
             for now in (0..25_000).step_by(20) {
                 let is_shared = now < 20_000;
-                cost.note_tick(now, if is_shared { 30 } else { outside_ms });
+                cost.note_tick(now, if is_shared { 30 } else { outside_ms }, 0);
                 cost.judge(if now < 21_000 { 30 } else { 1 });
             }
             assert_eq!(cost.on_probation, is_slow);
@@ -165,7 +187,7 @@ mod tests {
         for now in 0..10_000 {
             let ended = now * waiting.min(LOOKUPS_AT_ONCE) / each_ms;
             cost.note_lookups(now, [ended + waiting, ended]);
-            (now % TICK_MS == 0).then(|| cost.note_tick(now, 0));
+            (now % TICK_MS == 0).then(|| cost.note_tick(now, 0, 0));
         }
         cost.judge(0);
         cost.on_probation
@@ -183,7 +205,7 @@ mod tests {
     fn an_idle_node_still_tells_peers_how_slow_its_disk_is_but_not_operators() {
         let mut cost = Cost::default();
         cost.note_sync(0, 30);
-        (0..60_000).step_by(20).for_each(|now| cost.note_tick(now, 0));
+        (0..60_000).step_by(20).for_each(|now| cost.note_tick(now, 0, 0));
         assert_eq!((cost.told_ms(0), cost.recent_sync_ms(0), cost.recent_sync_ms(60_000)), (15, 30, 0));
     }
 }

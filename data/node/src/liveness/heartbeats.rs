@@ -5,10 +5,11 @@ use std::collections::BTreeMap;
 use countersign_raft::Environment;
 use countersign_types::block::{Head, QUORUM};
 use countersign_types::wire::health::{
-    DiskMark, HEARTBEAT_MS, HealthMessage, Heartbeat, Isolation, NodeStats,
+    DiskMark, Fitness, HEARTBEAT_MS, HealthMessage, Heartbeat, Isolation, Lease, NodeStats, Word,
 };
 use countersign_types::{Millis, Outbox, Peer, ProcessId, Role, Signed};
 
+use super::alone::Outlook;
 use super::cost::Cost;
 use super::touch::Touch;
 use crate::env::Env;
@@ -27,6 +28,8 @@ pub struct Heartbeats {
     complaints: BTreeMap<ProcessId, Millis>,
     pub cost: Cost,
     touch: Touch,
+    /// This node's own, as its peers were last told, and since when.
+    fitness: (Fitness, Millis),
 }
 
 /// What a message says that concerns the rest of the node.
@@ -40,6 +43,19 @@ pub struct Heard {
 /// Whether operators have put off the node's death, by this node's date.
 pub fn is_held(node: ProcessId, env: &Env) -> bool {
     env.chain.charter().member(node).is_some_and(|it| it.maintenance_until_ms > env.clock.unix_ms)
+}
+
+fn note_word(from: ProcessId, mut word: Word, is_healthy: bool, env: &mut Env, out: &mut Outbox) {
+    if !env.starts.is_mutual(from) {
+        word.fitness = Fitness::Unfit;
+    }
+    // Each start is recorded in answer to a ping, and a peer with many partners may not send its own for a long time.
+    if word.fitness == Fitness::Unfit && is_healthy {
+        env.peers.hurry(from);
+        out.send(from, HealthMessage::NewWord);
+    }
+    let now = env.now();
+    env.peers.alone.note_answer(from, word, now);
 }
 
 impl Heartbeats {
@@ -80,10 +96,20 @@ impl Heartbeats {
             }
             (
                 Role::Node,
-                HealthMessage::Pong { nonce, head, healthy, disk_full, isolation, cost_ms, pending_bytes },
+                HealthMessage::Pong {
+                    nonce,
+                    head,
+                    healthy,
+                    disk_full,
+                    isolation,
+                    cost_ms,
+                    pending_bytes,
+                    word,
+                },
             ) => {
                 if is_own(nonce, env) {
                     env.peers.hear(from.id, healthy, disk_full, now);
+                    note_word(from.id, word, healthy, env, out);
                     self.touch.note_answer(from.id, env);
                     let most_ms = if is_held(from.id, env) { 0 } else { env.limits().dead_after_ms };
                     env.peers.note_start(from.id, env.starts.between(from.id).to, most_ms);
@@ -100,6 +126,7 @@ impl Heartbeats {
             (Role::Approver, HealthMessage::HeartbeatAck { nonce, head, your_mark, suspects }) => {
                 if is_own(nonce, env) {
                     self.note_suspects(from.id, suspects, env);
+                    env.peers.alone.note_approver(now);
                     self.touch.note_answer(from.id, env);
                 } else if let Some(mark) = &your_mark {
                     check_mark(from.id, mark, env);
@@ -120,6 +147,15 @@ impl Heartbeats {
                 }
                 Some(Heard::default())
             }
+            (Role::Node, HealthMessage::NewWord) => {
+                env.peers.hurry(from.id);
+                Some(Heard::default())
+            }
+            (Role::Router | Role::Reader, HealthMessage::AskLease { session, asked_ms }) => {
+                let (calm_ms, listed) = (env.peers.alone.calm_ms(now), env.peers.alone.listed().collect());
+                out.send(from, HealthMessage::Lease { session, lease: Lease { asked_ms, calm_ms, listed } });
+                Some(Heard::default())
+            }
             _ => None,
         }
     }
@@ -133,8 +169,46 @@ impl Heartbeats {
             isolation: env.local.isolation.clone(),
             cost_ms: self.cost.told_ms(env.peers.least_round_trip_ms),
             pending_bytes: env.options.pending_bytes as u64,
+            word: Word {
+                fitness: if env.starts.is_mutual(to.id) { self.own_fitness(env) } else { Fitness::Unfit },
+                has_left_you_out: env.peers.alone.is_out(to.id),
+            },
         };
         out.send(to, pong);
+    }
+
+    fn own_fitness(&self, env: &Env) -> Fitness {
+        match (env.is_healthy(), self.cost.sits_out) {
+            (false, _) => Fitness::Unfit,
+            (true, true) => Fitness::Slow,
+            (true, false) => Fitness::Fit,
+        }
+    }
+
+    /// Whether this node could stop now without holding up its peers' writes, or has waited long enough for that.
+    pub fn has_sat_out(&self, env: &Env) -> bool {
+        let is_done = |node| !env.hears(node) || env.peers.alone.is_left_out_by(node);
+        let (fitness, since) = self.fitness;
+        fitness == Fitness::Unfit && (env.now() - since >= SIT_OUT_MS || env.peers.partners().all(is_done))
+    }
+
+    /// Decides which peers to go on without, and tells those whom this node's word concerns.
+    fn tick_alone(&mut self, env: &mut Env, out: &mut Outbox) {
+        let (now, own, patience_ms) = (env.now(), self.own_fitness(env), env.peers.patience(SILENT_AFTER_MS));
+        let approvers_miss = &|node| self.accusers(node) >= ENOUGH_APPROVERS;
+        env.peers.alone.tick(Outlook { now, own, patience_ms, approvers_miss });
+        env.peers.alone.to_ping().into_iter().for_each(|node| env.peers.hurry(node));
+        let mut concerned = std::mem::take(&mut env.peers.alone.changed);
+        for &node in &concerned {
+            let (peer, is_out) = (env.chain.charter().name(node), env.peers.alone.is_out(node));
+            tracing::info!(peer, "{}", if is_out { "it goes on without a peer" } else { "a peer is back" });
+        }
+        env.peers.changed.extend(&concerned);
+        if self.fitness.0 != own {
+            self.fitness = (own, now);
+            concerned.extend(env.peers.partners());
+        }
+        concerned.into_iter().for_each(|node| out.send(node, HealthMessage::NewWord));
     }
 
     fn note_suspects(&mut self, approver: ProcessId, mut suspects: Vec<ProcessId>, env: &mut Env) {
@@ -157,7 +231,8 @@ impl Heartbeats {
 
     pub fn tick(&mut self, env: &mut Env, out: &mut Outbox) {
         let unreached_ms = if self.complaints.is_empty() { 0 } else { UNREACHED_COST_MS };
-        self.cost.note_tick(env.now(), env.peers.least_round_trip_ms + unreached_ms);
+        self.cost.note_tick(env.now(), env.peers.least_round_trip_ms, unreached_ms);
+        self.tick_alone(env, out);
         for node in env.peers.tick(env.clock.steady_ms) {
             if node != env.me && env.role(node) == Some(Role::Node) {
                 out.send(node, HealthMessage::Ping { nonce: env.starts.id(), head: env.chain.head() });
@@ -186,6 +261,8 @@ impl Heartbeats {
         if self.complaints.is_empty() {
             self.cost.judge(env.peers.usual_cost_ms);
         }
+        self.cost.judge_promises(env.peers.usual_cost_ms);
+        env.peers.alone.forget(|node| charter.role(node).is_none());
         env.peers.note_the_gone(|node| env.chain.map().is_dead(node), |node| charter.role(node).is_none());
         let cut_off =
             env.peers.find_cut_off(now, |node| charter.role(node).is_some() && self.approvers_hear(node));

@@ -1,5 +1,6 @@
 //! Which nodes are there, and how well this one is. Liveness is kept for each pair of nodes, never for a range.
 
+pub mod alone;
 pub mod cost;
 pub mod heartbeats;
 pub mod peers;

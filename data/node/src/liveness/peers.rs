@@ -10,6 +10,7 @@ use countersign_types::starts::StartId;
 use countersign_types::wire::health::{Isolation, MAX_CUT_OFF};
 use countersign_types::{Millis, ProcessId};
 
+use super::alone::Alone;
 use crate::limits::*;
 
 /// A node is in a loop of failures once it has started this often, and has never run for as long as a death takes.
@@ -19,6 +20,8 @@ const LOOP_RETURNS: u32 = 3;
 struct State {
     wanted: bool,
     suspected: bool,
+    /// The next ping is due soon, even if the node has long been silent.
+    is_urgent: bool,
     pinged_at: Option<Millis>,
     unanswered_since: Option<Millis>,
     silent_since: Option<Millis>,
@@ -62,6 +65,7 @@ pub struct Peers {
     partners: BTreeSet<(Option<Millis>, ProcessId)>,
     /// Includes every node that is wanted, awaited or silent, so that a tick need look at no others.
     watched: BTreeSet<ProcessId>,
+    pub alone: Alone,
     /// As of the last tick.
     silent_count: u64,
     /// The copies that have asked for the next tick.
@@ -239,6 +243,16 @@ impl Peers {
         self.watched.insert(node);
     }
 
+    pub fn hurry(&mut self, node: ProcessId) {
+        self.probe(node);
+        self.entry(node).is_urgent = true;
+    }
+
+    /// The nodes that share a range with this one, or have asked after it.
+    pub fn partners(&self) -> impl Iterator<Item = ProcessId> {
+        self.partners.iter().map(|&(_, node)| node)
+    }
+
     /// Someone else gets no answer from it.
     pub fn suspect(&mut self, node: ProcessId) {
         self.probe(node);
@@ -264,8 +278,13 @@ impl Peers {
             + self.busy_copies.saturating_sub(MOST_BUSY_IN_CALM) / BUSY_COPIES_PER_MS
     }
 
+    pub fn note_closed_link(&mut self, node: ProcessId, now: Millis) {
+        self.alone.note_closed_link(node);
+        self.lose(node, now);
+    }
+
     /// Its link closed, or it says that it is unhealthy.
-    pub fn lose(&mut self, node: ProcessId, now: Millis) {
+    fn lose(&mut self, node: ProcessId, now: Millis) {
         let state = self.entry(node);
         if state.silent_since.is_none() {
             state.silent_since = Some(now);
@@ -323,6 +342,7 @@ impl Peers {
             }
             let interval = match state.silent_since {
                 Some(_) if state.is_retired => return true,
+                Some(_) if state.is_urgent => PROBE_MS,
                 Some(since) if thinning > 1 || now - since > 4 * LONG_SILENT_PROBE_MS => {
                     LONG_SILENT_PROBE_MS * thinning
                 }
@@ -354,8 +374,9 @@ impl Peers {
             }
             self.watched.insert(node);
             let state = self.entry(node);
-            (state.wanted, state.pinged_at) = (false, Some(now));
+            (state.wanted, state.is_urgent, state.pinged_at) = (false, false, Some(now));
             state.unanswered_since.get_or_insert(now);
+            self.alone.note_ping(node);
         }
         due.into_iter().map(|(.., node)| node).collect()
     }

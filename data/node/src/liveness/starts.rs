@@ -217,6 +217,11 @@ impl Starts {
         pairs
     }
 
+    /// Whether each of the two has a start of the other on record.
+    pub fn is_mutual(&self, peer: ProcessId) -> bool {
+        self.mutual.get(usize::from(peer.0)).is_some_and(Option::is_some)
+    }
+
     fn note_mutual(&mut self, peer: ProcessId) {
         let (at, own) = (usize::from(peer.0), self.heard.get(&peer).map(|(held, _)| held.latest));
         self.mutual.resize(self.mutual.len().max(at + 1), None);

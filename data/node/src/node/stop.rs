@@ -28,6 +28,7 @@ impl Node {
     pub fn can_stop(&self) -> bool {
         let Executor { env, replicas, services, .. } = &self.executor;
         !self.has_backlog()
+            && self.heartbeats.has_sat_out(env)
             && !services.background.serves_clients()
             && !replicas.all().any(|replica| replica.has_successor(env))
     }

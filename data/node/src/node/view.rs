@@ -81,6 +81,11 @@ impl Node {
         self.executor.env.local.versions.all().next().is_some()
     }
 
+    /// Whether it goes on without `peer`.
+    pub fn is_without(&self, peer: ProcessId) -> bool {
+        self.executor.env.peers.alone.is_out(peer)
+    }
+
     pub fn isolation(&self) -> &Isolation {
         &self.executor.env.local.isolation
     }

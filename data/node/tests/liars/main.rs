@@ -190,6 +190,7 @@ impl Rig {
             isolation,
             cost_ms: 0,
             pending_bytes: u64::MAX,
+            word: Default::default(),
         };
         self.node.handle_message(self.now, node.into(), pong.into(), &mut Outbox::default());
     }

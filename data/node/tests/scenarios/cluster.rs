@@ -247,6 +247,35 @@ impl Cluster {
         self.start(node);
     }
 
+    pub fn begin_shutdown(&mut self, node: ProcessId) {
+        let Some(Program::Node(node)) = self.running.get_mut(&node) else { panic!("the node is down") };
+        node.begin_shutdown();
+    }
+
+    /// The process learns that its link to `peer` has closed, or that a new one has been refused.
+    pub fn close_link(&mut self, id: ProcessId, peer: ProcessId) {
+        self.turn(id, |machine, now, out| machine.handle_link_down(now, peer.into(), out));
+    }
+
+    /// The nodes stand still, and then have one tick in which to read what has come meanwhile.
+    pub fn stall(
+        &mut self,
+        nodes: &[ProcessId],
+        length_ms: Millis,
+        before_they_wake: impl FnOnce(&mut Self),
+    ) {
+        self.paused.extend(nodes);
+        let stalled = nodes.to_vec();
+        self.lose(move |sent| stalled.contains(&sent.to));
+        self.run(length_ms);
+        before_they_wake(self);
+        self.paused.clear();
+        self.heal();
+        let waiting = std::mem::take(&mut self.lost);
+        self.deliver_again(&waiting);
+        self.run(TICK_MS);
+    }
+
     /// From now on these messages are lost, and no others.
     pub fn lose(&mut self, is_lost: impl Fn(&Sent) -> bool + 'static) {
         self.is_lost = Box::new(is_lost);

@@ -1,8 +1,7 @@
 //! A node that runs, but seldom.
 
+use countersign_types::ProcessId;
 use countersign_types::command::Op;
-use countersign_types::machine::TICK_MS;
-use countersign_types::{Millis, ProcessId};
 
 use crate::cluster::Cluster;
 
@@ -10,19 +9,6 @@ const NODE: ProcessId = ProcessId(0);
 
 fn led(cluster: &Cluster) -> usize {
     cluster.node(NODE).unwrap().copies().filter(|copy| copy.leads).count()
-}
-
-/// The node stands still, and then has one tick in which to read what has come meanwhile.
-fn stall(cluster: &mut Cluster, length_ms: Millis, before_it_wakes: impl FnOnce(&mut Cluster)) {
-    cluster.paused.insert(NODE);
-    cluster.lose(|sent| sent.to == NODE);
-    cluster.run(length_ms);
-    before_it_wakes(cluster);
-    cluster.paused.clear();
-    cluster.heal();
-    let waiting = std::mem::take(&mut cluster.lost);
-    cluster.deliver_again(&waiting);
-    cluster.run(TICK_MS);
 }
 
 #[test]
@@ -39,16 +25,16 @@ fn a_node_that_stutters_hands_over_five_thousand_ranges_within_five_seconds() {
     let began_ms = cluster.now_ms();
     while led(&cluster) > 0 {
         write(&mut cluster);
-        stall(&mut cluster, 200, |_| {});
+        cluster.stall(&[NODE], 200, |_| {});
         assert!(cluster.now_ms() - began_ms <= 5_000, "it still leads {} ranges", led(&cluster));
     }
 
     // The router has yet to learn who leads these ranges now, and must not wait for the node to tell it.
-    stall(&mut cluster, 200, |_| {});
+    cluster.stall(&[NODE], 200, |_| {});
     std::iter::from_fn(|| cluster.poll_result(0)).for_each(|result| assert!(result.is_ok(), "{result:?}"));
     for _ in 0..5 {
         write(&mut cluster);
-        stall(&mut cluster, 200, |cluster| assert!(cluster.poll_result(0).is_some_and(|it| it.is_ok())));
+        cluster.stall(&[NODE], 200, |cluster| assert!(cluster.poll_result(0).is_some_and(|it| it.is_ok())));
         assert_eq!(led(&cluster), 0);
     }
 }
@@ -58,7 +44,7 @@ fn one_pause_moves_no_leader_for_long_but_a_pause_in_every_few_seconds_does() {
     let mut cluster = Cluster::new(3, 6);
     let usual = led(&cluster);
     let mut led_after_a_pause = || {
-        stall(&mut cluster, 1_000, |_| {});
+        cluster.stall(&[NODE], 1_000, |_| {});
         cluster.run(3_000);
         led(&cluster)
     };

@@ -224,6 +224,7 @@ impl Rig {
                 isolation: Default::default(),
                 cost_ms: 0,
                 pending_bytes: u64::MAX,
+                word: Default::default(),
             },
         );
     }

@@ -1,0 +1,202 @@
+//! When this node may go on without another. It is decided once for each pair of nodes, and all their ranges follow it.
+//!
+//! A copy backs no answer until the range's other voters have promised it the same history, or are *out*. A lying leader
+//! can therefore fork a range only if its two honest followers are out at each other. So a node puts a peer out only on
+//! what it has seen for itself, and never on the word of a leader or a router:
+//!
+//! - The peer leaves pings unanswered, or its link has closed and a new one has failed too.
+//! - The peer *sits out*: it answers that it is stopping, that its disk has stalled, or that it is slow.
+//!
+//! The peer may still be answering reads. So the node first *lists* it in the leases that it gives routers, until every
+//! earlier lease has run out. It stays listed until it is back, and has been told of all that passed without it.
+//!
+//! A node that has itself just failed is likely to be out at its peer, and so waits for approvers to miss that peer too.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use countersign_types::wire::health::{Fitness, Word};
+use countersign_types::{Millis, ProcessId};
+
+use crate::limits::*;
+
+/// What there is to know about a peer that is anything but present and fit.
+#[derive(Default)]
+struct Pair {
+    /// How long this node has run since its first ping that got no answer, or only [`Fitness::Unfit`].
+    missed_ms: Option<Millis>,
+    /// How many links to the peer have closed or failed to open since its last answer.
+    closed_links: u8,
+    word: Word,
+    /// Since when it has been listed because it is out or about to be.
+    listed_since: Option<Millis>,
+    is_out: bool,
+    /// It has been out, and some copy may have yet to tell it what passed meanwhile.
+    is_owed_news: bool,
+}
+
+impl Pair {
+    fn is_usual(&self) -> bool {
+        let is_listed = self.listed_since.is_some() || self.is_owed_news;
+        !is_listed && self.missed_ms.is_none() && self.closed_links == 0 && self.word == Word::default()
+    }
+}
+
+/// What a tick needs to know of the rest of the node.
+pub struct Outlook<'a> {
+    pub now: Millis,
+    pub own: Fitness,
+    /// How long a ping may go unanswered.
+    pub patience_ms: Millis,
+    pub approvers_miss: &'a dyn Fn(ProcessId) -> bool,
+}
+
+#[derive(Default)]
+pub struct Alone {
+    pairs: BTreeMap<ProcessId, Pair>,
+    /// By node, since every write looks here.
+    out: Vec<bool>,
+    /// When this node last started, or was paused, cut off from all, or sitting out.
+    failed_at: Millis,
+    /// The peers that have answered since then.
+    met: BTreeSet<ProcessId>,
+    /// When any node or approver last answered.
+    answered_at: Millis,
+    /// The last few peers to have done so.
+    answerers: VecDeque<ProcessId>,
+    ticked_at: Option<Millis>,
+    /// When it last stopped listing a peer that had been out.
+    unlisted_at: Option<Millis>,
+    /// The peers that have been put out or let back, until the caller has told them and their ranges.
+    pub changed: BTreeSet<ProcessId>,
+}
+
+impl Alone {
+    #[inline]
+    pub fn is_out(&self, node: ProcessId) -> bool {
+        self.out.get(usize::from(node.0)) == Some(&true)
+    }
+
+    /// Whether the peer has said that it goes on without this node.
+    pub fn is_left_out_by(&self, node: ProcessId) -> bool {
+        self.pairs.get(&node).is_some_and(|pair| pair.word.has_left_you_out)
+    }
+
+    /// The listed peers in order, each with whether it is out.
+    pub fn listed(&self) -> impl Iterator<Item = (ProcessId, bool)> {
+        let listed = self.pairs.iter().filter(|(_, it)| it.listed_since.is_some() || it.is_owed_news);
+        listed.map(|(&node, pair)| (node, pair.is_out))
+    }
+
+    /// For how long every peer that is not listed has known of all that passed here.
+    pub fn calm_ms(&self, now: Millis) -> Millis {
+        self.unlisted_at.map_or(Millis::MAX, |at| now - at)
+    }
+
+    /// The peers to ping soon. One lost ping must not put a peer out, so these are the ones that are about to be. A few
+    /// others are with them, whose answers show that it is not this node that is cut off.
+    pub fn to_ping(&self) -> Vec<ProcessId> {
+        let leaving = self.pairs.iter().filter(|(_, it)| it.listed_since.is_some() && !it.is_out);
+        let others = self.answerers.iter().filter(|_| self.unheard_since().is_some());
+        leaving.map(|(node, _)| node).chain(others).copied().collect()
+    }
+
+    /// When it first listed a peer, after the last answer that it had from anyone.
+    fn unheard_since(&self) -> Option<Millis> {
+        self.pairs.values().filter_map(|pair| pair.listed_since).filter(|&at| at >= self.answered_at).min()
+    }
+
+    /// The peers that are back, and are still listed.
+    pub fn returning(&self) -> impl Iterator<Item = ProcessId> {
+        self.pairs.iter().filter(|(_, pair)| pair.is_owed_news && !pair.is_out).map(|(&node, _)| node)
+    }
+
+    /// No copy has anything left to tell this returning peer.
+    pub fn note_told(&mut self, node: ProcessId, now: Millis) {
+        self.pairs.entry(node).or_default().is_owed_news = false;
+        self.unlisted_at = Some(now);
+    }
+
+    pub fn note_ping(&mut self, node: ProcessId) {
+        self.pairs.entry(node).or_default().missed_ms.get_or_insert(0);
+    }
+
+    pub fn note_closed_link(&mut self, node: ProcessId) {
+        let pair = self.pairs.entry(node).or_default();
+        pair.closed_links = pair.closed_links.saturating_add(1);
+    }
+
+    pub fn note_approver(&mut self, now: Millis) {
+        self.answered_at = now;
+    }
+
+    pub fn note_answer(&mut self, node: ProcessId, word: Word, now: Millis) {
+        self.answered_at = now;
+        self.met.insert(node);
+        self.answerers.retain(|&other| other != node);
+        self.answerers.push_front(node);
+        self.answerers.truncate(CONTROL_PINGS);
+        let pair = self.pairs.entry(node).or_default();
+        (pair.word, pair.closed_links) = (word, 0);
+        pair.missed_ms = (word.fitness == Fitness::Unfit).then(|| pair.missed_ms.unwrap_or(0));
+        if word.fitness == Fitness::Fit {
+            self.let_back(node);
+        }
+    }
+
+    /// Forgets the nodes that have been retired. Each copy takes those for out.
+    pub fn forget(&mut self, is_retired: impl Fn(ProcessId) -> bool) {
+        self.pairs.retain(|&node, _| !is_retired(node));
+    }
+
+    pub fn tick(&mut self, Outlook { now, own, patience_ms, approvers_miss }: Outlook) {
+        let gap_ms = self.ticked_at.replace(now).map_or(Millis::MAX, |at| now - at);
+        let is_cut_off = self.unheard_since().is_some_and(|at| now - at > patience_ms / 2);
+        if gap_ms > OWN_PAUSE_MS || is_cut_off || own != Fitness::Fit {
+            self.failed_at = now;
+            self.met.clear();
+        }
+        // Time in which this node could hear no one is no evidence against a peer.
+        let ran_ms = if is_cut_off { 0 } else { gap_ms.min(OWN_PAUSE_MS) };
+        let (mut back, mut gone) = (Vec::new(), Vec::new());
+        self.pairs.retain(|_, pair| !pair.is_usual());
+        for (&node, pair) in &mut self.pairs {
+            pair.missed_ms = pair.missed_ms.map(|ms| ms + ran_ms);
+            let missed_ms = pair.missed_ms.unwrap_or(0);
+            let may_be_out_there = pair.word.has_left_you_out
+                || (now - self.failed_at < OWN_FAILURE_MS && !self.met.contains(&node));
+            // Of two nodes that are both slow, each waits for the other.
+            let sits_out = pair.word.fitness == Fitness::Slow && !may_be_out_there;
+            let is_late = pair.closed_links > 0 || missed_ms + LISTED_MS >= patience_ms;
+            if !sits_out && !is_late {
+                back.extend((pair.listed_since.is_some() && pair.missed_ms.is_none()).then_some(node));
+                continue;
+            }
+            let listed_since = *pair.listed_since.get_or_insert(now);
+            let is_silent = missed_ms >= patience_ms || (pair.closed_links > 1 && missed_ms > 0);
+            let is_confirmed = !may_be_out_there || approvers_miss(node) || missed_ms >= OWN_FAILURE_MS;
+            let may_go_on = own != Fitness::Unfit && self.answered_at > listed_since;
+            let has_leases = now - listed_since < LISTED_MS;
+            if !pair.is_out && (sits_out || (is_silent && is_confirmed)) && may_go_on && !has_leases {
+                (pair.is_out, pair.is_owed_news) = (true, true);
+                gone.push(node);
+            }
+        }
+        back.into_iter().for_each(|node| self.let_back(node));
+        gone.into_iter().for_each(|node| self.publish(node, true));
+    }
+
+    fn let_back(&mut self, node: ProcessId) {
+        let pair = self.pairs.entry(node).or_default();
+        pair.listed_since = None;
+        if std::mem::take(&mut pair.is_out) {
+            self.publish(node, false);
+        }
+    }
+
+    fn publish(&mut self, node: ProcessId, is_out: bool) {
+        let at = usize::from(node.0);
+        self.out.resize(self.out.len().max(at + 1), false);
+        self.out[at] = is_out;
+        self.changed.insert(node);
+    }
+}

@@ -1,0 +1,147 @@
+//! When a node goes on without a peer, and when it must not.
+
+use countersign_types::machine::TICK_MS;
+use countersign_types::wire::client::ClientMessage;
+use countersign_types::wire::health::HealthMessage;
+use countersign_types::{Message, Millis, Peer, ProcessId, Role};
+
+use crate::cluster::{Cluster, Sent};
+
+fn three() -> (Cluster, [ProcessId; 3]) {
+    let cluster = Cluster::new(3, 1);
+    let voters = cluster.voters();
+    (cluster, voters)
+}
+
+fn is_without(cluster: &Cluster, node: ProcessId, peer: ProcessId) -> bool {
+    cluster.node(node).unwrap().is_without(peer)
+}
+
+/// How long it is until `node` goes on without `peer`.
+#[track_caller]
+fn time_to_leave(cluster: &mut Cluster, node: ProcessId, peer: ProcessId) -> Millis {
+    let began_ms = cluster.now_ms();
+    cluster.run_until("it went on alone", |it| is_without(it, node, peer));
+    cluster.now_ms() - began_ms
+}
+
+#[track_caller]
+fn assert_stays_with(cluster: &mut Cluster, node: ProcessId, peer: ProcessId, span_ms: Millis) {
+    for _ in 0..span_ms / TICK_MS {
+        cluster.run(TICK_MS);
+        assert!(!is_without(cluster, node, peer));
+    }
+}
+
+#[test]
+fn a_node_goes_on_without_a_silent_peer_until_that_is_back() {
+    let (mut cluster, [a, b, c]) = three();
+    cluster.crash(c);
+    assert!((400..=520).contains(&time_to_leave(&mut cluster, b, c)));
+    assert!(!is_without(&cluster, b, a));
+    cluster.start(c);
+    cluster.run(300);
+    assert!(!is_without(&cluster, a, c) && !is_without(&cluster, b, c));
+}
+
+#[test]
+fn a_refused_link_spares_the_wait_for_silence_and_a_closed_one_does_not() {
+    for (closings, expected_ms) in [(1, 400..=520), (2, 200..=240)] {
+        let (mut cluster, [_, b, c]) = three();
+        cluster.crash(c);
+        (0..closings).for_each(|_| cluster.close_link(b, c));
+        let took_ms = time_to_leave(&mut cluster, b, c);
+        assert!(expected_ms.contains(&took_ms), "{took_ms} ms after {closings}");
+    }
+}
+
+#[test]
+fn no_one_elses_word_puts_out_a_peer_that_is_only_late() {
+    let (mut cluster, [a, b, c]) = three();
+    let router = Peer { id: cluster.with_role(Role::Router)[0], guest: 1 };
+    let unreached = HealthMessage::Unreached { router: router.id, node: c };
+    cluster.deliver_again(&[Sent { from: a.into(), to: c, message: unreached.into() }]);
+    cluster.deliver_again(&[Sent { from: router, to: b, message: ClientMessage::Unreachable(c).into() }]);
+    cluster.stall(&[c], 380, |it| assert!(!is_without(it, b, c)));
+    assert!(cluster.node(c).unwrap().isolation().on_probation);
+    assert_stays_with(&mut cluster, b, c, 2_000);
+}
+
+#[test]
+fn a_node_that_was_cut_off_from_all_waits_for_its_peer_though_its_leader_reaches_it_first() {
+    let (mut cluster, [a, b, c]) = three();
+    cluster.lose(move |sent| sent.touches(b));
+    assert_stays_with(&mut cluster, b, c, 8_000);
+    assert!(is_without(&cluster, c, b));
+    cluster.lose(move |sent| sent.touches(b) && !sent.touches(a));
+    assert_stays_with(&mut cluster, b, c, 3_000);
+}
+
+#[test]
+fn a_node_that_has_failed_itself_waits_for_approvers_to_miss_its_peer_or_for_five_seconds() {
+    for (is_peer_down, expected_ms) in [(true, 1_000..2_000), (false, 4_000..5_600)] {
+        for fail in [|it: &mut Cluster, node| it.restart(node), |it: &mut Cluster, _| it.paused.clear()] {
+            let (mut cluster, [_, b, c]) = three();
+            cluster.paused.insert(b);
+            time_to_leave(&mut cluster, c, b);
+            cluster.lose(move |sent| sent.touches(c) && (is_peer_down || sent.touches(b)));
+            fail(&mut cluster, b);
+            cluster.paused.clear();
+            let took_ms = time_to_leave(&mut cluster, b, c);
+            assert!(expected_ms.contains(&took_ms), "{took_ms} ms");
+        }
+    }
+}
+
+#[test]
+fn a_failure_is_forgotten_once_the_two_have_met() {
+    let (mut cluster, [_, b, c]) = three();
+    cluster.stall(&[b], 1_000, |_| {});
+    cluster.run(300);
+    cluster.crash(c);
+    assert!(time_to_leave(&mut cluster, b, c) <= 520);
+}
+
+#[test]
+fn a_node_stops_only_once_its_peers_no_longer_wait_for_it() {
+    let (mut cluster, [a, b, c]) = three();
+    cluster.begin_shutdown(c);
+    cluster.run_until("it could stop", |it| it.node(c).unwrap().can_stop());
+    assert!(is_without(&cluster, a, c) && is_without(&cluster, b, c));
+}
+
+#[test]
+fn a_slow_node_sits_out_but_two_slow_nodes_never_go_on_without_each_other() {
+    let (mut cluster, [a, b, c]) = three();
+    (0..30).for_each(|_| cluster.stall(&[c], 100, |_| {}));
+    assert!(is_without(&cluster, a, c) && is_without(&cluster, b, c));
+
+    let (mut cluster, [a, b, c]) = three();
+    for _ in 0..100 {
+        cluster.stall(&[b, c], 100, |_| {});
+        assert!(!(is_without(&cluster, b, c) && is_without(&cluster, c, b)));
+    }
+    assert!(!is_without(&cluster, b, c) && !is_without(&cluster, c, b) && !is_without(&cluster, b, a));
+}
+
+/// A lying leader can stall both followers' disks with its entries.
+#[test]
+fn two_nodes_whose_disks_have_stalled_never_go_on_without_each_other() {
+    let (mut cluster, [a, b, c]) = three();
+    cluster.slow_logs.extend([b, c]);
+    cluster.submit(0, countersign_types::command::Op::Set { key: "k".into(), value: "v".into() });
+    assert_stays_with(&mut cluster, b, c, 8_000);
+    assert!(is_without(&cluster, a, c) && !is_without(&cluster, c, b));
+}
+
+#[test]
+fn a_peer_that_cannot_record_a_start_is_not_waited_for() {
+    let (mut cluster, [_, b, c]) = three();
+    cluster.lose(move |sent| {
+        sent.touches(c) && matches!(sent.message, Message::Health(HealthMessage::NewStart(_)))
+    });
+    cluster.restart(c);
+    time_to_leave(&mut cluster, b, c);
+    cluster.heal();
+    cluster.run_until("it was back", |it| !is_without(it, b, c));
+}
