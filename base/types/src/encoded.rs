@@ -237,6 +237,12 @@ impl EncodedCommand {
         matches!(self.form, Form::Get | Form::Set | Form::Op | Form::Transaction | Form::Guarded)
     }
 
+    /// As [`Command::changes_data`], for what clients send.
+    #[inline]
+    pub fn changes_data(&self) -> bool {
+        self.writes && !matches!(self.form, Form::Snapshots | Form::SnapshotStep)
+    }
+
     /// What a `GET` gives after this `SET`.
     pub fn echo(&self) -> EncodedReply {
         EncodedReply(Buffer::of(&[&BYTES, &self[self.key.end as usize..]]))

@@ -14,7 +14,7 @@ use smallvec::SmallVec;
 use crate::command::{Command, Op, Reply, Value};
 use crate::sessions::Ticket;
 use crate::wire::client::Fingerprint;
-use crate::{Charter, Identity, ProcessId, PublicKey, codec, encoded};
+use crate::{Charter, Identity, Millis, ProcessId, PublicKey, codec, encoded};
 
 /// Beyond this size it is quicker to hash the bytes with BLAKE3 first.
 const SHORT_BYTES: usize = 1024;
@@ -171,9 +171,10 @@ impl Key {
         })
     }
 
-    /// Says that the write has not run in the range that holds `key`, and never will.
-    pub fn disclaimer(&self, session: u64, number: u64, key: &[u8]) -> Tag {
-        shortened(Purpose::Disclaimer, &(session, number, serde_bytes::Bytes::new(key)), |bytes| {
+    /// Says that the write with this session and number has not run in the range that holds `key` in the last `span_ms`,
+    /// and never will. The span is one of [`disclaimed_spans`].
+    pub fn disclaimer(&self, write: (u64, u64), key: &[u8], span_ms: Millis) -> Tag {
+        shortened(Purpose::Disclaimer, &(write, serde_bytes::Bytes::new(key), span_ms), |bytes| {
             self.mac(bytes)
         })
     }
@@ -209,6 +210,11 @@ impl Key {
         // Each kind of input has its own constant, so that equal bytes of two kinds differ.
         Fingerprint((hash ^ purpose as u128).to_le_bytes())
     }
+}
+
+/// The spans of time that a disclaimer can name, longest first. They are few, so that a router can try them all.
+pub fn disclaimed_spans() -> impl Iterator<Item = Millis> {
+    (0..Millis::BITS).map(|halvings| Millis::MAX >> halvings)
 }
 
 /// One process's keys for its peers. Each takes some 50 µs to work out.

@@ -54,6 +54,7 @@ fn respond(executor: &mut Executor, call: &Call, outcome: Outcome) {
         | Outcome::NeedsRoom(_)
         | Outcome::NotLeader(_)
         | Outcome::NeedsTag(_)
+        | Outcome::NeedsSeal
         | Outcome::NotHere => outcome,
         refusal => {
             executor.stats().refused += 1;
@@ -199,7 +200,9 @@ impl Server {
     /// Counts a call as waiting, or refuses it if there is no room for it here or in its task's `queue`.
     fn reserve(&mut self, executor: &mut Executor, call: &Call, queue: Option<Queue>) -> bool {
         let backlog = self.backlog(call.class);
-        let has_room = backlog.bytes < executor.env.options.backlog_bytes()
+        // Writes that a full backlog has refused must still be cancelled.
+        let factor = if call.cancels() { 2 } else { 1 };
+        let has_room = backlog.bytes < factor * executor.env.options.backlog_bytes()
             && queue.is_none_or(|queue| executor.env.has_room_to_read(queue));
         if has_room {
             backlog.bytes += call.weight();

@@ -13,6 +13,7 @@ use countersign_types::{Now, Outbox, ProcessId, codec};
 use crate::Router;
 use crate::leaders::Candidates;
 use crate::limits::{OPINION_BATCH_BYTES, RESEND};
+use crate::offers;
 use crate::queue::Size;
 use crate::table::{Pending, Stage};
 
@@ -92,15 +93,27 @@ impl Router {
             let (range, reply_room) = (pending.range, pending.room.bytes() as u32);
             let (map, identity, charter) = (self.chain.map(), self.chain.identity(), self.chain.charter());
             if pending.command.writes {
+                let welcome = self.leaders.welcome(range);
+                let members = self.leaders.members(map, range);
+                if offers::is_due((pending, node), members, welcome, &self.links, self.ticks) {
+                    self.counters.offers += 1;
+                } else if !std::mem::replace(&mut pending.is_sealed, true) && pending.in_doubt() {
+                    // Those were offers.
+                    pending.trouble_mut().unanswered.clear();
+                }
                 let (ticket, trouble) = (Ticket { session, number, floor }, pending.trouble());
+                let stand_in = offers::stand_in(pending, welcome);
+                let cancellation = trouble.cancellation.as_ref().map(|it| &it.command);
+                let command = cancellation.or(stand_in.as_ref()).unwrap_or(&pending.command);
+                let copies = members.0.iter().chain(&trouble.unmapped).filter(|_| pending.is_sealed);
                 let passed_over =
                     if let Wanted::AgreedWithout(node) = pending.wanted { Some(node) } else { None };
                 codec::with_buffer(|bytes| {
                     codec::encode_into(&Sealed::new(ticket, trouble.former, ()), bytes);
-                    bytes.extend_from_slice(&pending.command);
+                    bytes.extend_from_slice(command);
                     let sealable = Sealable::new(bytes);
                     self.tags.clear();
-                    for &copy in self.leaders.members(map, range).0.iter().chain(&trouble.unmapped) {
+                    for &copy in copies {
                         if let Some(key) = self.keys.with(copy, identity, charter) {
                             push_tag(&mut self.tags, copy, key.seal_shared(&sealable));
                         }

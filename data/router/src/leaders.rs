@@ -9,6 +9,7 @@ use countersign_types::{ProcessId, RangeId};
 use smallvec::SmallVec;
 
 use crate::link::Links;
+use crate::offers::Welcome;
 
 pub type Candidates = SmallVec<[ProcessId; 8]>;
 
@@ -35,6 +36,7 @@ struct Known {
     needed: u8,
     /// A follower that is not to be asked before this tick.
     passed_over: Option<(ProcessId, u32)>,
+    welcome: Welcome,
 }
 
 impl Known {
@@ -74,7 +76,11 @@ impl Leaders {
         let mut nodes = candidates(map, range);
         let passed = nodes.iter().position(|&node| Some(node) == self.guess(range)).map_or(0, |at| at + 1);
         nodes.rotate_left(passed);
-        let node = nodes.into_iter().find(|&node| is_up(node))?;
+        let at = nodes.iter().position(|&node| is_up(node));
+        if passed > 0 || at != Some(0) {
+            self.set_welcome(range, Welcome::Refused);
+        }
+        let node = nodes[at?];
         self.set(range, node);
         Some(node)
     }
@@ -136,6 +142,15 @@ impl Leaders {
 
     pub fn pass_over_second(&mut self, range: RangeId, node: ProcessId, until_tick: u32) {
         self.known(range).passed_over = Some((node, until_tick));
+    }
+
+    #[inline]
+    pub fn welcome(&mut self, range: RangeId) -> Welcome {
+        self.known(range).welcome
+    }
+
+    pub fn set_welcome(&mut self, range: RangeId, welcome: Welcome) {
+        self.known(range).welcome = welcome;
     }
 
     fn set(&mut self, range: RangeId, node: ProcessId) {

@@ -20,10 +20,12 @@
 //! Trouble that lasts is told to the nodes and
 //! approvers (`outages`, `report`).
 //!
-//! A retry keeps its number, by which nodes apply a write only once. The router remembers which attempts
-//! went unanswered, and reports a write as not done only if there are none. Only a number that is `forgotten` is ever replaced.
+//! A retry keeps its number, by which nodes apply a write only once. Only a number that is `forgotten` is ever replaced.
+//! No node's word shows that a write was not done. The router reports that only if it never sealed the write (`offers`),
+//! or the range has confirmed that it is cancelled (`cancel`).
 
 mod batches;
+mod cancel;
 mod cuts;
 mod floor;
 mod forgotten;
@@ -31,6 +33,7 @@ mod leaders;
 mod limits;
 mod link;
 mod log;
+mod offers;
 mod opinions;
 mod outages;
 mod overload;

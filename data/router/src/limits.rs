@@ -49,6 +49,17 @@ pub const BOTTLENECK_SHARE: u64 = 8;
 /// The pause before asking again a node that said it was overloaded.
 pub const REST_MS: Millis = 40;
 
+/// A sealed write that waits in a queue is looked at this often, so that there is time to cancel it.
+pub const SEALED_CHECK_MS: Millis = 100;
+/// Writes are offered before they are sealed unless a quorum of their range's voters was heard this recently. A leader
+/// takes longer to miss its followers, and logs a write until then, so that an offer would not be refused anyway.
+pub const FRESH_TICKS: u32 = ticks(300);
+/// They are also offered to a node for this long after one of its ranges was found to be down, which is longer than a
+/// client's next failure takes.
+pub const WARY_TICKS: u32 = ticks(OUTAGE_OVER_MS);
+/// But none is offered to a range for this long after its leader has asked for a seal.
+pub const WELCOME_TICKS: u32 = FRESH_TICKS;
+
 /// What a request is charged beyond its keys and values, so that bounds in bytes also bound counts.
 pub const REQUEST_OVERHEAD_BYTES: usize = 1 << 10;
 /// The charge for all unsettled requests together.

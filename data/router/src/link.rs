@@ -12,7 +12,7 @@ use countersign_types::{Millis, ProcessId};
 use crate::batches::Opinions;
 use crate::limits::*;
 use crate::queue::{Queue, Size};
-use crate::table::{Pending, Room, Stage};
+use crate::table::{Pending, Room, Stage, charge};
 
 #[derive(Default)]
 pub struct Link {
@@ -24,6 +24,9 @@ pub struct Link {
     pub opinions: Option<Opinions>,
     /// Ticks without a sign of life while one was expected.
     silent_ticks: u32,
+    /// These count down from its last sign of life, and from the last failure of one of its ranges.
+    fresh_ticks: u32,
+    pub wary_ticks: u32,
     /// While it is down: the last node that named it as a leader, and when.
     pub follower: Option<(ProcessId, Millis)>,
     /// When it was first sent a request since it last responded to any.
@@ -61,6 +64,10 @@ impl Link {
     /// Whether the first of a queue may be sent.
     pub fn has_room(&self, pending: &Pending, now_ms: Millis) -> bool {
         let (size, queue) = (pending.size, &self[pending.size]);
+        // It takes the place that its write has had.
+        if pending.is_cancelling() {
+            return true;
+        }
         if size == Size::Small || self.shared_ticks == 0 || queue.has_stood(YIELD_MS, now_ms) {
             return queue.window_bytes < self.share.of(WINDOW_BYTES);
         }
@@ -76,7 +83,8 @@ impl Link {
     /// Moves a waiting request into its window.
     pub fn send(&mut self, pending: &mut Pending, lent: usize) {
         let reply_bytes = pending.trouble().expected_reply_bytes.max(2 * self.usual_reply_bytes);
-        pending.room = Room { charged: pending.bytes + reply_bytes, lent };
+        let bytes = pending.trouble().cancellation.as_ref().map_or(pending.bytes, |it| charge(&it.command));
+        pending.room = Room { charged: bytes + reply_bytes, lent };
         self.lent_bytes += lent;
         self[pending.size].enter_window(pending.room.charged);
     }
@@ -107,13 +115,24 @@ impl Link {
         (self.down, self.is_doubted, self.silent_ticks, self.follower) = (down, false, 0, None);
     }
 
+    /// Whether it has lately shown life, to this router or by confirming a write.
+    pub fn is_fresh(&self) -> bool {
+        self.fresh_ticks > 0 && !self.down
+    }
+
+    pub fn refresh(&mut self) {
+        self.fresh_ticks = FRESH_TICKS;
+    }
+
     /// 0 while it is up.
     pub fn down_ticks(&self) -> u32 {
         if self.down { self.silent_ticks } else { 0 }
     }
 
     fn tick(&mut self, tick: u32, down_ticks: u32) -> Check {
-        self.shared_ticks = self.shared_ticks.saturating_sub(1);
+        for ticks in [&mut self.shared_ticks, &mut self.fresh_ticks, &mut self.wary_ticks] {
+            *ticks = ticks.saturating_sub(1);
+        }
         self.slowest_ms = self.slowest_ms * 63 / 64;
         self.recent_replies = self.recent_replies * 7 / 8;
         if !self.down && !self.is_doubted && !self.queues.iter().any(Queue::awaits_answers) {
@@ -174,6 +193,7 @@ impl Links {
             return;
         }
         self[node].is_doubted = false;
+        self[node].refresh();
         // A tick may fall within the briefest silence, so the first does not count.
         if let Some(ticks) = std::mem::take(&mut self[node].silent_ticks).checked_sub(1) {
             let usual = self.usual_silent_ticks;

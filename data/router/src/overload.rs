@@ -48,12 +48,21 @@ impl Router {
 }
 
 impl Link {
-    /// Whether a request has waited long enough in a crowd. A write in doubt never has, since only
-    /// an answer can spare its client an unknown outcome.
+    /// Whether a request has waited long enough in a crowd. A write in doubt never has, since it may be about to be answered.
     pub fn sheds(&self, pending: &Pending, now_ms: Millis) -> bool {
         self.is_crowded(pending.size)
             && now_ms >= pending.submitted_ms + OVERLOAD_WAIT_MS
             && !pending.in_doubt()
+            && !pending.is_cancelling()
+    }
+
+    /// Whether to stop sending a request that finds no room. Crowd or not, a sealed write does not wait for long, or
+    /// until it is too late to cancel it. It can go on waiting unsealed.
+    pub fn turns_away(&self, pending: &Pending, now_ms: Millis) -> bool {
+        let since_ms = pending.submitted_ms.max(pending.trouble().renewed_ms);
+        let is_due = now_ms + OVERLOAD_WAIT_MS >= pending.deadline_ms
+            || (now_ms >= since_ms + OVERLOAD_WAIT_MS && !pending.in_doubt());
+        self.sheds(pending, now_ms) || (is_due && pending.may_run() && !pending.is_cancelling())
     }
 
     /// What to call a lack of room here. A node that responds to nothing is stuck, and less work would not help.

@@ -7,7 +7,8 @@ use countersign_types::{Failure, Now, ProcessId, RangeId};
 
 use crate::Router;
 use crate::leaders::candidates;
-use crate::limits::{MAX_HOPS, OVERLOAD_WAIT_MS, RESEND, REST_MS};
+use crate::limits::{MAX_HOPS, RESEND, REST_MS};
+use crate::offers::Welcome;
 use crate::queue::Size;
 use crate::table::{Pending, Stage};
 
@@ -76,9 +77,13 @@ impl Router {
             }
             Outcome::Unproved => {
                 self.searches.note_unproved(range);
+                self.note_failure(range, &Failure::Unproved);
                 self.search(now, number, from);
             }
-            Outcome::NotLeader(_) | Outcome::NotHere => self.search(now, number, from),
+            Outcome::NeedsSeal if !pending.is_sealed && !pending.trouble().is_wanted_sealed => {
+                self.handle_welcome(now, from, number)
+            }
+            Outcome::NotLeader(_) | Outcome::NotHere | Outcome::NeedsSeal => self.search(now, number, from),
             Outcome::Interrupted | Outcome::Done(..) | Outcome::Claim(..) | Outcome::Opinion(_) => {
                 // No other follower has agreed in time, and the map may show that one by now.
                 if let Wanted::AgreedWithout(_) = pending.wanted {
@@ -92,8 +97,9 @@ impl Router {
                 false => self.handle_refusal(now, from, number, Outcome::Overloaded),
             },
             Outcome::Overloaded => {
-                if self.links[from].sheds(pending, now.steady_ms) {
-                    self.give_up(now, number, Failure::Overloaded);
+                self.leaders.set_welcome(range, Welcome::Refused);
+                if self.links[from].turns_away(pending, now.steady_ms) {
+                    self.refuse(now, from, number, Failure::Overloaded);
                 } else {
                     self.table.enter(number, Stage::Resting(from), now.steady_ms, REST_MS);
                 }
@@ -103,7 +109,7 @@ impl Router {
             Outcome::TagFull => self.fail(now, from, number, range, Failure::TagFull),
             Outcome::Disputed(row) => self.fail(now, from, number, range, Failure::Disputed(row)),
             Outcome::Restoring => self.fail(now, from, number, range, Failure::Restoring),
-            Outcome::Invalid(reason) => self.give_up(now, number, Failure::Invalid(reason)),
+            Outcome::Invalid(reason) => self.handle_invalid(now, from, number, reason),
             Outcome::Forgotten(through) => self.handle_forgotten(now, from, number, through, None),
             Outcome::Disclaimed(through, tags) => {
                 self.handle_forgotten(now, from, number, through, Some(&tags))
@@ -164,12 +170,13 @@ impl Router {
                 self.counters.timeouts += 1;
                 self.search(now, number, node);
             }
-            Stage::Queued(node) if !expired && !self.links[node].sheds(pending, now.steady_ms) => {
-                self.table.enter(number, Stage::Queued(node), now.steady_ms, OVERLOAD_WAIT_MS);
+            Stage::Queued(node) if !expired && !self.links[node].turns_away(pending, now.steady_ms) => {
+                let wait_ms = pending.queue_check_ms();
+                self.table.enter(number, Stage::Queued(node), now.steady_ms, wait_ms);
             }
             Stage::Resting(_) if !expired => self.dispatch(now, number, 0),
             Stage::Queued(node) | Stage::Resting(node) => {
-                self.give_up(now, number, self.links[node].lack(now.steady_ms))
+                self.refuse(now, node, number, self.links[node].lack(now.steady_ms))
             }
             Stage::Sent(_) | Stage::Parked => {
                 let failure = if self.searches.is_unproved(pending.range) {
@@ -233,15 +240,11 @@ impl Router {
         }
     }
 
-    /// Settles a request with a failure that only a leader gives. A write in doubt waits for its deadline
-    /// instead, since an answer to an earlier attempt may still spare its client an unknown outcome.
+    /// Settles a request with a failure that only a leader gives.
     fn fail(&mut self, now: Now, from: ProcessId, number: u64, range: RangeId, failure: Failure) {
-        if self.table.get_mut(number).is_some_and(|pending| pending.in_doubt()) {
-            self.table.enter(number, Stage::Resting(from), now.steady_ms, REST_MS);
-        } else {
-            self.give_up(now, number, failure);
-        }
+        self.leaders.set_welcome(range, Welcome::Refused);
         self.found_leader(now, range, from);
+        self.refuse(now, from, number, failure);
     }
 
     /// Asks again with room for the reply, and for it to grow meanwhile. The room grows with each refusal, so

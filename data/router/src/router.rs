@@ -19,7 +19,7 @@ use countersign_types::{
 use crate::cuts::CutMail;
 use crate::floor::Floor;
 use crate::leaders::Leaders;
-use crate::limits::{DEADLINE_MS, HINT_TICKS, NUMBER_TICKS, OVERLOAD_WAIT_MS, Share};
+use crate::limits::{DEADLINE_MS, HINT_TICKS, NUMBER_TICKS, Share};
 use crate::link::{Check, Links};
 use crate::log::Log;
 use crate::outages::Outages;
@@ -45,6 +45,10 @@ pub struct Counters {
     pub reads_through_log: u64,
     /// Replies that came without enough confirmations.
     pub answers_refused: u64,
+    /// Attempts of writes that went without their seals.
+    pub offers: u64,
+    /// Sealed writes that were refused, and so had to be cancelled.
+    pub cancellations: u64,
     pub timeouts: u64,
     pub nodes_lost: u64,
     pub overloaded: u64,
@@ -243,9 +247,13 @@ impl Router {
             self.backlog.push(node);
         }
         let queue = &mut link[pending.size];
-        queue.waiting.push_back((number, now.steady_ms));
+        // A cancellation has waited its turn as a write. The queue keeps the time for which it has stood.
+        match queue.waiting.front().filter(|_| pending.is_cancelling()) {
+            Some(&(_, since_ms)) => queue.waiting.push_front((number, since_ms)),
+            None => queue.waiting.push_back((number, now.steady_ms)),
+        }
         queue.held_bytes += pending.bytes;
-        let due_ms = pending.enter(Stage::Queued(node), now.steady_ms, OVERLOAD_WAIT_MS);
+        let due_ms = pending.enter(Stage::Queued(node), now.steady_ms, pending.queue_check_ms());
         self.table.set_timer(number, due_ms);
     }
 
@@ -275,9 +283,10 @@ impl Router {
     pub(crate) fn give_up(&mut self, now: Now, number: u64, failure: Failure) {
         let Some(mut pending) = self.table.remove(number).and_then(Option::take) else { return };
         self.links.release(&mut pending);
-        if pending.in_doubt() {
+        if pending.is_unsettled() {
             self.fence(number, &pending);
         }
+        self.note_failure(pending.range, &failure);
         self.fail_clients(now, &pending, failure);
     }
 
@@ -286,7 +295,7 @@ impl Router {
         if let Some(why) = self.diagnose(now, pending.range, &failure, &pending.trouble().unanswered) {
             self.outages.note_failure(pending.range, pending.submitted_ms, now.steady_ms, why);
         }
-        let failure = if pending.in_doubt() { Failure::Unknown } else { failure };
+        let failure = if pending.is_unsettled() { Failure::Unknown } else { failure };
         let commands = 1 + pending.sharers.len() as u64;
         match failure {
             Failure::Overloaded => self.counters.overloaded += commands,

@@ -43,6 +43,7 @@ impl Router {
             let Some((_, tag)) = confirmations.iter().find(|(from, _)| *from == node) else { continue };
             let Some(key) = self.keys.with(node, identity, charter) else { continue };
             if key.confirmation_encoded(self.session, number, read, &reply) == *tag {
+                self.links[node].refresh();
                 lacking -= 1
             } else {
                 spoiled = Some(node)
@@ -54,7 +55,7 @@ impl Router {
         let is_agreed = lacking == 0;
         // A mark says nothing about the data.
         if is_agreed || (command.form == Form::Watch && matches!(reply.decode(), Some(Reply::Mark(_)))) {
-            return self.succeed(now, number, leader, reply);
+            return self.settle(now, number, leader, reply);
         }
         self.counters.answers_refused += 1;
         let earlier = std::mem::replace(&mut pending.trouble_mut().spoiled, spoiled.map(|it| (leader, it)));

@@ -12,7 +12,10 @@ use countersign_types::wire::client::Wanted;
 use countersign_types::{Millis, ProcessId, RangeId, prefetch};
 use smallvec::SmallVec;
 
-use crate::limits::{HEAVY_WRITE_BYTES, REQUEST_OVERHEAD_BYTES, STRAGGLE_MS};
+use crate::cancel::Cancellation;
+use crate::limits::{
+    HEAVY_WRITE_BYTES, OVERLOAD_WAIT_MS, REQUEST_OVERHEAD_BYTES, SEALED_CHECK_MS, STRAGGLE_MS,
+};
 use crate::queue::Size;
 use crate::tally::Tally;
 
@@ -67,6 +70,8 @@ pub struct Pending {
     /// Whether any attempt has left, and when the latest did.
     pub has_left: bool,
     pub sent_ms: Millis,
+    /// It is a write that has left with its seal under its present number.
+    pub is_sealed: bool,
     /// When its present stage times out.
     due_ms: Millis,
     straggles: bool,
@@ -89,6 +94,11 @@ pub struct Trouble {
     /// The first and the last of the numbers that it has had before.
     pub former: Option<(u64, u64)>,
     pub forgotten: Option<Forgotten>,
+    /// A leader has been [offered](crate::offers) the write, and would take it.
+    pub is_wanted_sealed: bool,
+    pub cancellation: Option<Cancellation>,
+    /// When it took its present number after a cancellation, or 0.
+    pub renewed_ms: Millis,
 }
 
 /// A leader has said that the write's number is forgotten.
@@ -107,6 +117,9 @@ static NO_TROUBLE: Trouble = Trouble {
     spoiled: None,
     former: None,
     forgotten: None,
+    is_wanted_sealed: false,
+    cancellation: None,
+    renewed_ms: 0,
 };
 
 /// Against the bounds on memory.
@@ -144,6 +157,7 @@ impl Pending {
             deadline_ms,
             has_left: false,
             sent_ms: 0,
+            is_sealed: false,
             due_ms: deadline_ms,
             straggles: false,
             hops: 0,
@@ -161,12 +175,33 @@ impl Pending {
     }
 
     pub fn is_heavy_write(&self) -> bool {
-        self.bytes > HEAVY_WRITE_BYTES && self.command.writes
+        self.bytes > HEAVY_WRITE_BYTES && self.command.writes && !self.is_cancelling()
     }
 
-    /// Whether an earlier attempt may have changed something, or yet may.
+    /// Whether an earlier attempt may have changed something, or yet may, even if no node lies.
     pub fn in_doubt(&self) -> bool {
-        self.command.writes && !self.trouble().unanswered.is_empty()
+        self.is_sealed && !self.trouble().unanswered.is_empty()
+    }
+
+    /// The same if one does. A step of a snapshot changes no data, and its driver takes every failure alike.
+    pub fn may_run(&self) -> bool {
+        self.is_sealed && self.command.changes_data()
+    }
+
+    /// Whether giving it up now leaves its outcome unknown.
+    pub fn is_unsettled(&self) -> bool {
+        self.may_run() || self.in_doubt()
+    }
+
+    /// How often it is asked whether it has queued for too long. A sealed write must not miss the time to cancel it.
+    #[inline]
+    pub fn queue_check_ms(&self) -> Millis {
+        if self.is_sealed { SEALED_CHECK_MS } else { OVERLOAD_WAIT_MS }
+    }
+
+    #[inline]
+    pub fn is_cancelling(&self) -> bool {
+        self.trouble().cancellation.is_some()
     }
 
     pub fn doubt(&mut self, node: ProcessId) {

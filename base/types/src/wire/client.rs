@@ -165,7 +165,8 @@ pub struct Response {
     pub outcome: Outcome,
 }
 
-/// Apart from `Done`, `Interrupted` and `Forgotten`, an outcome says that this one attempt had no effect.
+/// Apart from `Done`, `Interrupted` and `Forgotten`, an outcome says that this one attempt had no effect. That is only the
+/// node's word, so a router goes on to [cancel](Command::Cancel) a sealed write.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Outcome {
     /// A quorum of the voters has each worked this out.
@@ -197,4 +198,6 @@ pub enum Outcome {
     Unproved,
     /// As `Forgotten`, with the followers' [disclaimers](crate::seal::Key::disclaimer). The write may take a new number.
     Disclaimed(u64, Confirmations),
+    /// The write came with no tags, as an offer, and the leader would take it.
+    NeedsSeal,
 }

@@ -72,6 +72,15 @@ impl Call {
             + self.sealed.as_ref().map_or(0, |it| it.bytes.len())
     }
 
+    /// Whether it is a write without its seal, whose router asks only whether it would be taken.
+    pub fn is_offer(&self) -> bool {
+        self.sealed.as_ref().is_some_and(|write| write.tags.is_empty())
+    }
+
+    pub fn cancels(&self) -> bool {
+        matches!(self.command, Command::Cancel { .. })
+    }
+
     /// The follower whose agreement its router does not want.
     pub fn passed_over(&self) -> Option<ProcessId> {
         if let Wanted::AgreedWithout(node) = self.wanted { Some(node) } else { None }

@@ -1,7 +1,7 @@
 //! Which writes a copy has run, among those whose replies its range has had to drop.
 //!
 //! A router gives such a write a new number only if the followers *disclaim* the old one: it has not run, and now never
-//! will. This memory is the copy's own and is not stored. A copy that lacks it disclaims nothing, and changes no result.
+//! will. This memory is the copy's own and is not stored. A disclaimer says how far back it reaches.
 
 use std::collections::BTreeSet;
 
@@ -53,11 +53,6 @@ impl ShedWrites {
         }
     }
 
-    /// For a number that the range has forgotten.
-    pub fn may_include(&self, ticket: Ticket) -> bool {
-        ticket.number < self.known_from || self.lists(ticket)
-    }
-
     /// For how long past the copy is sure not to have run a write whose number the range has forgotten.
     pub fn absent_within(&self, ticket: Ticket, now_ms: Millis) -> Option<Millis> {
         let within_ms =
@@ -79,7 +74,8 @@ fn a_write_that_it_has_no_room_to_list_may_still_have_run() {
     for number in ran.clone() {
         shed.note(ticket(number), vec![(1, (number, number))], 5);
     }
-    assert!(shed.writes.len() <= MOST_WRITES && ran.clone().all(|number| shed.may_include(ticket(number))));
-    assert!(ran.rev().take(MOST_WRITES / 4).all(|number| !shed.may_include(ticket(number + 1))));
+    let may_include = |number| shed.absent_within(ticket(number), 5) != Some(Millis::MAX);
+    assert!(shed.writes.len() <= MOST_WRITES && ran.clone().all(may_include));
+    assert!(ran.rev().take(MOST_WRITES / 4).all(|number| !may_include(number + 1)));
     assert_eq!(shed.absent_within(ticket(0), 7), Some(2));
 }

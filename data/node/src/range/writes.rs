@@ -70,10 +70,11 @@ impl Writes {
         written_at.unwrap_or(Index::MAX).min(copy.applied())
     }
 
-    /// Whether there is no room for an entry of about this size.
-    pub fn is_overloaded(&self, bytes: usize, store: &dyn Store, env: &Env) -> bool {
+    /// Whether there is no room for the call's entry, of about this size. A cancellation does not wait for the disk to
+    /// catch up, since that is what its write was refused for, and it adds nothing to the store.
+    pub fn is_overloaded(&self, call: &Call, bytes: usize, store: &dyn Store, env: &Env) -> bool {
         let (own, more) = (self.answers.bytes, memory::entry_weight(bytes, 0));
-        env.is_swamped(store) || !env.may_hold(own, more) || !env.may_log(own, more)
+        (env.is_swamped(store) && !call.cancels()) || !env.may_hold(own, more) || !env.may_log(own, more)
     }
 
     /// `is_tag_full` says that the call's tag has outgrown a range.
@@ -94,6 +95,7 @@ impl Writes {
             return Ok(Attempt::Blocked(Blocked::Cold));
         };
         let first_reply = match recall {
+            _ if call.is_offer() => None,
             Recall::Forgotten(_) => return Ok(self.ask_for_disclaimers(copy, call, store, env, out)),
             _ if ticket.number < floor => return Ok(Attempt::Answered(Outcome::Forgotten(floor - 1))),
             Recall::Applied(reply) => Some(reply),
@@ -103,7 +105,7 @@ impl Writes {
             return Ok(Attempt::Logged);
         }
         let bytes = first_reply.as_ref().map_or_else(|| kv::command_bytes(&call.command), kv::reply_bytes);
-        if self.is_overloaded(bytes, store, env) {
+        if self.is_overloaded(call, bytes, store, env) {
             return Ok(Attempt::Answered(Outcome::Overloaded));
         }
         if let Some(reply) = first_reply {
@@ -124,11 +126,14 @@ impl Writes {
         if let Some(refusal) = no_room.take_if(|_| is_disk_full || !kv::may_be_repeat(&call.command)) {
             return Ok(Attempt::Answered(refusal));
         }
+        // For a snapshot, a purge would first write out all that it deletes.
+        if matches!(call.command, Command::Purge { .. }) && is_disk_full && copy.summary.keeping.is_some() {
+            return Ok(Attempt::Answered(Outcome::DiskFull));
+        }
+        if call.is_offer() {
+            return Ok(Attempt::Answered(Outcome::NeedsSeal));
+        }
         if let Command::Purge { span } = &call.command {
-            // For a snapshot, it would first write out all that it deletes.
-            if is_disk_full && copy.summary.keeping.is_some() {
-                return Ok(Attempt::Answered(Outcome::DiskFull));
-            }
             return self.purge(copy, (call, span), store, env, out);
         }
         if lookback::is_needed(copy, call, env) {
@@ -162,7 +167,7 @@ impl Writes {
         if self.answers.redirect(call) {
             return Attempt::Logged;
         }
-        if self.is_overloaded(key.len(), store, env) {
+        if self.is_overloaded(call, key.len(), store, env) {
             return Attempt::Answered(Outcome::Overloaded);
         }
         let write =
@@ -211,11 +216,11 @@ impl Writes {
         {
             return Ok(Attempt::Answered(refusal));
         }
-        if self.is_overloaded(kv::reply_bytes(&reply), store, env) {
+        if self.is_overloaded(call, kv::reply_bytes(&reply), store, env) {
             return Ok(Attempt::Answered(Outcome::Overloaded));
         }
         if call.sealed.is_some() {
-            out.stats.writes += 1;
+            out.stats.writes += u64::from(!call.cancels());
             self.log_write(copy, call, (Decision::Run, reply, effects), env, out);
         } else {
             out.stats.reads += 1;

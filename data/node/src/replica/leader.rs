@@ -202,7 +202,7 @@ impl Leader {
             let mark = Mark { range: copy.range(), index: copy.applied() };
             return Ok(Attempt::Answered(Outcome::Done(Reply::Mark(mark), Default::default())));
         }
-        if self.writes.is_overloaded(0, *store, env) {
+        if self.writes.is_overloaded(call, 0, *store, env) {
             return Ok(Attempt::Answered(Outcome::Overloaded));
         }
         if evaluate::reads_single_keys(&call.command) {

@@ -3,9 +3,10 @@
 use std::cmp::Ordering;
 
 use countersign_kv as kv;
+use countersign_raft::Environment;
 use countersign_types::command::{Command, Reply, Route};
 use countersign_types::order::Shape;
-use countersign_types::seal::{Key, Subject, Tag};
+use countersign_types::seal::{Key, Subject, Tag, disclaimed_spans};
 use countersign_types::sessions::Ticket;
 use countersign_types::wire::client::Outcome;
 use countersign_types::wire::replica::{ForgottenWrite, Job, Summary};
@@ -42,7 +43,8 @@ pub fn refusal(copy: &State, call: &Call, env: &Env) -> Option<Outcome> {
             return Some(Outcome::Overloaded);
         }
     }
-    let untagged = others.find(|&node| write.tag_for(node).is_none()).map(Outcome::NeedsTag);
+    let untagged =
+        others.find(|&node| write.tag_for(node).is_none() && !call.is_offer()).map(Outcome::NeedsTag);
     untagged.or_else(|| (!is_rid_of(call.former, call.ticket, &copy.summary)).then_some(Outcome::Interrupted))
 }
 
@@ -156,7 +158,7 @@ pub fn confirmation(work: &Work, reply: &Reply, env: &Env) -> Option<Tag> {
     Some(env.key_with(work.sender)?.confirmation(ticket.session, ticket.number, read, reply))
 }
 
-/// For a write that this copy is sure not to have run, and never to run.
+/// For a write that this copy is sure never to run, and not to have run since its memory of such writes begins.
 pub fn disclaimer(
     copy: &State,
     &ForgottenWrite { sender, ticket, ref key }: &ForgottenWrite,
@@ -164,7 +166,8 @@ pub fn disclaimer(
 ) -> Option<Tag> {
     let is_sure = copy.holds(Route::At(key))
         && copy.summary.sessions.forgotten(ticket).is_some()
-        && !copy.shed.may_include(ticket)
         && copy.ahead.recall(ticket).is_none();
-    Some(env.key_with(sender).filter(|_| is_sure)?.disclaimer(ticket.session, ticket.number, key))
+    let within_ms = copy.shed.absent_within(ticket, env.now()).filter(|_| is_sure)?;
+    let span_ms = disclaimed_spans().find(|&span_ms| span_ms <= within_ms)?;
+    Some(env.key_with(sender)?.disclaimer((ticket.session, ticket.number), key, span_ms))
 }

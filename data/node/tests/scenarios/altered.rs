@@ -103,6 +103,7 @@ fn a_write_that_is_not_committed_confirms_no_claim_that_it_happens_to_equal() {
 /// Submits an increment, and returns its request, which has not been delivered.
 fn intercept(cluster: &mut Cluster) -> (Sent, Ticket) {
     cluster.lose(is_request);
+    cluster.wake(0);
     cluster.submit(0, increment());
     cluster.heal();
     let sent = cluster.lost.pop().unwrap();

@@ -477,6 +477,15 @@ impl Cluster {
         router
     }
 
+    /// The router hears from every node. An idle one would send its next write unsealed first, and wait for the answer.
+    pub fn wake(&mut self, router: usize) {
+        let (to, head) = (self.with_role(Role::Router)[router], self.router(router).chain().head());
+        for node in self.with_role(Role::Node) {
+            let message = ClientMessage::Responses { head, responses: Vec::new().into() }.into();
+            self.deliver(Sent { from: node.into(), to, message });
+        }
+    }
+
     pub fn submit(&mut self, router: usize, op: Op) {
         self.submit_command(router, Command::One(op));
     }

@@ -23,6 +23,7 @@ mod proofs;
 mod reads;
 mod rebuilds;
 mod refills;
+mod refusals;
 mod repairs;
 mod replies;
 mod revoked;

@@ -86,6 +86,7 @@ fn a_write_whose_answer_is_lost_before_a_merge_runs_once() {
     cluster.lose(|sent| has_note(sent, |note| matches!(note.body, Body::Consent { .. })));
     cluster.order_merge();
     cluster.lose(move |sent| sent.to == router && matches!(sent.message, Message::Client(_)));
+    cluster.wake(1);
     cluster.submit(1, Op::Write(add_one()));
     cluster.run_until("the ranges merged", |cluster| cluster.map().is_merged(UPPER));
     assert!(cluster.disk(cluster.voters()[0]).contents(Space::Data).contains_key(&bytes("y")));
@@ -225,6 +226,7 @@ fn a_write_that_crosses_a_merge_needs_no_third_voter() {
     // The router learns of the merge between its request and the answer.
     let is_answer = move |sent: &Sent| sent.to == router && matches!(sent.message, Message::Client(_));
     cluster.lose(move |sent| is_map(sent) || (is_answer(sent) && sent.from.id == leader));
+    cluster.wake(1);
     cluster.submit(1, Op::Write(add_one()));
     cluster.run_until("it was answered", |cluster| cluster.lost.iter().any(is_answer));
     let answers = Vec::from_iter(cluster.lost.iter().filter(|sent| is_answer(sent)).cloned());

@@ -237,8 +237,7 @@ fn a_forgotten_write_takes_a_new_number_beside_a_follower_that_takes_no_entries(
 
 /// The leader runs the write with one follower, and keeps it from the other. It then treats the write as new.
 #[test]
-#[should_panic(expected = "the write ran twice")]
-fn known_issue_a_forgotten_write_runs_once_on_a_follower_that_its_router_cannot_reach() {
+fn a_forgotten_write_runs_once_on_a_follower_that_its_router_cannot_reach() {
     let mut cluster = Cluster::new(3, 1);
     cluster.amend(|charter| charter.limits.dead_after_ms = DAY_MS);
     cluster.write("k");

@@ -1,9 +1,10 @@
-//! Nodes that do anything an honest node may, at random, over a network that loses and delays.
+//! Nodes that do anything an honest node may, at random, over a network that loses and delays. They also run sealed
+//! writes that they refuse.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use countersign_router::DEADLINE_MS;
-use countersign_types::command::{Command, Op};
+use countersign_types::command::{Command, Op, Reply};
 use countersign_types::machine::TICK_MS;
 use countersign_types::wire::client::Outcome;
 use countersign_types::{Failure, ProcessId};
@@ -34,7 +35,7 @@ fn run(seed: u64, busy: &Outcome, seen: &mut BTreeSet<String>) {
     let mut responses = Vec::new();
     let mut floor = 0;
 
-    let mut forgotten = Vec::new();
+    let (mut forgotten, mut cancelled) = (Vec::new(), Vec::new());
     for tick in 0..400 {
         for _ in 0..if tick < 200 { random.random_range(0..6) } else { 0 } {
             let tag = rig.router.counters().submitted;
@@ -50,11 +51,14 @@ fn run(seed: u64, busy: &Outcome, seen: &mut BTreeSet<String>) {
         }
         for batch in rig.sent() {
             floor = floor.max(batch.floor);
-            for request in batch.requests {
+            for request in &batch.requests {
                 assert!(request.number >= floor, "seed {seed}: a settled request was sent");
-                let Command::One(Op::Set { key, .. }) = &request.command else { unreachable!() };
+                let (Command::One(Op::Set { key, .. }) | Command::Cancel { key }) = &request.command else {
+                    unreachable!()
+                };
+                let is_sealed = batch.has_sealed(request.number);
                 let tag: u64 = str::from_utf8(&key[1..]).unwrap().parse().unwrap();
-                let outcome = match random.random_range(0..100) {
+                let mut outcome = match random.random_range(0..100) {
                     _ if forgotten.contains(&request.number) => disclaimed(request.number),
                     _ if random.random_bool(success) => done(OK),
                     0..1 => Outcome::Interrupted,
@@ -68,10 +72,23 @@ fn run(seed: u64, busy: &Outcome, seen: &mut BTreeSet<String>) {
                     50..70 => Outcome::NotLeader(None),
                     _ => Outcome::NotLeader(Some(ProcessId(random.random_range(0..NODES)))),
                 };
+                if !is_sealed
+                    && matches!(outcome, Outcome::Done(..) | Outcome::Forgotten(_) | Outcome::Disclaimed(..))
+                {
+                    outcome = Outcome::NeedsSeal;
+                }
                 forgotten.extend(matches!(outcome, Outcome::Disclaimed(..)).then_some(request.number));
-                if matches!(outcome, Outcome::Done(..) | Outcome::Interrupted) {
-                    let first = *applied.entry(tag).or_insert(request.number);
-                    assert_eq!(first, request.number, "seed {seed}: a write applied under two numbers");
+                let is_logged =
+                    matches!(outcome, Outcome::Done(..) | Outcome::Interrupted) || random.random_bool(0.05);
+                if is_sealed && is_logged && !forgotten.contains(&request.number) {
+                    let is_cancel = matches!(request.command, Command::Cancel { .. });
+                    cancelled.extend((is_cancel && !applied.contains_key(&tag)).then_some(request.number));
+                    if !cancelled.contains(&request.number) {
+                        let first = *applied.entry(tag).or_insert(request.number);
+                        assert_eq!(first, request.number, "seed {seed}: a write applied under two numbers");
+                    } else if let Outcome::Done(reply, _) = &mut outcome {
+                        *reply = Reply::Cancelled;
+                    }
                 }
                 let delay = if random.random_bool(0.03) { random.random_range(0..300) } else { 0 };
                 responses.push((tick + delay, batch.to, request.number, outcome));

@@ -6,6 +6,7 @@ mod large;
 mod liveness;
 mod opinions;
 mod overload;
+mod refusals;
 mod reports;
 mod retries;
 mod rig;

@@ -72,7 +72,7 @@ fn refused_for(count: usize, duration: Millis) -> Rig {
     let mut rig = Rig::new();
     (0..count).for_each(|_| _ = rig.submit(set("k")));
     while rig.now.steady_ms < duration {
-        rig.sent().iter().for_each(|batch| rig.answer(batch, &Outcome::Overloaded));
+        rig.sent().iter().for_each(|batch| rig.refuse(batch, &Outcome::Overloaded));
         rig.wait(20);
     }
     rig

@@ -82,7 +82,7 @@ fn failures_that_never_strike_one_range_twice_are_reported_too() {
 #[test]
 fn a_clients_own_mistakes_are_no_outage() {
     let mut rig = Rig::new();
-    run(&mut rig, 12_000, &[set("k")], |_, _| Some(Outcome::Invalid("too long".into())));
+    run(&mut rig, 12_000, &[set(&"k".repeat(5_000))], |_, _| Some(Outcome::Invalid("too long".into())));
     assert_eq!(causes(&rig), []);
 }
 

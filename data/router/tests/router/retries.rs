@@ -46,8 +46,9 @@ fn the_floor_waits_for_the_oldest_unsettled_request() {
 }
 
 #[test]
-fn a_write_that_every_node_refused_certainly_did_not_happen() {
+fn an_unsealed_write_that_every_node_refused_certainly_did_not_happen() {
     let mut rig = Rig::new();
+    rig.is_idle = true;
     let tag = rig.submit(set("k"));
     answer_until_deadline(&mut rig, &Outcome::NotLeader(None));
     assert_eq!(rig.results(), [(tag, Err(Failure::Unavailable))]);
@@ -196,8 +197,35 @@ fn a_follower_that_has_not_disclaimed_a_write_may_renounce_it() {
     assert!(is_renumbered(false, 1, Some(u64::MAX)) && is_renumbered(true, 1, Some(u64::MAX)));
     assert!(!is_renumbered(false, 1, None));
     // The followers have restarted, before the write was made or after.
-    assert!(is_renumbered(false, 0, Some(1_000)) && !is_renumbered(false, 1, Some(50)));
-    assert!(!is_renumbered(true, 0, Some(u64::MAX)), "followers that are behind know nothing of the others");
+    assert!(is_renumbered(false, 1, Some(1_000)) && !is_renumbered(false, 1, Some(50)));
+    for is_in_doubt in [false, true] {
+        assert!(!is_renumbered(is_in_doubt, 0, Some(u64::MAX)), "those behind know nothing of the others");
+    }
+}
+
+/// The followers have restarted, and know only what they have run since.
+#[test]
+fn a_disclaimer_must_reach_back_to_before_the_write_was_made() {
+    let is_renumbered = |is_in_doubt: bool, span_ms| {
+        let mut rig = Rig::new();
+        let (_, voters) = (rig.submit(set("k")), rig.voters("k"));
+        let (mut node, number) = rig.only_request();
+        rig.wait(200);
+        if is_in_doubt {
+            rig.respond(node, number, Outcome::Interrupted);
+            rig.wait(40);
+            node = rig.only_request().0;
+        }
+        let followers = voters.into_iter().filter(|&other| other != node);
+        let tags = followers.map(|it| rig.disclaimer_for(span_ms, it, number)).collect();
+        rig.respond(node, number, Outcome::Disclaimed(number, tags));
+        rig.results().is_empty() && rig.only_request().1 > number
+    };
+    assert!(is_renumbered(false, 511) && !is_renumbered(false, 127));
+    assert!(
+        is_renumbered(true, u64::MAX) && !is_renumbered(true, 511),
+        "no clock decides for an honest range"
+    );
 }
 
 #[test]

@@ -54,11 +54,20 @@ pub struct Batch {
     pub writes: Vec<SealedWrite>,
 }
 
+impl Batch {
+    /// Whether any copy could run its write with this number.
+    pub fn has_sealed(&self, number: u64) -> bool {
+        self.writes.iter().any(|write| write.open().unwrap().number == number && !write.tags.is_empty())
+    }
+}
+
 pub struct Rig {
     pub router: Router,
     pub now: Now,
     /// Nodes that ignore pings. The others answer at once.
     pub silent: Vec<ProcessId>,
+    /// Otherwise the router has heard from every node that is not silent whenever it is given a command.
+    pub is_idle: bool,
     pub pings: Vec<ProcessId>,
     /// Who was asked for an opinion, and of which request. These are in no batch.
     pub consulted: Vec<(ProcessId, u64)>,
@@ -113,6 +122,7 @@ impl Rig {
             router,
             now,
             silent,
+            is_idle: false,
             pings,
             consulted,
             opined: Vec::new(),
@@ -141,6 +151,11 @@ impl Rig {
 
     /// Tags count from 0.
     pub fn submit(&mut self, command: Command) -> u64 {
+        for node in (0..NODES).map(ProcessId).filter(|_| command.writes()) {
+            if !self.is_idle && !self.silent.contains(&node) {
+                self.pong_unless_down(node);
+            }
+        }
         self.router.submit(self.now, self.next_tag, command);
         self.next_tag += 1;
         self.next_tag - 1
@@ -172,9 +187,13 @@ impl Rig {
     }
 
     pub fn disclaimer(&self, node: ProcessId, number: u64) -> (ProcessId, Tag) {
+        self.disclaimer_for(Millis::MAX, node, number)
+    }
+
+    pub fn disclaimer_for(&self, span_ms: Millis, node: ProcessId, number: u64) -> (ProcessId, Tag) {
         let (ticket, command) = &self.asked[&number];
         let Route::At(key) = command.route() else { panic!("it is no write") };
-        (node, self.keys[usize::from(node.0)].disclaimer(ticket.session, number, key))
+        (node, self.keys[usize::from(node.0)].disclaimer((ticket.session, number), key, span_ms))
     }
 
     pub fn respond_all(&mut self, from: ProcessId, mut responses: Vec<Response>) {
@@ -207,9 +226,24 @@ impl Rig {
         self.respond_all(batch.to, batch.requests.iter().map(response).collect());
     }
 
+    /// As a range that refuses every write, and commits the cancellations.
+    pub fn refuse(&mut self, batch: &Batch, refusal: &Outcome) {
+        let response = |&Request { number, ref command, .. }: &Request| {
+            let is_cancel = matches!(command, Command::Cancel { .. }) && batch.has_sealed(number);
+            Response { number, outcome: if is_cancel { done(Reply::Cancelled) } else { refusal.clone() } }
+        };
+        self.respond_all(batch.to, batch.requests.iter().map(response).collect());
+    }
+
     pub fn renounce(&mut self, from: ProcessId, number: u64, within_ms: Option<Millis>) {
         let session = self.asked[&number].0.session;
         self.deliver(from, ClientMessage::Renounced { session, number, within_ms });
+    }
+
+    fn pong_unless_down(&mut self, node: ProcessId) {
+        if self.router.nodes_down().all(|down| down != node) {
+            self.pong(node, true);
+        }
     }
 
     pub fn pong(&mut self, from: ProcessId, healthy: bool) {

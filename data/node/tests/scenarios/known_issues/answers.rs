@@ -4,7 +4,7 @@ use countersign_router::Failure;
 use countersign_types::command::{Op, Reply, Value};
 use countersign_types::disk::{RunPage, Space, Store};
 use countersign_types::report::Kind;
-use countersign_types::wire::client::{ClientMessage, Outcome, Response};
+use countersign_types::wire::client::{ClientMessage, Response};
 use countersign_types::wire::raft::{Entry, Position, RaftMessage};
 use countersign_types::wire::replica::{Body, Note, ReplicaMessage};
 use countersign_types::{Message, ProcessId};
@@ -171,22 +171,4 @@ fn known_issue_a_rebuild_from_the_last_copy_loses_no_write() {
     lose_a_write_from(&mut cluster, &[]);
     rebuild(&mut cluster, &lost, survivor);
     assert_not_lost(&mut cluster, "a");
-}
-
-#[test]
-#[should_panic(expected = "a write that was refused has taken effect")]
-fn known_issue_a_write_that_a_leader_refuses_has_no_effect() {
-    let mut cluster = Cluster::new(3, 1);
-    cluster.write("a");
-    cluster.lose(|sent| matches!(sent.message, Message::Client(ClientMessage::Responses { .. })));
-    cluster.submit(0, Op::Set { key: bytes("k"), value: bytes("k") });
-    cluster.run_until("the leader answered", |it| !it.lost.is_empty());
-    let mut answer = cluster.lost.remove(0);
-    if let Message::Client(ClientMessage::Responses { responses, .. }) = &mut answer.message {
-        *responses = responses.iter().map(|it| Response { outcome: Outcome::DiskFull, ..it }).collect();
-    }
-    cluster.deliver_again(&[answer]);
-    cluster.heal();
-    assert_eq!(cluster.await_result(0), Err(Failure::DiskFull));
-    assert_ne!(read(&mut cluster, "k"), found("k"), "a write that was refused has taken effect");
 }
