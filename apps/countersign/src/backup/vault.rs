@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use futures_util::stream::BoxStream;
 use futures_util::{StreamExt, TryStreamExt};
-use object_store::aws::{AmazonS3Builder, AwsCredential};
+use object_store::aws::{AmazonS3Builder, AwsCredential, Checksum};
 use object_store::client::{HttpClient, HttpConnector, HttpError, HttpErrorKind};
 use object_store::local::LocalFileSystem;
 use object_store::prefix::PrefixStore;
@@ -247,6 +247,8 @@ impl S3 {
                 max_retries: usize::MAX,
                 retry_timeout: RETRY_FOR,
             })
+            // A bucket with Object Lock takes no upload without one.
+            .with_checksum_algorithm(Checksum::SHA256)
             .with_region(&self.region)
             .with_bucket_name(name);
         Ok(builder.build()?)

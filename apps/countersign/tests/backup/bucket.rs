@@ -1,4 +1,5 @@
 //! A bucket in memory, served on loopback as S3 would serve it. Like some stores, it ignores conditions on writes.
+//! Like a bucket with Object Lock, it takes no upload without a checksum.
 
 use std::collections::BTreeMap;
 use std::io::{self, BufRead, BufReader, Read, Write};
@@ -24,6 +25,7 @@ pub struct Request {
     body: Vec<u8>,
     /// The first byte, if it asks only for the rest of an object.
     from: Option<usize>,
+    has_checksum: bool,
 }
 
 pub struct Response {
@@ -72,6 +74,7 @@ impl Request {
             query: url.query_pairs().into_owned().collect(),
             body,
             from,
+            has_checksum: head.iter().any(|line| line.starts_with("x-amz-checksum-")),
         })
     }
 }
@@ -101,6 +104,9 @@ impl Bucket {
                 "<InitiateMultipartUploadResult><UploadId>1</UploadId></InitiateMultipartUploadResult>"
                     .into(),
             ),
+            "PUT" if !request.has_checksum => {
+                Response::new(400, "<Error><Code>InvalidRequest</Code></Error>")
+            }
             "PUT" if let Some(number) = query.get("partNumber") => {
                 objects.insert(format!("chunks/{name}/{number}"), body.clone());
                 found(String::new())
