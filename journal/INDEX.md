@@ -167,6 +167,7 @@
 - [A run that woke late rewrote a finished backup](bugs/backups/late-run-rewrites-finished-backup.md)
 - [Drops of refused snapshots kept new commands from asking any range](bugs/backups/lingering-drops-fill-window.md)
 - [`SNAPSHOT LIST` made open snapshots last several times as long](bugs/backups/listing-stretches-snapshots.md)
+- [A bucket with Object Lock refused every backup](bugs/backups/locked-bucket-refuses-backup.md)
 - [A lost range with binary bounds could not be restored](bugs/backups/lost-binary-range-unrestorable.md)
 - [A range that lost every copy could never be restored](bugs/backups/lost-range-ends-backups.md)
 - [A merge during a backup let the upper range's ids expire](bugs/backups/merge-during-backup-drops-ids.md)
@@ -411,6 +412,7 @@
 - [Submitting a split again failed while it was under way](bugs/operators/split-not-repeatable.md)
 - [Errors quoted secrets](bugs/operators/tls-key-in-log.md)
 - [`draft` and `disputes` went on with one approver's word](bugs/operators/unconfirmed-charter.md)
+- [Under the shipped unit, journald dropped most of a busy router's access log](bugs/operators/unit-drops-access-log.md)
 - [An upgrade beside a down approver could not be signed](bugs/operators/upgrade-advises-retiring-approver.md)
 - [`draft upgrade` advised retiring the last coordinator](bugs/operators/upgrade-advises-retiring-last-coordinator.md)
 - [`draft vouch` did not wait for approvers that were starting](bugs/operators/vouch-beats-starting-approvers.md)

@@ -31,6 +31,13 @@ fn each_unit_has_its_own_user_restarts_for_ever_and_gives_options_that_exist() {
     }
 }
 
+/// By journald.conf(5), a service's lines past 10,000 in 30 s are dropped, and the service is not told.
+#[test]
+fn the_routers_unit_keeps_every_line_of_the_access_log() {
+    let unit = fs::read_to_string(checkout().join("deploy/systemd/countersign-router@.service")).unwrap();
+    assert!(unit.lines().any(|line| line == "LogRateLimitIntervalSec=0"));
+}
+
 /// A release build takes minutes, so this ends it at the first library, and reads how that was to be compiled.
 #[test]
 #[ignore = "needs the crate registry; .ci/run runs it"]
