@@ -3,6 +3,7 @@
 
 mod forks;
 mod image;
+mod one_history;
 mod writes;
 
 use std::fmt::Debug;
