@@ -64,6 +64,8 @@ pub enum Mode {
     Fuzz,
     /// One storage node lies, in place of the storms.
     Liar,
+    /// It also shows different nodes different logs, and lies in votes and promises, while one other node at a time fails.
+    Forks,
     /// Only crashes, power losses, pauses, partitions and outages of hours, with no operator. Ranges must serve in time.
     Outages,
     /// As the first, but disks also lose writes while other copies are silent for long.
@@ -89,7 +91,7 @@ impl std::fmt::Display for Failure {
 pub fn run(seed: u64, mode: Mode, tracer: Option<Tracer<'_>>) -> Result<Tally, Failure> {
     let mut world = World::new(seed, mode, tracer);
     let verdict = catch_unwind(AssertUnwindSafe(|| {
-        if mode == Mode::Liar {
+        if matches!(mode, Mode::Liar | Mode::Forks) {
             world.scenario.lying_node =
                 Some(scenario::pick(&mut world.random, &world.scenario.with_role(Role::Node)));
         }

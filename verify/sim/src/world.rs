@@ -200,6 +200,9 @@ impl<'a> World<'a> {
             match event {
                 Event::Arrival { from, to, message, keys } => self.arrive(from, to, message, keys)?,
                 Event::Local { id, life, work } if self.is_in_life(id, life) => self.work(id, work)?,
+                Event::Local { id, life, work } if self.is_second_twin(id, life) => {
+                    self.as_second_twin(|world| world.work(id, work))?
+                }
                 Event::Local { .. } => {}
                 Event::Client(client) => self.act_as_client(client)?,
                 Event::Operator => self.act_as_operator(),
@@ -276,7 +279,7 @@ impl<'a> World<'a> {
                 self.garble(from, to.id, &message)?;
             }
             self.note_arrival(from.id, to.id);
-            return self.feed(to.id, Input::Message(from, message));
+            return self.receive(from, to.id, message);
         } else if receiver.refuses {
             self.schedule_within(self.scenario.latency, from.id, Work::LinkDown(to));
         }
@@ -356,6 +359,9 @@ impl<'a> World<'a> {
             _ => self.collect_results(id)?,
         }
         self.check_copies(id).or_else(|why| self.judge(why))?;
+        if self.has_strayed(id) {
+            return Ok(());
+        }
         self.check_soundness(id).and_then(|()| self.check_transfers(id)).or_else(|why| self.judge(why))
     }
 
@@ -418,8 +424,12 @@ impl<'a> World<'a> {
         if self.process(id).program.is_some() || self.harm.lost.contains(&id) || awaits_key {
             return Ok(());
         }
-        self.trace(format_args!("* start: {}", id.0));
         let start = self.credentials(id);
+        self.start_with(id, start)
+    }
+
+    pub fn start_with(&mut self, id: ProcessId, start: Start) -> Verdict {
+        self.trace(format_args!("* start: {}", id.0));
         let process = &mut self.processes[usize::from(id.0)];
         process.steady_origin_ms = self.random.random_range(0..1_000_000);
         if process.open(start.clone(), self.scenario.options, self.time).is_err() {

@@ -10,8 +10,8 @@ use countersign_types::wire::replica::{Action, Body, Note};
 use countersign_types::{CopyId, ProcessId, RangeId, Role, Span, Version};
 
 use super::Log;
-use crate::Verdict;
 use crate::world::World;
+use crate::{Mode, Verdict};
 
 /// The most steps that one order takes, and the most if it changes which voter is to leave.
 const MAX_STEPS: Version = 3;
@@ -149,8 +149,8 @@ impl History {
         Ok(true)
     }
 
-    /// Returns whether the copy has just become leader.
-    fn check_raft(&mut self, view: &CopyView<'_>, life: u32) -> Verdict<bool> {
+    /// Returns whether the copy has just become leader. A liar's votes can elect any copy, and two in one term.
+    fn check_raft(&mut self, view: &CopyView<'_>, life: u32, are_votes_false: bool) -> Verdict<bool> {
         let CopyView { applied, term, last, .. } = *view;
         let known = *self.committed.entry(applied.index).or_insert(applied.term);
         ensure!(known == applied.term, "two entries were committed at one index: term {known} and {view:?}");
@@ -160,12 +160,15 @@ impl History {
             return Ok(false);
         }
         if let Some(&leader) = self.leaders.get(&term) {
-            ensure!(leader == (view.copy, life), "a term has two leaders: {leader:?} and {view:?}");
+            ensure!(
+                are_votes_false || leader == (view.copy, life),
+                "a term has two leaders: {leader:?} and {view:?}"
+            );
             return Ok(false);
         }
         self.leaders.insert(term, (view.copy, life));
         let owed = self.committed_by.range(..term).map(|(_, position)| position.index).max().unwrap_or(0);
-        ensure!(last.index > owed, "a new leader lacks committed entry {owed}: {view:?}");
+        ensure!(are_votes_false || last.index > owed, "a new leader lacks committed entry {owed}: {view:?}");
         Ok(true)
     }
 }
@@ -202,6 +205,7 @@ impl World<'_> {
     pub fn check_copies(&mut self, id: ProcessId) -> Verdict {
         let process = &self.processes[usize::from(id.0)];
         let Some(node) = process.node() else { return Ok(()) };
+        let has_strayed = self.has_strayed(id);
         let glances = self.ranges.glances.entry(id).or_default();
         glances.truncate(node.copies().count());
         let (mut news, mut shapes) = (Vec::new(), Vec::new());
@@ -218,6 +222,9 @@ impl World<'_> {
                 let reached = history.reached.entry(view.copy).or_default();
                 *reached = glance.version.max(*reached);
             }
+            if has_strayed {
+                continue;
+            }
             if history.check_shape(&self.log, view.shape)? {
                 news.push((
                     if view.shape.is_frozen { "ranges frozen" } else { "memberships" },
@@ -225,7 +232,7 @@ impl World<'_> {
                 ));
                 shapes.push(view.shape.clone());
             }
-            if history.check_raft(&view, process.life)? {
+            if history.check_raft(&view, process.life, self.mode == Mode::Forks)? {
                 news.push(("elections won", format!("node {} {glance:?}", id.0)));
             }
             if view.ready && before.is_some_and(|before| before.range == glance.range && !before.ready) {

@@ -5,6 +5,7 @@
 //! too, so while a disk is still recovering, storms are shorter than that.
 
 mod alterations;
+mod beside_a_liar;
 mod forgetting;
 mod isolation;
 mod mix_ups;

@@ -285,7 +285,7 @@ impl World<'_> {
         self.clear_away(id, true)
     }
 
-    pub(super) fn relieve(&mut self, id: ProcessId) -> Verdict {
+    pub fn relieve(&mut self, id: ProcessId) -> Verdict {
         if self.harm.stopping.extract_if(.., |node| *node == id).count() > 0 {
             self.stop_cleanly(id)?;
         }

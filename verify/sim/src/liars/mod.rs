@@ -5,8 +5,10 @@
 
 mod approver;
 mod coordinator;
+mod elections;
 mod garble;
 mod node;
+mod twins;
 
 use countersign_types::block::Block;
 use countersign_types::report::Report;
@@ -21,6 +23,11 @@ use crate::{MS, Micros, SECOND, Verdict};
 #[derive(Default)]
 pub struct Lies {
     node: node::NodeLies,
+    twins: Option<twins::Twins>,
+    twins_begun: u32,
+    envelopes: elections::Envelopes,
+    /// The lying node may have strayed from the history, so nothing that its program believes is evidence.
+    has_strayed: bool,
     batches: Vec<Bytes>,
     proposals: Vec<std::sync::Arc<Block>>,
 }
@@ -28,6 +35,10 @@ pub struct Lies {
 const REPORTED_WITHIN: Micros = 10 * SECOND;
 
 impl World<'_> {
+    pub fn has_strayed(&self, id: ProcessId) -> bool {
+        self.lies.has_strayed && self.scenario.lying_node == Some(id)
+    }
+
     /// Waits for an honest approver to show the operator such a report against the liar.
     fn expect_report(&mut self, what: &str, liar: ProcessId, is_it: impl Fn(&Report) -> bool) -> Verdict {
         let is_shown = |world: &Self| {

@@ -1,18 +1,19 @@
 //! A storage node whose key an attacker holds, and which the operator retires in the end.
 //!
 //! It runs the honest program. The attacker changes that program's data, memory and clock, feeds it requests that no
-//! router sent, and rewrites what it says. It tells every lie that the threat model says a range withstands, so it
-//! shows no two followers different logs, and refuses no write that it goes on to log. No other node fails meanwhile.
+//! router sent, and rewrites what it says. In [`Mode::Forks`] it also runs [twins](super::twins) and lies in
+//! [elections](super::elections), and another node may fail meanwhile.
 
 use countersign_types::command::{Command, Op, Reply, Value, Write};
 use countersign_types::seal::Tag;
 use countersign_types::sessions::Sessions;
 use countersign_types::wire::client::{ClientMessage, Outcome, Response};
+use countersign_types::wire::health::{Fitness, HealthMessage};
 use countersign_types::wire::image::{ImageNote, Manifest, Offer};
 use countersign_types::wire::raft::{Position, RaftMessage, Slice};
 use countersign_types::wire::replica::{Body, Matched, Note, ReplicaMessage, spell_confirmation};
 use countersign_types::wire::write::{Sealed, push_tag};
-use countersign_types::{Bytes, Hash, Message, Peer, ProcessId, RangeId, Role, Span, codec};
+use countersign_types::{Bytes, Hash, Message, Millis, Peer, ProcessId, RangeId, Role, Span, codec};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
@@ -21,14 +22,14 @@ use crate::process::{Input, Program};
 use crate::scenario::pick;
 use crate::workload::{self, LETTERS};
 use crate::world::World;
-use crate::{MS, SECOND, Verdict};
+use crate::{MS, Mode, SECOND, Verdict};
 
 const REMEMBERED_REQUESTS: usize = 64;
 /// More than the life of an id.
 const JUMP_MS: u64 = 4 * 86_400 * SECOND;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Lie {
+pub enum Lie {
     ForgedWrite,
     /// It forgets its sessions, and is sent old requests again.
     Replay,
@@ -43,6 +44,15 @@ enum Lie {
     ClockJump,
     /// Its messages are dropped, repeated and held up.
     Disorder,
+    Twins,
+    /// It votes for anyone, claims the best log, and sets off elections.
+    FalseVote,
+    /// It tells a copy that has restarted that its own log is empty.
+    Denial,
+    /// It refuses writes that it has run, and repeats its refusals.
+    FalseRefusal,
+    /// It hides from routers whom it has left out, and tells its peers that it sits out or has left them out.
+    FalseHealth,
 }
 
 #[derive(Default)]
@@ -72,21 +82,57 @@ impl World<'_> {
         // A node that has just started counts as a second failure.
         self.run_for(self.scenario.dead_after() + SECOND)?;
         self.harm.storming = true;
+        let (forks, mut victim) = (self.mode == Mode::Forks, None);
         for _ in 0..self.random.random_range(2..=4) {
-            self.lies.node.tells = all.into_iter().filter(|_| self.random.random_ratio(1, 3)).collect();
+            if forks {
+                self.lies.node.tells.clear();
+                victim = self.next_victim(victim)?;
+            }
+            // Most of the plain lies stop a range, which then has no writes to lose.
+            let one_in = if forks { 12 } else { 3 };
+            self.lies.node.tells = all.into_iter().filter(|_| self.random.random_ratio(1, one_in)).collect();
             self.lies.node.percent = pick(&mut self.random, &[3, 20, 100]);
+            if forks {
+                self.begin_forking(liar)?;
+            }
             for _ in 0..self.random.random_range(5..30) {
                 if self.random.random_ratio(1, 8) {
                     self.decide();
                 }
                 self.note_altered(liar, &Span::default());
                 self.scheme(liar)?;
+                if let Some(victim) = victim.filter(|_| self.random.random_ratio(1, 3)) {
+                    self.trouble_victim(victim)?;
+                }
                 let gap = self.random.random_range(0..300 * MS);
                 self.run_for(gap)?;
             }
+            self.end_twins();
         }
+        victim.into_iter().try_for_each(|victim| self.relieve(victim))?;
         (self.lies.node.tells, self.harm.storming, self.network) = (Vec::new(), false, Network::default());
-        self.retire(liar)
+        self.retire(liar)?;
+        // If it is still there, it has an empty disk and the honest program.
+        self.lies.has_strayed = false;
+        Ok(())
+    }
+
+    fn begin_forking(&mut self, liar: ProcessId) -> Verdict {
+        use Lie::*;
+        let more = [Twins, FalseVote, Denial, FalseRefusal, FalseHealth]
+            .into_iter()
+            .filter(|_| self.random.random_ratio(3, 5));
+        self.lies.node.tells.extend(more);
+        self.lies.has_strayed = true;
+        self.note_altered(liar, &Span::default());
+        if self.lies.node.tells.contains(&Twins) {
+            self.begin_twins(liar)?;
+            // Both must recover, and should be handed some ranges to lead.
+            let together = self.random.random_range(100 * MS..3 * SECOND);
+            self.run_for(together)?;
+            self.divide_between_twins();
+        }
+        Ok(())
     }
 
     /// What the attacker does unprompted.
@@ -127,6 +173,16 @@ impl World<'_> {
                 self.change_sessions(liar, |sessions| *sessions = Sessions::default());
                 self.deceive(liar, router, requests)
             }
+            (Some(Lie::Twins), _) => {
+                if self.random.random_ratio(1, 4) {
+                    self.divide_between_twins();
+                }
+                Ok(())
+            }
+            (Some(Lie::FalseVote), _) => {
+                self.incite_an_election(liar);
+                Ok(())
+            }
             (Some(Lie::FalseData), _) => {
                 self.alter_row(liar, &Span::default());
                 Ok(())
@@ -154,6 +210,9 @@ impl World<'_> {
     }
 
     pub(super) fn overhear_as_node(&mut self, from: ProcessId, to: Peer, message: &Message) {
+        if self.has_strayed(to.id) {
+            self.overhear_candidates(from, to.id, message);
+        }
         if let Message::Client(requests @ (ClientMessage::Requests { .. } | ClientMessage::Writes { .. })) =
             message
             && self.scenario.lying_node == Some(to.id)
@@ -164,14 +223,37 @@ impl World<'_> {
         }
     }
 
-    fn tells(&mut self, lie: Lie, what: &'static str) -> bool {
+    pub(super) fn tells(&mut self, lie: Lie, what: &'static str) -> bool {
         let tells =
             self.lies.node.tells.contains(&lie) && self.random.random_ratio(self.lies.node.percent, 100);
         self.tally.add(what, tells.into());
         tells
     }
 
+    /// For a lie that would stop every range if it were told each time.
+    fn tells_seldom(&mut self, lie: Lie, what: &'static str) -> bool {
+        self.lies.node.tells.contains(&lie) && self.random.random_ratio(1, 4) && self.tells(lie, what)
+    }
+
+    fn twist_health(&mut self, mut message: HealthMessage) -> HealthMessage {
+        match &mut message {
+            HealthMessage::Lease { lease, .. } if self.lies.node.tells.contains(&Lie::FalseHealth) => {
+                self.tally.add("lie: false lease", (!lease.listed.is_empty()).into());
+                (lease.listed, lease.calm_ms) = (Vec::new(), Millis::MAX);
+            }
+            HealthMessage::Pong { word, .. } if self.tells_seldom(Lie::FalseHealth, "lie: false health") => {
+                word.fitness = pick(&mut self.random, &[Fitness::Fit, Fitness::Slow, Fitness::Unfit]);
+                word.has_left_you_out = self.random.random();
+            }
+            _ => {}
+        }
+        message
+    }
+
     pub(super) fn twist_as_node(&mut self, liar: ProcessId, to: Peer, message: Message) -> Option<Message> {
+        if !self.is_on_its_side(to.id) {
+            return None;
+        }
         let message: Message = match message {
             Message::Client(ClientMessage::Responses { head, responses }) => {
                 let responses =
@@ -179,6 +261,7 @@ impl World<'_> {
                 ClientMessage::Responses { head, responses }.into()
             }
             Message::Replica(ReplicaMessage::Notes { head, starts, notes }) => {
+                self.keep_envelope(to.id, head, starts);
                 let notes = notes.iter().flat_map(|note| self.twist_note(note)).collect();
                 ReplicaMessage::Notes { head, starts, notes }.into()
             }
@@ -188,13 +271,14 @@ impl World<'_> {
                 piece.items.clear();
                 ReplicaMessage::Piece(piece).into()
             }
+            Message::Health(message) => self.twist_health(message).into(),
             other => other,
         };
         if !self.random.random_ratio(1, 4) || !self.tells(Lie::Disorder, "lie: disorder") {
             return Some(message);
         }
-        // A refusal that came twice could answer another attempt, which is not a lie that a router withstands.
-        for _ in 0..self.random.random_range(0..3) * usize::from(to.guest == 0) {
+        let repeats = to.guest == 0 || self.lies.node.tells.contains(&Lie::FalseRefusal);
+        for _ in 0..self.random.random_range(0..3) * usize::from(repeats) {
             let (delay, from) = (self.random.random_range(0..2 * SECOND), liar.into());
             self.deliver(delay, from, to, message.clone());
         }
@@ -215,6 +299,12 @@ impl World<'_> {
             {
                 self.change_sessions(liar, |sessions| sessions.forget(&sessions.ceilings()));
                 Outcome::Disclaimed(number, confirmations)
+            }
+            Outcome::Done(..) if self.tells_seldom(Lie::FalseRefusal, "lie: false refusal") => {
+                use Outcome::*;
+                let refusals =
+                    [NotLeader(None), NotHere, Overloaded, DiskFull, TagFull, Restoring, Unproved, NeedsSeal];
+                pick(&mut self.random, &refusals)
             }
             Outcome::Done(reply, mut confirmations) if self.tells(Lie::FalseAnswer, "lie: false answer") => {
                 confirmations.retain(|_| self.random.random());
@@ -285,6 +375,7 @@ impl World<'_> {
                 digest.hash = Hash(self.random.random());
                 vec![Body::Digest(digest)]
             }
+            Body::Raft(message) => vec![Body::Raft(self.twist_raft(&note, message))],
             honest => vec![honest],
         };
         bodies.into_iter().map(|body| Note { body, ..note.clone() }).collect()
