@@ -113,7 +113,7 @@ fn a_liar_and_one_failure_at_a_time_lose_no_write_and_make_no_read_old() {
 
 #[test]
 fn each_guard_of_writes_is_needed() {
-    let writes = Bounds { has_reads: false, writes: 1, ..LIAR };
+    let writes = Bounds { has_reads: false, ..LIAR };
     let against_forks = [
         PassingNeedsTheThird,
         PromisesNameTheHash,
@@ -129,10 +129,14 @@ fn each_guard_of_writes_is_needed() {
         NothingBeforeAMeeting,
     ];
     needs(writes, ONE_HISTORY, &against_forks);
-    let against_loss =
-        [PassingNeedsOwnSync, WhatPassedIsKept, MeetingsRestoreWhatPassed, NoDropBeforeAMeeting];
+    let against_loss = [
+        PassingNeedsOwnSync,
+        WhatPassedIsKept,
+        NotesGoOnlyForward,
+        MeetingsRestoreWhatPassed,
+        NoDropBeforeAMeeting,
+    ];
     needs(writes, NONE_LOST, &against_loss);
-    needs(Bounds { writes: 2, ..writes }, NONE_LOST, &[NotesGoOnlyForward]);
 }
 
 #[test]
