@@ -151,16 +151,31 @@ impl Env {
     pub fn is_absent(&self, node: ProcessId) -> bool {
         let has_stayed_full = |since| self.now() - since >= self.limits().dead_after_ms;
         // Operators have given such a disk up, and its drain needs images.
-        let is_draining =
-            || self.chain.charter().member(node).is_some_and(|it| it.standing == Standing::Draining);
         let has_failed = self.peers.full_since(node).is_some_and(has_stayed_full)
             || (self.peers.has_no_room_to_log(node)
                 && self.silent_for(node) >= UNDO_AFTER_MS
-                && is_draining());
+                && self.is_draining(node));
         let is_lost = (self.is_dead(node) && !self.hears(node))
             || self.role(node) != Some(Role::Node)
             || self.silent_for(node) >= self.limits().dead_after_ms;
         node != self.me && (is_lost || has_failed)
+    }
+
+    /// The same, but never on this node's own silence alone: a voter that is only cut off from here still has its copy.
+    /// Three approvers' testimony counts like a death, so that no coordinator and no limit on deaths can hold this up.
+    pub fn is_lost_as_source(&self, node: ProcessId) -> bool {
+        let map = self.chain.map();
+        let is_given_up = self.peers.has_no_room_to_log(node) && self.is_draining(node);
+        self.is_absent(node)
+            && (self.hears(node)
+                || self.role(node).is_none()
+                || is_given_up
+                || map.is_dead(node)
+                || map.is_silent(node))
+    }
+
+    fn is_draining(&self, node: ProcessId) -> bool {
+        self.chain.charter().member(node).is_some_and(|it| it.standing == Standing::Draining)
     }
 
     pub fn silent_for(&self, node: ProcessId) -> Millis {

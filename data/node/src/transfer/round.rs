@@ -47,6 +47,11 @@ fn others(copy: &State, env: &Env) -> Voters {
     seats
 }
 
+/// Whether a round does without this voter. A check replaces no data, so there this node's own silence is enough.
+fn does_without(seat: &Seat, is_check: bool, env: &Env) -> bool {
+    if is_check { env.is_absent(seat.node) } else { env.is_lost_as_source(seat.node) }
+}
+
 impl Round {
     /// How many of the copies that it would ask can be heard.
     pub fn heard(copy: &State, env: &Env) -> usize {
@@ -56,7 +61,7 @@ impl Round {
     /// Whether enough voters can be heard. Otherwise those that can would hash their data for nothing.
     pub fn could_succeed(copy: &State, is_check: bool, env: &Env) -> bool {
         let is_awaited =
-            |seat: &Seat| seat.node != env.me && !env.hears(seat.node) && !env.is_absent(seat.node);
+            |seat: &Seat| seat.node != env.me && !env.hears(seat.node) && !does_without(seat, is_check, env);
         match Self::heard(copy, env) {
             0 => false,
             1 if is_check && (copy.is_checked() || !copy.is_accused()) => copy.is_checked(),
@@ -152,7 +157,7 @@ impl Round {
             let is_coming = matches!(offer, Offer::Waiting | Offer::Hashing) && !self.is_late(env);
             // One that is back from a long absence may answer this round before it answers a ping.
             let has_answered = self.answers.iter().any(|(other, answer)| other == seat && answer.is_some());
-            let is_here = !env.is_absent(seat.node) || (has_answered && is_coming);
+            let is_here = !does_without(seat, self.hold.is_check, env) || (has_answered && is_coming);
             Word { offer, is_awaited: (voters.contains(seat) || is_coming) && is_here }
         };
         self.answers.iter().map(|(seat, _)| seat).chain(unasked).map(word).collect()
@@ -173,7 +178,7 @@ impl Round {
             // A move's destination that has lost its disk cannot know whether it had come to vote.
             may_have_lost_entries: has_lost
                 && (voters.contains(&copy.raft.me()) || env.starts.is_fenced(copy.range())),
-            has_lost_a_voter: voters.iter().any(|seat| env.is_absent(seat.node)),
+            has_lost_a_voter: voters.iter().any(|seat| env.is_lost_as_source(seat.node)),
             is_permitted: self
                 .manifests()
                 .any(|(seat, _)| Some(seat) == permitted || self.begins_rebuild(copy, seat, env)),

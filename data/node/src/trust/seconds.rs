@@ -102,13 +102,13 @@ impl Wait {
     /// Whether operators should be asked. A voter that is silent may yet bring the entry, until it is given up.
     fn is_stranded(&self, copy: &State, env: &Env) -> bool {
         let voters = copy.latest().voters.iter().map(|seat| seat.node);
-        let others =
-            voters.filter(|&node| ![env.me, self.holder.node].contains(&node) && !env.is_absent(node));
+        let others = voters
+            .filter(|&node| ![env.me, self.holder.node].contains(&node) && !env.is_lost_as_source(node));
         let patience_ms = match others.map(|node| env.hears(node)).min() {
             _ if self.is_spurned && copy.raft.is_unproved() => SECOND_MS,
             None => SECOND_MS,
             Some(true) => LEAST_PATIENCE_MS,
-            Some(false) => env.learner_patience_ms(),
+            Some(false) => return false,
         };
         env.hears(self.holder.node) && env.now() - self.since >= patience_ms
     }

@@ -66,29 +66,43 @@ fn a_copy_that_starts_does_not_wait_for_a_log_or_for_voters_that_a_retired_node_
 }
 
 /// The liar gives an entry to one follower alone, and has taken the other's tag out of it.
+fn with_spoiled_entry(names_charter: u32) -> (Cluster, [ProcessId; 3]) {
+    let mut cluster = Cluster::new(4, 1);
+    let voters @ [liar, holder, other] = cluster.voters();
+    cluster.write("k");
+    cluster.run(3_000);
+    let is_entry = move |sent: &Sent| is_notes(sent, liar, &[holder, other]);
+    cluster.lose(is_entry);
+    cluster.submit(1, Op::Set { key: bytes("spoiled"), value: bytes("") });
+    let spoil = |(index, entry): (u64, Entry)| {
+        let Ok(Action::Sealed(mut logged)) = <Action>::from_payload(&entry.payload) else { return entry };
+        let (tag, mut tags) = (logged.write.tag_for(holder).unwrap(), Vec::new());
+        push_tag(&mut tags, holder, tag);
+        (logged.write.charter, logged.write.tags) = (names_charter, tags.into());
+        Entry::new(Position { term: entry.term, index }, <Action>::Sealed(logged).to_payload().into())
+    };
+    lie(&mut cluster, is_entry, |body| {
+        if let Body::Raft(RaftMessage::Append(slice)) = body {
+            slice.entries = (slice.after.index + 1..).zip(slice.entries.iter()).map(spoil).collect();
+        }
+    });
+    assert!(cluster.copy(holder, FIRST).unwrap().last > cluster.copy(other, FIRST).unwrap().last);
+    (cluster, voters)
+}
+
+/// It runs on, and is only cut off from the follower that cannot check the entry.
+#[test]
+fn operators_are_not_asked_about_an_entry_that_a_live_voter_could_second() {
+    let (mut cluster, [leader, _, other]) = with_spoiled_entry(0);
+    cluster.lose(move |sent| sent.touches(leader) && sent.touches(other));
+    cluster.run(60_000);
+    assert_eq!(cluster.tickets(), []);
+}
+
 #[test]
 fn a_follower_gets_past_an_entry_that_a_retired_node_has_spoiled_for_it() {
     for names_charter in [0, u32::MAX] {
-        let mut cluster = Cluster::new(4, 1);
-        let [liar, holder, other] = cluster.voters();
-        cluster.write("k");
-        cluster.run(3_000);
-        let is_entry = move |sent: &Sent| is_notes(sent, liar, &[holder, other]);
-        cluster.lose(is_entry);
-        cluster.submit(1, Op::Set { key: bytes("spoiled"), value: bytes("") });
-        let spoil = |(index, entry): (u64, Entry)| {
-            let Ok(Action::Sealed(mut logged)) = <Action>::from_payload(&entry.payload) else { return entry };
-            let (tag, mut tags) = (logged.write.tag_for(holder).unwrap(), Vec::new());
-            push_tag(&mut tags, holder, tag);
-            (logged.write.charter, logged.write.tags) = (names_charter, tags.into());
-            Entry::new(Position { term: entry.term, index }, <Action>::Sealed(logged).to_payload().into())
-        };
-        lie(&mut cluster, is_entry, |body| {
-            if let Body::Raft(RaftMessage::Append(slice)) = body {
-                slice.entries = (slice.after.index + 1..).zip(slice.entries.iter()).map(spoil).collect();
-            }
-        });
-        assert!(cluster.copy(holder, FIRST).unwrap().last > cluster.copy(other, FIRST).unwrap().last);
+        let (mut cluster, [liar, _, other]) = with_spoiled_entry(names_charter);
         retire(&mut cluster, liar);
         cluster.sign_for_single_sources(&[other]);
         cluster.write("b");

@@ -68,6 +68,32 @@ fn no_length_of_silence_lets_one_copy_be_served() {
     assert!(!cluster.reported.contains(&Kind::SingleSource));
 }
 
+/// The laggard cannot tell this cut from the second voter's death, but the approvers can.
+#[test]
+fn a_voter_that_only_the_laggard_cannot_hear_is_still_a_second_source() {
+    let (mut cluster, [_, second, behind]) = with_one_source();
+    cluster.lose(move |sent| sent.touches(second) && sent.touches(behind));
+    cluster.run(10 * DEAD_AFTER_MS);
+    assert_eq!(cluster.tickets(), [], "operators were asked to sign for one source");
+    cluster.write("the other two serve");
+
+    cluster.crash(second);
+    cluster.sign_for_single_sources(&[behind]);
+    assert_serves(&mut cluster);
+}
+
+#[test]
+fn a_signature_admits_no_single_source_once_the_second_has_come_back() {
+    let (mut cluster, [_, second, behind]) = with_one_source();
+    cluster.run_until("it waited for operators", |it| !it.tickets().is_empty());
+    let tickets = cluster.tickets();
+    cluster.lose(move |sent| sent.touches(second) && sent.touches(behind));
+    cluster.run_until("it was heard again", |it| !it.map().is_dead(second) && !it.map().is_silent(second));
+    cluster.amend(|charter| charter.vouched_starts = tickets.into_iter().collect());
+    cluster.run(10 * DEAD_AFTER_MS);
+    assert!(!cluster.reported.contains(&Kind::SingleSource), "it took one source's image");
+}
+
 /// The leader keeps entries from one follower, so that its own image is the only one.
 #[test]
 fn a_lying_node_cannot_alter_a_range_when_another_loses_its_disk() {
