@@ -68,6 +68,41 @@ fn open<Step: DeserializeOwned>(
     Ok((certified, issues, map.into_owned()))
 }
 
+/// Bounds a checkpoint as it arrives in parts, so that a liar cannot fill the receiver's memory.
+///
+/// A checkpoint begins with every charter, and routine amendments add to those for as long as the cluster lives. So the
+/// limit is for the rest. Charters come on top of it, as far as the receiver has them or its operators have signed them.
+#[derive(Default)]
+pub struct Allowance {
+    charters_bytes: u64,
+}
+
+impl Allowance {
+    /// Whether to go on with a checkpoint of `total_bytes` that begins with `held`.
+    pub fn admits(&mut self, known: &Lineage, held: &[u8], total_bytes: u64, limit_bytes: u64) -> bool {
+        // The charters may not have ended yet. Checking them anew only as `held` doubles keeps the work linear.
+        let fits = |charters_bytes: u64| {
+            total_bytes <= limit_bytes + charters_bytes || held.len() as u64 <= 2 * charters_bytes
+        };
+        if !fits(self.charters_bytes) {
+            self.charters_bytes = genuine_bytes(known, held);
+        }
+        fits(self.charters_bytes)
+    }
+}
+
+/// The size of the `known` charters, and of the later ones that follow from them at the start of a checkpoint.
+fn genuine_bytes(known: &Lineage, held: &[u8]) -> u64 {
+    let (mut lineage, mut rest) = (known.clone(), held.strip_prefix(HEADING).unwrap_or_default());
+    let mut memory_bytes = MAX_ENTRY_MEMORY + CHECKPOINT_SWELL * held.len();
+    let count = codec::take_within(&mut rest, &mut memory_bytes, 0).unwrap_or(0_u64);
+    let revisions =
+        (0..count).map_while(|_| codec::take_within(&mut rest, &mut memory_bytes, MAX_ENTRY_MEMORY));
+    // Those before the first false one count.
+    _ = lineage.admit_each(revisions);
+    codec::size(&lineage.revisions()) as u64
+}
+
 impl Ledger {
     /// `None` at the genesis, which everyone has.
     pub fn checkpoint(&self) -> Option<Vec<u8>> {
@@ -182,11 +217,11 @@ mod tests {
     use countersign_rules::Entry;
     use countersign_testbed::{self as testbed, Testbed};
     use countersign_types::block::{Block, Certificate, CertifiedBlock, Epoch, Phase, Vote};
+    use countersign_types::charter::Endorsed;
     use countersign_types::wire::policy::MessageKind;
     use countersign_types::{Charter, Role, RulesVersion};
 
     use super::*;
-    use crate::limits::MAX_CHECKPOINT_BYTES;
 
     fn log(ledger: &mut Ledger, keys: &Testbed, entry: Entry) {
         let mut draft = ledger.draft(keys.time_ms).unwrap();
@@ -246,14 +281,37 @@ mod tests {
         ledger
     }
 
-    /// Each hold adds the same, so a few give the size after many.
+    /// How much of the checkpoint is taken, in parts of 50 kB, if all but its charters may have 100 kB.
+    fn taken(known: &Lineage, checkpoint: &[u8], total_bytes: usize) -> usize {
+        let mut allowance = Allowance::default();
+        let mut ends = (50_000..checkpoint.len()).step_by(50_000);
+        let refused =
+            ends.find(|&end| !allowance.admits(known, &checkpoint[..end], total_bytes as u64, 100_000));
+        refused.unwrap_or(checkpoint.len())
+    }
+
     #[test]
-    #[should_panic(expected = "no process would take the checkpoint")]
-    fn known_issue_a_checkpoint_stays_within_its_limit_however_often_nodes_are_held() {
-        const HOLDS: u64 = 10_000;
-        let size = |holds| with_every_node_held(holds).checkpoint().unwrap().len() as u64;
-        let bytes = (size(20) - size(10)) / 10 * HOLDS;
-        assert!(bytes <= MAX_CHECKPOINT_BYTES, "no process would take the checkpoint: {bytes} bytes");
+    fn a_checkpoint_is_taken_however_often_nodes_are_held_and_however_old_the_charter_file_is() {
+        let ledger = with_every_node_held(60);
+        let (checkpoint, lineage) = (ledger.checkpoint().unwrap(), ledger.lineage());
+        assert!(checkpoint.len() > 1_000_000);
+        for known in [0, 30, 60].map(|number| lineage.through(number)) {
+            assert_eq!(taken(&known, &checkpoint, checkpoint.len()), checkpoint.len());
+        }
+    }
+
+    #[test]
+    fn only_signed_charters_add_to_what_a_checkpoint_may_have() {
+        let ledger = with_every_node_held(20);
+        let (known, genuine) = (ledger.lineage().origin(), ledger.checkpoint().unwrap());
+        let padded = [&genuine[..], &vec![0; 10 * genuine.len()]].concat();
+        assert!(taken(&known, &padded, padded.len()) <= 2 * genuine.len());
+
+        let unsigned = ledger.lineage().successions().map(|step| {
+            Succession::Amendment(Endorsed { value: step.charter().clone(), signatures: Vec::new() })
+        });
+        let forged = [HEADING, &codec::encode(&known.revisions_to(unsigned))].concat();
+        assert_eq!(taken(&known, &forged, forged.len()), 50_000);
     }
 
     #[test]

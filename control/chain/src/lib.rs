@@ -29,7 +29,7 @@ pub mod volumes;
 mod warrants;
 
 pub use audit::{Auditor, Prepared, Violation};
-pub use checkpoint::CheckpointError;
+pub use checkpoint::{Allowance, CheckpointError};
 pub use client::{ChainClient, OpenError, Start, Touched};
 pub use confirmation::Confirmation;
 pub use denial::{Claim, Denial, Excuse, Handled};

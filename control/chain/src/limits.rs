@@ -57,7 +57,8 @@ pub const UNCONFIRMED_REST_MS: Millis = 5_000;
 pub const MAX_LEADS: usize = 4;
 /// A newcomer replays this many blocks rather than take a checkpoint.
 pub const SKIP_BLOCKS: Height = 16;
-/// An approver may send twice the map of 1.8 million ranges, and anyone else five times that of 180,000.
+/// An approver may send twice the map of 1.8 million ranges, and anyone else five times that of 180,000. Genuine
+/// charters come on top: see [`Allowance`](crate::Allowance).
 pub const MAX_CHECKPOINT_BYTES: u64 = 128 << 20;
 pub const MAX_PEER_CHECKPOINT_BYTES: u64 = 32 << 20;
 /// A map must be decoded before its digest can be checked. It may then take this many times its size.
@@ -117,7 +118,6 @@ pub const VOLUMES_WHILE_YOUNG: u64 = 8;
 /// A large map's volumes are longer, which keeps checkpoints to a third of the blocks' size.
 pub const RANGES_PER_VOLUME_BLOCK: u64 = 3;
 pub const CHECKPOINT_PART_BYTES: usize = 1 << 20;
-pub const MAX_CHECKPOINT_PARTS: u64 = MAX_CHECKPOINT_BYTES / CHECKPOINT_PART_BYTES as u64;
 /// An approver with an empty log replays this many blocks rather than take a checkpoint.
 pub const APPROVER_SKIP_BLOCKS: Height = 64;
 /// The weight of the earlier blocks that it then checks: a year's in an hour, on a third of a core.

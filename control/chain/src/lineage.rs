@@ -222,6 +222,13 @@ impl Lineage {
     /// Checks and adds those of the charters that are newer than the newest, up to the first that fails. The
     /// revisions start from the first charter.
     pub fn admit_newer(&mut self, revisions: &[Arc<Revision>]) -> Result<(), SuccessionError> {
+        self.admit_each(revisions.iter().cloned())
+    }
+
+    pub(crate) fn admit_each(
+        &mut self,
+        revisions: impl Iterator<Item = Arc<Revision>>,
+    ) -> Result<(), SuccessionError> {
         let mut charter = Charter::clone(&self.first);
         for revision in revisions {
             revision.apply(&mut charter);

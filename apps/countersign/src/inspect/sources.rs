@@ -8,7 +8,7 @@ use anyhow::{Result, anyhow, bail, ensure};
 use countersign_chain::limits::{
     CHECKPOINT_HEDGE_MS, CHECKPOINT_PART_BYTES, MAX_CHECKPOINT_BYTES, PART_BYTES,
 };
-use countersign_chain::{CheckpointError, Confirmation, Ledger};
+use countersign_chain::{Allowance, CheckpointError, Confirmation, Ledger, Lineage};
 use countersign_net::Heard;
 use countersign_types::block::Checkpoint;
 use countersign_types::charter::UnknownRules;
@@ -39,6 +39,7 @@ struct Transfer {
     until: Instant,
     height: Height,
     bytes: Vec<u8>,
+    allowance: Allowance,
 }
 
 impl Transfer {
@@ -53,7 +54,7 @@ impl Transfer {
     }
 
     /// Returns whether it is whole now, or `None` if the message is not its next part.
-    fn add(&mut self, message: ChainMessage) -> Option<Result<bool>> {
+    fn add(&mut self, message: ChainMessage, known: &Lineage) -> Option<Result<bool>> {
         let held = self.bytes.len();
         let (part, full_bytes, is_last) = match (self.wanted, message) {
             (Wanted::Checkpoint(_), ChainMessage::Checkpoint(it))
@@ -76,7 +77,8 @@ impl Transfer {
         self.bytes.extend_from_slice(&part);
         self.until = Instant::now() + ANSWER_WITHIN;
         let is_bounded =
-            self.bytes.len() as u64 <= MAX_CHECKPOINT_BYTES && self.started.elapsed() < MAP_WITHIN;
+            self.allowance.admits(known, &self.bytes, self.bytes.len() as u64, MAX_CHECKPOINT_BYTES)
+                && self.started.elapsed() < MAP_WITHIN;
         Some(if is_last || (part.len() == full_bytes && is_bounded) {
             Ok(is_last)
         } else {
@@ -115,6 +117,7 @@ impl Panel {
                     until: now + ANSWER_WITHIN,
                     height: 0,
                     bytes: Vec::new(),
+                    allowance: Allowance::default(),
                 };
                 self.send(approver, transfer.request());
                 transfers.insert(approver, transfer);
@@ -127,7 +130,9 @@ impl Panel {
                 .fold(deadline, Instant::min);
             let (approver, outcome) = match self.hear(wake) {
                 Some(Heard::Message(from, Message::Chain(message))) => {
-                    let Some(outcome) = transfers.get_mut(&from).and_then(|it| it.add(message)) else {
+                    let Some(outcome) =
+                        transfers.get_mut(&from).and_then(|it| it.add(message, &self.charters().lineage))
+                    else {
                         continue;
                     };
                     (from, outcome)

@@ -1,13 +1,15 @@
-//! One approver that is slow to give what it claims to have.
+//! Where a process gets its map: from a source that is slow to give what it claims to have, or that has a very large one.
 
-use countersign_chain::limits::PART_BYTES;
+use countersign_chain::Ledger;
+use countersign_chain::limits::{MAX_PEER_CHECKPOINT_BYTES, PART_BYTES};
+use countersign_rules::Entry;
 use countersign_types::block::Head;
 use countersign_types::report::Kind;
 use countersign_types::wire::chain::ChainMessage;
-use countersign_types::{Bytes, ProcessId};
+use countersign_types::{Bytes, Charter, Now, Outbox, ProcessId};
 
-use crate::harness::Cluster;
-use crate::script::N0;
+use crate::harness::{Cluster, Process};
+use crate::script::{N0, next_block};
 
 const FAR: Head = Head { height: 1_000_000, hash: countersign_types::Hash([0; 32]) };
 
@@ -79,4 +81,38 @@ fn an_approver_that_claims_blocks_and_gives_none_slows_no_replay() {
         cluster.run(10);
     }
     assert!(cluster.height(away) >= 1_000, "it is at {} after a second", cluster.height(away));
+}
+
+/// Every amendment changes each of 400 nodes, and long addresses make few enough do.
+#[test]
+fn a_router_gets_a_map_however_many_amendments_there_have_been() {
+    let mut genesis = countersign_testbed::genesis(400, 20, 1);
+    genesis.charter.members.iter_mut().for_each(|it| it.address = format!("{:x>250}", it.address));
+    let mut cluster = Cluster::from_genesis(genesis, 1);
+    let (mut ledger, router) = (Ledger::genesis(&cluster.genesis).unwrap(), cluster.routers[1]);
+    for number in 1..=300 {
+        let mut next = Charter { number, ..Charter::clone(ledger.map().charter()) };
+        next.members[..400].iter_mut().for_each(|node| node.maintenance_until_ms = number.into());
+        let block = next_block(&mut ledger, 1, &[Entry::Amendment(cluster.keys.endorse(next))]);
+        ledger.extend(cluster.certify(block, &cluster.approvers[..3])).unwrap();
+    }
+    let (head, checkpoint) = (ledger.head(), Bytes::from(ledger.checkpoint().unwrap()));
+    assert!(checkpoint.len() as u64 > MAX_PEER_CHECKPOINT_BYTES);
+
+    // No approver runs, and the router has the first charter file.
+    cluster.start(router);
+    let Some(Process::ChainClient(chain)) = cluster.processes.get_mut(&router) else { unreachable!() };
+    let (now, out) = (Now::default(), &mut Outbox::default());
+    chain.note_head(now, N0.into(), head, out);
+    for (offset, part) in (0..).step_by(PART_BYTES).zip(checkpoint.chunks(PART_BYTES)) {
+        let (total_bytes, part) = (checkpoint.len() as u64, checkpoint.slice_ref(part));
+        chain.handle_message(
+            now,
+            N0.into(),
+            ChainMessage::MapPart { height: head.height, total_bytes, offset, part },
+            out,
+        );
+    }
+    cluster.run(3_000);
+    assert_eq!(cluster.height(router), head.height);
 }

@@ -16,7 +16,7 @@ use super::store::Store;
 use crate::limits::*;
 use crate::pace::Pace;
 use crate::volumes::{Volumes, weight};
-use crate::{Denial, Excuse, Handled, Ledger, Rejection};
+use crate::{Allowance, Denial, Excuse, Handled, Ledger, Rejection};
 
 enum Stage {
     /// The height of the checkpoint, and its parts so far.
@@ -104,7 +104,11 @@ impl Backfill {
             Denial::of(Kind::UncertifiedChain, from, format!("sent a checkpoint of the map, but {why}"))
         };
         let is_last = part + 1 >= parts;
-        if parts > MAX_CHECKPOINT_PARTS || (!is_last && bytes.len() != CHECKPOINT_PART_BYTES) {
+        // This approver has every charter that an older checkpoint can hold.
+        let total_bytes = parts.saturating_mul(CHECKPOINT_PART_BYTES as u64);
+        let is_bounded =
+            Allowance::default().admits(store.lineage(), &bytes, total_bytes, MAX_CHECKPOINT_BYTES);
+        if !is_bounded || (!is_last && bytes.len() != CHECKPOINT_PART_BYTES) {
             return Err(forged(&"its parts have the wrong sizes"));
         }
         *wanted = height;

@@ -16,7 +16,7 @@ use countersign_types::{Height, Millis, Outbox, Peer, ProcessId, Role};
 use super::store::Store;
 use crate::limits::*;
 use crate::pace::Pace;
-use crate::{Claim, Denial, Excuse, Handled, Ledger};
+use crate::{Allowance, Claim, Denial, Excuse, Handled, Ledger};
 
 #[derive(Clone, Copy)]
 pub(super) struct Lead {
@@ -31,7 +31,7 @@ type OfferId = (Height, u64);
 enum Stage {
     Blocks,
     /// With its parts so far.
-    Checkpoint(OfferId, Vec<u8>),
+    Checkpoint(OfferId, Vec<u8>, Allowance),
     /// The answer has come, and is being checked.
     Answered,
 }
@@ -160,7 +160,12 @@ impl CatchUp {
 
     pub fn request_checkpoint(&mut self, now_ms: Millis, lead: Lead, out: &mut Outbox) {
         out.send(lead.peer, ChainMessage::FetchMap { height: 0, offset: 0 });
-        self.start(now_ms, lead, PART_TIMEOUT_MS, Stage::Checkpoint((0, 0), Vec::new()));
+        self.start(
+            now_ms,
+            lead,
+            PART_TIMEOUT_MS,
+            Stage::Checkpoint((0, 0), Vec::new(), Allowance::default()),
+        );
     }
 
     fn start(&mut self, now_ms: Millis, lead: Lead, timeout_ms: Millis, stage: Stage) {
@@ -206,7 +211,9 @@ impl CatchUp {
     ) -> Handled<Option<(Lead, Vec<u8>)>> {
         let request =
             self.requests.get_mut(&from.id).filter(|it| it.lead.peer == from).ok_or(Excuse::Late)?;
-        let Stage::Checkpoint(wanted, held) = &mut request.stage else { return Err(Excuse::Late.into()) };
+        let Stage::Checkpoint(wanted, held, allowance) = &mut request.stage else {
+            return Err(Excuse::Late.into());
+        };
         if offset != if *wanted == id { held.len() as u64 } else { 0 } {
             return Err(Excuse::Late.into());
         }
@@ -215,7 +222,8 @@ impl CatchUp {
         held.truncate(offset as usize);
         held.extend_from_slice(part);
         let is_approver = store.approvers.contains(&from.id);
-        let denial = if id.1 > if is_approver { MAX_CHECKPOINT_BYTES } else { MAX_PEER_CHECKPOINT_BYTES } {
+        let limit_bytes = if is_approver { MAX_CHECKPOINT_BYTES } else { MAX_PEER_CHECKPOINT_BYTES };
+        let denial = if !allowance.admits(store.todays_lineage(), held, id.1, limit_bytes) {
             Denial::of(Kind::Flood, from.id, format!("offered a checkpoint of {} bytes", id.1))
         } else if held.len() as u64 >= id.1 {
             let whole = std::mem::take(held);
