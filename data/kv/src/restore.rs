@@ -63,7 +63,9 @@ pub fn decide(step: &RestoreStep, closed: &[Closed], bounds: &Span) -> Option<Re
             Some(advance(&before, restore, &span.intersection(bounds), from, *to))
         }
     };
-    let after = after.filter(|after| *after != before && codec::size(after) <= MAX_CLOSED_BYTES);
+    // A rebuild, or an earlier release's merge, may have joined two lists. Restores must be able to end all the same.
+    let fits = |after: &Vec<Closed>| codec::size(after) <= MAX_CLOSED_BYTES.max(codec::size(&before));
+    let after = after.filter(|after| *after != before && fits(after));
     let (end, has_changed) = (bounds.end.clone(), after.is_some());
     Some(Reply::Restore(Box::new(Standing { end, closed: after.unwrap_or(before), has_changed })))
 }
@@ -211,8 +213,7 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "the restore stays")]
-    fn known_issue_a_list_that_a_merge_has_made_too_long_cannot_be_shortened() {
+    fn a_list_that_is_too_long_can_be_shortened() {
         let entry = |id: u8| Closed {
             span: Span::prefixed(&[id]),
             restore: Restore { under: vec![0; 12 << 10].into(), ..restore(id.into()) },

@@ -93,7 +93,8 @@ impl Candidate {
     /// `None` if it cannot tell yet. `busy_until` is when the last load that it has seen ceased to count.
     pub fn is_fit(&self, copy: &State, busy_until: Millis, env: &Env) -> Option<bool> {
         let (now, calm_ms) = (env.now(), env.limits().dead_after_ms);
-        if (busy_until > 0 && now < busy_until + CALM_FACTOR * calm_ms) || !copy.summary.disputes.is_empty() {
+        let is_busy = busy_until > 0 && now < busy_until + CALM_FACTOR * calm_ms;
+        if is_busy || !copy.summary.disputes.is_empty() || !copy.summary.closed.is_empty() {
             return Some(false);
         }
         let is_small = self.measure(copy)?.overflowed_in.is_none();

@@ -73,6 +73,9 @@ pub fn agrees(copy: &State, (order, stage): (&Order, Stage), step: Step, is_fit:
         copy.shape().span.end.as_ref() == Some(&upper.start)
             && matches!(&order.task, Task::Absorb { end, .. } if *end == upper.end)
     };
+    // Two lists of closed keys could together pass the limit of one. A restore may have begun after the consents to freeze.
+    let has_closed_keys =
+        matches!(&partner, Some(Stand::Frozen { summary, .. }) if !summary.closed.is_empty());
     match step {
         // Only the two orders can end the freeze, so they must outlast a restart.
         Step::Freeze => {
@@ -84,6 +87,7 @@ pub fn agrees(copy: &State, (order, stage): (&Order, Stage), step: Step, is_fit:
         // A replay must find it frozen too.
         Step::Absorb => {
             is_fit
+                && !has_closed_keys
                 && matches!(partner, Some(Stand::Frozen { is_saved: true, summary, .. }) if is_rest_of_span(&summary.shape.span))
         }
         Step::Abandon { stalled: false } => stage == Stage::Waiting || has_partner_given_up(order, env),

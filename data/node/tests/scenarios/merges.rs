@@ -3,12 +3,13 @@
 use countersign_types::command::{Command, Op, Reply, Value, Write};
 use countersign_types::disk::Space;
 use countersign_types::order::Step;
+use countersign_types::restore::{RestoreStep, Stage};
 use countersign_types::snapshot::{At, Manage, Managed, Read};
 use countersign_types::wire::image::ImageNote;
 use countersign_types::wire::replica::{Body, Note, ReplicaMessage};
 use countersign_types::{Message, ProcessId, RangeId, Role, Span};
 
-use crate::cluster::{Cluster, FIRST, Sent, bytes, found};
+use crate::cluster::{Cluster, DEAD_AFTER_MS, FIRST, Sent, bytes, found};
 use crate::proofs::deliver_from_start;
 
 const UPPER: RangeId = RangeId(1);
@@ -290,4 +291,35 @@ fn a_frozen_range_comes_back_from_a_power_cut_without_approvers() {
         ["a", "z"].into_iter().for_each(|key| cluster.assert_holds(key));
         cluster.write("y");
     }
+}
+
+fn advance_restore_of_z(cluster: &mut Cluster, from: Option<Stage>, to: Option<Stage>) {
+    let step =
+        RestoreStep::Advance { restore: Box::default(), span: Span::prefixed(b"z"), from: vec![from], to };
+    let reply = cluster.ask(0, Command::Restore(step.into()));
+    assert!(matches!(&reply, Ok(Reply::Restore(standing)) if standing.has_changed), "{reply:?}");
+}
+
+/// The two ranges' lists of closed keys could together pass the limit of one. The restore begins when the followers
+/// have consented to the freeze already.
+#[test]
+fn a_range_is_not_absorbed_while_a_restore_has_closed_some_of_its_keys() {
+    let mut cluster = two_ranges();
+    let is_consent_to_freeze =
+        |sent: &Sent| has_note(sent, |note| matches!(note.body, Body::Consent { step: Step::Freeze, .. }));
+    cluster.lose(is_consent_to_freeze);
+    cluster.order_merge();
+    cluster.run(500);
+    let consents = std::mem::take(&mut cluster.lost);
+    advance_restore_of_z(&mut cluster, None, Some(Stage::Checking));
+    cluster.heal();
+    cluster.deliver_again(&consents);
+    cluster.run_until("it froze", |it| it.voters().iter().any(|&node| is_frozen_on(it, node)));
+    cluster.run(20 * DEAD_AFTER_MS);
+    assert!(!cluster.map().is_merged(UPPER));
+    assert_eq!(cluster.map().orders().len(), 0);
+
+    advance_restore_of_z(&mut cluster, Some(Stage::Checking), None);
+    cluster.run_until("they merged", |it| it.map().is_merged(UPPER));
+    assert_merged(&mut cluster);
 }
