@@ -26,7 +26,7 @@ use crate::env::Env;
 use crate::trust::clock;
 
 /// The most entries of [`Summary::absorbed`].
-const REMEMBERED_MERGES: usize = 64;
+pub const REMEMBERED_MERGES: usize = 64;
 
 /// Makes the upper half of the split that `parent` has just applied. It already has its rows in the store.
 pub fn split(parent: &mut State, shape: Shape, store: &mut dyn Store, env: &Env, out: &mut Actions) -> State {

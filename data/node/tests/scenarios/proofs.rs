@@ -334,8 +334,7 @@ fn merge_after_dropping_a_write(splits: usize) -> (Cluster, ProcessId, RangeId) 
 
 /// A range remembers the last 64 that it has absorbed with a doubt, and not every part here has one.
 #[test]
-#[should_panic(expected = "the dropped write was not reported")]
-fn known_issue_a_dropped_write_is_reported_however_many_merges_its_copy_was_away() {
+fn a_dropped_write_is_reported_however_many_merges_its_copy_was_away() {
     let (mut cluster, dark, upper) = merge_after_dropping_a_write(130);
     cluster.start(dark);
     cluster.run_until("its copy was deleted", |it| it.copy(dark, upper).is_none());

@@ -1,0 +1,13 @@
+# A loss went unreported after 64 merges
+
+**Found by** reading, and kept as an expected failure.
+
+**How it showed.** Operators vouched for an old disk, and a range went on without a write that only an absent copy had. The range then merged, with over 64 others that had such doubts. When the copy returned, it was deleted with no report.
+
+**Cause.** A range remembers the histories of the last 64 ranges with doubts that it has absorbed. For any other it answered "no doubts", which was also the answer for one that it had forgotten.
+
+**Fix.** Once the list is full, the answer for an unlisted range doubts every term and traces none (`forgotten_history` in `merged.rs`). The copy then keeps its entries and reports that they may be lost, as it does after 32 terms.
+
+**Cost.** Such a range raises that report for every copy that has missed one of its merges, whether or not anything was lost. It takes 64 vouched ranges in one lineage to get there.
+
+**Test.** `a_dropped_write_is_reported_however_many_merges_its_copy_was_away`.
