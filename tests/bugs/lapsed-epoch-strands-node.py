@@ -1,9 +1,9 @@
-"""A node that was away for a day after an epoch never learns of it, and stays dead.
+"""A node that was away for an hour after an epoch never learns of it, and stays dead.
 
 Promise: a process that has missed a lapsed epoch takes it "from two approvers or two nodes" (docs/trust/command-log.md), and
 returning nodes are revived.
 Trigger: operators replace three approvers by an epoch, and the log goes on while they sign. n4 stops before they submit, and
-returns with the charter file that it had, once the epoch has lapsed. The draft's date is put back so as not to wait a day. The
+returns with the charter file that it had, once the epoch has lapsed. The draft's date is put back so as not to wait an hour. The
 other nodes restart meanwhile, in place of the six hours after which they forget the blocks of that time.
 Expected: n4 learns the epoch from the nodes, and is revived.
 Got: only a1 announces it, so n4 stays on the discarded branch. `rival-head` advises treating its key as stolen.
@@ -25,7 +25,7 @@ with Cluster(nodes=4, racks=4, ranges=8, memory="128MiB") as c:
     time.sleep(2)
     old = shutil.copy(c.dir / "charter", c.scratch / "old-charter")
     dates, proposal, lapses = Dates(c.scratch), c.scratch / "epoch", now() + 32
-    dates.set("desk", 0 if CONTROL else 30 - 86_400)
+    dates.set("desk", 0 if CONTROL else 30 - 3_600)
     lost, new = ["a2", "a3", "a4"], ["a5", "a6", "a7"]
     change = ["epoch", "--retire", *lost, "--add", *[enrol_approver(c, name) for name in new]]
     must(c.cli("draft", *change, "--out", proposal, env=dates.env("desk")))

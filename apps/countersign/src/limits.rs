@@ -112,6 +112,3 @@ pub const NAMES_LISTED: usize = 6;
 pub const RANGES_NAMED: usize = 5;
 /// A table shows this much of a value, and JSON all of it.
 pub const SHOWN_CHARS: usize = 120;
-
-/// Time enough to reach every operator. After that, an epoch that they have not submitted is of no use to a thief.
-pub const EPOCH_LIFETIME_MS: u64 = 24 * 3_600_000;

@@ -76,7 +76,8 @@ impl Rig<'_> {
             return Ok(());
         }
         let (parent, began) = (self.head(), Instant::now());
-        let epoch = self.endorse(Epoch { parent, charter: next_charter(self.charter(), |_| {}) })?;
+        let charter = next_charter(self.charter(), |next| next.lapses_ms = Some(u64::MAX));
+        let epoch = self.endorse(Epoch { parent, charter })?;
         let revisions = self.view.ledger.lineage().revisions_to([Succession::Epoch(epoch.clone())]);
         self.view.ledger.learn_epoch(&revisions)?;
         self.enact(&Entry::Epoch(epoch.clone()), epoch.value.charter.number)?;

@@ -15,5 +15,7 @@ one approver's answer to a command, and a block whose certificate then failed. A
 
 **Wrong guess.** That the epoch should lapse once the log has gone on. Three stolen keys can make it go on as far as they like, and would so veto the epoch that replaces them.
 
-**What is left.** Within the day, nothing tells an announcement by a thief from one by operators. An epoch that an earlier release drafted has no date: `submit` refuses it, and processes do not.
-`known_issue_an_epoch_that_was_never_submitted_lapses_before_its_date_once_the_log_has_gone_on` shows the first case.
+**Later.** A day was long for a file that voids the log, and an epoch of an earlier release had no date and so never lapsed. The default is now an hour, `--lapses-after` gives operators more, and an epoch with no date has lapsed (`an_epoch_with_no_date_has_lapsed`). One that is in force already spreads as any lapsed epoch does.
+
+**What is left.** Within the hour, nothing tells an announcement by a thief from one by operators.
+`known_issue_an_epoch_that_was_never_submitted_lapses_before_its_date_once_the_log_has_gone_on` shows that.

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use countersign_types::beacon::Share;
-use countersign_types::block::{Head, QUORUM};
+use countersign_types::block::{Epoch, Head, QUORUM};
 use countersign_types::charter::Endorsed;
 use countersign_types::order::{DatedStatements, Ending, Order, Shape, Statement, Statements, Task};
 use countersign_types::{
@@ -37,6 +37,12 @@ fn nth_key(name: &str, rotations: usize) -> SecretKey {
 fn endorse_for<T: Signable>(scope: ClusterId, value: T) -> Endorsed<T> {
     let sign = |operator: SecretKey| (operator.public(), operator.sign(&scope, &value));
     Endorsed { signatures: OPERATORS[..2].iter().copied().map(key).map(sign).collect(), value }
+}
+
+/// An epoch that does not lapse, if its rules let it name a date.
+pub fn dated_epoch(parent: Head, charter: Charter) -> Epoch {
+    let lapses_ms = (charter.rules >= RulesVersion::V4).then_some(Millis::MAX);
+    Epoch { parent, charter: Charter { lapses_ms, ..charter } }
 }
 
 pub fn member(name: String, role: Role, rack: String) -> Member {

@@ -18,8 +18,8 @@ use super::amend::{admit, set_standing};
 use super::diff;
 use super::proposal::Proposal;
 use crate::inspect::Panel;
-use crate::limits::EPOCH_LIFETIME_MS;
 use crate::output::note;
+use crate::setup::limits::Time;
 use crate::setup::slips::Slip;
 use crate::upkeep::selection::serving;
 
@@ -34,6 +34,9 @@ pub struct Args {
     /// Keep this approver's branch of the log [default: the longest]
     #[arg(long, value_name = "NAME")]
     pub branch: Option<String>,
+    /// The time in which to sign and submit it. Until then, whoever holds the signed file can put it in force
+    #[arg(long, value_name = "TIME", default_value = "1h")]
+    lapses_after: Time,
 }
 
 /// Also returns what operators must confirm.
@@ -112,12 +115,16 @@ impl Beyond {
         self.ledgers.iter().map(|ledger| ledger.map().next_range_id().0).max().unwrap_or(0)
     }
 
-    fn draft(&self, Args { retire, add, .. }: &Args, base: &Ledger) -> Result<Epoch> {
+    fn draft(
+        &self,
+        Args { retire, add, lapses_after: Time(life_ms), .. }: &Args,
+        base: &Ledger,
+    ) -> Result<Epoch> {
         let (was, logged) = (self.charters.newest(), base.map().charter());
         // Only the newest rules catch up with a discarded branch, and every program that can link to this one has them.
         let mut next =
             Charter { number: self.highest_number() + 1, rules: RulesVersion::NEWEST, ..was.clone() };
-        next.lapses_ms = Some(countersign_net::now().unix_ms + EPOCH_LIFETIME_MS);
+        next.lapses_ms = Some(countersign_net::now().unix_ms.saturating_add(*life_ms));
         next.purgers =
             was.serving().map(|(id, _)| id).filter(|&id| was.may_purge(id)).chain(next.purgers).collect();
         let named = |name: &String| serving(was, name).or_else(|_| serving(logged, name));
@@ -140,7 +147,8 @@ impl Beyond {
     ) -> Result<Vec<Slip>> {
         ensure!(
             !epoch.value.charter.has_lapsed(countersign_net::now().unix_ms),
-            "this epoch has lapsed; draft it again"
+            "this epoch has lapsed, or is from an earlier release and has no date; draft it again, with a longer \
+             --lapses-after if operators need more time to sign"
         );
         let mut slips = self.check(panel, base, &epoch.value.charter)?;
         slips.extend(undone(self.charters.newest(), &epoch.value.charter));
@@ -160,11 +168,6 @@ impl Beyond {
             next.number > highest,
             "a charter {highest} has come into force since this epoch was drafted as charter {}; draft it again",
             next.number
-        );
-        ensure!(
-            next.rules >= RulesVersion::V4,
-            "an earlier release drafted this epoch, under rules that cannot make up for the blocks that it discards; \
-             draft it again"
         );
         let mut slips = Vec::from_iter(self.rivals.iter().filter_map(|rival| undone(rival, next)));
         slips.extend(self.unchecked.clone());

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use countersign_chain::Ledger;
 use countersign_rules::{
     DryRun, Entry, Map, Obstacle, OperatorMerge, OperatorSplit, Rebuild, Refusal, Unpin, Waiver,
@@ -126,10 +126,12 @@ impl Review {
             .warnings
             .push("no move is approved until three of the new charter's approvers run".into());
         let (logged, next) = (dry_run.charter().clone(), &epoch.charter);
-        let until = next.lapses_ms.map_or("at any time".into(), |ms| format!("until {}", date(ms)));
+        let until = date(
+            next.lapses_ms.context("an earlier release drafted this epoch, with no date; draft it again")?,
+        );
         self.assessment
             .warnings
-            .push(format!("once it is signed, whoever holds it can put it in force {until}"));
+            .push(format!("once it is signed, whoever holds it can put it in force until {until}"));
         dry_run.try_epoch(next)?;
         if last.number > logged.number {
             let kept = diff::between(&logged, last).into_iter();

@@ -8,6 +8,7 @@ use countersign::inspect::Access;
 use countersign_chain::Ledger;
 use countersign_credentials::{CharterFile, Credentials, generate_key, load_key, save_key};
 use countersign_rules::{CharterError, Entry, Refusal};
+use countersign_testbed::dated_epoch;
 use countersign_testkit::{Cluster, Spec};
 use countersign_types::block::{Certificate, CertifiedBlock, CertifiedHeader, Epoch, Phase, Vote};
 use countersign_types::charter::Endorsed;
@@ -97,7 +98,7 @@ fn sign_refuses_a_proposal_that_does_not_build_on_the_signers_charter() {
     let (rival, first) =
         (rival_log(&cluster, &charters, &removed), Ledger::genesis(&charters.genesis).unwrap());
     let amendment = |base, number| Entry::Amendment(unsigned(next(base, number)));
-    let epoch = |base: &Ledger| Entry::Epoch(unsigned(Epoch { parent: base.head(), charter: next(base, 3) }));
+    let epoch = |base: &Ledger| Entry::Epoch(unsigned(dated_epoch(base.head(), next(base, 3))));
     let in_force = Entry::Amendment(unsigned(charters.lineage.as_of(1)));
 
     // Each would bring the removed operators back, and none shows them.
@@ -149,10 +150,8 @@ fn known_issue_sign_refuses_an_epoch_on_a_false_charter_with_the_ceremonys_file(
     fs::copy(&newest, &first).unwrap();
     let removed = replace_operators(&cluster);
     let rival = rival_log(&cluster, &CharterFile::load(&newest).unwrap(), &removed);
-    let epoch = Entry::Epoch(unsigned(Epoch {
-        parent: rival.head(),
-        charter: Charter { number: 3, follows: None, ..Charter::clone(rival.map().charter()) },
-    }));
+    let charter = Charter { number: 3, follows: None, ..Charter::clone(rival.map().charter()) };
+    let epoch = Entry::Epoch(unsigned(dated_epoch(rival.head(), charter)));
     let refusal = refusal(&cluster, &first, &rival, vec![epoch]);
     // A panic would make it keep its folder.
     drop(cluster);

@@ -203,9 +203,9 @@ impl Charter {
         Hash::of("lineage", self)
     }
 
-    /// See [`Self::lapses_ms`].
+    /// For an epoch's charter. One with no [date](Self::lapses_ms) is from an earlier release, and may be of any age.
     pub fn has_lapsed(&self, date_ms: Millis) -> bool {
-        self.lapses_ms.is_some_and(|lapses_ms| date_ms >= lapses_ms)
+        self.lapses_ms.is_none_or(|lapses_ms| date_ms >= lapses_ms)
     }
 
     /// For a test cluster: gives every router the right to purge.

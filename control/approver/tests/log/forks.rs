@@ -4,8 +4,9 @@ use std::sync::Arc;
 
 use countersign_chain::{Auditor, Finding, Rejection};
 use countersign_rules::Entry;
+use countersign_testbed::dated_epoch;
 use countersign_testbed::member;
-use countersign_types::block::{CertifiedBlock, Epoch, Head};
+use countersign_types::block::{CertifiedBlock, Head};
 use countersign_types::report::Kind;
 use countersign_types::wire::chain::ChainMessage;
 use countersign_types::{Bytes, Charter, Hash, ProcessId, Role, Standing};
@@ -29,7 +30,7 @@ fn fork(cluster: &mut Cluster, victims: &[ProcessId]) {
 }
 
 fn epoch(cluster: &Cluster, parent: Head, edit: impl FnOnce(&mut Charter)) -> Entry {
-    Entry::Epoch(cluster.keys.endorse(Epoch { parent, charter: cluster.keys.amendment(edit).value }))
+    Entry::Epoch(cluster.keys.endorse(dated_epoch(parent, cluster.keys.amendment(edit).value)))
 }
 
 #[test]

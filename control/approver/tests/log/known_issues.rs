@@ -1,7 +1,7 @@
 //! Bugs that are still open. Each test asserts the right behaviour, and is expected to fail at that assertion alone.
 
-use countersign_rules::{Entry, Testimony};
-use countersign_types::block::{Epoch, Phase, Vote};
+use countersign_rules::Testimony;
+use countersign_types::block::{Phase, Vote};
 use countersign_types::order::{Order, Task};
 use countersign_types::wire::chain::ChainMessage;
 use countersign_types::wire::control::ControlMessage;
@@ -55,21 +55,6 @@ fn known_issue_two_approvers_cannot_stop_the_log() {
     cluster.lose_node(N0);
     cluster.run(30_000);
     assert!(cluster.is_repaired(N0), "nothing is repaired");
-}
-
-/// It has no date, like one that an earlier release drafted.
-#[test]
-#[should_panic(expected = "the old epoch took effect")]
-fn known_issue_an_epoch_that_was_never_submitted_lapses_once_the_log_has_gone_on() {
-    let mut cluster = Cluster::running(1);
-    let (parent, charter) = (cluster.ledger().head(), cluster.keys.amendment(|_| {}).value);
-    let epoch = Entry::Epoch(cluster.keys.endorse(Epoch { parent, charter }));
-    cluster.lose_node(N0);
-    cluster.within(10_000, "repair", |cluster| cluster.is_repaired(N0));
-    cluster.run(60_000);
-    cluster.submit(&epoch);
-    cluster.run(10_000);
-    assert_eq!(cluster.map().charter().number, 0, "the old epoch took effect");
 }
 
 /// Its rack has a third node, which is up.

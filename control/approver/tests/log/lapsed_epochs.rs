@@ -30,8 +30,22 @@ fn assert_all_have_charter(cluster: &Cluster, number: u32) {
 
 #[test]
 fn an_epoch_that_was_never_submitted_lapses() {
+    assert_lapses(signed);
+}
+
+/// Earlier releases drafted such epochs.
+#[test]
+fn an_epoch_with_no_date_has_lapsed() {
+    assert_lapses(|cluster| {
+        let (parent, charter) = (cluster.ledger().head(), cluster.keys.amendment(|_| {}).value);
+        cluster.keys.endorse(Epoch { parent, charter })
+    });
+}
+
+#[track_caller]
+fn assert_lapses(sign: impl Fn(&Cluster) -> Endorsed<Epoch>) {
     let mut cluster = Cluster::running(1);
-    let (epoch, mut then, liar) = (signed(&cluster), cluster.ledger(), cluster.approvers[0]);
+    let (epoch, mut then, liar) = (sign(&cluster), cluster.ledger(), cluster.approvers[0]);
     cluster.start(ProcessId(1));
     cluster.lose_node(N0);
     cluster.within(10_000, "repair", |cluster| cluster.is_repaired(N0));

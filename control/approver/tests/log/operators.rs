@@ -2,8 +2,8 @@
 
 use countersign_chain::{Claim, Denial};
 use countersign_rules::Entry;
+use countersign_testbed::dated_epoch;
 use countersign_testbed::member;
-use countersign_types::block::Epoch;
 use countersign_types::report::{Kind, Report};
 use countersign_types::wire::control::{Answer, Question};
 use countersign_types::{ProcessId, Role, Standing, codec};
@@ -47,8 +47,7 @@ fn a_decision_that_comes_late_accuses_no_one() {
 fn one_operator_can_neither_amend_nor_declare_an_epoch() {
     let mut cluster = Cluster::running(1);
     let mut amendment = cluster.keys.amendment(|_| {});
-    let mut epoch =
-        cluster.keys.endorse(Epoch { parent: cluster.ledger().head(), charter: amendment.value.clone() });
+    let mut epoch = cluster.keys.endorse(dated_epoch(cluster.ledger().head(), amendment.value.clone()));
     amendment.signatures.pop();
     epoch.signatures.pop();
     for entry in [Entry::Amendment(amendment), Entry::Epoch(epoch)] {

@@ -2,6 +2,7 @@
 
 use countersign_chain::{Auditor, ChainClient, Ledger, OpenError, Rejection, Start};
 use countersign_rules::Entry;
+use countersign_testbed::dated_epoch;
 use countersign_testbed::key;
 use countersign_types::block::{Epoch, Succession};
 use countersign_types::charter::Endorsed;
@@ -27,6 +28,8 @@ fn replace_operators(cluster: &mut Cluster) -> Ledger {
     let removal = cluster.keys.amendment(|charter| {
         charter.operators = successors().map(|key| key.public()).into();
         charter.operator_names.clear();
+        // So that this very charter can be put into an epoch that has not lapsed.
+        charter.lapses_ms = Some(u64::MAX);
     });
     amend(cluster, removal);
     cluster.filed = cluster.ledger().lineage().clone();
@@ -43,7 +46,7 @@ fn stolen_epoch(cluster: &Cluster, before: &Ledger, number: u32) -> (Endorsed<Ep
         Identity { key, ..cluster.keys.identity(id) }
     };
     let keys = cluster.approvers[1..].iter().map(&mut take).collect();
-    (cluster.keys.endorse(Epoch { parent: before.head(), charter }), keys)
+    (cluster.keys.endorse(dated_epoch(before.head(), charter)), keys)
 }
 
 fn with_epoch(mut ledger: Ledger, epoch: Endorsed<Epoch>) -> Ledger {
@@ -118,11 +121,11 @@ fn their_epoch_gains_nothing_by_leading_up_to_a_true_one() {
     let mut cluster = Cluster::running(1);
     let before = replace_operators(&mut cluster);
     let charter = |number| Charter { number, ..Charter::clone(cluster.map().charter()) };
-    let true_one = endorsed_today(&cluster, Epoch { parent: cluster.ledger().head(), charter: charter(3) });
+    let true_one = endorsed_today(&cluster, dated_epoch(cluster.ledger().head(), charter(3)));
     assert_eq!(cluster.filed.check_line(with_epoch(cluster.ledger(), true_one.clone()).lineage()), Ok(()));
     // Number 1 is today's very charter, put after another block.
     for number in [1, 2] {
-        let stolen = cluster.keys.endorse(Epoch { parent: before.head(), charter: charter(number) });
+        let stolen = cluster.keys.endorse(dated_epoch(before.head(), charter(number)));
         let forged = with_epoch(with_epoch(before.clone(), stolen), true_one.clone());
         assert!(cluster.filed.check_line(forged.lineage()).is_err());
     }
@@ -139,7 +142,7 @@ fn an_epoch_of_todays_operators_may_discard_the_files_charter() {
     replace_operators(&mut cluster);
     assert!(cluster.filed.check_line(kept.lineage()).is_err());
 
-    let epoch = Epoch { parent: kept.head(), charter: Charter { number: 2, ..rival.value } };
+    let epoch = dated_epoch(kept.head(), Charter { number: 2, ..rival.value });
     let kept = with_epoch(kept, endorsed_today(&cluster, epoch));
     assert!(Ledger::from_checkpoint(&cluster.filed, &kept.checkpoint().unwrap()).is_ok());
 }
@@ -151,7 +154,7 @@ fn no_amendment_before_an_epoch_takes_its_place() {
     let block = next_block(&mut ledger, 1, &[Entry::Amendment(amendment)]);
     let mut parent = ledger.head();
     parent.height += 10;
-    let epoch = cluster.keys.endorse(Epoch { parent, charter: cluster.keys.amendment(|_| {}).value });
+    let epoch = cluster.keys.endorse(dated_epoch(parent, cluster.keys.amendment(|_| {}).value));
     let outcome = with_epoch(ledger, epoch).extend(cluster.certify(block, &cluster.approvers));
     assert_eq!(outcome.err(), Some(Rejection::Void));
 }
@@ -181,7 +184,7 @@ fn an_audit_follows_an_epoch_whose_operators_came_of_a_discarded_amendment() {
     let mut cluster = Cluster::running(1);
     let mut kept = replace_operators(&mut cluster);
     let charter = Charter { number: 2, ..Charter::clone(cluster.map().charter()) };
-    let epoch = endorsed_today(&cluster, Epoch { parent: kept.head(), charter });
+    let epoch = endorsed_today(&cluster, dated_epoch(kept.head(), charter));
     cluster.filed.admit(Succession::Epoch(epoch.clone())).unwrap();
     let mut auditor = Auditor::after(kept.clone()).with_file(&cluster.filed);
     kept.learn_epoch(&cluster.filed.revisions()).unwrap();
@@ -194,7 +197,7 @@ fn a_node_on_a_discarded_branch_starts_with_the_epochs_file_although_its_operato
     let mut cluster = Cluster::running(1);
     let mut discarded = replace_operators(&mut cluster);
     let charter = Charter { number: 2, ..Charter::clone(cluster.map().charter()) };
-    let epoch = endorsed_today(&cluster, Epoch { parent: cluster.ledger().head(), charter });
+    let epoch = endorsed_today(&cluster, dated_epoch(cluster.ledger().head(), charter));
     let mut rival = Charter { number: 1, ..Charter::clone(discarded.map().charter()) };
     rival.limits.once_ms += 1;
     rival.follows = cluster.map().charter().follows;

@@ -2,12 +2,14 @@
 
 use countersign_rules::bounds::ADOPTION_MS;
 use countersign_rules::{Entry, Map, Unpin};
-use countersign_types::block::{Epoch, Head};
+use countersign_testbed::dated_epoch;
+use countersign_types::block::{Head, Succession};
 use countersign_types::order::Shape;
+use countersign_types::wire::chain::ChainMessage;
 use countersign_types::wire::replica::ReplicaMessage;
 use countersign_types::{Charter, Message, ProcessId, RangeId, Role, RulesVersion, Standing};
 
-use crate::cluster::{Cluster, DELETE_AFTER_MS, FIRST};
+use crate::cluster::{Cluster, DELETE_AFTER_MS, FIRST, Sent};
 
 const KEYS: [&str; 6] = ["a", "c", "e", "g", "m", "z"];
 
@@ -27,7 +29,21 @@ impl Cluster {
     pub fn begin_epoch(&mut self, parent: Head) {
         let charter = Charter { number: self.map().charter().number + 1, ..(**self.map().charter()).clone() };
         let number = charter.number;
-        self.decide(&Entry::Epoch(self.keys.endorse(Epoch { parent, charter })));
+        let epoch = self.keys.endorse(dated_epoch(parent, charter));
+        if epoch.value.charter.lapses_ms.is_some() {
+            self.decide(&Entry::Epoch(epoch));
+        } else {
+            // Only an earlier release took such an epoch from operators. Its approvers announce it.
+            let lineage = self.node(self.running_nodes().next().unwrap()).unwrap().chain().ledger().lineage();
+            let revisions = lineage.revisions_to(lineage.successions().chain([Succession::Epoch(epoch)]));
+            let approvers = self.with_role(Role::Approver);
+            for (&from, &to) in approvers.iter().flat_map(|from| approvers.iter().map(move |to| (from, to))) {
+                let message = ChainMessage::Charters(revisions.clone()).into();
+                self.deliver_again(
+                    from.ne(&to).then_some(Sent { from: from.into(), to, message }).as_slice(),
+                );
+            }
+        }
         self.run_until("the epoch began", |cluster| cluster.map().charter().number == number);
     }
 
