@@ -104,6 +104,7 @@
 - [Rebuilding the node around a Raft crate](decisions/rebuilding-the-node.md). Raft as a crate, and jobs that return actions.
 - [Restarts that rest on proof](decisions/restart-proofs.md). One proof for a stop, a crash and a reboot, and no timer.
 - [A restore as one change](decisions/restores.md). Each range keeps the spans that a restore has closed, and the first tag decides its end.
+- [Opening the node's seams](decisions/seams-of-the-node.md). One gate for serving, one file for what a range hands on, and one stream of changes.
 - [Ending a dispute, and keeping what is given up](decisions/settling-disputes.md). Operators sign what a disputed row holds, and nodes keep what they give up.
 - [Short turns: views of the store, and counted budgets](decisions/short-turns.md). Counted budgets, reads on other threads, and a limit on one command.
 - [A node that is slow, but not down](decisions/slow-nodes.md). A node compares its own lag with its peers'.
@@ -118,6 +119,7 @@
 
 ## Decisions: the rules and the command log
 
+- [Charters do not count against a checkpoint's limit](decisions/charters-beyond-the-limit.md). A new process gets a map however many amendments there have been.
 - [Beginning the log in the middle](decisions/checkpoints.md). Approvers cut their log at snapshots, which need no signatures of their own.
 - [Dated statements](decisions/dated-statements.md). A node's word counts once, and real events pay for its room in the log.
 - [Following the log, and reporting](decisions/following-the-log.md). Freshness, warrants and what counts as an accusation.
@@ -170,6 +172,7 @@
 - [A lost range with binary bounds could not be restored](bugs/backups/lost-binary-range-unrestorable.md)
 - [A range that lost every copy could never be restored](bugs/backups/lost-range-ends-backups.md)
 - [A merge during a backup let the upper range's ids expire](bugs/backups/merge-during-backup-drops-ids.md)
+- [A merge could leave a restore that no one could give up](bugs/backups/merge-overfills-closed-keys.md)
 - [One failed request stopped a backup to S3](bugs/backups/one-s3-fault-stops-backup.md)
 - [A snapshot that was refused stayed open](bugs/backups/refused-snapshot-stays.md)
 - [A restore dropped keys that begin `countersign:unfinished-restore`](bugs/backups/reserved-prefix-dropped.md)
@@ -344,6 +347,7 @@
 ## Bugs: disputes
 
 - [A value that was altered in the leader's cache made its key unreadable](bugs/disputes/cached-row-altered.md)
+- [One cut link made a copy the "only" source](bugs/disputes/cut-makes-single-source.md)
 - [Damage before a split left the upper half trusted](bugs/disputes/damaged-before-split.md)
 - [A drain that waited for a settlement gave no reason](bugs/disputes/disputed-drain-gives-no-reason.md)
 - [An image past a split deleted a version of a disputed row](bugs/disputes/disputed-version-lost-in-split.md)
@@ -486,6 +490,7 @@
 - [What is still the leader's word](bugs/replication/leaders-word.md)
 - [A lying node could stop a range for good](bugs/replication/left-by-a-liar.md)
 - [One tag with a long name let a neighbour's command stall every copy](bugs/replication/long-keys-stall.md)
+- [A loss went unreported after 64 merges](bugs/replication/loss-unreported-after-many-merges.md)
 - [A machine that is put back with its memory](bugs/replication/machine-put-back-with-memory.md)
 - [A new node's copy waited for good beside a lost voter](bugs/replication/new-disk-waits-for-good.md)
 - [A restart forgot that a witness had called the disk old](bugs/replication/objections-lost-in-restart.md)

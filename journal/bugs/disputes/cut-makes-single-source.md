@@ -16,6 +16,7 @@
 | Count only a death | A coordinator that declares no death, or the limit on deaths, would keep a range from operators' help |
 | Use the new test for comparisons of copies too | A comparison replaces no data, and would wait on every cut |
 
-**Cost.** A laggard that is cut off from a live voter stays behind until the link is mended. The other two serve. A node with a hold is not testified against, so operators end the hold before they can sign.
+**Cost.** A laggard that is cut off from a live voter stays behind until the link is mended. If the other two cannot hear each other either, the range stops; operators then mend a link, or stop that voter and sign. A node with a hold is not testified against, so operators end the hold before they can sign.
 
 **Tests.** `a_voter_that_only_the_laggard_cannot_hear_is_still_a_second_source` and `a_signature_admits_no_single_source_once_the_second_has_come_back` in `sources.rs`, and `operators_are_not_asked_about_an_entry_that_a_live_voter_could_second`. All three failed before.
+One fault test had relied on the bug: it had operators sign while the third voter was cut off from its peers alone. It now cuts that voter off from the approvers too.

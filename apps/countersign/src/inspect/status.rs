@@ -109,7 +109,7 @@ fn show(overview: &Overview) {
     for NodeStatus { name, stats, .. } in overview.running().filter(|node| node.stats.short_of_sources > 0) {
         say(format_args!(
             "no image     {name} needs one for {} of its copies, and an image takes two other voters; bring back \
-             the one that is silent",
+             the one that it cannot hear, or mend their link",
             stats.short_of_sources
         ));
     }

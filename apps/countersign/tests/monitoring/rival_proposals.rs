@@ -10,7 +10,7 @@ use countersign_credentials::{CharterFile, Credentials, generate_key, load_key, 
 use countersign_rules::{CharterError, Entry, Refusal};
 use countersign_testbed::dated_epoch;
 use countersign_testkit::{Cluster, Spec};
-use countersign_types::block::{Certificate, CertifiedBlock, CertifiedHeader, Epoch, Phase, Vote};
+use countersign_types::block::{Certificate, CertifiedBlock, CertifiedHeader, Phase, Vote};
 use countersign_types::charter::Endorsed;
 use countersign_types::{Bytes, Charter, SecretKey, Signable, codec};
 

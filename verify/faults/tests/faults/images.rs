@@ -158,7 +158,9 @@ fn a_voter_that_was_given_up_while_the_other_copied_the_leader_comes_back_by_its
     let [leader, heir, third] = voters(&rig);
     rig.cluster.pause(&[&heir]);
     write_filler(&rig);
-    let (others, third) = ([leader.clone(), heir.clone()], [third]);
+    // A voter that the approvers hear is not given up.
+    let (others, third) =
+        ([vec![leader.clone(), heir.clone()], rig.cluster.with_role("approver")].concat(), [third]);
     rig.cut(&others, &third);
     rig.cut(&third, &others);
     rig.cluster.resume(&[&heir]);
