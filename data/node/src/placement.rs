@@ -7,6 +7,7 @@
 use countersign_raft::{Data, Environment};
 use countersign_types::charter::RulesVersion;
 use countersign_types::order::{Seat, Shape};
+use countersign_types::wire::raft::CHAIN_START;
 use countersign_types::wire::replica::Summary;
 use countersign_types::{CopyId, Millis, RangeId};
 
@@ -76,8 +77,13 @@ pub fn create_first_copies(executor: &mut Executor, genesis_ranges: usize) {
         if let Some(seat) = shape.seat_of(executor.env.me) {
             let mut summary = Summary { shape, ..Summary::default() };
             // No leader's word ever moves its clock. An older cluster's log may rest on that word.
-            if executor.env.chain.ledger().lineage().first().rules >= RulesVersion::V4 {
+            let first_rules = executor.env.chain.ledger().lineage().first().rules;
+            if first_rules >= RulesVersion::V4 {
                 summary.clock.advance(0);
+            }
+            // In an older cluster, an earlier release may have made the other copies.
+            if first_rules >= RulesVersion::V5 {
+                summary.chain = CHAIN_START;
             }
             executor.insert(saved::create(seat.copy, summary, Data::Whole, &executor.env), true);
         }

@@ -43,7 +43,7 @@ mod recovery;
 mod state;
 
 pub use countersign_types::wire::raft::{
-    Entry, Index, Position, RaftMessage, Slice, SliceView, Status, Term,
+    Entry, Index, Link, Position, RaftMessage, Slice, SliceView, Status, Term,
 };
 pub use environment::{Environment, NextTick, Output, Outputs, Trust};
 pub use limits::Timer;

@@ -3,14 +3,16 @@
 //! They are kept encoded, in bundles. A bundle is what one turn appended, and so is usually just what one
 //! message or one record of the write-ahead log carries, and what one commit applies. Applied entries stay until
 //! the owner trims them, for copies that fall behind.
+//!
+//! Each entry has a hash of the whole log through it, which its copy works out for itself.
 
 use std::borrow::Cow;
 use std::collections::VecDeque;
-use std::hash::{Hash, Hasher};
+use std::hash::Hasher;
 
-use countersign_types::wire::raft::{Entry, Index, Position, Slice, Term, entries_in};
+use countersign_types::wire::raft::{Entry, Index, Link, Position, Slice, Term, chain, entries_in};
 use countersign_types::wire::write::InPlace;
-use countersign_types::{codec, prefetch};
+use countersign_types::{Hash, codec, prefetch};
 
 use crate::limits::{BUNDLE_BYTES, BUNDLE_OVERHEAD_BYTES};
 
@@ -44,6 +46,9 @@ pub struct Log {
     /// The position just before the first entry. It is applied, and so committed.
     base: Position,
     last: Position,
+    /// The hashes at the base and at each entry but the last, which is kept at hand.
+    hashes: VecDeque<Hash>,
+    last_hash: Hash,
     /// The entries from this one on are known to be of the last one's term.
     term_began: Index,
     bundles: VecDeque<Bundle>,
@@ -59,15 +64,15 @@ impl PartialEq for Log {
     }
 }
 
-impl Hash for Log {
+impl std::hash::Hash for Log {
     fn hash<H: Hasher>(&self, hasher: &mut H) {
         self.entries_after(0).for_each(|entry| entry.hash(hasher));
     }
 }
 
 impl Log {
-    pub(crate) fn after(base: Position) -> Self {
-        Self { base, last: base, ..Self::default() }
+    pub(crate) fn after(Link { at, hash }: Link) -> Self {
+        Self { base: at, last: at, last_hash: hash, ..Self::default() }
     }
 
     pub fn base(&self) -> Position {
@@ -76,12 +81,13 @@ impl Log {
 
     /// About the memory that it takes, in bytes.
     pub fn weight(&self) -> usize {
-        self.weight
+        self.weight + self.hashes.len() * size_of::<Hash>()
     }
 
     #[inline]
     pub(crate) fn prefetch(&self) {
         self.bundles.back().into_iter().for_each(prefetch::value);
+        self.hashes.back().into_iter().for_each(prefetch::value);
     }
 
     /// Asks for what a [trim](Self::trim) begins with.
@@ -122,6 +128,26 @@ impl Log {
 
     pub fn holds(&self, position: Position) -> bool {
         self.term_at(position.index) == Some(position.term)
+    }
+
+    /// The hash of the log through this entry. The base has one too.
+    #[inline]
+    pub fn hash_at(&self, index: Index) -> Option<Hash> {
+        if index == self.last.index {
+            return Some(self.last_hash);
+        }
+        self.hashes.get(index.checked_sub(self.base.index)? as usize).copied()
+    }
+
+    #[inline]
+    pub fn link_at(&self, index: Index) -> Option<Link> {
+        Some(Link { at: Position { term: self.term_at(index)?, index }, hash: self.hash_at(index)? })
+    }
+
+    /// Whether it has the very entries that lead to the link, and not just others of the same terms.
+    #[inline]
+    pub fn holds_link(&self, link: &Link) -> bool {
+        self.link_at(link.at.index) == Some(*link)
     }
 
     #[inline]
@@ -196,8 +222,11 @@ impl Log {
         }
         let bundle = self.bundles.back_mut().expect("a bundle is open");
         bundle.last = self.last;
+        let start = bundle.bytes.len();
         codec::encode_into(&head, &mut bundle.bytes);
         bundle.bytes.extend_from_slice(&seal);
+        self.hashes.push_back(self.last_hash);
+        self.last_hash = chain(&self.last_hash, payload, &bundle.bytes[start..]);
         self.weight += bytes;
     }
 
@@ -226,12 +255,18 @@ impl Log {
             self.weight -= bundle.bytes.drain(bundle.offset_after(index)..).len();
             bundle.last.index = index;
         }
+        self.last_hash = self.hashes[(index - self.base.index) as usize];
+        self.hashes.truncate((index - self.base.index) as usize);
         self.last = self.bundles.back().map_or(self.base, |bundle| bundle.last);
         (self.open, self.term_began) = (false, self.last.index);
     }
 
     /// Drops the entries up to and including `index`.
     pub(crate) fn trim(&mut self, index: Index) {
+        self.hashes.drain(..index.min(self.last.index).saturating_sub(self.base.index) as usize);
+        if self.hashes.capacity() > 4 * self.hashes.len() + 8 {
+            self.hashes.shrink_to(2 * self.hashes.len());
+        }
         while let Some(bundle) = self.bundles.pop_front_if(|bundle| bundle.last.index <= index) {
             self.base = bundle.last;
             self.weight -= bundle.weight();
@@ -250,7 +285,37 @@ impl Log {
 
 #[cfg(test)]
 mod tests {
+    use countersign_types::wire::raft::{CHAIN_OPENING, CHAIN_START, UNCHAINED};
+
     use super::*;
+
+    fn log_after(from: Link, payloads: &[&[u8]]) -> Log {
+        let mut log = Log::after(from);
+        for (index, &payload) in (from.at.index + 1..).zip(payloads) {
+            log.push(Entry::new(Position { term: 1, index }, payload), 0);
+        }
+        log
+    }
+
+    #[test]
+    fn a_hash_stands_for_every_entry_so_far_wherever_the_log_was_trimmed_or_cut() {
+        let start = Link { hash: CHAIN_START, ..Link::default() };
+        let whole = log_after(start, &[b"a", b"b", b"c"]);
+        assert_ne!(whole.hash_at(3), log_after(start, &[b"b", b"a", b"c"]).hash_at(3));
+        let mut cut = log_after(start, &[b"a", b"b", b"x", b"y"]);
+        cut.trim(1);
+        cut.truncate(2);
+        cut.push(Entry::new(Position { term: 1, index: 3 }, b"c"), 0);
+        assert!((1..=4).all(|index| cut.link_at(index) == whole.link_at(index)) && cut.hash_at(0).is_none());
+    }
+
+    #[test]
+    fn copies_of_an_earlier_release_begin_the_same_chain_however_much_each_has_kept() {
+        let base = |index| Link { at: Position { term: 1, index }, hash: UNCHAINED };
+        let longer = log_after(base(5), &[b"a", b"", CHAIN_OPENING, b"b"]);
+        assert_eq!(longer.link_at(9), log_after(base(7), &[CHAIN_OPENING, b"b"]).link_at(9));
+        assert_ne!(longer.link_at(9), log_after(base(7), &[CHAIN_OPENING, b"c"]).link_at(9));
+    }
 
     fn entry(index: Index) -> Entry {
         Entry::new(Position { term: 1 + index / 70 + index / 71, index }, index.to_string().into())
@@ -259,7 +324,7 @@ mod tests {
     #[test]
     fn where_bundles_end_changes_no_answer_and_loses_no_weight() {
         for (bundle_entries, base, last) in [(1, 50, 297), (7, 50, 297), (7, 70, 210), (1000, 141, 142)] {
-            let mut log = Log::after(Position { term: 1, index: 10 });
+            let mut log = Log::after(Link { at: Position { term: 1, index: 10 }, hash: CHAIN_START });
             for index in 11..=300 {
                 let Entry { term, payload, seal } = entry(index);
                 log.push(Entry { term, payload: &payload, seal }, 9);

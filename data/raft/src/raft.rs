@@ -1,7 +1,9 @@
 //! One copy's roles, and what takes it from one to another.
 
 use countersign_types::order::{Seat, Shape};
-use countersign_types::wire::raft::{Entry, Index, Position, RaftMessage, Slice, SliceView, Term};
+use countersign_types::wire::raft::{
+    CHAIN_OPENING, Entry, Index, Link, Position, RaftMessage, Slice, SliceView, Term, UNCHAINED,
+};
 use countersign_types::{Millis, ProcessId, prefetch};
 
 use crate::election::{self, Ballot};
@@ -16,7 +18,7 @@ use crate::state::{Data, Fit, State, Unwritten};
 /// What a copy starts from. Its entries after `commit` are given to [`Raft::replay`].
 pub struct Saved {
     pub me: Seat,
-    pub commit: Position,
+    pub commit: Link,
     pub shape: Shape,
     pub data: Data,
 }
@@ -88,8 +90,8 @@ impl<C: Change> Raft<C> {
     ///
     /// The leader that logged the split goes on to lead both halves in the same term, so clients wait for no
     /// election. No one else can lead the child in that term, since every copy of it is born having voted.
-    pub fn split_off(&self, at: Position, shape: Shape, env: &dyn Environment) -> Self {
-        let mut child = Self::new(Saved { me: self.me(), commit: at, shape, data: Data::Whole });
+    pub fn split_off(&self, link @ Link { at, .. }: Link, shape: Shape, env: &dyn Environment) -> Self {
+        let mut child = Self::new(Saved { me: self.me(), commit: link, shape, data: Data::Whole });
         child.recovery = self.recovery.for_child(at.index);
         if self.term() == at.term && child.recovery.is_done() && !self.awaits_save() {
             child.role = match &self.role {
@@ -525,7 +527,9 @@ impl<C: Change> Raft<C> {
                 return self.campaign(false, env, out);
             }
             (self.role, self.campaign_at) = (Role::Leader(Leader::new(&self.state, env.now()).into()), None);
-            self.state.propose(&[], None);
+            let log = &self.state.log;
+            let is_unchained = log.hash_at(log.last().index) == Some(UNCHAINED);
+            self.state.propose(if is_unchained { CHAIN_OPENING } else { &[] }, None);
         }
     }
 }
@@ -829,10 +833,10 @@ impl<C: Change> Raft<C> {
     }
 
     /// The first part of an image has come. It is of the state at `at`.
-    pub fn begin_image(&mut self, at: Position, shape: Shape, env: &dyn Environment, out: &mut Vec<Output>) {
+    pub fn begin_image(&mut self, link: Link, shape: Shape, env: &dyn Environment, out: &mut Vec<Output>) {
         self.stand_down(env, out);
-        self.observe_term(at.term, env);
-        self.state.install(at, shape);
+        self.observe_term(link.at.term, env);
+        self.state.install(link, shape);
     }
 
     /// Goes on from the image that it has begun, but without its rows. The copy votes and takes entries, and applies

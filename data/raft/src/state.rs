@@ -1,7 +1,7 @@
 //! What a copy keeps whatever its role: its term, its log, and who is in the group.
 
 use countersign_types::order::{Seat, Shape};
-use countersign_types::wire::raft::{Entry, Index, Position, RaftMessage, SliceView, Status, Term};
+use countersign_types::wire::raft::{Entry, Index, Link, Position, RaftMessage, SliceView, Status, Term};
 use serde::{Deserialize, Serialize};
 
 use crate::environment::{Environment, Output, Outputs};
@@ -82,11 +82,12 @@ pub(crate) struct State<C> {
 }
 
 impl<C: Change> State<C> {
-    pub fn new(me: Seat, commit: Position, shape: Shape, data: Data) -> Self {
+    pub fn new(me: Seat, base: Link, shape: Shape, data: Data) -> Self {
+        let commit = base.at;
         Self {
             me,
             term: commit.term,
-            log: Log::after(commit),
+            log: Log::after(base),
             commit,
             held: Held(0),
             heard_commit: 0,
@@ -246,13 +247,13 @@ impl<C: Change> State<C> {
     }
 
     /// Takes on an image's place in the log. Entries beyond it may have been acknowledged, so they stay.
-    pub fn install(&mut self, at: Position, shape: Shape) {
+    pub fn install(&mut self, link @ Link { at, .. }: Link, shape: Shape) {
         assert!(at.index >= self.commit.index, "an image never takes a copy back");
-        if self.log.holds(at) {
+        if self.log.holds_link(&link) {
             self.log.trim(at.index);
         } else {
             self.truncate(self.commit.index);
-            self.log = Log::after(at);
+            self.log = Log::after(link);
         }
         self.members.install(at.index, shape);
         (self.commit, self.data, self.written) = (at, Data::Partial, self.written.max(at.index));

@@ -6,7 +6,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use super::write::InPlace;
 use super::{MAX_PACKED_ITEMS, Packed};
 use crate::order::Voters;
-use crate::{Bytes, Version, codec};
+use crate::{Bytes, Hash, Version, codec};
 
 pub type Term = u64;
 pub type Index = u64;
@@ -18,7 +18,31 @@ pub struct Position {
     pub index: Index,
 }
 
-/// `P` is how the payload is held. A leader opens its term with an empty one.
+/// A position, with a hash of all the entries through it. Copies that hold the same link hold the same log so far,
+/// whatever a leader has told them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Link {
+    pub at: Position,
+    pub hash: Hash,
+}
+
+/// The hash of a log that earlier releases wrote. Their copies have trimmed it at different points, so none can hash it.
+pub const UNCHAINED: Hash = Hash([0; 32]);
+/// The payload with which a leader opens its term on such a log. The chain begins there, on every copy alike.
+pub const CHAIN_OPENING: &[u8] = &[0];
+/// The hash of an empty log in a cluster that began with chains, and of a rebuilt range's.
+pub const CHAIN_START: Hash = Hash([1; 32]);
+
+/// The hash of a log, given that of the log without its last entry, and that entry's payload and encoding.
+#[inline]
+pub fn chain(before: &Hash, payload: &[u8], encoded: &[u8]) -> Hash {
+    if *before == UNCHAINED && payload != CHAIN_OPENING {
+        return UNCHAINED;
+    }
+    Hash(blake3::keyed_hash(&before.0, encoded).into())
+}
+
+/// `P` is how the payload is held. A leader opens its term with an empty one, or with [`CHAIN_OPENING`].
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Entry<P = Bytes> {
     pub term: Term,

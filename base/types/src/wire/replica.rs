@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 
 use super::client::Fingerprint;
 use super::image::{ImageNote, Listing, Piece};
-use super::raft::{Index, Position, RaftMessage, SliceView, Term};
+use super::raft::{Index, Link, Position, RaftMessage, SliceView, Term};
 use super::write::{InPlace, Logged};
 use super::{Lane, Packed};
 use crate::block::Head;
@@ -204,6 +204,24 @@ pub struct Summary {
     pub closed: Vec<Closed>,
     /// The histories of the latest ranges with doubts that were merged into it, for their copies that are still away.
     pub absorbed: Vec<(RangeId, History)>,
+    /// The hash of the log through `applied`.
+    pub chain: Hash,
+}
+
+impl Summary {
+    pub fn link(&self) -> Link {
+        Link { at: self.applied, hash: self.chain }
+    }
+}
+
+/// A [`Summary`] as format 5 kept it.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Format5Summary(Format4Summary, Vec<(RangeId, History)>);
+
+impl From<Format5Summary> for Summary {
+    fn from(Format5Summary(earlier, absorbed): Format5Summary) -> Self {
+        Self { absorbed, ..earlier.into() }
+    }
 }
 
 /// A [`Summary`] as format 4 kept it.

@@ -52,6 +52,8 @@ impl State {
         {
             let (summary, (position, outcome)) = (&mut self.summary, self.ahead.pop()?);
             assert_eq!(position.index, summary.applied.index + 1, "outcomes follow the applied entry");
+            summary.chain =
+                self.raft.log().hash_at(position.index).expect("an unapplied entry is in the log");
             if std::mem::replace(&mut summary.applied, position).term != position.term {
                 let starts = &mut summary.history.starts;
                 starts.drain(..(starts.len() + 1).saturating_sub(REMEMBERED_TERMS));

@@ -14,6 +14,7 @@ use countersign_types::dispute::History;
 use countersign_types::holding::Holding;
 use countersign_types::order::{Seat, Shape};
 use countersign_types::sessions::Sessions;
+use countersign_types::wire::raft::CHAIN_START;
 use countersign_types::wire::replica::Summary;
 use countersign_types::{Millis, RulesVersion};
 
@@ -34,7 +35,7 @@ pub fn split(parent: &mut State, shape: Shape, store: &mut dyn Store, env: &Env,
     if let Err(error) = past::copy_list(&own.shape.span, &shape.span, store) {
         out.push(Action::Halt(error));
     }
-    let raft = parent.raft.split_off(own.applied, shape.clone(), env);
+    let raft = parent.raft.split_off(own.link(), shape.clone(), env);
     let disputes = disputed::within(&shape.span, &own.disputes);
     own.disputes.retain(|dispute| !disputes.contains(dispute));
     let closed = restore::within(&shape.span, &own.closed);
@@ -54,6 +55,7 @@ pub fn split(parent: &mut State, shape: Shape, store: &mut dyn Store, env: &Env,
         keeping: own.keeping,
         closed,
         absorbed: own.absorbed.clone(),
+        chain: own.chain,
     };
     if let Some(step) = own.steps.last() {
         past::pass_on_dispute(own, &mut summary, &step.warrant, env, out);
@@ -113,6 +115,7 @@ pub fn merge(
         absorbed,
         // These are about the upper range's log, which ends.
         applied: _,
+        chain: _,
         steps: _,
         ending: _,
         // The joined list of snapshots says it anew.
@@ -177,6 +180,7 @@ pub fn rebuild(
         keeping: None,
         closed: Vec::new(),
         absorbed: Vec::new(),
+        chain: CHAIN_START,
     };
     for source in origin.iter().rev().filter_map(|whole| old.iter().find(|it| it.range() == whole.range)) {
         let State {
@@ -227,7 +231,7 @@ pub fn image(copy: &mut State, imaged: Summary, is_checked: bool, env: &Env, out
         has_deleted: _,
         has_let_another_begin: _,
     } = copy;
-    raft.begin_image(imaged.applied, imaged.shape.clone(), env, &mut out.raft);
+    raft.begin_image(imaged.link(), imaged.shape.clone(), env, &mut out.raft);
     (*consistent_at, *is_unchecked, *accused_at) = (imaged.applied.index, !is_checked, 0);
     (*shed, *clock_seen, *upgraded_at_ms) = (ShedWrites::unknown(&imaged, env.now()), None, None);
     *summary = imaged;

@@ -72,7 +72,7 @@ pub struct Ticks {
 
 impl State {
     pub fn new(me: Seat, summary: Summary, data: Data, env: &Env) -> Self {
-        let raft = Raft::new(Saved { me, commit: summary.applied, shape: summary.shape.clone(), data });
+        let raft = Raft::new(Saved { me, commit: summary.link(), shape: summary.shape.clone(), data });
         Self {
             ahead: Ahead::after(summary.applied),
             shed: ShedWrites::unknown(&summary, env.now()),

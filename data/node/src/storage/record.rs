@@ -12,7 +12,9 @@ use countersign_types::order::Shape;
 use countersign_types::sessions::Page;
 use countersign_types::starts::{Format3Register, StartId};
 use countersign_types::wire::health::DiskMark;
-use countersign_types::wire::replica::{Action, Format3Summary, Format4Summary, ShortSummary, Summary};
+use countersign_types::wire::replica::{
+    Action, Format3Summary, Format4Summary, Format5Summary, ShortSummary, Summary,
+};
 use countersign_types::{Bytes, CopyId, RangeId, Span};
 use serde::{Deserialize, Serialize};
 
@@ -119,6 +121,7 @@ pub enum SavedCopy<'a> {
     UnsealedUnchecked(UnsealedCopy, Vec<CopyId>),
     Format3(LiveCopy<Format3Summary>, Vec<CopyId>),
     Format4(LiveCopy<Format4Summary>, Vec<CopyId>, Vec<Page>),
+    Format5(LiveCopy<Format5Summary>, Vec<CopyId>, Vec<Page>),
     /// The list is empty unless the copy is unchecked. 0.3.0 named the copies that its data came from.
     /// Its pages of replies are named in the same row, so that no damage can take them and leave the copy.
     Live(LiveCopy<Cow<'a, Summary>>, Vec<CopyId>, Vec<Page>),

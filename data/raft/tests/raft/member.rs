@@ -1,11 +1,12 @@
 //! The least that can own a Raft copy: a disk, and a check of membership entries by the real rules.
 
 use countersign_raft::{
-    Data, Entry, Environment, Index, Output, Position, Raft, RaftMessage, Saved, Slice, Term, Unwritten,
-    Verdict,
+    Data, Entry, Environment, Index, Link, Output, Position, Raft, RaftMessage, Saved, Slice, Term,
+    Unwritten, Verdict,
 };
 use countersign_rules::step::{self, StepRefusal};
 use countersign_types::order::{Cause, Order, Seat, Shape, Step, Task};
+use countersign_types::wire::raft::CHAIN_START;
 use countersign_types::{Bytes, CopyId, ProcessId, RangeId, Version, codec};
 
 /// Begins the payload of a membership entry.
@@ -47,7 +48,7 @@ pub struct Envelope {
 /// A checkpoint, and what the write-ahead log has said since.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Disk {
-    base: Position,
+    base: Link,
     shape: Shape,
     data: Data,
     term: Term,
@@ -57,12 +58,19 @@ pub struct Disk {
 
 impl Disk {
     pub fn empty(shape: Shape, data: Data) -> Self {
-        Self { base: Position::default(), shape, data, term: 0, commit: 0, entries: Vec::new() }
+        Self {
+            base: Link { hash: CHAIN_START, ..Link::default() },
+            shape,
+            data,
+            term: 0,
+            commit: 0,
+            entries: Vec::new(),
+        }
     }
 
     /// The commit index is written only along with something else, so a disk may well lack it.
     pub fn forget_commit(&mut self) {
-        self.commit = self.base.index;
+        self.commit = self.base.at.index;
     }
 }
 
@@ -85,13 +93,13 @@ impl Member {
     pub fn start(me: Seat, disk: Disk) -> Self {
         let Disk { base, data, term, commit, .. } = disk;
         let mut raft = Raft::new(Saved { me, commit: base, shape: disk.shape.clone(), data });
-        let through = base.index + disk.entries.len() as Index;
+        let through = base.at.index + disk.entries.len() as Index;
         let entries = disk.entries.iter().map(|entry| Entry {
             term: entry.term,
             payload: &entry.payload[..],
             seal: entry.seal,
         });
-        raft.replay(Unwritten { term, commit, after: base.index, through }, entries, |shape, payload| {
+        raft.replay(Unwritten { term, commit, after: base.at.index, through }, entries, |shape, payload| {
             if let Verdict::Change(next) = check(shape, payload) { Some(next) } else { None }
         });
         Self { raft, disk }
@@ -122,20 +130,24 @@ impl Member {
     fn write(&mut self, Unwritten { term, commit, after, through }: Unwritten) {
         (self.disk.term, self.disk.commit) = (term, self.disk.commit.max(commit));
         if after < through {
-            self.disk.entries.truncate((after - self.disk.base.index) as usize);
+            self.disk.entries.truncate((after - self.disk.base.at.index) as usize);
             self.disk.entries.extend(entries_after(&self.raft, after));
         }
     }
 
+    fn committed(&self) -> Link {
+        self.raft.log().link_at(self.raft.commit().index).expect("nothing later is trimmed")
+    }
+
     pub fn save(&mut self) {
-        let (raft, base) = (&self.raft, self.raft.commit());
+        let (raft, base) = (&self.raft, self.committed());
         self.disk = Disk {
             base,
             shape: raft.members().committed().clone(),
             data: raft.data(),
             term: raft.term(),
-            commit: base.index,
-            entries: entries_after(raft, base.index).collect(),
+            commit: base.at.index,
+            entries: entries_after(raft, base.at.index).collect(),
         };
     }
 
@@ -161,10 +173,13 @@ impl Member {
         &mut self,
         position: Position,
         env: &dyn Environment,
-    ) -> (Option<(Position, Shape)>, Vec<Output>) {
+    ) -> (Option<(Link, Shape)>, Vec<Output>) {
         let out = self.drive(env, |raft, out| raft.learn_commit(position, env, out));
-        let (commit, shape) = (self.raft.commit(), self.raft.members().committed().clone());
-        ((self.raft.data() == Data::Whole && commit.index >= position.index).then_some((commit, shape)), out)
+        let (commit, shape) = (self.committed(), self.raft.members().committed().clone());
+        (
+            (self.raft.data() == Data::Whole && commit.at.index >= position.index).then_some((commit, shape)),
+            out,
+        )
     }
 
     pub fn take_committed(
@@ -179,7 +194,7 @@ impl Member {
         })
     }
 
-    pub fn take_image(&mut self, image: Option<(Position, Shape)>, env: &dyn Environment) -> Vec<Output> {
+    pub fn take_image(&mut self, image: Option<(Link, Shape)>, env: &dyn Environment) -> Vec<Output> {
         self.drive(env, |raft, out| match image {
             Some((at, shape)) => {
                 raft.begin_image(at, shape, env, out);

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::error::Error;
 use std::fmt::Write;
 
-use countersign_raft::{Data, Entry, Environment, Index, Output, Position, Term, Trust};
+use countersign_raft::{Data, Entry, Environment, Index, Output, Trust};
 use countersign_types::machine::TICK_MS;
 use countersign_types::order::{Order, Seat, Step, Voters};
 use countersign_types::{Millis, ProcessId, RangeId, Version};
@@ -213,7 +213,7 @@ impl Cluster {
             });
         }
         let what =
-            image.as_ref().map_or("no image".into(), |(at, _)| format!("an image at {}", position(*at)));
+            image.as_ref().map_or("no image".into(), |(at, _)| format!("an image at {}", position(at.at)));
         self.say(format!("n{node} gets {what} from n{source}"));
         self.with(node, |member, env| member.take_image(image, env));
     }
@@ -439,9 +439,9 @@ impl Cluster {
             }
             Command::Child(node, index) => {
                 let raft = &self.members[&node].raft;
-                let term: Term = raft.log().term_at(index).ok_or("its log has no such entry")?;
+                let link = raft.log().link_at(index).ok_or("its log has no such entry")?;
                 let shape = raft.members().committed().clone();
-                let child = raft.split_off(Position { term, index }, shape, &self.view(node));
+                let child = raft.split_off(link, shape, &self.view(node));
                 self.say(format!(
                     "the child on n{node}: {}",
                     describe::copy(&child, child.following(&self.view(node)))
