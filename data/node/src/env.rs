@@ -25,6 +25,7 @@ use crate::storage::blocks::LoggedBlocks;
 use crate::storage::versions::Versions;
 use crate::trust::lapse::Lapse;
 use crate::trust::renounced::Renounced;
+use crate::trust::untold::Untold;
 use crate::work::budget::Budgets;
 
 pub struct Env {
@@ -51,6 +52,8 @@ pub struct Local {
     pub cuts: Cuts,
     pub lapse: Lapse,
     pub renounced: Renounced,
+    #[allow(dead_code)]
+    pub untold: Untold,
 
     pub disk_full: bool,
     /// When it last was.

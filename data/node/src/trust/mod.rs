@@ -7,3 +7,5 @@ pub mod renounced;
 pub mod seals;
 pub mod seconds;
 pub mod signers;
+#[allow(dead_code)]
+pub mod untold;

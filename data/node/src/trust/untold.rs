@@ -1,0 +1,31 @@
+//! The other nodes that copies here have gone on without, and have yet to tell what they passed meanwhile.
+//!
+//! Such a node could help a lying leader to give an old value, so routers must hear of it for as long as this lasts.
+
+use std::collections::BTreeSet;
+
+use countersign_types::{ProcessId, RangeId};
+
+#[derive(Default)]
+pub struct Untold(BTreeSet<(ProcessId, RangeId)>);
+
+impl Untold {
+    pub fn includes(&self, node: ProcessId) -> bool {
+        self.first_from(node) == Some(node)
+    }
+
+    pub fn nodes(&self) -> impl Iterator<Item = ProcessId> {
+        let next = |node: &ProcessId| self.first_from(ProcessId(node.0.checked_add(1)?));
+        std::iter::successors(self.first_from(ProcessId(0)), next)
+    }
+
+    fn first_from(&self, node: ProcessId) -> Option<ProcessId> {
+        self.0.range((node, RangeId(0))..).next().map(|&(node, _)| node)
+    }
+
+    /// The range's copy has had the nodes `before` to tell, and has those `now`.
+    pub fn replace(&mut self, range: RangeId, before: &[ProcessId], now: &[ProcessId]) {
+        before.iter().for_each(|&node| _ = self.0.remove(&(node, range)));
+        self.0.extend(now.iter().map(|&node| (node, range)));
+    }
+}

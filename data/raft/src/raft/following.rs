@@ -1,0 +1,159 @@
+//! What a copy does while it follows or recovers: it takes entries, and acknowledges them.
+
+use super::*;
+
+impl<C: Change> Raft<C> {
+    /// Handles a [`RaftMessage::Append`]. If that joins its log, returns the index through which the two now match.
+    pub fn append(
+        &mut self,
+        (from, term): (Seat, Term),
+        slice: &SliceView,
+        check: impl FnMut(&Shape, &[u8]) -> Verdict<C>,
+        env: &dyn Environment,
+        out: &mut Vec<Output>,
+    ) -> Option<Index> {
+        if !self.observe_term(term, env) {
+            self.reply(from, RaftMessage::StaleTerm, out);
+            return None;
+        }
+        if self.spurns(from) {
+            return None;
+        }
+        // Either the sender lies, or a voter has voted for both.
+        if self.leads() {
+            self.resign(env, out);
+            return None;
+        }
+        // A leader whose node is unhealthy, or cannot be reached, may go on sending. That puts off no election.
+        let is_heard = env.hears(from.node);
+        if is_heard || !matches!(self.role, Role::Candidate(Ballot { pre_vote: true, .. })) {
+            self.role = Role::Follower { leader: Some(from) };
+        }
+        self.campaign_at.take_if(|_| is_heard);
+        if self.is_busy() {
+            self.state.send(from, RaftMessage::Busy, out);
+            return None;
+        }
+        match self.state.accept(from, slice, check, out) {
+            Fit::Through(index) => {
+                self.recovery.check_caught_up(&self.state);
+                self.acknowledge(from, index, out);
+                if self.state.data == Data::OnlyLog {
+                    self.state.request_image(from, out);
+                }
+                return Some(index);
+            }
+            Fit::Gap(hint) => {
+                self.state.send(from, RaftMessage::Rejected { after: slice.after.index, hint }, out)
+            }
+            Fit::TooFar => {
+                self.state.request_image(from, out);
+                self.state.send(from, RaftMessage::Busy, out);
+            }
+        }
+        None
+    }
+
+    /// Its owner had room for the slice after `after` only through `through`, and has more now. The leader cannot tell
+    /// that from an acknowledgement of a part, and would wait for its timer.
+    pub fn ask_for_rest(&self, leader: Seat, (after, through): (Index, Index), out: &mut Vec<Output>) {
+        let message = RaftMessage::Rejected { after, hint: through };
+        // It makes room by applying entries. So the answer should say what its acknowledgement has committed.
+        if self.state.commit.index < through {
+            self.state.promise(leader, message, out)
+        } else {
+            self.state.send(leader, message, out)
+        }
+    }
+
+    pub(super) fn is_busy(&self) -> bool {
+        self.recovery.is_asking() || self.state.is_stuck() || self.state.awaits_save
+    }
+
+    pub(super) fn acknowledge(&self, leader: Seat, index: Index, out: &mut Vec<Output>) {
+        let (commit, ready) = (self.state.commit.index, self.is_ready());
+        self.state.promise(leader, RaftMessage::Appended { index, commit, ready }, out);
+    }
+
+    /// Tells the leader where this copy stands. It replies with what comes next, or that it no longer leads.
+    pub(super) fn greet_leader(&self, env: &dyn Environment, out: &mut Vec<Output>) {
+        if let Some(leader) = self.following(env).filter(|_| !self.is_busy()) {
+            self.acknowledge(leader, self.state.commit.index, out);
+        }
+    }
+
+    pub(super) fn recover(&mut self, env: &dyn Environment, out: &mut Vec<Output>) {
+        if self.recovery.is_done() || self.is_retiring || self.state.awaits_save {
+            return;
+        }
+        if let Some(Adopted { term, leader }) = self.recovery.ask(&self.state, env, out) {
+            self.observe_term(term, env);
+            (self.voted_for, self.campaign_at) = (Some(self.state.me.node), None);
+            if leader.is_some() {
+                self.role = Role::Follower { leader };
+            }
+        }
+        self.recovery.check_caught_up(&self.state);
+        let leader = self.following(env);
+        match self.recovery.next_source(&self.state, leader, env) {
+            Some(source) if !self.state.has_log() => self.state.request_image(source, out),
+            Some(source) if leader.is_none() => {
+                self.state.send(source, RaftMessage::Fetch { after: self.state.commit.index }, out)
+            }
+            Some(_) => self.greet_leader(env, out),
+            None if self.recovery.is_done() => self.greet_leader(env, out),
+            None => {}
+        }
+    }
+
+    /// Taking entries from a better log is as safe as a late message from the leader that made them.
+    pub(super) fn handle_fetched(
+        &mut self,
+        from: Seat,
+        (slice, last): (&Slice, Position),
+        check: impl FnMut(&Shape, &[u8]) -> Verdict<C>,
+        env: &dyn Environment,
+        out: &mut Vec<Output>,
+    ) {
+        let is_wanted = !self.recovery.is_done() && last > self.state.log.last();
+        if !is_wanted || self.is_busy() || self.following(env).is_some() {
+            return;
+        }
+        match self.state.accept(from, &slice.view(), check, out) {
+            Fit::Through(index) if index > slice.after.index && index < last.index => {
+                self.recovery.note_progress(env);
+                self.state.send(from, RaftMessage::Fetch { after: index }, out);
+            }
+            Fit::TooFar => self.state.request_image(from, out),
+            Fit::Through(_) | Fit::Gap(_) => self.recovery.check_caught_up(&self.state),
+        }
+    }
+
+    /// A copy that has not recovered yet gives up the answers that it has had, and asks again.
+    pub fn ask_anew(&mut self) {
+        if !self.recovery.is_done() {
+            self.recovery.restart();
+        }
+    }
+
+    /// The owner cannot take an entry that only the copy on `node` holds. So until this is called with `None`, it does not
+    /// follow that copy, vote for it or wait for its log, as if its messages were lost.
+    pub fn do_without(&mut self, node: Option<ProcessId>) {
+        if let Some(node) = node.filter(|&node| self.recovery.spurned != Some(node)) {
+            self.forget_leader(node);
+            self.ask_anew();
+        }
+        self.recovery.spurned = node;
+    }
+
+    #[inline]
+    pub(super) fn spurns(&self, seat: Seat) -> bool {
+        self.recovery.spurned == Some(seat.node)
+    }
+
+    /// Another process may have made promises in this copy's name, so it begins again as after a start.
+    pub fn recover_anew(&mut self, env: &dyn Environment, out: &mut Vec<Output>) {
+        self.stand_down(env, out);
+        self.recovery.restart();
+    }
+}
