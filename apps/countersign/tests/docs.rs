@@ -86,7 +86,9 @@ fn every_link_leads_to_its_file_heading_or_function() {
 #[test]
 fn a_missing_file_heading_or_function_is_noticed() {
     let tour = root().join("docs/internals/tour.md");
-    assert!(links(&tour).contains(&("../../data/raft/src/raft.rs".into(), Some("Raft::propose".into()))));
+    assert!(
+        links(&tour).contains(&("../../data/raft/src/raft/leading.rs".into(), Some("Raft::propose".into())))
+    );
     assert!(!leads_somewhere(&tour, "nothing.md", None));
     assert!(!leads_somewhere(&tour, "architecture.md#nothing", None));
     assert!(!leads_somewhere(&tour, "../../data/raft/src/raft.rs", Some("Raft::nothing")));

@@ -6,7 +6,7 @@
 //! 2. The first asks for *pre-votes*. A voter that still hears the leader refuses, and has its node check that
 //!    leader at once. So one copy's bad link starts no new term, and a real failure is soon seen by all.
 //! 3. With a majority of pre-votes, it starts the next term and asks for votes. A voter gives one a term.
-//! 4. With a majority of votes it leads. It serves once the empty entry that opens its term has committed,
+//! 4. With a majority of votes it leads. It serves once the entry that opens its term has committed,
 //!    since only then does it know all that earlier leaders committed.
 
 use countersign_types::order::Shape;

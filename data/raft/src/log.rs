@@ -130,6 +130,11 @@ impl Log {
         self.term_at(position.index) == Some(position.term)
     }
 
+    #[inline]
+    pub fn last_link(&self) -> Link {
+        Link { at: self.last, hash: self.last_hash }
+    }
+
     /// The hash of the log through this entry. The base has one too.
     #[inline]
     pub fn hash_at(&self, index: Index) -> Option<Hash> {
@@ -285,7 +290,7 @@ impl Log {
 
 #[cfg(test)]
 mod tests {
-    use countersign_types::wire::raft::{CHAIN_OPENING, CHAIN_START, UNCHAINED};
+    use countersign_types::wire::raft::{CHAIN_START, UNCHAINED, opening};
 
     use super::*;
 
@@ -312,9 +317,9 @@ mod tests {
     #[test]
     fn copies_of_an_earlier_release_begin_the_same_chain_however_much_each_has_kept() {
         let base = |index| Link { at: Position { term: 1, index }, hash: UNCHAINED };
-        let longer = log_after(base(5), &[b"a", b"", CHAIN_OPENING, b"b"]);
-        assert_eq!(longer.link_at(9), log_after(base(7), &[CHAIN_OPENING, b"b"]).link_at(9));
-        assert_ne!(longer.link_at(9), log_after(base(7), &[CHAIN_OPENING, b"c"]).link_at(9));
+        let longer = log_after(base(5), &[b"a", b"", &opening(&UNCHAINED), b"b"]);
+        assert_eq!(longer.link_at(9), log_after(base(7), &[&opening(&UNCHAINED), b"b"]).link_at(9));
+        assert_ne!(longer.link_at(9), log_after(base(7), &[&opening(&UNCHAINED), b"c"]).link_at(9));
     }
 
     fn entry(index: Index) -> Entry {

@@ -8,7 +8,7 @@ mod passing;
 
 use countersign_types::order::{Seat, Shape};
 use countersign_types::wire::raft::{
-    CHAIN_OPENING, Entry, Index, Link, Position, RaftMessage, Slice, SliceView, Term, UNCHAINED,
+    Entry, Index, Link, Position, RaftMessage, Slice, SliceView, Term, opening,
 };
 use countersign_types::{Millis, ProcessId, prefetch};
 

@@ -27,22 +27,33 @@ pub struct Link {
 }
 
 /// The hash of a log that earlier releases wrote. Their copies have trimmed it at different points, so none can hash it.
+/// The chain begins at the first [`opening`], on every copy alike.
 pub const UNCHAINED: Hash = Hash([0; 32]);
-/// The payload with which a leader opens its term on such a log. The chain begins there, on every copy alike.
-pub const CHAIN_OPENING: &[u8] = &[0];
 /// The hash of an empty log in a cluster that began with chains, and of a rebuilt range's.
 pub const CHAIN_START: Hash = Hash([1; 32]);
+
+/// The payload with which a leader opens its term. It names the hash of the log before it, so that a follower finds out
+/// if an earlier leader gave it other entries under the same terms. Earlier releases left the payload empty.
+pub fn opening(before: &Hash) -> [u8; 33] {
+    std::array::from_fn(|at| at.checked_sub(1).map_or(0, |at| before.0[at]))
+}
+
+/// The hash that the payload names, if it is an [`opening`].
+#[inline]
+pub fn opens_after(payload: &[u8]) -> Option<Hash> {
+    Some(Hash(payload.strip_prefix(&[0])?.try_into().ok()?))
+}
 
 /// The hash of a log, given that of the log without its last entry, and that entry's payload and encoding.
 #[inline]
 pub fn chain(before: &Hash, payload: &[u8], encoded: &[u8]) -> Hash {
-    if *before == UNCHAINED && payload != CHAIN_OPENING {
+    if *before == UNCHAINED && opens_after(payload).is_none() {
         return UNCHAINED;
     }
     Hash(blake3::keyed_hash(&before.0, encoded).into())
 }
 
-/// `P` is how the payload is held. A leader opens its term with an empty one, or with [`CHAIN_OPENING`].
+/// `P` is how the payload is held.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Entry<P = Bytes> {
     pub term: Term,

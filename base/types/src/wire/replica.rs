@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 
 use super::client::Fingerprint;
 use super::image::{ImageNote, Listing, Piece};
-use super::raft::{Index, Link, Position, RaftMessage, SliceView, Term};
+use super::raft::{Index, Link, Position, RaftMessage, SliceView, Term, opens_after};
 use super::write::{InPlace, Logged};
 use super::{Lane, Packed};
 use crate::block::Head;
@@ -131,12 +131,16 @@ pub struct Purge {
 }
 
 impl<W> Action<W> {
-    /// The payload of an opening entry is empty. This is not for one that may be a lie.
+    /// This is not for a payload that may be a lie.
     pub fn from_payload<'a>(payload: &'a [u8]) -> Result<Self, codec::DecodeError>
     where
         W: Deserialize<'a>,
     {
-        if payload.is_empty() { Ok(Self::Open) } else { codec::decode(payload) }
+        if payload.is_empty() || opens_after(payload).is_some() {
+            Ok(Self::Open)
+        } else {
+            codec::decode(payload)
+        }
     }
 }
 

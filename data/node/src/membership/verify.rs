@@ -10,7 +10,7 @@ use countersign_types::dispute::DisputeStep;
 use countersign_types::keys::MAX_KEY_BYTES;
 use countersign_types::order::{Change, Consent, Shape};
 use countersign_types::report::{Evidence, Kind, Report};
-use countersign_types::wire::raft::CHAIN_OPENING;
+use countersign_types::wire::raft::opens_after;
 use countersign_types::wire::replica::{Action as Entry, Job, Summary, Written};
 use countersign_types::{ProcessId, Signed};
 
@@ -113,7 +113,7 @@ impl EntryCheck<'_> {
                 self.refuse_malformed(shape, "an entry that is larger than any command makes")
             }
             _ if !self.burden.admits(&entry, payload.len()) => Verdict::Refuse,
-            _ if payload.is_empty() || payload == CHAIN_OPENING => Verdict::Accept,
+            _ if payload.is_empty() || opens_after(payload).is_some() => Verdict::Accept,
             Payload::Other(other) if matches!(**other, Entry::Change(_)) => self.judge(shape, other),
             _ if shape.is_frozen => self.refuse_malformed(shape, "an entry for a range that is frozen"),
             _ if entry

@@ -7,6 +7,7 @@ use countersign_types::disk::Space;
 use countersign_types::seal::Seal;
 use countersign_types::sessions::Ticket;
 use countersign_types::wire::client::Fingerprint;
+use countersign_types::wire::raft::opens_after;
 use countersign_types::wire::replica::{Action, Job, Purge, Run, Written};
 use countersign_types::wire::write::{Claim, Decision, InPlace, Logged, SealedWrite};
 use countersign_types::{Bytes, ProcessId};
@@ -43,7 +44,7 @@ impl Payload {
     ) -> Result<(Self, Option<SealedWrite<InPlace<'_>>>), DecodeError> {
         let action = match payload {
             [<Logged>::KIND, rest @ ..] => return Self::read_sealed(rest),
-            [] => Action::Open,
+            _ if payload.is_empty() || opens_after(payload).is_some() => Action::Open,
             _ => codec::decode_within(payload, memory_bytes)?,
         };
         match action {

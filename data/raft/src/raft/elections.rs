@@ -124,9 +124,7 @@ impl<C: Change> Raft<C> {
                 return self.campaign(false, env, out);
             }
             (self.role, self.campaign_at) = (Role::Leader(Leader::new(&self.state, env.now()).into()), None);
-            let log = &self.state.log;
-            let is_unchained = log.hash_at(log.last().index) == Some(UNCHAINED);
-            self.state.propose(if is_unchained { CHAIN_OPENING } else { &[] }, None);
+            self.state.propose(&opening(&self.state.log.last_link().hash), None);
         }
     }
 }

@@ -10,6 +10,7 @@ use std::fmt::Write;
 use countersign_raft::{Data, Entry, Environment, Index, Output, Trust};
 use countersign_types::machine::TICK_MS;
 use countersign_types::order::{Order, Seat, Step, Voters};
+use countersign_types::wire::raft::opens_after;
 use countersign_types::{Millis, ProcessId, RangeId, Version};
 
 use crate::describe::{self, position};
@@ -334,6 +335,7 @@ impl Cluster {
                 Some((_, Step::Join { leaving })) => format!("{index}:{term}(Join {})", leaving.node.0),
                 Some((_, Step::Abandon { .. })) => format!("{index}:{term}(Abandon)"),
                 Some((_, step)) => format!("{index}:{term}({step:?})"),
+                None if opens_after(payload).is_some() => format!("{index}:{term}()"),
                 None => format!("{index}:{term}({})", payload.escape_ascii()),
             };
         let entries: Vec<_> = (log.base().index + 1..).zip(log.entries_after(0)).map(describe).collect();
