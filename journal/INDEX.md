@@ -475,6 +475,7 @@
 - [A queue's range never split again](bugs/repair/stale-split-key.md)
 - [A drained node that was down at its retirement erased the writes that it kept](bugs/repair/stopped-node-erases-kept-writes.md)
 - [A node that had missed the end of its drain erased the writes that it kept](bugs/repair/undrained-node-erases-kept-writes.md)
+- [Nodes that had never run used up the limit on deaths](bugs/repair/unstarted-nodes-block-repair.md)
 - [Writers outrun a very slow new copy](bugs/repair/writers-outrun-repair.md)
 
 ## Bugs: replication

@@ -11,7 +11,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::bounds::TESTIMONY_REFRESH_MS;
 use crate::entry::{Incarnation, Testimony};
-use crate::layout::Layout;
 use crate::refusal::{Refusal, require};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -28,7 +27,8 @@ pub(crate) struct Record {
     epoch: u32,
     /// The last block after which three approvers' testimony found it silent.
     pub silent_at: Option<Height>,
-    /// Whether operators let it die in this epoch, however many others are dead.
+    /// While it lives, whether operators let it die in this epoch, however many others are dead. While it is dead, whether
+    /// it died with no copy, and so does not count toward that limit.
     pub waived: bool,
 }
 
@@ -50,19 +50,16 @@ impl Liveness {
         require(named == self.incarnation(named.node) && !self.is_dead(named.node), Refusal::WrongLife)
     }
 
-    pub fn check_death(
-        &self,
-        charter: &Charter,
-        layout: &Layout,
-        time_ms: Millis,
-        named: Incarnation,
-    ) -> Result<(), Refusal> {
+    /// All but the limit on deaths.
+    pub fn check_death(&self, charter: &Charter, time_ms: Millis, named: Incarnation) -> Result<(), Refusal> {
         self.check_alive(charter, named)?;
         require(self.is_silent(charter, named.node), Refusal::NoEvidence)?;
         let held_until_ms = charter.member(named.node).map_or(0, |member| member.maintenance_until_ms);
-        require(held_until_ms <= time_ms, Refusal::InMaintenance)?;
-        let allowed = layout.dead.len() < layout.death_limit() || self.record(named.node).waived;
-        require(allowed, Refusal::TooManyDeaths)
+        require(held_until_ms <= time_ms, Refusal::InMaintenance)
+    }
+
+    pub fn has_died_empty(&self, node: ProcessId) -> bool {
+        self.is_dead(node) && self.record(node).waived
     }
 
     pub fn is_attested(&self, says: impl Fn(&Testimony) -> bool) -> bool {

@@ -487,12 +487,21 @@ impl Map {
 
     /// R9.
     pub fn check_death(&self, named: Incarnation) -> Result<(), Refusal> {
-        self.state.liveness.check_death(&self.charter, &self.layout, self.state.time_ms, named)
+        let liveness = &self.state.liveness;
+        liveness.check_death(&self.charter, self.state.time_ms, named)?;
+        let counted = self.layout.dead.iter().filter(|&&node| !liveness.has_died_empty(node)).count();
+        let is_exempt = liveness.record(named.node).waived || self.would_die_empty(named.node);
+        require(counted < self.death_limit() || is_exempt, Refusal::TooManyDeaths)
     }
 
-    /// How many nodes may be dead at once without operators' leave.
+    /// Such a death moves no copy, as when operators have admitted a node that has not started.
+    pub(crate) fn would_die_empty(&self, node: ProcessId) -> bool {
+        self.charter.rules >= RulesVersion::V5 && self.copies_on(node) == 0
+    }
+
+    /// How many nodes may be dead at once without operators' leave, apart from those that died empty.
     pub fn death_limit(&self) -> usize {
-        self.layout.death_limit()
+        self.layout.death_limit(|node| self.state.liveness.has_died_empty(node))
     }
 
     /// Whether three approvers testify that this live node is silent.

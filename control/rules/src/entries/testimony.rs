@@ -28,6 +28,9 @@ pub fn hear(edit: &mut Edit<'_>, signed: &Signed<Testimony>) {
 
 pub fn declare_dead(edit: &mut Edit<'_>, node: ProcessId) {
     flip(edit, &[node], Event::Died);
+    if edit.map.would_die_empty(node) {
+        edit.map.state.liveness.waive(node);
+    }
 }
 
 fn flip(edit: &mut Edit<'_>, nodes: &[ProcessId], event: fn(ProcessId) -> Event) {

@@ -148,9 +148,12 @@ impl Layout {
         self.total_weight - self.racks.get(usize::from(self.site(node).rack)).map_or(0, |rack| rack.weight)
     }
 
-    /// R9: two racks' worth of nodes, or a part of all, whichever is more.
-    pub fn death_limit(&self) -> usize {
+    /// R9: two racks' worth of nodes, or a part of all, whichever is more, without the dead that `is_left_out` names.
+    pub fn death_limit(&self, is_left_out: impl Fn(ProcessId) -> bool) -> usize {
         let mut sizes: Vec<usize> = self.racks.iter().map(|rack| rack.size).collect();
+        for &node in self.dead.iter().filter(|&&node| is_left_out(node)) {
+            sizes[usize::from(self.site(node).rack)] -= 1;
+        }
         sizes.sort_unstable();
         sizes.iter().rev().take(2).sum::<usize>().max(sizes.iter().sum::<usize>() * DEAD_PERCENT / 100)
     }

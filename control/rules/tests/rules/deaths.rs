@@ -87,6 +87,48 @@ fn past_two_racks_operators_must_sign() {
     assert_eq!(Testbed::new(100, 50, 1).map.death_limit(), 15);
 }
 
+/// Two racks of five are admitted, and their hosts never start.
+fn with_unstarted_racks(rules: RulesVersion) -> Testbed {
+    let mut genesis = countersign_testbed::genesis(12, 4, 64);
+    genesis.charter.rules = rules;
+    let mut log = Testbed::from_genesis(&genesis);
+    let node = |number| {
+        countersign_testbed::member(format!("new{number}"), Role::Node, format!("new{}", number % 2))
+    };
+    log.amend(|charter| charter.members.extend((0..10).map(node)));
+    assert_eq!(log.kill(&log.with_role(Role::Node)[12..]).events.len(), 10);
+    log
+}
+
+#[test]
+fn nodes_that_die_empty_neither_use_up_the_limit_nor_raise_it() {
+    let mut log = with_unstarted_racks(RulesVersion::V5);
+    assert_eq!(log.kill(&log.with_role(Role::Node)[1..7]).events.len(), 6);
+    log.find_silent(&[NODE]);
+    assert_eq!(conviction(&log, death(&log, NODE)), TooManyDeaths);
+
+    let mut log = with_unstarted_racks(RulesVersion::V4);
+    log.find_silent(&[NODE]);
+    assert_eq!(conviction(&log, death(&log, NODE)), TooManyDeaths, "old logs must replay");
+}
+
+/// Otherwise one rack after another could be silenced, until the copies were all on the attacker's nodes.
+#[test]
+fn a_dead_node_still_counts_once_its_copies_have_been_made_again() {
+    let mut log = Testbed::new(24, 8, 64);
+    let nodes = log.with_role(Role::Node);
+    for &node in &nodes[1..7] {
+        log.kill(&[node]);
+        for range in log.map.ranges_on(node) {
+            log.propose(vec![Command::Move(due_move(&log, range))]);
+        }
+        log.finish_orders();
+        assert_eq!(log.map.copies_on(node), 0);
+    }
+    log.find_silent(&[NODE]);
+    assert_eq!(conviction(&log, death(&log, NODE)), TooManyDeaths);
+}
+
 #[test]
 fn testimony_is_recent_bounded_and_an_approvers() {
     let mut log = cluster();

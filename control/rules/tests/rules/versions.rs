@@ -84,3 +84,9 @@ fn the_first_rules_decide_as_they_always_have() {
 fn the_second_rules_decide_as_they_always_have() {
     assert_eq!(histories(RulesVersion::V2), ["52d1b52b3f4e", "7bcd3479ee5e", "db4fc5f8f999"]);
 }
+
+/// These hashes were made by the release of format 5.
+#[test]
+fn the_fourth_rules_decide_as_they_always_have() {
+    assert_eq!(histories(RulesVersion::V4), ["b389a9a352bf", "397070bd93ab", "4aa7d7089f9c"]);
+}
