@@ -53,6 +53,7 @@
 - [What a request costs its router](decisions/router-path.md). Workers read in rounds; no shards, and no `io_uring`. **Later reversed in part.** Shards, after all.
 - [How the router retries](decisions/router-retries.md). Trouble is learnt once for each node and range.
 - [A router's threads](decisions/router-threads.md). Workers for sockets, and one thread for the cluster. **Later reversed.** Identical threads.
+- [Cancel a refused write, and offer it while its range is in trouble](decisions/true-refusals.md). No node's word shows that a write was not done.
 
 ## Decisions: speed and scale
 
@@ -94,6 +95,7 @@
 - [One rack holds both ends of a move](decisions/joint-moves.md). Both ends of a move share one vote.
 - [A leader that lies](decisions/lying-nodes.md). Seals, receipts and followers that ask each other, and why no second is fixed. **Later reversed in part.** Followers no longer ask each other.
 - [The main job, and what we took from others](decisions/main-job.md). What the store is for, and what it took from others.
+- [Every copy works out a WATCH](decisions/marks-for-watch.md). A `WATCH` is a logged read that gives its key a mark, and a write takes the mark away.
 - [Keeping what a voter has missed](decisions/missed-entries.md). Every copy stores what a voter lacks, and the voter pulls it.
 - [Rebuilding an old disk's copies in place](decisions/old-disks.md). Every copy recovers at every start, and is rebuilt in place. **Later reversed in part.** Starts have ids, and a clean stop spares the wait.
 - [One way to compare copies, and the last second source](decisions/one-comparison.md). Manifests settle every doubt, and a sole holder keeps the entries that make a second source.

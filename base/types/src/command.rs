@@ -114,7 +114,7 @@ pub enum Answer {
     Previous,
 }
 
-/// The point in a range's log at which a key was watched.
+/// Shows whether a key has been written since it was watched. See [`marks`](crate::marks).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Mark {
     pub range: RangeId,

@@ -23,6 +23,7 @@ pub mod holding;
 pub mod ids;
 pub mod keys;
 pub mod machine;
+pub mod marks;
 pub mod order;
 pub mod prefetch;
 pub mod rate;

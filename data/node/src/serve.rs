@@ -248,9 +248,6 @@ impl Server {
                 respond(executor, &call, outcome)
             }
             Some(Served::Wait) => _ = executor.call(range, |replica, turn| replica.hold(call, turn)),
-            Some(Served::Write(Attempt::LooksBack)) => {
-                _ = executor.call(range, |replica, turn| replica.look_back(call, turn))
-            }
             Some(Served::Write(Attempt::Blocked(Blocked::Costly))) => self.postpone(executor, range, call),
             Some(Served::Write(Attempt::Blocked(Blocked::Cold))) => self.fetch(executor, range, call),
         }

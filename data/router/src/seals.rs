@@ -3,8 +3,7 @@
 //! A confirmation that does not fit was spoiled by the follower or by the leader, and the router cannot tell which. So it
 //! asks again without that follower. If another's does not fit either, it is the leader that lies.
 
-use countersign_types::command::Reply;
-use countersign_types::encoded::{EncodedReply, Form};
+use countersign_types::encoded::EncodedReply;
 use countersign_types::report::{Evidence, Kind, Report};
 use countersign_types::seal::Confirmations;
 use countersign_types::wire::client::{Outcome, Wanted};
@@ -52,9 +51,7 @@ impl Router {
                 break;
             }
         }
-        let is_agreed = lacking == 0;
-        // A mark says nothing about the data.
-        if is_agreed || (command.form == Form::Watch && matches!(reply.decode(), Some(Reply::Mark(_)))) {
+        if lacking == 0 {
             return self.settle(now, number, leader, reply);
         }
         self.counters.answers_refused += 1;

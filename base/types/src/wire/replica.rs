@@ -12,9 +12,10 @@ use super::write::{InPlace, Logged};
 use super::{Lane, Packed};
 use crate::block::Head;
 use crate::clock::{Elapsed, Outlived, Permit, RangeClock, Tick};
-use crate::command::{Command, Effect, Mark, Reply};
+use crate::command::{Command, Effect, Reply};
 use crate::disk::Space;
 use crate::dispute::{Dispute, DisputeStep, History};
+use crate::marks::Marks;
 use crate::order::{Change, Ending, Shape, Step};
 use crate::restore::Closed;
 use crate::seal::{Seal, Tag};
@@ -85,13 +86,13 @@ pub enum Job {
     /// A plain `SET` of the first effect's key and value, as 0.3.0 logged it.
     Set,
     Write(Command),
-    /// A transaction that its `WATCH` stops. The leader judges that from the log.
+    /// A transaction that the leader stops, judging by its log. It never does so for [kept marks](crate::marks).
     Abort(Command),
     /// A [`Self::RepeatAt`] that names no key, as earlier releases logged it.
     Repeat,
     /// Deletes those of the effects' `ONCE` ids that have expired by the life that it states, as earlier releases logged it.
     Expire,
-    /// A short read, and the fingerprint of the leader's reply.
+    /// A short read or a `WATCH`, and the fingerprint of the leader's reply.
     Read(Command, Fingerprint, Ticket),
     /// Deletes those of the effects' old values that no snapshot needs, or drops every snapshot.
     Sweep,
@@ -210,6 +211,7 @@ pub struct Summary {
     pub absorbed: Vec<(RangeId, History)>,
     /// The hash of the log through `applied`.
     pub chain: Hash,
+    pub marks: Marks,
 }
 
 impl Summary {
@@ -417,10 +419,6 @@ pub enum Body {
     /// For the receiver's version of a disputed row.
     AskVersion(Box<Dispute>),
     Version(Box<(Dispute, Option<Bytes>)>),
-    /// With a nonce. The leader's log begins after these marks.
-    AskUnchanged(u64, Vec<(Bytes, Mark)>),
-    /// No entry through this one has written a key since its mark. With 0, one may have.
-    Unchanged(u64, Index),
 }
 
 /// What one copy made of a logged read.

@@ -12,8 +12,9 @@ use countersign_types::clock::Elapsed;
 use countersign_types::command::{Command, Effect, Op, Reply};
 use countersign_types::disk::{DiskError, Rows, Space, Visit};
 use countersign_types::dispute::DisputeStep;
+use countersign_types::marks::Marks;
 use countersign_types::sessions::{self, Sessions, Ticket};
-use countersign_types::wire::replica::{Inspection, LongRead, Written};
+use countersign_types::wire::replica::{Inspection, Job, LongRead, Summary, Written};
 use countersign_types::{Bytes, Span, prefetch};
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
@@ -38,12 +39,39 @@ pub type Changes<'a> = SmallVec<[(Index, &'a Effect); 4]>;
 pub enum Outcome {
     Nothing,
     Write(Written),
+    /// With the key.
+    Watch(Bytes),
     Step,
     Inspect(Arc<Inspection>),
     Query(Arc<LongRead>),
     Dispute(Arc<DisputeStep>),
     Doubt(Term),
-    Tick { elapsed: Elapsed, is_leap: bool },
+    Tick {
+        elapsed: Elapsed,
+        is_leap: bool,
+    },
+}
+
+impl Outcome {
+    /// For a read, a `WATCH` or a repeat, none of which changes a row.
+    pub fn of_reply(job: &Job) -> Self {
+        match job {
+            Job::Read(Command::Watch { key }, ..) => Self::Watch(key.clone()),
+            _ => Self::Nothing,
+        }
+    }
+
+    /// A copy does this twice: to its newest marks as it works the entry out, and to its summary's as it applies it.
+    #[inline]
+    pub fn change_marks(&self, marks: &mut Marks) {
+        match self {
+            Self::Write(written) => marks.note_effects(&written.effects),
+            Self::Watch(key) => marks.watch(key),
+            // A ruling writes a row. And copies whose rows have differed may differ in their marks too.
+            Self::Dispute(_) => *marks = marks.cleared(),
+            _ => {}
+        }
+    }
 }
 
 /// Where a row's newest write is among the outcomes.
@@ -78,6 +106,8 @@ pub struct Ahead {
     pub still_since: Option<u64>,
     /// The last entry that has its effect only as it is applied: a tick, one about a dispute, or one that closes or opens keys.
     pub dispute_at: Index,
+    /// As they will be once these are applied.
+    pub marks: Marks,
     outcomes: VecDeque<(Term, Outcome)>,
     newest: HashTable<Place>,
     hasher: RandomState,
@@ -95,8 +125,8 @@ pub struct Ahead {
 }
 
 impl Ahead {
-    pub fn after(applied: Position) -> Self {
-        Self { through: applied, ..Self::default() }
+    pub fn after(summary: &Summary) -> Self {
+        Self { through: summary.applied, marks: summary.marks.clone(), ..Self::default() }
     }
 
     /// Asks for the outcome that is applied next: at `depth` 0 its place, then its effects, and then its values.
@@ -154,6 +184,7 @@ impl Ahead {
     /// Notes that the last entry also deletes a span.
     pub fn push_purge(&mut self, span: Span) {
         self.still_since = None;
+        self.marks.note_purge(&span);
         self.purges.push((self.through.index, span));
     }
 
@@ -167,6 +198,7 @@ impl Ahead {
     pub fn push(&mut self, term: Term, outcome: Outcome) {
         let index = self.through.index + 1;
         self.through = Position { term, index };
+        outcome.change_marks(&mut self.marks);
         if matches!(outcome, Outcome::Dispute(_) | Outcome::Tick { .. }) {
             self.dispute_at = index;
         }

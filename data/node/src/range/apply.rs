@@ -61,8 +61,9 @@ impl State {
             }
             env.budgets
                 .charge(Class::Apply, if matches!(outcome, Outcome::Dispute(_)) { DISPUTE_WORK } else { 1 });
+            outcome.change_marks(&mut summary.marks);
             match outcome {
-                Outcome::Nothing => {}
+                Outcome::Nothing | Outcome::Watch(_) => {}
                 Outcome::Write(written) => {
                     if let applied @ Some(_) = self.apply_write(written, store, env, out) {
                         return applied;
@@ -89,6 +90,7 @@ impl State {
     ) -> Option<Applied> {
         let (purged, summary) = (self.ahead.pop_purge(self.applied()), &mut self.summary);
         changes::store(Change::Write { effects: &effects, purged: purged.as_ref() }, summary, store);
+        purged.iter().for_each(|span| summary.marks.note_purge(span));
         let bytes = stored_bytes(&effects);
         env.budgets.charge(Class::Apply, effects.len() * WRITE_WORK + bytes_work(bytes));
         // A purge counts as one byte, which is all that tells a survey to look again at a tag that was full.

@@ -27,8 +27,6 @@ pub struct Call {
     /// And its pages of remembered replies, through this row.
     pub fetched_page: u64,
     pub listed: Option<Box<Listed>>,
-    /// The other voters have told all that they can about its watched keys.
-    pub has_looked_back: bool,
 }
 
 impl Call {
@@ -55,7 +53,6 @@ impl Call {
             is_fetched: false,
             fetched_page: 0,
             listed: None,
-            has_looked_back: false,
         }
     }
 

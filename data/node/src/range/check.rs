@@ -66,7 +66,7 @@ impl Checker {
         out: &mut Actions,
     ) -> Result<Option<Task<Fetched>>, DiskError> {
         if !copy.is_whole() || !copy.raft.log().holds(copy.ahead.through) {
-            copy.ahead = Ahead::after(copy.summary.applied);
+            copy.ahead = Ahead::after(&copy.summary);
             (self.waits_for, self.listed, self.confirmations) = (0, None, SmallVec::new());
             (self.matched_after, self.told) = (copy.applied(), copy.applied());
         }
@@ -255,9 +255,12 @@ pub fn decode(copy: &State, index: Index, entry: &Entry<&[u8]>) -> Result<Payloa
     payload.flatten().ok_or_else(|| altered(copy.range(), index))
 }
 
-/// Reads and repeats change nothing.
 fn outcome(job: &Job, written: Written) -> Outcome {
-    if matches!(job, Job::Read(..)) || job.is_repeat() { Outcome::Nothing } else { Outcome::Write(written) }
+    if matches!(job, Job::Read(..)) || job.is_repeat() {
+        Outcome::of_reply(job)
+    } else {
+        Outcome::Write(written)
+    }
 }
 
 /// Returns its reply, if it has one.

@@ -10,18 +10,24 @@ use super::ahead::{Ahead, Newest};
 use crate::env::Env;
 use crate::work::budget::{Blocked, Class, Metered};
 
-/// Evaluates a write, or a read of single keys.
+/// Evaluates a write, a `WATCH` or a read of single keys.
 pub fn command(
     command: &Command,
     (bounds, closed): (&Span, &[Closed]),
     clock: Clock,
-    rows: &mut dyn Rows,
+    rows: &mut Newest,
     effects: &mut Vec<Effect>,
 ) -> Result<Reply, DiskError> {
     if let Command::Restore(step) = command
         && let Some(reply) = kv::restore::decide(step, closed, bounds)
     {
         Ok(reply)
+    } else if let Command::Watch { key } = command {
+        Ok(Reply::Mark(rows.0.marks.next(key)))
+    } else if let Command::Atomic { watches, .. } = command
+        && watches.iter().any(|(key, mark)| mark.is_kept() && !rows.0.marks.holds(key, *mark))
+    {
+        Ok(Reply::Aborted)
     } else if command.writes() {
         kv::write(command, bounds, clock, rows, effects)
     } else {
@@ -31,7 +37,7 @@ pub fn command(
 
 /// Whether [`command`] can evaluate this read.
 pub fn reads_single_keys(command: &Command) -> bool {
-    matches!(command, Command::One(_) | Command::Atomic { .. })
+    matches!(command, Command::One(_) | Command::Atomic { .. } | Command::Watch { .. })
 }
 
 /// Runs `read` against the newest state, on the event loop, unless it would have to wait or do more than `work_max`.
@@ -55,6 +61,7 @@ pub fn rehearse(it: &Command, bounds: &Span, rows: &mut dyn Rows) -> Result<(), 
     let ops = match it {
         Command::One(op) => std::slice::from_ref(op),
         Command::Atomic { ops, .. } => ops,
+        Command::Watch { .. } => return Ok(()),
         _ => &[],
     };
     // A command that stops early now may go further then, as when its id has expired.

@@ -12,6 +12,7 @@ use countersign_types::clock::RangeClock;
 use countersign_types::disk::{DiskError, Space, Store};
 use countersign_types::dispute::History;
 use countersign_types::holding::Holding;
+use countersign_types::marks::Marks;
 use countersign_types::order::{Seat, Shape};
 use countersign_types::sessions::Sessions;
 use countersign_types::wire::raft::CHAIN_START;
@@ -56,11 +57,12 @@ pub fn split(parent: &mut State, shape: Shape, store: &mut dyn Store, env: &Env,
         closed,
         absorbed: own.absorbed.clone(),
         chain: own.chain,
+        marks: own.marks.clone(),
     };
     if let Some(step) = own.steps.last() {
         past::pass_on_dispute(own, &mut summary, &step.warrant, env, out);
     }
-    let mut ahead = Ahead::after(own.applied);
+    let mut ahead = Ahead::after(&summary);
     ahead.still_since = parent.ahead.still_since;
     State {
         raft,
@@ -93,12 +95,12 @@ pub fn merge(
         shed,
         clock_seen,
         upgraded_at_ms,
+        ahead,
         // These are about the lower range's log, which goes on.
         raft: _,
         consistent_at: _,
         is_unchecked: _,
         accused_at: _,
-        ahead: _,
         has_deleted: _,
         has_let_another_begin: _,
         ticks: _,
@@ -113,6 +115,7 @@ pub fn merge(
         history: history @ History { doubted, forgot_below, starts: _ },
         closed,
         absorbed,
+        marks,
         // These are about the upper range's log, which ends.
         applied: _,
         chain: _,
@@ -121,6 +124,9 @@ pub fn merge(
         // The joined list of snapshots says it anew.
         keeping: _,
     } = upper;
+    // No entry after the step has been worked out yet.
+    summary.marks = summary.marks.joined(marks);
+    ahead.marks = summary.marks.clone();
     summary.sessions.absorb(sessions);
     summary.sessions.fit(store)?;
     summary.history.forgot_below = summary.history.forgot_below.max(*forgot_below);
@@ -181,6 +187,7 @@ pub fn rebuild(
         closed: Vec::new(),
         absorbed: Vec::new(),
         chain: CHAIN_START,
+        marks: Marks::rebuilt(old.iter().map(|it| &it.summary.marks)),
     };
     for source in origin.iter().rev().filter_map(|whole| old.iter().find(|it| it.range() == whole.range)) {
         let State {

@@ -12,7 +12,6 @@ pub mod evaluate;
 pub mod expiry;
 pub mod gate;
 pub mod inherit;
-pub mod lookback;
 pub mod opening;
 pub mod past;
 pub mod payload;

@@ -74,7 +74,7 @@ impl State {
     pub fn new(me: Seat, summary: Summary, data: Data, env: &Env) -> Self {
         let raft = Raft::new(Saved { me, commit: summary.link(), shape: summary.shape.clone(), data });
         Self {
-            ahead: Ahead::after(summary.applied),
+            ahead: Ahead::after(&summary),
             shed: ShedWrites::unknown(&summary, env.now()),
             raft,
             summary,

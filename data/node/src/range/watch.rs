@@ -1,4 +1,5 @@
-//! The log since a `WATCH` says exactly whether its key was written, so keys need no versions.
+//! Judges from the log whether keys have been written since a point in it. That needs no entry, unlike a
+//! [kept mark](countersign_types::marks), but it is one copy's word. So a `WATCH` never gives such a point.
 
 use countersign_raft::Index;
 use countersign_types::Bytes;

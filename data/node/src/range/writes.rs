@@ -16,7 +16,6 @@ use super::ahead;
 use super::answers::Answers;
 use super::call::{Call, needs_room};
 use super::evaluate;
-use super::lookback;
 use super::payload;
 use super::state::State;
 use super::watch::{self, Watched};
@@ -34,8 +33,6 @@ pub enum Attempt {
     Answered(Outcome),
     /// It has had no effect, and must be tried again.
     Blocked(Blocked),
-    /// The same, once the other voters have been asked about its watched keys.
-    LooksBack,
 }
 
 pub struct Writes {
@@ -136,10 +133,9 @@ impl Writes {
         if let Command::Purge { span } = &call.command {
             return self.purge(copy, (call, span), store, env, out);
         }
-        if lookback::is_needed(copy, call, env) {
-            return Ok(Attempt::LooksBack);
-        }
-        if let Command::Atomic { watches, .. } = &mut call.command {
+        if let Command::Atomic { watches, .. } = &mut call.command
+            && watches.iter().any(|(_, mark)| !mark.is_kept())
+        {
             match watch::check(copy, watches, |index| self.answers.is_agreed(index), &env.budgets, call.class)
             {
                 Watched::Unchanged => {}
@@ -179,7 +175,7 @@ impl Writes {
         Attempt::Logged
     }
 
-    /// Evaluates a write, or a read of single keys, against the newest state.
+    /// Evaluates a write, a `WATCH` or a read of single keys against the newest state.
     pub fn run(
         &mut self,
         copy: &mut State,
@@ -302,13 +298,14 @@ impl Writes {
         env: &Env,
         out: &mut Actions,
     ) {
+        let outcome = ahead::Outcome::of_reply(&job);
         let client = job.is_repeat().then(|| (call.ticket, reply.clone()));
         let reply_bytes = if client.is_none() { kv::reply_bytes(&reply) } else { 0 };
         let (clock, seal) = (clock::now(copy, env), Seal { sender: call.from.id, ..Seal::default() });
         let run = Run { authors: Default::default(), meaning: kv::MEANING, once_ms: 0, job, seal };
         let written = Written { client, clock_ms: clock.now_ms, effects: Vec::new() };
         let (index, bytes) = copy.propose(&Action::Run(&written, run), out);
-        copy.note_worked_out(ahead::Outcome::Nothing);
+        copy.note_worked_out(outcome);
         self.answers.hold(index, call, reply, memory::entry_weight(bytes, 0) + reply_bytes, env);
         env.budgets.charge(call.class, bytes_work(bytes));
     }

@@ -108,10 +108,7 @@ impl Replica {
 
     #[inline]
     pub fn footprint(&self) -> Footprint {
-        let answers = self
-            .leader
-            .as_ref()
-            .map_or(0, |it| it.writes.answers.bytes + it.results.bytes() + it.lookback.bytes);
+        let answers = self.leader.as_ref().map_or(0, |it| it.writes.answers.bytes + it.results.bytes());
         Footprint {
             log: self.state.raft.log().weight(),
             replies: self.state.summary.sessions.bytes_in_memory(),

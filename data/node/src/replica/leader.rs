@@ -1,7 +1,7 @@
 //! The jobs that a copy has only while it leads. They begin afresh in each term.
 
 use countersign_raft::{Environment, Index, Term};
-use countersign_types::command::{Command, Mark, Op, Reply};
+use countersign_types::command::{Command, Op};
 use countersign_types::disk::{DiskError, Store};
 use countersign_types::order::{Seat, Step};
 use countersign_types::snapshot::Phase;
@@ -20,7 +20,6 @@ use crate::range::call::Call;
 use crate::range::evaluate;
 use crate::range::expiry::{self, Expired, Expiry};
 use crate::range::gate::{self, Service};
-use crate::range::lookback::Lookback;
 use crate::range::opening::Opener;
 use crate::range::past::{self, Sweeper, Swept};
 use crate::range::query::{self, Query, Read};
@@ -50,7 +49,6 @@ pub struct Leader {
     pub splits: Splits,
     pub driver: Box<Driver>,
     pub results: Results,
-    pub lookback: Lookback,
     pub disputes: Disputes,
     pub expiry: Box<Expiry>,
     pub ticker: Ticker,
@@ -76,7 +74,6 @@ impl Leader {
             splits: Splits::default(),
             driver: Box::default(),
             results: Results::default(),
-            lookback: Lookback::default(),
             disputes: Disputes::default(),
             expiry: Box::default(),
             ticker: Ticker::default(),
@@ -197,11 +194,6 @@ impl Leader {
         call: &Call,
         Turn { env, store, out, .. }: &mut Turn,
     ) -> Result<Attempt, DiskError> {
-        // Any committed index will do, since an earlier one only makes its transaction likelier to stop.
-        if let Command::Watch { .. } = call.command {
-            let mark = Mark { range: copy.range(), index: copy.applied() };
-            return Ok(Attempt::Answered(Outcome::Done(Reply::Mark(mark), Default::default())));
-        }
         if self.writes.is_overloaded(call, 0, *store, env) {
             return Ok(Attempt::Answered(Outcome::Overloaded));
         }
@@ -216,10 +208,9 @@ impl Leader {
     }
 
     /// Answers whoever waits for this leader.
-    pub fn interrupt(mut self, Turn { out, spawned, .. }: &mut Turn) {
+    pub fn interrupt(mut self, Turn { out, .. }: &mut Turn) {
         self.writes.answers.interrupt_all(out);
         self.results.interrupt_all(out);
-        spawned.released.extend(self.lookback.into_calls());
     }
 
     /// Goes on with the range's open order, if it has one.

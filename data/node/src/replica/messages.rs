@@ -9,7 +9,6 @@ use countersign_types::{ProcessId, Version};
 use super::copy::Replica;
 use super::turn::{Finished, Turn};
 use crate::action::Action;
-use crate::range::lookback;
 use crate::range::tail::Tail;
 use crate::scrub::versions::{self};
 use crate::transfer::pace::Pace;
@@ -80,13 +79,6 @@ impl Replica {
             }
             (Body::Outlived(signed), Some(leader)) => {
                 leader.expiry.permit(&self.state, from, *signed, env, turn.out)
-            }
-            (Body::AskUnchanged(nonce, watches), None) if is_from_leader => {
-                let through = lookback::answer(&self.state, watches, env, turn.out);
-                turn.out.send(from, Body::Unchanged(nonce, through))
-            }
-            (Body::Unchanged(nonce, through), Some(leader)) => {
-                turn.spawned.released.extend(leader.lookback.note(from.node, nonce, through, env))
             }
             (Body::Doubt(since), Some(_)) => Tail::log_doubt(&mut self.state, since, env, turn.out),
             (body, _) => self.scrubbing().handle(from, body, turn),

@@ -102,14 +102,6 @@ impl Replica {
         self.waiting.push(call.kept());
     }
 
-    /// For a transaction that it has just been offered as the leader.
-    pub fn look_back(&mut self, call: Call, turn: &mut Turn) {
-        match &mut self.leader {
-            Some(leader) => leader.lookback.ask(&self.state, call, turn.env, turn.out),
-            None => turn.spawned.released.push(call),
-        }
-    }
-
     #[cold]
     pub(super) fn review_waiting(&mut self, turn: &mut Turn) {
         let (env, copy) = (turn.env, &self.state);

@@ -89,7 +89,11 @@ pub fn check(
         | (Job::Expire | Job::ExpireBy(_) | Job::Sweep | Job::Open(_), None, _) => return Ok(()),
         (Job::Read(read, ..), None, []) => return check_route(shape, read.route()),
         (Job::Write(command), ..) => command,
-        (Job::Abort(command @ Command::Atomic { watches, .. }), ..) if !watches.is_empty() => command,
+        (Job::Abort(command @ Command::Atomic { watches, .. }), ..)
+            if watches.iter().any(|it| !it.1.is_kept()) =>
+        {
+            command
+        }
         (Job::Purge(purge), ..) => {
             may_purge_as_sealed(work.sender, work.charter, oldest, env)?;
             made = Command::Purge { span: purge.span.clone() };

@@ -8,6 +8,7 @@ mod forgeries;
 mod images;
 mod known_issues;
 mod unchecked;
+mod watches;
 
 use std::sync::Arc;
 

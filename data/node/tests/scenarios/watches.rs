@@ -1,21 +1,34 @@
-//! A `WATCH` is judged truly by a leader whose own log begins after it.
+//! A `WATCH` follows its key through whatever befalls the range, and no copy's word alone gives a mark.
 
-use countersign_types::command::{Command, Op, Reply, Value};
-use countersign_types::machine::TICK_MS;
-use countersign_types::wire::replica::{Body, Note, ReplicaMessage};
-use countersign_types::{Message, ProcessId, Role};
+use countersign_router::Failure;
+use countersign_types::command::{Command, Mark, Op, Reply, Value};
+use countersign_types::wire::client::{ClientMessage, Outcome, Response};
+use countersign_types::{Message, Role, Span};
 
-use crate::altered::bodies;
 use crate::cluster::{Cluster, FIRST, bytes};
 
+fn watch(cluster: &mut Cluster) -> Mark {
+    let Ok(Reply::Mark(mark)) = cluster.ask(0, Command::Watch { key: bytes("k") }) else { panic!("no mark") };
+    mark
+}
+
+fn has_run(cluster: &mut Cluster, mark: Mark) -> bool {
+    let ops = vec![Op::Get { key: bytes("k") }];
+    match cluster.ask(0, Command::Atomic { watches: vec![(bytes("k"), mark)], ops }) {
+        Ok(Reply::Each(_)) => true,
+        Ok(Reply::Aborted) => false,
+        other => panic!("{other:?}"),
+    }
+}
+
 /// Watches `k`, writes the key `written`, and moves the leader's copy to a node that comes to lead. Returns the
-/// transaction and the voters.
-fn watched_across_a_move(cluster: &mut Cluster, written: &str) -> (Command, [ProcessId; 3]) {
+/// transaction.
+fn watched_across_a_move(cluster: &mut Cluster, written: &str) -> Command {
     let ([first, ..], new) = (cluster.voters(), cluster.spare());
     cluster.log_bytes = 1 << 20;
     cluster.with_role(Role::Node).into_iter().for_each(|node| cluster.restart(node));
     cluster.settle();
-    let Ok(Reply::Mark(mark)) = cluster.ask(0, Command::Watch { key: bytes("k") }) else { panic!("no mark") };
+    let (mark, watched_at) = (watch(cluster), cluster.copy(first, FIRST).unwrap().last.index);
     cluster.write(written);
     cluster.move_off(first);
     cluster.settle();
@@ -29,38 +42,95 @@ fn watched_across_a_move(cluster: &mut Cluster, written: &str) -> (Command, [Pro
         cluster.paused.clear();
         cluster.settle();
     }
-    assert!(leads(cluster, new) && cluster.copy(new, FIRST).unwrap().imaged_at > mark.index);
-    let mut voters = cluster.voters();
-    voters.sort_by_key(|&node| node != new);
+    assert!(leads(cluster, new) && cluster.copy(new, FIRST).unwrap().imaged_at > watched_at);
     let ops = vec![Op::Set { key: bytes("k"), value: bytes("ran") }];
-    (Command::Atomic { watches: vec![(bytes("k"), mark)], ops }, voters)
+    Command::Atomic { watches: vec![(bytes("k"), mark)], ops }
 }
 
 #[test]
 fn a_watch_survives_a_move_unless_its_key_was_written() {
     for (written, reply) in [("other", Reply::Each(vec![Value::Ok])), ("k", Reply::Aborted)] {
         let mut cluster = Cluster::new(4, 1);
-        let (transaction, _) = watched_across_a_move(&mut cluster, written);
+        let transaction = watched_across_a_move(&mut cluster, written);
         assert_eq!(cluster.ask(0, transaction), Ok(reply));
     }
 }
 
 #[test]
-fn one_followers_word_that_a_key_is_unchanged_runs_no_transaction() {
-    let mut cluster = Cluster::new(4, 1);
-    let (transaction, [_, liar, _]) = watched_across_a_move(&mut cluster, "k");
-    cluster.lose(|sent| bodies(sent).iter().any(|body| matches!(body, Body::Unchanged(..))));
-    cluster.lost.clear();
-    cluster.submit_command(0, transaction);
-    cluster.run_until("both answered", |it| it.lost.len() == 2);
-    let mut lie = cluster.lost.iter().find(|sent| sent.from.id == liar).unwrap().clone();
-    let Message::Replica(ReplicaMessage::Notes { notes, .. }) = &mut lie.message else { unreachable!() };
-    let twist = |note: Note| match note.body {
-        Body::Unchanged(nonce, _) => Note { body: Body::Unchanged(nonce, u64::MAX), ..note },
-        _ => note,
-    };
-    *notes = notes.iter().map(twist).collect();
-    cluster.deliver_again(&[lie.clone(), lie]);
-    cluster.run(TICK_MS);
-    assert_eq!(cluster.await_result(0), Ok(Reply::Aborted));
+fn a_mark_outlasts_restarts_splits_long_logs_and_other_keys_purges_until_its_key_is_written() {
+    let meanwhile: [fn(&mut Cluster); 5] = [
+        |cluster| cluster.voters().into_iter().for_each(|node| cluster.restart(node)),
+        |cluster| _ = cluster.split("j"),
+        |cluster| _ = cluster.split("l"),
+        |cluster| cluster.outrun_the_logs("other"),
+        |cluster| _ = cluster.ask(0, Command::Purge { span: Span::prefixed(b"other") }).unwrap(),
+    ];
+    for befall in meanwhile {
+        let mut cluster = Cluster::new(3, 1);
+        let mark = watch(&mut cluster);
+        befall(&mut cluster);
+        cluster.settle();
+        assert!(has_run(&mut cluster, mark) && has_run(&mut cluster, mark), "an attempt uses up no mark");
+        cluster.write("k");
+        watch(&mut cluster);
+        assert!(!has_run(&mut cluster, mark));
+        assert!(cluster.reported.is_empty(), "{:?}", cluster.details);
+    }
+}
+
+#[test]
+fn a_purge_of_the_key_ends_its_mark_in_a_range_that_splits_off_later_too() {
+    let mut cluster = Cluster::new(3, 1);
+    cluster.write("k");
+    let mark = watch(&mut cluster);
+    cluster.ask(0, Command::Purge { span: Span::prefixed(b"k") }).unwrap();
+    assert!(!has_run(&mut cluster, mark));
+    cluster.split("j");
+    assert!(!has_run(&mut cluster, mark));
+}
+
+/// The lower half has the mark from before the split, and never sees the write.
+#[test]
+fn a_key_that_leaves_in_a_split_is_written_and_comes_back_has_lost_its_mark() {
+    let mut cluster = Cluster::new(3, 1);
+    let mark = watch(&mut cluster);
+    let upper = cluster.split("j");
+    cluster.settle();
+    cluster.write("k");
+    cluster.order_merge();
+    cluster.run_until("the ranges merged", |cluster| cluster.map().is_merged(upper));
+    assert!(!has_run(&mut cluster, mark));
+}
+
+#[test]
+fn a_watch_works_on_full_disks() {
+    let mut cluster = Cluster::new(3, 1);
+    cluster.write("k");
+    cluster.voters().into_iter().for_each(|node| cluster.disk(node).set_full(true));
+    cluster.run(2_000);
+    assert_eq!(
+        cluster.ask(0, Command::One(Op::Set { key: bytes("k"), value: bytes("") })),
+        Err(Failure::DiskFull)
+    );
+    let mark = watch(&mut cluster);
+    assert!(has_run(&mut cluster, mark));
+}
+
+/// It could otherwise name the mark that the key will be given after its next write.
+#[test]
+fn a_mark_on_the_leaders_word_is_not_taken() {
+    let mut cluster = Cluster::new(3, 1);
+    let true_mark = watch(&mut cluster);
+    cluster.lose(|sent| matches!(sent.message, Message::Client(ClientMessage::Responses { .. })));
+    cluster.submit_command(0, Command::Watch { key: bytes("k") });
+    cluster.run_until("the leader answered", |it| !it.lost.is_empty());
+    let mut answer = cluster.lost.remove(0);
+    if let Message::Client(ClientMessage::Responses { responses, .. }) = &mut answer.message {
+        let later = Reply::Mark(Mark { index: true_mark.index + 1, ..true_mark });
+        let twist = |it| Response { outcome: Outcome::Done(later.clone(), Default::default()), ..it };
+        *responses = responses.iter().map(twist).collect();
+    }
+    cluster.heal();
+    cluster.deliver_again(&[answer]);
+    assert_eq!(cluster.await_result(0), Ok(Reply::Mark(true_mark)));
 }

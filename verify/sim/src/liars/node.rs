@@ -4,7 +4,7 @@
 //! router sent, and rewrites what it says. In [`Mode::Forks`] it also runs [twins](super::twins) and lies in
 //! [elections](super::elections), and another node may fail meanwhile.
 
-use countersign_types::command::{Command, Op, Reply, Value, Write};
+use countersign_types::command::{Command, Mark, Op, Reply, Value, Write};
 use countersign_types::seal::Tag;
 use countersign_types::sessions::Sessions;
 use countersign_types::wire::client::{ClientMessage, Outcome, Response};
@@ -290,7 +290,7 @@ impl World<'_> {
             Reply::One(Value::Integer(count)) => Reply::One(Value::Integer(count.saturating_add(1000))),
             Reply::One(Value::Bytes(_)) => Reply::One(Value::Bytes(Bytes::from("false"))),
             Reply::One(Value::List(values)) => Reply::One(Value::List(vec![Some("7".into()); values.len()])),
-            mark @ Reply::Mark(_) => mark,
+            Reply::Mark(mark) => Reply::Mark(Mark { index: mark.index + 1, ..mark }),
             _ => Reply::Aborted,
         };
         let outcome = match outcome {
