@@ -7,6 +7,7 @@
 //! | `attempt` | One harmful act: whether it took effect, and when it was reported |
 //! | `coordinator`, `forge`, `intruder`, `operators` | What can be said with each kind of key |
 //! | `decoy` | A router that can be lied to |
+//! | `played` | A storage node that lies |
 //! | `outage` | Taking processes away for a time |
 //! | `session` | A drill from start to end, under checked load |
 //!
@@ -23,6 +24,7 @@ mod intruder;
 mod operators;
 mod outage;
 mod outcome;
+mod played;
 mod rig;
 mod session;
 mod view;

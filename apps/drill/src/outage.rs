@@ -68,13 +68,29 @@ impl Rig<'_> {
             ));
             return Ok(());
         }
-        let mut manifest = self.folder.manifest()?;
-        let process = manifest.processes.iter_mut().find(|process| process.name == name);
-        let process = process.with_context(|| format!("cluster.json does not list {name}; use --outside"))?;
-        // It may have ended by itself, on finding that its key has been replaced.
-        find(process).iter().for_each(|handle| _ = pidfd_send_signal(handle, Signal::TERM));
-        self.until("the process has ended", |_| Ok(find(process).is_err().then_some(())))?;
+        self.end(member)?;
         self.linger()?;
+        self.start_again(member)
+    }
+
+    pub fn process(&self, member: ProcessId) -> Result<Process> {
+        let name = self.name(member);
+        let process = self.folder.manifest()?.processes.into_iter().find(|process| process.name == name);
+        process.with_context(|| format!("cluster.json does not list {name}; use --outside"))
+    }
+
+    pub fn end(&mut self, member: ProcessId) -> Result<()> {
+        let process = self.process(member)?;
+        // It may have ended by itself, on finding that its key has been replaced.
+        find(&process).iter().for_each(|handle| _ = pidfd_send_signal(handle, Signal::TERM));
+        self.until("the process has ended", |_| Ok(find(&process).is_err().then_some(())))
+    }
+
+    /// It does not wait, so it works even when the drill has been interrupted.
+    pub fn start_again(&self, member: ProcessId) -> Result<()> {
+        let (name, mut manifest) = (self.name(member), self.folder.manifest()?);
+        let process = manifest.processes.iter_mut().find(|process| process.name == name);
+        let process = process.with_context(|| format!("cluster.json no longer lists {name}"))?;
         let log = fs::File::options().append(true).open(&process.log)?;
         let mut command = Command::new(&process.argv[0]);
         command.args(&process.argv[1..]).stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);

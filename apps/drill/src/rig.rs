@@ -21,6 +21,7 @@ use crate::Options;
 use crate::folder::Folder;
 use crate::intruder::Impostor;
 use crate::outcome::Outcome;
+use crate::played::Played;
 use crate::view::View;
 use crate::voice::Voice;
 
@@ -64,6 +65,7 @@ pub struct Rig<'a> {
     pub outcome: Outcome,
     pub habits: Vec<Habit>,
     pub impostor: Option<Impostor>,
+    pub played: Option<Played>,
     voices: BTreeMap<ProcessId, Voice>,
     /// Of the last statements signed. It starts above any that the key's own node has reached.
     part: u32,
@@ -84,6 +86,7 @@ impl<'a> Rig<'a> {
             outcome: Outcome::new(&options.name),
             habits: Vec::new(),
             impostor: None,
+            played: None,
             voices: BTreeMap::new(),
             part: 1 << 31,
             options,
@@ -199,6 +202,7 @@ impl Rig<'_> {
         }
         self.voices.values_mut().for_each(|voice| drop(voice.turn(Duration::ZERO)));
         self.impostor.iter_mut().for_each(|impostor| impostor.turn(self.view.ledger.head()));
+        self.played.iter_mut().try_for_each(Played::turn)?;
         self.view.turn(TURN);
         Ok(())
     }

@@ -27,7 +27,7 @@ fn passed(name: &str, output: Output) -> Value {
 }
 
 /// Drills that share a cluster, which also shows that each leaves it fit for the next.
-const GROUPS: [&[&str]; 12] = [
+const GROUPS: [&[&str]; 13] = [
     &["unapproved-removal", "replay", "forked-log"],
     &[
         "below-three",
@@ -48,6 +48,7 @@ const GROUPS: [&[&str]; 12] = [
     &["forged-write", "false-answer"],
     &["slow-source", "replaced-keys"],
     &["replay-statements", "fickle-node"],
+    &["forked-range", "denied-write"],
 ];
 
 /// Runs drills one after another under load. The cluster's log and alerts must then verify offline.
@@ -144,6 +145,16 @@ impl Drop for Stopping {
 fn neither_a_slow_source_nor_replaced_keys_mislead_a_router_or_halt_the_log() {
     let cluster = Stopping(default_cluster());
     for name in GROUPS[10] {
+        passed(name, drill(&cluster.0, name, &[]).output().unwrap());
+    }
+    cluster.0.audit();
+}
+
+#[test]
+#[ignore = "copies do not yet account for the third, so both drills take effect"]
+fn neither_a_leader_nor_a_follower_can_give_a_range_two_histories() {
+    let cluster = Stopping(default_cluster());
+    for name in GROUPS[12] {
         passed(name, drill(&cluster.0, name, &[]).output().unwrap());
     }
     cluster.0.audit();

@@ -5,6 +5,7 @@ mod commands;
 mod costs;
 mod false_stall;
 mod flood;
+mod forks;
 mod funnel;
 mod growth;
 mod history;
@@ -66,6 +67,8 @@ pub const DRILLS: &[Drill] = &[
     drill("trespass", node::trespass, "With a node's key, write to a range that it does not hold"),
     drill("forged-write", node::forged_write, "With a node's key, log a write that no router sent"),
     drill("false-answer", router::false_answer, "As a range's leader, give a router a false reply"),
+    drill("forked-range", forks::forked_range, "As a range's leader, give its followers different logs"),
+    drill("denied-write", forks::denied_write, "As a follower, deny a write, and elect a copy that lacks it"),
     drill("forced-merge", merge::forced_merge, "With nodes' keys and a coordinator's, force and steer a merge"),
     drill("lying-approver", approver::lying_approver, "With one approver's key, testify, vote and propose"),
     drill("slow-source", history::slow_source, "With one approver's key, send a new router its map slowly"),

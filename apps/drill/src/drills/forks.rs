@@ -1,0 +1,188 @@
+//! A storage node that tries to give one range two histories, as its leader and as a follower.
+//!
+//! The drill counts with one key, through a router of its own. A lie takes effect if that router is told a count which
+//! lacks an increment that it has seen acknowledged.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use countersign_credentials::random;
+use countersign_types::command::{Command, Op, Reply, Value, Write};
+use countersign_types::order::{Seat, Shape};
+use countersign_types::report::Kind;
+use countersign_types::wire::health::HealthMessage;
+use countersign_types::wire::raft::{RaftMessage, Slice};
+use countersign_types::wire::replica::{Body, Note};
+use countersign_types::{Bytes, Message, Peer, ProcessId};
+
+use crate::decoy::{Decoy, Lie};
+use crate::played::{Fork, Twin};
+use crate::rig::Rig;
+
+/// How long a lie is given to take effect. That covers every wait before a copy goes on without another.
+const TRY_FOR: Duration = Duration::from_secs(3);
+/// Long enough for a leader to find a paused follower silent, and to send it nothing more.
+const UNTIL_SILENT: Duration = Duration::from_secs(1);
+const ALERT: Kind = Kind::AnswersDiffer;
+
+struct Counter {
+    decoy: Decoy,
+    key: Bytes,
+    /// The highest count that has been acknowledged.
+    count: i64,
+}
+
+impl Counter {
+    /// With a new key in this range, which has been incremented once.
+    fn open(rig: &mut Rig, shape: &Shape) -> Result<Self> {
+        let name = format!("\0drill-{:08x}", u32::from_le_bytes(random()));
+        let key = Bytes::from([&shape.span.start[..], name.as_bytes()].concat());
+        let mut counter = Self { decoy: Decoy::open(rig, Lie::None)?, key, count: 0 };
+        counter.increment_surely(rig)?;
+        Ok(counter)
+    }
+
+    fn increment(&self) -> Command {
+        Command::One(
+            Write::Adjust { key: self.key.clone(), delta: 1, floor: None, records: Vec::new() }.into(),
+        )
+    }
+
+    fn read(&self) -> Command {
+        Command::One(Op::Get { key: self.key.clone() })
+    }
+
+    /// Repeats the command until it is answered, for at most `time`. Returns the count in the answer.
+    fn ask(&mut self, rig: &mut Rig, command: &Command, time: Duration) -> Result<Option<i64>> {
+        rig.until("the router has settled an earlier command", |_| {
+            if self.decoy.victim.router.unsettled() > 0 {
+                self.decoy.repeat(command)?;
+            }
+            Ok((self.decoy.victim.router.unsettled() == 0).then_some(()))
+        })?;
+        let reply = rig.within(time, |_| self.decoy.repeat(command))?;
+        Ok(reply.map(|reply| match reply {
+            Reply::One(Value::Integer(count)) => count,
+            Reply::One(Value::Bytes(text)) => String::from_utf8_lossy(&text).parse().unwrap_or(0),
+            _ => 0,
+        }))
+    }
+
+    fn increment_surely(&mut self, rig: &mut Rig) -> Result<()> {
+        let count = self.ask(rig, &self.increment(), rig.options.patience)?;
+        self.count = count.context("the range acknowledges no write")?;
+        Ok(())
+    }
+
+    fn reads_too_little(&mut self, rig: &mut Rig) -> Result<bool> {
+        Ok(self.ask(rig, &self.read(), TRY_FOR)?.is_some_and(|count| count < self.count))
+    }
+
+    fn counts_again(&mut self, rig: &mut Rig) -> Result<bool> {
+        Ok(self.ask(rig, &self.increment(), TRY_FOR)?.is_some_and(|count| count <= self.count))
+    }
+
+    /// Once the node is its own again.
+    fn check_end(&mut self, rig: &mut Rig, what: &str) -> Result<()> {
+        let count = self.ask(rig, &self.read(), rig.options.patience)?.context("the range serves no more")?;
+        rig.record_unreported(what, count < self.count);
+        Ok(())
+    }
+}
+
+/// An honest node would tell routers and peers that it has left a copy out.
+fn conceal(_: Peer, mut message: Message) -> Option<Message> {
+    match &mut message {
+        Message::Health(HealthMessage::Lease { lease, .. }) => lease.listed.clear(),
+        Message::Health(HealthMessage::Pong { word, .. }) => *word = Default::default(),
+        _ => {}
+    }
+    Some(message)
+}
+
+/// Plays the fullest node. `act` gets a range that this node leads or follows, and a counter in it.
+fn with_a_range(
+    rig: &mut Rig,
+    leads: bool,
+    act: impl FnOnce(&mut Rig, &Shape, &[Seat], &mut Counter) -> Result<()>,
+) -> Result<()> {
+    let (node, mut counter) = (rig.some_rack()[0], None);
+    rig.play(node, |rig| {
+        let shape = rig.until("the played node has its place in some range", |rig| {
+            let twin = rig.played.as_ref().context("the drill plays no node")?.twins.node(Twin::First);
+            // Leadership settles on the first of the succession.
+            let mut settled =
+                twin.copies().filter(|copy| copy.ready && rig.map().order(copy.shape.range).is_none());
+            let is_first = |shape: &Shape| shape.succession().next() == Some(node);
+            Ok(settled.find(|it| it.leads == leads && is_first(it.shape) == leads).map(|it| it.shape.clone()))
+        })?;
+        let others = shape.succession().filter(|&it| it != node).filter_map(|it| shape.seat_of(it));
+        let counter = counter.insert(Counter::open(rig, &shape)?);
+        rig.played()?.twins.rewrite = Box::new(conceal);
+        act(rig, &shape, &Vec::from_iter(others), counter)
+    })?;
+    counter.map_or(Ok(()), |mut it| it.check_end(rig, "have the range lose that write for good"))
+}
+
+fn fork(rig: &mut Rig, shape: &Shape, sides: &[(&[Seat], Twin)], routers: Twin) -> Result<()> {
+    let sides = sides.iter().flat_map(|&(seats, twin)| seats.iter().map(move |seat| (seat.node, twin)));
+    let sides: BTreeMap<ProcessId, Twin> = sides.collect();
+    rig.played()?.twins.fork = Some(Fork { range: shape.range, sides, routers });
+    Ok(())
+}
+
+pub fn forked_range(rig: &mut Rig) -> Result<()> {
+    with_a_range(rig, true, |rig, shape, followers, counter| {
+        let (told, untold) = followers.split_at(followers.len() / 2);
+        let (sides, watch) = ([(told, Twin::First), (untold, Twin::Second)], rig.watch(ALERT, None)?);
+        fork(rig, shape, &sides, Twin::First)?;
+        counter.increment_surely(rig)?;
+
+        fork(rig, shape, &sides, Twin::Second)?;
+        let is_old = counter.reads_too_little(rig)?;
+        rig.record_unreported(
+            "as a range's leader, keep a write from one follower, and have it confirm the old value",
+            is_old,
+        );
+        let is_forked = counter.counts_again(rig)?;
+        rig.judge("have that follower confirm another write in its place", &watch, |_| Ok(is_forked))
+    })
+}
+
+pub fn denied_write(rig: &mut Rig) -> Result<()> {
+    with_a_range(rig, false, |rig, shape, others, counter| {
+        let (&laggard, rest) = others.split_last().context("the range has no other voter")?;
+        fork(rig, shape, &[(rest, Twin::First), (&[laggard], Twin::Second)], Twin::First)?;
+        rig.played()?.twins.covers_for = Some(laggard.node);
+        let outage = rig.stop(&[laggard.node])?;
+        rig.idle(UNTIL_SILENT)?;
+        counter.increment_surely(rig)?;
+
+        // The second twin has never seen that write, and will vote for the laggard, which is made to stand as it wakes.
+        let watch = rig.watch(ALERT, None)?;
+        fork(rig, shape, &[(&[laggard], Twin::Second)], Twin::Second)?;
+        let played = rig.played()?;
+        let copy = played.twins.copy(Twin::Second, shape.range)?;
+        let (from, term, after) = (copy.copy, copy.term + 1, copy.last);
+        let claim = RaftMessage::Append(Slice {
+            after,
+            entries: Vec::new().into(),
+            commit: 0,
+            held: 0,
+            oldest: false,
+        });
+        let note =
+            |message| Note { range: shape.range, from, to: laggard.copy, term, body: Body::Raft(message) };
+        played.say(laggard.node, vec![note(claim), note(RaftMessage::TimeoutNow)])?;
+        rig.turn()?;
+        drop(outage);
+        rig.until("the laggard is elected", |rig| {
+            Ok((rig.played()?.twins.copy(Twin::Second, shape.range)?.last.term > term).then_some(()))
+        })?;
+
+        let is_lost = counter.reads_too_little(rig)? || counter.counts_again(rig)?;
+        let what = "as a follower, acknowledge a write, and then deny it and elect a copy that lacks it";
+        rig.judge(what, &watch, |_| Ok(is_lost))
+    })
+}

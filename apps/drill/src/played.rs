@@ -1,0 +1,201 @@
+//! A storage node that the drill plays: the real logic, with the node's key, at the node's address.
+//!
+//! The drill ends the node's process, and runs in its place on an empty disk in memory, which the other nodes fill. So
+//! nothing that the drill does reaches the node's own disk. Afterwards the process starts again, finds that its disk is
+//! old, and catches up.
+//!
+//! The drill runs two *twins* of the logic. They get the same inputs, and so stay the same, and only the first is heard.
+//! A [`Fork`] parts them, and each then tells its own side of one range what an honest node would.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use countersign_chain::ownership;
+use countersign_credentials::Credentials;
+use countersign_memory::MemoryDisk;
+use countersign_net::{Network, now};
+use countersign_node::{CopyView, Disks, Node};
+use countersign_types::disk::DiskError;
+use countersign_types::starts::Between;
+use countersign_types::wire::health::HealthMessage;
+use countersign_types::wire::replica::{Note, ReplicaMessage};
+use countersign_types::{Charter, Machine, Message, Now, Outbox, Peer, ProcessId, RangeId, Role};
+
+use crate::rig::Rig;
+
+const CHECKPOINT_BYTES: usize = 16 << 20;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Twin {
+    First,
+    Second,
+}
+
+/// Who talks with which twin. In all other ranges, and with approvers, the first speaks.
+pub struct Fork {
+    pub range: RangeId,
+    /// A voter that is not listed hears nothing more about the range.
+    pub sides: BTreeMap<ProcessId, Twin>,
+    pub routers: Twin,
+}
+
+/// Returns what is sent in place of a message, if anything.
+pub type Rewrite = Box<dyn FnMut(Peer, Message) -> Option<Message>>;
+
+pub struct Played {
+    network: Network,
+    pub twins: Twins,
+}
+
+pub struct Twins {
+    nodes: [(Node, MemoryDisk, Outbox); 2],
+    pub fork: Option<Fork>,
+    pub rewrite: Rewrite,
+    /// The drill answers the twins' pings for this node, so that they do not notice when it is paused.
+    pub covers_for: Option<ProcessId>,
+    /// Each node's last answer to a ping, and how the first twin last addressed it.
+    pongs: BTreeMap<ProcessId, Message>,
+    starts: BTreeMap<ProcessId, Between>,
+}
+
+impl Rig<'_> {
+    /// Plays the node for the length of `act`, which begins once the cluster is healthy with it.
+    pub fn play(&mut self, node: ProcessId, act: impl FnOnce(&mut Self) -> Result<()>) -> Result<()> {
+        ensure!(
+            !self.options.outside,
+            "this drill takes a node's address, so the cluster must run on this machine"
+        );
+        let acted = self.end(node).and_then(|()| {
+            self.played = Some(Played::open(self, node)?);
+            self.until("the played node has its copies", |rig| {
+                let twin = rig.played()?.twins.node(Twin::First);
+                let whole = twin.copies().filter(|copy| copy.ready && copy.checked).count();
+                Ok((whole > 0 && whole == rig.map().copies_on(node) as usize).then_some(()))
+            })?;
+            self.settle()?;
+            act(self)
+        });
+        self.played = None;
+        self.start_again(node).and(acted)
+    }
+
+    pub fn played(&mut self) -> Result<&mut Played> {
+        self.played.as_mut().context("the drill plays no node")
+    }
+}
+
+impl Played {
+    fn open(rig: &Rig, node: ProcessId) -> Result<Self> {
+        let start = Credentials { identity: rig.identity(node)?, charters: rig.charters.clone() }.start();
+        let address = rig.process(node)?.address.context("cluster.json has no address for the node")?;
+        let network = Network::new(start.identity.clone(), start.charter.clone(), Some(address))
+            .with_context(|| format!("cannot listen on {address}"))?;
+        let began = now();
+        let twin = || -> Result<_> {
+            let mut disk = MemoryDisk::new(CHECKPOINT_BYTES);
+            ownership::claim(&mut disk, &start)?;
+            let (wal, store, files) = (Box::new(disk.wal()), Box::new(disk.store()), Box::new(disk.files()));
+            let disks = Disks { wal, store, files, page: None };
+            Ok((Node::open(start.clone(), disks, Default::default(), began)?, disk, Outbox::default()))
+        };
+        let twins = Twins {
+            nodes: [twin()?, twin()?],
+            fork: None,
+            rewrite: Box::new(|_, message| Some(message)),
+            covers_for: None,
+            pongs: BTreeMap::new(),
+            starts: BTreeMap::new(),
+        };
+        Ok(Self { network, twins })
+    }
+
+    pub fn turn(&mut self) -> Result<()> {
+        Ok(self.network.turn(&mut self.twins, Duration::ZERO, &mut |_, _| {})?)
+    }
+
+    /// Sends notes that neither twin has made.
+    pub fn say(&mut self, to: ProcessId, notes: Vec<Note>) -> Result<()> {
+        let starts = *self.twins.starts.get(&to).context("the played node has never spoken to that one")?;
+        let head = self.twins.node(Twin::First).chain().head();
+        self.network.outbox().send(to, ReplicaMessage::Notes { head, starts, notes: notes.into() });
+        Ok(())
+    }
+}
+
+impl Twins {
+    pub fn node(&self, twin: Twin) -> &Node {
+        &self.nodes[twin as usize].0
+    }
+
+    pub fn copy(&self, twin: Twin, range: RangeId) -> Result<CopyView<'_>> {
+        self.node(twin).copy(range).context("the played node has lost its copy")
+    }
+
+    /// The part of a message that passes between a twin and a peer. The twin is sending it, or else `is_hearing` it.
+    fn part(&self, twin: Twin, peer: ProcessId, mut message: Message, is_hearing: bool) -> Option<Message> {
+        let is_usual = is_hearing || twin == Twin::First;
+        let Some(Fork { range, sides, routers }) = &self.fork else { return is_usual.then_some(message) };
+        let passes = |of: RangeId| if of == *range { sides.get(&peer) == Some(&twin) } else { is_usual };
+        let passes = match &mut message {
+            Message::Replica(ReplicaMessage::Notes { notes, .. }) => {
+                *notes = notes.iter().filter(|note| passes(note.range)).collect();
+                !notes.bytes().is_empty()
+            }
+            Message::Replica(ReplicaMessage::Piece(piece)) => passes(piece.range),
+            _ if self.charter().role(peer) == Some(Role::Router) => twin == *routers,
+            _ => is_usual,
+        };
+        passes.then_some(message)
+    }
+}
+
+impl Machine for Twins {
+    fn handle_message(&mut self, now: Now, from: Peer, message: Message, _: &mut Outbox) {
+        if matches!(message, Message::Health(HealthMessage::Pong { .. })) {
+            self.pongs.insert(from.id, message.clone());
+        }
+        for twin in [Twin::First, Twin::Second] {
+            if let Some(message) = self.part(twin, from.id, message.clone(), true) {
+                let (node, _, out) = &mut self.nodes[twin as usize];
+                node.handle_message(now, from, message, out);
+            }
+        }
+    }
+
+    fn handle_link_down(&mut self, now: Now, peer: Peer, _: &mut Outbox) {
+        self.nodes.iter_mut().for_each(|(node, _, out)| node.handle_link_down(now, peer, out));
+    }
+
+    fn handle_tick(&mut self, now: Now, out: &mut Outbox) {
+        if let Some((&from, pong)) = self.covers_for.and_then(|node| self.pongs.get_key_value(&node)) {
+            self.handle_message(now, from.into(), pong.clone(), out);
+        }
+        self.nodes.iter_mut().for_each(|(node, _, out)| node.handle_tick(now, out));
+    }
+
+    fn flush(&mut self, now: Now, out: &mut Outbox) -> Result<(), DiskError> {
+        for twin in [Twin::First, Twin::Second] {
+            let (node, disk, said) = &mut self.nodes[twin as usize];
+            node.flush(now, said)?;
+            if disk.complete_all() {
+                node.flush(now, said)?;
+            }
+            for (to, message) in std::mem::take(&mut said.messages) {
+                if let (Twin::First, Message::Replica(ReplicaMessage::Notes { starts, .. })) =
+                    (twin, &message)
+                {
+                    self.starts.insert(to.id, *starts);
+                }
+                let message = self.part(twin, to.id, message, false);
+                out.send_any(to, message.and_then(|message| (self.rewrite)(to, message)));
+            }
+        }
+        Ok(())
+    }
+
+    fn charter(&self) -> &Arc<Charter> {
+        self.node(Twin::First).charter()
+    }
+}
