@@ -18,6 +18,7 @@ import time
 from pathlib import Path
 
 from kit import Cluster, isolate, now, until, verdict
+from kit_tables import readable
 
 isolate()
 with Cluster(nodes=5, racks=5, ranges=8, dead_after="10s", memory="128MiB", balance_moves_per_minute=0) as c:
@@ -36,7 +37,7 @@ with Cluster(nodes=5, racks=5, ranges=8, dead_after="10s", memory="128MiB", bala
     victim = c.ask("locate", key(500))["leader"]
     c.stop([victim], signal.SIGTERM)
     tables = (Path(c.processes[victim]["data_dir"]) / "store").glob("*.table")
-    [(table, at)] = [(it, at) for it in tables if (at := it.read_bytes().find(b"<000500>")) >= 0]
+    [(table, at)] = [(it, at) for it in tables if (at := readable(it).find(b"<000500>")) >= 0]
     environment = {**os.environ, "LD_PRELOAD": str(shim), "BAD_FILE": str(table), "BAD_AT": str(at)}
     lives: list[float] = []
 

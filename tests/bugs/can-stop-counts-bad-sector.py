@@ -17,6 +17,7 @@ from pathlib import Path
 
 from kit import Cluster, Err, isolate, now, until, verdict
 from kit_operators import fill
+from kit_tables import readable
 
 isolate()
 with Cluster(nodes=3, racks=3, ranges=4, dead_after="30s", memory="128MiB") as c:
@@ -34,7 +35,7 @@ with Cluster(nodes=3, racks=3, ranges=4, dead_after="30s", memory="128MiB") as c
     other = next(name for name in c.named(role="node") if name != victim)
     c.stop([victim], signal.SIGTERM)
     tables = (Path(c.processes[victim]["data_dir"]) / "store").glob("*.table")
-    [(table, at)] = [(it, at) for it in tables if (at := it.read_bytes().find(b"<000500>")) >= 0]
+    [(table, at)] = [(it, at) for it in tables if (at := readable(it).find(b"<000500>")) >= 0]
     environment = {**os.environ, "LD_PRELOAD": str(shim), "BAD_FILE": str(table), "BAD_AT": str(at)}
     c.start(victim, env=environment)
     time.sleep(1)

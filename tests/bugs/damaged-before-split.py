@@ -16,6 +16,7 @@ import time
 from pathlib import Path
 
 from kit import Cluster, Err, isolate, now, until, verdict
+from kit_tables import readable
 
 isolate()
 with Cluster(nodes=4, racks=4, ranges=1, dead_after="2s", balance_moves_per_minute=0) as c:
@@ -52,7 +53,7 @@ with Cluster(nodes=4, racks=4, ranges=1, dead_after="2s", balance_moves_per_minu
     c.stop([dark])
     c.stop([a], signal.SIGTERM)
     if not os.environ.get("CONTROL"):
-        max(tables(), key=lambda file: file.stat().st_size * (b"lower:" in file.read_bytes())).unlink()
+        max(tables(), key=lambda file: file.stat().st_size * (b"lower:" in readable(file))).unlink()
     c.start(lagging)
     c.start(a)
 

@@ -16,6 +16,7 @@ from pathlib import Path
 import kit
 from kit import Cluster, isolate, until, verdict
 from kit_operators import fill, patiently, waits
+from kit_tables import readable
 
 isolate()
 with Cluster(nodes=3, racks=3, ranges=4, dead_after="30s", memory="128MiB") as c:
@@ -30,7 +31,7 @@ with Cluster(nodes=3, racks=3, ranges=4, dead_after="30s", memory="128MiB") as c
     c.stop(nodes, signal.SIGTERM)
     for name in hit:
         tables = (Path(c.processes[name]["data_dir"]) / "store").glob("*.table")
-        [(table, at)] = [(it, at) for it in tables if (at := it.read_bytes().find(b"<000500>")) >= 0]
+        [(table, at)] = [(it, at) for it in tables if (at := readable(it).find(b"<000500>")) >= 0]
         faulty[name] = {**os.environ, "LD_PRELOAD": str(shim), "BAD_FILE": str(table), "BAD_AT": str(at)}
     for name in nodes:
         c.start(name, env=faulty.get(name))

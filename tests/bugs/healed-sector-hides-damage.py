@@ -18,6 +18,7 @@ from pathlib import Path
 import kit
 from kit import Cluster, isolate, now, until, verdict
 from kit_operators import fill, patiently, waits
+from kit_tables import readable
 
 isolate()
 with Cluster(nodes=3, racks=3, ranges=4, dead_after="10m", memory="128MiB") as c:
@@ -31,9 +32,7 @@ with Cluster(nodes=3, racks=3, ranges=4, dead_after="10m", memory="128MiB") as c
     (hit, other, _), key = nodes, list(rows)[500]
     c.stop(nodes, signal.SIGTERM)
     store = Path(c.processes[hit]["data_dir"]) / "store"
-    [(table, at)] = [
-        (it, at) for it in store.glob("*.table") if (at := it.read_bytes().find(b"<000500>")) >= 0
-    ]
+    [(table, at)] = [(it, at) for it in store.glob("*.table") if (at := readable(it).find(b"<000500>")) >= 0]
     faulty = {**os.environ, "LD_PRELOAD": str(shim), "BAD_FILE": str(table), "BAD_AT": str(at)}
     for name in nodes:
         c.start(name, env=faulty if name == hit else None)

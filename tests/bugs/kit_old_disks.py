@@ -6,6 +6,7 @@ import time
 from pathlib import Path
 
 from kit import Cluster, Conn, Err, now, until, verdict
+from kit_tables import readable
 
 KEY = "key:f0000000"
 
@@ -105,5 +106,5 @@ def retire_with_kept_write(c: Cluster, dark: str) -> None:
         *[line for line in Path(c.processes[dark]["log"]).read_text().splitlines() if "eras" in line],
         sep="\n",
     )
-    holds = any(KEY.encode() in path.read_bytes() for path in files)
+    holds = any(KEY.encode() in readable(path) for path in files)
     verdict(holds, f"retired with no slip; its folder now has {[path.name for path in files]}")

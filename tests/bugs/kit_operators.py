@@ -36,6 +36,7 @@ def enrol(c: Cluster, role: str, name: str, rack: str | None = None, port: int |
     argv = list(like["argv"])
     for option, value in {
         "--key": c.dir / f"keys/{name}.key",
+        "--disk-key": c.dir / f"keys/{name}.disk-key",
         "--data-dir": c.dir / f"data/{name}",
         "--log-file": c.dir / f"logs/{name}.log",
         "--run-dir": c.dir / f"run/{name}",

@@ -17,6 +17,7 @@ import time
 from pathlib import Path
 
 from kit import Cluster, Err, isolate, now, until, verdict
+from kit_tables import readable
 
 isolate()
 with Cluster(nodes=3, racks=3, ranges=1, dead_after="60s", memory="128MiB") as c:
@@ -41,9 +42,9 @@ with Cluster(nodes=3, racks=3, ranges=1, dead_after="60s", memory="128MiB") as c
     [table] = [
         it
         for it in (Path(c.processes[victim]["data_dir"]) / "store").glob("*.table")
-        if b"<000500>" in it.read_bytes()
+        if b"<000500>" in readable(it)
     ]
-    assert b"<010000>" not in table.read_bytes()
+    assert b"<010000>" not in readable(table)
 
     over = []
 

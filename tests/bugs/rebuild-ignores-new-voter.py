@@ -18,6 +18,7 @@ from pathlib import Path
 
 from kit import Cluster, Err, isolate, until, verdict
 from kit_operators import draft, fill, must, patiently, waits
+from kit_tables import readable
 
 isolate()
 
@@ -39,7 +40,7 @@ with Cluster(nodes=6, racks=6, ranges=1, dead_after="3s", balance_moves_per_minu
         for path in Path(c.processes[D]["data_dir"]).rglob("*")
         if path.is_file() and "reserve" not in path.name
     ]
-    assert sum(path.read_bytes().count(b"new-balance") for path in files) >= 40, (
+    assert sum(readable(path).count(b"new-balance") for path in files) >= 40, (
         "set-up: D lacks the writes"
     )  # Some straddle two sectors.
     if control:

@@ -19,6 +19,7 @@ from pathlib import Path
 
 from kit import Cluster, isolate, verdict
 from kit_operators import fill, must, waits
+from kit_tables import readable
 
 isolate()
 
@@ -27,7 +28,7 @@ with Cluster(nodes=4, racks=4, ranges=4) as c:
     holding = lambda: [
         path.name
         for path in Path(c.processes["n1"]["data_dir"]).rglob("*")
-        if path.is_file() and b"4111-1111" in path.read_bytes()
+        if path.is_file() and b"4111-1111" in readable(path)
     ]
     c.enact("drain", "n1")
     must(waits(c, 60))

@@ -17,6 +17,7 @@ from pathlib import Path
 
 from kit import Cluster, isolate, verdict
 from kit_operators import draft, fill, must, open_dispute, patiently, waits
+from kit_tables import readable
 
 isolate()
 
@@ -63,6 +64,6 @@ with Cluster(
     holding = [
         path.name
         for path in Path(c.processes[altered]["data_dir"]).rglob("*")
-        if path.is_file() and any(word in path.read_bytes() for word in (b"4111-1111", b"EUR-000"))
+        if path.is_file() and any(word in readable(path) for word in (b"4111-1111", b"EUR-000"))
     ]
     verdict(erased(), f"erased: {erased()}; files that still hold clients' values: {holding}")

@@ -17,7 +17,7 @@ from pathlib import Path
 
 from kit import Cluster, isolate, now, verdict
 from kit_operators import fill, patiently, waits
-from kit_tables import alter
+from kit_tables import alter, readable
 
 isolate()
 ROWS = 3_200
@@ -42,7 +42,7 @@ with Cluster(nodes=3, racks=3, ranges=16, dead_after="10m", memory="128MiB") as 
     c.stop(nodes, signal.SIGTERM)
     for name, digit in list(zip(nodes, b"48c"))[: int(os.environ.get("NODES", "3"))]:
         store = Path(c.processes[name]["data_dir"]) / "store"
-        data = b"".join(it.read_bytes() for it in store.glob("*.table"))
+        data = b"".join(readable(it) for it in store.glob("*.table"))
         # Only the first row of a block has its whole key.
         old = next(
             it + rows[it][:1]
@@ -51,11 +51,7 @@ with Cluster(nodes=3, racks=3, ranges=16, dead_after="10m", memory="128MiB") as 
         )
         new = old[:-1] + bytes([old[-1] ^ 32]) if os.environ.get("CONTROL") else b"K" + old[1:]
         print(f"{name}: {old[:-1]!r} is altered")
-        if os.environ.get("TORN"):
-            for table in store.glob("*.table"):
-                table.write_bytes(table.read_bytes().replace(old, new))
-        else:
-            alter(str(store), old, new)
+        alter(str(store), old, new, torn=bool(os.environ.get("TORN")))
     # The first range's rows, of which no copy was altered.
     sound = [key(n) for n in range(ROWS // 16)]
     for name in nodes:

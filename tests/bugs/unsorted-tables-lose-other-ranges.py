@@ -16,7 +16,7 @@ from pathlib import Path
 
 from kit import Cluster, isolate, now, verdict
 from kit_operators import fill, waits
-from kit_tables import alter
+from kit_tables import alter, readable
 
 isolate()
 ROWS = 2_000
@@ -36,11 +36,7 @@ with Cluster(nodes=3, racks=3, ranges=32, dead_after="10m", memory="128MiB") as 
     for name, n in list(zip(nodes, (30, 90, 150)))[: int(os.environ.get("NODES", "3"))]:
         store, old = Path(c.processes[name]["data_dir"]) / "store", key(n) + b"<%04d>" % n
         new = key(n) + b"<9999>" if os.environ.get("CONTROL") else key(n - 6) + b"<%04d>" % n
-        if os.environ.get("TORN"):
-            for table in store.glob("*.table"):
-                table.write_bytes(table.read_bytes().replace(old, new))
-        else:
-            alter(str(store), old, new)
+        alter(str(store), old, new, torn=bool(os.environ.get("TORN")))
     for name in nodes:
         c.start(name)
     start, exits = now(), 0
@@ -67,7 +63,7 @@ with Cluster(nodes=3, racks=3, ranges=32, dead_after="10m", memory="128MiB") as 
     # The rows from here on are in ranges of which no copy was altered.
     gone = {rows[key(n)][:32] for n in range(200, 400, 2)}
     for file in files:
-        data = file.read_bytes()
+        data = readable(file)
         gone = {it for it in gone if it not in data}
     verdict(
         not failed,

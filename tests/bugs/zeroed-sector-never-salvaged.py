@@ -16,6 +16,7 @@ from pathlib import Path
 import kit
 from kit import Cluster, isolate, now, until, verdict
 from kit_operators import fill, patiently, waits
+from kit_tables import readable
 
 isolate()
 with Cluster(nodes=3, racks=3, ranges=1, dead_after="10m", memory="128MiB") as c:
@@ -29,9 +30,7 @@ with Cluster(nodes=3, racks=3, ranges=1, dead_after="10m", memory="128MiB") as c
     hit, other, _ = nodes
     c.stop(nodes, signal.SIGTERM)
     store, log = Path(c.processes[hit]["data_dir"]) / "store", Path(c.processes[hit]["log"])
-    [(table, at)] = [
-        (it, at) for it in store.glob("*.table") if (at := it.read_bytes().find(b"<000500>")) >= 0
-    ]
+    [(table, at)] = [(it, at) for it in store.glob("*.table") if (at := readable(it).find(b"<000500>")) >= 0]
     if os.environ.get("WHERE") != "row":
         # The last filter lies just before the short index of sections.
         at = table.stat().st_size - int(os.environ.get("BACK", "800"))

@@ -6,8 +6,8 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use countersign_chain::ownership;
-use countersign_credentials::Credentials;
-use countersign_disk::{DataDir, DirFiles};
+use countersign_credentials::{Credentials, find_disk_keys};
+use countersign_disk::{DataDir, DirFiles, Disk};
 use countersign_net::Network;
 use countersign_router::Router;
 use countersign_snapshots::Driver;
@@ -25,7 +25,8 @@ pub struct Options {
     pub charter: PathBuf,
     /// The key file of a member whose role is router, or reader if it only reads. Any number of clients may share one.
     pub key: PathBuf,
-    /// A folder for this client alone, where it keeps the certified map and its reports between runs.
+    /// A folder for this client alone, where it keeps the certified map and its reports between runs. The file
+    /// `NAME.disk-key` beside the key encrypts it, if there is one.
     pub state: PathBuf,
     /// How long a command is retried before it fails.
     pub patience: Duration,
@@ -58,9 +59,11 @@ impl Client {
         if !matches!(start.charter.role(start.identity.id), Some(Role::Router | Role::Reader)) {
             return Err(ConnectError::NotRouter(start.charter.name(start.identity.id).to_owned()));
         }
-        ownership::claim(&mut DataDir::lock(&options.state)?, &start)?;
+        let keys = find_disk_keys(&options.key, start.charter.name(start.identity.id), None)?;
+        let disk = Disk::from(&options.state).with_keys(keys);
+        ownership::claim(&mut DataDir::lock(&disk)?, &start)?;
         let network = Network::new(start.identity.clone(), start.charter.clone(), None)?;
-        let router = Router::open(start, Box::new(DirFiles::open(&options.state)?), countersign_net::now())?;
+        let router = Router::open(start, Box::new(DirFiles::open(disk)?), countersign_net::now())?;
         let calls = Calls::new(options.patience.as_millis().try_into().unwrap_or(Millis::MAX));
         let mailbox = Arc::new(Mailbox::new(network.waker()));
         let snapshots = Driver::new(u64::from_le_bytes(countersign_credentials::random()));

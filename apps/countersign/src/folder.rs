@@ -3,6 +3,7 @@
 //! ```text
 //! charter          the genesis and later charters
 //! keys/NAME.key    each member's secret key; `observer` is for status, alerts, locate and audit
+//! keys/NAME.disk-key  the key of its data folder
 //! users.toml       the routers' users
 //! password         of the user `default`
 //! console-password of the console's user
@@ -43,6 +44,10 @@ impl Folder {
 
     pub fn key(&self, name: &str) -> PathBuf {
         self.keys().join(format!("{name}.key"))
+    }
+
+    pub fn disk_key(&self, name: &str) -> PathBuf {
+        countersign_credentials::usual_disk_key(&self.key(name), name)
     }
 
     pub fn users(&self) -> PathBuf {

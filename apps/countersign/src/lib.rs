@@ -6,7 +6,7 @@
 //! | [`roles`] | `node`, `approver`, `coordinator` and `router`: one process each |
 //! | [`launch`] | `dev`, `testbed` and `host`: many such processes |
 //! | [`inspect`] | `status`, `alerts`, `locate` and `audit`: questions to the approvers |
-//! | [`setup`] | `key`, `enrol` and `ceremony`: from hosts' keys to the first charter |
+//! | [`setup`] | `key`, `disk-key`, `enrol` and `ceremony`: from hosts' keys to the first charter |
 //! | [`decide`] | `draft`, `review`, `sign`, `submit` and `charter`: what only operators can change |
 //! | [`disputes`] | `disputes` and `kept`: the versions that copies hold, or have given up |
 //! | [`upkeep`] | `can-stop` and `wait`: when the next step is safe |
@@ -67,8 +67,10 @@ enum Command {
     Archive(inspect::audit::archive::Args),
     /// Make a secret key, or show its public half
     Key(setup::enrol::KeyArgs),
-    /// Make this host's key, and print its entry for the inventory
+    /// Make this host's keys, and print its entry for the inventory
     Enrol(setup::enrol::Args),
+    /// Make or rotate the key that encrypts a data folder, or see how far that has come
+    DiskKey(setup::disk_key::Args),
     /// Turn an inventory into a new cluster's charter, with a seed that no one picks
     Ceremony(setup::ceremony::Args),
     /// Show the charter, or bring the charter file up to date
@@ -98,8 +100,9 @@ enum Command {
     Testbed(launch::testbed::Args),
     /// Run this machine's share of a cluster
     Host(launch::host::Args),
-    /// Vouch for a data folder from 0.2.0 or earlier that cannot show whose it is
-    Adopt(roles::ownership::AdoptArgs),
+    /// Vouch for a data folder from 0.2.0 or earlier that cannot show whose it is. If it is really another
+    /// cluster's, its data can overwrite this cluster's
+    Adopt(roles::ownership::FolderArgs),
     /// Run one storage node
     Node(roles::node::Args),
     /// Run one approver
@@ -127,6 +130,7 @@ impl Cli {
             Command::Archive(args) => inspect::audit::archive::run(args),
             Command::Key(args) => setup::enrol::run_key(args),
             Command::Enrol(args) => setup::enrol::run(args),
+            Command::DiskKey(args) => setup::disk_key::run(args),
             Command::Ceremony(args) => setup::ceremony::run(args),
             Command::Charter(args) => decide::charter::run(args),
             Command::Draft(args) => decide::draft::run(args),

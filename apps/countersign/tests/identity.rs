@@ -143,8 +143,12 @@ fn an_earlier_releases_folder_is_refused_on_its_own_evidence() {
 
 #[test]
 fn a_folder_with_no_evidence_needs_its_fellows_or_an_operators_word() {
-    let foreign = data_of(cluster_with("999"));
-    let mut cluster = cluster_with("100");
+    let foreign = cluster_with("999");
+    let foreign_key = fs::read_to_string(foreign.disk_key("n1")).unwrap();
+    let (foreign, mut cluster) = (data_of(foreign), cluster_with("100"));
+    // Folders of 0.2.0 are plain, so n1 must be able to read either.
+    let own_key = fs::read_to_string(cluster.disk_key("n1")).unwrap();
+    fs::write(cluster.disk_key("n1"), foreign_key + &own_key).unwrap();
     let (data, n1) = (cluster.dir().join("data"), cluster.member("n1").data_dir.clone());
     make_young_and_unstamped(foreign.path());
     make_young_and_unstamped(&data);

@@ -79,6 +79,10 @@ byte_string!(
     /// An Ed25519 signature.
     Signature, 64
 );
+byte_string!(
+    /// Names a [`DiskKey`](crate::encryption::DiskKey). It is a hash of the key, and no secret.
+    DiskKeyId, 8
+);
 
 /// The hash of the cluster's [`Genesis`](crate::Genesis).
 pub type ClusterId = Hash;

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use crate::encryption::{Encryption, WrongDiskKey};
 use crate::starts::StartId;
 use crate::{Bytes, Span};
 
@@ -19,6 +20,8 @@ pub enum DiskError {
     /// The command log has gone on under rules that this program cannot replay.
     #[error(transparent)]
     TooNew(#[from] crate::charter::UnknownRules),
+    #[error("cannot read {0}: {1}")]
+    WrongKey(String, WrongDiskKey),
 }
 
 /// A position in the write-ahead log. It grows with the bytes appended, across restarts too.
@@ -267,6 +270,11 @@ pub trait Store: Rows {
 
     /// Reads nothing from the disk.
     fn usage(&self) -> Usage;
+
+    /// Of the node's whole folder. It reads nothing from the disk.
+    fn encryption(&self) -> Encryption {
+        Encryption::default()
+    }
 
     /// Spans whose contents were lost to damage. Every opening of the store reports them, until a
     /// checkpoint made after this call is durable.

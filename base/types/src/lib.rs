@@ -17,6 +17,7 @@ pub mod crypto;
 pub mod disk;
 pub mod dispute;
 pub mod encoded;
+pub mod encryption;
 pub mod failure;
 pub mod folder;
 pub mod holding;

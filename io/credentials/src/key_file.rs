@@ -24,6 +24,12 @@ pub fn save_key(path: &Path, key: &SecretKey) -> Result<(), FileError> {
 
 pub fn load_key(path: &Path) -> Result<SecretKey, FileError> {
     let text = crate::read_text(path)?;
+    if text.trim_start().starts_with(crate::disk_key_file::LABEL) {
+        return Err(FileError::new(
+            path,
+            "it is a disk key, which belongs with --disk-key, and not a secret key",
+        ));
+    }
     let seed: Option<Hash> = text.trim_start().strip_prefix(LABEL).and_then(|digits| digits.parse().ok());
     let seed = seed.ok_or_else(|| FileError::new(path, "it is not a Countersign secret key file"))?;
     check_private(path)?;

@@ -1,7 +1,9 @@
 //! The two files that let a process join a cluster: its secret key, and the charter file that says which
-//! cluster that is and who else belongs to it. For a test cluster, the [`Manifest`] lets tools in too.
+//! cluster that is and who else belongs to it. Its disk key encrypts its folder.
+//! For a test cluster, the [`Manifest`] lets tools in too.
 
 mod charter_file;
+mod disk_key_file;
 mod key_file;
 mod manifest;
 mod publish;
@@ -16,6 +18,9 @@ use countersign_chain::Start;
 use countersign_types::{Identity, Standing};
 
 pub use charter_file::CharterFile;
+pub use disk_key_file::{
+    add_disk_key, create_disk_key, find_disk_keys, load_disk_keys, replace_disk_keys, usual_disk_key,
+};
 pub use key_file::{check_private, generate_key, load_key, save_key};
 pub use manifest::{Manifest, Process};
 pub use publish::write_private;

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use crate::key_file::LABEL;
+use crate::{disk_key_file, key_file};
 
 /// No password is this short, and no field's name is longer.
 const MAX_NAME_BYTES: usize = 15;
@@ -34,7 +34,10 @@ pub fn holds_secret_key(argument: &str) -> bool {
     let is_pem_body = ["MC4CAQ", "MHcCAQ", "MIG", "MII"].iter().any(|start| value.starts_with(start))
         && value.len() >= PEM_LINE_BYTES
         && value.bytes().all(is_base64);
-    is_pem_body || [LABEL, "PRIVATE KEY-----", "AGE-SECRET-KEY-"].iter().any(|mark| argument.contains(mark))
+    is_pem_body
+        || [key_file::LABEL, disk_key_file::LABEL, "PRIVATE KEY-----", "AGE-SECRET-KEY-"]
+            .iter()
+            .any(|mark| argument.contains(mark))
 }
 
 #[cfg(test)]

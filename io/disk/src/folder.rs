@@ -7,7 +7,10 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use countersign_types::disk::DiskError;
+use countersign_types::encryption::WrongDiskKey;
 
+use crate::encryption::envelope::Envelope;
+use crate::encryption::marks;
 use crate::file_system::{Access, File, Metadata, if_found};
 use crate::{Disk, faults};
 
@@ -18,6 +21,9 @@ const FORMAT: &str = "format-6";
 /// stamp, and could not read what is added.
 const EARLIER_FORMATS: [&str; 5] = ["format-1", "format-2", "format-3", "format-4", "format-5"];
 
+/// Ends the name of a checked file until it takes the place of the last one.
+pub const DRAFT: &str = "draft";
+
 pub fn damaged(what: impl Into<String>) -> io::Error {
     io::Error::new(ErrorKind::InvalidData, what.into())
 }
@@ -27,13 +33,16 @@ pub fn is_damage(error: &io::Error) -> bool {
 }
 
 pub fn disk_error(path: &Path, error: &io::Error) -> DiskError {
+    if let Some(wrong) = error.get_ref().and_then(|inner| inner.downcast_ref::<WrongDiskKey>()) {
+        return DiskError::WrongKey(path.display().to_string(), wrong.clone());
+    }
     let text = format!("{}: {error}", path.display());
     if is_damage(error) { DiskError::Damaged(text) } else { DiskError::Failed(text) }
 }
 
 pub struct Folder {
     pub disk: Disk,
-    name: &'static str,
+    pub name: &'static str,
     path: PathBuf,
     handle: File,
     /// After a failed sync the kernel may drop the pages, and a second sync would then report success.
@@ -51,10 +60,19 @@ impl Folder {
         initialize: impl FnOnce(&Self) -> io::Result<()>,
     ) -> Result<Self, DiskError> {
         let folder = Self::lock(disk, name)?;
-        let mark = || match folder.format()? {
-            Some(format) if format == FORMAT => Ok(()),
-            Some(earlier) => folder.rename(&earlier, FORMAT),
-            None => initialize(&folder).and_then(|()| folder.create(FORMAT).map(drop)),
+        let mark = || {
+            marks::check(disk, name)?;
+            let format = folder.format()?;
+            // A program that knows no keys must refuse the folder before it holds anything encrypted.
+            format
+                .iter()
+                .filter(|it| *it != FORMAT)
+                .try_for_each(|earlier| folder.rename(earlier, FORMAT))?;
+            disk.note_converting(name, marks::add_newest(&folder)?);
+            match format {
+                Some(_) => Ok(()),
+                None => initialize(&folder).and_then(|()| folder.create(FORMAT).map(drop)),
+            }
         };
         // An earlier process may have been killed between a rename and its sync.
         mark().and_then(|()| folder.sync_names()).map_err(|error| folder.error(&error))?;
@@ -88,6 +106,11 @@ impl Folder {
             }
             known => Ok(known),
         }
+    }
+
+    /// Whether it may have files that are plain, or under a key that is not the newest.
+    pub fn is_converting(&self) -> bool {
+        self.disk.converting().contains(self.name)
     }
 
     pub fn error(&self, error: &io::Error) -> DiskError {
@@ -143,26 +166,36 @@ impl Folder {
             return Err(io::Error::other("an earlier sync failed"));
         }
         faults::before_sync(&self.disk.dir).and_then(|()| file.sync()).map_err(|error| {
-            self.sync_failed.store(true, Ordering::Release);
+            self.refuse_further_syncs();
             io::Error::other(format!("a sync failed: {error}"))
         })?;
         self.progress.fetch_add(1, Ordering::Relaxed);
         Ok(())
     }
 
-    /// Writes a checksum and the contents, and syncs them.
+    /// For a folder that only its next opening can put right.
+    pub fn refuse_further_syncs(&self) {
+        self.sync_failed.store(true, Ordering::Release);
+    }
+
+    /// Writes a checksum and the contents, encrypted if there is a key, and syncs them.
     pub fn write_checked(&self, name: &str, contents: &[u8]) -> io::Result<()> {
-        let file = self.create(name)?;
-        match file.append(&crc32fast::hash(contents).to_le_bytes()).and_then(|()| file.append(contents)) {
+        self.write_envelope(&self.path(name), &Envelope::new(&self.disk.keys, &[], contents))
+    }
+
+    pub fn write_envelope(&self, path: &Path, Envelope { checksum, bytes }: &Envelope) -> io::Result<()> {
+        faults::before_create(&self.disk.dir)?;
+        let file = self.disk.fs.open(path, Access::Create)?;
+        match file.append(&checksum.to_le_bytes()).and_then(|()| file.append(bytes)) {
             Ok(()) => self.sync(&file),
             // On a full disk, half a file would take the room that others wait for.
-            Err(error) => self.remove(name).and(Err(error)),
+            Err(error) => if_found(self.disk.fs.remove(path)).and(Err(error)),
         }
     }
 
     /// Replaces a checked file. A crash leaves the old contents or the new.
     pub fn replace_checked(&self, name: &str, contents: &[u8]) -> io::Result<()> {
-        let draft = format!("{name}.draft");
+        let draft = format!("{name}.{DRAFT}");
         self.write_checked(&draft, contents)?;
         self.rename(&draft, name)?;
         self.sync_names()
@@ -170,25 +203,7 @@ impl Folder {
 
     pub fn read_checked(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
         let Some(bytes) = if_found(self.disk.fs.read(&self.path(name)))? else { return Ok(None) };
-        match bytes.split_first_chunk() {
-            Some((sum, contents)) if *sum == crc32fast::hash(contents).to_le_bytes() => {
-                Ok(Some(contents.into()))
-            }
-            _ => Err(damaged(format!("{name} fails its checksum"))),
-        }
-    }
-
-    /// Gives a damaged file a second name under `damaged/`, which outlives the first and takes no new space.
-    pub fn keep_aside(&self, name: &str) -> io::Result<()> {
-        let Some(metadata) = if_found(self.metadata(name))? else { return Ok(()) };
-        let (fs, aside) = (&self.disk.fs, self.disk.dir.join("damaged"));
-        fs.create_dir(&aside)?;
-        // Names come round again, but an inode that is kept here cannot.
-        let kept = aside.join(format!("{}-{name}-{}", self.name, metadata.inode));
-        if !fs.exists(&kept)? {
-            fs.link(&self.path(name), &kept)?;
-            tracing::warn!(file = %kept.display(), "kept a damaged file aside");
-        }
-        fs.sync_directory(&aside)
+        let contents = Envelope::in_file(&bytes).open(&self.disk.keys, &[])?;
+        contents.map(Some).ok_or_else(|| damaged(format!("{name} fails its checksum")))
     }
 }

@@ -9,12 +9,14 @@
 //! DIR/reserve*  space that is given up when the disk fills
 //! ```
 //!
-//! The first three each bear their format and their owner, which [`DataDir`] reads before they are opened.
+//! The first three each bear their format, their owner and their keys, which [`DataDir`] reads before they are opened.
 //!
 //! The log and the store are called from an event loop, so all their syncs happen on threads of their own.
 
+mod aside;
 mod data_dir;
 mod disk;
+mod encryption;
 mod faults;
 pub mod file_system;
 mod files;
@@ -33,8 +35,10 @@ use std::sync::Arc;
 
 use countersign_types::disk::DiskError;
 
+pub use aside::read_set_aside;
 pub use data_dir::DataDir;
 pub use disk::Disk;
+pub use encryption::marks::{KeysInUse, keys_in_use};
 pub use files::DirFiles;
 pub use page::FilePage;
 pub use store::DirStore;
@@ -55,7 +59,8 @@ impl Default for Options {
     }
 }
 
-const DATA_FOLDERS: [&str; 3] = [wal::FOLDER, store::FOLDER, "damaged"];
+const DATA_FOLDERS: [&str; 3] = [wal::FOLDER, store::FOLDER, aside::FOLDER];
+const PARTS: [&str; 3] = [wal::FOLDER, store::FOLDER, files::FOLDER];
 
 /// Creates a directory and its parents, for the owner only, so that they survive a power cut.
 pub fn create_dir(path: &Path) -> std::io::Result<()> {
@@ -85,6 +90,7 @@ pub fn open_node(
     wake: Wake,
 ) -> Result<(DirWal, DirStore), DiskError> {
     let disk = &disk.into();
+    disk.check_keys()?;
     let reserve = Arc::new(reserve::Reserve::new(disk));
     let wal = DirWal::open(disk, reserve.clone(), wake.clone())?;
     Ok((wal, DirStore::open(disk, &options, reserve, wake)?))

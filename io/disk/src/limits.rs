@@ -3,6 +3,8 @@
 
 use std::time::Duration;
 
+use countersign_types::rate::Backoff;
+
 // The folder and its free space.
 
 /// A killed process holds its locks until the kernel has freed its memory.
@@ -27,6 +29,15 @@ pub const WATCH_EVERY: Duration = Duration::from_millis(200);
 /// Damage seldom comes alone, and each discovery restarts the node. So when one table is suspect, this much
 /// of the others is verified too, which takes about a second.
 pub const VERIFY_BYTES_MAX: u64 = 1 << 30;
+
+// Converting a folder to its newest key.
+
+/// After a full disk or an error, each of which is logged.
+pub const CONVERSION_BACKOFF: Backoff = Backoff { first_ms: 250, most_ms: 60_000 };
+/// A list is copied this much at a time, so that its owner's syncs wait for little.
+pub const CONVERTED_TOGETHER_BYTES: usize = 512 << 10;
+/// A finished draft is thrown away if its owner is busy for this long, since the owner may be waiting for its space.
+pub const DRAFT_WAITS: Duration = Duration::from_secs(1);
 
 // The log.
 

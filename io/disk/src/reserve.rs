@@ -155,6 +155,11 @@ impl Reserve {
         Ok(free.saturating_sub(left_alone))
     }
 
+    /// Converting a file to a new key frees nothing, so it never uses the margin that writes rely on.
+    pub fn check_room_to_convert(&self, bytes: u64) -> io::Result<()> {
+        if self.room_for_merge(0, false)? < bytes { Err(ErrorKind::StorageFull.into()) } else { Ok(()) }
+    }
+
     /// Repeats `write` for as long as it fails for want of space, or until `stop` is raised.
     pub fn persist<T>(&self, stop: &Stop, write: impl FnMut() -> io::Result<T>) -> io::Result<T> {
         self.persist_until(|| stop.is_raised(), write)

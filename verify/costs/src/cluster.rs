@@ -10,6 +10,7 @@ use countersign_resp::{Admission, DEFAULT_USER, Service, Session, Ticket, User};
 use countersign_router::Router;
 use countersign_testbed::{self as testbed, Testbed};
 use countersign_types::disk::{DiskError, Lsn, Wal};
+use countersign_types::encryption::{DiskKey, DiskKeys};
 use countersign_types::machine::TICK_MS;
 use countersign_types::wire::Protocol;
 use countersign_types::wire::policy::Channel;
@@ -134,8 +135,9 @@ impl Cluster {
             match member.role {
                 Role::Node => {
                     let folder = folders.push_mut(tempfile::tempdir().expect("there is room for a folder"));
-                    let opened =
-                        countersign_disk::open_node(folder.path(), Default::default(), Arc::new(|| ()));
+                    let keys = DiskKeys { keys: vec![DiskKey::new([1; 32])], source: String::new() };
+                    let disk = countersign_disk::Disk::from(folder.path()).with_keys(keys);
+                    let opened = countersign_disk::open_node(disk, Default::default(), Arc::new(|| ()));
                     let store = Box::new(opened.expect("the folder is new").1);
                     let disks = Disks { page: None, wal: Box::<Forgetful>::default(), store, files };
                     machines.push((

@@ -7,6 +7,7 @@ use bytesize::ByteSize;
 use countersign_credentials::units::parse_time;
 use countersign_types::Millis;
 use countersign_types::block::QUORUM;
+use countersign_types::encryption::Encryption;
 use countersign_types::status::{NodeStatus, Status};
 
 use super::{Access, Overview};
@@ -58,6 +59,29 @@ fn version(version: Option<&str>) -> String {
     plain(version.unwrap_or(UNKNOWN))
 }
 
+/// By the running nodes' own accounts.
+fn encryption(overview: &Overview) -> String {
+    let names = |is_meant: fn(&Encryption) -> bool| -> Vec<_> {
+        overview
+            .running()
+            .filter(|node| is_meant(&node.stats.encryption))
+            .map(|node| &node.name[..])
+            .collect()
+    };
+    let (plain, converting) = (names(|it| it.key.is_none()), names(|it| it.converting));
+    let left =
+        overview.running().fold(0_u64, |sum, node| sum.saturating_add(node.stats.encryption.bytes_left));
+    let whole = overview.running().count().saturating_sub(plain.len() + converting.len());
+    let mut text = format!("{whole} nodes wholly under their newest keys");
+    if !converting.is_empty() {
+        text += &format!("; {} left to rewrite on {}", ByteSize(left), converting.join(" "));
+    }
+    if !plain.is_empty() {
+        text += &format!("; NOT ENCRYPTED, for want of a disk key: {}", plain.join(" "));
+    }
+    text
+}
+
 fn show(overview: &Overview) {
     let Status { ranges, under_replicated, without_majority, min_voters, .. } = &overview.merged;
     let Status { moves_open, moves_done, merges_open, merges_done, log_height, charter, .. } =
@@ -72,6 +96,7 @@ fn show(overview: &Overview) {
         overview.keys,
         ByteSize(overview.stored_bytes)
     ));
+    say(format_args!("encryption   {}", encryption(overview)));
     let to_copy = (overview.bytes_to_copy > 0)
         .then(|| format!(", at most {} to copy", ByteSize(overview.bytes_to_copy)));
     say(format_args!("moves        {moves_open} open, {moves_done} done{}", to_copy.unwrap_or_default()));

@@ -3,8 +3,8 @@
 
 use anyhow::Result;
 use countersign_chain::ownership::{self, ClaimError};
-use countersign_credentials::{CharterFile, Credentials};
-use countersign_disk::DataDir;
+use countersign_credentials::{CharterFile, Credentials, find_disk_keys};
+use countersign_disk::{DataDir, Disk};
 use countersign_types::Role;
 
 use crate::folder::Folder;
@@ -15,11 +15,18 @@ pub(super) fn adopt_young_nodes(folder: &Folder, charters: &CharterFile) -> Resu
     let names = charter.with_role(Role::Node).map(|id| charter.name(id));
     let names: Vec<_> =
         names.filter(|name| folder.key(name).exists() && folder.data(name).exists()).collect();
+    let lock = |name| -> Result<DataDir> {
+        Ok(DataDir::lock(Disk::from(folder.data(name)).with_keys(find_disk_keys(
+            &folder.key(name),
+            name,
+            None,
+        )?))?)
+    };
     for name in &names {
         let start = Credentials::with_charters(&folder.key(name), charters.clone())?.start();
-        match ownership::check(&DataDir::lock(folder.data(name))?, &start) {
+        match ownership::check(&lock(name)?, &start) {
             Ok(()) => {}
-            Err(ClaimError::Unproven(_)) => unproven.push((folder.data(name), start)),
+            Err(ClaimError::Unproven(_)) => unproven.push((name, start)),
             Err(_) => return Ok(()),
         }
     }
@@ -27,11 +34,11 @@ pub(super) fn adopt_young_nodes(folder: &Folder, charters: &CharterFile) -> Resu
         return Ok(());
     }
     for name in &names {
-        histories.push(ownership::histories(&DataDir::lock(folder.data(name))?));
+        histories.push(ownership::histories(&lock(name)?));
     }
     if ownership::vouch_for_each_other(&histories) {
-        for (path, start) in &unproven {
-            ownership::adopt(&mut DataDir::lock(path)?, start)?;
+        for (name, start) in &unproven {
+            ownership::adopt(&mut lock(name)?, start)?;
         }
     }
     Ok(())

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 
 use anyhow::{Context, Result, bail, ensure};
-use countersign_credentials::{Manifest, Process};
+use countersign_credentials::{Manifest, Process, create_disk_key};
 use countersign_types::{Member, Role};
 use rustix::process::{Pid, Signal, kill_process};
 
@@ -80,6 +80,7 @@ impl Supervisor {
         let (data_dir, log) = (self.state.data(&name), self.state.log(&name));
         let mut paths = vec![
             ("--key", self.folder.key(&name)),
+            ("--disk-key", provide_disk_key(self.folder.disk_key(&name), &data_dir)?),
             ("--charter", self.folder.charter()),
             ("--data-dir", data_dir.clone()),
             ("--log-file", log.clone()),
@@ -191,6 +192,17 @@ impl std::fmt::Display for Interrupted {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         f.write_str("interrupted")
     }
+}
+
+/// A cluster from before there were disk keys gets them now. A folder whose key is missing gets no other, which would
+/// only be in the way of the right one.
+fn provide_disk_key(path: PathBuf, data_dir: &Path) -> Result<PathBuf> {
+    if !path.exists() {
+        let in_use = countersign_disk::keys_in_use(data_dir);
+        let in_use = in_use.with_context(|| format!("cannot read {}", data_dir.display()))?;
+        in_use.iter().all(Option::is_none).then(|| create_disk_key(&path)).transpose()?;
+    }
+    Ok(path)
 }
 
 fn stop_path(state: &Folder) -> PathBuf {

@@ -150,6 +150,9 @@ impl Metrics {
         };
         each("node_stored_bytes", "What its store holds", |node| node.stats.stored_bytes as f64);
         each("node_free_bytes", "What its file system has left", |node| node.stats.free_bytes as f64);
+        each("node_encrypted", "Whether all its files are under its newest disk key", |node| {
+            (node.stats.encryption.key.is_some() && !node.stats.encryption.converting).into()
+        });
         each("node_slow", "Whether it is far slower than the other nodes", |node| node.slow.into());
         each("node_sync_seconds", "Its mean wait for a sync", |node| node.stats.sync_ms as f64 / 1000.0);
         each("node_paused_ratio", "The share of time that it is held up", |node| {

@@ -22,7 +22,7 @@ use countersign_approver::Approver;
 use countersign_chain::Start;
 use countersign_coordinator::Coordinator;
 use countersign_credentials::Credentials;
-use countersign_disk::DirFiles;
+use countersign_disk::{DirFiles, Disk};
 use countersign_net::{Network, now};
 use countersign_types::disk::{DiskError, Files};
 use countersign_types::rate::Backoff;
@@ -30,6 +30,7 @@ use countersign_types::{Machine, Member, Role};
 use tracing::level_filters::LevelFilter;
 
 use self::log::Log;
+use self::ownership::FolderArgs;
 use self::stop::StopWatcher;
 
 use crate::limits::*;
@@ -39,15 +40,8 @@ const RESOLVE_BACKOFF: Backoff = Backoff { first_ms: 100, most_ms: 2_000 };
 /// What every role is started with.
 #[derive(Debug, clap::Args)]
 pub struct ProcessArgs {
-    /// This process's secret key, by which the charter knows it
-    #[arg(long, value_name = "FILE")]
-    pub key: PathBuf,
-    /// The cluster's charter file
-    #[arg(long, value_name = "FILE")]
-    pub charter: PathBuf,
-    /// Where this process keeps its data; made if it is missing
-    #[arg(long, value_name = "DIR")]
-    pub data_dir: PathBuf,
+    #[command(flatten)]
+    pub folder: FolderArgs,
     /// Append the log, as JSON lines, to this file. SIGHUP opens it again [default: standard error]
     #[arg(long, value_name = "FILE")]
     pub log_file: Option<PathBuf>,
@@ -88,23 +82,16 @@ impl ProcessArgs {
     }
 
     /// Loads the key and the charter, checks that the key is for `role`, and claims the data folder.
-    fn start(&self, role: Role) -> Result<Start> {
-        self.start_with(&Credentials::load(&self.key, &self.charter)?, role)
+    fn start(&self, role: Role) -> Result<(Start, Disk)> {
+        self.start_with(&Credentials::load(&self.folder.key, &self.folder.charter)?, role)
     }
 
-    fn start_with(&self, credentials: &Credentials, role: Role) -> Result<Start> {
+    fn start_with(&self, credentials: &Credentials, role: Role) -> Result<(Start, Disk)> {
         let start = credentials.start();
-        let (Member { name, role: listed, .. }, key) = (own_entry(&start), self.key.display());
+        let (Member { name, role: listed, .. }, key) = (own_entry(&start), self.folder.key.display());
         ensure!(*listed == role, "{key} is the key of {name}, whose role is {listed:?} and not {role:?}");
         tracing::info!(name, ?role, cluster = %start.identity.cluster, version = env!("CARGO_PKG_VERSION"), "starting");
-        ownership::claim(&self.data_dir, &start)?;
-        Ok(start)
-    }
-
-    fn files(&self, stop: &StopWatcher) -> Result<Box<dyn Files + Send>> {
-        let stop = stop.clone();
-        let files = DirFiles::open(&self.data_dir)?.on_failure(exit_for);
-        Ok(Box::new(files.give_up_when(move || stop.clone().requested().is_some())))
+        self.folder.claim(&start).map(|disk| (start, disk))
     }
 
     fn watch_for_stop(&self) -> Result<StopWatcher> {
@@ -130,6 +117,11 @@ impl ListenerArgs {
         }
         outcome
     }
+}
+
+fn open_files(disk: &Disk, stop: &StopWatcher) -> Result<Box<dyn Files + Send>> {
+    let (files, stop) = (DirFiles::open(disk)?.on_failure(exit_for), stop.clone());
+    Ok(Box::new(files.give_up_when(move || stop.clone().requested().is_some())))
 }
 
 /// Ends the process from any thread. Every role is safe against a crash, so nothing needs to be put away first.
@@ -166,17 +158,17 @@ fn dialling_network(start: &Start) -> Result<Network> {
 }
 
 pub fn run_approver(args: &ListenerArgs) -> Result<()> {
-    let (stop, start) = (args.process.watch_for_stop()?, args.process.start(Role::Approver)?);
+    let (stop, (start, disk)) = (args.process.watch_for_stop()?, args.process.start(Role::Approver)?);
     let network = args.network(&start, &stop)?;
-    let mut approver = Approver::open(start, args.process.files(&stop)?, now())?;
+    let mut approver = Approver::open(start, open_files(&disk, &stop)?, now())?;
     serve(network, &mut approver, stop)?;
     Ok(approver.save()?)
 }
 
 pub fn run_coordinator(args: &ProcessArgs) -> Result<()> {
-    let (stop, start) = (args.watch_for_stop()?, args.start(Role::Coordinator)?);
+    let (stop, (start, disk)) = (args.watch_for_stop()?, args.start(Role::Coordinator)?);
     let network = dialling_network(&start)?;
-    let mut coordinator = Coordinator::open(start, args.files(&stop)?)?;
+    let mut coordinator = Coordinator::open(start, open_files(&disk, &stop)?)?;
     serve(network, &mut coordinator, stop)?;
     coordinator.save();
     Ok(())

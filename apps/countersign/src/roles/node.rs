@@ -8,7 +8,7 @@ use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use countersign_chain::Start;
 use countersign_credentials::Credentials;
-use countersign_disk::{FilePage, Wake};
+use countersign_disk::{Disk, FilePage, Wake};
 use countersign_net::{Network, now};
 use countersign_node::{Disks, Node, OpenError};
 use countersign_types::Role;
@@ -63,23 +63,23 @@ pub fn run(args: &Args) -> Result<()> {
 /// One life of the node. Its links end with it, so that peers and routers see a salvage as a restart.
 fn run_until_stopped(args: &Args, stop: &mut StopWatcher) -> Result<()> {
     let process = &args.listener.process;
-    if let Some(credentials) = Credentials::of_retired(&process.key, &process.charter)? {
+    if let Some(credentials) = Credentials::of_retired(&process.folder.key, &process.folder.charter)? {
         // Claiming the folder makes its parts again.
-        let is_erased = !countersign_disk::has_node_data(&process.data_dir);
-        let start = process.start_with(&credentials, Role::Node)?;
+        let is_erased = !countersign_disk::has_node_data(&process.folder.data_dir);
+        let (start, disk) = process.start_with(&credentials, Role::Node)?;
         ensure!(
-            is_erased || retirement::is_drained(&open(args, start, Arc::new(|| {}), stop)?),
+            is_erased || retirement::is_drained(&open(args, start, &disk, Arc::new(|| {}), stop)?),
             "it has been retired, and erases nothing: its own disk does not show it drained, so it may hold the last \
              copy of some writes"
         );
         return erase(args, stop);
     }
-    let start = process.start(Role::Node)?;
+    let (start, disk) = process.start(Role::Node)?;
     let mut network = args.listener.network(&start, stop)?;
     network.limit_memory(args.memory / memory::LINK_SHARE);
     let waker = network.waker();
     // If a wake-up is ever lost, the next tick does its work.
-    let mut gate = Gate::new(open(args, start, Arc::new(move || drop(waker.wake())), stop)?);
+    let mut gate = Gate::new(open(args, start, &disk, Arc::new(move || drop(waker.wake())), stop)?);
     tracing::info!("opened its disk");
     while stop.requested().is_none() && !retirement::may_erase(&gate.node, &network) {
         turn(&mut network, &mut gate)?;
@@ -110,7 +110,7 @@ fn run_until_stopped(args: &Args, stop: &mut StopWatcher) -> Result<()> {
 }
 
 fn erase(args: &Args, stop: &mut StopWatcher) -> Result<()> {
-    countersign_disk::erase_node(&args.listener.process.data_dir)?;
+    countersign_disk::erase_node(&args.listener.process.folder.data_dir)?;
     tracing::info!("it has been drained and retired, and has erased its log, its store and its map");
     // A supervisor would only start it again.
     while !stop.is_requested_within(Duration::from_secs(1)) {}
@@ -123,14 +123,14 @@ fn turn(network: &mut Network, gate: &mut Gate) -> Result<(), DiskError> {
     network.turn(gate, wait, &mut |_, _| {})
 }
 
-fn open(args: &Args, start: Start, wake: Wake, stop: &StopWatcher) -> Result<Node> {
-    let process = &args.listener.process;
+fn open(args: &Args, start: Start, disk: &Disk, wake: Wake, stop: &StopWatcher) -> Result<Node> {
     let Shares { store_bytes, node: node_options } = Shares::of(args.memory);
     let options = countersign_disk::Options { memory_bytes: store_bytes };
-    let (wal, store) = countersign_disk::open_node(&process.data_dir, options, wake)?;
+    let (wal, store) = countersign_disk::open_node(disk, options, wake)?;
     let page = FilePage::open(&args.run_dir, &format!("{}-{}", start.identity.cluster, start.identity.id.0))
         .inspect_err(|error| tracing::warn!(%error, dir = ?args.run_dir, "cannot keep a page in --run-dir"));
     let page = page.ok().map(|page| Box::new(page) as Box<dyn RunPage>);
-    let disks = Disks { wal: Box::new(wal), store: Box::new(store), files: process.files(stop)?, page };
+    let disks =
+        Disks { wal: Box::new(wal), store: Box::new(store), files: super::open_files(disk, stop)?, page };
     Ok(Node::open(start, disks, node_options, now())?)
 }

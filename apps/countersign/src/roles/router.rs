@@ -14,7 +14,7 @@ use signal_hook::consts::SIGHUP;
 
 use super::log::Log;
 use super::stop::SignalFlag;
-use super::{ProcessArgs, dialling_network};
+use super::{ProcessArgs, dialling_network, open_files};
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -59,10 +59,9 @@ pub fn run(args: &Args, log: Arc<Log>) -> Result<()> {
     let (users, tls) = (users::load(&args.users)?, args.tls.files());
     let access = AccessLog::new(log, args.log_writes);
     let config = Config { listen: args.listen, users, tls, threads, access };
-    let start = args.process.start(Role::Router)?;
+    let (start, disk) = args.process.start(Role::Router)?;
     let network = dialling_network(&start)?;
-    let mut gateway =
-        Gateway::bind(config, network, Router::open(start, args.process.files(&stop)?, now())?)?;
+    let mut gateway = Gateway::bind(config, network, Router::open(start, open_files(&disk, &stop)?, now())?)?;
     tracing::info!(address = %gateway.address(), "serving clients");
     super::cores::watch()?;
     while stop.requested().is_none() {

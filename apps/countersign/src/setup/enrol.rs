@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
-use countersign_credentials::{generate_key, load_key, save_key};
+use countersign_credentials::{generate_key, load_disk_keys, load_key, save_key, usual_disk_key};
 use countersign_rules::check_name;
 use countersign_types::{PublicKey, Role};
 use serde_json::json;
@@ -59,6 +59,9 @@ pub struct Args {
     /// The secret key's file; made if it is missing
     #[arg(long, value_name = "FILE")]
     key: PathBuf,
+    /// The key that will encrypt its data folder; made if it is missing [default: NAME.disk-key beside --key]
+    #[arg(long, value_name = "FILE")]
+    disk_key: Option<PathBuf>,
     /// Its failure domain
     #[arg(long, required_if_eq_any = LISTENERS)]
     rack: Option<String>,
@@ -93,7 +96,7 @@ enum Part {
     Operator,
 }
 
-pub fn run(Args { role, name, key, rack, address, weight, may_purge, json }: Args) -> Result<()> {
+pub fn run(Args { role, name, key, disk_key, rack, address, weight, may_purge, json }: Args) -> Result<()> {
     let role = match role {
         Part::Node => Some(Role::Node),
         Part::Approver => Some(Role::Approver),
@@ -108,10 +111,16 @@ pub fn run(Args { role, name, key, rack, address, weight, may_purge, json }: Arg
     ensure!(role == Some(Role::Node) || weight.is_none(), "only nodes hold copies; leave out --weight");
     ensure!(role == Some(Role::Router) || !may_purge, "only routers purge; leave out --may-purge");
     ensure!(role.is_some() || rack.is_none(), "an operator is in no rack; leave out --rack");
+    let stores_data = role.is_some_and(|role| role != Role::Observer);
+    ensure!(stores_data || disk_key.is_none(), "it has no data folder; leave out --disk-key");
     [&name].into_iter().chain(&rack).try_for_each(|name| check_name(name))?;
     address.iter().try_for_each(|address| check_address(&name, address))?;
 
+    let disk_key = stores_data.then(|| disk_key.unwrap_or_else(|| usual_disk_key(&key, &name)));
+    ensure!(disk_key.as_ref() != Some(&key), "--key and --disk-key name the same file; give each its own");
+    let kept = disk_key.as_deref().filter(|path| path.exists()).map(load_disk_keys).transpose()?;
     let key = if key.exists() { load_key(&key)?.public() } else { make_key(&key)? };
+    disk_key.as_deref().filter(|_| kept.is_none()).map(super::disk_key::make).transpose()?;
     let mut entries = Entries::default();
     match role {
         Some(role) => entries.members.push(MemberEntry { name, role, rack, address, weight, may_purge, key }),

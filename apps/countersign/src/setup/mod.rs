@@ -5,6 +5,7 @@
 //! ([`ceremony`]). [`summary`] and [`slips`] judge the first charter, and each amendment too.
 
 pub mod ceremony;
+pub mod disk_key;
 pub mod enrol;
 pub mod inventory;
 pub mod limits;

@@ -10,6 +10,7 @@
 //! | `backup/` | A backup of the cluster |
 
 mod down_node;
+mod encryption;
 mod write;
 
 use std::path::Path;

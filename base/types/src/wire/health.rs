@@ -6,6 +6,7 @@ use super::routers::RouterReport;
 use crate::block::Head;
 use crate::disk::Lsn;
 use crate::dispute::Dispute;
+use crate::encryption::Encryption;
 use crate::holding::Holding;
 use crate::snapshot::Listed;
 use crate::starts::{NewStart, StartId, Witnessed};
@@ -190,6 +191,7 @@ pub struct NodeStats {
     /// What its store holds, and what its file system has left.
     pub stored_bytes: u64,
     pub free_bytes: u64,
+    pub encryption: Encryption,
     /// An estimate of the keys in all its copies.
     pub keys: u64,
     /// An estimate of what the open moves of the ranges that it leads have yet to copy.

@@ -53,6 +53,7 @@ impl Node {
             lacks_page: services.wal.page.is_none(),
             stored_bytes,
             free_bytes,
+            encryption: services.store.encryption(),
             keys,
             sync_ms: cost.recent_sync_ms(now).max(services.wal.waiting_since.map_or(0, |since| now - since)),
             paused_percent: cost.paused_percent(),

@@ -1,5 +1,6 @@
 //! Small files and lists in a folder.
 
+mod convert;
 mod list;
 
 use std::collections::BTreeMap;
@@ -11,13 +12,18 @@ use countersign_types::disk::{DiskError, Files};
 use rustix::io::Errno;
 
 use crate::Disk;
+use crate::encryption::conversion;
 use crate::folder::Folder;
 use crate::limits::*;
 use crate::reserve::{Reserve, is_full};
 use crate::worker::{Stop, Worker, lock};
-use list::List;
+use list::{INDEX, List, RECORDS};
 
 pub const FOLDER: &str = "files";
+
+const FILE: &str = "file";
+/// The draft of a file that is replaced in the background.
+const LATER: &str = "later";
 
 /// Each kind of file has its own suffix, so no name that a caller picks can collide with another kind.
 fn file_name(name: &str, suffix: &str) -> io::Result<String> {
@@ -29,16 +35,47 @@ fn file_name(name: &str, suffix: &str) -> io::Result<String> {
 
 /// Reads a file of a folder that is not open.
 pub fn peek(folder: &Folder, name: &str) -> io::Result<Option<Vec<u8>>> {
-    folder.read_checked(&file_name(name, "file")?)
+    folder.read_checked(&file_name(name, FILE)?)
 }
 
 pub fn peek_first(folder: &Folder, list: &str) -> io::Result<Option<Vec<u8>>> {
     let exists = |suffix| folder.has(&file_name(list, suffix)?);
-    if exists("records")? && exists("index")? { List::open(folder, list)?.record(0) } else { Ok(None) }
+    if exists(RECORDS)? && exists(INDEX)? { List::open(folder, list)?.record(0) } else { Ok(None) }
+}
+
+#[derive(Default)]
+struct Lists {
+    /// The last used first.
+    open: Vec<(String, List)>,
+    /// The list that is being converted, unless the owner has done more than add to it since that began.
+    only_grown: Option<String>,
+}
+
+impl Lists {
+    fn close(&mut self, list: &str) {
+        self.open.retain(|(name, _)| name != list);
+    }
+
+    fn note_changed(&mut self, list: &str) {
+        self.only_grown.take_if(|name| name == list);
+    }
+
+    fn get(&mut self, folder: &Folder, name: &str) -> io::Result<&mut List> {
+        let list = match self.open.iter().position(|(open, _)| open == name) {
+            Some(at) => self.open.remove(at),
+            None => (name.into(), List::open(folder, name)?),
+        };
+        self.open.truncate(MAX_OPEN_LISTS - 1);
+        self.open.insert(0, list);
+        Ok(&mut self.open[0].1)
+    }
 }
 
 struct Shared {
-    folder: Folder,
+    folder: Arc<Folder>,
+    reserve: Reserve,
+    /// The owner holds this for each call that writes a file or uses a list. Only a conversion ever competes for it.
+    lists: Mutex<Lists>,
     /// The newest contents given to `replace_later`, until they are in place.
     later: Mutex<BTreeMap<String, Bytes>>,
     on_failure: OnceLock<fn(DiskError)>,
@@ -69,12 +106,12 @@ impl Shared {
     }
 
     fn write_later(&self, name: &str, contents: &Bytes) -> io::Result<()> {
-        let draft = file_name(name, "later")?;
+        let draft = file_name(name, LATER)?;
         self.folder.write_checked(&draft, contents)?;
         let mut later = lock(&self.later);
         // If the entry is gone, `replace` has written something newer meanwhile.
         let Some(newest) = later.get(name) else { return self.folder.remove(&draft) };
-        self.folder.rename(&draft, &file_name(name, "file")?)?;
+        self.folder.rename(&draft, &file_name(name, FILE)?)?;
         if std::ptr::eq(&newest[..], &contents[..]) {
             later.remove(name);
         }
@@ -86,29 +123,31 @@ impl Shared {
 /// [`Files`] in `DIR/files`. On a full disk, calls that wait to be durable also wait for space. Dropping
 /// this finishes the replacements that were left to the background.
 pub struct DirFiles {
+    _converter: Option<Worker>,
     writer: Worker,
     shared: Arc<Shared>,
-    reserve: Reserve,
-    /// Those that are open, the last used first.
-    lists: Vec<(String, List)>,
     is_stopping: Box<dyn Fn() -> bool + Send>,
 }
 
 impl DirFiles {
     pub fn open(disk: impl Into<Disk>) -> Result<Self, DiskError> {
         let disk = &disk.into();
-        let folder = Folder::open(disk, FOLDER, |_| Ok(()))?;
-        let shared = Arc::new(Shared { folder, later: Mutex::default(), on_failure: OnceLock::new() });
-        let background = shared.clone();
-        let writer = Worker::spawn("files", move |stop| background.write_in_background(stop))
-            .map_err(|error| shared.folder.error(&error))?;
-        Ok(Self {
-            writer,
-            shared,
+        let folder = Arc::new(Folder::open(disk, FOLDER, |_| Ok(()))?);
+        let shared = Arc::new(Shared {
+            folder: folder.clone(),
             reserve: Reserve::new(disk),
-            lists: Vec::new(),
-            is_stopping: Box::new(|| false),
-        })
+            lists: Mutex::default(),
+            later: Mutex::default(),
+            on_failure: OnceLock::new(),
+        });
+        let start = || {
+            convert::recover(&folder)?;
+            let (writing, converting) = (shared.clone(), shared.clone());
+            let writer = Worker::spawn("files", move |stop| writing.write_in_background(stop))?;
+            let _converter = conversion::spawn(folder.clone(), move |stop| converting.convert(stop))?;
+            Ok(Self { _converter, writer, shared, is_stopping: Box::new(|| false) })
+        };
+        start().map_err(|error| folder.error(&error))
     }
 
     /// Makes a call that is waiting for space fail once this is true. The caller's event loop is held up by the
@@ -126,28 +165,33 @@ impl DirFiles {
 
     fn with_file<T>(&self, name: &str, act: impl Fn(&Folder, &str) -> io::Result<T>) -> Result<T, DiskError> {
         let folder = &self.shared.folder;
-        self.reserve
-            .persist_until(&self.is_stopping, || act(folder, &file_name(name, "file")?))
+        self.shared
+            .reserve
+            .persist_until(&self.is_stopping, || act(folder, &file_name(name, FILE)?))
             .map_err(|error| folder.error(&error))
     }
 
     fn with_list<T>(
-        &mut self,
+        &self,
         name: &str,
+        usage: Use,
         act: impl Fn(&Folder, &mut List) -> io::Result<T>,
     ) -> Result<T, DiskError> {
-        let folder = &self.shared.folder;
-        let list = match self.lists.iter().position(|(open, _)| open == name) {
-            Some(at) => self.lists.remove(at),
-            None => (name.into(), List::open(folder, name).map_err(|error| folder.error(&error))?),
-        };
-        self.lists.truncate(MAX_OPEN_LISTS - 1);
-        self.lists.insert(0, list);
-        let list = &mut self.lists[0].1;
-        self.reserve
-            .persist_until(&self.is_stopping, || act(folder, list))
-            .map_err(|error| folder.error(&error))
+        let (Shared { folder, reserve, .. }, mut lists) = (&*self.shared, lock(&self.shared.lists));
+        if usage == Use::Changes {
+            lists.note_changed(name);
+        }
+        let acted = lists
+            .get(folder, name)
+            .and_then(|list| reserve.persist_until(&self.is_stopping, || act(folder, list)));
+        acted.map_err(|error| folder.error(&error))
     }
+}
+
+#[derive(PartialEq)]
+enum Use {
+    ReadsOrAdds,
+    Changes,
 }
 
 impl Files for DirFiles {
@@ -159,6 +203,7 @@ impl Files for DirFiles {
     }
 
     fn replace(&mut self, name: &str, contents: &[u8]) -> Result<(), DiskError> {
+        let _lists = lock(&self.shared.lists);
         lock(&self.shared.later).remove(name);
         self.with_file(name, |folder, file| folder.replace_checked(file, contents))
     }
@@ -169,36 +214,37 @@ impl Files for DirFiles {
     }
 
     fn push_all(&mut self, list: &str, records: &[Vec<u8>]) -> Result<(), DiskError> {
-        self.with_list(list, |folder, list| list.write(folder, list.count(), records))
+        self.with_list(list, Use::ReadsOrAdds, |folder, list| list.write(folder, list.count(), records))
     }
 
     fn remove(&mut self, list: &str) -> Result<(), DiskError> {
-        self.lists.retain(|(name, _)| name != list);
+        let mut lists = lock(&self.shared.lists);
+        lists.close(list);
+        lists.note_changed(list);
         let folder = &self.shared.folder;
         // The index goes first, since records without one are an empty list.
         let remove = |suffix| {
             let name = file_name(list, suffix)?;
             if folder.has(&name)? { folder.remove(&name).and_then(|()| folder.sync_names()) } else { Ok(()) }
         };
-        ["index", "records"].into_iter().try_for_each(remove).map_err(|error| folder.error(&error))
+        [INDEX, RECORDS].into_iter().try_for_each(remove).map_err(|error| folder.error(&error))
     }
 
     fn rewrite(&mut self, list: &str, index: u64, record: &[u8]) -> Result<(), DiskError> {
-        self.with_list(
-            list,
-            |folder, list| if index < list.count() { list.write(folder, index, &[record]) } else { Ok(()) },
-        )
+        self.with_list(list, Use::Changes, |folder, list| {
+            if index < list.count() { list.write(folder, index, &[record]) } else { Ok(()) }
+        })
     }
 
     fn count(&mut self, list: &str) -> Result<u64, DiskError> {
-        self.with_list(list, |_, list| Ok(list.count()))
+        self.with_list(list, Use::ReadsOrAdds, |_, list| Ok(list.count()))
     }
 
     fn record(&mut self, list: &str, index: u64) -> Result<Option<Vec<u8>>, DiskError> {
-        self.with_list(list, |_, list| list.record(index))
+        self.with_list(list, Use::ReadsOrAdds, |_, list| list.record(index))
     }
 
     fn truncate(&mut self, list: &str, count: u64) -> Result<(), DiskError> {
-        self.with_list(list, |folder, list| list.truncate(folder, count))
+        self.with_list(list, Use::Changes, |folder, list| list.truncate(folder, count))
     }
 }

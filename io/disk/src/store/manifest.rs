@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::run::{Piece, Run};
 use super::table::{Facts, Probe, ReleasedFacts, Table, Tables, file_name};
-use crate::folder::{Folder, damaged};
+use crate::folder::{DRAFT, Folder, damaged};
 
 pub const FILE: &str = "manifest";
 /// Begins a manifest of format 3. Earlier ones begin with a count of runs, which was never this large.
@@ -80,7 +80,9 @@ impl Manifest {
     pub fn remove_orphans(&self, folder: &Folder) -> io::Result<()> {
         let listed: BTreeSet<_> = self.tables().map(|facts| file_name(facts.id)).collect();
         let is_orphan = |name: &&String| {
-            name.ends_with(".suspect") || name.ends_with(".table") && !listed.contains(*name)
+            name.ends_with(".suspect")
+                || name.ends_with(DRAFT)
+                || name.ends_with(".table") && !listed.contains(*name)
         };
         folder.names()?.iter().filter(is_orphan).try_for_each(|name| folder.remove(name))
     }
@@ -116,6 +118,8 @@ pub struct Version {
     pub row_bytes: u64,
     /// The rows of [`Space::Data`] that have a value, in any run.
     pub keys: u64,
+    /// Of the files that are plain or under an older key.
+    pub bytes_to_convert: u64,
 }
 
 impl Version {
@@ -149,7 +153,8 @@ impl Version {
         tables.note_stored(facts());
         let keys = facts().filter(|facts| facts.space == Space::Data).map(|facts| facts.rows - facts.deletes);
         let row_bytes = facts().filter(|facts| facts.space != Space::Kept).map(|facts| facts.bytes).sum();
-        (self.bytes, self.row_bytes, self.keys) =
-            (facts().map(|facts| facts.file_bytes).sum(), row_bytes, keys.sum());
+        let to_convert = facts().filter(|facts| tables.needs_converting(facts)).map(|facts| facts.file_bytes);
+        (self.bytes, self.row_bytes, self.keys, self.bytes_to_convert) =
+            (facts().map(|facts| facts.file_bytes).sum(), row_bytes, keys.sum(), to_convert.sum());
     }
 }

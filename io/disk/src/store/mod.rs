@@ -14,6 +14,7 @@ mod buffer;
 mod cache;
 mod checkpoint;
 mod compact;
+mod convert;
 mod dead;
 mod deferred;
 mod erased;
@@ -49,6 +50,7 @@ use countersign_types::command::Effect;
 use countersign_types::disk::{
     self, AtHand, DiskError, Job, Pressure, Queue, Rows, Space, Store, Usage, Visit, old_value,
 };
+use countersign_types::encryption::Encryption;
 use countersign_types::{Bytes, Span};
 use smallvec::SmallVec;
 
@@ -66,6 +68,7 @@ use moment::{Held, Moment};
 use readers::{Found, Readers, Subject};
 use shared::{Frozen, Retired, Shared, View};
 use table::Tables;
+pub use table::sound_blocks;
 
 pub const FOLDER: &str = "store";
 
@@ -79,6 +82,7 @@ const USUAL_HEAD_BYTES: usize = 64;
 
 /// The [`Store`] in `DIR/store`.
 pub struct DirStore {
+    _converter: Option<Worker>,
     readers: Readers,
     checkpointer: Worker,
     _compactor: Worker,
@@ -142,6 +146,7 @@ impl DirStore {
             met_tombstones: AtomicBool::new(false),
             failure: OnceLock::new(),
         });
+        let converter = convert::spawn(&shared)?;
         let compactor = spawn("compact", &shared, compact::run)?;
         let compactor_thread = compactor.thread().clone();
         let checkpointer = spawn("checkpoint", &shared, move |shared, stop| {
@@ -150,6 +155,7 @@ impl DirStore {
         let mut cache = RowCache::new((ROW_CACHE_SHARE + BLOCK_CACHE_SHARE) * share_bytes);
         cache.resize(ROW_CACHE_SHARE * share_bytes);
         Ok(Self {
+            _converter: converter,
             checkpointer,
             _compactor: compactor,
             unreadable: unreadable::Watch::begin(&shared, unreadable_tables)?,
@@ -516,6 +522,11 @@ impl Store for DirStore {
             free_bytes: self.shared.reserve.free_bytes(),
             keys,
         }
+    }
+
+    fn encryption(&self) -> Encryption {
+        let (disk, bytes_left) = (&self.shared.tables.folder.disk, self.shared.version().bytes_to_convert);
+        Encryption { key: disk.keys.newest_id(), converting: !disk.converting().is_empty(), bytes_left }
     }
 
     fn take_damage(&mut self) -> Vec<(Space, Span)> {

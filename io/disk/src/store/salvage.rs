@@ -14,6 +14,7 @@ use super::manifest::{self, Listed, Manifest, SPACES, Version};
 use super::merge::Source;
 use super::run::RunWriter;
 use super::table::{Entry, Tables, file_name, suspect_mark};
+use crate::aside;
 use crate::folder::is_damage;
 use crate::limits::*;
 
@@ -56,7 +57,7 @@ fn start_over(tables: &Tables, error: &io::Error) -> io::Result<Manifest> {
     tracing::warn!(%error, "the whole store is lost");
     let folder = &tables.folder;
     for name in folder.names()?.iter().filter(|name| name.ends_with(".table") || *name == manifest::FILE) {
-        folder.keep_aside(name)?;
+        aside::keep(folder, name)?;
     }
     let manifest =
         Manifest { lost: SPACES.map(|space| (space, Span::default())).into(), ..Manifest::default() };
@@ -90,7 +91,8 @@ fn salvage(tables: &Tables, manifest: &mut Manifest, damaged: &BTreeSet<u64>) ->
         }
         // Emptying one span reads other tables, and may find more that are lost.
         while let Some(span) = lost.pop() {
-            tracing::warn!(?space, ?span, "a span of the store is lost");
+            // The span's bounds are clients' keys, which do not belong in a log.
+            tracing::warn!(?space, "a span of the store is lost");
             for run in runs.iter_mut() {
                 run.retain(|listed| !span.covers(&listed.span()));
                 rewrite(tables, run, |listed| span.overlaps(&listed.span()), &span, &mut lost)?;
@@ -98,7 +100,7 @@ fn salvage(tables: &Tables, manifest: &mut Manifest, damaged: &BTreeSet<u64>) ->
             manifest.lost.push((space, span));
         }
     }
-    damaged.iter().try_for_each(|&id| tables.folder.keep_aside(&file_name(id)))
+    damaged.iter().try_for_each(|&id| aside::keep(&tables.folder, &file_name(id)))
 }
 
 /// Replaces the chosen tables of a run with what can be read of them, less the span `without`.
@@ -116,7 +118,7 @@ fn rewrite(
         }
         let (entries, gap) = read_around_damage(tables, &listed)?;
         if let Some(gap) = gap {
-            tables.folder.keep_aside(&file_name(listed.facts.id))?;
+            aside::keep(&tables.folder, &file_name(listed.facts.id))?;
             lost.extend(Some(gap).filter(|gap| !gap.is_empty()));
         }
         let mut writer = RunWriter::new(tables, listed.facts.space, u64::MAX);

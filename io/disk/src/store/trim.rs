@@ -1,4 +1,4 @@
-//! Rewrites single tables: those of an earlier format, and those that a deleted span has cut into.
+//! Rewrites single tables: those of an earlier format or key, and those that a deleted span has cut into.
 //!
 //! Tables that lie wholly inside such a span go at once, and those at its edges only lose a part in the manifest.
 //! Rewriting them each time would make a small deletion cost whole tables, so their dead parts gather first.
@@ -16,6 +16,7 @@ use super::rest::Rest;
 use super::run::{Run, RunWriter};
 use super::shared::Shared;
 use super::table::{Facts, Tables};
+use super::unreadable;
 use crate::worker::Stop;
 
 /// Dead parts may add up to this part of their space's tables.
@@ -71,7 +72,11 @@ pub fn trim(shared: &Shared, uncached: &Tables, space: Space, stop: &Stop) -> io
     let version = shared.version();
     let runs = &version.spaces[space as usize];
     // The newest are read the most.
-    let outdated = runs.iter().flat_map(Run::tables).filter(|table| table.facts.is_outdated()).last();
+    let mut outdated: Vec<_> = runs.iter().flat_map(Run::tables).collect();
+    outdated.retain(|table| table.facts.is_outdated() || uncached.needs_converting(&table.facts));
+    // Reading a bad sector ends the process, so that table waits until it can be read.
+    let outdated =
+        outdated.into_iter().rfind(|table| !unreadable::is_marked(&uncached.folder, table.facts.id));
     let (facts, live_part) = match (most_dead(shared, uncached, runs)?, outdated) {
         (Some(chosen), _) => chosen,
         (None, Some(table)) => (&table.facts, 1.0),

@@ -33,6 +33,10 @@ pub fn note(folder: &Folder, table: u64, error: &io::Error) {
     }
 }
 
+pub fn is_marked(folder: &Folder, table: u64) -> bool {
+    folder.has(&format!("{table}{MARK}")).unwrap_or(false)
+}
+
 /// The marked tables that still cannot be read whole: a disk may give zeros for a sector that it has given up. The others
 /// lose their marks.
 pub fn find(tables: &Tables, version: &Version) -> io::Result<Vec<u64>> {

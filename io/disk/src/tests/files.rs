@@ -12,7 +12,7 @@ use crate::faults::{FAIL_SYNC, NO_SPACE};
 #[test]
 fn files_agree_with_the_model() {
     let (random, dir) = (&mut seeded(0), tempfile::tempdir().unwrap());
-    let (mut files, mut model) = (DirFiles::open(dir.path()).unwrap(), MemoryFiles::default());
+    let (mut files, mut model) = (DirFiles::open(disk(dir.path())).unwrap(), MemoryFiles::default());
     for _ in 0..3000 {
         let name = *["a", "a.file", "b"].choose(random).unwrap();
         let (index, length) = (random.random_range(0..12), random.random_range(0..3) * 700);
@@ -31,7 +31,7 @@ fn files_agree_with_the_model() {
             18 => assert_eq!(files.truncate(name, index), model.truncate(name, index)),
             _ => {
                 drop(files);
-                files = DirFiles::open(dir.path()).unwrap();
+                files = DirFiles::open(disk(dir.path())).unwrap();
             }
         }
     }
@@ -39,7 +39,7 @@ fn files_agree_with_the_model() {
 
 fn with_three_records() -> tempfile::TempDir {
     let dir = tempfile::tempdir().unwrap();
-    let mut files = DirFiles::open(dir.path()).unwrap();
+    let mut files = DirFiles::open(disk(dir.path())).unwrap();
     (0..3).for_each(|index| files.push("log", &[index; 4]).unwrap());
     files.replace("vote", b"vote").unwrap();
     dir
@@ -51,7 +51,7 @@ fn every_flipped_bit_is_damage_to_exactly_one_item() {
     for file in ["log.index", "log.records", "vote.file"].map(|name| dir.path().join("files").join(name)) {
         for bit in 0..size(&file) * 8 {
             flip_bit(&file, bit);
-            let mut files = DirFiles::open(dir.path()).unwrap();
+            let mut files = DirFiles::open(disk(dir.path())).unwrap();
             let reads =
                 [files.record("log", 0), files.record("log", 1), files.record("log", 2), files.read("vote")];
             let expected = [[0; 4], [1; 4], [2; 4], *b"vote"];
@@ -70,9 +70,10 @@ fn every_flipped_bit_is_damage_to_exactly_one_item() {
 fn a_torn_push_leaves_the_list_as_it_was() {
     for torn_entry in [&[][..], &[9; 7], &[0; 16]] {
         let dir = with_three_records();
-        overwrite(&dir.path().join("files/log.records"), 12, b"to");
+        let records = dir.path().join("files/log.records");
+        overwrite(&records, size(&records), b"to");
         overwrite(&dir.path().join("files/log.index"), 48, torn_entry);
-        let mut files = DirFiles::open(dir.path()).unwrap();
+        let mut files = DirFiles::open(disk(dir.path())).unwrap();
         assert_eq!(files.count("log"), Ok(3));
         files.push("log", b"next").unwrap();
         assert_eq!(files.record("log", 3), Ok(Some(b"next".into())));
@@ -82,7 +83,7 @@ fn a_torn_push_leaves_the_list_as_it_was() {
 #[test]
 fn after_a_failed_sync_no_write_succeeds() {
     let dir = with_three_records();
-    let mut files = DirFiles::open(dir.path()).unwrap();
+    let mut files = DirFiles::open(disk(dir.path())).unwrap();
     File::create(dir.path().join(FAIL_SYNC)).unwrap();
     assert!(matches!(files.replace("vote", b"new"), Err(DiskError::Failed(_))));
     assert!(matches!(files.push("log", b"new"), Err(DiskError::Failed(_))));
@@ -94,8 +95,9 @@ fn a_failed_sync_in_the_background_is_told_to_the_owner_but_a_full_disk_is_not()
     static FAILURES: std::sync::Mutex<Vec<DiskError>> = std::sync::Mutex::new(Vec::new());
     for (fault, count) in [(NO_SPACE, 0), (FAIL_SYNC, 1)] {
         let dir = with_three_records();
-        let mut files =
-            DirFiles::open(dir.path()).unwrap().on_failure(|error| FAILURES.lock().unwrap().push(error));
+        let mut files = DirFiles::open(disk(dir.path()))
+            .unwrap()
+            .on_failure(|error| FAILURES.lock().unwrap().push(error));
         File::create(dir.path().join(fault)).unwrap();
         files.replace_later("vote", b"new".into());
         drop(files);
@@ -106,14 +108,14 @@ fn a_failed_sync_in_the_background_is_told_to_the_owner_but_a_full_disk_is_not()
 #[test]
 fn a_name_cannot_leave_the_folder() {
     let dir = tempfile::tempdir().unwrap();
-    let mut files = DirFiles::open(dir.path()).unwrap();
+    let mut files = DirFiles::open(disk(dir.path())).unwrap();
     assert!(files.replace("../vote", b"").is_err() && files.push("../log", b"").is_err());
 }
 
 #[test]
 fn on_a_full_disk_a_write_waits_for_space() {
     let dir = with_three_records();
-    let mut files = DirFiles::open(dir.path()).unwrap();
+    let mut files = DirFiles::open(disk(dir.path())).unwrap();
     let [reserve, no_space] = ["reserve", NO_SPACE].map(|name| dir.path().join(name));
     [&reserve, &no_space].into_iter().for_each(|path| drop(File::create(path).unwrap()));
     let writer = thread::spawn(move || files.replace("vote", b"new").and_then(|()| files.read("vote")));

@@ -10,7 +10,7 @@ use crate::faults;
 use crate::reserve::Reserve;
 
 fn open(dir: &Path, from: u64) -> (DirWal, DirStore) {
-    let (mut wal, store) = open_node(dir, Options { memory_bytes: 16 << 20 }, Arc::new(|| ())).unwrap();
+    let (mut wal, store) = open_node(disk(dir), Options { memory_bytes: 16 << 20 }, Arc::new(|| ())).unwrap();
     assert_eq!(wal.replay(from, &mut |_| ()), Ok(true));
     (wal, store)
 }
@@ -64,7 +64,7 @@ fn a_disk_that_is_small_beside_the_memory_keeps_its_reserve_and_is_freed_by_dele
     let dir = tempfile::tempdir().unwrap();
     fs::write(dir.path().join(faults::CAPACITY), CAPACITY_BYTES.to_string()).unwrap();
     let used = || faults::small_disk(dir.path()).unwrap().1;
-    let (mut wal, mut store) = open_node(dir.path(), Options::default(), Arc::new(|| ())).unwrap();
+    let (mut wal, mut store) = open_node(disk(dir.path()), Options::default(), Arc::new(|| ())).unwrap();
     assert_eq!(wal.replay(0, &mut |_| ()), Ok(true));
     // A ballast that was given up would grow again, but as another file.
     let ballasts = ["reserve", "reserve-compaction"].map(|name| File::open(dir.path().join(name)).unwrap());
@@ -127,7 +127,7 @@ fn a_nearly_full_disk_drops_what_earlier_checkpoints_saved_of_the_copies() {
     fs::write(dir.path().join(faults::CAPACITY), CAPACITY_BYTES.to_string()).unwrap();
     File::create(dir.path().join("intruder")).unwrap().set_len(CAPACITY_BYTES - (20 << 20)).unwrap();
     let (mut store, random) =
-        (open_node(dir.path(), Options::default(), Arc::new(|| ())).unwrap().1, &mut seeded(0));
+        (open_node(disk(dir.path()), Options::default(), Arc::new(|| ())).unwrap().1, &mut seeded(0));
     assert!(store.nearly_full());
     for bytes in [100, SAVED_BYTES, SAVED_BYTES, SAVED_BYTES, SAVED_BYTES, 100] {
         store.put(Space::Meta, key(0), Some(noise(random, bytes as usize).into()));

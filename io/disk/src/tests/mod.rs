@@ -4,6 +4,7 @@ mod files;
 mod full;
 mod hangs;
 mod kill;
+mod plain;
 mod sample;
 mod store_bounds;
 mod store_faults;
@@ -20,11 +21,12 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use countersign_types::disk::{DiskError, Rows, Space, Store, Wal};
+use countersign_types::encryption::{DiskKey, DiskKeys};
 use countersign_types::{Bytes, Span};
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus as Random;
 
-use crate::{DirStore, DirWal, Options, open_node};
+use crate::{DirStore, DirWal, Disk, Options, open_node};
 
 /// So little that a few thousand rows make many tables, runs and merge steps.
 const MEMORY_BYTES: usize = 256 << 10;
@@ -41,8 +43,27 @@ fn noise(random: &mut Random, length: usize) -> Vec<u8> {
     bytes
 }
 
+/// Each number stands for one disk key.
+fn disk_keys(numbers: &[u8]) -> DiskKeys {
+    DiskKeys {
+        keys: numbers.iter().map(|&number| DiskKey::new([number; 32])).collect(),
+        source: "the file".into(),
+    }
+}
+
+/// These tests run on encrypted folders, and [`plain`] runs some of them again.
+const IS_ENCRYPTED: bool = true;
+
+fn disk(dir: &Path) -> Disk {
+    Disk::from(dir).with_keys(disk_keys(&[1]))
+}
+
+fn open_small(disk: Disk) -> Result<(DirWal, DirStore), DiskError> {
+    open_node(disk, Options { memory_bytes: MEMORY_BYTES }, Arc::new(|| ()))
+}
+
 fn try_open(dir: &Path) -> Result<(DirWal, DirStore), DiskError> {
-    open_node(dir, Options { memory_bytes: MEMORY_BYTES }, Arc::new(|| ()))
+    open_small(disk(dir))
 }
 
 fn open_store(dir: &Path) -> DirStore {
@@ -171,7 +192,7 @@ fn a_later_format_is_refused_by_name() {
 #[test]
 fn a_lookup_leaves_its_rows_cached_and_never_stale() {
     let dir = tempfile::tempdir().unwrap();
-    let mut store = open_node(dir.path(), Options::default(), Arc::new(|| ())).unwrap().1;
+    let mut store = open_node(disk(dir.path()), Options::default(), Arc::new(|| ())).unwrap().1;
     let rows: Vec<_> = (0..4).map(|number| (key(number), Bytes::from("old"))).collect();
     store.write_sorted(Space::Data, &Span::default(), &rows);
     checkpoint(&mut store);

@@ -19,7 +19,7 @@ fn a_directory_in_the_first_format_opens() {
     assert_eq!(contents(&mut store, Space::Once), Ok(rows(&[3])));
     assert_eq!(store.get(Space::Meta, &key(4)), Ok(Some(key(104))));
 
-    let mut files = DirFiles::open(dir.path()).unwrap();
+    let mut files = DirFiles::open(disk(dir.path())).unwrap();
     assert_eq!(files.read("vote"), Ok(Some(b"vote".into())));
     assert_eq!(files.count("log"), Ok(2));
     assert_eq!(files.record("log", 1), Ok(Some(b"two".into())));

@@ -13,7 +13,7 @@ const MEMORY_BYTES: usize = 32 << 20;
 const PAST_THE_FIRST_TRY: Duration = Duration::from_secs(2);
 
 fn open(dir: &Path) -> DirStore {
-    open_node(dir, Options { memory_bytes: MEMORY_BYTES }, Arc::new(|| ())).unwrap().1
+    open_node(disk(dir), Options { memory_bytes: MEMORY_BYTES }, Arc::new(|| ())).unwrap().1
 }
 
 /// Stores these rows in tables, and leaves none of them cached.

@@ -247,12 +247,12 @@ fn the_store_agrees_with_the_model_on_many_seeds() {
 #[test]
 fn every_key_and_gap_of_a_large_table_is_found() {
     let dir = tempfile::tempdir().unwrap();
-    let (_, mut store) = open_node(dir.path(), Options::default(), Arc::new(|| ())).unwrap();
+    let (_, mut store) = open_node(disk(dir.path()), Options::default(), Arc::new(|| ())).unwrap();
     let count = 30_000;
     (0..count).for_each(|number| store.put(Space::Data, key(2 * number + 1), Some(vec![1; 100].into())));
     checkpoint(&mut store);
     drop(store);
-    let (_, mut store) = open_node(dir.path(), Options::default(), Arc::new(|| ())).unwrap();
+    let (_, mut store) = open_node(disk(dir.path()), Options::default(), Arc::new(|| ())).unwrap();
     for number in 4..2 * count - 4 {
         assert_eq!(store.get(Space::Data, &key(number)).unwrap().is_some(), number % 2 == 1);
         let span = Span { start: key(number), end: Some(key(number + 4)) };
@@ -313,7 +313,7 @@ fn a_frozen_view_keeps_only_the_tables_of_its_spans_and_only_while_it_lives() {
 #[test]
 fn buffered_tombstones_that_slow_a_job_ask_for_a_checkpoint() {
     let dir = tempfile::tempdir().unwrap();
-    let (_, mut store) = open_node(dir.path(), Options::default(), Arc::new(|| ())).unwrap();
+    let (_, mut store) = open_node(disk(dir.path()), Options::default(), Arc::new(|| ())).unwrap();
     (0..10_000).for_each(|number| store.put(Space::Data, key(number), None));
     assert_eq!(store.pressure(), Pressure::Low);
     store.spawn_read(Queue::Listing, Box::new(|rows| Box::new(contents(rows, Space::Data).unwrap().len())));
@@ -324,7 +324,7 @@ fn buffered_tombstones_that_slow_a_job_ask_for_a_checkpoint() {
 #[test]
 fn the_event_loop_sorts_a_few_new_rows_for_a_listing_and_leaves_many_to_a_job() {
     let dir = tempfile::tempdir().unwrap();
-    let (_, mut store) = open_node(dir.path(), Options::default(), Arc::new(|| ())).unwrap();
+    let (_, mut store) = open_node(disk(dir.path()), Options::default(), Arc::new(|| ())).unwrap();
     let count_after = |store: &mut DirStore, numbers: std::ops::Range<u64>| {
         numbers.rev().for_each(|number| store.put(Space::Data, key(number), Some("row".into())));
         let mut count = 0;
@@ -342,7 +342,8 @@ fn the_event_loop_sorts_a_few_new_rows_for_a_listing_and_leaves_many_to_a_job() 
 #[test]
 fn a_copied_range_is_written_once() {
     let dir = tempfile::tempdir().unwrap();
-    let (_, mut store) = open_node(dir.path(), Options { memory_bytes: 8 << 20 }, Arc::new(|| ())).unwrap();
+    let (_, mut store) =
+        open_node(disk(dir.path()), Options { memory_bytes: 8 << 20 }, Arc::new(|| ())).unwrap();
     let random = &mut seeded(0);
     // The neighbours are in one run, with a table that reaches across the gap between them.
     for number in (0..40_000).chain(900_000..901_000) {

@@ -19,7 +19,7 @@ struct Checked {
 impl Checked {
     fn new(memory_bytes: usize, seed: u64) -> Self {
         let dir = tempfile::tempdir().unwrap();
-        let (_, store) = open_node(dir.path(), Options { memory_bytes }, Arc::new(|| ())).unwrap();
+        let (_, store) = open_node(disk(dir.path()), Options { memory_bytes }, Arc::new(|| ())).unwrap();
         Self { store, dir, memory_bytes, rows: BTreeMap::new(), random: seeded(seed) }
     }
 
@@ -50,7 +50,7 @@ impl Checked {
     fn reopened(self) -> Self {
         drop(self.store);
         let options = Options { memory_bytes: self.memory_bytes };
-        Self { store: open_node(self.dir.path(), options, Arc::new(|| ())).unwrap().1, ..self }
+        Self { store: open_node(disk(self.dir.path()), options, Arc::new(|| ())).unwrap().1, ..self }
     }
 
     fn tables(&self) -> Vec<PathBuf> {

@@ -48,6 +48,8 @@ fn log_bytes(dir: &Path) -> u64 {
 
 #[test]
 fn the_log_agrees_with_the_model() {
+    // A tag is longer than the checksum for which the model leaves room.
+    let extra_bytes = if IS_ENCRYPTED { 12 } else { 0 };
     for seed in 0..6 {
         let (random, dir, disk) = (&mut seeded(seed), tempfile::tempdir().unwrap(), MemoryDisk::default());
         let (mut wal, mut model) = (open_wal(dir.path(), 0).0, disk.wal());
@@ -56,12 +58,12 @@ fn the_log_agrees_with_the_model() {
             match random.random_range(0..100) {
                 0..80 => {
                     // Lengths that end on the edges of sectors and blocks, and some that cross segments.
-                    let to_edge = |edge: u64| (edge - (wal.end() + 12) % edge) as usize;
+                    let to_edge = |edge: u64| (edge - (wal.end() + 12 + extra_bytes as u64) % edge) as usize;
                     let length = *[0, 1, 300, 488, 5000, 70_000, to_edge(496), to_edge(8 * 496)]
                         .choose(random)
                         .unwrap();
                     let record = noise(random, length);
-                    assert_eq!(wal.append(&record), model.append(&record));
+                    assert_eq!(wal.append(&record), model.append(&[record, vec![0; extra_bytes]].concat()));
                 }
                 80..95 => {
                     wal.submit();
@@ -79,6 +81,7 @@ fn the_log_agrees_with_the_model() {
                     drop(wal);
                     disk.crash(0);
                     let (reopened, records, intact) = open_wal(dir.path(), from);
+                    let records = records.into_iter().map(|it| [it, vec![0; extra_bytes]].concat()).collect();
                     assert!((records, intact) == replay(&mut model, from));
                     wal = reopened;
                 }
@@ -252,7 +255,7 @@ fn a_failed_sync_wakes_the_node_and_is_never_forgotten() {
     let dir = tempfile::tempdir().unwrap();
     let (wake, woken) = mpsc::channel();
     let (mut wal, _) =
-        open_node(dir.path(), Options::default(), Arc::new(move || _ = wake.send(()))).unwrap();
+        open_node(disk(dir.path()), Options::default(), Arc::new(move || _ = wake.send(()))).unwrap();
     replay(&mut wal, 0);
     // Let the spare segment's own sync pass first.
     wait_until(|| files_in(&dir.path().join("wal"), ".log").len() == 2);

@@ -15,14 +15,17 @@ use std::time::{Duration, Instant};
 use std::{io, mem, thread};
 
 use countersign_types::disk::{DiskError, Lsn, Wal};
+use countersign_types::encryption::DiskKeys;
 use countersign_types::rate::Gathering;
 
+use crate::encryption::{Cipher, conversion};
 use crate::folder::Folder;
 use crate::limits::*;
 use crate::reserve::Reserve;
 use crate::worker::{Stop, Worker, lock};
-use crate::{Disk, Wake};
-use segments::Segments;
+use crate::{Disk, Wake, aside};
+use sector::{PAYLOAD_BYTES, SECTOR_BYTES};
+use segments::{Segment, Segments};
 use writer::Writer;
 
 pub const FOLDER: &str = "wal";
@@ -58,6 +61,7 @@ struct Shared {
 impl Shared {
     fn sync_batches(&self, segments: Segments, mut marked: bool, stop: &Stop) -> io::Result<()> {
         let start = self.synced.load(Ordering::Acquire);
+        let cipher = Cipher::of(segments.keying, &self.folder.disk.keys)?;
         let mut writer = Writer::start(self.folder.clone(), self.reserve.clone(), segments, start, stop)?;
         let (mut batch, mut gap) = (Vec::new(), Duration::ZERO);
         while !stop.is_raised() {
@@ -69,6 +73,9 @@ impl Shared {
             }
             let (began, turns, mut bytes) = (Instant::now(), batch.len() as u32, 0);
             for mut buffer in batch.drain(..) {
+                if let Some(cipher) = &cipher {
+                    frame::encrypt(&mut buffer, self.synced.load(Ordering::Relaxed) + bytes, cipher);
+                }
                 writer.add(&buffer, stop)?;
                 bytes += buffer.len() as u64;
                 buffer.clear();
@@ -97,13 +104,23 @@ pub fn peek(folder: &Arc<Folder>, from: Lsn, visit: &mut dyn FnMut(&[u8])) -> io
     replay::replay(folder, segments.live(), from, visit).map(drop)
 }
 
+/// The records that can still be decrypted in a segment's file, wherever it is damaged.
+pub fn sound_records(keys: &DiskKeys, name: &str, file: Vec<u8>) -> io::Result<Vec<u8>> {
+    let Some(Segment { start, keying: Some(keying), .. }) = Segment::parse(name) else { return Ok(file) };
+    let payloads =
+        file.as_chunks::<SECTOR_BYTES>().0.iter().flat_map(|it| &it[SECTOR_BYTES - PAYLOAD_BYTES..]);
+    Ok(frame::sound_records(&payloads.copied().collect::<Vec<_>>(), start, &Cipher::new(keying, keys)?))
+}
+
 /// The [`Wal`] in `DIR/wal`.
 pub struct DirWal {
+    converter: Option<Worker>,
     /// Started by `replay`, which finds where writing continues.
     syncer: Option<Worker>,
     shared: Arc<Shared>,
     unsubmitted: Vec<Vec<u8>>,
     end: Lsn,
+    is_encrypted: bool,
 }
 
 impl DirWal {
@@ -117,7 +134,8 @@ impl DirWal {
             released: Arc::default(),
             failure: OnceLock::new(),
         };
-        Ok(Self { syncer: None, shared: Arc::new(shared), unsubmitted: Vec::new(), end: 0 })
+        let (shared, is_encrypted) = (Arc::new(shared), disk.keys.newest().is_some());
+        Ok(Self { converter: None, syncer: None, shared, unsubmitted: Vec::new(), end: 0, is_encrypted })
     }
 
     fn recover(&mut self, from: Lsn, visit: &mut dyn FnMut(&[u8])) -> io::Result<bool> {
@@ -130,7 +148,7 @@ impl DirWal {
             tracing::warn!(position = outcome.end, "the log is damaged, and was cut short");
             shared.reserve.persist(&Stop::raised(), || {
                 folder.create(DAMAGE_MARK)?;
-                lost.iter().try_for_each(|segment| folder.keep_aside(&segment.name()))
+                lost.iter().try_for_each(|segment| aside::keep(folder, &segment.name()))
             })?;
             folder.sync_names()?;
         }
@@ -142,6 +160,13 @@ impl DirWal {
         if segments.live().is_empty() {
             segments.begin(self.end, &Stop::raised())?;
         }
+        // The sync thread asks for the checkpoint that releases the outdated segments, and then deletes them.
+        let watched = folder.clone();
+        self.converter = conversion::spawn(folder.clone(), move |_| {
+            let is_outdated =
+                |name: &String| Segment::parse(name).is_some_and(|it| it.is_outdated(&watched.disk.keys));
+            Ok(!watched.names()?.iter().any(is_outdated))
+        })?;
         self.syncer = Some(Worker::spawn("wal-sync", move |stop| {
             if let Err(error) = shared.sync_batches(segments, marked, stop) {
                 shared.failure.get_or_init(|| shared.folder.error(&error));
@@ -162,7 +187,12 @@ impl Wal for DirWal {
         if self.unsubmitted.last().is_none_or(|buffer| buffer.len() >= LOG_BUFFER_BYTES) {
             self.unsubmitted.push(lock(&self.shared.buffers).empty.pop().unwrap_or_default());
         }
-        self.end = frame::append(self.unsubmitted.last_mut().expect("there is one"), self.end, record);
+        self.end = frame::append(
+            self.unsubmitted.last_mut().expect("there is one"),
+            self.end,
+            record,
+            self.is_encrypted,
+        );
         self.end
     }
 

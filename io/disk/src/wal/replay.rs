@@ -11,6 +11,7 @@ use countersign_types::disk::Lsn;
 use super::frame;
 use super::sector::{self, Contents, PAYLOAD_BYTES, Place, SECTOR_BYTES};
 use super::segments::Segment;
+use crate::encryption::Cipher;
 use crate::file_system::{Access, Caching, File};
 use crate::folder::Folder;
 
@@ -40,9 +41,10 @@ pub fn replay<'a>(
         folder.sync(&file)?;
         let offset = |position: Lsn| position.saturating_sub(segment.start) as usize;
         let until = live.get(at + 1).map(|next| offset(next.start));
+        let cipher = Cipher::of(segment.keying, &folder.disk.keys)?;
         let take = |fresh: &[u8]| {
             reader.rest.extend_from_slice(fresh);
-            reader.drain(visit)
+            reader.drain(cipher.as_ref(), visit)
         };
         if !read_stream(segment, file, offset(from), until, take)? {
             return Ok(Outcome { end: reader.end, lost: Some(&live[at..]) });

@@ -3,7 +3,8 @@
 //! A sync is cheapest when it changes no file-system metadata, so a segment is filled with zeros before its
 //! first use and renamed for each later one. Every use has a new generation, which overrides all earlier
 //! ones from its start position on. Each start of the process begins a segment, and that is how a torn
-//! tail is cut off without being touched.
+//! tail is cut off without being touched. It also draws the salt that all its segments bear in their names, so the
+//! positions of a torn tail are written again under another key.
 
 use std::collections::VecDeque;
 use std::io;
@@ -12,8 +13,10 @@ use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 
 use countersign_types::disk::Lsn;
+use countersign_types::encryption::DiskKeys;
 
 use super::sector::{PAYLOAD_BYTES, SECTOR_BYTES};
+use crate::encryption::Keying;
 use crate::file_system::{Access, DIRECT_ALIGNMENT, File, Hint};
 use crate::folder::Folder;
 use crate::limits::*;
@@ -38,21 +41,31 @@ pub struct Segment {
     pub start: Lsn,
     /// The size is in the name so that a truncated file is noticed.
     pub bytes: u64,
+    pub keying: Option<Keying>,
 }
 
 impl Segment {
     pub fn name(&self) -> String {
-        format!("{:010}-{}-{}.log", self.generation, self.start, self.bytes)
+        let keying = self.keying.map_or(String::new(), |it| format!("-{}-{}", it.key, hex::encode(it.salt)));
+        format!("{:010}-{}-{}{keying}.log", self.generation, self.start, self.bytes)
     }
 
-    fn parse(name: &str) -> Option<Self> {
+    pub fn parse(name: &str) -> Option<Self> {
+        let mut fields = name.strip_suffix(".log")?.split('-');
         // Parsing as signed leaves room to add to each number.
-        let mut numbers = name.strip_suffix(".log")?.split('-').map(|number| number.parse::<i64>().ok());
-        let mut next = || u64::try_from(numbers.next()??).ok();
-        let segment = Self { generation: next()?, start: next()?, bytes: next()? };
+        let mut next = || u64::try_from(fields.next()?.parse::<i64>().ok()?).ok();
+        let (generation, start, bytes) = (next()?, next()?, next()?);
+        let keying =
+            hex::FromHex::from_hex(fields.collect::<String>()).ok().map(|it| Keying::from_bytes(&it));
+        let segment = Self { generation, start, bytes, keying };
         let sized = segment.bytes.is_power_of_two()
             && (SEGMENT_MIN_BYTES..=SEGMENT_MAX_BYTES).contains(&segment.bytes);
         (sized && segment.name() == name).then_some(segment)
+    }
+
+    /// Whether it holds anything that is plain or under an older key. Reusing it would overwrite only some of that.
+    pub fn is_outdated(&self, keys: &DiskKeys) -> bool {
+        self.generation > 0 && self.keying.map(|it| it.key) != keys.newest_id()
     }
 
     /// How much of the stream fits.
@@ -63,7 +76,7 @@ impl Segment {
 
 /// A sync waits for all that its disk has been given, so the zeros go a little at a time, with a `pause` between.
 fn create_spare(folder: &Folder, bytes: u64, mut pause: impl FnMut()) -> io::Result<Segment> {
-    let spare = Segment { generation: 0, start: 0, bytes };
+    let spare = Segment { generation: 0, start: 0, bytes, keying: None };
     let (file, zeros) = (folder.create(SPARE_DRAFT)?, vec![0; ZEROS_BYTES + DIRECT_ALIGNMENT]);
     file.hint(Hint::DirectWrites);
     let zeros = &zeros[zeros.as_ptr().addr().wrapping_neg() % DIRECT_ALIGNMENT..][..ZEROS_BYTES];
@@ -104,6 +117,8 @@ pub struct Segments {
     free: VecDeque<Segment>,
     spare: Option<Spare>,
     generation: u64,
+    /// Of every segment that this start begins.
+    pub keying: Option<Keying>,
 }
 
 impl Segments {
@@ -111,7 +126,8 @@ impl Segments {
         let mut found: Vec<_> = folder.names()?.iter().filter_map(|name| Segment::parse(name)).collect();
         found.sort();
         let (live, free) = Default::default();
-        let mut segments = Self { folder, reserve, released, live, free, spare: None, generation: 0 };
+        let keying = Keying::fresh(&folder.disk.keys);
+        let mut segments = Self { folder, reserve, released, live, free, spare: None, generation: 0, keying };
         for segment in found {
             if segment.generation == 0 {
                 segments.free.push_back(segment);
@@ -137,14 +153,20 @@ impl Segments {
     /// either a released segment or an empty new one.
     pub fn begin(&mut self, start: Lsn, stop: &Stop) -> io::Result<(Segment, File)> {
         let old = self.reserve.clone().persist(stop, || self.take_free())?;
-        let segment = Segment { generation: self.generation + 1, start, bytes: old.bytes };
+        let segment =
+            Segment { generation: self.generation + 1, start, bytes: old.bytes, keying: self.keying };
         self.folder.rename(&old.name(), &segment.name())?;
         self.folder.sync_names()?;
         self.push(segment);
         let (length, room_bytes) = (start - self.live[0].start, self.reserve.room_bytes());
+        let released = self.released.load(Ordering::Relaxed);
         let ended = self.live.iter().rev().skip(1).map(|it| it.capacity() as u64);
         if ended.sum::<u64>().saturating_sub(length) >= STRANDED_MAX_BYTES
-            || start.saturating_sub(self.released.load(Ordering::Relaxed)) >= room_bytes / UNSAVED_ROOM_PART
+            || start.saturating_sub(released) >= room_bytes / UNSAVED_ROOM_PART
+            || self
+                .live
+                .windows(2)
+                .any(|pair| pair[0].is_outdated(&self.folder.disk.keys) && pair[1].start > released)
         {
             self.reserve.is_log_long.store(true, Ordering::Relaxed);
         }
@@ -171,11 +193,15 @@ impl Segments {
         }
     }
 
-    /// Sets the segments that are released aside for reuse, and deletes those that the disk cannot spare.
+    /// Sets the segments that are released aside for reuse, and deletes those that are outdated or that the disk cannot spare.
     pub fn collect(&mut self) -> io::Result<()> {
         let released = self.released.load(Ordering::Relaxed);
         let done = self.live.windows(2).take_while(|pair| pair[1].start <= released).count();
         self.free.extend(self.live.drain(..done));
+        while let Some(at) = self.free.iter().position(|free| free.is_outdated(&self.folder.disk.keys)) {
+            self.folder.remove(&self.free[at].name())?;
+            self.free.remove(at);
+        }
         let most_bytes = FREE_MAX_BYTES.min(self.reserve.room_bytes() / UNSAVED_ROOM_PART);
         while self.free.iter().map(|free| free.bytes).sum::<u64>() > most_bytes
             && let Some(segment) = self.free.pop_front()

@@ -6,7 +6,8 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use countersign_disk::{DirStore, DirWal};
+use countersign_credentials::load_disk_keys;
+use countersign_disk::{DirStore, DirWal, Disk};
 use countersign_faults::{Fault, Rig, damage};
 use countersign_testkit::{Alert, Cluster, LoadSpec, Reply, Spec, eventually};
 pub use countersign_types::disk::Store;
@@ -64,8 +65,9 @@ pub fn write_filler(rig: &Rig) {
     }
 }
 
-fn open(folder: &Path) -> (DirWal, DirStore) {
-    countersign_disk::open_node(folder, Default::default(), Arc::new(|| ())).expect("the folder opens")
+fn open(folder: &Path, disk_key: &Path) -> (DirWal, DirStore) {
+    let disk = Disk::from(folder).with_keys(load_disk_keys(disk_key).expect("the node has a disk key"));
+    countersign_disk::open_node(disk, Default::default(), Arc::new(|| ())).expect("the folder opens")
 }
 
 /// The key's value in the node's latest checkpoint, read from a copy of its files.
@@ -74,7 +76,10 @@ pub fn saved_value(rig: &Rig, node: &str) -> Option<String> {
     rig.cluster.pause(&[node]);
     damage::copy(&rig.cluster.member(node).data_dir.join("store"), &backup.join("store"));
     rig.cluster.resume(&[node]);
-    let value = open(&backup).1.get(Space::Data, KEY.as_bytes()).expect("the store is readable");
+    let value = open(&backup, &rig.cluster.disk_key(node))
+        .1
+        .get(Space::Data, KEY.as_bytes())
+        .expect("the store is readable");
     value.map(|bytes| String::from_utf8_lossy(&bytes).into())
 }
 
@@ -87,17 +92,17 @@ pub fn wait_until_saved(rig: &Rig, node: &str) {
     rig.wait_until_healthy();
 }
 
-fn restart_altered(rig: &mut Rig, node: &str, alter: impl FnOnce(&Path)) {
+fn restart_altered(rig: &mut Rig, node: &str, alter: impl FnOnce(&Path, &Path)) {
     let victims = [node.to_owned()];
     rig.inject(Fault::Kill, &victims);
-    alter(&rig.cluster.member(node).data_dir);
+    alter(&rig.cluster.member(node).data_dir, &rig.cluster.disk_key(node));
     rig.has_altered = true;
     rig.heal(Fault::Kill, &victims);
 }
 
 pub fn restart_with_rows(rig: &mut Rig, node: &str, alter: impl FnOnce(&mut DirStore)) {
-    restart_altered(rig, node, |folder| {
-        let (_, mut store) = open(folder);
+    restart_altered(rig, node, |folder, disk_key| {
+        let (_, mut store) = open(folder, disk_key);
         alter(&mut store);
         let checkpoint = store.checkpoint();
         eventually("the alteration is durable", || match store.checkpointed() {
@@ -110,9 +115,9 @@ pub fn restart_with_rows(rig: &mut Rig, node: &str, alter: impl FnOnce(&mut DirS
 /// Writes the node's log afresh, with other bytes of the same length wherever it held `was`.
 pub fn restart_with_log(rig: &mut Rig, node: &str, was: &str, is: &str) {
     let [old, new] = ["old-log", "new-log"].map(|name| rig.cluster.scratch().join(name));
-    restart_altered(rig, node, |folder| {
+    restart_altered(rig, node, |folder, disk_key| {
         damage::copy(&folder.join("wal"), &old.join("wal"));
-        let (mut wal, mut changes) = (open(&new).0, 0);
+        let (mut wal, mut changes) = (open(&new, disk_key).0, 0);
         wal.replay(0, &mut |_| ()).expect("an empty log is readable");
         let mut rewrite = |record: &[u8]| {
             let mut record = record.to_vec();
@@ -122,7 +127,7 @@ pub fn restart_with_log(rig: &mut Rig, node: &str, was: &str, is: &str) {
             }
             wal.append(&record);
         };
-        assert_eq!(open(&old).0.replay(0, &mut rewrite), Ok(true));
+        assert_eq!(open(&old, disk_key).0.replay(0, &mut rewrite), Ok(true));
         assert!(changes > 0, "{node}'s log does not hold {was}");
         wal.submit();
         eventually("the log is durable", || {

@@ -230,6 +230,11 @@ impl Cluster {
         (self.dir().join("charter"), self.dir().join(format!("keys/{name}.key")))
     }
 
+    /// The file with the keys that encrypt this member's folder.
+    pub fn disk_key(&self, name: &str) -> PathBuf {
+        self.dir().join(format!("keys/{name}.disk-key"))
+    }
+
     /// SIGCONT.
     pub fn resume(&self, names: &[impl AsRef<str>]) {
         self.signal(names, Signal::CONT);

@@ -19,21 +19,14 @@ use crate::export_file::write_new;
 use crate::inspect::old_log;
 use crate::limits::*;
 use crate::output::{date, say};
-use crate::roles::ownership;
+use crate::roles::ownership::FolderArgs;
 
 const DAY_MS: Millis = 86_400_000;
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
-    /// The approver's secret key
-    #[arg(long, value_name = "FILE")]
-    key: PathBuf,
-    /// The cluster's charter file
-    #[arg(long, value_name = "FILE")]
-    charter: PathBuf,
-    /// The approver's folder. Stop the approver first
-    #[arg(long, value_name = "DIR")]
-    data_dir: PathBuf,
+    #[command(flatten)]
+    folder: FolderArgs,
     /// Archive up to the last checkpoint before this: a UTC time, or an age of 30d or more
     #[arg(long, value_name = "TIME", value_parser = parse_time)]
     before: Millis,
@@ -42,8 +35,9 @@ pub struct Args {
     out: PathBuf,
 }
 
-pub fn run(Args { key, charter, data_dir, before, out }: Args) -> Result<()> {
-    let start = Credentials::load(&key, &charter)?.start();
+pub fn run(Args { folder, before, out }: Args) -> Result<()> {
+    let FolderArgs { key, charter, data_dir, .. } = &folder;
+    let start = Credentials::load(key, charter)?.start();
     ensure!(
         start.charter.role(start.identity.id) == Some(Role::Approver),
         "{} is no approver's key",
@@ -55,8 +49,7 @@ pub fn run(Args { key, charter, data_dir, before, out }: Args) -> Result<()> {
         "--before is {}, but the last {KEPT_DAYS} days stay, for processes that have been away",
         date(before)
     );
-    ownership::claim(&data_dir, &start)?;
-    let (mut files, lineage) = (DirFiles::open(&data_dir)?, Lineage::new(&start.genesis));
+    let (mut files, lineage) = (DirFiles::open(folder.claim(&start)?)?, Lineage::new(&start.genesis));
     let mut volumes = Volumes::open(&mut files, &lineage);
     let first = volumes.oldest();
     let last = volumes.checkpoints()[1..].iter().copied().rfind(|checkpoint| checkpoint.time_ms < before);

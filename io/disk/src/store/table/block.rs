@@ -1,30 +1,34 @@
 //! The unit of reading and of checksums, and the encoding of the rows in it.
 //!
 //! ```text
-//! block   checksum (4)  length (4)  length before compression, or 0 (4)  contents
-//! row     bytes shared with the key before, other key bytes, value bytes + 1 or 0 (varints)  key  value
+//! block      checksum (4)  length (4)  length before compression, or 0 (4)  contents
+//! encrypted  tag (16)      the same, and then the contents, compressed and then encrypted
+//! row        bytes shared with the key before, other key bytes, value bytes + 1 or 0 (varints)  key  value
 //! ```
 
-use std::borrow::Cow;
 use std::io;
 
 use byteview::ByteView;
+use countersign_types::encryption::DiskKeys;
 
+use crate::encryption::{Cipher, Keying, TAG_BYTES};
 use crate::folder::damaged;
 
 const CHECKSUM_BYTES: usize = 4;
-const HEADER_BYTES: usize = 12;
+const LENGTHS_BYTES: usize = 8;
 /// Compression must save this part of a block to be worth undoing at every read.
 const SAVED_PART_MIN: usize = 8;
 
-/// Where a block belongs. It is part of the checksum, so a block that lands elsewhere does not pass.
+/// Where a block belongs. It is part of the checksum or the nonce, so a block that lands elsewhere does not pass.
 #[derive(Clone, Copy)]
-pub struct Address {
+pub struct Address<'a> {
     pub table: u64,
     pub offset: u32,
+    /// The table's own, unless the table is plain.
+    pub cipher: Option<&'a Cipher>,
 }
 
-impl Address {
+impl Address<'_> {
     fn checksum(self, checked: &[&[u8]]) -> [u8; CHECKSUM_BYTES] {
         let mut sum = crc32fast::Hasher::new_with_initial((self.table as u32).rotate_left(24) ^ self.offset);
         checked.iter().for_each(|part| sum.update(part));
@@ -32,35 +36,71 @@ impl Address {
     }
 }
 
-/// A block's header, and its contents as they are stored.
-pub fn pack(contents: &[u8], address: Address, may_compress: bool) -> ([[u8; 4]; 3], Cow<'_, [u8]>) {
+/// Gives `write` a block in parts, and returns whether it was compressed. It may encrypt `contents` where they lie.
+pub fn pack(
+    contents: &mut [u8],
+    address: Address,
+    may_compress: bool,
+    write: impl FnMut(&[u8]) -> io::Result<()>,
+) -> io::Result<bool> {
     let packed = may_compress.then(|| lz4_flex::block::compress(contents));
-    let packed = packed.filter(|packed| packed.len() < contents.len() - contents.len() / SAVED_PART_MIN);
-    let (stored, unpacked_bytes) =
-        packed.map_or((Cow::Borrowed(contents), 0), |it| (it.into(), contents.len()));
+    let mut packed = packed.filter(|packed| packed.len() < contents.len() - contents.len() / SAVED_PART_MIN);
+    let unpacked_bytes = packed.as_ref().map_or(0, |_| contents.len());
+    let stored = packed.as_deref_mut().unwrap_or(contents);
     let lengths = [stored.len(), unpacked_bytes].map(|length| (length as u32).to_le_bytes());
-    ([address.checksum(&[lengths.as_flattened(), &stored]), lengths[0], lengths[1]], stored)
+    let lengths = lengths.as_flattened();
+    let check: &[u8] = match address.cipher {
+        Some(cipher) => &cipher.encrypt(address.offset.into(), lengths, stored),
+        None => &address.checksum(&[lengths, stored]),
+    };
+    [check, lengths, stored].into_iter().try_for_each(write).map(|()| unpacked_bytes > 0)
 }
 
-/// Verifies the block at `start` of `bytes`. Returns its contents, and the bytes that it took.
-pub fn unpack(bytes: &ByteView, start: usize, address: Address) -> io::Result<(ByteView, usize)> {
+/// Verifies the block with which `bytes` begin. Returns its contents, and the bytes that it took. It decrypts in
+/// place unless something else shares their memory.
+pub fn unpack(bytes: ByteView, address: Address) -> io::Result<(ByteView, usize)> {
     let broken = || damaged(format!("the block at {} fails its checksum", address.offset));
-    let header = bytes.get(start..start + HEADER_BYTES).ok_or_else(broken)?;
-    let [_, length, unpacked_bytes] =
-        [0, 1, 2].map(|at| u32::from_le_bytes(header.as_chunks().0[at]) as usize);
-    let end = start + HEADER_BYTES + length;
-    if address.checksum(&[bytes.get(start + CHECKSUM_BYTES..end).ok_or_else(broken)?])
-        != header[..CHECKSUM_BYTES]
-    {
-        return Err(broken());
-    }
-    let stored = bytes.slice(start + HEADER_BYTES..end);
+    let check_bytes = if address.cipher.is_some() { TAG_BYTES } else { CHECKSUM_BYTES };
+    let start = check_bytes + LENGTHS_BYTES;
+    let lengths = bytes.get(check_bytes..start).ok_or_else(broken)?;
+    let [length, unpacked_bytes] = [0, 1].map(|at| u32::from_le_bytes(lengths.as_chunks().0[at]) as usize);
+    let end = Some(start + length).filter(|&end| end <= bytes.len()).ok_or_else(broken)?;
+    let block = match address.cipher {
+        Some(cipher) => {
+            let mut block = if bytes.ref_count() == 1 { bytes } else { ByteView::new(&bytes[..end]) };
+            let mut whole = block.get_mut().expect("nothing shares it");
+            let (tag, rest) = whole[..end].split_first_chunk_mut().expect("it has a header");
+            let (lengths, stored) = rest.split_at_mut(LENGTHS_BYTES);
+            let is_sound = cipher.decrypt(address.offset.into(), lengths, *tag, stored);
+            drop(whole);
+            is_sound.then_some(block)
+        }
+        None => (address.checksum(&[&bytes[check_bytes..end]]) == bytes[..check_bytes]).then_some(bytes),
+    };
+    let stored = block.ok_or_else(broken)?.slice(start..end);
     if unpacked_bytes == 0 {
-        return Ok((stored, end - start));
+        return Ok((stored, end));
     }
     let mut unpacked = ByteView::builder(unpacked_bytes);
     lz4_flex::block::decompress_into(&stored, &mut unpacked).map_err(|_| broken())?;
-    Ok((unpacked.freeze(), end - start))
+    Ok((unpacked.freeze(), end))
+}
+
+/// The contents of the blocks that can still be decrypted in a table's file, wherever it is damaged. A file that
+/// does not end in the keying of one of these keys is given as it is.
+pub fn sound_blocks(keys: &DiskKeys, file: Vec<u8>) -> Vec<u8> {
+    let Some(Ok(cipher)) = file.last_chunk().map(|it| Cipher::new(Keying::from_bytes(it), keys)) else {
+        return file;
+    };
+    let (file, mut at, mut contents) = (ByteView::from(file), 0, Vec::new());
+    while at < file.len() {
+        let found = unpack(file.slice(at..), Address { table: 0, offset: at as u32, cipher: Some(&cipher) });
+        at += found.map_or(1, |(block, taken)| {
+            contents.extend_from_slice(&block);
+            taken
+        });
+    }
+    contents
 }
 
 pub fn shared_bytes(one: &[u8], other: &[u8]) -> usize {

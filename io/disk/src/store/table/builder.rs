@@ -10,6 +10,7 @@ use super::block;
 use super::index::{Index, Section};
 use super::output::Output;
 use super::{Entry, Facts, Format, Reader, Table, Tables, file_name, filter};
+use crate::encryption::{Cipher, Keying};
 
 /// A read of one row steps through half a block's rows, so a smaller row counts as this large.
 const ROW_BYTES_MIN: usize = 64;
@@ -35,6 +36,7 @@ pub struct Builder<'a> {
     tables: &'a Tables,
     pub facts: Facts,
     output: Output<'a>,
+    cipher: Option<Cipher>,
     last_key: Vec<u8>,
     block: Vec<u8>,
     block_bytes: usize,
@@ -50,12 +52,15 @@ pub struct Builder<'a> {
 
 impl<'a> Builder<'a> {
     pub(super) fn new(tables: &'a Tables, id: u64, space: Space, is_copied: bool) -> io::Result<Self> {
-        let (first, last, format) = (Bytes::new(), Bytes::new(), Format::Current { sections_at: 0 });
+        let keying = Keying::fresh(&tables.folder.disk.keys);
+        let (first, last, format) = (Bytes::new(), Bytes::new(), Format::new(0, keying));
+        let cipher = Cipher::of(keying, &tables.folder.disk.keys)?;
         let file = tables.folder.create(&file_name(id))?;
         Ok(Self {
             tables,
             facts: Facts { id, space, first, last, bytes: 0, file_bytes: 0, rows: 0, deletes: 0, format },
             output: Output::new(&tables.folder, id, file, !is_copied && !tables.caches.warmth.is_cold()),
+            cipher,
             last_key: Vec::new(),
             block: Vec::new(),
             block_bytes: tables.block_bytes(),
@@ -108,7 +113,8 @@ impl<'a> Builder<'a> {
     }
 
     fn end_block(&mut self) -> io::Result<()> {
-        let is_compressed = self.output.add(&self.block, self.blocks_untried == 0)?;
+        let is_compressed =
+            self.output.add(&mut self.block, self.cipher.as_ref(), self.blocks_untried == 0)?;
         self.blocks_untried =
             if is_compressed { 0 } else { self.blocks_untried.checked_sub(1).unwrap_or(BLOCKS_UNTRIED) };
         self.block.clear();
@@ -135,21 +141,22 @@ impl<'a> Builder<'a> {
         if !self.blocks.is_empty() {
             self.end_section();
         }
-        let Self { mut output, mut facts, .. } = self;
+        let Self { mut output, mut facts, cipher, .. } = self;
         let write = |Ended { start, rows_end, index, filter }| {
-            let mut add = |contents: Vec<u8>| {
+            let mut add = |mut contents: Vec<u8>| {
                 let at = output.end;
-                output.add(&contents, false).map(|_| at)
+                output.add(&mut contents, cipher.as_ref(), false).map(|_| at)
             };
             let (index_at, filter_at) = (add(index)?, add(filter)?);
             Ok((start, Section { rows_end, index_at, filter_at, filter_end: output.end }))
         };
         let sections = Index::new(&self.sections.into_iter().map(write).collect::<io::Result<Vec<_>>>()?);
-        facts.format = Format::Current { sections_at: output.end };
-        output.add(&codec::encode(&sections), false)?;
+        facts.format = Format::new(output.end, facts.keying());
+        output.add(&mut codec::encode(&sections), cipher.as_ref(), false)?;
+        output.append(&facts.trailer())?;
         facts.file_bytes = output.finish()?.into();
-        self.tables.reading(&facts).file()?;
+        self.tables.reading_as(&facts, None).file()?;
         facts.last = self.last_key.into();
-        Ok(Table { facts, tombstones: self.tombstones, reader: Reader::Current(sections) })
+        Ok(Table { facts, tombstones: self.tombstones, reader: Reader::Current(sections), cipher })
     }
 }

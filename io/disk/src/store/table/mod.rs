@@ -1,11 +1,12 @@
 //! Sorted, immutable files.
 //!
 //! ```text
-//! blocks of rows | each section's index of blocks, and its filter | the index of sections
+//! blocks of rows | each section's index of blocks, and its filter | the index of sections | if encrypted, its keying
 //! ```
 //!
-//! The manifest says where the last begins, and it stays in memory. So finding a row takes two searches and a
-//! filter in memory, and one read of a block.
+//! The manifest says where the index of sections begins, and it stays in memory. So finding a row takes two searches and a
+//! filter in memory, and one read of a block. The manifest has the keying too, and the file has it only so that it
+//! can still be read once it has been set aside.
 
 mod block;
 mod builder;
@@ -30,8 +31,10 @@ use serde::{Deserialize, Serialize};
 
 use super::merge::Source;
 use super::sample::Sample;
+use crate::encryption::{Cipher, Keying};
 use crate::file_system::Access;
 use crate::folder::{Folder, damaged, is_damage};
+pub use block::sound_blocks;
 pub use builder::Builder;
 use index::{Index, Section};
 use reading::Reading;
@@ -92,12 +95,28 @@ pub struct Facts {
 #[derive(Clone, Copy, Serialize, Deserialize)]
 enum Format {
     Released(released::Checks),
-    Current { sections_at: u32 },
+    Plain { sections_at: u32 },
+    Encrypted { sections_at: u32, keying: Keying },
+}
+
+impl Format {
+    fn new(sections_at: u32, keying: Option<Keying>) -> Self {
+        keying.map_or(Self::Plain { sections_at }, |keying| Self::Encrypted { sections_at, keying })
+    }
 }
 
 impl Facts {
     pub fn is_outdated(&self) -> bool {
         matches!(self.format, Format::Released(_))
+    }
+
+    fn keying(&self) -> Option<Keying> {
+        if let Format::Encrypted { keying, .. } = self.format { Some(keying) } else { None }
+    }
+
+    /// What follows its last block.
+    fn trailer(&self) -> Vec<u8> {
+        self.keying().map_or(Vec::new(), |keying| keying.to_bytes().into())
     }
 }
 
@@ -106,6 +125,7 @@ pub struct Table {
     /// Empty unless this process wrote the table.
     pub tombstones: Sample,
     reader: Reader,
+    cipher: Option<Cipher>,
 }
 
 enum Reader {
@@ -228,12 +248,25 @@ impl Tables {
         self.stored_bytes.load(Ordering::Relaxed) > COMPRESSED_FROM_CACHES * self.caches.bytes()
     }
 
-    fn reading(&self, facts: &Facts) -> Reading<'_> {
-        Reading { tables: self, id: facts.id }
+    /// Whether a table is plain although there is a key, or is under an older one.
+    pub fn needs_converting(&self, facts: &Facts) -> bool {
+        facts.keying().map(|keying| keying.key) != self.folder.disk.keys.newest_id()
+    }
+
+    fn cipher(&self, facts: &Facts) -> io::Result<Option<Cipher>> {
+        Cipher::of(facts.keying(), &self.folder.disk.keys)
+    }
+
+    fn reading<'a>(&'a self, table: &'a Table) -> Reading<'a> {
+        self.reading_as(&table.facts, table.cipher.as_ref())
+    }
+
+    fn reading_as<'a>(&'a self, facts: &Facts, cipher: Option<&'a Cipher>) -> Reading<'a> {
+        Reading { tables: self, id: facts.id, cipher }
     }
 
     pub fn open(&self, facts: &Facts) -> io::Result<Table> {
-        let name = file_name(facts.id);
+        let (name, cipher) = (file_name(facts.id), self.cipher(facts)?);
         let open = || match facts.format {
             _ if self.folder.metadata(&name)?.bytes != facts.file_bytes => {
                 Err(damaged("its length has changed"))
@@ -242,12 +275,13 @@ impl Tables {
                 released::Table::open(self.folder.path(&name), facts, checks, &self.released)
                     .map(Reader::Released)
             }
-            Format::Current { sections_at } => {
-                self.reading(facts).index(sections_at..facts.file_bytes as u32).map(Reader::Current)
-            }
+            Format::Plain { sections_at } | Format::Encrypted { sections_at, .. } => self
+                .reading_as(facts, cipher.as_ref())
+                .index(sections_at..facts.file_bytes as u32)
+                .map(Reader::Current),
         };
         let reader = open().map_err(|error| self.suspect(facts.id, error))?;
-        Ok(Table { facts: facts.clone(), tombstones: Sample::default(), reader })
+        Ok(Table { facts: facts.clone(), tombstones: Sample::default(), reader, cipher })
     }
 
     /// Nothing may be reading the table.
@@ -298,7 +332,7 @@ impl Tables {
     ) -> io::Result<Option<Option<ByteView>>> {
         let found = match &table.reader {
             Reader::Current(sections) => {
-                self.reading(&table.facts).get(sections, probe.key, use_filter.then_some(probe.filter_hash))
+                self.reading(table).get(sections, probe.key, use_filter.then_some(probe.filter_hash))
             }
             Reader::Released(_) if !self.may_wait => Err(ErrorKind::WouldBlock.into()),
             Reader::Released(file) => file.get(table.facts.space, probe.key),
@@ -309,7 +343,7 @@ impl Tables {
     /// The span must not be empty.
     pub fn scan<'a>(&'a self, table: &'a Table, span: Span, reverse: bool) -> Source<'a> {
         let entries = match &table.reader {
-            Reader::Current(sections) => self.reading(&table.facts).scan(sections, span, reverse),
+            Reader::Current(sections) => self.reading(table).scan(sections, span, reverse),
             Reader::Released(_) if !self.may_wait => Box::new(iter::once(Err(ErrorKind::WouldBlock.into()))),
             Reader::Released(file) => file.scan(&table.facts, &span, reverse),
         };
@@ -322,7 +356,7 @@ impl Tables {
         let rows_end = sections.places[sections.places.len() - 1].rows_end;
         let offset = |key: &[u8]| match *key > *table.facts.last {
             true => Ok(rows_end),
-            false => self.reading(&table.facts).locate(sections, key).map(|block| block.start),
+            false => self.reading(table).locate(sections, key).map(|block| block.start),
         };
         let bytes = offset(end).and_then(|end| Ok(end - offset(start)?));
         Ok(f64::from(bytes.map_err(|error| self.suspect(table.facts.id, error))?) / f64::from(rows_end))
@@ -335,7 +369,7 @@ impl Tables {
         // A large row has a block to itself. Whoever reads the row meets any error again.
         let row_bytes =
             |block: usize| if block > 2 * self.block_bytes() { block } else { block.min(mean_bytes) };
-        let block = self.reading(&table.facts).block_bytes(sections, probe.key, probe.filter_hash);
+        let block = self.reading(table).block_bytes(sections, probe.key, probe.filter_hash);
         block.map_or(Some(mean_bytes), |block| block.map(row_bytes))
     }
 
@@ -343,7 +377,7 @@ impl Tables {
     pub fn key_at(&self, table: &Table, part: f64) -> io::Result<Option<Bytes>> {
         let Reader::Current(sections) = &table.reader else { return Ok(None) };
         let offset = part * f64::from(sections.places[sections.places.len() - 1].rows_end - 1);
-        let rows = self.reading(&table.facts).rows_at(sections, offset as u32);
+        let rows = self.reading(table).rows_at(sections, offset as u32);
         let rows = rows.map_err(|error| self.suspect(table.facts.id, error))?;
         Ok(rows.get((offset.fract() * rows.len() as f64) as usize).map(|row| row.key.clone()))
     }
@@ -352,17 +386,17 @@ impl Tables {
     pub fn scan_blocks(&self, facts: &Facts) -> Source<'_> {
         let id = facts.id;
         let entries = match facts.format {
-            Format::Current { .. } => self.reading(facts).scan_blocks(facts),
             Format::Released(checks) => released::scan_blocks(&self.folder.path(&file_name(id)), checks),
+            Format::Plain { .. } | Format::Encrypted { .. } => reading::scan_blocks(self, facts.clone()),
         };
         Box::new(entries.map(move |entry| entry.map_err(|error| read_error(id, error))))
     }
 
     /// Reads a whole file, and fails if any byte of it has changed.
     pub fn verify(&self, facts: &Facts) -> io::Result<()> {
-        self.open(facts)?;
+        let table = self.open(facts)?;
         let verified = match facts.format {
-            Format::Current { .. } => self.reading(facts).verify(),
+            Format::Plain { .. } | Format::Encrypted { .. } => self.reading(&table).verify(&facts.trailer()),
             Format::Released(checks) => released::verify(&self.folder.path(&file_name(facts.id)), checks),
         };
         verified.map_err(|error| read_error(facts.id, error))

@@ -4,6 +4,7 @@ use std::io;
 use std::sync::atomic::Ordering;
 
 use super::block::{self, Address};
+use crate::encryption::Cipher;
 use crate::file_system::{DIRECT_ALIGNMENT, File, Hint};
 use crate::folder::Folder;
 use crate::limits::*;
@@ -31,16 +32,19 @@ impl<'a> Output<'a> {
         Self { folder, table, file, fills_page_cache, buffer, start, end: 0 }
     }
 
-    /// Returns whether it was compressed.
-    pub fn add(&mut self, contents: &[u8], may_compress: bool) -> io::Result<bool> {
-        let (header, stored) =
-            block::pack(contents, Address { table: self.table, offset: self.end }, may_compress);
-        self.append(header.as_flattened())?;
-        self.append(&stored).map(|()| stored.len() < contents.len())
+    /// Returns whether it was compressed. It spoils `contents`.
+    pub fn add(
+        &mut self,
+        contents: &mut [u8],
+        cipher: Option<&Cipher>,
+        may_compress: bool,
+    ) -> io::Result<bool> {
+        let address = Address { table: self.table, offset: self.end, cipher };
+        block::pack(contents, address, may_compress, |part| self.append(part))
     }
 
     /// Whole, aligned pieces let the kernel use large pages, which saves a third of its time.
-    fn append(&mut self, mut bytes: &[u8]) -> io::Result<()> {
+    pub fn append(&mut self, mut bytes: &[u8]) -> io::Result<()> {
         self.end += bytes.len() as u32;
         while let Some((last, rest)) = bytes.split_at_checked(self.start + DISK_BYTES - self.buffer.len()) {
             self.buffer.extend_from_slice(last);

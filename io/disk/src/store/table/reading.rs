@@ -17,6 +17,7 @@ use super::block::{Address, Cursor, unpack};
 use super::index::{Index, Section};
 use super::warmth::Warmth;
 use super::{Entry, Facts, Tables, file_name, filter};
+use crate::encryption::Cipher;
 use crate::faults;
 use crate::file_system::{Access, Caching, File, Hint};
 use crate::folder::damaged;
@@ -113,6 +114,7 @@ impl Caches {
 pub struct Reading<'a> {
     pub tables: &'a Tables,
     pub id: u64,
+    pub cipher: Option<&'a Cipher>,
 }
 
 impl<'a> Reading<'a> {
@@ -149,9 +151,12 @@ impl<'a> Reading<'a> {
         Ok(bytes.freeze())
     }
 
+    fn unpack(self, bytes: ByteView, offset: u32) -> io::Result<(ByteView, usize)> {
+        unpack(bytes, Address { table: self.id, offset, cipher: self.cipher })
+    }
+
     fn block(self, range: Range<u32>) -> io::Result<ByteView> {
-        let address = Address { table: self.id, offset: range.start };
-        Ok(unpack(&self.read(range)?, 0, address)?.0)
+        Ok(self.unpack(self.read(range.clone())?, range.start)?.0)
     }
 
     pub fn index<Place: DeserializeOwned>(self, range: Range<u32>) -> io::Result<Index<Place>> {
@@ -239,24 +244,6 @@ impl<'a> Reading<'a> {
         rows_of(move || scan.next_block())
     }
 
-    /// Reads from the start of the file, as far as it can, and relies on no index.
-    pub fn scan_blocks(self, facts: &Facts) -> Source<'a> {
-        let (mut rows_left, mut at, mut file) = (facts.rows, 0, None);
-        rows_of(move || {
-            if rows_left == 0 {
-                return Ok(None);
-            }
-            let file = match &file {
-                Some(file) => file,
-                None => file.insert(self.whole_file()?),
-            };
-            let (contents, bytes) = unpack(file, at, Address { table: self.id, offset: at as u32 })?;
-            let rows = decode(contents, &Span::default())?;
-            (at, rows_left) = (at + bytes, rows_left.saturating_sub(rows.len() as u64));
-            Ok(Some(rows))
-        })
-    }
-
     fn whole_file(self) -> io::Result<ByteView> {
         faults::before_read(|name| self.tables.folder.path(name), self.id, 0)?;
         let file = self.tables.folder.open_file(&file_name(self.id), Access::Read)?;
@@ -265,14 +252,33 @@ impl<'a> Reading<'a> {
         Ok(bytes.freeze())
     }
 
-    /// Every byte of a file belongs to a block.
-    pub fn verify(self) -> io::Result<()> {
+    /// Every byte of a file belongs to a block, or to its trailer.
+    pub fn verify(self, trailer: &[u8]) -> io::Result<()> {
         let (file, mut at) = (self.whole_file()?, 0);
-        while at < file.len() {
-            at += unpack(&file, at, Address { table: self.id, offset: at as u32 })?.1;
+        while at + trailer.len() < file.len() {
+            at += self.unpack(file.slice(at..), at as u32)?.1;
         }
-        Ok(())
+        if file[at..] == *trailer { Ok(()) } else { Err(damaged("its end has changed")) }
     }
+}
+
+/// Reads from the start of a file, as far as it can, and relies on no index.
+pub fn scan_blocks(tables: &Tables, facts: Facts) -> Source<'_> {
+    let (mut rows_left, mut at, mut opened) = (facts.rows, 0, None);
+    rows_of(move || {
+        if rows_left == 0 {
+            return Ok(None);
+        }
+        let (file, cipher) = match &opened {
+            Some(opened) => opened,
+            None => opened.insert((tables.reading_as(&facts, None).whole_file()?, tables.cipher(&facts)?)),
+        };
+        let (contents, bytes) =
+            tables.reading_as(&facts, cipher.as_ref()).unpack(file.slice(at..), at as u32)?;
+        let rows = decode(contents, &Span::default())?;
+        (at, rows_left) = (at + bytes, rows_left.saturating_sub(rows.len() as u64));
+        Ok(Some(rows))
+    })
 }
 
 /// Where one of a section's blocks lies.
@@ -325,7 +331,7 @@ struct Scan<'a> {
 
 impl Scan<'_> {
     fn next_contents(&mut self) -> io::Result<Option<ByteView>> {
-        let Reading { tables, id } = self.reading;
+        let Reading { tables, id, .. } = self.reading;
         let mut is_alone = false;
         if self.unread.is_empty() && (self.edges.len() > 1 || self.begin_section()?) {
             let offset = self.edges[self.edges.len() - 1].min(self.edges[self.edges.len() - 2]);
@@ -339,7 +345,7 @@ impl Scan<'_> {
             is_alone = self.unread.len() == 1;
         }
         let Some((offset, block)) = self.unread.pop() else { return Ok(None) };
-        let (contents, _) = unpack(&block, 0, Address { table: id, offset })?;
+        let (contents, _) = self.reading.unpack(block, offset)?;
         // One of several would keep the others alive, and belongs to a long listing.
         if is_alone && tables.fills_cache {
             tables.caches.rows.insert((id, offset), Cached::Plain(contents.clone()));
