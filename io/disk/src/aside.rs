@@ -1,11 +1,13 @@
 //! `DIR/damaged`: the files that failed a checksum, kept for the operator.
 //!
 //! A name ends in `.key-ID` if the file holds nothing that is plain or under another key. A conversion wraps each other
-//! file, as it stands, in an [envelope](Envelope) under the newest key, and adds `.wrapped` before that ending.
+//! file, as it stands, in an [envelope](Envelope) under the newest key, and adds `.wrapped` before that ending. The
+//! older keys go in with it, so that it can be read after operators have removed those.
 
 use std::io;
 
-use countersign_types::encryption::{DiskKeyId, DiskKeys};
+use countersign_types::codec;
+use countersign_types::encryption::{DiskKey, DiskKeyId, DiskKeys};
 
 use crate::encryption::envelope::Envelope;
 use crate::encryption::marks;
@@ -50,6 +52,12 @@ fn unwrapped_name(name: &str) -> Option<&str> {
     key_of(name).and(name.rsplit_once('.')?.0.strip_suffix(WRAPPED))
 }
 
+/// What is in the envelope: the secrets of the keys that the file may be under, and then the file.
+fn wrapping(keys: &DiskKeys, file: &[u8]) -> Vec<u8> {
+    let secrets: Vec<_> = keys.keys.iter().map(DiskKey::secret).collect();
+    [&codec::encode(&secrets), file].concat()
+}
+
 /// Returns whether it came to the end. The folder must no longer need anything that it has set aside.
 pub fn convert(folder: &Folder, stop: &Stop) -> io::Result<bool> {
     let Disk { fs, dir, keys, .. } = &folder.disk;
@@ -65,9 +73,9 @@ pub fn convert(folder: &Folder, stop: &Stop) -> io::Result<bool> {
         Reserve::new(&folder.disk).check_room_to_convert(bytes.len() as u64)?;
         // A wrapping that cannot be opened is itself wrapped, so that nothing is lost.
         let opened = |inner| Some((inner, Envelope::in_file(&bytes).open(keys, &[]).ok()??));
-        let unwrapped = unwrapped_name(&name).and_then(opened);
-        let (inner, contents) = unwrapped.as_ref().map_or((&name[..], &bytes), |(inner, it)| (inner, it));
-        folder.write_envelope(&draft, &Envelope::new(keys, &[], contents))?;
+        let (inner, contents) =
+            unwrapped_name(&name).and_then(opened).unwrap_or_else(|| (&name, wrapping(keys, &bytes)));
+        folder.write_envelope(&draft, &Envelope::new(keys, &[], &contents))?;
         fs.rename(&draft, &aside.join(format!("{inner}{WRAPPED}.{}", marks::name(newest))))?;
         fs.sync_directory(&aside)?;
         if_found(fs.remove(&aside.join(&name)))?;
@@ -81,7 +89,10 @@ pub fn read_set_aside(keys: &DiskKeys, name: &str, bytes: Vec<u8>) -> io::Result
     key_of(name).map(|key| keys.find(key)).transpose().map_err(io::Error::other)?;
     let opened = || Envelope::in_file(&bytes).open(keys, &[]);
     if let Some(inner) = unwrapped_name(name) {
-        return read_set_aside(keys, inner, opened()?.ok_or_else(|| damaged("its wrapping is damaged too"))?);
+        let contents = opened()?.ok_or_else(|| damaged("its wrapping is damaged too"))?;
+        let (secrets, file): (Vec<_>, _) = postcard::take_from_bytes(&contents).map_err(io::Error::other)?;
+        let keys = secrets.into_iter().map(DiskKey::new).chain(keys.keys.clone()).collect();
+        return read_set_aside(&DiskKeys { keys, source: "its wrapping".into() }, inner, file.into());
     }
     if let Some((segment, _)) = name.trim_start_matches("wal-").split_once(".log") {
         return wal::sound_records(keys, &format!("{segment}.log"), bytes);

@@ -4,8 +4,6 @@ use std::collections::BTreeSet;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
-use std::thread;
-use std::time::Instant;
 
 use countersign_types::disk::DiskError;
 use countersign_types::encryption::DiskKeys;
@@ -14,7 +12,7 @@ use crate::encryption::marks;
 use crate::file_system::{Access, File, FileSystem, RealFileSystem};
 use crate::folder::disk_error;
 use crate::limits::*;
-use crate::worker::lock;
+use crate::threads::{self, lock};
 
 /// A data directory, the file system that it is on, and its keys. A path alone stands for one on the real file system
 /// that has no keys.
@@ -62,12 +60,12 @@ impl Disk {
     /// Makes a directory if it is missing, and keeps other processes out of it while the handle lives.
     pub(crate) fn lock(&self, path: &Path) -> io::Result<File> {
         self.fs.create_dir(path)?;
-        let (mut handle, deadline) = (self.fs.open(path, Access::Directory)?, Instant::now() + LOCK_WAIT);
+        let (mut handle, deadline) = (self.fs.open(path, Access::Directory)?, threads::now() + LOCK_WAIT);
         while !handle.try_lock()? {
-            if Instant::now() >= deadline {
+            if threads::now() >= deadline {
                 return Err(io::Error::other("in use by another process; stop it, or use another directory"));
             }
-            thread::sleep(LOCK_WAIT / 100);
+            threads::sleep(LOCK_WAIT / 100);
         }
         Ok(handle)
     }

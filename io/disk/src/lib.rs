@@ -1,5 +1,5 @@
 //! The write-ahead log, the ordered store and small files: the storage traits of
-//! [`countersign_types::disk`] on a [file system](file_system).
+//! [`countersign_types::disk`] on a [file system](countersign_types::file_system).
 //!
 //! ```text
 //! DIR/wal/      a node's log                        open_node
@@ -18,15 +18,17 @@ mod data_dir;
 mod disk;
 mod encryption;
 mod faults;
-pub mod file_system;
+mod file_system;
 mod files;
 mod folder;
 mod limits;
 mod page;
+mod queue;
 mod reserve;
 mod store;
 #[cfg(test)]
 mod tests;
+mod threads;
 mod wal;
 mod worker;
 
@@ -42,6 +44,7 @@ pub use encryption::marks::{KeysInUse, keys_in_use};
 pub use files::DirFiles;
 pub use page::FilePage;
 pub use store::DirStore;
+pub use threads::use_scheduler;
 pub use wal::DirWal;
 
 /// Called from a background thread when a sync or a checkpoint has finished or failed.

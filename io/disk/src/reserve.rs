@@ -13,10 +13,10 @@ use std::io::{self, ErrorKind};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::thread;
 
 use crate::file_system::{Access, Capacity, FileSystem};
 use crate::limits::*;
+use crate::threads;
 use crate::worker::Stop;
 use crate::{Disk, faults};
 
@@ -185,7 +185,7 @@ impl Reserve {
                         if !std::mem::replace(&mut waiting, true) {
                             tracing::error!(dir = %self.disk.dir.display(), "the disk is full; waiting for space");
                         }
-                        thread::sleep(RETRY_PAUSE);
+                        threads::sleep(RETRY_PAUSE);
                     }
                 }
                 result => break result,

@@ -4,11 +4,15 @@
 //! [`files`](MemoryDisk::files) to the process under test. Work that a real disk does in the background
 //! stays pending until the test completes it. To restart the process, drop it, call
 //! [`crash`](MemoryDisk::crash), and hand out the three parts again.
+//!
+//! That takes the place of the real log and store. [`Sectors`] and [`Turns`] go beneath those instead.
 
 mod files;
 mod folder;
 mod page;
+mod sectors;
 mod store;
+mod turns;
 mod wal;
 
 use std::collections::BTreeMap;
@@ -22,7 +26,9 @@ use rand_xoshiro::Xoshiro256PlusPlus;
 
 pub use files::MemoryFiles;
 pub use page::MemoryPage;
+pub use sectors::{Conditions, Crash, Sectors};
 pub use store::{MemoryStore, Work};
+pub use turns::Turns;
 pub use wal::MemoryWal;
 
 /// A handle to one process's disk. Clones share it.

@@ -7,13 +7,13 @@
 
 use std::io;
 use std::sync::Arc;
-use std::thread;
 use std::time::Duration;
 
 use super::marks;
 use crate::aside;
 use crate::folder::Folder;
 use crate::limits::*;
+use crate::threads;
 use crate::worker::{Stop, Worker};
 
 /// `advance` returns whether every file in the folder is now under the newest key. There is no thread without a key.
@@ -36,7 +36,7 @@ pub fn spawn(
                         Duration::from_millis(CONVERSION_BACKOFF.wait_ms(failures))
                     }
                 };
-                thread::park_timeout(pause);
+                threads::park_timeout(pause);
             }
         })
     };

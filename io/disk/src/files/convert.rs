@@ -3,9 +3,8 @@
 //! Each is copied to a draft, and the owner waits only while the draft takes its place. A list has two files, so
 //! renaming the draft of its records commits it: the next opening then puts the draft of its index in place too.
 
+use std::io;
 use std::sync::MutexGuard;
-use std::time::Instant;
-use std::{io, thread};
 
 use countersign_types::encryption::DiskKeyId;
 
@@ -15,7 +14,8 @@ use crate::encryption::envelope::{Envelope, FILE_KEY_AT, is_under};
 use crate::file_system::{Access, if_found};
 use crate::folder::{DRAFT, Folder};
 use crate::limits::*;
-use crate::worker::{Stop, lock};
+use crate::threads::{self, lock};
+use crate::worker::Stop;
 
 const CONVERTED: &str = "converted";
 const NEW_RECORDS: &str = "new-records";
@@ -64,12 +64,12 @@ impl Shared {
 
     /// The owner holds this while it waits for space, which a draft may be taking. So the draft gives way.
     fn pause_owner(&self) -> Option<MutexGuard<'_, Lists>> {
-        let deadline = Instant::now() + DRAFT_WAITS;
+        let deadline = threads::now() + DRAFT_WAITS;
         loop {
             match self.lists.try_lock() {
                 Ok(lists) => return Some(lists),
-                Err(_) if Instant::now() >= deadline => return None,
-                Err(_) => thread::sleep(DRAFT_WAITS / 1000),
+                Err(_) if threads::now() >= deadline => return None,
+                Err(_) => threads::sleep(DRAFT_WAITS / 1000),
             }
         }
     }

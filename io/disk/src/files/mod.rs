@@ -4,8 +4,8 @@ mod convert;
 mod list;
 
 use std::collections::BTreeMap;
+use std::io;
 use std::sync::{Arc, Mutex, OnceLock};
-use std::{io, thread};
 
 use countersign_types::Bytes;
 use countersign_types::disk::{DiskError, Files};
@@ -16,7 +16,8 @@ use crate::encryption::conversion;
 use crate::folder::Folder;
 use crate::limits::*;
 use crate::reserve::{Reserve, is_full};
-use crate::worker::{Stop, Worker, lock};
+use crate::threads::{self, lock};
+use crate::worker::{Stop, Worker};
 use list::{INDEX, List, RECORDS};
 
 pub const FOLDER: &str = "files";
@@ -101,7 +102,7 @@ impl Shared {
             if stopping {
                 return;
             }
-            thread::park();
+            threads::park();
         }
     }
 

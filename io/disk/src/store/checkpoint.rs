@@ -2,7 +2,6 @@
 
 use std::io;
 use std::sync::atomic::Ordering;
-use std::thread::{self, Thread};
 
 use countersign_types::Span;
 use countersign_types::disk::Space;
@@ -15,7 +14,8 @@ use super::run::{Run, RunWriter};
 use super::shared::{Frozen, Retired, Shared};
 use super::trim;
 use crate::limits::*;
-use crate::worker::{Stop, lock};
+use crate::threads::{self, Thread, lock};
+use crate::worker::Stop;
 
 pub fn run(shared: &Shared, compactor: &Thread, stop: &Stop) -> io::Result<()> {
     let retired_buffers = Retired::default();
@@ -27,7 +27,7 @@ pub fn run(shared: &Shared, compactor: &Thread, stop: &Stop) -> io::Result<()> {
 
         // On a full disk it is compaction that waits, for the deletes in a checkpoint.
         if frozen.is_some() && shared.owed_steps.load(Ordering::Relaxed) > 0 && !shared.reserve.is_low() {
-            thread::sleep(OWED_POLL);
+            threads::sleep(OWED_POLL);
             continue;
         }
         if let Some(frozen) = frozen {
@@ -46,7 +46,7 @@ pub fn run(shared: &Shared, compactor: &Thread, stop: &Stop) -> io::Result<()> {
         }
         drop(retired_buffers.take_unshared());
         shared.delete_retired_tables();
-        thread::park_timeout(WATCH_EVERY);
+        threads::park_timeout(WATCH_EVERY);
     }
     Ok(())
 }

@@ -4,10 +4,10 @@
 //! its runs into the oldest of them, and commits. So a merge of any size needs little spare disk, loses
 //! little to a crash, and gives way between steps to merges of newer, smaller runs.
 
+use std::io;
 use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
-use std::{io, thread};
 
 use countersign_types::disk::Space;
 use countersign_types::{Bytes, Span};
@@ -25,6 +25,7 @@ use super::table::Tables;
 use super::trim::{mend, trim};
 use crate::limits::*;
 use crate::reserve::is_full;
+use crate::threads;
 use crate::worker::Stop;
 
 struct Merge {
@@ -43,7 +44,7 @@ pub fn run(shared: &Shared, stop: &Stop) -> io::Result<()> {
         space,
         merges: Vec::new(),
         seen_runs: 0,
-        merged_all_at: Instant::now(),
+        merged_all_at: threads::now(),
         sampled: None,
     });
     while !stop.is_raised() {
@@ -54,7 +55,7 @@ pub fn run(shared: &Shared, stop: &Stop) -> io::Result<()> {
                 // A merge may stop at any step. The next plan takes in newer deletes, and may fit.
                 Err(error) if is_full(&error) => {
                     work.merges.clear();
-                    thread::sleep(RETRY_PAUSE);
+                    threads::sleep(RETRY_PAUSE);
                     idle = false;
                 }
                 Err(error) => return Err(error),
@@ -63,7 +64,7 @@ pub fn run(shared: &Shared, stop: &Stop) -> io::Result<()> {
         let pay = |owed: usize| Some(if idle { 0 } else { owed.saturating_sub(1) });
         _ = shared.owed_steps.fetch_update(Relaxed, Relaxed, pay);
         if idle {
-            thread::park_timeout(LOOSE_FOR / 4);
+            threads::park_timeout(LOOSE_FOR / 4);
         }
     }
     Ok(())
@@ -115,10 +116,10 @@ impl Work {
         let free = self.merges.last().map_or(0, |merge| merge.runs.end);
         let (bytes, floor_bytes) = (runs.iter().map(Run::bytes).collect::<Vec<_>>(), shared.floor_bytes());
         let may_merge_all = self.merges.first().is_none_or(|merge| merge.runs.start > 0);
-        let is_stale = |it: &Sampled| it.run_bytes != bytes && it.at.elapsed() >= SAMPLE_EVERY;
+        let is_stale = |it: &Sampled| it.run_bytes != bytes && threads::since(it.at) >= SAMPLE_EVERY;
         if may_merge_all && bytes[0] >= floor_bytes && self.sampled.as_ref().is_none_or(is_stale) {
             let hidden_bytes = hidden_bytes(uncached, oldest, newer)?;
-            self.sampled = Some(Sampled { run_bytes: bytes.clone(), at: Instant::now(), hidden_bytes });
+            self.sampled = Some(Sampled { run_bytes: bytes.clone(), at: threads::now(), hidden_bytes });
         }
         let hidden_bytes = self.sampled.as_ref().map_or(0, |it| it.hidden_bytes);
         let frees_enough = || {
@@ -127,13 +128,18 @@ impl Work {
             let deleted_bytes = deleted_bytes(oldest, newer).max(beyond_bytes);
             // A kept row is written once, so newer ones replace nothing.
             (self.space != Space::Kept || has_deletes(newer))
-                && plan::should_merge_all(&bytes, deleted_bytes, floor_bytes, self.merged_all_at.elapsed())
+                && plan::should_merge_all(
+                    &bytes,
+                    deleted_bytes,
+                    floor_bytes,
+                    threads::since(self.merged_all_at),
+                )
         };
         let is_needed = shared.reserve.is_low() && (has_deletes(newer) || hidden_bytes > 0);
         let first = if may_merge_all && (is_needed || frees_enough()) {
             // It takes over the merges of newer runs, which may stop at any step.
             self.merges.clear();
-            self.merged_all_at = Instant::now();
+            self.merged_all_at = threads::now();
             Some(0)
         } else {
             plan::choose_tier(&bytes, free, floor_bytes)
@@ -146,7 +152,7 @@ impl Work {
         self.merges.extend(first.map(|first| Merge {
             runs: first..runs.len(),
             next: Bytes::new(),
-            began: Instant::now(),
+            began: threads::now(),
             frees_space: (first == 0 && hidden_bytes > 0) || is_replaced(first),
         }));
         if first == Some(0) {
@@ -222,7 +228,7 @@ fn merge_slice(
     let is_overdue = drops_deletes && {
         let runs = &version.spaces[space as usize];
         let bytes: Vec<_> = runs.iter().map(Run::bytes).collect();
-        plan::is_overdue(&bytes, deleted_bytes(&runs[0], &runs[1..]), merge.began.elapsed())
+        plan::is_overdue(&bytes, deleted_bytes(&runs[0], &runs[1..]), threads::since(merge.began))
     };
 
     while let Some((source, key)) = merged.peek() {

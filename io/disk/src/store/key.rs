@@ -4,13 +4,17 @@ use std::hash::{BuildHasher, Hasher};
 use std::sync::LazyLock;
 
 use countersign_types::disk::Space;
-use foldhash::quality::RandomState;
+use foldhash::quality::SeedableRandomState;
+
+use crate::threads;
 
 /// A key has 16 bits of length, and tables of earlier formats add a byte to it.
 pub const KEY_MAX_BYTES: usize = u16::MAX as usize - 1;
 
 /// Its seed is secret, so clients cannot pick keys that crowd one part of a table.
-static HASHER: LazyLock<RandomState> = LazyLock::new(RandomState::default);
+static HASHER: LazyLock<SeedableRandomState> = LazyLock::new(|| {
+    if threads::is_scheduled() { SeedableRandomState::fixed() } else { SeedableRandomState::random() }
+});
 
 #[derive(Clone, Copy)]
 pub struct Key<'a> {

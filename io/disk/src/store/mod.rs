@@ -28,7 +28,6 @@ mod moment;
 mod order;
 pub mod peek;
 mod plan;
-mod queue;
 mod readers;
 mod rest;
 mod run;
@@ -57,7 +56,8 @@ use smallvec::SmallVec;
 use crate::folder::Folder;
 use crate::limits::*;
 use crate::reserve::Reserve;
-use crate::worker::{Stop, Worker, lock};
+use crate::threads::{self, lock};
+use crate::worker::{Stop, Worker};
 use crate::{Disk, Options, Wake};
 use buffer::Buffer;
 use cache::RowCache;
@@ -188,13 +188,13 @@ impl DirStore {
 
     /// Before deletes are in a checkpoint they free no space, and cannot be [cut out](hollow).
     fn should_hurry(&self) -> bool {
-        let has_waited = |time| self.last_checkpoint.is_none_or(|last| last.elapsed() >= time);
+        let has_waited = |time| self.last_checkpoint.is_none_or(|last| threads::since(last) >= time);
         let is_urgent = || self.nearly_full() || self.shared.met_tombstones.load(Ordering::Relaxed);
         // Buffered rows count for more than they will take.
         let is_overstated = || self.nearly_full() && self.buffer.bytes() as u64 >= self.shared.floor_bytes();
         (self.frees_space && is_urgent() || is_overstated()) && has_waited(HURRY_EVERY)
             || (self.buffer.erased.now() > 0 || self.deletes >= MANY_DELETES) && has_waited(ERASED_WAITS)
-            || self.written_at.is_some_and(|at| at.elapsed() >= WRITTEN_WAITS)
+            || self.written_at.is_some_and(|at| threads::since(at) >= WRITTEN_WAITS)
     }
 
     /// A key that is too long for a table fails the store.
@@ -397,7 +397,7 @@ impl Store for DirStore {
         self.frees_space |= value.is_none() && space != Space::Meta;
         self.deletes += u64::from(value.is_none() && space == Space::Data);
         if space == Space::Data {
-            self.written_at.get_or_insert_with(Instant::now);
+            self.written_at.get_or_insert_with(threads::now);
         }
         if self.buffer.rows.push(Key::new(space, key), value, self.buffer.erased.now()) {
             self.file_puts();
@@ -465,7 +465,7 @@ impl Store for DirStore {
         self.checkpoints += 1;
         self.last_moment = Weak::new();
         (self.owed, self.written_at) = ((0, Pressure::Low), None);
-        (self.frees_space, self.deletes, self.last_checkpoint) = (false, 0, Some(Instant::now()));
+        (self.frees_space, self.deletes, self.last_checkpoint) = (false, 0, Some(threads::now()));
         let buffer = mem::replace(&mut self.buffer, next);
         view.frozen =
             Some(Arc::new(Frozen { number: self.checkpoints, buffer, settles_damage: self.damage_taken }));

@@ -13,7 +13,7 @@ use countersign_types::disk::Space;
 use smallvec::SmallVec;
 
 use super::log::{Log, Place};
-use crate::worker::lock;
+use crate::threads::lock;
 
 /// The event loop sorts this many chunks at most, which takes about a tenth of a millisecond.
 const LOOP_CHUNKS: usize = 16;

@@ -18,10 +18,11 @@ use super::cache::RowCache;
 use super::key::{KEY_MAX_BYTES, Key};
 use super::layers::Layers;
 use super::moment::{Held, Moment};
-use super::queue::WorkQueue;
 use super::shared::Shared;
 use crate::limits::*;
-use crate::worker::{Stop, Worker, lock};
+use crate::queue::WorkQueue;
+use crate::threads::lock;
+use crate::worker::{Stop, Worker};
 
 /// A scan shows progress after every few blocks.
 const PROGRESS_EVERY_BYTES: usize = 16 << 10;

@@ -4,10 +4,10 @@
 //! busy machine requests queue behind it. So both rest for a multiple of the time that they have worked, which
 //! is longer when the cores or the disk are in demand. They stop resting as soon as writers gain on them.
 
-use std::thread;
 use std::time::Instant;
 
 use crate::limits::*;
+use crate::threads;
 
 pub struct Rest {
     working_since: Instant,
@@ -16,7 +16,7 @@ pub struct Rest {
 
 impl Rest {
     pub fn new() -> Self {
-        Self { working_since: Instant::now(), due_at_bytes: REST_EVERY_BYTES }
+        Self { working_since: threads::now(), due_at_bytes: REST_EVERY_BYTES }
     }
 
     pub fn take_if_due(&mut self, written_bytes: u64, is_behind: impl FnOnce() -> bool) {
@@ -24,8 +24,8 @@ impl Rest {
             return;
         }
         if !is_behind() {
-            thread::sleep(REST_MAX.min(REST_PER_WORK * self.working_since.elapsed()));
+            threads::sleep(REST_MAX.min(REST_PER_WORK * threads::since(self.working_since)));
         }
-        (self.working_since, self.due_at_bytes) = (Instant::now(), written_bytes + REST_EVERY_BYTES);
+        (self.working_since, self.due_at_bytes) = (threads::now(), written_bytes + REST_EVERY_BYTES);
     }
 }

@@ -13,7 +13,8 @@ use super::table::{Table, Tables};
 use crate::Wake;
 use crate::limits::*;
 use crate::reserve::Reserve;
-use crate::worker::{Stop, lock};
+use crate::threads::lock;
+use crate::worker::Stop;
 
 /// A checkpoint that is not yet durable.
 pub struct Frozen {

@@ -15,7 +15,8 @@ use super::shared::Shared;
 use super::table::Tables;
 use crate::file_system::Access;
 use crate::folder::Folder;
-use crate::worker::{Worker, lock};
+use crate::threads::{self, lock};
+use crate::worker::Worker;
 
 const MARK: &str = ".failed";
 /// The rest between two tries doubles, since a read of a bad sector can hold up the whole disk.
@@ -70,7 +71,7 @@ impl Watch {
             Worker::spawn("reread", move |stop| {
                 let mut rest = FIRST_REST;
                 while !lock(&left).is_empty() {
-                    std::thread::park_timeout(rest);
+                    threads::park_timeout(rest);
                     if stop.is_raised() {
                         return;
                     }

@@ -1,9 +1,11 @@
 //! Tests of the real disk through its public traits. They live in the crate because they inject faults.
 
+mod encryption;
 mod files;
 mod full;
 mod hangs;
 mod kill;
+mod machine;
 mod plain;
 mod sample;
 mod store_bounds;

@@ -11,8 +11,8 @@ mod writer;
 
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, OnceLock};
-use std::time::{Duration, Instant};
-use std::{io, mem, thread};
+use std::time::Duration;
+use std::{io, mem};
 
 use countersign_types::disk::{DiskError, Lsn, Wal};
 use countersign_types::encryption::DiskKeys;
@@ -22,7 +22,8 @@ use crate::encryption::{Cipher, conversion};
 use crate::folder::Folder;
 use crate::limits::*;
 use crate::reserve::Reserve;
-use crate::worker::{Stop, Worker, lock};
+use crate::threads::{self, lock};
+use crate::worker::{Stop, Worker};
 use crate::{Disk, Wake, aside};
 use sector::{PAYLOAD_BYTES, SECTOR_BYTES};
 use segments::{Segment, Segments};
@@ -68,10 +69,10 @@ impl Shared {
             mem::swap(&mut lock(&self.buffers).submitted, &mut batch);
             if batch.is_empty() {
                 writer.segments.collect()?;
-                thread::park();
+                threads::park();
                 continue;
             }
-            let (began, turns, mut bytes) = (Instant::now(), batch.len() as u32, 0);
+            let (began, turns, mut bytes) = (threads::now(), batch.len() as u32, 0);
             for mut buffer in batch.drain(..) {
                 if let Some(cipher) = &cipher {
                     frame::encrypt(&mut buffer, self.synced.load(Ordering::Relaxed) + bytes, cipher);
@@ -92,7 +93,7 @@ impl Shared {
             self.synced.fetch_add(bytes, Ordering::Release);
             (self.wake)();
             gap = SYNCS.gap(gap, turns);
-            thread::sleep(gap.saturating_sub(began.elapsed()));
+            threads::sleep(gap.saturating_sub(threads::since(began)));
         }
         Ok(())
     }

@@ -9,8 +9,7 @@
 use std::collections::VecDeque;
 use std::io;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, mpsc};
-use std::thread::{self, JoinHandle};
+use std::sync::{Arc, Mutex};
 
 use countersign_types::disk::Lsn;
 use countersign_types::encryption::DiskKeys;
@@ -20,7 +19,9 @@ use crate::encryption::Keying;
 use crate::file_system::{Access, DIRECT_ALIGNMENT, File, Hint};
 use crate::folder::Folder;
 use crate::limits::*;
+use crate::queue::WorkQueue;
 use crate::reserve::{Reserve, is_full};
+use crate::threads::{self, Spawned, lock};
 use crate::worker::Stop;
 
 /// A new segment is half as large as the log then is, within these bounds. An idle node keeps two of the least.
@@ -94,17 +95,32 @@ fn create_spare(folder: &Folder, bytes: u64, mut pause: impl FnMut()) -> io::Res
 
 /// A spare that a thread of its own fills in step with the log, so that no sync waits for it.
 struct Spare {
-    thread: JoinHandle<io::Result<Segment>>,
-    /// Each message ends one pause, and closing it ends them all.
-    steps: mpsc::Sender<()>,
+    thread: Spawned,
+    filled: Arc<Mutex<Option<io::Result<Segment>>>>,
+    /// Each item ends one pause, and closing it ends them all.
+    steps: Arc<WorkQueue<()>>,
     bytes: u64,
     allowed_bytes: u64,
 }
 
 impl Spare {
+    fn begin(folder: Arc<Folder>, bytes: u64) -> io::Result<Self> {
+        let (steps, filled) = (Arc::<WorkQueue<_>>::default(), Arc::<Mutex<_>>::default());
+        let (pauses, outcome) = (steps.clone(), filled.clone());
+        let fill = move || *lock(&outcome) = Some(create_spare(&folder, bytes, || _ = pauses.take()));
+        Ok(Self {
+            thread: threads::spawn("wal-spare", fill)?,
+            filled,
+            steps,
+            bytes,
+            allowed_bytes: SEGMENT_MIN_BYTES,
+        })
+    }
+
     fn finish(self) -> Option<io::Result<Segment>> {
-        drop(self.steps);
-        self.thread.join().ok()
+        self.steps.close();
+        drop(self.thread);
+        lock(&self.filled).take()
     }
 }
 
@@ -173,10 +189,7 @@ impl Segments {
         if self.free.is_empty() && self.spare.is_none() {
             let bytes = (length / 2).min(room_bytes / SEGMENT_ROOM_PART);
             let bytes = bytes.clamp(SEGMENT_MIN_BYTES, SEGMENT_MAX_BYTES).next_power_of_two();
-            let (folder, (steps, pauses)) = (self.folder.clone(), mpsc::channel());
-            let fill = move || create_spare(&folder, bytes, || _ = pauses.recv());
-            let thread = thread::Builder::new().name("wal-spare".into()).spawn(fill)?;
-            self.spare = Some(Spare { thread, steps, bytes, allowed_bytes: SEGMENT_MIN_BYTES });
+            self.spare = Some(Spare::begin(self.folder.clone(), bytes)?);
         }
         let file = self.folder.open_file(&segment.name(), Access::Write)?;
         file.hint(Hint::DirectWrites);
@@ -186,9 +199,8 @@ impl Segments {
     /// The spare is to be ready when the last segment is three quarters full.
     pub fn note_filled(&mut self, filled_bytes: usize) {
         let Some((spare, last)) = self.spare.as_mut().zip(self.live.last()) else { return };
-        while spare.allowed_bytes < spare.bytes * filled_bytes as u64 * 4 / (3 * last.capacity() as u64)
-            && spare.steps.send(()).is_ok()
-        {
+        while spare.allowed_bytes < spare.bytes * filled_bytes as u64 * 4 / (3 * last.capacity() as u64) {
+            spare.steps.give(());
             spare.allowed_bytes += ZEROS_BYTES as u64;
         }
     }

@@ -72,7 +72,7 @@ fn open(folder: &Path, disk_key: &Path) -> (DirWal, DirStore) {
 
 /// The key's value in the node's latest checkpoint, read from a copy of its files.
 pub fn saved_value(rig: &Rig, node: &str) -> Option<String> {
-    let backup = rig.cluster.scratch().join("backup");
+    let backup = rig.cluster.scratch().join(format!("backup-{node}"));
     rig.cluster.pause(&[node]);
     damage::copy(&rig.cluster.member(node).data_dir.join("store"), &backup.join("store"));
     rig.cluster.resume(&[node]);

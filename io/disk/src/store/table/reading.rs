@@ -8,6 +8,7 @@ use std::{iter, mem};
 use byteview::ByteView;
 use countersign_types::disk::OPEN_TABLES_MIN;
 use countersign_types::{Bytes, Span, codec};
+use foldhash::fast::SeedableRandomState;
 use quick_cache::OptionsBuilder;
 use quick_cache::sync::Cache;
 use serde::de::DeserializeOwned;
@@ -22,6 +23,7 @@ use crate::faults;
 use crate::file_system::{Access, Caching, File, Hint};
 use crate::folder::damaged;
 use crate::limits::*;
+use crate::threads;
 
 /// An item's place in the cache, and its allocations' headers.
 const CACHED_OVERHEAD_BYTES: usize = 256;
@@ -53,19 +55,21 @@ impl quick_cache::Weighter<(u64, u32), Cached> for Weigher {
 }
 
 /// By table and offset.
-type Blocks = Cache<(u64, u32), Cached, Weigher, foldhash::fast::RandomState>;
+type Blocks = Cache<(u64, u32), Cached, Weigher, SeedableRandomState>;
 
 pub struct Caches {
     /// The cache would take a lock for each of its shards to tell.
     bytes: u64,
     blocks: Blocks,
     rows: Blocks,
-    files: Cache<u64, Arc<File>, quick_cache::UnitWeighter, foldhash::fast::RandomState>,
+    files: Cache<u64, Arc<File>, quick_cache::UnitWeighter, SeedableRandomState>,
     pub warmth: Warmth,
 }
 
 impl Caches {
     pub fn new(bytes: usize, open_files: usize) -> Self {
+        let hasher =
+            if threads::is_scheduled() { SeedableRandomState::fixed } else { SeedableRandomState::random };
         let blocks = |bytes: usize| {
             let options = OptionsBuilder::new()
                 .shards(1 << (bytes / LEAST_SHARD_BYTES).clamp(1, MOST_SHARDS).ilog2())
@@ -73,7 +77,7 @@ impl Caches {
                 .weight_capacity(bytes as u64)
                 .build()
                 .expect("both capacities are set");
-            Cache::with_options(options, Weigher, Default::default(), Default::default())
+            Cache::with_options(options, Weigher, hasher(), Default::default())
         };
         Self {
             bytes: (bytes - bytes / ROWS_PART) as u64,
@@ -83,7 +87,7 @@ impl Caches {
                 OPEN_TABLES_MIN,
                 open_files as u64,
                 quick_cache::UnitWeighter,
-                Default::default(),
+                hasher(),
                 Default::default(),
             ),
             warmth: Warmth::default(),

@@ -3,12 +3,8 @@
 //! Each method stands for one system call or a few, so the indirect call in front of it costs nothing that can be
 //! measured. Only the tables of formats 1 and 2 go around it, since a library reads those.
 
-mod real;
-
 use std::io;
 use std::path::Path;
-
-pub use real::RealFileSystem;
 
 /// What direct writes need on any disk: of their memory, their offset and their length.
 pub const DIRECT_ALIGNMENT: usize = 4096;

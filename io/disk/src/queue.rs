@@ -2,19 +2,19 @@
 //! which would put them behind every other thread.
 
 use std::collections::VecDeque;
-use std::sync::{Condvar, Mutex, PoisonError};
+use std::sync::Mutex;
 
-use crate::worker::lock;
+use crate::threads::{Signal, lock};
 
 pub struct WorkQueue<T> {
     /// `None` once it is closed.
     items: Mutex<Option<VecDeque<T>>>,
-    changed: Condvar,
+    changed: Signal,
 }
 
 impl<T> Default for WorkQueue<T> {
     fn default() -> Self {
-        Self { items: Mutex::new(Some(VecDeque::new())), changed: Condvar::new() }
+        Self { items: Mutex::new(Some(VecDeque::new())), changed: Signal::default() }
     }
 }
 
@@ -28,9 +28,10 @@ impl<T> WorkQueue<T> {
 
     /// Waits for an item, or gives `None` once the queue is closed.
     pub fn take(&self) -> Option<T> {
-        let is_empty = |items: &mut Option<VecDeque<T>>| items.as_ref().is_some_and(VecDeque::is_empty);
-        let items = self.changed.wait_while(lock(&self.items), is_empty);
-        items.unwrap_or_else(PoisonError::into_inner).as_mut()?.pop_front()
+        self.changed
+            .wait_while(&self.items, |items| items.as_ref().is_some_and(VecDeque::is_empty))
+            .as_mut()?
+            .pop_front()
     }
 
     /// Drops the items that are left.

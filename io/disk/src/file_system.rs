@@ -1,11 +1,11 @@
-//! The operating system's files.
+//! The operating system's files, behind the interface that the rest of this crate uses.
 
 use std::fs::{self, DirBuilder, TryLockError};
 use std::io::{self, Write};
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
 use std::path::Path;
 
-use super::*;
+pub use countersign_types::file_system::*;
 
 pub struct RealFileSystem;
 
