@@ -69,6 +69,8 @@ pub const ALWAYS_HASHED_BYTES: u32 = 64 << 10;
 pub const AGREEMENT_MS: Millis = 1000;
 /// The same for a long read, which every copy must first finish. Its router has given up by then.
 pub const QUERY_MS: Millis = 4000;
+/// Reads stop waiting for owed writes once none of those has come for this long. That outlasts a failover.
+pub const OWED_WAIT_MS: Millis = 1000;
 /// The long reads that one range has in its log at once.
 pub const OPEN_QUERIES: usize = 256;
 /// A leader remembers the last write to this many groups of keys. A follower's opinion must be only as new as that.

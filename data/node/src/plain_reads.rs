@@ -66,22 +66,22 @@ impl<'a> PlainReads<'a> {
     /// Takes the next request off `rest`, if it is of this kind.
     #[inline]
     pub fn take(&mut self, rest: &mut &'a [u8]) -> bool {
-        let (first, mut after) = (self.keys.len(), *rest);
+        let (first, mut later) = (self.keys.len(), *rest);
         let Some(request) =
-            self.take_keys(&mut after).filter(|_| kv::are_one_group(self.keys[first..].iter().copied()))
+            self.take_keys(&mut later).filter(|_| kv::are_one_group(self.keys[first..].iter().copied()))
         else {
             self.keys.truncate(first);
             self.parts.truncate(first);
             return false;
         };
-        let encoding = std::mem::replace(rest, after);
+        let encoding = std::mem::replace(rest, later);
         self.reads.push(PlainRead { request, keys: first..self.keys.len(), encoding });
         true
     }
 
     #[inline(always)]
     fn take_keys(&mut self, rest: &mut &'a [u8]) -> Option<Request<Option<u8>>> {
-        let Request { wanted, number, range, reply_room, command } = codec::take(rest)?;
+        let Request { wanted, number, range, reply_room, after, command } = codec::take(rest)?;
         let ops = match command {
             ONE => None,
             // The first number is that of its watches.
@@ -100,7 +100,7 @@ impl<'a> PlainReads<'a> {
                 self.parts.push(std::mem::replace(&mut part, Part::Later));
             }
         }
-        Some(Request { wanted, number, range, reply_room, command: ops })
+        Some(Request { wanted, number, range, reply_room, after, command: ops })
     }
 
     /// Answers those that it can, and returns where each of the others begins.
@@ -114,7 +114,7 @@ impl<'a> PlainReads<'a> {
             let end = self.keys.len().min(at.end + VALUES_AHEAD);
             let next = &at_hand[std::mem::replace(&mut unfetched, end)..end];
             next.iter().filter_map(|value| value.flatten()).for_each(prefetch::value);
-            let &Request { wanted, number, range, reply_room, command: ops } = request;
+            let &Request { wanted, number, range, reply_room, after, command: ops } = request;
             let (keys, at_hand) = (&self.keys[at.clone()], &at_hand[at.clone()]);
             let found = Found { number, ops, parts: &self.parts[at.clone()], keys, at_hand };
             let sizes = at_hand.iter().map(|value| Some(kv::item_bytes((*value)?.unwrap_or_default())));
@@ -122,7 +122,7 @@ impl<'a> PlainReads<'a> {
             let (mut work, is_claim) = (keys.len() + bytes_work(bytes), wanted == Wanted::Claim);
             let fits = work <= work_max && (!is_claim || bytes <= reply_room as usize);
             let replica = replicas.get_mut(range).filter(|_| fits && env.budgets.allows(Class::Plain))?;
-            let basis = replica.read_plainly(wanted, keys, work, env, actions)?;
+            let basis = replica.read_plainly((wanted, after), keys, work, env, actions)?;
             let duties = std::mem::take(&mut actions.duties);
             services.scheduler.request(range, duties, &mut replica.books.queued, env.now());
             if is_claim {
@@ -133,7 +133,7 @@ impl<'a> PlainReads<'a> {
                 let changed = changes.iter().map(|(_, effect)| effect.value.as_ref().map_or(0, Bytes::len));
                 work = Some((work + bytes_work(changed.sum())) * (1 + changes.len()))
                     .filter(|&it| it <= work_max)?;
-                let versions = query::versions(&replica.state, &changes, basis);
+                let versions = query::versions(&replica.state, &changes, (basis, after));
                 services.outgoing.add_response(to, |out| found.encode_opinion(versions, key, out));
             }
             env.budgets.charge(Class::Plain, work);

@@ -21,10 +21,10 @@ use crate::executor::Executor;
 use crate::limits::*;
 use crate::plain_reads::PlainReads;
 use crate::range::call::Call;
-use crate::range::evaluate;
 use crate::range::purge::Listed;
 use crate::range::query::{Query, Read, SlowRead};
 use crate::range::writes::Attempt;
+use crate::range::{evaluate, owed};
 use crate::replica::leader::Served;
 use crate::replica::turn::Done;
 use crate::work::background::Task;
@@ -48,7 +48,7 @@ pub struct Server {
 
 fn respond(executor: &mut Executor, call: &Call, outcome: Outcome) {
     let outcome = match outcome {
-        _ if call.wanted == Wanted::Opinion => Outcome::Opinion(Default::default()),
+        _ if call.wanted == Wanted::Opinion => call.refusal(outcome),
         Outcome::NotLeader(None) if is_unproved(executor, call) => Outcome::Unproved,
         Outcome::Done(..)
         | Outcome::NeedsRoom(_)
@@ -109,7 +109,7 @@ impl Server {
         executor: &mut Executor,
         (from, session, floor): (Peer, u64, u64),
         key: &Key,
-        Request { number, range, reply_room, wanted, command }: Request,
+        Request { number, range, reply_room, after, wanted, command }: Request,
     ) {
         let refusal = || command.writes().then(|| "a write must be sealed".into());
         if let Some(reason) = kv::check(&command).err().or_else(refusal) {
@@ -120,13 +120,14 @@ impl Server {
             executor.actions.acts.extend(executor.replicas.route(range, command.route()).map(read));
         }
         let mut left = Query::Unfit;
-        if self.has_room(executor, Class::Light) {
-            let read = Read { command: &command, wanted, reply_room, key, is_fetched: false };
+        if after == 0 && self.has_room(executor, Class::Light) {
+            let read = Read { command: &command, wanted, reply_room, after, key, is_fetched: false };
             let Some(query) = answer(executor, range, (from, number), &read) else { return };
             left = query;
         }
         let ticket = Ticket { session, number, floor };
-        let call = Call::new(from, ticket, reply_room, wanted, command, &executor.env.budgets);
+        let call =
+            Call { after, ..Call::new(from, ticket, reply_room, wanted, command, &executor.env.budgets) };
         if let Some(call) = self.read_later(executor, range, call, left) {
             self.submit(executor, range, call);
         }
@@ -234,6 +235,10 @@ impl Server {
             return respond(executor, &call, Outcome::NotHere);
         };
         if matches!(call.wanted, Wanted::Claim | Wanted::Opinion) {
+            if executor.replicas.state(range).is_some_and(|copy| owed::is_awaited(copy, call.after)) {
+                executor.call(range, |replica, turn| replica.hold_read(call, turn));
+                return;
+            }
             let key = executor.env.key_with(call.from.id).unwrap_or_default();
             let left = answer(executor, range, (call.from, call.ticket.number), &call.as_read(&key));
             match left.and_then(|left| self.read_later(executor, range, call, left)) {

@@ -44,7 +44,7 @@ impl Opinions {
 impl Router {
     /// Asks for one more opinion of a read. If the turn's batch is full, that opinion is late like a lost one.
     pub(crate) fn ask_follower(&mut self, number: u64, node: ProcessId) {
-        let Some(Pending { range, room, command, .. }) = self.table.get(number) else { return };
+        let Some(Pending { range, room, command, tally, .. }) = self.table.get(number) else { return };
         let opinions =
             self.links[node].opinions.get_or_insert_with(|| Opinions::new(node, &mut self.consulted));
         let request = Request {
@@ -52,6 +52,7 @@ impl Router {
             number,
             range: *range,
             reply_room: room.bytes() as u32,
+            after: tally.awaited_index(*range),
             command: (),
         };
         if !opinions.is_full() {
@@ -59,9 +60,10 @@ impl Router {
         }
     }
 
-    pub(crate) fn send_opinions(&mut self, floor: u64, out: &mut Outbox) {
+    pub(crate) fn send_opinions(&mut self, now: Now, floor: u64, out: &mut Outbox) {
         let (head, session) = (self.chain.head(), self.session);
         for node in self.consulted.drain(..) {
+            self.leases.renew(node, now.steady_ms);
             if let Some(Opinions { requests, .. }) = self.links[node].opinions.take() {
                 out.send(node, ClientMessage::Requests { head, session, floor, requests });
             }
@@ -130,9 +132,14 @@ impl Router {
                         pending.wanted = Wanted::Agreed;
                         self.counters.reads_through_log += 1 + pending.sharers.len() as u64;
                     }
+                    pending.tally.begun_ms.get_or_insert(now.steady_ms);
+                    let voters =
+                        self.leaders.members(map, range).0.iter().filter(|&&it| !self.links[it].down);
+                    voters.for_each(|&voter| self.leases.need(voter, now.steady_ms));
                 }
                 let (start, wanted) = (requests.bytes().len(), pending.wanted);
-                requests.push(&Request { wanted, number, range, reply_room, command: () });
+                let after = pending.tally.awaited_index(range);
+                requests.push(&Request { wanted, number, range, reply_room, after, command: () });
                 requests.extend_encoded(&pending.command);
                 pending.tally.forget_silent();
                 for &second in seconds.iter().filter(|&&second| pending.tally.ask(second)) {
@@ -150,6 +157,7 @@ impl Router {
             out.send(node, ClientMessage::Writes { head, writes });
         }
         if !requests.is_empty() {
+            self.leases.renew(node, now.steady_ms);
             out.send(node, ClientMessage::Requests { head, session, floor, requests });
         }
     }

@@ -4,7 +4,7 @@ use countersign_kv::MAX_REPLY_BYTES;
 use countersign_types::Millis;
 use countersign_types::machine::TICK_MS;
 use countersign_types::rate::{Backoff, Rate};
-use countersign_types::wire::health::{COMPLAINT_MS, HEARTBEAT_MS};
+use countersign_types::wire::health::{COMPLAINT_MS, HEARTBEAT_MS, LEASE_MS};
 use countersign_types::wire::{MAX_BATCH_ITEMS, MAX_MESSAGE_BYTES};
 
 /// By default every command has its result by then. Stock clients resend after 5 s, and 4 s is the promise.
@@ -27,6 +27,9 @@ pub const OPINION_MS: Millis = 30;
 pub const MAX_OPINION_MS: Millis = 600;
 /// Two copies answer at different moments, so a write can come between them. They are asked this many times in all.
 pub const READ_TRIES: u8 = 4;
+/// A node that is being sent reads is asked for a new lease this long before the last ends. So a busy link needs no
+/// packet for leases alone.
+pub const LEASE_RENEWAL_MS: Millis = LEASE_MS / 2;
 /// No honest opinion has more.
 pub const MAX_VERSIONS: usize = 8;
 /// A follower that could give no opinion of a range is not asked about it for this long, unless there is no other.

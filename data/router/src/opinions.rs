@@ -3,12 +3,16 @@
 //! The router never judges between copies. If a follower spoke too soon, it asks that one again, and if they differ,
 //! both. If that keeps failing, or one is late, it has the leader take the read through the range's log. There all
 //! copies answer at one entry, and the one at fault is found.
+//!
+//! Each voter that has not agreed must also be accounted for by a [lease](crate::leases), or else be asked too.
 
 use countersign_types::encoded::EncodedReply;
-use countersign_types::wire::client::Wanted;
-use countersign_types::{Millis, Now};
+use countersign_types::wire::client::{Crew, Wanted};
+use countersign_types::wire::health::Lease;
+use countersign_types::{Millis, Now, ProcessId};
 
 use crate::Router;
+use crate::leases::Cover;
 use crate::limits::{LARGE_BYTES, MAX_OPINION_MS, OPINION_MS, PASS_OVER_TICKS, READ_TRIES};
 use crate::table::Stage;
 use crate::tally::Count;
@@ -24,15 +28,68 @@ impl Router {
         let fingerprint = |node, reply: &EncodedReply| {
             Some(self.keys.with(node, identity, charter)?.fingerprint_encoded(reply))
         };
-        let (_, voters) = self.leaders.members(self.chain.map(), pending.range);
-        match pending.tally.count(voters, fingerprint) {
-            Count::Agreed(leader, reply) => self.succeed(now, number, leader, reply),
-            Count::Open if !std::mem::replace(&mut pending.awaits_opinions, true) => {
-                self.claimed.push_back((now.steady_ms, number));
+        let (mapped, voters) = self.leaders.members(self.chain.map(), pending.range);
+        let agreement = match pending.tally.count(voters, fingerprint) {
+            Count::Agreed(agreement) => agreement,
+            Count::Open => return self.await_opinions(now, number),
+            Count::Failed => return self.handle_disagreement(now, number),
+        };
+        // The map may be behind the copies, or ahead of them, and the charter too.
+        let named = agreement.crews.iter().flat_map(Crew::nodes).filter(|node| !mapped.contains(node));
+        let begun_ms = pending.tally.begun_ms.unwrap_or(now.steady_ms);
+        for voter in mapped.iter().copied().chain(named).filter(|node| !agreement.nodes.contains(node)) {
+            let is_retired = || charter.member(voter).is_some() && charter.role(voter).is_none();
+            match self.leases.cover(voter, &agreement.nodes, begun_ms) {
+                Cover::Clear => {}
+                _ if is_retired() => {}
+                cover => return self.account_for(now, number, (voter, cover), &agreement.nodes),
             }
-            Count::Open => {}
-            Count::Failed => self.handle_disagreement(now, number),
         }
+        if let Some(reply) = pending.tally.take_claimed() {
+            self.succeed(now, number, agreement.nodes[0], reply);
+        }
+    }
+
+    fn await_opinions(&mut self, now: Now, number: u64) {
+        if self.table.get_mut(number).is_some_and(|it| !std::mem::replace(&mut it.awaits_opinions, true)) {
+            self.claimed.push_back((now.steady_ms, number));
+        }
+    }
+
+    /// Enough copies have agreed, but another voter may know of a later write.
+    fn account_for(
+        &mut self,
+        now: Now,
+        number: u64,
+        (voter, cover): (ProcessId, Cover),
+        agreed: &[ProcessId],
+    ) {
+        let is_up = self.is_node(voter) && !self.links[voter].down;
+        let Some(pending) = self.table.get_mut(number) else { return };
+        let (tally, now_ms) = (&mut pending.tally, now.steady_ms);
+        // Those who agreed may be going on without it.
+        let begun_ms = tally.begun_ms.unwrap_or(now_ms);
+        let coming = agreed.iter().copied().find(|&node| self.leases.is_coming(node, begun_ms));
+        if is_up && cover == Cover::Awaited {
+            self.leases.need(voter, now_ms);
+            [voter].into_iter().chain(coming).for_each(|node| self.leases.wait(node, number));
+            tally.awaited_lease = Some(voter);
+        } else if let Some(node) = coming {
+            self.leases.wait(node, number);
+        } else if !is_up {
+            return self.ask_again(now, number, 1);
+        } else if !tally.has_asked(voter) {
+            tally.ask(voter);
+            self.counters.reads_asked_again += 1 + pending.sharers.len() as u64;
+            self.ask_follower(number, voter);
+        } else if tally.silent().next().is_none() {
+            return self.handle_disagreement(now, number);
+        }
+        self.await_opinions(now, number);
+    }
+
+    pub(crate) fn handle_lease(&mut self, now: Now, from: ProcessId, lease: Lease) {
+        self.leases.take(from, lease, now.steady_ms).into_iter().for_each(|number| self.count(now, number));
     }
 
     #[cold]
@@ -60,14 +117,16 @@ impl Router {
             let Some((_, number)) = self.claimed.pop_front_if(is_due) else { break };
             let Some(pending) = self.table.get_mut(number) else { continue };
             let Some(leader) = pending.tally.claimant() else { continue };
+            let begun_ms = pending.tally.begun_ms.unwrap_or(now.steady_ms);
+            let lessor = pending.tally.awaited_lease.filter(|&node| self.leases.is_coming(node, begun_ms));
+            let timeout_ms = |node: ProcessId| self.links[node].timeout_ms(OPINION_MS).min(MAX_OPINION_MS);
             if pending.stage == Stage::Sent(leader)
-                && now.steady_ms
-                    < pending.sent_ms + self.links[leader].timeout_ms(OPINION_MS).min(MAX_OPINION_MS)
+                && now.steady_ms < pending.sent_ms + timeout_ms(leader).max(lessor.map_or(0, timeout_ms))
             {
                 self.claimed.push_back((now.steady_ms, number));
                 continue;
             }
-            pending.tally.silent().for_each(|node| self.links[node].is_doubted = true);
+            pending.tally.silent().chain(lessor).for_each(|node| self.links[node].is_doubted = true);
             self.ask_again(now, number, 1);
         }
     }

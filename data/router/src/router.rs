@@ -19,6 +19,7 @@ use countersign_types::{
 use crate::cuts::CutMail;
 use crate::floor::Floor;
 use crate::leaders::Leaders;
+use crate::leases::Leases;
 use crate::limits::{DEADLINE_MS, HINT_TICKS, NUMBER_TICKS, Share};
 use crate::link::{Check, Links};
 use crate::log::Log;
@@ -66,6 +67,7 @@ pub struct Router {
     number_lead_us: u64,
     pub(crate) links: Links,
     pub(crate) leaders: Leaders,
+    pub(crate) leases: Leases,
     pub(crate) keys: Keys,
     /// The charter's number, and the first request that can have been sent under no other.
     pub(crate) charter_since: (u32, u64),
@@ -124,6 +126,7 @@ impl Router {
             number_lead_us: 0,
             links: Links::default(),
             leaders: Leaders::default(),
+            leases: Leases::default(),
             keys: Keys::default(),
             charter_since: (0, 0),
             tags: Vec::new(),
@@ -365,6 +368,7 @@ impl Router {
     /// Catches up with whatever the chain client has applied.
     fn follow_map(&mut self) {
         self.links.cover(self.chain.charter().members.len(), self.share);
+        self.leases.make_room(self.chain.charter().members.len());
         if self.charter_since.0 != self.chain.charter().number {
             self.charter_since = (self.chain.charter().number, self.table.next_number());
         }
@@ -411,6 +415,11 @@ impl Machine for Router {
             {
                 self.handle_renounced(now, from.id, number, within_ms)
             }
+            Message::Health(HealthMessage::Lease { session, lease })
+                if session == self.session && self.is_node(from.id) =>
+            {
+                self.handle_lease(now, from.id, lease)
+            }
             Message::Health(HealthMessage::KeyCount(keys)) => _ = self.key_counts.insert(from.id, keys),
             _ => {}
         }
@@ -435,6 +444,7 @@ impl Machine for Router {
         self.ticks = self.ticks.wrapping_add(1);
         if self.ticks.is_multiple_of(HINT_TICKS) {
             self.hints.clear();
+            self.leases.forget_settled(self.table.floor());
         }
         // A range that is short of room forgets the session with the lowest numbers, which must be one that has ended.
         if self.ticks.is_multiple_of(NUMBER_TICKS) {
@@ -475,7 +485,8 @@ impl Machine for Router {
             self.flushed = self.table.next_number();
         }
         self.backlog = backlog;
-        self.send_opinions(floor, out);
+        self.send_opinions(now, floor, out);
+        self.leases.send(self.session, now.steady_ms, out);
         self.chain.followed().map_or(Ok(()), ChainClient::check_disk)
     }
 

@@ -71,6 +71,8 @@ pub struct Request<C = Command> {
     pub range: RangeId,
     /// The largest reply that the router has room for. A larger one gives [`Outcome::NeedsRoom`].
     pub reply_room: u32,
+    /// For a claim or an opinion: an entry that the answer should wait for, or 0.
+    pub after: Index,
     pub command: C,
 }
 
@@ -100,6 +102,9 @@ pub struct Basis {
     pub index: Index,
     /// In an opinion, the last entry that went into it and is not known to be committed, or 0.
     pub rests_on: Index,
+    /// The last unapplied entry that may change the reply and that another copy may have backed, or 0.
+    pub owes: Index,
+    pub crew: Crew,
     /// In a claim, the half votes that the leader lacks of a quorum. In an opinion, the follower's own.
     pub votes: u8,
     /// In a claim, the leader's with each follower. In an opinion, the follower's with its leader.
@@ -115,18 +120,51 @@ struct Words(
     #[serde(with = "codec::fixed")] Index,
     u8,
     #[serde(with = "codec::fixed")] u64,
+    #[serde(with = "codec::raw")] [u8; 16],
+    Index,
 );
+
+/// The leader that a copy follows, and then the other nodes that it accounts for as voters.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Crew(u128);
+
+impl Crew {
+    /// A range has six voters at most, and a copy that is behind may count a few more.
+    const PLACES: u32 = u128::BITS / u16::BITS;
+
+    /// `None` if they are too many. Each place holds one more than an id, so that 0 is free.
+    #[inline]
+    pub fn new(leader: ProcessId, others: impl Iterator<Item = ProcessId>) -> Option<Self> {
+        let (mut places, mut count) = (0, 1);
+        for node in others.filter(|&node| node != leader) {
+            (places, count) = ((places | u128::from(node.0.wrapping_add(1))) << u16::BITS, count + 1);
+        }
+        (count <= Self::PLACES).then_some(Self(places | u128::from(leader.0.wrapping_add(1))))
+    }
+
+    #[inline]
+    pub fn leader(&self) -> ProcessId {
+        ProcessId((self.0 as u16).wrapping_sub(1))
+    }
+
+    #[inline]
+    pub fn nodes(&self) -> impl Iterator<Item = ProcessId> + use<> {
+        let rests = std::iter::successors(Some(self.0), |rest| Some(rest >> u16::BITS));
+        rests.take_while(|&rest| rest != 0).map(|rest| Self(rest).leader())
+    }
+}
 
 impl From<Basis> for Words {
     #[inline]
-    fn from(Basis { range, term, version, index, rests_on, votes, pairs }: Basis) -> Self {
-        Self(u64::from(range.0) << 32 | u64::from(version), term, index, rests_on, votes, pairs.0)
+    fn from(Basis { range, term, version, index, rests_on, owes, crew, votes, pairs }: Basis) -> Self {
+        let both = u64::from(range.0) << 32 | u64::from(version);
+        Self(both, term, index, rests_on, votes, pairs.0, crew.0.to_le_bytes(), owes)
     }
 }
 
 impl From<Words> for Basis {
     #[inline]
-    fn from(Words(both, term, index, rests_on, votes, pairs): Words) -> Self {
+    fn from(Words(both, term, index, rests_on, votes, pairs, crew, owes): Words) -> Self {
         let pairs = Pairs(pairs);
         Self {
             range: RangeId((both >> 32) as u32),
@@ -134,6 +172,8 @@ impl From<Words> for Basis {
             version: both as u32,
             index,
             rests_on,
+            owes,
+            crew: Crew(u128::from_le_bytes(crew)),
             votes,
             pairs,
         }

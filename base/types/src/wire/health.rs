@@ -18,6 +18,8 @@ pub const HEARTBEAT_MS: Millis = 500;
 pub const COMPLAINT_MS: Millis = 500;
 /// A [`Lease`] covers the reads that begin within this time of the router's asking for it.
 pub const LEASE_MS: Millis = 150;
+/// It also covers those that began up to this long before, which is longer than a router usually waits for an answer.
+pub const LEASE_MEMORY_MS: Millis = 8_000;
 /// The most nodes that an [`Isolation`] names.
 pub const MAX_CUT_OFF: usize = 64;
 /// The most copies in each list of [`NodeStats`].
@@ -133,10 +135,18 @@ pub enum Fitness {
 pub struct Lease {
     /// From the request.
     pub asked_ms: Millis,
-    /// The same was true for this long before the node answered.
-    pub calm_ms: Millis,
-    /// In the order of their ids, each with whether the node goes on without it already.
-    pub listed: Vec<(ProcessId, bool)>,
+    /// Each peer with for how long it has been so.
+    pub listed: Vec<(ProcessId, Listing, Millis)>,
+}
+
+/// Why a [`Lease`] names a peer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Listing {
+    /// The node is about to go on without it, or has yet to tell it what passed while it was out.
+    Unsettled,
+    Out,
+    /// It has been told, within the last [`LEASE_MEMORY_MS`]. What it answered before that may have been old.
+    Told,
 }
 
 /// Whom a running node is cut off from, by its own account. Ranges prefer the leader that is least so.

@@ -14,10 +14,11 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use countersign_types::wire::health::{Fitness, Word};
+use countersign_types::wire::health::{Fitness, LEASE_MEMORY_MS, Listing, Word};
 use countersign_types::{Millis, ProcessId};
 
 use crate::limits::*;
+use crate::trust::untold::Untold;
 
 /// What there is to know about a peer that is anything but present and fit.
 #[derive(Default)]
@@ -30,14 +31,27 @@ struct Pair {
     /// Since when it has been listed because it is out or about to be.
     listed_since: Option<Millis>,
     is_out: bool,
-    /// It has been out, and some copy may have yet to tell it what passed meanwhile.
+    /// Some copy may have passed entries without it, and have yet to tell it.
     is_owed_news: bool,
+    /// When it was last put out, or told all that.
+    changed_at: Option<Millis>,
 }
 
 impl Pair {
-    fn is_usual(&self) -> bool {
-        let is_listed = self.listed_since.is_some() || self.is_owed_news;
-        !is_listed && self.missed_ms.is_none() && self.closed_links == 0 && self.word == Word::default()
+    fn listing(&self, now: Millis) -> Option<(Listing, Millis)> {
+        let for_ms = self.changed_at.map_or(Millis::MAX, |at| now - at);
+        match self.is_out {
+            true => Some((Listing::Out, for_ms)),
+            false if self.listed_since.is_some() || self.is_owed_news => Some((Listing::Unsettled, 0)),
+            false => (for_ms < LEASE_MEMORY_MS).then_some((Listing::Told, for_ms)),
+        }
+    }
+
+    fn is_usual(&self, now: Millis) -> bool {
+        self.listing(now).is_none()
+            && self.missed_ms.is_none()
+            && self.closed_links == 0
+            && self.word == Word::default()
     }
 }
 
@@ -64,8 +78,6 @@ pub struct Alone {
     /// The last few peers to have done so.
     answerers: VecDeque<ProcessId>,
     ticked_at: Option<Millis>,
-    /// When it last stopped listing a peer that had been out.
-    unlisted_at: Option<Millis>,
     /// The peers that have been put out or let back, until the caller has told them and their ranges.
     pub changed: BTreeSet<ProcessId>,
 }
@@ -81,15 +93,10 @@ impl Alone {
         self.pairs.get(&node).is_some_and(|pair| pair.word.has_left_you_out)
     }
 
-    /// The listed peers in order, each with whether it is out.
-    pub fn listed(&self) -> impl Iterator<Item = (ProcessId, bool)> {
-        let listed = self.pairs.iter().filter(|(_, it)| it.listed_since.is_some() || it.is_owed_news);
-        listed.map(|(&node, pair)| (node, pair.is_out))
-    }
-
-    /// For how long every peer that is not listed has known of all that passed here.
-    pub fn calm_ms(&self, now: Millis) -> Millis {
-        self.unlisted_at.map_or(Millis::MAX, |at| now - at)
+    /// For a router's lease.
+    pub fn listed(&self, now: Millis) -> Vec<(ProcessId, Listing, Millis)> {
+        let listed = self.pairs.iter().filter_map(|(&node, pair)| Some((node, pair.listing(now)?)));
+        listed.map(|(node, (listing, for_ms))| (node, listing, for_ms)).collect()
     }
 
     /// The peers to ping soon. One lost ping must not put a peer out, so these are the ones that are about to be. A few
@@ -105,15 +112,14 @@ impl Alone {
         self.pairs.values().filter_map(|pair| pair.listed_since).filter(|&at| at >= self.answered_at).min()
     }
 
-    /// The peers that are back, and are still listed.
-    pub fn returning(&self) -> impl Iterator<Item = ProcessId> {
-        self.pairs.iter().filter(|(_, pair)| pair.is_owed_news && !pair.is_out).map(|(&node, _)| node)
-    }
-
-    /// No copy has anything left to tell this returning peer.
-    pub fn note_told(&mut self, node: ProcessId, now: Millis) {
-        self.pairs.entry(node).or_default().is_owed_news = false;
-        self.unlisted_at = Some(now);
+    /// Keeps a peer listed for as long as any copy has something to tell it.
+    pub fn follow(&mut self, untold: &Untold, now: Millis) {
+        untold.nodes().for_each(|node| self.pairs.entry(node).or_default().is_owed_news = true);
+        for (&node, pair) in &mut self.pairs {
+            if pair.is_owed_news && !pair.is_out && !untold.includes(node) {
+                (pair.is_owed_news, pair.changed_at) = (false, Some(now));
+            }
+        }
     }
 
     pub fn note_ping(&mut self, node: ProcessId) {
@@ -158,7 +164,7 @@ impl Alone {
         // Time in which this node could hear no one is no evidence against a peer.
         let ran_ms = if is_cut_off { 0 } else { gap_ms.min(OWN_PAUSE_MS) };
         let (mut back, mut gone) = (Vec::new(), Vec::new());
-        self.pairs.retain(|_, pair| !pair.is_usual());
+        self.pairs.retain(|_, pair| !pair.is_usual(now));
         for (&node, pair) in &mut self.pairs {
             pair.missed_ms = pair.missed_ms.map(|ms| ms + ran_ms);
             let missed_ms = pair.missed_ms.unwrap_or(0);
@@ -167,6 +173,11 @@ impl Alone {
             // Of two nodes that are both slow, each waits for the other.
             let sits_out = pair.word.fitness == Fitness::Slow && !may_be_out_there;
             let is_late = pair.closed_links > 0 || missed_ms + LISTED_MS >= patience_ms;
+            // A lying leader may have stalled the disks of both.
+            if own == Fitness::Unfit && !pair.is_out {
+                (pair.listed_since, pair.missed_ms) = (None, pair.missed_ms.min(Some(0)));
+                continue;
+            }
             if !sits_out && !is_late {
                 back.extend((pair.listed_since.is_some() && pair.missed_ms.is_none()).then_some(node));
                 continue;
@@ -174,10 +185,10 @@ impl Alone {
             let listed_since = *pair.listed_since.get_or_insert(now);
             let is_silent = missed_ms >= patience_ms || (pair.closed_links > 1 && missed_ms > 0);
             let is_confirmed = !may_be_out_there || approvers_miss(node) || missed_ms >= OWN_FAILURE_MS;
-            let may_go_on = own != Fitness::Unfit && self.answered_at > listed_since;
+            let may_go_on = self.answered_at > listed_since;
             let has_leases = now - listed_since < LISTED_MS;
             if !pair.is_out && (sits_out || (is_silent && is_confirmed)) && may_go_on && !has_leases {
-                (pair.is_out, pair.is_owed_news) = (true, true);
+                (pair.is_out, pair.is_owed_news, pair.changed_at) = (true, true, Some(now));
                 gone.push(node);
             }
         }

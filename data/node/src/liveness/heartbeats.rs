@@ -152,8 +152,9 @@ impl Heartbeats {
                 Some(Heard::default())
             }
             (Role::Router | Role::Reader, HealthMessage::AskLease { session, asked_ms }) => {
-                let (calm_ms, listed) = (env.peers.alone.calm_ms(now), env.peers.alone.listed().collect());
-                out.send(from, HealthMessage::Lease { session, lease: Lease { asked_ms, calm_ms, listed } });
+                env.peers.alone.follow(&env.local.untold, now);
+                let lease = Lease { asked_ms, listed: env.peers.alone.listed(now) };
+                out.send(from, HealthMessage::Lease { session, lease });
                 Some(Heard::default())
             }
             _ => None,

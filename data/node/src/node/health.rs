@@ -47,9 +47,7 @@ impl Node {
         }
         self.age.tick(&mut services.wal, env);
         self.heartbeats.tick(env, &mut services.outgoing.out);
-        for node in Vec::from_iter(env.peers.alone.returning()) {
-            env.peers.alone.note_told(node, now);
-        }
+        env.peers.alone.follow(&env.local.untold, now);
         if let Some(stats) = stats {
             self.heartbeats.beat(
                 self.age.mark(services.wal.synced, env),

@@ -1,6 +1,7 @@
 //! A router's request, on its way through the node.
 
 use countersign_kv as kv;
+use countersign_raft::Index;
 use countersign_types::command::{Command, Reply};
 use countersign_types::sessions::Ticket;
 use countersign_types::wire::client::{Outcome, Wanted};
@@ -15,6 +16,8 @@ pub struct Call {
     pub ticket: Ticket,
     pub reply_room: u32,
     pub wanted: Wanted,
+    /// For a read: the entry that it waits for, or 0.
+    pub after: Index,
     pub command: Command,
     /// For a write: what its router sent, and the numbers that it has had before.
     pub sealed: Option<SealedWrite>,
@@ -45,6 +48,7 @@ impl Call {
             ticket,
             reply_room,
             wanted,
+            after: 0,
             command,
             sealed: None,
             former: None,
@@ -76,6 +80,11 @@ impl Call {
 
     pub fn cancels(&self) -> bool {
         matches!(self.command, Command::Cancel { .. })
+    }
+
+    /// A follower refuses by giving no opinion.
+    pub fn refusal(&self, reason: Outcome) -> Outcome {
+        if self.wanted == Wanted::Opinion { Outcome::Opinion(Default::default()) } else { reason }
     }
 
     /// The follower whose agreement its router does not want.

@@ -31,7 +31,7 @@ pub enum Service<'a> {
 impl State {
     #[inline(always)]
     pub fn may_serve(&self, service: Service, env: &Env) -> bool {
-        // A step that changes the range's keys may give some of them another leader.
+        // A step that changes the range's keys may give some of them another leader, and writes that this log lacks.
         let keeps_keys = || self.latest().span == self.shape().span && !self.latest().is_frozen;
         let may_claim = || self.serves() && !self.shape().is_frozen && (self.is_settled() || keeps_keys());
         // A tick, a dispute, or the closing or opening of keys has its effect only once it is applied.
@@ -41,9 +41,12 @@ impl State {
         match service {
             // Only an entry of the leader's term shows that the follower's log so far is the leader's.
             Service::Opinion => {
-                self.raft.witnessed_term() == Some(self.ahead.through.term) && !self.latest().is_frozen
+                self.raft.witnessed_term() == Some(self.ahead.through.term)
+                    && !self.latest().is_frozen
+                    && (self.is_settled() || keeps_keys())
+                    && self.raft.may_answer()
             }
-            Service::Claim => may_claim(),
+            Service::Claim => may_claim() && self.raft.may_answer(),
             Service::Entry => may_log_request(),
             Service::Change(pace) => may_log_request() && !holds_changes(self, pace, env),
             Service::Upkeep => may_log() && self.is_settled() && self.raft.hears_majority(env),

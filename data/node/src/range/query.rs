@@ -1,7 +1,8 @@
 //! Answers a read outside the log: at once if that is quick, and otherwise in the background.
 //!
 //! A leader answers from what it has applied, whatever writes are under way. A follower cannot know how far that is,
-//! so it vouches for each version of the reply that it holds and that the leader may have stopped at.
+//! so it vouches for each version of the reply that it holds and that the leader may have stopped at. Both say which
+//! write they [owe](super::owed).
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -12,14 +13,14 @@ use countersign_types::command::{Command, Effect, Op, Reply};
 use countersign_types::disk::{DiskError, Queue, Rows, Space, Store, Visit};
 use countersign_types::order::half_votes;
 use countersign_types::seal::{Key, Tag};
-use countersign_types::wire::client::{Basis, Fingerprint, Opinion, Outcome, Wanted};
+use countersign_types::wire::client::{Basis, Crew, Fingerprint, Opinion, Outcome, Wanted};
 use countersign_types::wire::replica::LongRead;
 use countersign_types::{Bytes, Hash, Span, snapshot};
 
 use super::ahead::Changes;
 use super::call::{Call, needs_room};
-use super::check;
 use super::state::State;
+use super::{check, owed};
 use crate::env::Env;
 use crate::limits::*;
 use crate::work::background::Task;
@@ -33,6 +34,7 @@ pub struct Read<'a> {
     pub command: &'a Command,
     pub wanted: Wanted,
     pub reply_room: u32,
+    pub after: Index,
     /// The key that this node shares with its sender.
     pub key: &'a Key,
     /// A background task has read its rows.
@@ -41,8 +43,8 @@ pub struct Read<'a> {
 
 impl Call {
     pub fn as_read<'a>(&'a self, key: &'a Key) -> Read<'a> {
-        let &Self { ref command, wanted, reply_room, is_fetched, .. } = self;
-        Read { command, wanted, reply_room, key, is_fetched }
+        let &Self { ref command, wanted, reply_room, after, is_fetched, .. } = self;
+        Read { command, wanted, reply_room, after, key, is_fetched }
     }
 }
 
@@ -72,15 +74,59 @@ impl Read<'_> {
     }
 }
 
-/// A leader's or a follower's, for a reply as of `index`.
+/// A leader's or a follower's, for a reply as of `index`. There is none without a leader.
 #[inline(always)]
-pub fn basis(copy: &State, index: Index, env: &Env) -> Basis {
+pub fn basis(copy: &State, index: Index, env: &Env) -> Option<Basis> {
     let (shape, me) = (copy.latest(), copy.raft.me().node);
     let own = if shape.has_voter(me) { half_votes(shape.joint, me) } else { 0 };
     let votes = if copy.raft.leads() { shape.quorum() - own } else { own } as u8;
-    let pairs = copy.raft.known_leader().map(|leader| env.starts.pairs(me, leader.node, &shape.voters));
-    let (term, pairs) = (copy.raft.term(), pairs.unwrap_or_default());
-    Basis { range: shape.range, term, version: shape.version, index, rests_on: 0, votes, pairs }
+    let (term, leader) = (copy.raft.term(), copy.raft.known_leader()?.node);
+    let voters = shape.voters.iter().map(|seat| seat.node);
+    let crew = match copy.is_settled() {
+        true => Crew::new(leader, voters),
+        // A voter that an unapplied entry removes may still be backing answers.
+        false => {
+            let leaving =
+                copy.shape().voters.iter().map(|seat| seat.node).filter(|&node| !shape.has_voter(node));
+            Crew::new(leader, voters.chain(leaving))
+        }
+    }?;
+    let pairs = env.starts.pairs(me, leader, &shape.voters);
+    Some(Basis {
+        range: shape.range,
+        term,
+        version: shape.version,
+        index,
+        rests_on: 0,
+        owes: 0,
+        crew,
+        votes,
+        pairs,
+    })
+}
+
+/// A leader's. Its reply is as of `changed_at` and of every later entry that it has applied, the awaited one included.
+#[inline(always)]
+pub fn claim_basis<'a>(
+    copy: &'a State,
+    (changed_at, after): (Index, Index),
+    unapplied: impl FnOnce() -> Option<(Changes<'a>, Index)>,
+    env: &Env,
+) -> Option<Basis> {
+    let basis = basis(copy, changed_at.max(after.min(copy.applied())), env)?;
+    if !owed::owes_unapplied(copy) {
+        return Some(basis);
+    }
+    let (changes, searched) = unapplied()?;
+    Some(Basis { owes: owed::last_owed(copy, &changes, searched), ..basis })
+}
+
+/// The unapplied effects on which a read depends, and the entry through which there are no others.
+pub fn unapplied<'a>(copy: &'a State, command: &Command, env: &Env) -> (Changes<'a>, Index) {
+    match copy.ahead.touches(command) {
+        true => copy.ahead.changes(command, env.budgets.step_work(Class::Light), &env.budgets),
+        false => (Changes::new(), copy.ahead.through.index),
+    }
 }
 
 /// Evaluates a read against what is applied, with `changes` laid over that.
@@ -116,17 +162,23 @@ pub fn query(
 
 /// The versions that a follower vouches for, newest first, each with the changes that go into it. `basis` is of the
 /// entry through which there are no others.
+///
+/// The first is the newest that has passed, even if the router can use it only to learn what is owed. The rest include what
+/// is owed, or else the entry that the router has asked the copies to wait for.
 #[inline]
 pub fn versions<'a, T>(
     copy: &'a State,
     changes: &'a [(Index, T)],
-    basis: Basis,
+    (basis, after): (Basis, Index),
 ) -> impl Iterator<Item = (&'a [(Index, T)], Basis)> {
-    let (mut stops, mut next) = (copy.ahead.stops().chain([copy.applied()]), Some(changes.len()));
+    let basis = Basis { owes: owed::last_owed(copy, changes, basis.index), ..basis };
+    let least = if after > 0 { after } else { basis.owes };
+    let passed = changes.partition_point(|(index, _)| *index <= owed::passed(copy));
+    let (mut stops, mut next) = (copy.ahead.stops().chain([copy.applied()]), Some(passed));
     std::iter::from_fn(move || {
         let (taken, later) = changes.split_at(next?);
         let rests_on = taken.last().map_or(0, |(index, _)| *index);
-        let stop = stops.find(|&stop| stop < rests_on);
+        let stop = if rests_on > least { stops.find(|&stop| stop < rests_on) } else { None };
         next = stop.map(|stop| taken.partition_point(|(index, _)| *index <= stop));
         Some((
             taken,
@@ -138,11 +190,9 @@ pub fn versions<'a, T>(
 /// A follower's replies. The newest is always among them, and older ones as far as they are quick.
 pub fn opinion(copy: &State, read: &Read, store: &mut dyn Store, env: &Env) -> Result<Query, DiskError> {
     let (work_max, began) = (env.budgets.step_work(Class::Light), env.budgets.total());
-    let (changes, through) = match copy.ahead.touches(read.command) {
-        true => copy.ahead.changes(read.command, work_max, &env.budgets),
-        false => (Changes::new(), copy.ahead.through.index),
-    };
-    let mut versions = versions(copy, &changes, basis(copy, through, env)).map(|(taken, basis)| {
+    let (changes, through) = unapplied(copy, read.command, env);
+    let Some(basis) = basis(copy, through, env) else { return Ok(Query::Unfit) };
+    let mut versions = versions(copy, &changes, (basis, read.after)).map(|(taken, basis)| {
         let bytes = taken.last().map(|(_, effect)| effect.value.as_ref().map_or(0, Bytes::len));
         env.budgets.charge(Class::Light, bytes.map_or(0, |bytes| 1 + bytes_work(bytes)));
         query(copy, read, taken, basis, store, env)

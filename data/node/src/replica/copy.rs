@@ -7,6 +7,7 @@ use countersign_types::{Version, prefetch};
 
 use super::images::Images;
 use super::leader::Leader;
+use super::readers::Readers;
 use super::rest::Rest;
 use super::turn::Turn;
 use crate::burden::Hoard;
@@ -34,6 +35,7 @@ pub struct Replica {
     /// Requests that arrived between leaders.
     pub(super) waiting: Vec<Call>,
     pub(super) waiting_bytes: usize,
+    pub(super) readers: Option<Box<Readers>>,
     pub checker: Checker,
     pub(super) consents: Consents,
     pub(super) removal: Box<Removal>,
@@ -73,6 +75,7 @@ impl Replica {
             leader: None,
             waiting: Vec::new(),
             waiting_bytes: 0,
+            readers: None,
             checker: Checker::default(),
             consents: Consents::default(),
             removal: Box::default(),
@@ -103,6 +106,7 @@ impl Replica {
     pub fn close(&mut self, turn: &mut Turn) {
         self.leader.take().into_iter().for_each(|leader| leader.interrupt(turn));
         self.release_waiting(turn);
+        self.readers.take().into_iter().for_each(|mut readers| readers.give_up(turn));
         self.state.raft.resign(turn.env, &mut turn.out.raft);
     }
 
@@ -112,7 +116,7 @@ impl Replica {
         Footprint {
             log: self.state.raft.log().weight(),
             replies: self.state.summary.sessions.bytes_in_memory(),
-            held: self.waiting_bytes + answers,
+            held: self.waiting_bytes + answers + self.readers.as_ref().map_or(0, |it| it.bytes),
             taken: self.hoard.taken(),
             is_overdrawn: self.hoard.is_overdrawn(),
         }

@@ -113,8 +113,9 @@ impl Leader {
             return Ok(Query::Unfit);
         }
         let keys = read.command.ops().iter().flat_map(Op::keys).map(|key| &key[..]);
-        let (basis, before) =
-            (query::basis(copy, self.writes.changed_at(copy, keys), env), env.budgets.total());
+        let (indexes, before) = ((self.writes.changed_at(copy, keys), read.after), env.budgets.total());
+        let unapplied = || Some(query::unapplied(copy, read.command, env));
+        let Some(basis) = query::claim_basis(copy, indexes, unapplied, env) else { return Ok(Query::Unfit) };
         let query = query::query(copy, read, &[], basis, store, env)?;
         if !read.is_fetched {
             let least =

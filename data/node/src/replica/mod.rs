@@ -8,6 +8,7 @@ pub mod copy;
 mod images;
 pub mod leader;
 mod messages;
+mod readers;
 mod replication;
 mod requests;
 mod rest;

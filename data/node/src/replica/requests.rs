@@ -1,5 +1,6 @@
 //! A copy's part in the requests of routers: it serves them, keeps them until it can, or names its leader.
 
+use countersign_raft::Index;
 use countersign_types::Millis;
 use countersign_types::command::Route;
 use countersign_types::disk::{DiskError, Store};
@@ -7,11 +8,14 @@ use countersign_types::wire::client::{Basis, Outcome, Wanted};
 
 use super::copy::Replica;
 use super::leader::Served;
+use super::readers::Readers;
 use super::turn::Turn;
 use crate::action::{Action, Actions};
 use crate::env::Env;
+use crate::limits::PREFETCHED_KEYS;
 use crate::range::call::Call;
 use crate::range::gate::{self, Service};
+use crate::range::owed;
 use crate::range::query::{self, Query, Read};
 use crate::work::scheduler::Duty;
 
@@ -69,7 +73,7 @@ impl Replica {
     #[inline(always)]
     pub fn read_plainly(
         &mut self,
-        wanted: Wanted,
+        (wanted, after): (Wanted, Index),
         keys: &[&[u8]],
         work: usize,
         env: &Env,
@@ -79,18 +83,26 @@ impl Replica {
         if !copy.holds(route) || !gate::refuses_nothing(copy, self.leader.as_ref().map(|it| &it.disputes)) {
             return None;
         }
-        let index = match (wanted, &mut self.leader) {
+        match (wanted, &mut self.leader) {
+            _ if after > 0 && owed::is_awaited(copy, after) => None,
             (Wanted::Claim, Some(leader)) if copy.may_serve(Service::Claim, env) => {
                 leader.splits.count_request(route, work as u64, out);
-                leader.writes.changed_at(copy, keys.iter().copied())
+                let keys = || keys.iter().copied();
+                let unapplied =
+                    || Some((copy.ahead.writes_to(keys(), PREFETCHED_KEYS)?, copy.ahead.through.index));
+                query::claim_basis(copy, (leader.writes.changed_at(copy, keys()), after), unapplied, env)
             }
             (Wanted::Opinion, None) if copy.may_serve(Service::Opinion, env) => {
                 self.consents.note_request(env);
-                copy.ahead.through.index
+                query::basis(copy, copy.ahead.through.index, env)
             }
-            _ => return None,
-        };
-        Some(query::basis(copy, index, env))
+            _ => None,
+        }
+    }
+
+    /// Keeps a read until the copy has reached the entry that it waits for.
+    pub fn hold_read(&mut self, call: Call, turn: &mut Turn) {
+        Readers::add(&mut self.readers, call, &self.state, turn);
     }
 
     /// Keeps a request until the copy can serve it, or knows who does.

@@ -39,6 +39,7 @@ impl Replica {
         if !self.waiting.is_empty() {
             self.review_waiting(turn);
         }
+        self.readers.take_if(|readers| readers.review(&self.state, turn));
         self.poster.post(&self.state, env);
         let raft = &self.state.raft;
         // A leader wants no earlier tick than this one, unless it is handing over.

@@ -223,7 +223,8 @@ fn a_follower_lets_a_small_range_split_once_routers_ask_it_about_many_reads() {
     let (router, head) = (range.keys.with_role(Role::Router)[0], range.rig.node.chain().head());
     for number in 0..100 {
         let command = command::Command::One(command::Op::Get { key: "a".into() });
-        let request = Request { number, range: RANGE, reply_room: 0, wanted: Wanted::Opinion, command };
+        let request =
+            Request { number, range: RANGE, reply_room: 0, after: 0, wanted: Wanted::Opinion, command };
         range.rig.send(
             router,
             ClientMessage::Requests { head, session: 1, floor: 0, requests: vec![request].into() },

@@ -491,8 +491,12 @@ impl Cluster {
     }
 
     pub fn submit_command(&mut self, router: usize, command: Command) {
+        self.submit_tagged(router, 0, command);
+    }
+
+    pub fn submit_tagged(&mut self, router: usize, tag: u64, command: Command) {
         let now = self.now;
-        self.router(router).submit(now, 0, command);
+        self.router(router).submit(now, tag, command);
         self.turn(self.with_role(Role::Router)[router], |_, _, _| {});
     }
 

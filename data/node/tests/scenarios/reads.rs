@@ -1,9 +1,11 @@
-//! Reads of rows that are being written.
+//! Reads of rows that are being written, and of ranges that have lost a voter.
 
 use countersign_types::command::{Command, Op, Reply, Value, Write};
+use countersign_types::wire::client::{ClientMessage, Wanted};
+use countersign_types::wire::health::HealthMessage;
 use countersign_types::{Message, RangeId, Span};
 
-use crate::cluster::{Cluster, Sent, bytes};
+use crate::cluster::{Cluster, Sent, bytes, found};
 
 const KEYS: [&str; 4] = ["{t}a", "{t}b", "{t}c", "{t}d"];
 
@@ -11,66 +13,124 @@ fn is_between_nodes(sent: &Sent) -> bool {
     matches!(sent.message, Message::Replica(_))
 }
 
-/// Reads the keys one by one, together, in a transaction, and as a listing in each direction. An empty value stands for none.
-#[track_caller]
-fn assert_reads(cluster: &mut Cluster, values: [&str; 4]) {
+fn asks_follower_again(sent: &Sent) -> bool {
+    let Message::Client(ClientMessage::Requests { requests, .. }) = &sent.message else { return false };
+    requests.iter().any(|it| it.wanted == Wanted::Opinion && it.after > 0)
+}
+
+/// Reads the keys one by one, together, in a transaction, and as a listing in each direction, and returns the replies that
+/// these values would give. An empty value stands for none. Each read's tag is its place among those.
+fn begin_reads(cluster: &mut Cluster, values: [&str; 4]) -> Vec<Reply> {
     let values = values.map(|value| (!value.is_empty()).then(|| bytes(value)));
-    let mut assert = |command, reply| {
-        cluster.submit_command(0, command);
+    let mut replies = Vec::new();
+    let mut read = |command, reply| {
+        cluster.submit_tagged(0, replies.len() as u64, command);
         cluster.deliver_all();
-        assert_eq!(cluster.poll_result(0), Some(Ok(reply)));
+        replies.push(reply);
     };
     for (key, value) in KEYS.into_iter().zip(&values) {
-        assert(Command::One(Op::Get { key: bytes(key) }), Reply::One(value.clone().into()));
+        read(Command::One(Op::Get { key: bytes(key) }), Reply::One(value.clone().into()));
     }
-    assert(
+    read(
         Command::One(Op::GetMany { keys: KEYS.map(bytes).into() }),
         Reply::One(Value::List(values.to_vec())),
     );
     let ops = vec![Op::GetMany { keys: vec![bytes(KEYS[0])] }, Op::Get { key: bytes(KEYS[1]) }];
     let each = vec![Value::List(values[..1].to_vec()), values[1].clone().into()];
-    assert(Command::Atomic { watches: Vec::new(), ops }, Reply::Each(each));
+    read(Command::Atomic { watches: Vec::new(), ops }, Reply::Each(each));
     let pairs = KEYS.into_iter().zip(values).filter_map(|(key, value)| Some((bytes(key), value?)));
     for (reverse, pairs) in [(false, pairs.clone().collect()), (true, pairs.rev().collect())] {
         let span = Span { start: bytes("{t}"), end: Some(bytes("{t}z")) };
-        assert(Command::Page { span, reverse, limit: 9, values: true }, Reply::Page { pairs, rest: None });
+        read(Command::Page { span, reverse, limit: 9, values: true }, Reply::Page { pairs, rest: None });
     }
+    replies
+}
+
+/// Checks the reads that have been answered, and returns how many those are.
+#[track_caller]
+fn count_right(cluster: &mut Cluster, replies: &[Reply]) -> usize {
+    let results = Vec::from_iter(std::iter::from_fn(|| cluster.router(0).poll_done()));
+    for (tag, result) in &results {
+        assert_eq!(result.as_ref(), Ok(&replies[*tag as usize]));
+    }
+    results.len()
 }
 
 #[test]
-fn a_follower_vouches_for_whichever_of_the_writes_under_way_its_leader_has_applied() {
+fn a_read_waits_for_the_write_under_way_to_its_keys_but_not_for_those_that_follow() {
     let mut cluster = Cluster::new(3, 1);
     cluster.set("{t}b", "0");
     cluster.set("{t}c", "0");
     cluster.run(1_000);
-    assert_reads(&mut cluster, ["", "0", "0", ""]);
+    let replies = begin_reads(&mut cluster, ["", "0", "0", ""]);
+    assert_eq!(count_right(&mut cluster, &replies), replies.len());
+    assert_eq!(cluster.router(0).counters().reads_asked_again, 0);
 
     let set = |pairs: &[(&str, &str)]| Write::SetMany {
         pairs: pairs.iter().map(|(key, value)| (bytes(key), bytes(value))).collect(),
     };
-    let steps = [
-        (set(&[("{t}a", "1"), ("{t}b", "1")]), ["1", "1", "0", ""]),
-        (Write::Delete { keys: vec![bytes("{t}c"), bytes("{t}a")] }, ["", "1", "", ""]),
-        (set(&[("{t}b", "3"), ("{t}d", "3")]), ["", "3", "", "3"]),
-    ];
     let leader = cluster.voters()[0];
-    cluster.lose(move |sent| is_between_nodes(sent) && sent.to == leader);
-    let acknowledged = steps.map(|(write, values)| {
+    cluster.wake(1);
+    cluster.lose(move |sent| (is_between_nodes(sent) && sent.to == leader) || asks_follower_again(sent));
+    let write = |cluster: &mut Cluster, write: Write| {
         cluster.submit(1, write.into());
         cluster.deliver_all();
-        (std::mem::take(&mut cluster.lost), values)
-    });
-    let last = cluster.copy(leader, RangeId(0)).unwrap().last;
-    assert_reads(&mut cluster, ["", "0", "0", ""]);
-
-    // The followers never hear what is committed.
-    cluster.lose(move |sent| is_between_nodes(sent) && sent.from.id == leader);
-    for (acknowledgments, values) in acknowledged {
-        cluster.deliver_again(&acknowledgments);
+        std::mem::take(&mut cluster.lost)
+    };
+    let mut acknowledgments = write(&mut cluster, set(&[("{t}a", "1"), ("{t}b", "1")]));
+    let first = cluster.copy(leader, RangeId(0)).unwrap().last.index;
+    // The values after one write, how many of the reads do not depend on that, and the next write.
+    for (values, untouched, next) in [
+        (["1", "1", "0", ""], 2, Write::Delete { keys: vec![bytes("{t}c"), bytes("{t}a")] }),
+        (["", "1", "", ""], 2, set(&[("{t}b", "3"), ("{t}d", "3")])),
+        (["", "3", "", "3"], 2, set(&KEYS.map(|key| (key, "4")))),
+    ] {
+        let replies = begin_reads(&mut cluster, values);
+        assert_eq!(count_right(&mut cluster, &replies), untouched);
+        let questions = std::mem::take(&mut cluster.lost);
+        let later = write(&mut cluster, next);
+        cluster.deliver_again(&questions);
         cluster.deliver_all();
-        assert_reads(&mut cluster, values);
+        assert_eq!(count_right(&mut cluster, &replies), 0);
+        cluster.deliver_again(&std::mem::replace(&mut acknowledgments, later));
+        cluster.deliver_all();
+        assert_eq!(count_right(&mut cluster, &replies), replies.len() - untouched);
     }
-    assert_eq!(cluster.copy(leader, RangeId(0)).unwrap().last, last);
+    assert_eq!(cluster.copy(leader, RangeId(0)).unwrap().last.index, first + 3);
     let counters = cluster.router(0).counters();
-    assert_eq!((counters.reads_asked_again, counters.reads_through_log), (0, 0));
+    assert_eq!((counters.reads_asked_again, counters.reads_through_log), (18, 0));
+}
+
+#[test]
+fn reads_need_no_log_once_two_copies_go_on_without_the_third_nor_when_it_returns() {
+    for lost in 0..3 {
+        let mut cluster = Cluster::new(3, 1);
+        let node = cluster.voters()[lost];
+        cluster.write("k");
+        cluster.crash(node);
+        let began_ms = cluster.now_ms();
+        cluster.assert_holds("k");
+        assert!(cluster.now_ms() - began_ms < 1_000);
+        cluster.run(500);
+        let logged = cluster.router(0).counters().reads_through_log;
+        for round in 0..60 {
+            (round == 20).then(|| cluster.start(node));
+            cluster.assert_holds("k");
+            cluster.run(20);
+        }
+        assert!(cluster.router(0).counters().reads_through_log <= logged + 3);
+    }
+}
+
+#[test]
+fn a_router_that_cannot_reach_the_third_copy_still_reads() {
+    let mut cluster = Cluster::new(3, 1);
+    let third = cluster.voters()[2];
+    cluster.write("k");
+    cluster.lose(move |sent| {
+        sent.from.id == third && matches!(sent.message, Message::Health(HealthMessage::Lease { .. }))
+    });
+    cluster.submit(0, Op::Get { key: bytes("k") });
+    assert_eq!(cluster.await_result(0), found("k"));
+    assert_eq!(cluster.router(0).counters().reads_through_log, 1);
 }

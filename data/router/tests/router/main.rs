@@ -3,6 +3,7 @@
 mod chaos;
 mod fences;
 mod large;
+mod leases;
 mod liveness;
 mod opinions;
 mod overload;

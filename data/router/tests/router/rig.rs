@@ -11,7 +11,7 @@ use countersign_types::machine::TICK_MS;
 use countersign_types::seal::{Confirmations, Key, Tag};
 use countersign_types::sessions::Ticket;
 use countersign_types::wire::client::{ClientMessage, Outcome, Request, Response, Wanted};
-use countersign_types::wire::health::HealthMessage;
+use countersign_types::wire::health::{HealthMessage, Lease, Listing};
 use countersign_types::wire::routers::RouterReport;
 use countersign_types::wire::write::{SealedWrite, WriteRequest};
 use countersign_types::{
@@ -71,6 +71,12 @@ pub struct Rig {
     pub pings: Vec<ProcessId>,
     /// Who was asked for an opinion, and of which request. These are in no batch.
     pub consulted: Vec<(ProcessId, u64)>,
+    /// The entry that the last request for a claim or an opinion was to wait for.
+    pub awaited: u64,
+    /// Who was asked for a lease, with the router's session and time. Those that are not silent give it at once.
+    pub lease_requests: Vec<(ProcessId, u64, Millis)>,
+    /// What each node's leases list.
+    pub listed: HashMap<ProcessId, Vec<(ProcessId, Listing, Millis)>>,
     /// Who was told, and of whom.
     pub hints: Vec<(ProcessId, ProcessId)>,
     pub complaints: Vec<(ProcessId, ProcessId)>,
@@ -80,8 +86,8 @@ pub struct Rig {
     pub keys: Vec<Key>,
     /// The requests that have been sent, by number.
     asked: HashMap<u64, (Ticket, Command)>,
-    /// The opinions that have been given, each of which may be asked for once more.
-    opined: Vec<(ProcessId, u64)>,
+    /// The opinions that may be asked for without a claim, once each. Those that have been given are added.
+    pub opined: Vec<(ProcessId, u64)>,
     batches: Vec<Batch>,
     out: Outbox,
     next_tag: u64,
@@ -125,6 +131,9 @@ impl Rig {
             is_idle: false,
             pings,
             consulted,
+            awaited: 0,
+            lease_requests: Vec::new(),
+            listed: HashMap::new(),
             opined: Vec::new(),
             hints,
             complaints,
@@ -263,6 +272,11 @@ impl Rig {
         );
     }
 
+    pub fn give_lease(&mut self, (from, session, asked_ms): (ProcessId, u64, Millis)) {
+        let lease = Lease { asked_ms, listed: self.listed.get(&from).cloned().unwrap_or_default() };
+        self.deliver(from, HealthMessage::Lease { session, lease });
+    }
+
     pub fn disconnect(&mut self, node: ProcessId) {
         self.router.handle_link_down(self.now, node.into(), &mut self.out);
     }
@@ -302,7 +316,7 @@ impl Rig {
                         (batch.session, batch.floor) = (session, floor);
                         self.asked.insert(number, (ticket, command.clone()));
                         let wanted = passed_over.map_or(Wanted::Agreed, Wanted::AgreedWithout);
-                        batch.requests.push(Request { number, range, reply_room, wanted, command });
+                        batch.requests.push(Request { number, range, reply_room, after: 0, wanted, command });
                         batch.writes.push(write);
                     }
                     assert!(batch.requests.iter().all(|it| it.command.writes()) && !writes.is_empty());
@@ -310,6 +324,7 @@ impl Rig {
                     has_writes = true;
                 }
                 Message::Client(ClientMessage::Requests { session, floor, requests, .. }) => {
+                    self.awaited = requests.iter().last().map_or(0, |it| it.after);
                     let (opinions, requests): (Vec<_>, Vec<_>) =
                         requests.iter().partition(|it| it.wanted == Wanted::Opinion);
                     self.consulted.extend(opinions.iter().map(|it| (to, it.number)));
@@ -339,6 +354,12 @@ impl Rig {
                 Message::Client(ClientMessage::Unreachable(down)) => self.hints.push((to, down)),
                 Message::Health(HealthMessage::Unreached { node, .. }) => self.complaints.push((to, node)),
                 Message::Health(HealthMessage::RouterReport(report)) => self.report = *report,
+                Message::Health(HealthMessage::AskLease { session, asked_ms }) => {
+                    self.lease_requests.push((to, session, asked_ms));
+                    if !self.silent.contains(&to) {
+                        self.give_lease((to, session, asked_ms));
+                    }
+                }
                 Message::Health(HealthMessage::Ping { .. }) => {
                     self.pings.push(to);
                     if !self.silent.contains(&to) {

@@ -71,7 +71,8 @@ fn volley(cluster: Hash, starts: Between) -> Vec<Message> {
     // Far more operations than a transaction may have, each of the kind that swells most when decoded.
     let ops = vec![Write::Take { key: Bytes::new() }.into(); 1_000_000];
     let command = Command::Atomic { watches: Vec::new(), ops };
-    let swollen = Request { number: 0, range: RangeId(0), reply_room: 0, wanted: Wanted::Agreed, command };
+    let swollen =
+        Request { number: 0, range: RangeId(0), reply_room: 0, after: 0, wanted: Wanted::Agreed, command };
     // A decision whose one list has as many items as fit, and no signatures.
     let decision = |tag: u8, items: u32| {
         let bytes = [codec::encode(&(tag, items)), vec![0; 1_000_001]].concat();

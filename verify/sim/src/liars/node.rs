@@ -13,7 +13,7 @@ use countersign_types::wire::image::{ImageNote, Manifest, Offer};
 use countersign_types::wire::raft::{Position, RaftMessage, Slice};
 use countersign_types::wire::replica::{Body, Matched, Note, ReplicaMessage, spell_confirmation};
 use countersign_types::wire::write::{Sealed, push_tag};
-use countersign_types::{Bytes, Hash, Message, Millis, Peer, ProcessId, RangeId, Role, Span, codec};
+use countersign_types::{Bytes, Hash, Message, Peer, ProcessId, RangeId, Role, Span, codec};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
@@ -239,7 +239,7 @@ impl World<'_> {
         match &mut message {
             HealthMessage::Lease { lease, .. } if self.lies.node.tells.contains(&Lie::FalseHealth) => {
                 self.tally.add("lie: false lease", (!lease.listed.is_empty()).into());
-                (lease.listed, lease.calm_ms) = (Vec::new(), Millis::MAX);
+                lease.listed.clear();
             }
             HealthMessage::Pong { word, .. } if self.tells_seldom(Lie::FalseHealth, "lie: false health") => {
                 word.fitness = pick(&mut self.random, &[Fitness::Fit, Fitness::Slow, Fitness::Unfit]);

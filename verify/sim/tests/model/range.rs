@@ -336,6 +336,8 @@ impl<const N: usize> State<N> {
         let mut tally = Tally::default();
         let claimed = said.iter().flatten().find(|it| it.is_claim).and_then(|it| it.versions[0]);
         let claimed = claimed.map(|(value, ..)| Reply::One(Value::Integer(value.into())));
+        let leader = (0..N).rfind(|&copy| said[copy].is_some_and(|it| it.is_claim)).unwrap_or(0);
+        let crew = countersign_types::wire::client::Crew::new(seat(leader).node, std::iter::empty()).unwrap();
         for (copy, it) in (0..N).filter_map(|copy| Some((copy, said[copy]?))) {
             let is_blind = |guard| !it.is_claim && !bounds.has(guard);
             let version = |(value, rests_on, index): (u8, u8, u8)| {
@@ -345,6 +347,8 @@ impl<const N: usize> State<N> {
                     version: 0,
                     index: if is_blind(Guard::OpinionsAreNewEnough) { u64::MAX } else { index.into() },
                     rests_on: if is_blind(Guard::OpinionsRestOnCommits) { 0 } else { rests_on.into() },
+                    owes: 0,
+                    crew,
                     votes: if it.is_claim { 2 * (Self::MAJORITY as u8 - 1) } else { 2 },
                     pairs: countersign_types::starts::Pairs(1),
                 };
@@ -363,9 +367,9 @@ impl<const N: usize> State<N> {
                 tally.note_opinion(node, hashed.collect());
             }
         }
-        if let Count::Agreed(_, reply) =
+        if let Count::Agreed(_) =
             tally.count(N, |_, reply| Some(Fingerprint::of(reply.decode().as_ref(), &[])))
-            && let Some(Reply::One(Value::Integer(value))) = reply.decode()
+            && let Some(Reply::One(Value::Integer(value))) = tally.claimed().and_then(|reply| reply.decode())
         {
             let mut values = (sent_at..=self.committed.last).map(|index| self.committed.truth(index).value);
             self.broken = (!values.any(|right| value == right.into())).then_some(RIGHT_READS);

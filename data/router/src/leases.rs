@@ -1,0 +1,155 @@
+//! Makes sure that the voters which a read does not ask have backed no write behind the backs of those that it asks.
+//!
+//! A follower can check a lying leader only against what it has been told. The third copy tells it of every write before it
+//! backs that, unless it has gone on without it. A node's *lease* lists the peers that it goes on without, and promises that it
+//! will add none for a while. So the router keeps a lease from each node that its reads leave out.
+//!
+//! Under load a request for a lease shares a packet with the node's other requests, and no read waits for it. On a link
+//! that has been idle, it goes out with the read.
+
+use std::ops::RangeInclusive;
+
+use countersign_types::wire::health::{HealthMessage, LEASE_MEMORY_MS, LEASE_MS, Lease, Listing};
+use countersign_types::{Millis, Outbox, ProcessId};
+
+use crate::limits::LEASE_RENEWAL_MS;
+
+/// One node's lease, by the router's clock.
+#[derive(Default)]
+struct Held {
+    /// The first moment that the last request does not cover.
+    asked_until_ms: Millis,
+    /// It speaks of the reads that began in this time.
+    span: Option<RangeInclusive<Millis>>,
+    /// In the order of their ids, each with when it was so at the latest.
+    listed: Vec<(ProcessId, Listing, Millis)>,
+    /// The reads that wait for the next lease.
+    waiting: Vec<u64>,
+}
+
+impl Held {
+    #[inline]
+    fn covers(&self, begun_ms: Millis) -> bool {
+        self.span.as_ref().is_some_and(|span| span.contains(&begun_ms))
+    }
+
+    /// What the node was to `peer` at a moment that the lease covers. `None` if it had told that peer of everything.
+    fn listing(&self, peer: ProcessId, begun_ms: Millis) -> Option<Listing> {
+        let at = self.listed.binary_search_by_key(&peer, |(node, ..)| *node).ok()?;
+        let (_, listing, since_ms) = self.listed[at];
+        if since_ms > begun_ms {
+            Some(Listing::Unsettled)
+        } else {
+            Some(listing).filter(|it| *it != Listing::Told)
+        }
+    }
+}
+
+/// Whether a voter that has not answered a read stands in its way.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Cover {
+    Clear,
+    /// Its lease has yet to come.
+    Awaited,
+    /// It may have backed writes that one of those who answered knows nothing of.
+    Doubtful,
+}
+
+#[derive(Default)]
+pub struct Leases {
+    held: Vec<Held>,
+    /// The nodes to ask at the end of this turn.
+    due: Vec<ProcessId>,
+}
+
+impl Leases {
+    /// Makes room for every member of a charter.
+    pub fn make_room(&mut self, members: usize) {
+        self.held.resize_with(members.max(self.held.len()), Held::default);
+    }
+
+    /// Asks the node for a lease, unless one that it has been asked for covers a read that begins now.
+    #[inline]
+    pub fn need(&mut self, node: ProcessId, now_ms: Millis) {
+        self.ask_if_ending(node, now_ms, now_ms);
+    }
+
+    /// The same, but early, since a packet is going to the node anyway.
+    #[inline]
+    pub fn renew(&mut self, node: ProcessId, now_ms: Millis) {
+        self.ask_if_ending(node, now_ms, now_ms + LEASE_RENEWAL_MS);
+    }
+
+    #[inline]
+    fn ask_if_ending(&mut self, node: ProcessId, now_ms: Millis, needed_ms: Millis) {
+        let held = &mut self.held[usize::from(node.0)];
+        if held.asked_until_ms <= needed_ms {
+            held.asked_until_ms = now_ms + LEASE_MS;
+            self.due.push(node);
+        }
+    }
+
+    pub fn send(&mut self, session: u64, now_ms: Millis, out: &mut Outbox) {
+        self.due
+            .drain(..)
+            .for_each(|node| out.send(node, HealthMessage::AskLease { session, asked_ms: now_ms }));
+    }
+
+    /// Takes a lease, and returns the reads that were waiting for it.
+    pub fn take(
+        &mut self,
+        from: ProcessId,
+        Lease { asked_ms, mut listed }: Lease,
+        now_ms: Millis,
+    ) -> Vec<u64> {
+        listed.truncate(self.held.len());
+        listed.sort_unstable_by_key(|(node, ..)| *node);
+        let held = &mut self.held[usize::from(from.0)];
+        let last_ms = asked_ms.min(now_ms) + LEASE_MS - 1;
+        if held.span.as_ref().is_none_or(|span| *span.end() <= last_ms) {
+            // The node's clock may run faster than this one by a third.
+            let ago = |span_ms: Millis| now_ms.saturating_sub(span_ms / 4 * 3);
+            held.span = Some(ago(LEASE_MEMORY_MS)..=last_ms);
+            held.listed =
+                listed.into_iter().map(|(node, listing, for_ms)| (node, listing, ago(for_ms))).collect();
+        }
+        std::mem::take(&mut held.waiting)
+    }
+
+    /// Judges one voter, for a read that first left the router at `begun_ms`.
+    #[inline]
+    pub fn cover(&self, voter: ProcessId, answerers: &[ProcessId], begun_ms: Millis) -> Cover {
+        let Some(held) = self.held.get(usize::from(voter.0)) else { return Cover::Doubtful };
+        if held.listed.is_empty() && held.covers(begun_ms) {
+            return Cover::Clear;
+        }
+        // If each of the two has gone on without the other, both have failed, which no read can make up for.
+        let is_without = |node: ProcessId| {
+            let own = &self.held[usize::from(node.0)];
+            own.covers(begun_ms) && own.listing(voter, begun_ms) == Some(Listing::Out)
+        };
+        let is_told = |node| held.covers(begun_ms) && held.listing(node, begun_ms).is_none();
+        if answerers.iter().all(|&node| is_told(node) || is_without(node)) {
+            Cover::Clear
+        } else if held.span.as_ref().is_none_or(|span| *span.end() < begun_ms) {
+            Cover::Awaited
+        } else {
+            Cover::Doubtful
+        }
+    }
+
+    /// Whether a lease that would cover the moment has been asked for, and has not come.
+    pub fn is_coming(&self, node: ProcessId, begun_ms: Millis) -> bool {
+        let held = &self.held[usize::from(node.0)];
+        held.asked_until_ms > begun_ms && held.span.as_ref().is_none_or(|span| *span.end() < begun_ms)
+    }
+
+    pub fn wait(&mut self, node: ProcessId, number: u64) {
+        self.held[usize::from(node.0)].waiting.push(number);
+    }
+
+    /// Forgets the waiting reads that are below `floor`, and so settled. A node that never answers would keep them all.
+    pub fn forget_settled(&mut self, floor: u64) {
+        self.held.iter_mut().for_each(|held| held.waiting.retain(|&number| number >= floor));
+    }
+}
