@@ -103,7 +103,8 @@ impl MissedLogs {
         let stretch = self.0.entry(range).or_default();
         stretch.drop_through(range, held, store, env);
         if let Some(pin) = pin.filter(|_| stretch.is_given_up) {
-            *stretch = Stretch { through: pin, ..Stretch::default() };
+            // A round that waits for a later entry may be given up for one at the last applied.
+            *stretch = Stretch { through: pin.min(applied), ..Stretch::default() };
         }
         if stretch.is_given_up || stretch.through >= wanted {
             return false;
