@@ -87,6 +87,7 @@
 
 - [The agreed image](decisions/agreed-image.md). A copy takes only data on which two voters agree.
 - [An altered copy must not outvote a sound one](decisions/altered-copies.md). A copy remembers its ancestors until it has been compared. **Later reversed** by the agreed image. A settlement ends a tie.
+- [A snapshot's id proves its moment](decisions/an-id-that-proves-its-moment.md). The id is a hash over every range's last change and a secret, so no leader can open it early or late.
 - [Backups of one moment](decisions/backups-of-one-moment.md). A plan with receipts, and fingerprints to find what changed.
 - [A backup in which balances agree with their records](decisions/backups.md). Each range is read with a catch-up from its log. **Later reversed.** A backup now reads a snapshot of the cluster.
 - [Proving a stopped disk current](decisions/clean-stops.md). Witnesses remember starts, and vouch for a stopped disk. **Later reversed in part.** They keep that on disk.

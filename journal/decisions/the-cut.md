@@ -55,7 +55,7 @@ a crash could end one that a client had been given.
 
 **The price.** In the first design every copy checked that no write lay between freeze and release. Now the timing is the leader's word. That is
 safe against crashes and altered data, and a leader that runs a hostile program can forge writes anyway. Holding that against a liar would need
-followers to refuse an opening entry for which they have no mark, at the cost of more failed attempts.
+followers to refuse an opening entry for which they have no mark, at the cost of more failed attempts. [A later design](an-id-that-proves-its-moment.md) needs neither.
 
 **Checks.** In the simulator, a client steps round a ring of counters in different ranges through different routers, and every snapshot must hold a
 whole number of steps. The planted bugs `open-after-change` and `resume-at-once` show that it would notice. `scenarios/cuts.rs` takes a range through

@@ -26,6 +26,7 @@ pub mod ids;
 pub mod keys;
 pub mod machine;
 pub mod marks;
+pub mod moment;
 pub mod order;
 pub mod prefetch;
 pub mod rate;

@@ -8,6 +8,7 @@ use std::str::FromStr;
 use serde::{Deserialize, Serialize};
 
 use crate::command::{Command, Export, Op};
+use crate::moment::{Digest, Proof};
 use crate::{Bytes, Hash, Millis, Span};
 
 /// How many snapshots a range keeps open for clients, and how many more for backups. The list is one row.
@@ -120,15 +121,16 @@ impl Command {
     }
 }
 
-/// What a driver asks of every node, to fix a snapshot's moment. Each may be repeated.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// What a driver asks of every node, to fix a snapshot's [moment](crate::moment). Each may be repeated. Each comes
+/// with an id for the attempt, which is not the one that the snapshot gets.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum CutRequest {
     /// Changes nothing. It brings the link up, so that no write waits for a handshake.
     Prepare,
-    /// Pause writes, and note from now on which copies change.
+    /// Pause writes, and note each copy's last change.
     Hold,
-    /// The moment has passed. A copy that has not changed since that hold may open the snapshot.
-    Resume { hold: u64 },
+    /// The moment has passed. A copy that has not changed since the hold with this root may open the snapshot.
+    Resume { root: Digest, proof: Proof },
     /// Has no reply.
     Forget,
 }
@@ -139,9 +141,9 @@ pub enum CutReply {
     Prepared {
         rest_ms: Millis,
     },
-    /// `hold` is random, so that a resume cannot be taken for that of a later hold.
+    /// With the root of the tree over its copies' last changes.
     Held {
-        hold: u64,
+        root: Digest,
     },
     TooSoon,
     Resumed,

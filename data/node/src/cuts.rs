@@ -4,24 +4,25 @@
 //! snapshot. So the node is free to end a pause, and that is what bounds a driver that is slow, dead or hostile.
 
 use countersign_types::Millis;
+use countersign_types::moment::{Digest, MAX_PATH, Proof, Tree};
 use countersign_types::snapshot::{CutReply, CutRequest, MAX_OPEN, SnapshotId, UNKEPT_LIFE_MS};
 
 use crate::limits::{MAX_PAUSE_MS, REST_PER_PAUSE};
 
 struct Cut {
     id: SnapshotId,
-    nonce: u64,
+    /// Over the copies' last changes at the hold.
+    tree: Tree,
     since_ms: Millis,
-    /// The numbers of its two events.
-    held: u64,
-    resumed: Option<u64>,
+    /// The number of its resume, and what leads from the tree's root to the snapshot's id.
+    resumed: Option<(u64, Proof)>,
 }
 
 #[derive(Default)]
 pub struct Cuts {
     /// Oldest first.
     cuts: Vec<Cut>,
-    /// Holds and resumes are numbered together, in the order in which they came.
+    /// Resumes are numbered in the order in which they came.
     events: u64,
     /// The latest pause. Holds that join it do not prolong it.
     since_ms: Millis,
@@ -37,28 +38,40 @@ impl Cuts {
         self.events
     }
 
-    /// The snapshots whose moments have passed since that event, each with the number of its hold.
-    pub fn resumed_after(&self, event: u64, now_ms: Millis) -> impl Iterator<Item = (SnapshotId, u64)> {
-        let is_wanted = move |cut: &&Cut| cut.resumed > Some(event) && now_ms < cut.since_ms + UNKEPT_LIFE_MS;
-        self.cuts.iter().filter(is_wanted).map(|cut| (cut.id, cut.held))
+    /// For each snapshot whose moment has passed since that event, and that a range with this last change may open:
+    /// what opens it.
+    pub fn proofs_after(
+        &self,
+        event: u64,
+        last_change: Digest,
+        now_ms: Millis,
+    ) -> impl Iterator<Item = Proof> {
+        self.cuts.iter().filter(move |cut| now_ms < cut.since_ms + UNKEPT_LIFE_MS).filter_map(move |cut| {
+            let (_, proof) = cut.resumed.as_ref().filter(|(resumed, _)| *resumed > event)?;
+            proof.through(&cut.tree, last_change)
+        })
     }
 
-    /// `nonce` must be random.
+    /// It asks for the copies' `last_changes` only at a new hold.
     pub fn handle(
         &mut self,
         id: SnapshotId,
         request: CutRequest,
-        nonce: u64,
+        last_changes: impl FnOnce() -> Tree,
         now_ms: Millis,
     ) -> Option<CutReply> {
         let reply = match request {
             CutRequest::Prepare => Some(CutReply::Prepared { rest_ms: self.rest_ms(now_ms) }),
-            CutRequest::Hold => Some(self.hold(id, nonce, now_ms)),
-            CutRequest::Resume { hold } => {
-                let is_its = |cut: &&mut Cut| (cut.id, cut.nonce, cut.resumed) == (id, hold, None);
-                if let Some(cut) = self.cuts.iter_mut().find(is_its) {
+            CutRequest::Hold => Some(self.hold(id, last_changes, now_ms)),
+            CutRequest::Resume { root, proof } => {
+                let is_its =
+                    |cut: &&mut Cut| (cut.id, cut.tree.root()) == (id, root) && cut.resumed.is_none();
+                // Followers would refuse an entry with too long a path, and blame this node.
+                if let Some(cut) =
+                    self.cuts.iter_mut().find(is_its).filter(|_| proof.path.len() <= MAX_PATH / 2)
+                {
                     self.events += 1;
-                    cut.resumed = Some(self.events);
+                    cut.resumed = Some((self.events, proof));
                 }
                 Some(CutReply::Resumed)
             }
@@ -78,9 +91,9 @@ impl Cuts {
         if self.is_pausing(now_ms) { 0 } else { rested_ms.saturating_sub(now_ms) }
     }
 
-    fn hold(&mut self, id: SnapshotId, nonce: u64, now_ms: Millis) -> CutReply {
+    fn hold(&mut self, id: SnapshotId, last_changes: impl FnOnce() -> Tree, now_ms: Millis) -> CutReply {
         if let Some(cut) = self.cuts.iter().find(|cut| cut.id == id) {
-            return CutReply::Held { hold: cut.nonce };
+            return CutReply::Held { root: cut.tree.root() };
         }
         if self.rest_ms(now_ms) > 0 {
             return CutReply::TooSoon;
@@ -90,9 +103,10 @@ impl Cuts {
         }
         // Those that drivers have left behind give way.
         self.cuts.drain(..self.cuts.len().saturating_sub(MAX_OPEN - 1));
-        self.events += 1;
-        self.cuts.push(Cut { id, nonce, since_ms: now_ms, held: self.events, resumed: None });
-        CutReply::Held { hold: nonce }
+        let tree = last_changes();
+        let root = tree.root();
+        self.cuts.push(Cut { id, tree, since_ms: now_ms, resumed: None });
+        CutReply::Held { root }
     }
 }
 
@@ -100,11 +114,12 @@ impl Cuts {
 mod tests {
     use super::*;
 
-    const NONCE: u64 = 7;
-    const RESUME: CutRequest = CutRequest::Resume { hold: NONCE };
+    fn resume() -> CutRequest {
+        CutRequest::Resume { root: Digest::default(), proof: Proof::default() }
+    }
 
     fn ask(cuts: &mut Cuts, id: u64, request: CutRequest, now_ms: Millis) {
-        cuts.handle(SnapshotId(id.into()), request, NONCE, now_ms);
+        cuts.handle(SnapshotId(id.into()), request, || Tree::from_iter([Digest::default()]), now_ms);
     }
 
     #[test]
@@ -113,7 +128,7 @@ mod tests {
             let (mut cuts, mut paused_ms, mut run_ms) = (Cuts::default(), 0, 0);
             for now_ms in 1..=60_000 {
                 if now_ms % resume_every_ms == 0 {
-                    (now_ms - resume_every_ms..now_ms).for_each(|id| ask(&mut cuts, id, RESUME, now_ms));
+                    (now_ms - resume_every_ms..now_ms).for_each(|id| ask(&mut cuts, id, resume(), now_ms));
                 }
                 ask(&mut cuts, now_ms, CutRequest::Hold, now_ms);
                 run_ms = if cuts.is_pausing(now_ms) { run_ms + 1 } else { 0 };
@@ -131,18 +146,18 @@ mod tests {
     fn a_pause_ends_with_the_last_of_its_holds() {
         let mut cuts = Cuts::default();
         [1, 2].into_iter().for_each(|id| ask(&mut cuts, id, CutRequest::Hold, 10));
-        ask(&mut cuts, 1, RESUME, 11);
+        ask(&mut cuts, 1, resume(), 11);
         assert!(cuts.is_pausing(11));
         ask(&mut cuts, 2, CutRequest::Forget, 12);
         assert!(!cuts.is_pausing(12));
-        assert_eq!(cuts.resumed_after(0, 12).collect::<Vec<_>>(), [(SnapshotId(1), 1)]);
+        assert_eq!(cuts.proofs_after(0, Digest::default(), 12).count(), 1);
     }
 
     #[test]
     fn a_hold_that_comes_again_after_a_restart_is_not_the_one_that_the_driver_resumes() {
-        let mut restarted = Cuts::default();
-        restarted.handle(SnapshotId(1), CutRequest::Hold, NONCE + 1, 10);
-        ask(&mut restarted, 1, RESUME, 11);
-        assert_eq!(restarted.resumed_after(0, 11).count(), 0);
+        let (mut restarted, later) = (Cuts::default(), Digest::from(countersign_types::Hash([1; 32])));
+        restarted.handle(SnapshotId(1), CutRequest::Hold, || Tree::from_iter([later]), 10);
+        ask(&mut restarted, 1, resume(), 11);
+        assert_eq!(restarted.proofs_after(0, later, 11).count(), 0);
     }
 }

@@ -243,17 +243,15 @@ fn begin_checkpoint(executor: &mut Executor, age: &DiskAge) {
 /// Does the node's part in fixing a snapshot's moment.
 pub fn cut(executor: &mut Executor, driver: Peer, id: SnapshotId, request: CutRequest) {
     let Executor { env, replicas, services, .. } = executor;
-    let (now_ms, nonce, cuts) = (env.now(), env.random(), &mut env.local.cuts);
-    let last_event = cuts.last_event();
-    if let Some(reply) = cuts.handle(id, request, nonce, now_ms) {
+    let (now_ms, may_end_pause) =
+        (env.now(), matches!(request, CutRequest::Resume { .. } | CutRequest::Forget));
+    let last_changes =
+        || replicas.all_mut().filter_map(|replica| opening::mark(&mut replica.state)).collect();
+    if let Some(reply) = env.local.cuts.handle(id, request, last_changes, now_ms) {
         services.outgoing.out.send(driver, ClientMessage::CutReply(id, reply));
     }
-    match request {
-        CutRequest::Prepare => {}
-        // One that is repeated or refused would mark a copy as unchanged since an earlier hold.
-        CutRequest::Hold if cuts.last_event() == last_event => {}
-        CutRequest::Hold => replicas.all_mut().for_each(|replica| opening::mark(&mut replica.state, cuts)),
-        // The copies that hold writes back are waiting for a tick.
-        CutRequest::Resume { .. } | CutRequest::Forget => executor.run(Duty::Tick, |_| true),
+    // The copies that hold writes back are waiting for a tick.
+    if may_end_pause {
+        executor.run(Duty::Tick, |_| true);
     }
 }

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use countersign_router::Router;
+use countersign_types::moment::{Digest, Proof, Tree};
 use countersign_types::snapshot::{CutReply, CutRequest, SnapshotId};
 use countersign_types::{Millis, ProcessId, Role};
 
@@ -17,8 +18,8 @@ enum Round {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Ended {
-    /// The moment has passed. A range that is led from a node that took no part will not open the snapshot.
-    Resumed,
+    /// The moment of this snapshot has passed. A range that is led from a node that took no part will not open it.
+    Resumed(SnapshotId),
     /// A node is resting from another driver's pause.
     TooSoon,
     /// Some nodes held so late that others have let writes through.
@@ -26,7 +27,9 @@ pub enum Ended {
 }
 
 pub struct Cut {
+    /// The attempt's. The snapshot's is known only once the nodes have held.
     id: SnapshotId,
+    snapshot: SnapshotId,
     round: Round,
     /// The nodes that owe a reply in this round, and what each was asked.
     awaited: BTreeMap<ProcessId, CutRequest>,
@@ -49,6 +52,7 @@ impl Cut {
     pub fn new(id: SnapshotId, router: &Router, now_ms: Millis) -> Self {
         Self {
             id,
+            snapshot: id,
             round: Round::Prepare,
             awaited: live_nodes(router).into_iter().map(|node| (node, CutRequest::Prepare)).collect(),
             replied: BTreeMap::new(),
@@ -68,7 +72,9 @@ impl Cut {
                 self.rested_ms = self.rested_ms.max(now_ms + rest_ms.min(1_000));
                 CutRequest::Hold
             }
-            (Some(CutRequest::Hold), CutReply::Held { hold }) => CutRequest::Resume { hold },
+            (Some(CutRequest::Hold), CutReply::Held { root }) => {
+                CutRequest::Resume { root, proof: Proof::default() }
+            }
             (Some(CutRequest::Hold), CutReply::TooSoon) => {
                 self.is_too_soon = true;
                 CutRequest::Forget
@@ -96,11 +102,14 @@ impl Cut {
                     self.held_ms = now_ms;
                     Round::Hold
                 }
-                Round::Hold => Round::Resume,
+                Round::Hold => {
+                    self.fix_moment(router);
+                    Round::Resume
+                }
                 Round::Resume => {
                     let (nodes, at_most_ms) = (self.replied.len(), now_ms - self.held_ms);
-                    tracing::info!(snapshot = %self.id, nodes, at_most_ms, "writes were paused");
-                    return Some(Ended::Resumed);
+                    tracing::info!(snapshot = %self.snapshot, nodes, at_most_ms, "writes were paused");
+                    return Some(Ended::Resumed(self.snapshot));
                 }
             };
             (self.awaited, self.heard_ms, self.resend_ms) =
@@ -108,9 +117,25 @@ impl Cut {
         }
         if now_ms >= self.resend_ms {
             self.resend_ms = now_ms + RESEND_MS;
-            self.awaited.iter().for_each(|(&node, &request)| router.send_cut(node, self.id, request));
+            self.awaited.iter().for_each(|(&node, request)| router.send_cut(node, self.id, request.clone()));
         }
         None
+    }
+
+    /// Works out the snapshot's id, and each node's proof. No node can know the secret before its resume.
+    fn fix_moment(&mut self, router: &Router) {
+        let top =
+            Proof { owner: self.id.owner(), path: vec![Digest::secret(router.log().identity(), self.id)] };
+        let root = |request: &CutRequest| {
+            if let CutRequest::Resume { root, .. } = request { Some(*root) } else { None }
+        };
+        let tree: Tree = self.replied.values().filter_map(root).collect();
+        self.snapshot = top.id(tree.root());
+        for request in self.replied.values_mut() {
+            if let CutRequest::Resume { root, proof } = request {
+                *proof = top.through(&tree, *root).expect("the tree has every node's root");
+            }
+        }
     }
 
     fn is_round_over(&self, router: &Router, silent_ms: Millis, now_ms: Millis) -> bool {

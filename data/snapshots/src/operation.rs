@@ -36,6 +36,8 @@ pub struct Operation {
     manage: Manage,
     since_ms: Millis,
     id: SnapshotId,
+    /// What nodes know the latest attempt by.
+    attempt: SnapshotId,
     stage: Stage,
     /// Why the last attempt failed.
     refusal: Option<Refusal>,
@@ -45,7 +47,7 @@ pub struct Operation {
 impl Operation {
     pub fn new(manage: Manage, since_ms: Millis) -> Self {
         let id = if let Manage::Drop(id) = manage { id } else { SnapshotId::default() };
-        Self { manage, since_ms, id, stage: Stage::Idle, refusal: None, is_answered: false }
+        Self { manage, since_ms, id, attempt: id, stage: Stage::Idle, refusal: None, is_answered: false }
     }
 
     /// What this round asks of the range at the start of `span`.
@@ -62,7 +64,7 @@ impl Operation {
 
     pub fn absorb_cut(&mut self, node: ProcessId, id: SnapshotId, reply: CutReply, now_ms: Millis) {
         if let Stage::Nodes(cut) = &mut self.stage
-            && id == self.id
+            && id == self.attempt
         {
             cut.absorb(node, reply, now_ms);
         }
@@ -90,15 +92,18 @@ impl Operation {
                     if let Some(refusal) = self.refusal.take_if(|it| is_last_attempt || !it.is_transient()) {
                         return self.answer(Managed::Refused(refusal));
                     }
-                    self.id = fresh_id(owner);
-                    self.stage = Stage::Nodes(Cut::new(self.id, router, now_ms));
+                    self.attempt = fresh_id(owner);
+                    self.stage = Stage::Nodes(Cut::new(self.attempt, router, now_ms));
                 }
                 (Stage::Nodes(cut), Manage::Create { life_ms, .. }) => {
                     match cut.advance(router, has_time, now_ms) {
                         None => return Next::Wait,
-                        Some(Ended::Resumed) => return self.ask(Phase::Keep { life_ms }, router),
+                        Some(Ended::Resumed(id)) => {
+                            self.id = id;
+                            return self.ask(Phase::Keep { life_ms }, router);
+                        }
                         Some(ended @ (Ended::TooSoon | Ended::Lapsed)) => {
-                            cut::forget(self.id, router);
+                            cut::forget(self.attempt, router);
                             let refusal =
                                 if ended == Ended::TooSoon { Refusal::TooSoon } else { Refusal::Interrupted };
                             (self.stage, self.refusal) = (Stage::Idle, Some(refusal));
@@ -151,7 +156,7 @@ impl Operation {
         let Stage::Ranges(round) = std::mem::replace(&mut self.stage, Stage::Idle) else { return None };
         match (self.manage, round.phase) {
             (Manage::Create { .. }, Phase::Keep { .. }) => {
-                cut::forget(self.id, router);
+                cut::forget(self.attempt, router);
                 self.refusal = round.shortfall();
                 if self.refusal.is_some() || self.is_answered {
                     self.stage = Stage::Failed;

@@ -1,6 +1,6 @@
 # What is still the leader's word
 
-**Found by** the authors, and listed in the threat model. We tried each of the four again, and fixed none. Three were fixed later: see [true refusals](../../decisions/true-refusals.md) and [marks](../../decisions/marks-for-watch.md).
+**Found by** the authors, and listed in the threat model. We tried each of the four again, and fixed none. Three were fixed later: see [true refusals](../../decisions/true-refusals.md), [marks](../../decisions/marks-for-watch.md) and [a snapshot's id](../../decisions/an-id-that-proves-its-moment.md).
 
 ## `TRYAGAIN` for a write that it logs all the same
 

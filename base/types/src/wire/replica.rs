@@ -96,7 +96,7 @@ pub enum Job {
     Read(Command, Fingerprint, Ticket),
     /// Deletes those of the effects' old values that no snapshot needs, or drops every snapshot.
     Sweep,
-    /// Opens a snapshot of the range as it is now. The leader judges that it has not changed since the moment.
+    /// Opens a snapshot of the range as it is now. Earlier releases logged this, on the leader's word.
     Open(crate::snapshot::SnapshotId),
     /// An import of the effects' rows, as 0.3.0 logged it.
     Import,
@@ -105,6 +105,8 @@ pub enum Job {
     ExpireBy(Box<Permit>),
     /// The ticket's write has run before, and its reply is recalled. The write's key serves only to report a difference.
     RepeatAt(crate::Bytes),
+    /// Opens the snapshot that this proof leads to from the range's last change.
+    OpenBy(Box<crate::moment::Proof>),
 }
 
 impl Job {
@@ -212,6 +214,8 @@ pub struct Summary {
     /// The hash of the log through `applied`.
     pub chain: Hash,
     pub marks: Marks,
+    /// The hash of the log through the last applied entry that [changed the data](crate::moment).
+    pub changed: Hash,
 }
 
 impl Summary {

@@ -61,6 +61,22 @@ impl Outcome {
         }
     }
 
+    /// Whether a snapshot that opens after it could differ from one that opens before. A purge and a merge do so too.
+    #[inline]
+    pub fn is_change(&self) -> bool {
+        match self {
+            Self::Write(Written { client, effects, .. }) => {
+                effects.iter().any(countersign_kv::snapshot::is_change)
+                    || client
+                        .as_ref()
+                        .is_some_and(|(_, reply)| countersign_kv::restore::changed_by(reply).is_some())
+            }
+            // Copies whose rows have differed may also differ in which entry changed them last.
+            Self::Dispute(_) => true,
+            _ => false,
+        }
+    }
+
     /// A copy does this twice: to its newest marks as it works the entry out, and to its summary's as it applies it.
     #[inline]
     pub fn change_marks(&self, marks: &mut Marks) {
@@ -102,8 +118,10 @@ fn effects_at(outcomes: &VecDeque<(Term, Outcome)>, last: Index, index: Index) -
 pub struct Ahead {
     /// The last entry that has been evaluated.
     pub through: Position,
-    /// The number of the node's earliest [hold](crate::cuts) since which no entry has changed the data.
-    pub still_since: Option<u64>,
+    /// The last entry that has changed the data, or 0 if the summary knows it.
+    pub changed_at: Index,
+    /// None has since the node's last [hold](crate::cuts).
+    pub is_still: bool,
     /// The last entry that has its effect only as it is applied: a tick, one about a dispute, or one that closes or opens keys.
     pub dispute_at: Index,
     /// As they will be once these are applied.
@@ -183,7 +201,7 @@ impl Ahead {
 
     /// Notes that the last entry also deletes a span.
     pub fn push_purge(&mut self, span: Span) {
-        self.still_since = None;
+        (self.changed_at, self.is_still) = (self.through.index, false);
         self.marks.note_purge(&span);
         self.purges.push((self.through.index, span));
     }
@@ -199,23 +217,22 @@ impl Ahead {
         let index = self.through.index + 1;
         self.through = Position { term, index };
         outcome.change_marks(&mut self.marks);
+        if outcome.is_change() {
+            (self.changed_at, self.is_still) = (index, false);
+        }
         if matches!(outcome, Outcome::Dispute(_) | Outcome::Tick { .. }) {
             self.dispute_at = index;
         }
-        if let Outcome::Write(Written { client, effects, .. }) = &outcome {
-            self.still_since.take_if(|_| effects.iter().any(countersign_kv::snapshot::is_change));
-            if let Some((ticket, reply)) = client {
-                self.reply_bytes += sessions::cost(reply);
-                if countersign_kv::restore::changed_by(reply).is_some() {
-                    (self.dispute_at, self.still_since) = (index, None);
+        if let Outcome::Write(Written { client: Some((ticket, reply)), .. }) = &outcome {
+            self.reply_bytes += sessions::cost(reply);
+            if countersign_kv::restore::changed_by(reply).is_some() {
+                self.dispute_at = index;
+            }
+            match self.sessions.iter_mut().find(|seen| seen.session == ticket.session) {
+                Some(seen) => {
+                    (seen.number, seen.floor) = (seen.number.max(ticket.number), seen.floor.max(ticket.floor))
                 }
-                match self.sessions.iter_mut().find(|seen| seen.session == ticket.session) {
-                    Some(seen) => {
-                        (seen.number, seen.floor) =
-                            (seen.number.max(ticket.number), seen.floor.max(ticket.floor))
-                    }
-                    None => self.sessions.push(*ticket),
-                }
+                None => self.sessions.push(*ticket),
             }
         }
         self.outcomes.push_back((term, outcome));

@@ -62,6 +62,9 @@ impl State {
             env.budgets
                 .charge(Class::Apply, if matches!(outcome, Outcome::Dispute(_)) { DISPUTE_WORK } else { 1 });
             outcome.change_marks(&mut summary.marks);
+            if outcome.is_change() {
+                summary.changed = summary.chain;
+            }
             match outcome {
                 Outcome::Nothing | Outcome::Watch(_) => {}
                 Outcome::Write(written) => {
@@ -90,7 +93,10 @@ impl State {
     ) -> Option<Applied> {
         let (purged, summary) = (self.ahead.pop_purge(self.applied()), &mut self.summary);
         changes::store(Change::Write { effects: &effects, purged: purged.as_ref() }, summary, store);
-        purged.iter().for_each(|span| summary.marks.note_purge(span));
+        if let Some(span) = &purged {
+            summary.marks.note_purge(span);
+            summary.changed = summary.chain;
+        }
         let bytes = stored_bytes(&effects);
         env.budgets.charge(Class::Apply, effects.len() * WRITE_WORK + bytes_work(bytes));
         // A purge counts as one byte, which is all that tells a survey to look again at a tag that was full.
@@ -114,7 +120,6 @@ impl State {
             summary.steps.clear();
         }
         summary.steps.push(change.clone());
-        self.ahead.still_since.take_if(|_| !summary.shape.span.covers(&next.shape.span));
         (summary.shape, summary.ending) = (next.shape, next.ending);
         if next.child.is_some() {
             // Where the bytes lie is unknown, so both halves measure themselves if they are large.

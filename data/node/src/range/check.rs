@@ -22,7 +22,7 @@ use super::ahead::{Ahead, Newest, Outcome};
 use super::payload::{Payload, Work};
 use super::purge::{self, Listed};
 use super::state::{State, altered};
-use super::{evaluate, expiry, past};
+use super::{evaluate, expiry, opening, past};
 use crate::action::{Action, Actions};
 use crate::env::Env;
 use crate::limits::*;
@@ -88,7 +88,8 @@ impl Checker {
                 break;
             }
             let (mut deleted, committed_before) = (None, copy.raft.commit().index.min(index - 1));
-            let outcome = match out.decoded.take(index).map_or_else(|| decode(copy, index, &entry), Ok)? {
+            let payload = out.decoded.take(index).map_or_else(|| decode(copy, index, &entry), Ok)?;
+            let outcome = match opening::name(payload, copy) {
                 Payload::Other(action) => match *action {
                     // It is applied on its own, since the keys that it brings may turn out not to be here.
                     Entered::Change(change) if change.step == Step::Absorb => {
@@ -324,7 +325,7 @@ pub fn work_out(
             *effects = past::confirm(work.rows(), bounds, clock, newest)?;
             None
         }
-        Job::Set | Job::Import | Job::Repeat | Job::RepeatAt(_) => None,
+        Job::Set | Job::Import | Job::Repeat | Job::RepeatAt(_) | Job::OpenBy(_) => None,
     })
 }
 

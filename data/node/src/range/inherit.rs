@@ -17,7 +17,7 @@ use countersign_types::order::{Seat, Shape};
 use countersign_types::sessions::Sessions;
 use countersign_types::wire::raft::CHAIN_START;
 use countersign_types::wire::replica::Summary;
-use countersign_types::{Millis, RulesVersion};
+use countersign_types::{Hash, Millis, RulesVersion};
 
 use super::ahead::Ahead;
 use super::shed::ShedWrites;
@@ -58,12 +58,13 @@ pub fn split(parent: &mut State, shape: Shape, store: &mut dyn Store, env: &Env,
         absorbed: own.absorbed.clone(),
         chain: own.chain,
         marks: own.marks.clone(),
+        changed: own.changed,
     };
     if let Some(step) = own.steps.last() {
         past::pass_on_dispute(own, &mut summary, &step.warrant, env, out);
     }
     let mut ahead = Ahead::after(&summary);
-    ahead.still_since = parent.ahead.still_since;
+    ahead.is_still = parent.ahead.is_still;
     State {
         raft,
         summary,
@@ -119,6 +120,7 @@ pub fn merge(
         // These are about the upper range's log, which ends.
         applied: _,
         chain: _,
+        changed: _,
         steps: _,
         ending: _,
         // The joined list of snapshots says it anew.
@@ -126,7 +128,7 @@ pub fn merge(
     } = upper;
     // No entry after the step has been worked out yet.
     summary.marks = summary.marks.joined(marks);
-    ahead.marks = summary.marks.clone();
+    (summary.changed, ahead.marks, ahead.is_still) = (summary.chain, summary.marks.clone(), false);
     summary.sessions.absorb(sessions);
     summary.sessions.fit(store)?;
     summary.history.forgot_below = summary.history.forgot_below.max(*forgot_below);
@@ -171,6 +173,8 @@ pub fn rebuild(
     env: &Env,
 ) -> Result<State, DiskError> {
     let (span, mut closed_keys) = (shape.span.clone(), Vec::new());
+    // No node can have named this at a hold from before the rebuild.
+    let changed = Hash::of("rebuilt", &shape);
     let mut summary = Summary {
         applied,
         shape,
@@ -187,6 +191,7 @@ pub fn rebuild(
         closed: Vec::new(),
         absorbed: Vec::new(),
         chain: CHAIN_START,
+        changed,
         marks: Marks::rebuilt(old.iter().map(|it| &it.summary.marks)),
     };
     for source in origin.iter().rev().filter_map(|whole| old.iter().find(|it| it.range() == whole.range)) {

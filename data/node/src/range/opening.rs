@@ -1,38 +1,67 @@
 //! A leader opens the snapshots whose moments have passed, just before the next entry that could change its range.
 //!
 //! A driver has every node hold, waits for their replies, and then has those that replied resume. The snapshot's
-//! moment is the instant between. A leader opens it only after its node's resume, and only if no entry has changed its
-//! copy since its node's hold. So every write before the opening entry was sent before the moment, and every write
-//! after it is acknowledged after the moment. That is so whichever copy led at the time, and no clock takes part.
+//! moment is the instant between. It can be opened only with what the resume brings, and only while the range's last
+//! change is one that some node named at its hold. Every copy [checks both](countersign_types::moment). So every write
+//! before the opening entry was sent before the moment, and every write after it is acknowledged after the moment.
+//! That is so whichever copy led at the time, and no clock takes part.
 
 use countersign_kv::snapshot::List;
 use countersign_kv::{self as kv};
 use countersign_raft::Environment;
 use countersign_types::Millis;
 use countersign_types::disk::{DiskError, Store};
+use countersign_types::moment::{Digest, Proof};
+use countersign_types::snapshot::SnapshotId;
 use countersign_types::wire::replica::Job;
 
 use super::ahead::Newest;
 use super::evaluate;
+use super::payload::{Payload, Work};
 use super::state::State;
 use super::writes::Writes;
 use crate::action::Actions;
-use crate::cuts::Cuts;
 use crate::env::Env;
 use crate::limits::*;
 use crate::trust::clock;
 use crate::work::budget::{Blocked, Class};
 
-/// Called for every copy at a hold. Followers too, since one may be elected before the snapshot is open.
-pub fn mark(copy: &mut State, cuts: &Cuts) {
-    if copy.is_whole() {
-        copy.ahead.still_since.get_or_insert(cuts.last_event());
+impl State {
+    /// Among the entries that it has worked out.
+    fn last_change(&self) -> Digest {
+        let unapplied = Some(self.ahead.changed_at).filter(|&index| index > self.applied());
+        unapplied.and_then(|index| self.raft.log().hash_at(index)).unwrap_or(self.summary.changed).into()
     }
+}
+
+/// Called for every copy at a hold, and returns its last change. Followers too, since one may be elected before the
+/// snapshot is open.
+pub fn mark(copy: &mut State) -> Option<Digest> {
+    copy.ahead.is_still |= copy.is_whole();
+    copy.is_whole().then(|| copy.last_change())
+}
+
+/// The snapshot that a proof opens as the copy's next entry. None opens while keys are closed, since one that held part
+/// of a restore could be read after the restore has ended.
+fn opened_by(proof: &Proof, copy: &State) -> Option<SnapshotId> {
+    copy.summary.closed.is_empty().then(|| proof.id(copy.last_change()))
+}
+
+/// For the entry that a copy is about to work out: puts the snapshot's id in the place of its proof.
+#[inline]
+pub fn name(mut payload: Payload, copy: &State) -> Payload {
+    if let Payload::Work(Work { job, .. }) = &mut payload
+        && let Job::OpenBy(proof) = job
+        && let Some(id) = opened_by(proof, copy)
+    {
+        *job = Job::Open(id);
+    }
+    payload
 }
 
 #[derive(Default)]
 pub struct Opener {
-    /// The last of the node's holds and resumes that it has dealt with.
+    /// The last of the node's resumes that it has dealt with.
     seen: u64,
 }
 
@@ -51,11 +80,8 @@ impl Opener {
         env: &Env,
         out: &mut Actions,
     ) -> Result<Result<(), Blocked>, DiskError> {
-        for (id, held) in env.local.cuts.resumed_after(self.seen, env.now()) {
-            // A snapshot that held part of a restore could be read after the restore has ended.
-            if copy.ahead.still_since.is_none_or(|since| since > held) || !copy.summary.closed.is_empty() {
-                continue;
-            }
+        for proof in env.local.cuts.proofs_after(self.seen, copy.last_change(), env.now()) {
+            let Some(id) = opened_by(&proof, copy) else { continue };
             let (clock, bounds) = (clock::now(copy, env), &copy.latest().span);
             let quiet_ms =
                 RENEWED_WITHIN_MS.0 + RENEWED_WITHIN_MS.1 * env.chain.map().range_count() as Millis;
@@ -67,7 +93,7 @@ impl Opener {
             };
             match evaluate::on_newest(&copy.ahead, store, (Class::Light, usize::MAX, may_wait), env, open)? {
                 Ok(effects) if effects.is_empty() => {}
-                Ok(effects) => writes.log_upkeep(copy, Job::Open(id), clock, effects, out),
+                Ok(effects) => writes.log_upkeep(copy, Job::OpenBy(proof.into()), clock, effects, out),
                 Err(blocked) => return Ok(Err(blocked)),
             }
         }

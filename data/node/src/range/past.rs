@@ -134,7 +134,7 @@ impl Sweeper {
             || !copy.has_room(env)
             || usage.free_bytes < usage.stored_bytes / SNAPSHOT_FREE_SHARE;
         // The disk's reserve is being used. Even then, a snapshot of a range that has not changed takes no space.
-        let is_spent = usage.free_bytes == 0 && copy.ahead.still_since.is_none();
+        let is_spent = usage.free_bytes == 0 && !copy.ahead.is_still;
         let (bounds, rows_max) = (copy.shape().span.clone(), env.budgets.step_rows());
         let (progress, stepped_at) = (self.progress.clone(), self.stepped_at);
         Some(Task::new(Queue::Walk, move |rows| {

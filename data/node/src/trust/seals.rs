@@ -5,6 +5,7 @@ use std::cmp::Ordering;
 use countersign_kv as kv;
 use countersign_raft::Environment;
 use countersign_types::command::{Command, Reply, Route};
+use countersign_types::moment::MAX_PATH;
 use countersign_types::order::Shape;
 use countersign_types::seal::{Key, Subject, Tag, disclaimed_spans};
 use countersign_types::sessions::Ticket;
@@ -86,7 +87,9 @@ pub fn check(
     let command = match (&work.job, work.ticket, work.rows()) {
         _ if work.meaning != kv::MEANING => return Err(Flaw::Newer),
         (Job::Repeat | Job::RepeatAt(_), Some(_), [])
-        | (Job::Expire | Job::ExpireBy(_) | Job::Sweep | Job::Open(_), None, _) => return Ok(()),
+        | (Job::Expire | Job::ExpireBy(_) | Job::Sweep, None, _) => return Ok(()),
+        (Job::OpenBy(proof), None, _) if proof.path.len() <= MAX_PATH => return Ok(()),
+        (Job::Open(_), None, _) => return Err(Flaw::Old),
         (Job::Read(read, ..), None, []) => return check_route(shape, read.route()),
         (Job::Write(command), ..) => command,
         (Job::Abort(command @ Command::Atomic { watches, .. }), ..)

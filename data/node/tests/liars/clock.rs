@@ -364,7 +364,7 @@ fn known_issue_a_leader_ends_a_snapshot_by_saying_that_its_disk_is_full() {
         rig.log(&Action::Run(Written { client: None, clock_ms: 0, effects }, run));
         countersign_kv::snapshot::List::load(&rig.shape.span, &mut rig.disk.store()).unwrap()
     };
-    let list = log(&mut rig, Job::Open(Default::default()), Vec::new());
+    let list = log(&mut rig, Job::OpenBy(Default::default()), Vec::new());
     assert!(list.has_open());
     let closed = list.closed().effect(&rig.shape.span);
     assert!(log(&mut rig, Job::Sweep, vec![closed]).has_open(), "the snapshot has ended");

@@ -6,7 +6,7 @@ mod consent;
 mod costs;
 mod forgeries;
 mod images;
-mod known_issues;
+mod moments;
 mod unchecked;
 mod watches;
 

@@ -9,6 +9,7 @@ use countersign_types::command::{Command, Fault, Op, Reply, Value};
 use countersign_types::disk::{Space, Store};
 use countersign_types::dispute::{Inquiry, Settlement};
 use countersign_types::machine::TICK_MS;
+use countersign_types::moment::{Proof, Tree};
 use countersign_types::report::Kind;
 use countersign_types::snapshot::{
     CutReply, CutRequest, LEASE_MS, Manage, Managed, Owner, Phase, RangeStep, Refusal, SnapshotId,
@@ -21,11 +22,11 @@ use crate::altered::{bodies, has_manifest};
 use crate::cluster::{Cluster, FIRST, Sent, bytes, found};
 use crate::disputes;
 
-const ID: SnapshotId = SnapshotId(7);
+const ATTEMPT: SnapshotId = SnapshotId(7);
 const GONE: Result<Reply, Failure> = Ok(Reply::One(Value::Fault(Fault::NoSnapshot)));
 
 fn ask(cluster: &mut Cluster, requests: &[(ProcessId, CutRequest)]) -> Vec<(ProcessId, CutReply)> {
-    requests.iter().for_each(|&(node, request)| cluster.router(0).send_cut(node, ID, request));
+    requests.iter().for_each(|(node, request)| cluster.router(0).send_cut(*node, ATTEMPT, request.clone()));
     cluster.run(20);
     std::iter::from_fn(|| cluster.router(0).poll_cut()).map(|(node, _, reply)| (node, reply)).collect()
 }
@@ -37,11 +38,22 @@ fn hold(cluster: &mut Cluster) -> Vec<(ProcessId, CutRequest)> {
 /// Returns what resumes each node.
 fn hold_only(cluster: &mut Cluster, nodes: &[ProcessId]) -> Vec<(ProcessId, CutRequest)> {
     let holds: Vec<_> = nodes.iter().map(|&node| (node, CutRequest::Hold)).collect();
-    let resume = |(node, reply)| match reply {
-        CutReply::Held { hold } => (node, CutRequest::Resume { hold }),
+    let root = |(node, reply)| match reply {
+        CutReply::Held { root } => (node, root),
         other => panic!("{other:?}"),
     };
-    ask(cluster, &holds).into_iter().map(resume).collect()
+    let roots: Vec<_> = ask(cluster, &holds).into_iter().map(root).collect();
+    let tree: Tree = roots.iter().map(|(_, root)| *root).collect();
+    let resume = |(node, root)| {
+        (node, CutRequest::Resume { root, proof: Proof::default().through(&tree, root).unwrap() })
+    };
+    roots.into_iter().map(resume).collect()
+}
+
+/// The snapshot that these resumes are for.
+fn id(resumes: &[(ProcessId, CutRequest)]) -> SnapshotId {
+    let CutRequest::Resume { root, proof } = &resumes[0].1 else { panic!("it is no resume") };
+    proof.id(*root)
 }
 
 fn call(cluster: &mut Cluster, command: Command) -> Result<Reply, Failure> {
@@ -50,10 +62,10 @@ fn call(cluster: &mut Cluster, command: Command) -> Result<Reply, Failure> {
 }
 
 /// Keeps the snapshot, as its driver would, and reads it.
-fn get_then(cluster: &mut Cluster, key: &str) -> Result<Reply, Failure> {
+fn get_then(cluster: &mut Cluster, resumes: &[(ProcessId, CutRequest)], key: &str) -> Result<Reply, Failure> {
     let (span, phase) = (Span { start: bytes(key), end: None }, Phase::Keep { life_ms: 60_000 });
-    call(cluster, Command::Snapshot(Box::new(RangeStep { span, snapshot: ID, phase }))).unwrap();
-    call(cluster, Command::One(Op::Get { key: bytes(key) }).at(Some(ID)))
+    call(cluster, Command::Snapshot(Box::new(RangeStep { span, snapshot: id(resumes), phase }))).unwrap();
+    call(cluster, Command::One(Op::Get { key: bytes(key) }).at(Some(id(resumes))))
 }
 
 fn cluster_with(key: &str) -> Cluster {
@@ -74,7 +86,7 @@ fn a_hold_stops_writes_and_not_reads() {
 
     ask(&mut cluster, &resumes);
     assert_eq!(cluster.poll_result(0), Some(Ok(Reply::One(Value::Ok))));
-    assert_eq!(get_then(&mut cluster, "a"), found("before"));
+    assert_eq!(get_then(&mut cluster, &resumes, "a"), found("before"));
 }
 
 #[test]
@@ -84,7 +96,7 @@ fn a_follower_opens_the_snapshot_that_its_dead_leader_never_logged() {
     ask(&mut cluster, &resumes);
     cluster.crash(cluster.voters()[0]);
     cluster.set("a", "after");
-    assert_eq!(get_then(&mut cluster, "a"), found("before"));
+    assert_eq!(get_then(&mut cluster, &resumes, "a"), found("before"));
 }
 
 #[test]
@@ -95,8 +107,8 @@ fn both_halves_of_a_split_open_the_snapshot() {
     cluster.split("m");
     ask(&mut cluster, &resumes);
     ["a", "z"].into_iter().for_each(|key| cluster.set(key, "after"));
-    assert_eq!(get_then(&mut cluster, "z"), found("before"));
-    assert_eq!(get_then(&mut cluster, "a"), Ok(Reply::One(Value::Nil)));
+    assert_eq!(get_then(&mut cluster, &resumes, "z"), found("before"));
+    assert_eq!(get_then(&mut cluster, &resumes, "a"), Ok(Reply::One(Value::Nil)));
 }
 
 #[test]
@@ -105,7 +117,7 @@ fn a_range_that_was_written_before_a_late_resume_does_not_open_the_snapshot() {
     let resumes = hold(&mut cluster);
     cluster.set("a", "after");
     ask(&mut cluster, &resumes);
-    assert_eq!(get_then(&mut cluster, "a"), GONE);
+    assert_eq!(get_then(&mut cluster, &resumes, "a"), GONE);
 }
 
 #[test]
@@ -115,7 +127,7 @@ fn nor_does_it_if_the_hold_comes_again_after_the_write() {
     cluster.set("a", "after");
     hold(&mut cluster);
     ask(&mut cluster, &resumes);
-    assert_eq!(get_then(&mut cluster, "a"), GONE);
+    assert_eq!(get_then(&mut cluster, &resumes, "a"), GONE);
 }
 
 #[test]
@@ -126,7 +138,7 @@ fn a_follower_does_not_open_the_snapshot_over_a_write_of_a_leader_that_never_hel
     cluster.set("a", "after");
     cluster.crash(leader);
     ask(&mut cluster, &resumes);
-    assert_eq!(get_then(&mut cluster, "a"), GONE);
+    assert_eq!(get_then(&mut cluster, &resumes, "a"), GONE);
 }
 
 #[test]
@@ -135,7 +147,7 @@ fn a_copy_gets_the_right_old_value_from_a_source_that_goes_back_between_two_piec
     let voters @ [source, third, behind] = cluster.voters();
     let resumes = hold(&mut cluster);
     ask(&mut cluster, &resumes);
-    assert_eq!(get_then(&mut cluster, "k"), found("before"));
+    assert_eq!(get_then(&mut cluster, &resumes, "k"), found("before"));
     // The key comes in the second piece, and its old value in the third.
     for (node, key) in voters.into_iter().flat_map(|node| [(node, "a"), (node, "l")]) {
         let filler = vec![0; Options::default().piece_bytes].into();
@@ -189,7 +201,7 @@ fn a_purge_keeps_the_old_value_of_a_key_whose_write_is_not_applied_yet() {
     cluster.set("b", "before");
     let resumes = hold(&mut cluster);
     ask(&mut cluster, &resumes);
-    assert_eq!(get_then(&mut cluster, "a"), found("before"));
+    assert_eq!(get_then(&mut cluster, &resumes, "a"), found("before"));
     let [leader, ..] = cluster.voters();
     cluster.lose(move |sent| sent.from.id == leader && matches!(sent.message, Message::Replica(_)));
     let last = cluster.copy(leader, FIRST).unwrap().last.index;
@@ -198,7 +210,10 @@ fn a_purge_keeps_the_old_value_of_a_key_whose_write_is_not_applied_yet() {
     cluster.run_until("both are logged", |it| it.copy(leader, FIRST).unwrap().last.index >= last + 2);
     cluster.heal();
     assert!(cluster.await_result(0).is_ok() && cluster.await_result(0).is_ok());
-    assert_eq!(["a", "b"].map(|key| get_then(&mut cluster, key)), [found("before"), found("before")]);
+    assert_eq!(
+        ["a", "b"].map(|key| get_then(&mut cluster, &resumes, key)),
+        [found("before"), found("before")]
+    );
     assert!(cluster.reported.is_empty(), "{:?}", cluster.reported);
 }
 
@@ -210,10 +225,10 @@ fn a_copy_is_rebuilt_if_what_it_remembers_of_its_snapshots_is_wrong_and_its_rows
     cluster.lose(move |sent| has_manifest(sent, leader));
     let resumes = hold(&mut cluster);
     ask(&mut cluster, &resumes);
-    assert_eq!(get_then(&mut cluster, "k"), found("before"));
+    assert_eq!(get_then(&mut cluster, &resumes, "k"), found("before"));
     cluster.run(1_000);
     cluster.disk(altered).store().put(Space::Past, bytes(""), None);
-    let step = RangeStep { span: Span::default(), snapshot: ID, phase: Phase::Drop };
+    let step = RangeStep { span: Span::default(), snapshot: id(&resumes), phase: Phase::Drop };
     call(&mut cluster, Command::Snapshot(Box::new(step))).unwrap();
     cluster.run(1_000);
     let list = cluster.disk(leader).contents(Space::Past).remove(&bytes(""));
@@ -264,8 +279,36 @@ fn a_large_cluster_pauses_again_after_a_late_hold_without_asking_its_ranges_in_v
     let reply = cluster
         .ask(0, Command::Snapshots(Box::new(Manage::Create { life_ms: 60_000, owner: Default::default() })));
     let Ok(Reply::Snapshots(managed)) = reply else { panic!("{reply:?}") };
-    assert!(matches!(*managed, Managed::Created(id, _) if Some(&id) != first.get()), "{managed:?}");
+    assert!(matches!(*managed, Managed::Created(..)) && first.get().is_some(), "{managed:?}");
     assert_eq!(cluster.router(0).counters().submitted - submitted, 6_000);
+}
+
+/// Otherwise a leader could work the id out from the holds, and open the snapshot before its moment.
+#[test]
+fn the_same_holds_give_each_snapshot_another_id() {
+    let mut cluster = cluster_with("a");
+    let mut create = || {
+        cluster.run(1_000);
+        let create = Manage::Create { life_ms: 60_000, owner: Default::default() };
+        match cluster.ask(0, Command::Snapshots(create.into())) {
+            Ok(Reply::Snapshots(managed)) if let Managed::Created(id, _) = *managed => id,
+            other => panic!("{other:?}"),
+        }
+    };
+    assert_ne!(create(), create());
+}
+
+#[test]
+fn a_range_that_has_merged_since_the_hold_does_not_open_the_snapshot() {
+    let mut cluster = cluster_with("a");
+    let upper = cluster.split("m");
+    cluster.settle();
+    let resumes = hold(&mut cluster);
+    cluster.set("z", "after");
+    cluster.order_merge();
+    cluster.run_until("the ranges merged", |cluster| cluster.map().is_merged(upper));
+    ask(&mut cluster, &resumes);
+    assert_eq!(get_then(&mut cluster, &resumes, "z"), GONE);
 }
 
 #[test]
@@ -292,14 +335,15 @@ fn old_values_that_a_dispute_kept_from_the_sweep_go_once_it_is_settled() {
     let resumes = hold(&mut cluster);
     ask(&mut cluster, &resumes);
     cluster.set("a", "after");
-    assert_eq!(get_then(&mut cluster, "a"), found("before"));
+    assert_eq!(get_then(&mut cluster, &resumes, "a"), found("before"));
     let keeps_old_value = |cluster: &Cluster| {
         let mut rows = cluster.voters().into_iter().flat_map(|node| cluster.disk(node).contents(Space::Past));
         rows.any(|(key, _)| countersign_kv::snapshot::epoch_of(&key).is_some())
     };
 
     let dispute = disputes::dispute(&mut cluster, Space::Data, b"k");
-    let step = RangeStep { span: Span { start: bytes(""), end: None }, snapshot: ID, phase: Phase::Drop };
+    let step =
+        RangeStep { span: Span { start: bytes(""), end: None }, snapshot: id(&resumes), phase: Phase::Drop };
     call(&mut cluster, Command::Snapshot(Box::new(step))).unwrap();
     cluster.run(5_000);
     assert!(keeps_old_value(&cluster));
