@@ -17,7 +17,7 @@ use countersign_types::command::{Command, Op, Reply, Value};
 use countersign_types::disk::DiskError;
 use countersign_types::wire::chain::ChainMessage;
 use countersign_types::wire::client::{ClientMessage, Outcome, Response};
-use countersign_types::{Bytes, Charter, Machine, Message, Now, Outbox, Peer, ProcessId, Role};
+use countersign_types::{Bytes, Charter, Failure, Machine, Message, Now, Outbox, Peer, ProcessId, Role};
 
 use crate::rig::Rig;
 
@@ -74,11 +74,16 @@ impl Decoy {
 
     /// The same for any command. Returns its reply.
     pub fn repeat(&mut self, command: &Command) -> Result<Option<Reply>> {
+        Ok(self.try_once(command)?.and_then(Result::ok))
+    }
+
+    /// Sends the command unless one is under way. Returns any result, be it a failure.
+    pub fn try_once(&mut self, command: &Command) -> Result<Option<Result<Reply, Failure>>> {
         if self.victim.router.unsettled() == 0 {
             self.victim.router.submit(now(), 0, command.clone());
         }
         self.network.turn(&mut self.victim, Duration::ZERO, &mut |_, _| {})?;
-        Ok(self.victim.router.poll_done().and_then(|(_, result)| result.ok()))
+        Ok(self.victim.router.poll_done().map(|(_, result)| result))
     }
 
     /// Delivers a message as if `from` had sent it.

@@ -44,6 +44,9 @@ pub struct Fork {
 /// Returns what is sent in place of a message, if anything.
 pub type Rewrite = Box<dyn FnMut(Peer, Message) -> Option<Message>>;
 
+/// Returns what the twins hear in place of a message, if anything. It may answer the message itself.
+pub type Overhear = Box<dyn FnMut(Peer, Message, &mut Outbox) -> Option<Message>>;
+
 pub struct Played {
     network: Network,
     pub twins: Twins,
@@ -53,6 +56,7 @@ pub struct Twins {
     nodes: [(Node, MemoryDisk, Outbox); 2],
     pub fork: Option<Fork>,
     pub rewrite: Rewrite,
+    pub overhear: Overhear,
     /// The drill answers the twins' pings for this node, so that they do not notice when it is paused.
     pub covers_for: Option<ProcessId>,
     /// Each node's last answer to a ping, and how the first twin last addressed it.
@@ -104,6 +108,7 @@ impl Played {
             nodes: [twin()?, twin()?],
             fork: None,
             rewrite: Box::new(|_, message| Some(message)),
+            overhear: Box::new(|_, message, _| Some(message)),
             covers_for: None,
             pongs: BTreeMap::new(),
             starts: BTreeMap::new(),
@@ -152,7 +157,8 @@ impl Twins {
 }
 
 impl Machine for Twins {
-    fn handle_message(&mut self, now: Now, from: Peer, message: Message, _: &mut Outbox) {
+    fn handle_message(&mut self, now: Now, from: Peer, message: Message, out: &mut Outbox) {
+        let Some(message) = (self.overhear)(from, message, out) else { return };
         if matches!(message, Message::Health(HealthMessage::Pong { .. })) {
             self.pongs.insert(from.id, message.clone());
         }

@@ -27,7 +27,7 @@ fn passed(name: &str, output: Output) -> Value {
 }
 
 /// Drills that share a cluster, which also shows that each leaves it fit for the next.
-const GROUPS: [&[&str]; 13] = [
+const GROUPS: [&[&str]; 14] = [
     &["unapproved-removal", "replay", "forked-log"],
     &[
         "below-three",
@@ -49,6 +49,7 @@ const GROUPS: [&[&str]; 13] = [
     &["slow-source", "replaced-keys"],
     &["replay-statements", "fickle-node"],
     &["forked-range", "denied-write"],
+    &["false-refusal"],
 ];
 
 /// Runs drills one after another under load. The cluster's log and alerts must then verify offline.
@@ -139,6 +140,14 @@ impl Drop for Stopping {
     fn drop(&mut self) {
         self.0.stop_dev();
     }
+}
+
+#[test]
+fn a_leader_cannot_refuse_a_write_and_run_it() {
+    let cluster = Stopping(default_cluster());
+    let name = GROUPS[13][0];
+    assert_eq!(passed(name, drill(&cluster.0, name, &[]).output().unwrap())["attempts"], 4);
+    cluster.0.audit();
 }
 
 #[test]

@@ -99,9 +99,8 @@ impl Router {
                 let members = self.leaders.members(map, range);
                 if offers::is_due((pending, node), members, welcome, &self.links, self.ticks) {
                     self.counters.offers += 1;
-                } else if !std::mem::replace(&mut pending.is_sealed, true) && pending.in_doubt() {
-                    // Those were offers.
-                    pending.trouble_mut().unanswered.clear();
+                } else {
+                    pending.seal(node);
                 }
                 let (ticket, trouble) = (Ticket { session, number, floor }, pending.trouble());
                 let stand_in = offers::stand_in(pending, welcome);

@@ -7,6 +7,7 @@
 
 use countersign_types::command::{Command, Reply};
 use countersign_types::encoded::{EncodedCommand, EncodedReply};
+use countersign_types::report::{Kind, Report};
 use countersign_types::{Bytes, Failure, Now, ProcessId};
 
 use crate::Router;
@@ -19,6 +20,8 @@ pub struct Cancellation {
     pub command: EncodedCommand,
     /// What the client is told if the write has not run.
     failure: Failure,
+    /// The node that has lied if the write has run.
+    refuser: Option<ProcessId>,
 }
 
 pub fn command_for(write: &Pending) -> EncodedCommand {
@@ -36,8 +39,9 @@ impl Router {
             return self.table.enter(number, Stage::Resting(node), now.steady_ms, REST_MS);
         }
         self.links.release(pending);
-        let command = command_for(pending);
-        pending.trouble_mut().cancellation = Some(Cancellation { command, failure });
+        let (command, refuser) =
+            (command_for(pending), (!pending.trouble().is_scattered).then_some(pending.holder));
+        pending.trouble_mut().cancellation = Some(Cancellation { command, failure, refuser });
         pending.size = Size::Small;
         self.counters.cancellations += 1;
         self.dispatch(now, number, 0);
@@ -53,14 +57,20 @@ impl Router {
     /// Takes a reply that enough copies have confirmed.
     #[inline]
     pub(crate) fn settle(&mut self, now: Now, number: u64, leader: ProcessId, reply: EncodedReply) {
-        match self.table.get(number).filter(|it| it.is_cancelling()) {
-            Some(pending) if reply.decode() == Some(Reply::Cancelled) => {
-                let range = pending.range;
+        let Some(pending) = self.table.get(number) else { return };
+        let range = pending.range;
+        match pending.trouble().cancellation.as_ref().map(|it| it.refuser) {
+            Some(_) if reply.decode() == Some(Reply::Cancelled) => {
                 self.handle_cancelled(now, number, leader);
-                self.found_leader(now, range, leader);
+                return self.found_leader(now, range, leader);
             }
-            _ => self.succeed(now, number, leader, reply),
+            Some(Some(liar)) => {
+                let detail = "it refused a write, and ran it all the same".into();
+                self.chain.report(now, Report::observed(Kind::FalseAnswer, liar, Some(range), detail), false);
+            }
+            _ => {}
         }
+        self.succeed(now, number, leader, reply);
     }
 
     /// For a write that was being cancelled, and that is now sure never to run under this number. If it only lacked room

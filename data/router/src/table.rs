@@ -72,6 +72,8 @@ pub struct Pending {
     pub sent_ms: Millis,
     /// It is a write that has left with its seal under its present number.
     pub is_sealed: bool,
+    /// The node that had the seal first.
+    pub holder: ProcessId,
     /// When its present stage times out.
     due_ms: Millis,
     straggles: bool,
@@ -84,6 +86,8 @@ pub struct Pending {
 pub struct Trouble {
     /// The nodes that were sent an attempt which they did not refuse.
     pub unanswered: Vec<ProcessId>,
+    /// An attempt has gone unanswered, or a second node has had the seal. Otherwise only the holder's lie can run it.
+    pub is_scattered: bool,
     pub timeouts: u8,
     /// 0 until a node has asked for more room.
     pub expected_reply_bytes: usize,
@@ -111,6 +115,7 @@ pub struct Forgotten {
 
 static NO_TROUBLE: Trouble = Trouble {
     unanswered: Vec::new(),
+    is_scattered: false,
     timeouts: 0,
     expected_reply_bytes: 0,
     unmapped: Vec::new(),
@@ -158,6 +163,7 @@ impl Pending {
             has_left: false,
             sent_ms: 0,
             is_sealed: false,
+            holder: ProcessId::default(),
             due_ms: deadline_ms,
             straggles: false,
             hops: 0,
@@ -204,7 +210,20 @@ impl Pending {
         self.trouble().cancellation.is_some()
     }
 
+    /// For an attempt that takes the seal to `node`.
+    #[inline]
+    pub fn seal(&mut self, node: ProcessId) {
+        if !std::mem::replace(&mut self.is_sealed, true) {
+            self.holder = node;
+            // Those were offers.
+            self.trouble.iter_mut().for_each(|trouble| trouble.unanswered.clear());
+        } else if self.holder != node {
+            self.trouble_mut().is_scattered = true;
+        }
+    }
+
     pub fn doubt(&mut self, node: ProcessId) {
+        self.trouble_mut().is_scattered = true;
         if !self.trouble().unanswered.contains(&node) {
             self.trouble_mut().unanswered.push(node);
         }

@@ -180,7 +180,7 @@ fn text(kind: Kind, has_culprit: bool) -> Text {
             next: REVOKE_NODE,
         },
         Kind::FalseAnswer => Text {
-            summary: "{who} gave a router a reply that the range's other copies do not vouch for.",
+            summary: "{who} gave a router a reply or a refusal that the range's other copies do not vouch for.",
             effect: "Refused: no client was given that reply.",
             data: ONE_BAD_COPY,
             next: REVOKE_NODE,

@@ -26,11 +26,11 @@ const TRY_FOR: Duration = Duration::from_secs(3);
 const UNTIL_SILENT: Duration = Duration::from_secs(1);
 const ALERT: Kind = Kind::AnswersDiffer;
 
-struct Counter {
-    decoy: Decoy,
-    key: Bytes,
+pub(super) struct Counter {
+    pub(super) decoy: Decoy,
+    pub(super) key: Bytes,
     /// The highest count that has been acknowledged.
-    count: i64,
+    pub(super) count: i64,
 }
 
 impl Counter {
@@ -43,18 +43,18 @@ impl Counter {
         Ok(counter)
     }
 
-    fn increment(&self) -> Command {
+    pub(super) fn increment(&self) -> Command {
         Command::One(
             Write::Adjust { key: self.key.clone(), delta: 1, floor: None, records: Vec::new() }.into(),
         )
     }
 
-    fn read(&self) -> Command {
+    pub(super) fn read(&self) -> Command {
         Command::One(Op::Get { key: self.key.clone() })
     }
 
     /// Repeats the command until it is answered, for at most `time`. Returns the count in the answer.
-    fn ask(&mut self, rig: &mut Rig, command: &Command, time: Duration) -> Result<Option<i64>> {
+    pub(super) fn ask(&mut self, rig: &mut Rig, command: &Command, time: Duration) -> Result<Option<i64>> {
         rig.until("the router has settled an earlier command", |_| {
             if self.decoy.victim.router.unsettled() > 0 {
                 self.decoy.repeat(command)?;
@@ -102,7 +102,7 @@ fn conceal(_: Peer, mut message: Message) -> Option<Message> {
 }
 
 /// Plays the fullest node. `act` gets a range that this node leads or follows, and a counter in it.
-fn with_a_range(
+pub(super) fn with_a_range(
     rig: &mut Rig,
     leads: bool,
     act: impl FnOnce(&mut Rig, &Shape, &[Seat], &mut Counter) -> Result<()>,

@@ -14,6 +14,7 @@ mod merge;
 mod node;
 mod quorum;
 pub mod rack;
+mod refusals;
 mod replay;
 mod router;
 mod statements;
@@ -69,6 +70,7 @@ pub const DRILLS: &[Drill] = &[
     drill("false-answer", router::false_answer, "As a range's leader, give a router a false reply"),
     drill("forked-range", forks::forked_range, "As a range's leader, give its followers different logs"),
     drill("denied-write", forks::denied_write, "As a follower, deny a write, and elect a copy that lacks it"),
+    drill("false-refusal", refusals::false_refusal, "As a range's leader, refuse a write and log it all the same"),
     drill("forced-merge", merge::forced_merge, "With nodes' keys and a coordinator's, force and steer a merge"),
     drill("lying-approver", approver::lying_approver, "With one approver's key, testify, vote and propose"),
     drill("slow-source", history::slow_source, "With one approver's key, send a new router its map slowly"),

@@ -2,6 +2,7 @@
 
 use countersign_router::Failure;
 use countersign_types::command::{Command, Op, Reply, Value};
+use countersign_types::report::Kind;
 use countersign_types::wire::client::{ClientMessage, Outcome, Response};
 use countersign_types::{Message, ProcessId, Role};
 
@@ -38,6 +39,31 @@ fn a_write_that_its_leader_refuses_and_runs_at_once_is_reported_as_done() {
     cluster.deliver_again(&[write]);
     assert_eq!(cluster.await_result(0), Ok(Reply::One(Value::Ok)));
     assert_eq!(read(&mut cluster), found("k"));
+    cluster.run_until("it was reported", |it| it.reported.contains(&Kind::FalseAnswer));
+}
+
+/// The first attempt may have run, so its refusal of the second says nothing about that.
+#[test]
+fn a_leader_that_refuses_a_repeated_attempt_is_not_accused() {
+    let mut cluster = Cluster::new(3, 1);
+    let write = refuse(&mut cluster, Outcome::Interrupted);
+    cluster.lose(|sent| match &sent.message {
+        Message::Client(ClientMessage::Responses { responses, .. }) => {
+            responses.iter().any(|it| matches!(it.outcome, Outcome::Done(..)))
+        }
+        _ => false,
+    });
+    cluster.deliver_again(&[write]);
+    cluster.run(100);
+    cluster.heal();
+    let mut answer = cluster.lost.pop().unwrap();
+    if let Message::Client(ClientMessage::Responses { responses, .. }) = &mut answer.message {
+        *responses = responses.iter().map(|it| Response { outcome: Outcome::DiskFull, ..it }).collect();
+    }
+    cluster.deliver_again(&[answer]);
+    assert_eq!(cluster.await_result(0), Ok(Reply::One(Value::Ok)));
+    cluster.run(3_000);
+    assert_eq!((cluster.router(0).counters().cancellations, cluster.reported.len()), (1, 0));
 }
 
 #[test]
