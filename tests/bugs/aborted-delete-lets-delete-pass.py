@@ -1,4 +1,4 @@
-"""Behind `TAGFULL`, a write that names a refused key gets that error and bars its own keys, so all can be sent again in order.
+"""Behind `TAGFULL`, the tag's later writes fail too, so all can be sent again in order.
 
 Trigger: one pipeline has a watched transaction that sets `hold` on a full tag; then a watched one that deletes `hold` if
 `settled` exists, and so adds no data; then `DEL settled`.
@@ -34,7 +34,7 @@ with Cluster(nodes=3, racks=3, ranges=1, range_bytes="64KiB") as c:
     until(is_full, 60, "the tag is full")
     replies = iter(conn.pipe([words for step in STEPS for words in step]))
     firsts = [[next(replies) for _ in step][-1] for step in STEPS]
-    assert str(firsts[0]).startswith("TAGFULL"), firsts
+    assert "TAGFULL" in str(firsts[0]), firsts
     assert isinstance(filler("DEL", *keys), int)
     until(lambda: filler("SET", "{a}probe", VALUE) == b"OK", 60, "there is room")
     time.sleep(1)

@@ -1,4 +1,4 @@
-"""Behind `TAGFULL` the tag's writes get that error, and so does a delete of their keys, so all can be sent again in order.
+"""Behind `TAGFULL` the tag's writes fail too, and so do its deletes, so all can be sent again in order.
 
 Trigger: one pipeline has two watched transactions on a full tag, and then a `DEL` of the key that the second sets.
 Got: the second gets nil, which bars nothing, so the `DEL` overtakes it. When the client has sent the failed ones again, the
@@ -31,7 +31,7 @@ with Cluster(nodes=3, racks=3, ranges=1, range_bytes="64KiB") as c:
     until(is_full, 60, "the tag is full")
     replies = iter(conn.pipe([words for step in STEPS for words in step]))
     firsts = [[next(replies) for _ in step][-1] for step in STEPS]
-    assert str(firsts[0]).startswith("TAGFULL"), firsts
+    assert "TAGFULL" in str(firsts[0]), firsts
     assert isinstance(filler("DEL", *keys), int)
     until(lambda: filler("SET", "{a}probe", VALUE) == b"OK", 60, "there is room")
     time.sleep(1)

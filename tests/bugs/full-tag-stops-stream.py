@@ -1,8 +1,8 @@
-"""Behind TAGFULL, other tags go on, and the full tag's reads and plain deletes still work.
+"""Behind TAGFULL, other tags go on, and the full tag's reads still work.
 
 Trigger: one tag is full. A connection streams commands and reads replies as they come. One in a hundred is a SET
 for the full tag. The rest are SETs for other tags, and a few GETs and DELs of the full one.
-Expected: only those SETs fail, or all commands "for a moment each second" (journal/bugs/clients/tagfull-overtaken.md).
+Expected: only the full tag's writes fail.
 Got: after a second every command gets TRYAGAIN, to the end of the stream.
 CONTROL=1 does not fill the tag.
 """

@@ -27,8 +27,9 @@ with Cluster(nodes=3, racks=3, ranges=1, dead_after="10m", range_bytes="4MiB") a
         count += 200
         time.sleep(0.02)
         assert now() < end, "the tag never filled"
-    commands = [("SET", "{bank}:hold", 1), ("DEL", "{bank}:hold"), ("DELRANGE", key(0), key(count + 1))]
+    commands = [("SET", "{bank}:hold", 1), ("DEL", "{bank}:hold")]
     replies = conn.pipe(commands)
+    assert conn("DELRANGE", key(0), key(count + 1)) == b"OK"
     until(lambda: conn("SET", "{bank}:probe", 1) == b"OK", 60, "room in the tag")
     for command, reply in zip(commands, replies, strict=True):
         if isinstance(reply, Err):

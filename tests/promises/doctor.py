@@ -18,12 +18,7 @@ ABORTED: Reply = {"error": "EXECABORT"}
 POSTING = ["ONCE", "1", "ADJUST", KEY, "5", "MIN", "0", "SET", OTHER, "5"]
 WATCHED: list[tuple[Command, Reply]] = [(["WATCH", KEY], "OK"), (["GET", KEY], None)]
 QUEUED: list[tuple[Command, Reply]] = [(["MULTI"], "OK"), (["SET", OTHER, "x"], "QUEUED")]
-LOST: list[tuple[Command, Reply]] = [
-    *WATCHED,
-    (["MULTI"], "OK"),
-    (["SET", OTHER, "lost"], "QUEUED"),
-    (["EXEC"], TRYAGAINLATER),
-]
+LOST: list[tuple[Command, Reply]] = [(["WATCH", KEY], "OK"), (["GET", KEY], TRYAGAINLATER)]
 
 STORIES: dict[str, list[tuple[Command, Reply]]] = {
     "a stale read": [(["SET", KEY, "1"], "OK"), (["SET", KEY, "2"], "OK"), (["GET", KEY], "1")],
@@ -50,12 +45,9 @@ STORIES: dict[str, list[tuple[Command, Reply]]] = {
     "an EXEC that aborts for no reason": [*QUEUED, (["EXEC"], ABORTED)],
     "an error for an EXEC that is watching": [*WATCHED, *QUEUED, (["EXEC"], ABORTED)],
     "two aborts for one lost watch": [*LOST, *QUEUED, (["EXEC"], ABORTED), *QUEUED, (["EXEC"], ABORTED)],
-    "an abort for another tag's lost watch": [
-        *LOST,
-        (["MULTI"], "OK"),
-        (["SET", GROUPS[0] + "-other}a", "x"], "QUEUED"),
-        (["EXEC"], ABORTED),
-    ],
+    "an EXEC after a failed read": [*LOST, *QUEUED, (["EXEC"], ["OK"])],
+    "nil after a failed read": [*LOST, *QUEUED, (["EXEC"], None)],
+    "a watched EXEC that asks for a repeat": [*WATCHED, *QUEUED, (["EXEC"], TRYAGAINLATER)],
     "an aborted EXEC that ran": [
         (["WATCH", KEY], TRYAGAINLATER),
         *QUEUED,
@@ -105,7 +97,7 @@ def _lies(record: Record) -> Iterator[tuple[str, Promise, Record]]:
     raced = _pipeline(WATCHED) + _pipeline([*QUEUED, (["EXEC"], ["OK"])], sent=4)
     raced += _pipeline([(["SET", KEY, "1"], "OK")], "rival", sent=2)
     yield "an EXEC that ignores a WATCH", linearizable, Record(raced, [])
-    again: list[tuple[Command, Reply]] = [*WATCHED, *QUEUED, (["EXEC"], ["OK"]), *QUEUED, (["EXEC"], ABORTED)]
+    again: list[tuple[Command, Reply]] = [*WATCHED, *QUEUED, (["EXEC"], None), *QUEUED, (["EXEC"], ABORTED)]
     yield "an abort after a new WATCH", linearizable, Record(_pipeline(LOST) + _pipeline(again, sent=2), [])
 
     def edited(

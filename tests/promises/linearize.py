@@ -11,11 +11,11 @@ commands in flight it has seen. When a reply arrives, each world must run that c
 import itertools
 from collections import defaultdict
 from collections.abc import Iterator
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import Any, TypeAlias
 
 from .model import READS, execute
-from .record import Command, Exchange, Reply, error_of, is_unanswered
+from .record import LOST, Command, Exchange, Reply, error_of, is_unanswered
 
 State: TypeAlias = frozenset[tuple[str, Any]]
 World: TypeAlias = tuple[State, frozenset["Step"], frozenset["Step"]]
@@ -23,6 +23,7 @@ World: TypeAlias = tuple[State, frozenset["Step"], frozenset["Step"]]
 
 FAILED_WATCH: dict[str, Reply] = {"a key that no one writes": "a value"}
 """A guard that never holds, since `EXEC` must abort after a `WATCH` that failed."""
+NO_SUCH_REPLY: Reply = {"error": "a reply to an EXEC that should have aborted"}
 SURE_WRITES = ("MSET", "INCR", "DECRBY")
 
 
@@ -83,48 +84,41 @@ def histories(exchanges: list[Exchange]) -> dict[str, list[Step]]:
 
 def _steps(connection: Iterator[Exchange]) -> Iterator[Step]:
     """Folds transactions, and leaves out what certainly had no effect and showed nothing."""
-    watch: Exchange | None = None
+    is_watching = has_lost_watches = False
     guard: dict[str, Reply] = {}
     queued: list[Command] | None = None
-    lost: list[tuple[Step, bool]] = []
-    """Watched transactions that failed, each with whether its client has since begun again.
-
-    Each may abort one that has no `WATCH`: any on its tag before that, and afterwards only the same commands.
-    """
-    last_reply = float("-inf")
     for exchange in connection:
         name, reply = exchange.command[0], exchange.reply
-        has_heard, last_reply = exchange.sent > last_reply, exchange.done
         if name == "WATCH":
-            watch, guard = exchange, {} if reply == "OK" else dict(FAILED_WATCH)
-            if has_heard and reply == "OK":
-                tag = Step(exchange, [exchange.command]).tag
-                lost = [(failed, is_over or failed.tag == tag) for failed, is_over in lost]
+            is_watching, guard = reply == "OK", {}
+            has_lost_watches |= not is_watching
         elif name == "MULTI":
             queued = []
         elif name == "EXEC":
-            if queued:
-                step, is_aborted = Step(exchange, queued, guard), error_of(reply) == "EXECABORT"
-                if watch:
-                    lost += [(step, False)] * is_unanswered(reply)
-                    is_due = reply is None or (is_aborted and watch.reply != "OK")
+            if queued and not _is_due_abort(reply, is_watching, has_lost_watches):
+                must_abort = has_lost_watches or (is_watching and error_of(reply) == "TRYAGAINLATER")
+                if must_abort and error_of(reply) != LOST:
+                    yield Step(replace(exchange, reply=NO_SUCH_REPLY), queued)
                 else:
-                    causes = [
-                        (failed, is_over)
-                        for failed, is_over in lost
-                        if (failed.commands == queued if is_over else failed.tag == step.tag)
-                    ]
-                    if is_due := is_aborted and bool(causes):
-                        lost.remove(causes[0])
-                if error_of(reply) != "TRYAGAINLATER" and not is_due:
-                    yield step
-            watch, guard, queued = None, {}, None
+                    yield Step(exchange, queued, dict(FAILED_WATCH) if has_lost_watches else guard)
+            is_watching, has_lost_watches, guard, queued = False, False, {}, None
         elif queued is not None:
             queued.append(exchange.command)
-        elif error_of(reply) != "TRYAGAINLATER" and not (name in READS and is_unanswered(reply)):
-            if watch:
-                guard[exchange.command[1]] = reply
-            yield Step(exchange, [exchange.command])
+        else:
+            if is_watching and is_unanswered(reply):
+                is_watching, has_lost_watches = False, True
+            if error_of(reply) != "TRYAGAINLATER" and not (name in READS and is_unanswered(reply)):
+                if is_watching:
+                    guard[exchange.command[1]] = reply
+                yield Step(exchange, [exchange.command])
+
+
+def _is_due_abort(reply: Reply, is_watching: bool, has_lost_watches: bool) -> bool:
+    """Whether the manual allows this reply to an `EXEC`, and says that nothing was written."""
+    if not is_watching:
+        return error_of(reply) == ("EXECABORT" if has_lost_watches else "TRYAGAINLATER")
+    cause = reply.get("text", "") if isinstance(reply, dict) and error_of(reply) == "EXECABORT" else ""
+    return reply is None or (not has_lost_watches and "because of: TRYAGAINLATER" in cause)
 
 
 def first_impossible(history: list[Step]) -> Exchange | None:

@@ -41,7 +41,7 @@ impl CommandCounts {
         } else {
             count.calls += 1;
             count.total_ms += took_ms;
-            count.failed += u64::from(matches!(reply, Some(Frame::Error(_) | Frame::Barred)));
+            count.failed += u64::from(matches!(reply, Some(Frame::Error(_) | Frame::Stopped)));
         }
     }
 

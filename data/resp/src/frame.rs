@@ -7,12 +7,14 @@ use countersign_types::encoded::Buffer;
 use countersign_types::snapshot::{Listed, Managed};
 use countersign_types::{Bytes, Failure};
 
+use crate::dependencies::Cause;
+
 pub(crate) const CRLF: &[u8] = b"\r\n";
 /// The first word of an error after which the same command may be sent again. It is not Redis's `TRYAGAIN`, on which
 /// go-redis resends a whole pipeline, with the writes in it that succeeded.
 pub(crate) const TRY_AGAIN: &str = "TRYAGAINLATER";
 pub(crate) const OVERLOADED: &[u8] = b"-TRYAGAINLATER the cluster is overloaded; nothing was written\r\n";
-const BARRED: &[u8] =
+const STOPPED: &[u8] =
     b"-TRYAGAINLATER it came behind a write of this connection that failed; nothing was written\r\n";
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -29,8 +31,8 @@ pub(crate) enum Frame {
     Error(String),
     /// This many replies in a row that say `TRYAGAINLATER` for overload. A flood of them must cost next to nothing.
     Overloaded(usize),
-    /// `TRYAGAINLATER` for a [bar](crate::bars).
-    Barred,
+    /// `TRYAGAINLATER` behind a [write that has failed](crate::dependencies).
+    Stopped,
     Integer(i64),
     Bulk(Bytes),
     /// Text for people to read.
@@ -96,18 +98,41 @@ impl Frame {
         Frame::error("NOLOG", "this router cannot write its access log; nothing was written")
     }
 
-    /// Whether it tells the client to send the request again, or what is left of it, with no delete of its own first.
-    pub(crate) fn asks_for_repeat(&self) -> bool {
-        matches!(self, Frame::Overloaded(_) | Frame::Barred)
-            || self.is_error_of(&["TRYAGAINLATER ", "UNKNOWN ", "PARTIAL ", "NOLOG ", "DISPUTED "])
+    /// The reply to a command behind a write that has failed.
+    pub(crate) fn stopped(cause: Cause) -> Frame {
+        let text = "it came behind a write of this connection that found no room; nothing was written";
+        match cause {
+            Cause::Other => Frame::Stopped,
+            Cause::DiskFull => Frame::error("DISKFULL", text),
+            Cause::TagFull => Frame::error("TAGFULL", text),
+        }
     }
 
-    pub(crate) fn asks_for_room(&self) -> bool {
-        self.is_error_of(&["DISKFULL ", "TAGFULL "])
+    /// Some if it tells the client to send the request again, or what is left of it.
+    #[inline]
+    pub(crate) fn cause(&self) -> Option<Cause> {
+        let word = match self {
+            Frame::Overloaded(_) | Frame::Stopped => TRY_AGAIN,
+            Frame::Error(text) => text.split(' ').next()?,
+            _ => return None,
+        };
+        match word {
+            TRY_AGAIN | "UNKNOWN" | "PARTIAL" | "NOLOG" | "DISPUTED" => Some(Cause::Other),
+            "DISKFULL" => Some(Cause::DiskFull),
+            "TAGFULL" => Some(Cause::TagFull),
+            _ => None,
+        }
     }
 
-    fn is_error_of(&self, kinds: &[&str]) -> bool {
-        matches!(self, Frame::Error(text) if kinds.iter().any(|kind| text.starts_with(kind)))
+    /// The text of an error.
+    pub(crate) fn error_text(&self) -> Option<&str> {
+        let line = match self {
+            Frame::Error(text) => return Some(text),
+            Frame::Overloaded(_) => OVERLOADED,
+            Frame::Stopped => STOPPED,
+            _ => return None,
+        };
+        str::from_utf8(line[1..].trim_ascii_end()).ok()
     }
 
     /// Roughly the memory that it holds.
@@ -116,7 +141,7 @@ impl Frame {
             + match self {
                 Frame::Status(_)
                 | Frame::Overloaded(_)
-                | Frame::Barred
+                | Frame::Stopped
                 | Frame::Integer(_)
                 | Frame::Null
                 | Frame::NullArray => 0,
@@ -136,7 +161,7 @@ impl Frame {
             // An error may quote the client, and a line break in it would pass for the next reply.
             Frame::Error(text) => line(b'-', text.replace(['\r', '\n'], " ").as_bytes(), out),
             Frame::Overloaded(count) => (0..*count).for_each(|_| out.extend_from_slice(OVERLOADED)),
-            Frame::Barred => out.extend_from_slice(BARRED),
+            Frame::Stopped => out.extend_from_slice(STOPPED),
             Frame::Integer(integer) => number(b':', *integer, out),
             Frame::Bulk(bytes) => blob(b'$', bytes, out),
             Frame::Verbatim(text) if resp3 => blob(b'=', format!("txt:{text}").as_bytes(), out),

@@ -10,7 +10,7 @@
 //! A write may still be in flight after its client has been told that time ran out, and its lane waits for it. A purge
 //! has keys in every lane, so it is never in flight beside another write.
 //!
-//! An entry can be *held*: for a [delete across tags](crate::deletes), or until the access log has its lines. Only its own
+//! An entry can be *held*: for a [write to several tags](crate::dependencies), or until the access log has its lines. Only its own
 //! lane waits with it.
 
 use std::collections::VecDeque;
@@ -19,13 +19,13 @@ use std::ops::{Index, IndexMut};
 
 use countersign_kv::MAX_REPLY_BYTES;
 use countersign_types::command::Value;
-use countersign_types::encoded::{EncodedCommand, EncodedReply, Form};
+use countersign_types::encoded::{EncodedCommand, EncodedReply};
 use countersign_types::keys::MAX_VALUE_BYTES;
-use countersign_types::{Bytes, Failure, Millis, prefetch};
+use countersign_types::{Failure, Millis, prefetch};
 
 use crate::access::Record;
-use crate::bars::{Barred, named_keys};
 use crate::batch::{self, Source, Split};
+use crate::dependencies::Cause;
 use crate::frame::{Frame, Protocol};
 use crate::job::{Job, Task};
 use crate::limits::{
@@ -50,7 +50,7 @@ pub(crate) fn is_before(one: u32, other: u32) -> bool {
 }
 
 /// What the commands that are queued behind a failure get, unless they may still run.
-pub(crate) fn passed_on(failure: &Failure) -> Option<Failure> {
+fn passed_on(failure: &Failure) -> Option<Failure> {
     match failure {
         Failure::Unavailable | Failure::Unknown => Some(Failure::Unavailable),
         Failure::Overloaded | Failure::Restoring | Failure::Unproved => Some(failure.clone()),
@@ -60,10 +60,10 @@ pub(crate) fn passed_on(failure: &Failure) -> Option<Failure> {
 
 #[derive(Debug, Default)]
 pub(crate) enum State {
-    /// It stays while it is in flight: a batch may have to be divided, a read repeated, or a refused write's keys noted.
+    /// It stays while it is in flight: a batch may have to be divided, or a read repeated.
     Command(EncodedCommand),
-    /// Of a large write that travels alone, only the keys stay.
-    Sent(Vec<Bytes>),
+    /// A large write that travels alone does not stay.
+    Sent,
     Settled(Outcome),
     Done(Frame),
     #[default]
@@ -89,8 +89,8 @@ pub(crate) struct Entry {
     pub(crate) has_left: bool,
     /// Whether one was answered in the second half of its time, which shows that no one range has used that up.
     pub(crate) is_advancing: bool,
-    /// Set if a write before it has failed, so that its command must not leave.
-    pub(crate) barred: Option<Barred>,
+    /// Set if it or a write on which it depends has failed, so that its command must not leave.
+    pub(crate) stopped: Option<Cause>,
     /// How many things hold it, and whether only they keep it from being ready.
     pub(crate) holds: u8,
     pub(crate) is_parked: bool,
@@ -132,7 +132,7 @@ impl Entry {
     /// Whether it is in a lane.
     #[inline]
     pub(crate) fn is_open(&self) -> bool {
-        matches!(self.state, State::Command(_) | State::Sent(_))
+        matches!(self.state, State::Command(_) | State::Sent)
     }
 
     pub(crate) fn writes(&self) -> bool {
@@ -144,23 +144,12 @@ impl Entry {
         self.job.as_ref().is_some_and(|job| matches!(job.task, Task::Purge(_)))
     }
 
-    /// Those that its command names.
-    pub(crate) fn keys(&self) -> Vec<Bytes> {
-        match &self.state {
-            State::Command(set) if set.form == Form::Set => vec![Bytes::copy_from_slice(set.key())],
-            State::Command(command) => named_keys(&command.decode()).cloned().collect(),
-            State::Sent(keys) => keys.clone(),
-            _ => Vec::new(),
-        }
-    }
-
     #[inline]
     fn send_alone(&mut self) -> Option<EncodedCommand> {
         if !self.writes() || self.command()?.len() <= MAX_COPIED_BYTES {
             return self.command().cloned();
         }
-        let sent = State::Sent(self.keys());
-        if let State::Command(command) = std::mem::replace(&mut self.state, sent) {
+        if let State::Command(command) = std::mem::replace(&mut self.state, State::Sent) {
             Some(command)
         } else {
             None
@@ -310,18 +299,18 @@ impl Lanes {
     }
 
     /// Takes the next such command. Those of answered entries are dropped, since their client has been told that time ran
-    /// out, and barred ones fail.
+    /// out, and stopped ones fail.
     #[inline]
     pub(crate) fn poll(&mut self, reach: usize, now_us: u32) -> Option<(Ticket, EncodedCommand)> {
         let (number, front) = loop {
             let number = self.is_ready(|| reach).then(|| self.ready.pop_front())??;
             let front = self.place(number);
-            if front >= self.answered && self[front].barred.is_none() {
+            if front >= self.answered && self[front].stopped.is_none() {
                 break (number, front);
             }
             let fail = &mut |_, entry: &mut Entry, result| {
-                entry.state = match entry.barred.filter(|_| entry.part.is_none()) {
-                    Some(barred) => State::Done(barred.reply()),
+                entry.state = match entry.stopped.filter(|_| entry.part.is_none()) {
+                    Some(cause) => State::Done(Frame::stopped(cause)),
                     None => State::Settled(result),
                 }
             };
@@ -457,7 +446,7 @@ impl Lanes {
         let most =
             Some(self[front].flight.max_commands.into()).filter(|&it| it > 0).unwrap_or(MAX_BATCH_COMMANDS);
         let may_leave =
-            |&place: &usize| place < end && self[place].barred.is_none() && self[place].holds == 0;
+            |&place: &usize| place < end && self[place].stopped.is_none() && self[place].holds == 0;
         let due = self.lane(front).take(most).take_while(may_leave);
         let (sources, command) =
             batch::of(due.map_while(|place| self[place].command()), self.usual_reply_bytes)?;

@@ -6,7 +6,7 @@
 //! - `parser` cuts bytes into arguments, and `request` gives them meaning. Neither knows any state.
 //! - `session` takes requests in order. `login` and `transaction` hold what a connection remembers.
 //! - `lanes` has an entry for each request, and decides which commands may be in flight together. `batch` joins those
-//!   that had to wait. `bars` and `deletes` keep later requests from overtaking a write that has failed.
+//!   that had to wait. `dependencies` keeps later requests from overtaking a write that has failed.
 //! - `scatter` divides a request for many groups. `job` makes a reply that is more than a command's result, and
 //!   `listing`, `key_count` and `purge` do so for requests that go from range to range.
 //! - `user` says what a user may do, and [`access`] records who did what.
@@ -14,11 +14,10 @@
 //! [`Command`]: countersign_types::command::Command
 
 pub mod access;
-mod bars;
 mod batch;
 mod counts;
 mod cursors;
-mod deletes;
+mod dependencies;
 mod frame;
 mod glob;
 mod info;
@@ -28,10 +27,8 @@ mod lanes;
 mod limits;
 mod listing;
 mod login;
-mod lost_watches;
 mod parser;
 mod purge;
-mod refused_keys;
 mod request;
 mod scatter;
 mod service;
@@ -39,8 +36,8 @@ mod session;
 mod transaction;
 mod user;
 
-pub use bars::Replied;
 pub use counts::CommandCount;
+pub use dependencies::Replied;
 pub use info::Info;
 pub use lanes::{Flight, Outcome, Ticket};
 pub use limits::ANSWER_WITHIN_MS;

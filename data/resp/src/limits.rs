@@ -33,12 +33,10 @@ pub(crate) const HELD_BACK_MS: Millis = STALLED_MS + 200;
 /// A stalled connection that is too full to be read has its further input refused once its oldest request is this old.
 /// That input has waited too, and would otherwise begin its time only when those requests have used up theirs.
 pub(crate) const OVERDUE_MS: Millis = ANSWER_WITHIN_MS - 500;
-/// Failed writes bar this many tags one by one, and beyond that everything.
-pub(crate) const MAX_BARS: usize = 2 * MAX_REQUESTS;
-/// Writes that found no room bar deletes key by key up to this, which is some 40,000 short keys, and then by their beginnings.
-pub(crate) const MAX_BARRED_KEY_BYTES: usize = 4 << 20;
-/// A tag that stays barred for this long, only because each refused write bars the next, has everything refused.
-pub(crate) const RENEWED_BAR_MS: Millis = 1_000;
+/// Failed writes stop later commands on this many tags one by one, and beyond that on all.
+pub(crate) const MAX_FAILED_TAGS: usize = 2 * MAX_REQUESTS;
+/// If a tag goes on failing for this long, only because each stopped write stops the next, all tags fail with it.
+pub(crate) const RENEWED_FAILURE_MS: Millis = 1_000;
 /// All that a client without a login can make the router hold for one request.
 pub(crate) const MAX_UNAUTHENTICATED_BYTES: usize = 16 << 10;
 /// About how many requests a connection gets to send before the next has its turn.

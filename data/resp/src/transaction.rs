@@ -4,26 +4,23 @@
 //! sends marks and commands as one [`Command::Atomic`]. So any leader can judge it, and a client that vanishes
 //! leaves nothing behind.
 //!
-//! A `WATCH` that gets no mark aborts the next transaction on its tag. One on another tag could never have been
-//! its own: a pool has lent the connection again, and stock clients send no `UNWATCH` after a `WATCH` that failed.
+//! Two rules keep a transaction from running without the watches that its client relies on:
 //!
-//! An `EXEC` that fails uses up its watches too. If its client sends it again without them, [it aborts](crate::lost_watches).
-//!
-//! Only a transaction that has watches is aborted with nil. Any other gets an error, since redis-rs takes nil for success
-//! unless it is watching.
+//! 1. An error from `WATCH`, or from the cluster while keys are watched, loses the watches. The next `EXEC` aborts, unless
+//!    `UNWATCH` comes first. It gets nil only if a `WATCH` has succeeded since. Otherwise the client may have given up at
+//!    the error and be sending something else, and redis-rs takes nil for success unless it is watching.
+//! 2. A watched `EXEC` never asks for a repeat, which would come without its watches. It gets `EXECABORT` with the cause.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::hash::BuildHasher;
+use std::fmt::Display;
 
 use countersign_kv::{MAX_COMMAND_BYTES, check_key_count, item_bytes, op_bytes};
+use countersign_types::Bytes;
 use countersign_types::command::{Command, Mark, Op};
 use countersign_types::keys::group;
-use countersign_types::{Bytes, codec};
-use foldhash::fast::FixedState;
 
 use crate::frame::Frame;
 use crate::limits::MAX_WATCHED_KEYS;
-use crate::lost_watches::{Hearing, LostWatches, Print};
 
 /// The commands since `MULTI`.
 #[derive(Debug, Default)]
@@ -41,13 +38,11 @@ struct Queue {
 #[derive(Debug, Default)]
 pub(crate) struct Transaction {
     watches: BTreeMap<Bytes, Mark>,
-    /// The new keys of the last `WATCH`, until it has its mark. It runs alone, so at any later request it has failed.
+    /// The new keys of the last `WATCH`, until it has its mark. It runs alone.
     unmarked: BTreeSet<Bytes>,
-    /// Hashes of the tags of such failures.
-    failed_tags: BTreeSet<u64>,
-    /// Whether the next `EXEC` aborts, whatever its tag.
-    watch_refused: bool,
-    pub(crate) lost: LostWatches,
+    has_lost_watches: bool,
+    /// The entry of the last `EXEC` that had watches, until it is answered. `WATCH` runs alone, so there is only one.
+    watched_exec: Option<u32>,
     queue: Option<Queue>,
     bytes: usize,
 }
@@ -63,51 +58,57 @@ impl Transaction {
         self.queue.is_some()
     }
 
+    pub(crate) fn is_watching(&self) -> bool {
+        !self.watches.is_empty()
+    }
+
     pub(crate) fn buffered_bytes(&self) -> usize {
-        self.bytes + self.lost.bytes()
+        self.bytes
     }
 
     /// Notes the keys, and returns one that needs a mark, if any does. They share a range, so one mark serves all.
     pub(crate) fn watch(&mut self, keys: Vec<Bytes>) -> Result<Option<Bytes>, Frame> {
-        self.drop_unmarked();
         keys.into_iter().try_for_each(|key| self.add_watch(key))?;
         Ok(self.unmarked.first().cloned())
     }
 
-    /// A client that pipelines has sent `EXEC` before it hears that `WATCH` was refused, so `EXEC` aborts rather than
-    /// run unguarded. That holds whatever its tag if the `WATCH` added to others, or its `tags` are unknown or too many.
-    pub(crate) fn refuse_watch(&mut self, tags: &[u64]) {
-        if tags.is_empty()
-            || !self.watches.is_empty()
-            || self.failed_tags.len() + tags.len() > MAX_WATCHED_KEYS
-        {
-            self.watch_refused = true;
-            // They guard nothing now. If a pool's earlier borrower left them, they would refuse every later `WATCH`.
-            self.bytes -= std::mem::take(&mut self.watches).keys().map(|key| item_bytes(key)).sum::<usize>();
-        } else {
-            self.failed_tags.extend(tags);
+    /// The keys go too. If a pool's earlier borrower left them, they would refuse every later `WATCH` on another tag.
+    pub(crate) fn lose_watches(&mut self) {
+        let keys = std::mem::take(&mut self.watches).into_keys().chain(std::mem::take(&mut self.unmarked));
+        self.bytes -= keys.map(|key| item_bytes(&key)).sum::<usize>();
+        self.has_lost_watches = true;
+    }
+
+    /// Sees each reply as it is given, and returns what the client gets.
+    #[inline]
+    pub(crate) fn note_reply(&mut self, number: u32, frame: Frame) -> Frame {
+        if self.watched_exec.take_if(|exec| *exec == number).is_some() {
+            let cause = frame.cause().and(frame.error_text()).filter(|text| !text.starts_with("UNKNOWN "));
+            return cause
+                .map(|cause| discarded_for(format_args!("{cause}. Begin again at WATCH")))
+                .unwrap_or(frame);
         }
+        if !self.unmarked.is_empty() || (self.is_watching() && frame.cause().is_some()) {
+            self.lose_watches();
+        }
+        frame
     }
 
     pub(crate) fn mark(&mut self, mark: Mark) {
         self.watches.extend(std::mem::take(&mut self.unmarked).into_iter().map(|key| (key, mark)));
     }
 
-    /// It `is_pipelined` if its client cannot yet have heard that a `WATCH` failed, which is then surely its own.
-    pub(crate) fn begin(&mut self, is_pipelined: bool) {
-        self.drop_unmarked();
-        self.watch_refused |= is_pipelined && !self.failed_tags.is_empty();
+    pub(crate) fn begin(&mut self) {
         self.queue = Some(Queue::default());
     }
 
     /// Forgets the watches and the queue.
     pub(crate) fn discard(&mut self) {
-        *self = Self { lost: std::mem::take(&mut self.lost), ..Self::default() };
+        *self = Self { watched_exec: self.watched_exec, ..Self::default() };
     }
 
     /// Forgets the queue, but leaves the watches to guard the client's next try.
     pub(crate) fn discard_queue(&mut self) {
-        self.drop_unmarked();
         self.queue = None;
         self.bytes = self.watches.keys().map(|key| item_bytes(key)).sum();
     }
@@ -141,28 +142,19 @@ impl Transaction {
     }
 
     /// For the `EXEC` whose entry will have this `number`.
-    pub(crate) fn execute(&mut self, number: u32, hearing: Hearing) -> Execution {
+    pub(crate) fn execute(&mut self, number: u32) -> Execution {
         if self.queue.as_ref().is_some_and(|queue| queue.has_lapsed) {
             self.discard_queue();
             return Execution::Reply(discarded());
         }
-        let tag = self.first_key().map(tag_hash);
-        let is_unguarded = self.watch_refused
-            || (!self.failed_tags.is_empty()
-                && self.first_key().is_none_or(|key| self.failed_tags.contains(&tag_hash(key))));
-        let Self { watches, queue, lost, .. } = std::mem::take(self);
-        self.lost = lost;
+        let Self { watches, queue, has_lost_watches, watched_exec, .. } = std::mem::take(self);
+        let is_watching = !watches.is_empty();
+        self.watched_exec = if is_watching { Some(number) } else { watched_exec };
         let Queue { ops, replies, doomed, .. } = queue.unwrap_or_default();
         if doomed {
             return Execution::Reply(discarded());
         }
-        let hash = || FixedState::default().hash_one(codec::encode(&ops));
-        let is_watching = !watches.is_empty();
-        let has_lost_watches = self.lost.is_repeat((tag, ops.is_empty()), hash, is_watching, hearing);
-        if let Some(tag) = tag.filter(|_| is_watching) {
-            self.lost.await_reply(number, Print { tag, ops: hash() });
-        }
-        if is_unguarded || has_lost_watches {
+        if has_lost_watches {
             Execution::Reply(if is_watching { Frame::NullArray } else { unguarded() })
         } else if watches.is_empty() && ops.is_empty() {
             Execution::Reply(Frame::Array(replies.into_iter().flatten().collect()))
@@ -171,14 +163,6 @@ impl Transaction {
                 command: Command::Atomic { watches: watches.into_iter().collect(), ops },
                 replies,
             }
-        }
-    }
-
-    fn drop_unmarked(&mut self) {
-        let keys = std::mem::take(&mut self.unmarked);
-        self.bytes -= keys.iter().map(|key| item_bytes(key)).sum::<usize>();
-        if let Some(key) = keys.first() {
-            self.refuse_watch(&[tag_hash(key)]);
         }
     }
 
@@ -202,15 +186,7 @@ impl Transaction {
         Frame::Status("QUEUED")
     }
 
-    /// Whether it is a write that must stay behind those that found no room, which name the keys that are `is_refused`.
-    pub(crate) fn needs_room(&self, is_refused: impl Fn(&[u8]) -> bool) -> bool {
-        let ops = self.queue.as_ref().map_or(&[][..], |queue| &queue.ops);
-        let mut keys = ops.iter().flat_map(Op::keys).chain(self.watches.keys());
-        ops.iter().any(Op::writes)
-            && (!ops.iter().all(countersign_kv::adds_nothing) || keys.any(|key| is_refused(key)))
-    }
-
-    pub(crate) fn first_key(&self) -> Option<&[u8]> {
+    fn first_key(&self) -> Option<&[u8]> {
         let watched = self.watches.keys().next().or(self.unmarked.first()).map(|key| &key[..]);
         watched.or_else(|| self.queue.as_ref()?.ops.first().map(Op::key))
     }
@@ -230,16 +206,15 @@ fn discarded() -> Frame {
     Frame::error("EXECABORT", "Transaction discarded because of previous errors.")
 }
 
-fn unguarded() -> Frame {
-    Frame::error(
-        "EXECABORT",
-        "Transaction discarded because it may depend on an earlier WATCH, which failed or was used up by an \
-         EXEC that failed; nothing was written. Begin again at WATCH, or send UNWATCH if it needs none",
-    )
+pub(crate) fn discarded_for(cause: impl Display) -> Frame {
+    Frame::error("EXECABORT", format_args!("Transaction discarded because of: {cause}"))
 }
 
-pub(crate) fn tag_hash(key: &[u8]) -> u64 {
-    FixedState::default().hash_one(group(key))
+fn unguarded() -> Frame {
+    discarded_for(
+        "an earlier error, from WATCH or while keys were watched; nothing was written. Begin again at WATCH, or at \
+         MULTI if it needs none",
+    )
 }
 
 fn check_same_group(first: &[u8], other: &[u8]) -> Result<(), Frame> {

@@ -40,7 +40,7 @@ pub struct Connection {
     /// Input that the session had no room for, and whether the stream has ended.
     left_over: Vec<u8>,
     has_ended: bool,
-    /// Replies that have left while failures barred later requests, and how many bytes had come by then.
+    /// Replies that have left while failures stopped later requests, and how many bytes had come by then.
     horizons: VecDeque<(Replied, u64)>,
     /// When it was accepted, or last seen logged in.
     trusted_ms: Millis,
@@ -167,7 +167,7 @@ impl Connection {
             && let Some((replied, _)) =
                 self.horizons.pop_front_if(|(_, arrived)| *arrived <= self.stream.delivered_bytes())
         {
-            self.session.lift_bars(service, replied);
+            self.session.forget_failures(service, replied);
         }
     }
 

@@ -209,8 +209,10 @@ impl Clerk {
         client.call(&["INCR", WATCHED[1]])?;
         self.transactions.possible += 1;
         match client.call(&["EXEC"])? {
-            reply if reply == Reply::Nil || is_refusal(&reply) => self.transactions.possible -= 1,
-            reply if reply.is_unavailable() => {}
+            reply if reply == Reply::Nil || abort_cause(&reply).is_some_and(|cause| is_refusal(&cause)) => {
+                self.transactions.possible -= 1
+            }
+            reply if reply.error_code() == Some("UNKNOWN") => {}
             reply => {
                 assert_eq!(
                     reply,
@@ -252,6 +254,12 @@ impl Clerk {
 /// Whether a write certainly did not happen.
 fn is_refusal(reply: &Reply) -> bool {
     reply.asks_to_try_again() || reply.error_code() == Some("DISKFULL")
+}
+
+/// The error for which a watched `EXEC` did not run.
+fn abort_cause(reply: &Reply) -> Option<Reply> {
+    let Reply::Error(text) = reply else { return None };
+    Some(Reply::Error(text.strip_prefix("EXECABORT Transaction discarded because of: ")?.into()))
 }
 
 /// The values that `MGET` returned, where a missing key counts as zero.

@@ -4,7 +4,6 @@ use countersign_types::command::Reply;
 use countersign_types::{Failure, Millis, encoded, prefetch};
 
 use super::Session;
-use crate::bars::Scope;
 use crate::frame::{Frame, TRY_AGAIN};
 use crate::lanes::{Entry, State};
 use crate::limits::ANSWER_WITHIN_MS;
@@ -107,7 +106,7 @@ impl Session {
             (State::Settled(result), Some(part)) => {
                 self.parts.joined.has_left |= entry.has_left;
                 self.parts.joined.is_advancing |= entry.is_advancing;
-                if entry.writes() && self.order.deletes.follows_a_failure() {
+                if entry.writes() && self.order.dependencies.has_oldest_failed() {
                     self.parts.joined.failure.get_or_insert(Failure::Unavailable);
                 }
                 let Some(frame) = self.parts.joined.add(part, &result, entry.protocol, entry.writes()) else {
@@ -137,13 +136,11 @@ impl Session {
         let entry = &self.lanes[self.lanes.answered];
         service.counts.record(entry.name, Some(&frame), service.now_ms.saturating_sub(entry.arrived_ms));
         let number = self.lanes.number(self.lanes.answered);
-        if let Some(tag) = self.transaction.lost.note_reply(number, &frame) {
-            self.order.bars.raise(Scope::LostWatches(tag), number);
+        let (protocol, is_whole, writes) = (entry.protocol, entry.part.is_none(), entry.writes());
+        if let Some(cause) = frame.cause().filter(|_| writes) {
+            self.fail_with_dependents(number, cause);
         }
-        let (protocol, is_whole) = (entry.protocol, entry.part.is_none());
-        let is_across_tags = entry.writes() && (!is_whole || entry.is_purge());
-        let has_failed = frame.asks_for_repeat() || (is_across_tags && frame.asks_for_room());
-        let is_delete = !is_whole && entry.writes();
+        let frame = self.transaction.note_reply(number, frame);
         self.output.open(&mut service.spare_buffers).push(frame, protocol);
         if is_whole {
             self.pass();
@@ -154,11 +151,9 @@ impl Session {
             self.parts.joined = Joined::default();
             (0..self.oldest_entries()).for_each(|_| self.pass());
         }
-        let (deleted, held) = is_delete.then(|| self.order.deletes.pop(has_failed)).unzip();
-        if has_failed {
-            self.bar_after_answer(self.lanes.answered - 1, deleted);
+        if writes && !is_whole {
+            self.order.dependencies.pop();
         }
-        held.into_iter().flatten().for_each(|number| self.lanes.release(number));
     }
 
     #[inline]

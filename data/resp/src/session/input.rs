@@ -3,7 +3,7 @@
 //! A refused request goes the usual way, and its commands fail as if the cluster had refused them. So a refused
 //! `WATCH` aborts its transaction, a refused `EXEC` ends its own, and what needs no cluster is still answered.
 //! But plain reads and writes are nearly all of a flood. Of those only the name is read, and a run of them is only a
-//! count. So the tag of a refused write is not known, and it [bars](crate::bars) everything.
+//! count. So the tag of a refused write is not known, and [all tags fail with it](crate::dependencies).
 
 use countersign_kv::MAX_COMMAND_BYTES;
 use countersign_types::Millis;
@@ -11,6 +11,7 @@ use countersign_types::encoded::EncodedCommand;
 use countersign_types::keys::MAX_KEY_BYTES;
 
 use super::{Session, Waiting};
+use crate::dependencies::{Cause, Tags};
 use crate::frame::{Frame, OVERLOADED};
 use crate::lanes::{Entry, State};
 use crate::limits::{MAX_HELD_BYTES, MAX_PARTS, MAX_UNAUTHENTICATED_BYTES};
@@ -59,7 +60,7 @@ impl Session {
                     self.pace.note_request(arguments.sent_bytes());
                     if is_plain
                         && self.may_start(false)
-                        && self.order.bars.is_empty()
+                        && !self.order.dependencies.has_failures()
                         && self.begin_plain(service, command, arguments.clone(), arrived_ms)
                     {
                         if self.is_paced() {
@@ -92,7 +93,7 @@ impl Session {
             let admission = if self.pace.is_overdue() { Admission::Refuse } else { admission };
             let request =
                 Waiting { command, request, admission, arrived_ms, paced_ms: self.pace.paced_ms, bytes };
-            if self.waiting.is_empty() && self.may_start(request.request.runs_alone()) {
+            if self.waiting.is_empty() && self.may_start(self.waits_for_all(&request.request)) {
                 self.begin(service, request);
             } else {
                 self.waiting.push_back(request);
@@ -133,7 +134,7 @@ impl Session {
             (Some(CommandId::GET), Some(1)) | (Some(CommandId::SET), Some(2))
                 if let (Some(key), value) = (words.next(), words.next())
                     && allows(key, value.is_some())
-                    && self.order.deletes.is_empty() =>
+                    && self.order.dependencies.is_empty() =>
             {
                 self.push_command(service, entry(None), EncodedCommand::plain(key, value), value.is_some());
             }
@@ -167,9 +168,9 @@ impl Session {
             self.push(Entry { state: State::Done(frame), ..Entry::default() }, 0);
         }
         if command.is_some_and(CommandId::writes) {
-            self.bar_after_refusal(Admission::Refuse, []);
+            self.fail_at_start(Admission::Refuse, Tags::All, Cause::Other);
         }
-        self.order.bars.count_start();
-        self.order.bars.lift(service.now_ms);
+        self.order.dependencies.count_start();
+        self.order.dependencies.forget_known(service.now_ms);
     }
 }

@@ -36,10 +36,10 @@ use countersign_types::snapshot::SnapshotId;
 use countersign_types::{Failure, Millis, keys};
 
 use crate::access::{Awaited, Record, changes_write_once_key};
-use crate::bars::{Barred, Full, Scope};
+use crate::dependencies::{Cause, Tags};
 use crate::frame::Frame;
 use crate::job::{Job, Step, Task};
-use crate::lanes::{Entry, Flight, Lanes, Outcome, State, Ticket, passed_on};
+use crate::lanes::{Entry, Flight, Lanes, Outcome, State, Ticket};
 use crate::limits::{ANSWER_WITHIN_MS, KEPT_REQUESTS, LARGE_REPLY_BYTES, MAX_QUEUED_MS, MAX_REQUESTS};
 use crate::login::Login;
 use crate::parser::Parser;
@@ -82,12 +82,10 @@ struct Starting {
     admission: Admission,
     denial: Option<Box<Record>>,
     snapshot: Option<SnapshotId>,
-    /// Hashes of the tags that it would watch, up to one more than may be.
-    watched: Vec<u64>,
     /// What it needs of the access log, unless its lines are written already.
     unlogged: Option<Awaited>,
-    /// What it bars, having been refused.
-    bars: Vec<Scope>,
+    /// If it is a write that the access log has refused: its lanes, or none for a purge.
+    unloggable: Option<Vec<u32>>,
 }
 
 /// The bytes held by requests that are unanswered, and by the started ones that write.
@@ -172,21 +170,16 @@ impl Session {
         {
             return flight;
         }
-        let (mut refused, mut released) = (None, Vec::new());
+        let (mut failed, mut released) = (Vec::new(), Vec::new());
         let flight = self.lanes.settle(ticket, result, &mut |number, entry, result| {
             match &result {
                 _ if !entry.writes() => {}
-                Err(failure) if passed_on(failure).is_some() => {
-                    self.order.bars.raise(Scope::Lane(entry.lane), number)
-                }
-                Err(failure @ (Failure::DiskFull | Failure::TagFull | Failure::Disputed(_))) => {
-                    refused = Some((number, entry.keys(), Full::of(failure)));
-                }
+                Err(failure) => failed.extend(Cause::of(failure).map(|cause| (number, cause))),
                 Ok(reply)
                     if entry.part.is_some()
                         && matches!(reply.decode(), Some(Reply::One(Value::Integer(_)))) =>
                 {
-                    released.append(&mut self.order.deletes.succeed(number));
+                    released.append(&mut self.order.dependencies.succeed(number));
                 }
                 _ => {}
             }
@@ -205,9 +198,7 @@ impl Session {
             }
         });
         self.lanes.usual_reply_bytes = usual_bytes;
-        if let Some((number, keys, full)) = refused {
-            self.bar_behind(number, &keys, full);
-        }
+        failed.into_iter().for_each(|(number, cause)| self.fail_with_dependents(number, cause));
         released.into_iter().for_each(|number| self.lanes.release(number));
         flight
     }
@@ -219,10 +210,10 @@ impl Session {
             self.answer_settled(service);
             self.scatter(service);
             self.release_logged(service);
-            if !self.order.bars.is_empty() && self.parts.scattering.is_none() {
-                self.order.bars.lift(service.now_ms);
+            if self.order.dependencies.has_failures() && self.parts.scattering.is_none() {
+                self.order.dependencies.forget_known(service.now_ms);
             }
-            if !self.waiting.front().is_some_and(|next| self.may_start(next.request.runs_alone())) {
+            if !self.waiting.front().is_some_and(|next| self.may_start(self.waits_for_all(&next.request))) {
                 return;
             }
             let next = self.waiting.pop_front().expect("it is there");
@@ -266,7 +257,7 @@ impl Session {
 
     /// Roughly the memory that the connection holds.
     pub fn buffered_bytes(&self) -> usize {
-        let for_failures = self.order.bars.bytes() + self.order.deletes.bytes();
+        let for_failures = self.order.dependencies.bytes();
         let input = self.parser.buffered_bytes() + self.transaction.buffered_bytes();
         self.held_bytes() + input + for_failures + self.logging.bytes()
     }
@@ -277,10 +268,15 @@ impl Session {
         self.held.pending_bytes + self.parts.joined.text.len() + self.output.len()
     }
 
+    /// Whether it starts only when all earlier requests have their replies. An error among them aborts a watched `EXEC`.
+    fn waits_for_all(&self, request: &Request) -> bool {
+        request.runs_alone() || (matches!(request, Request::Exec) && self.transaction.is_watching())
+    }
+
     #[inline]
-    fn may_start(&self, runs_alone: bool) -> bool {
+    fn may_start(&self, waits_for_all: bool) -> bool {
         let unanswered = self.lanes.unanswered().len();
-        let is_held_up = self.order.running_alone || runs_alone || unanswered >= 2 * MAX_REQUESTS;
+        let is_held_up = self.order.running_alone || waits_for_all || unanswered >= 2 * MAX_REQUESTS;
         self.parts.scattering.is_none() && !self.logging.has_lots() && (unanswered == 0 || !is_held_up)
     }
 
@@ -288,7 +284,7 @@ impl Session {
         let arrived_ms = next.began_ms(self.pace.paced_ms);
         let Waiting { command: name, request, admission, bytes, .. } = next;
         let admission = self.admission(admission);
-        self.order.bars.count_start();
+        self.order.dependencies.count_start();
         self.order.running_alone = request.runs_alone();
         self.starting = Starting { command: name, admission, ..Starting::default() };
         let start = self.start(service, request);
@@ -300,9 +296,9 @@ impl Session {
         match start {
             Start::Done(frame) => {
                 self.push_done(service, entry, frame);
-                let number = self.lanes.next_number().wrapping_sub(1);
-                for scope in std::mem::take(&mut self.starting.bars) {
-                    self.order.bars.raise(scope, number);
+                if let Some(lanes) = self.starting.unloggable.take() {
+                    let tags = if lanes.is_empty() { Tags::All } else { Tags::Lanes(&lanes) };
+                    self.fail_at_start(admission, tags, Cause::Other);
                 }
             }
             Start::Scatter(scatter, writes) => {
@@ -327,30 +323,24 @@ impl Session {
     ) {
         let (lane, command) = encode(service, command, job.snapshot);
         let admission = self.starting.admission;
-        let barred = if self.is_barred(&job.task, lane) {
-            Some(Barred::Failure)
-        } else if writes && !self.order.bars.is_empty() {
-            self.bar_for_room(self.lanes.next_number(), lane, &command.decode())
-        } else {
-            None
-        };
+        let stopped = self.stops(&job.task, lane, writes);
         if !matches!(job.task, Task::One) || job.denial.is_some() {
             entry.job = Some(Box::new(job));
         }
-        match (admission, barred) {
+        match (admission, stopped) {
             (Admission::Admit, None) if writes => {
                 return self.push_write(Entry { lane, ..entry }, command, self.starting.unlogged);
             }
             (Admission::Admit, None) => return self.push_in_lane(Entry { lane, ..entry }, command, false),
-            (Admission::Admit, Some(barred)) => entry.state = State::Done(barred.reply()),
+            (Admission::Admit, Some(cause)) => entry.state = State::Done(Frame::stopped(cause)),
             (Admission::Refuse, _) => {
                 absorb(service, &mut self.transaction, &mut entry, Err(Failure::Overloaded))
             }
         }
-        let scope = if entry.is_purge() { Scope::Everything } else { Scope::Lane(lane) };
+        let tags = if entry.is_purge() { Tags::All } else { Tags::Lanes(&[lane]) };
         self.push(entry, 0);
-        if writes && (admission == Admission::Refuse || barred == Some(Barred::Failure)) {
-            self.bar_after_refusal(admission, [scope]);
+        if writes {
+            self.fail_at_start(admission, tags, stopped.unwrap_or(Cause::Other));
         }
     }
 
@@ -359,10 +349,10 @@ impl Session {
         self.push_in_lane(Entry { lane: lane_of(service, command.key()), ..entry }, command, writes);
     }
 
-    /// It is held for any delete across its tag, and for its lines if they are `unlogged`.
+    /// It is held for an earlier write to several tags, and for its lines if they are `unlogged`.
     fn push_write(&mut self, entry: Entry, command: EncodedCommand, unlogged: Option<Awaited>) {
         let number = self.lanes.next_number();
-        let trips = self.order.deletes.hold(number, entry.lane, entry.part.is_some());
+        let trips = entry.part.is_none().then(|| self.order.dependencies.hold(number, entry.lane)).flatten();
         self.logging.hold(number, unlogged);
         let holds = u8::from(trips.is_some()) + u8::from(unlogged.is_some());
         self.push_in_lane(Entry { holds, trips: trips.unwrap_or(0), ..entry }, command, true);

@@ -1,41 +1,36 @@
-//! Keeps later requests from overtaking a write that has failed: those in its lane, and by [bars](crate::bars) the rest.
-
-use countersign_types::Bytes;
-use countersign_types::command::Command;
+//! Keeps later requests from overtaking a write that has failed, by the rule of [`crate::dependencies`].
 
 use super::{Admission, Session};
-use crate::bars::{Barred, Bars, Full, Replied, Scope, named_keys};
-use crate::deletes::Deletes;
+use crate::dependencies::{Cause, Dependencies, Replied, Tags};
 use crate::job::Task;
-use crate::request::CommandId;
 use crate::service::Service;
 
 #[derive(Debug, Default)]
 pub(super) struct Order {
-    pub(super) bars: Bars,
-    pub(super) deletes: Deletes,
+    pub(super) dependencies: Dependencies,
     /// Whether the last request started must finish before another may.
     pub(super) running_alone: bool,
 }
 
 impl Session {
-    /// Some while failures hold later requests back. Once all [output](Session::output) has left, and all input that had
-    /// reached the socket before the last of it left has been handled, give this to [`Session::lift_bars`].
+    /// Some while failures stop later requests. Once all [output](Session::output) has left, and all input that had
+    /// reached the socket before the last of it left has been handled, give this to [`Session::forget_failures`].
     #[inline]
     pub fn replied(&self) -> Option<Replied> {
-        (!self.order.bars.is_empty()).then(|| Replied(self.lanes.number(self.lanes.answered)))
+        self.order.dependencies.replied(self.lanes.number(self.lanes.answered))
     }
 
     /// Lets later input run, as far as the failures among these replies go.
-    pub fn lift_bars(&mut self, service: &mut Service, replied: Replied) {
-        self.order.bars.end_after(self.waiting.len() + usize::from(self.parser.is_midway()), replied);
+    pub fn forget_failures(&mut self, service: &mut Service, replied: Replied) {
+        let unstarted = self.waiting.len() + usize::from(self.parser.is_midway());
+        self.order.dependencies.end_after(unstarted, replied);
         self.advance(service);
     }
 
     /// Whether no request can go to the cluster now. That lasts until replies leave with no write left in the socket.
     #[inline]
     pub fn refuses_everything(&self) -> bool {
-        self.order.bars.has(Scope::Everything)
+        self.order.dependencies.stops_all()
     }
 
     /// Whether only a part of a request has come.
@@ -46,103 +41,57 @@ impl Session {
     /// What becomes of input that is `offered` so.
     #[inline]
     pub fn admission(&self, offered: Admission) -> Admission {
-        if self.order.bars.is_for_overload || self.pace.is_overdue() { Admission::Refuse } else { offered }
+        let refuses = self.order.dependencies.is_for_overload || self.pace.is_overdue();
+        if refuses { Admission::Refuse } else { offered }
     }
 
-    /// Whether a failure bars a request whose first command is for `lane`.
-    pub(super) fn is_barred(&self, task: &Task, lane: u32) -> bool {
-        match task {
-            Task::Purge(_) => self.order.bars.covers_any_lane(),
-            Task::One | Task::Watch | Task::Exec { .. } => self.order.bars.covers(lane),
-            Task::Range(_) if !self.order.running_alone => self.order.bars.covers(lane),
-            Task::Count(count) if count.is_for_info() => false,
-            _ => self.refuses_everything(),
-        }
-    }
-
-    /// Why the write with this number must not leave, if that is because an earlier one found no room. It then bars later
-    /// ones in its turn.
-    pub(super) fn bar_for_room(&mut self, number: u32, lane: u32, write: &Command) -> Option<Barred> {
-        if let Command::Purge { .. } = write {
-            return (!self.order.bars.lets_pass(lane, write)).then_some(Barred::Failure);
-        }
-        let full = self.order.bars.full(lane).filter(|_| !self.order.bars.lets_pass(lane, write))?;
-        self.order.bars.raise_for_room(lane, full, number, named_keys(write));
-        Some(Barred::NoRoom(full))
-    }
-
-    /// The write with this number has been refused alone, for want of room or else for a dispute, and its lane goes on.
-    #[cold]
-    pub(super) fn bar_behind(&mut self, number: u32, keys: &[Bytes], full: Option<Full>) {
-        let place = self.lanes.place(number);
-        let lane = self.lanes[place].lane;
-        let behind: Vec<_> = self.lanes.lane(place).skip(1).collect();
-        let Some(full) = full else {
-            self.order.bars.raise(Scope::Lane(lane), number);
-            return self.bar_entries(behind);
+    /// Why a new request whose first command is for `lane` must not run, if it must not.
+    pub(super) fn stops(&self, task: &Task, lane: u32, writes: bool) -> Option<Cause> {
+        let tags = match task {
+            Task::Purge(_) => Tags::All,
+            Task::One | Task::Watch | Task::Exec { .. } => Tags::Lanes(&[lane]),
+            Task::Range(_) if !self.order.running_alone => Tags::Lanes(&[lane]),
+            Task::Count(count) if count.is_for_info() => return None,
+            _ => Tags::Lanes(&[]),
         };
-        self.order.bars.raise_for_room(lane, full, number, keys.iter());
-        for later in behind {
-            let entry = &self.lanes[later];
-            let Some(write) = entry.command().filter(|it| it.writes && entry.barred.is_none()) else {
+        self.order.dependencies.stops(tags, writes)
+    }
+
+    /// The last entry is that of a write that failed as it started. Under overload the tags of the next ones will not
+    /// even be read, so all fail with it.
+    pub(super) fn fail_at_start(&mut self, admission: Admission, tags: Tags, cause: Cause) {
+        let dependencies = &mut self.order.dependencies;
+        dependencies.is_for_overload |= admission == Admission::Refuse;
+        let tags = if dependencies.is_for_overload || dependencies.stops_all() { Tags::All } else { tags };
+        dependencies.fail(self.lanes.next_number().wrapping_sub(1), tags, cause);
+    }
+
+    /// The write with this entry has failed, and so does all that depends on it.
+    #[cold]
+    pub(super) fn fail_with_dependents(&mut self, number: u32, cause: Cause) {
+        let mut failed = vec![(number, cause)];
+        while let Some((number, cause)) = failed.pop() {
+            let place = self.lanes.place(number);
+            let entry = &mut self.lanes[place];
+            // A want of room in one tag says nothing about the others.
+            let cause = if entry.part.is_some() || entry.is_purge() { Cause::Other } else { cause };
+            if entry.stopped >= Some(cause) {
                 continue;
-            };
-            if self.order.bars.covers(lane) {
-                self.bar_entries([later]);
-            } else {
-                self.lanes[later].barred = self.bar_for_room(self.lanes.number(later), lane, &write.decode());
             }
-        }
-    }
-
-    /// The last entry is that of a write that was refused, and whose keys lie in these scopes.
-    pub(super) fn bar_after_refusal(
-        &mut self,
-        admission: Admission,
-        scopes: impl IntoIterator<Item = Scope>,
-    ) {
-        let number = self.lanes.next_number().wrapping_sub(1);
-        self.order.bars.is_for_overload |= admission == Admission::Refuse;
-        if self.order.bars.is_for_overload || self.refuses_everything() {
-            return self.order.bars.raise(Scope::Everything, number);
-        }
-        scopes.into_iter().for_each(|scope| self.order.bars.raise(scope, number));
-    }
-
-    /// The request that ends with the entry at `place` has been told to try again. If it deleted across tags, those have
-    /// the lanes `deleted`.
-    #[cold]
-    pub(super) fn bar_after_answer(&mut self, place: usize, deleted: Option<Vec<u32>>) {
-        let (entry, number) = (&self.lanes[place], self.lanes.number(place));
-        let behind: Vec<_> = match deleted {
-            Some(lanes) => {
-                lanes.iter().for_each(|&lane| self.order.bars.raise(Scope::Lane(lane), number));
-                let shares_lane = |&later: &usize| lanes.binary_search(&self.lanes[later].lane).is_ok();
-                (place + 1..self.lanes.len())
-                    .filter(|&it| self.lanes[it].is_open())
-                    .filter(shares_lane)
-                    .collect()
+            entry.stopped = Some(cause);
+            let dependencies = &mut self.order.dependencies;
+            if entry.is_purge() {
+                dependencies.fail(number, Tags::All, cause);
+            } else if entry.writes() && entry.part.is_none() {
+                dependencies.fail(number, Tags::Lanes(&[entry.lane]), cause);
+            } else if entry.writes() {
+                for held in dependencies.fail_wide(number) {
+                    self.lanes.release(held);
+                    failed.push((held, cause));
+                }
             }
-            None if entry.is_purge() => return self.order.bars.raise(Scope::Everything, number),
-            None if entry.writes() => {
-                self.order.bars.raise(Scope::Lane(entry.lane), number);
-                let is_unmarked = |&later: &usize| self.lanes[later].barred != Some(Barred::Failure);
-                self.lanes.lane(place).skip(1).take_while(is_unmarked).collect()
-            }
-            None if entry.name.is_some_and(|name| CommandId::name(name) == "watch") => {
-                return self.order.bars.raise(Scope::Transactions, number);
-            }
-            None => return,
-        };
-        self.bar_entries(behind);
-    }
-
-    fn bar_entries(&mut self, places: impl IntoIterator<Item = usize>) {
-        for later in places {
-            self.lanes[later].barred = Some(Barred::Failure);
-            if self.lanes[later].writes() {
-                self.order.bars.raise(Scope::Lane(self.lanes[later].lane), self.lanes.number(later));
-            }
+            let next = self.lanes.lane(place).skip(1).find(|&later| cause.stops(self.lanes[later].writes()));
+            failed.extend(next.map(|later| (self.lanes.number(later), cause)));
         }
     }
 }

@@ -63,7 +63,7 @@ impl Output {
                 self.has_error = true;
             }),
             _ => {
-                self.has_error |= matches!(frame, Frame::Error(_) | Frame::Barred);
+                self.has_error |= matches!(frame, Frame::Error(_) | Frame::Stopped);
                 frame.encode(protocol, &mut self.last);
             }
         }
@@ -151,7 +151,7 @@ mod tests {
     #[test]
     fn unread_errors_take_little_room_and_keep_their_places_however_writes_are_cut() {
         let (mut output, mut expected, mut written) = (Output::default(), Vec::new(), Vec::new());
-        for frame in (0..200_000).flat_map(|count| [Frame::Integer(count), Frame::Barred]) {
+        for frame in (0..200_000).flat_map(|count| [Frame::Integer(count), Frame::Stopped]) {
             frame.encode(Protocol::Resp2, &mut expected);
             output.open(&mut Vec::new()).push(frame, Protocol::Resp2);
         }

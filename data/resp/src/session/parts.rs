@@ -5,7 +5,7 @@ use countersign_types::snapshot::SnapshotId;
 
 use super::{Admission, Session, encode, lane_of};
 use crate::access::Awaited;
-use crate::bars::{Barred, Scope};
+use crate::dependencies::{Cause, Tags};
 use crate::frame::Frame;
 use crate::lanes::Entry;
 use crate::limits::MAX_PARTS;
@@ -35,20 +35,20 @@ impl Session {
     /// A delete is refused whole, since one that ran in part would get `UNKNOWN`.
     pub(super) fn begin_scattering(&mut self, service: &mut Service, entry: Entry, scattering: Scattering) {
         let (admission, writes) = (self.starting.admission, scattering.writes);
-        let keys = if writes || !self.order.bars.is_empty() { scattering.scatter.keys() } else { &[] };
+        let keys =
+            if writes || self.order.dependencies.has_failures() { scattering.scatter.keys() } else { &[] };
         let lanes: Vec<_> = keys.iter().map(|key| lane_of(service, key)).collect();
-        let is_barred = lanes.iter().any(|&lane| self.order.bars.covers(lane))
-            || (writes && keys.iter().zip(&lanes).any(|(key, &lane)| self.order.bars.has_key(lane, key)));
-        if admission == Admission::Refuse || is_barred {
-            let frame = if admission == Admission::Refuse { Frame::Overloaded(1) } else { Frame::Barred };
+        let is_stopped = self.order.dependencies.stops(Tags::Lanes(&lanes), writes).is_some();
+        if admission == Admission::Refuse || is_stopped {
+            let frame = if admission == Admission::Refuse { Frame::Overloaded(1) } else { Frame::Stopped };
             self.push_done(service, entry, frame);
             if writes {
-                self.bar_after_refusal(admission, lanes.into_iter().map(Scope::Lane));
+                self.fail_at_start(admission, Tags::Lanes(&lanes), Cause::Other);
             }
             return;
         }
         if writes {
-            self.order.deletes.begin(self.lanes.next_number(), lanes);
+            self.order.dependencies.begin(self.lanes.next_number(), lanes);
         }
         self.held.pending_bytes += scattering.bytes;
         self.parts.scattering = Some(Box::new(scattering));
@@ -66,16 +66,15 @@ impl Session {
             let ((lane, command), writes, unlogged) =
                 (encode(service, command, *snapshot), *writes, *unlogged);
             let (name, arrived_ms, protocol) = (*name, *arrived_ms, self.login.protocol);
-            let is_barred =
-                self.order.bars.covers(lane) || (writes && self.order.bars.has_key(lane, command.key()));
-            let barred = is_barred.then_some(Barred::Failure);
-            let entry =
-                Entry { name, arrived_ms, protocol, lane, barred, part: Some(part), ..Entry::default() };
+            let entry = Entry { name, arrived_ms, protocol, lane, part: Some(part), ..Entry::default() };
             if writes {
                 self.push_write(entry, command, unlogged);
-                self.order.deletes.note_trips(self.lanes[self.lanes.len() - 1].trips);
+                self.order.dependencies.note_trips(self.lanes[self.lanes.len() - 1].trips);
             } else {
                 self.push_in_lane(entry, command, false);
+            }
+            if let Some(cause) = self.order.dependencies.stops(Tags::Lanes(&[lane]), writes) {
+                self.fail_with_dependents(self.lanes.next_number().wrapping_sub(1), cause);
             }
             if part.is_last {
                 self.stop_scattering();
@@ -87,9 +86,6 @@ impl Session {
     pub(super) fn stop_scattering(&mut self) {
         if let Some(scattering) = self.parts.scattering.take() {
             self.held.pending_bytes -= scattering.bytes;
-            if scattering.writes {
-                self.order.deletes.end();
-            }
             self.lanes
                 .last_unanswered()
                 .and_then(|it| it.part.as_mut())

@@ -5,7 +5,6 @@ use countersign_types::command::Op;
 
 use super::{Session, lane_of};
 use crate::access::{Denials, Event, Record};
-use crate::bars::Scope;
 use crate::frame::Frame;
 use crate::request::CommandId;
 use crate::service::Service;
@@ -44,7 +43,7 @@ impl Session {
             let events = changes.filter_map(|(key, change)| Some((Event::Write(change?), Some(key.clone()))));
             self.log_changes(service, events).inspect_err(|_| {
                 let keys = ops.iter().flat_map(Op::keys);
-                self.starting.bars.extend(keys.map(|key| Scope::Lane(lane_of(service, key))));
+                self.starting.unloggable = Some(keys.map(|key| lane_of(service, key)).collect());
             })?;
         }
         let mut write_once = ops.iter().flat_map(write_once_keys);

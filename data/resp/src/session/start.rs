@@ -6,21 +6,18 @@ use countersign_types::command::{Command, Op};
 use countersign_types::keys::group;
 use countersign_types::{Bytes, Span};
 
-use super::{Session, lane_of};
+use super::Session;
 use crate::access::Event;
-use crate::bars::Scope;
 use crate::frame::Frame;
 use crate::glob::Glob;
 use crate::job::{Step, Task};
 use crate::key_count::KeyCount;
-use crate::limits::MAX_WATCHED_KEYS;
 use crate::listing::{Range, Scan};
-use crate::lost_watches::Hearing;
 use crate::purge::Purge;
 use crate::request::{CommandId, Request};
 use crate::scatter::Scatter;
 use crate::service::Service;
-use crate::transaction::{Execution, cross_slot, tag_hash};
+use crate::transaction::{Execution, cross_slot, discarded_for};
 
 /// Each that goes to the cluster says whether it writes.
 pub(super) enum Start {
@@ -46,18 +43,14 @@ impl Session {
                 self.transaction.discard_queue();
                 error
             }
-            (Some("exec"), Frame::Error(error)) if error.starts_with("NOLOG ") => {
-                self.transaction.discard();
-                Frame::Error(error)
-            }
+            // The access log has refused it, and it has ended its transaction already.
+            (Some("exec"), error) if error.cause().is_some() => error,
             (Some("exec"), Frame::Error(error)) => {
                 self.transaction.discard();
-                let cause = error.trim_start_matches("ERR ");
-                Frame::error("EXECABORT", format_args!("Transaction discarded because of: {cause}"))
+                discarded_for(error.trim_start_matches("ERR "))
             }
             (Some("watch"), error) if !self.transaction.is_open() => {
-                self.transaction.refuse_watch(&self.starting.watched);
-                self.starting.bars.push(Scope::Transactions);
+                self.transaction.lose_watches();
                 error
             }
             (_, error) => {
@@ -73,7 +66,7 @@ impl Session {
             Request::Quit => Ok(Start::Done(Frame::OK)),
             Request::Reset => {
                 self.login.reset();
-                self.unwatch();
+                self.transaction.discard();
                 Ok(Start::Done(Frame::Status("RESET")))
             }
             Request::Login(request) if !self.transaction.is_open() || !self.is_authenticated() => {
@@ -100,12 +93,12 @@ impl Session {
             Request::Info(sections) => self.start_count(service, Some(sections)),
             Request::Unwatch => {
                 self.login.user()?;
-                self.unwatch();
+                self.transaction.discard();
                 Ok(Start::Done(Frame::OK))
             }
             Request::Multi => {
                 self.login.user()?;
-                self.transaction.begin(self.order.bars.has(Scope::Transactions));
+                self.transaction.begin();
                 Ok(Start::Done(Frame::OK))
             }
             Request::Exec => {
@@ -134,16 +127,8 @@ impl Session {
         }
     }
 
-    fn unwatch(&mut self) {
-        self.transaction.discard();
-        if self.order.bars.is_empty() {
-            self.transaction.lost.begin_again(None);
-        }
-    }
-
     fn start_exec(&mut self, service: &mut Service) -> Result<Start, Frame> {
-        let hearing = self.hearing(service, self.transaction.first_key());
-        Ok(match self.transaction.execute(self.lanes.next_number(), hearing) {
+        Ok(match self.transaction.execute(self.lanes.next_number()) {
             Execution::Reply(frame) => Start::Done(frame),
             Execution::Send { command, replies } => {
                 let writes = command.ops().iter().any(Op::writes);
@@ -151,25 +136,6 @@ impl Session {
                 Start::Send(command, Task::Exec { replies }, writes)
             }
         })
-    }
-
-    /// Where the request that is being started stands to the failures on this key's tag, or on any.
-    fn hearing(&self, service: &Service, key: Option<&[u8]>) -> Hearing {
-        if self.order.bars.is_empty() {
-            return Hearing::Heard;
-        }
-        let Some(key) = key else { return Hearing::Unsure };
-        let lane = lane_of(service, key);
-        let is_full = self.order.bars.full(lane).is_some();
-        if self.order.bars.covers(lane)
-            || (is_full && self.transaction.needs_room(|key| self.order.bars.has_key(lane, key)))
-        {
-            Hearing::Barred
-        } else if is_full || self.order.bars.has(Scope::LostWatches(tag_hash(key))) {
-            Hearing::Unsure
-        } else {
-            Hearing::Heard
-        }
     }
 
     fn start_op(&mut self, service: &mut Service, op: Op) -> Result<Start, Frame> {
@@ -190,13 +156,9 @@ impl Session {
     }
 
     fn start_watch(&mut self, service: &mut Service, keys: Vec<Bytes>) -> Result<Start, Frame> {
-        self.starting.watched = keys.iter().take(MAX_WATCHED_KEYS + 1).map(|key| tag_hash(key)).collect();
         for key in &keys {
             self.allow(service, |user| user.check_key(key))?;
             check_limits(&Command::Watch { key: key.clone() })?;
-        }
-        if let Some(key) = keys.first().filter(|key| self.hearing(service, Some(key)) == Hearing::Heard) {
-            self.transaction.lost.begin_again(Some(tag_hash(key)));
         }
         let Some(key) = self.transaction.watch(keys)? else { return Ok(Start::Done(Frame::OK)) };
         Ok(Start::Send(Command::Watch { key }, Task::Watch, false))
@@ -222,7 +184,7 @@ impl Session {
         let first = Command::Purge { span: span.clone() };
         check_limits(&first)?;
         let ends = [(Event::PurgeFrom, Some(span.start.clone())), (Event::PurgeUntil, span.end.clone())];
-        self.log_changes(service, ends).inspect_err(|_| self.starting.bars.push(Scope::Everything))?;
+        self.log_changes(service, ends).inspect_err(|_| self.starting.unloggable = Some(Vec::new()))?;
         Ok(Start::Send(first, Task::Purge(Box::new(Purge::new(span))), true))
     }
 

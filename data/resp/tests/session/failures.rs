@@ -168,6 +168,31 @@ fn a_delete_across_tags_that_fails_in_one_is_overtaken_in_none() {
 }
 
 #[test]
+fn such_a_delete_stops_later_writes_until_its_own_reply_has_left() {
+    let mut world = World::new();
+    world.send("INCR c; DEL a b");
+    let [other, a, b] = world.take_commands().try_into().unwrap();
+    world.fail(a, Failure::Unavailable);
+    world.complete(other);
+    assert_replies(&mut world, ":1");
+    world.send("SET a x");
+    world.run_commands();
+    world.complete(b);
+    assert_replies(&mut world, "-TRYAGAINLATER -TRYAGAINLATER");
+}
+
+/// A delete's later keys get their entries only as its first ones are answered.
+#[test]
+fn a_long_delete_fails_with_a_write_that_fails_before_it_has_reached_that_tag() {
+    let mut world = World::new();
+    let keys: String = (0..2_000).map(|at| format!(" k{at}")).collect();
+    world.send(&format!("SET last 1; DEL{keys} last; SET k0 1"));
+    let first = world.poll_command().unwrap();
+    world.fail(first, Failure::Unavailable);
+    assert_replies(&mut world, "-TRYAGAINLATER -TRYAGAINLATER -TRYAGAINLATER");
+}
+
+#[test]
 fn a_tag_is_served_again_though_its_connection_never_pauses() {
     let mut world = World::new();
     world.send("INCR hot");
@@ -183,47 +208,6 @@ fn a_tag_is_served_again_though_its_connection_never_pauses() {
         world.take_output();
     }
     assert_eq!(world.call_elsewhere("EXISTS hot"), ":1");
-}
-
-fn fail_watch(world: &mut World, key: &str, is_late: bool) {
-    world.send(&format!("WATCH {key}"));
-    let watch = world.take_only_command();
-    if is_late {
-        world.wait_until(world.now_ms + ANSWER_WITHIN_MS);
-    }
-    world.fail(watch, Failure::Unavailable);
-    assert_replies(world, "-TRYAGAINLATER");
-}
-
-#[test]
-fn no_later_watch_hides_one_that_failed() {
-    for (later, is_late) in [("{a}2", false), ("{a}2", true), ("{a}1", false)] {
-        let mut world = World::new();
-        fail_watch(&mut world, "{a}1", is_late);
-        world.script(&format!("WATCH {later}; MULTI; SET {{a}}1 x; EXEC => +OK +OK +QUEUED *-1"));
-        world.script("WATCH {a}1; MULTI; SET {a}1 x; EXEC => +OK +OK +QUEUED *1 +OK");
-    }
-    let mut world = World::new();
-    ["{a}1", "{b}1"].into_iter().for_each(|key| fail_watch(&mut world, key, false));
-    world.script("MULTI; SET {a}1 x; EXEC => +OK +QUEUED -EXECABORT...");
-}
-
-#[test]
-fn a_failed_watch_spoils_no_transaction_on_another_tag() {
-    for (later, replies) in [("WATCH c; MULTI", "+OK +OK"), ("MULTI", "+OK")] {
-        let mut world = World::new();
-        ["{a}1", "{b}1"].into_iter().for_each(|key| fail_watch(&mut world, key, false));
-        world.script(&format!("{later}; INCR c; EXEC => {replies} +QUEUED *1 :1"));
-    }
-}
-
-#[test]
-fn a_transaction_that_was_sent_with_a_failed_watch_aborts_whatever_its_tag() {
-    let mut world = World::new();
-    world.send("WATCH a; MULTI; INCR c; EXEC");
-    let watch = world.take_only_command();
-    world.fail(watch, Failure::Unavailable);
-    assert_replies(&mut world, "-TRYAGAINLATER +OK +QUEUED -EXECABORT");
 }
 
 #[test]
@@ -242,153 +226,6 @@ fn a_client_that_reads_only_after_a_long_pipeline_is_not_stopped_by_its_refusals
         assert_eq!(world.take_first_words().len(), 1 + 1_000 * (1_000 * replies + 1));
         world.script("SET a 2; SET b 2 => +OK +OK");
     }
-}
-
-#[test]
-fn a_watched_transaction_that_failed_aborts_if_it_is_sent_again_without_its_watch() {
-    for failure in [Failure::Unavailable, Failure::Unknown, Failure::DiskFull] {
-        for (again, replies) in [
-            ("MULTI; SET a 1; EXEC", "+OK +QUEUED -EXECABORT"),
-            ("MULTI; SET a 2; EXEC; MULTI; SET a 1; EXEC", "+OK +QUEUED -EXECABORT +OK +QUEUED -EXECABORT"),
-            ("MULTI; SET a 1; EXEC; MULTI; SET a 1; EXEC", "+OK +QUEUED -EXECABORT +OK +QUEUED -EXECABORT"),
-            ("WATCH a; MULTI; SET a 1; EXEC", "+OK +OK +QUEUED *1 +OK"),
-            (
-                "UNWATCH; MULTI; SET a 1; EXEC; MULTI; SET a 1; EXEC",
-                "+OK +OK +QUEUED -EXECABORT +OK +QUEUED *1 +OK",
-            ),
-        ] {
-            let mut world = World::new();
-            world.script("WATCH a; MULTI; SET a 1 => +OK +OK +QUEUED");
-            world.send("EXEC");
-            let exec = world.take_only_command();
-            world.fail(exec, failure.clone());
-            assert!(world.take_output().starts_with('-'));
-            world.send(again);
-            assert_replies(&mut world, replies);
-        }
-    }
-    let twice = "WATCH a; MULTI; SET a 1; EXEC; MULTI; SET a 1; EXEC";
-    World::new().script(&format!("{twice} => +OK +OK +QUEUED *1 +OK +OK +QUEUED *1 +OK"));
-}
-
-/// Has the first `EXEC` of these requests fail, and runs the rest.
-fn fail_exec(requests: &str, failure: Failure) -> World {
-    let mut world = World::new();
-    world.script("WATCH a; MULTI; SET a 1 => +OK +OK +QUEUED");
-    world.send(requests);
-    let exec = world.take_only_command();
-    world.fail(exec, failure);
-    world.run_commands();
-    assert!(world.take_output().starts_with('-'));
-    world
-}
-
-#[test]
-fn nothing_that_was_sent_behind_a_failed_exec_lets_its_repeat_run_unguarded() {
-    for failure in [Failure::Unavailable, Failure::Unknown, Failure::DiskFull] {
-        for behind in [
-            "PING",
-            "UNWATCH",
-            "RESET; AUTH secret",
-            "WATCH a",
-            "WATCH b; UNWATCH",
-            "WATCH b; MULTI; SET b 1; EXEC",
-            "WATCH a; MULTI; GET a; EXEC",
-            "WATCH b; UNWATCH; MULTI; SET a 1; EXEC",
-        ] {
-            for value in [1, 2] {
-                let mut world = fail_exec(&format!("EXEC; {behind}"), failure.clone());
-                let replies = world.call(&format!("MULTI; SET a {value}; EXEC"));
-                // Behind a write that found no room, a `WATCH` succeeds.
-                let is_watching = failure == Failure::DiskFull && behind == "WATCH a";
-                let abort = if is_watching { "+OK +QUEUED *-1" } else { "+OK +QUEUED -EXECABORT" };
-                assert!(replies.starts_with(abort), "{failure:?}, {behind}, {value}: {replies}");
-                world.script("WATCH a; MULTI; SET a 1; EXEC => +OK +OK +QUEUED *1 +OK");
-            }
-        }
-    }
-}
-
-#[test]
-fn each_failed_transaction_of_a_pipeline_aborts_if_it_is_sent_again_without_its_watch() {
-    let mut world = World::new();
-    world.send("WATCH a; MULTI; SET a 1; EXEC; WATCH b; MULTI; SET b 1; EXEC");
-    for _ in ["a", "b"] {
-        let watch = world.take_only_command();
-        world.complete(watch);
-        let exec = world.take_only_command();
-        world.fail(exec, Failure::Unavailable);
-    }
-    world.take_output();
-    world.send("MULTI; SET a 1; EXEC; MULTI; SET b 2; EXEC");
-    assert_replies(&mut world, "+OK +QUEUED -EXECABORT +OK +QUEUED -EXECABORT");
-}
-
-#[test]
-fn a_failed_exec_spoils_no_transaction_that_cannot_be_its_repeat() {
-    for between in ["UNWATCH", "WATCH a", "MULTI; SET a 1; EXEC", "MULTI; SET a 3; EXEC"] {
-        let mut world = fail_exec("EXEC", Failure::Unavailable);
-        world.script("MULTI; SET c 1; EXEC => +OK +QUEUED *1 +OK");
-        world.call(between);
-        world.script("MULTI; SET a 2; EXEC => +OK +QUEUED *1 +OK");
-    }
-}
-
-#[test]
-fn a_repeat_aborts_whatever_the_client_has_done_since_it_could_hear_of_the_failure() {
-    for (between, value) in
-        [("WATCH a; MULTI; GET a; EXEC", 1), ("UNWATCH", 1), ("WATCH b; MULTI; SET b 1; EXEC", 2)]
-    {
-        let mut world = fail_exec("EXEC", Failure::Unavailable);
-        world.call(between);
-        world.script(&format!("MULTI; SET a {value}; EXEC => +OK +QUEUED -EXECABORT..."));
-    }
-}
-
-#[test]
-fn a_failed_transaction_that_writes_nothing_aborts_if_it_is_sent_again_without_its_watch() {
-    for (queued, again) in [("", ""), ("PING;", "PING;"), ("GET a;", "GET a;"), ("GET a;", "DEL a;")] {
-        for behind in ["PING", "WATCH a; MULTI; EXEC", "WATCH b; MULTI; EXEC"] {
-            let mut world = World::new();
-            world.script("WATCH a => +OK");
-            world.send(&format!("MULTI; {queued} EXEC; {behind}"));
-            let exec = world.take_only_command();
-            world.fail(exec, Failure::Unavailable);
-            world.run_commands();
-            assert!(world.take_output().contains("-TRYAGAINLATER"));
-            let replies = world.call(&format!("MULTI; {again} EXEC"));
-            assert!(replies.contains("-EXECABORT"), "{queued} {behind}; {again}: {replies}");
-            world.script("WATCH a; MULTI; EXEC => +OK +OK *0");
-        }
-    }
-}
-
-#[test]
-fn a_stray_exec_ahead_of_a_watched_one_does_not_hide_its_failure() {
-    let mut world = World::new();
-    world.script("WATCH a => +OK");
-    world.send("GET other; EXEC; MULTI; SET a 1; EXEC");
-    world.take_commands().into_iter().for_each(|command| world.fail(command, Failure::Unavailable));
-    assert_replies(&mut world, "-TRYAGAINLATER -ERR +OK +QUEUED -TRYAGAINLATER");
-    world.script("MULTI; SET a 1; EXEC => +OK +QUEUED -EXECABORT...");
-}
-
-/// The client sent the `WATCH` behind its `EXEC`, but the error leaves before it arrives.
-#[test]
-#[should_panic(expected = "the repeat ran unguarded")]
-fn known_issue_a_watch_that_crosses_the_error_of_an_exec_does_not_let_a_changed_repeat_run() {
-    let mut world = fail_exec("EXEC", Failure::Unavailable);
-    world.call("WATCH a; MULTI; GET a; EXEC");
-    assert!(world.call("MULTI; SET a 2; EXEC").contains("-EXECABORT"), "the repeat ran unguarded");
-}
-
-/// It cannot be told from a new transaction, and to refuse all of those would spoil a pooled connection for good.
-#[test]
-#[should_panic(expected = "the repeat ran unguarded")]
-fn known_issue_a_changed_repeat_of_an_exec_aborts_more_than_once() {
-    let mut world = fail_exec("EXEC", Failure::Unavailable);
-    world.script("MULTI; SET a 2; EXEC => +OK +QUEUED -EXECABORT...");
-    assert!(world.call("MULTI; SET a 3; EXEC").contains("-EXECABORT"), "the repeat ran unguarded");
 }
 
 /// The client sent both writes together, but the first one's error leaves before the second arrives.

@@ -15,5 +15,6 @@ mod resending;
 mod snapshots;
 mod transactions;
 mod unlogged;
+mod watches;
 mod world;
 mod write_once;

@@ -264,16 +264,11 @@ fn such_commands_run_out_of_time_together_once_the_cluster_stops() {
 #[test]
 fn a_lane_goes_back_to_full_batches_after_one_was_divided() {
     let mut world = World::new();
-    world.send(&format!(
-        "SET {{a}}new 1{}",
-        (0..1_000).map(|at| format!("; DEL {{a}}{at}")).collect::<String>()
-    ));
-    for _batch_then_set in 0..2 {
-        let command = world.take_only_command();
-        world.fail(command, Failure::DiskFull);
-    }
+    world.send(&(0..=1_000).map(|at| format!("DEL {{a}}{at}")).collect::<Vec<_>>().join(";"));
+    let batch = world.take_only_command();
+    world.fail(batch, Failure::DiskFull);
     world.run_commands();
-    assert!(world.cluster.commands_run <= 12 && world.take_first_words()[1..] == [":0"; 1_000]);
+    assert!(world.cluster.commands_run <= 12 && world.take_first_words() == [":0"; 1_001]);
 }
 
 #[test]

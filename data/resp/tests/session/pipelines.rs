@@ -95,13 +95,14 @@ fn a_batch_that_is_refused_as_a_whole_is_divided() {
     assert_eq!(replies.matches("$1048576").count(), 20);
 
     world.call("SET {a}2 1");
-    world.send("SET {a}1 1; DEL {a}2");
-    for _batch_then_set in 0..2 {
-        let command = world.take_only_command();
-        world.fail(command, Failure::DiskFull);
-    }
-    world.run_commands();
-    assert_eq!(world.take_first_words(), ["-DISKFULL", ":1"]);
+    world.send("DEL {a}2; SET {a}1 1");
+    let batch = world.take_only_command();
+    world.fail(batch, Failure::DiskFull);
+    let delete = world.take_only_command();
+    world.complete(delete);
+    let set = world.take_only_command();
+    world.fail(set, Failure::DiskFull);
+    assert_eq!(world.take_first_words(), [":1", "-DISKFULL"]);
 }
 
 #[test]

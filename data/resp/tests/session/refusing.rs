@@ -52,9 +52,9 @@ fn a_refused_watch_aborts_its_transaction() {
 fn requests_that_wait_behind_a_watch_are_refused_or_not_as_they_arrived() {
     let mut world = World::new();
     let pieces = [(Admit, "WATCH a; MULTI"), (Refuse, "INCR a; EXEC; DEL a b"), (Admit, "INCR a")];
-    assert_eq!(run(&mut world, &pieces), "+OK +OK +QUEUED -TRYAGAINLATER -TRYAGAINLATER -TRYAGAINLATER");
+    assert_eq!(run(&mut world, &pieces), "+OK +OK +QUEUED -EXECABORT -TRYAGAINLATER -TRYAGAINLATER");
     let pieces = [(Admit, "WATCH a; MULTI"), (Refuse, "GET a; EXEC; MGET a b"), (Admit, "INCR a")];
-    assert_eq!(run(&mut world, &pieces), "+OK +OK +QUEUED -TRYAGAINLATER -TRYAGAINLATER :1");
+    assert_eq!(run(&mut world, &pieces), "+OK +OK +QUEUED -EXECABORT -TRYAGAINLATER :1");
 }
 
 #[test]

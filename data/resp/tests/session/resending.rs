@@ -1,6 +1,7 @@
 //! Sending the failed writes again, in order, gives what the pipeline would have given. Meanwhile all else goes on.
 
 use countersign_types::Failure;
+use countersign_types::keys::group;
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::{Index, select};
@@ -21,7 +22,7 @@ fn run_without_room(world: &mut World, failure: &Failure) {
 fn behind_a_failure(failure: Failure, later: &str, is_queued: bool) -> (World, String) {
     let mut world = World::new();
     world.script("AUTH purger secret; MSET {a}1 old {a}8 old {a}9 old => +OK +OK");
-    // Only the keys of a large one are kept.
+    // The command of a large one is not kept.
     world.send(&format!("MSET {{a}}1 older {{a}}2 {}", "v".repeat(if is_queued { 1 } else { 10_000 })));
     let first = world.take_only_command();
     if is_queued {
@@ -48,6 +49,7 @@ fn no_write_overtakes_one_that_found_no_room_or_a_dispute() {
             ("SET {a}1 newer", *word),
             ("INCR {a}3", word),
             ("DEL {a}1", word),
+            ("DEL {a}9", word),
             ("ONCE id DEL {a}9", word),
             ("DEL b {a}1", "-TRYAGAINLATER"),
             ("DELRANGE {a}1 {a}2", "-TRYAGAINLATER"),
@@ -62,12 +64,14 @@ fn no_write_overtakes_one_that_found_no_room_or_a_dispute() {
 }
 
 #[test]
-fn reads_and_deletes_of_other_keys_pass_writes_that_found_no_room() {
+fn reads_pass_writes_that_found_no_room_and_deletes_run_once_they_are_sent_alone() {
     for is_queued in [false, true] {
-        let later =
-            "SET {a}3 x; DEL {a}3 {a}4; DEL {a}4; DEL {a}9; EXISTS {a}1; DEL b {a}8; DELRANGE {a}5 {a}z";
-        let (_, replies) = behind_a_failure(Failure::TagFull, later, is_queued);
-        assert_eq!(replies, "-TAGFULL -TAGFULL -TAGFULL :1 :1 :1 +OK");
+        let later = "SET {a}3 x; EXISTS {a}1; DEL {a}9; EXISTS {a}9";
+        let (mut world, replies) = behind_a_failure(Failure::TagFull, later, is_queued);
+        assert_eq!(replies, "-TAGFULL :1 -TAGFULL :1");
+        world.send("DEL {a}9; DEL b {a}8; DELRANGE {a} {a}z");
+        run_without_room(&mut world, &Failure::TagFull);
+        assert_eq!(world.take_first_words(), [":1", ":1", "+OK"]);
     }
 }
 
@@ -84,60 +88,21 @@ fn stream(world: &mut World, requests: impl IntoIterator<Item = String>) -> Vec<
     replies
 }
 
-/// The larger count is past the memory for whole keys.
 #[test]
-fn a_refused_key_stays_barred_as_long_as_its_tag_and_other_deletes_still_pass() {
-    for count in [3, 5_000] {
-        for (delete, refusal) in [
-            ("DEL {a}hold", "-TAGFULL"),
-            ("DEL b {a}hold", "-TRYAGAINLATER"),
-            ("DELRANGE {a}h {a}i", "-TRYAGAINLATER"),
-        ] {
-            let mut world = World::new();
-            world.script("AUTH purger secret; MSET {a}old1 1 {a}old2 1 {a}old3 1 => +OK +OK");
-            let mut requests = vec!["SET {a}hold 1".to_string()];
-            for cure in ["DEL {a}old1", "DEL b {a}old2", "DELRANGE {a}old {a}ole", delete] {
-                requests.extend((0..count).map(|at| format!("SET {{a}}new{at:04}{} 1", "k".repeat(1_000))));
-                requests.push(format!("INCR {{a}}count\r\n{cure}"));
-            }
-            let replies = stream(&mut world, requests);
-            assert_eq!(replies.last().unwrap(), refusal, "{delete} behind {count}");
-            let passed: Vec<_> = replies.iter().filter(|it| !it.starts_with('-')).collect();
-            assert_eq!(passed, [":1", ":1", "+OK"], "{delete} behind {count}");
-            assert!(!world.call(delete).starts_with('-'), "{delete} fails after a pause");
-        }
+fn a_delete_stays_behind_a_refused_write_however_many_come_between_them() {
+    for (delete, refusal) in [
+        ("DEL {a}hold", "-TAGFULL"),
+        ("DEL b {a}hold", "-TRYAGAINLATER"),
+        ("DELRANGE {a}h {a}i", "-TRYAGAINLATER"),
+    ] {
+        let mut world = World::new();
+        world.script("AUTH purger secret => +OK");
+        let between = (0..5_000).map(|at| format!("SET {{a}}new{at:04000} 1"));
+        let requests = ["SET {a}hold 1".into()].into_iter().chain(between).chain([delete.into()]);
+        assert_eq!(stream(&mut world, requests).last().unwrap(), refusal, "{delete}");
+        assert!(world.session.buffered_bytes() < 1 << 16);
+        assert!(!world.call(delete).starts_with('-'), "{delete} fails after a pause");
     }
-}
-
-#[test]
-fn the_keys_of_refused_writes_take_bounded_memory() {
-    let mut world = World::new();
-    for at in 0..5_000 {
-        world.send(&format!("SET {{a}}{at:04000} 1"));
-        run_without_room(&mut world, &Failure::DiskFull);
-    }
-    assert!(world.session.buffered_bytes() < 6 << 20);
-    assert!(world.call(&format!("DEL {{a}}{:04000}", 4_999)).ends_with("nothing was written"));
-    world.script("DEL {a}0 => :0");
-}
-
-#[test]
-fn a_write_that_is_barred_past_that_bound_is_not_overtaken_while_its_reply_waits() {
-    let mut world = World::new();
-    world.send(&(0..1_100).map(|at| format!("SET {{a}}{at:04000} 1")).collect::<Vec<_>>().join(";"));
-    world.send("GET slow; SET {a}hold 1");
-    let mut slow = None;
-    while let Some(command) = world.poll_command() {
-        match command.1.writes() {
-            true => world.fail(command, Failure::TagFull),
-            false => slow = Some(command),
-        }
-    }
-    assert_eq!(world.take_first_words().len(), 1_100);
-    world.send("DEL {a}hold");
-    world.complete(slow.unwrap());
-    world.run_commands();
-    assert_eq!(world.take_first_words(), ["$-1", "-TAGFULL", "-TAGFULL"]);
 }
 
 #[test]
@@ -245,22 +210,55 @@ proptest! {
         let all = "MGET a c {a}1 {a}2 {b}1 {b}2";
         prop_assert_eq!(world.call(all), patient.call(all));
     }
+
+    /// The same, while replies leave at any time. The manual's rule is checked for each pair of writes.
+    #[test]
+    fn a_write_fails_with_any_earlier_one_on_its_tags_whose_error_had_not_left(
+        steps in vec((write(), vec((any::<Index>(), failure()), 0..3), any::<bool>()), 1..20),
+    ) {
+        let mut world = World::new();
+        world.call("AUTH purger secret");
+        let (mut in_flight, mut replies, mut heard) = (Vec::new(), Vec::new(), Vec::new());
+        for (write, results, reads) in &steps {
+            heard.push(replies.len());
+            world.send(write);
+            for (choice, failure) in results {
+                in_flight.extend(world.take_commands());
+                if !in_flight.is_empty() {
+                    let (ticket, command) = in_flight.remove(choice.index(in_flight.len()));
+                    let result = failure.clone().map_or_else(|| Ok(world.cluster.run(&command)), Err);
+                    world.answer(ticket, result);
+                }
+            }
+            if *reads {
+                replies.extend(world.take_first_words());
+            }
+        }
+        while let Some(newest) = world.poll_command().or_else(|| in_flight.pop()) {
+            world.complete(newest);
+        }
+        replies.extend(world.take_first_words());
+        let shares_tag = |one: &str, other: &str| {
+            let tags = |write: &str| write.split(' ').map(|word| group(word.as_bytes()).to_vec()).collect::<Vec<_>>();
+            let is_key = |tag: &Vec<u8>| tag[0] == b'{' || tag[0].is_ascii_lowercase();
+            [one, other].iter().any(|write| write.starts_with("DELRANGE"))
+                || tags(one).iter().any(|tag| is_key(tag) && tags(other).contains(tag))
+        };
+        for later in (0..steps.len()).filter(|&later| !replies[later].starts_with('-')) {
+            for earlier in (heard[later]..later).filter(|&earlier| replies[earlier].starts_with('-')) {
+                prop_assert!(!shares_tag(&steps[earlier].0, &steps[later].0), "{later} passed {earlier}");
+            }
+        }
+    }
 }
 
 #[test]
-fn a_watched_transaction_behind_one_that_found_no_room_fails_likewise_and_bars_its_keys() {
-    let mut world = World::new();
-    world.script("WATCH {a}1; MULTI; SET {a}1 x => +OK +OK +QUEUED");
-    world.send("EXEC; WATCH {a}2; MULTI; SET {a}2 x; EXEC; DEL {a}2");
-    run_without_room(&mut world, &Failure::TagFull);
-    assert_eq!(world.take_first_words().join(" "), "-TAGFULL +OK +OK +QUEUED -TAGFULL -TAGFULL");
-}
-
-#[test]
-fn so_does_one_that_only_deletes_a_refused_key() {
-    let mut world = World::new();
-    world.script("WATCH {a}1; MULTI; SET {a}1 x => +OK +OK +QUEUED");
-    world.send("EXEC; WATCH {a}2; MULTI; DEL {a}1; EXEC; DEL {a}2");
-    run_without_room(&mut world, &Failure::TagFull);
-    assert_eq!(world.take_first_words().join(" "), "-TAGFULL +OK +OK +QUEUED -TAGFULL -TAGFULL");
+fn a_watched_transaction_that_found_no_room_stops_later_writes_like_any_other() {
+    for second in ["SET {a}2 x", "DEL {a}1"] {
+        let mut world = World::new();
+        world.script("WATCH {a}1; MULTI; SET {a}1 x => +OK +OK +QUEUED");
+        world.send(&format!("EXEC; WATCH {{a}}2; MULTI; {second}; EXEC; DEL {{a}}2"));
+        run_without_room(&mut world, &Failure::TagFull);
+        assert_eq!(world.take_first_words().join(" "), "-EXECABORT +OK +OK +QUEUED -EXECABORT -TAGFULL");
+    }
 }

@@ -151,7 +151,7 @@ fn a_mistyped_exec_ends_its_transaction() {
 }
 
 #[test]
-fn a_refused_watch_aborts_its_own_transaction_and_no_later_one() {
+fn a_refused_watch_aborts_the_next_transaction_and_no_later_one() {
     let too_long = format!("WATCH {{a}}{}", "k".repeat(5_000));
     for (user, refused) in [
         ("default", "WATCH {a}1 {b}1"),
@@ -175,8 +175,8 @@ fn a_refused_watch_aborts_its_own_transaction_and_no_later_one() {
             "WATCH k3 => +OK\n{refused} => -...\nMULTI; INCR k3; EXEC => +OK +QUEUED -EXECABORT..."
         ));
 
-        world.script(&format!("{refused} => -...\nMULTI; INCR k3; EXEC => +OK +QUEUED *1 :1"));
-        world.script(&format!("{refused} => -...\nWATCH k3; MULTI; INCR k3; EXEC => +OK +OK +QUEUED *1 :2"));
+        world.script("MULTI; INCR k3; EXEC => +OK +QUEUED *1 :1");
+        world.script(&format!("{refused} => -...\nUNWATCH; MULTI; INCR k3; EXEC => +OK +OK +QUEUED *1 :2"));
     }
 }
 

@@ -185,7 +185,7 @@ impl World {
         if !self.unread.is_empty() && self.session.wanted_bytes() > 0 {
             self.send_bytes(&[]);
         }
-        // A barred command fails in its turn to leave, and that may let others go.
+        // A stopped command fails in its turn to leave, and that may let others go.
         while self.session.has_command() {
             match self.session.poll_command(0) {
                 Some((ticket, command)) => return Some((ticket, command.decode())),
@@ -246,7 +246,7 @@ impl World {
             self.session.advance_output(&mut self.service, piece.len());
         }
         if let Some(replied) = self.session.replied() {
-            self.session.lift_bars(&mut self.service, replied);
+            self.session.forget_failures(&mut self.service, replied);
         }
         String::from_utf8_lossy(&bytes).into_owned()
     }
