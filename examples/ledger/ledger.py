@@ -47,6 +47,10 @@ class InsufficientFundsError(Exception):
     """The posting was declined and moved no money. Its id stays declined for good, even after a deposit."""
 
 
+class NoOutcomeError(redis.ResponseError):
+    """This attempt did nothing, or got no answer, but an earlier one may have. Repeat the call later."""
+
+
 class IdReusedError(Exception):
     """The account has another posting under this id, so this one wrote nothing."""
 
@@ -81,8 +85,11 @@ class Routers:
             try:
                 return self._clients[0].execute_command(*command)  # type: ignore[no-untyped-call]
             except redis.RedisError as error:
-                if not _is_passing(error) or time.monotonic() > deadline:
+                needs_operators = str(error).startswith(("DISKFULL", "TAGFULL", "DISPUTED"))
+                if not needs_operators and not _is_passing(error):
                     raise
+                if needs_operators or time.monotonic() > deadline:
+                    raise NoOutcomeError(str(error)) from error
             self._clients.append(self._clients.pop(0))
             time.sleep(RETRY_PAUSE_S)
 
@@ -272,6 +279,7 @@ class Ledger:
         key, declined = _key(account, f"record:{name}"), _key(account, f"declined:{once_id}")
         undecided = ("ATOMIC", "ABSENT", key, "ABSENT", declined)
         changes = ("ADJUST", _key(account, "balance"), record.cents, "MIN", 0, "SET", key, record.encode())
+        failure: Exception = IdReusedError(f"{account} has another posting named {name!r}")
         try:
             try:
                 return int(self._routers.call("ONCE", _short(once_id), *undecided, *changes, *more)[0])
@@ -280,6 +288,9 @@ class Ledger:
                     raise
             # A refusal writes nothing, so no one is told of it until this note keeps it past the id's expiry.
             self._routers.call(*undecided, "SET", declined, record.encode())
+        except NoOutcomeError as error:
+            # A full disk refuses even a repeat. But reads still work, and show what an earlier attempt did.
+            failure = error
         except redis.ResponseError as error:
             if not str(error).startswith(("CONDITION", "IDREUSED")):
                 raise
@@ -288,7 +299,7 @@ class Ledger:
             return self.balance(account)
         if refused == record:
             raise InsufficientFundsError(f"{account} cannot pay {-record.cents} cents")
-        raise IdReusedError(f"{account} has another posting named {name!r}")
+        raise failure
 
     def _existing(self, account: str, name: str) -> Record:
         if (stored := self._routers.call("GET", _key(account, f"record:{name}"))) is None:
@@ -300,7 +311,7 @@ def _is_passing(error: redis.RedisError) -> bool:
     if isinstance(error, redis.AuthenticationError):
         return False
     passing = (redis.ConnectionError, redis.TimeoutError)
-    return isinstance(error, passing) or str(error).startswith(("TRYAGAINLATER", "UNKNOWN", "NOLOG"))
+    return isinstance(error, passing) or str(error).startswith(("TRYAGAIN", "UNKNOWN", "NOLOG"))
 
 
 @contextlib.contextmanager

@@ -7,6 +7,7 @@ Expected: the error is not TRYAGAIN, since the repeat would overwrite the other'
 
 import os
 import signal
+from concurrent.futures import ThreadPoolExecutor
 
 from kit import Cluster, Err, isolate, until, verdict
 
@@ -17,10 +18,13 @@ with Cluster(nodes=3, racks=3, ranges=1, dead_after="10m") as c:
     until(lambda: first("SET", "{a}balance", 100) == b"OK", 20, "the range serves")
     assert first("WATCH", "{a}balance") == b"OK"
     debit = [("MULTI",), ("SET", "{a}balance", int(first("GET", "{a}balance")) - 30), ("EXEC",)]
-    asks_for_repeat = True
+    asks_for_repeat, probes = True, [c.conn() for _ in range(32)]
     if not os.environ.get("CONTROL"):
         c.send(nodes, signal.SIGSTOP)
-        second("GET", "{a}other")  # By its end the router knows that no node answers.
+        with ThreadPoolExecutor(
+            len(probes)
+        ) as pool:  # Each thread of the router learns that no node answers.
+            list(pool.map(lambda probe: probe("GET", "{a}other"), probes))
         refusal = first.pipe(debit)[-1]
         c.send(nodes, signal.SIGCONT)
         assert isinstance(refusal, Err) and "TRYAGAIN" in refusal, refusal

@@ -48,10 +48,20 @@ class Cluster:
         argv = [str(PROGRAM), *command, "--dir", str(self.folder), "--json"]
         return json.loads(subprocess.run(argv, stdout=subprocess.PIPE, check=True).stdout)
 
-    def kill(self, name: str) -> None:
-        """Sends SIGKILL, and returns once the process is gone."""
+    def run_client(self, *argv: str, stdin: bytes = b"") -> str:
+        """Runs a client, which finds the port and password in its environment. Returns what it printed."""
+        environment = os.environ | {"PORT": str(self.port), "REDISCLI_AUTH": self.password}
+        ended = subprocess.run(
+            argv, input=stdin, env=environment, capture_output=True, timeout=PATIENCE_S, check=False
+        )
+        printed = (ended.stdout + ended.stderr).decode()
+        assert ended.returncode == 0, printed
+        return printed
+
+    def kill(self, name: str, number: int = signal.SIGKILL) -> None:
+        """Sends the signal, and returns once the process is gone."""
         with os.fdopen(os.pidfd_open(self._processes[name]["pid"])) as handle:
-            signal.pidfd_send_signal(handle.fileno(), signal.SIGKILL)
+            signal.pidfd_send_signal(handle.fileno(), number)
             select.select([handle], [], [], PATIENCE_S)
 
     def send_signal(self, name: str, number: int) -> None:

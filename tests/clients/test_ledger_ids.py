@@ -168,3 +168,26 @@ def test_a_note_that_is_refused_holds_up_no_other(cluster: Cluster) -> None:
     wait_until_ids_expire(cluster, "ned")
     ledger.reconcile()
     assert ledger.balance("ned") == 101
+
+
+def test_a_full_disk_is_no_outcome(cluster: Cluster, monkeypatch: pytest.MonkeyPatch) -> None:
+    ledger = open_accounts(cluster, "fay", "gus")
+    ledger.transfer("made", "fay", "gus", 30)
+    with pytest.raises(InsufficientFundsError):
+        ledger.transfer("declined", "fay", "gus", 500)
+    execute: Any = redis.Redis.execute_command
+
+    def on_a_full_disk(client: Any, *command: Any, **options: Any) -> Any:
+        if command[0] in ("ONCE", "ATOMIC", "SET"):
+            raise redis.ResponseError("DISKFULL only reads and deletes are accepted")
+        return execute(client, *command, **options)
+
+    with monkeypatch.context() as patch:
+        patch.setattr(redis.Redis, "execute_command", on_a_full_disk)
+        ledger.transfer("made", "fay", "gus", 30)
+        with pytest.raises(InsufficientFundsError):
+            ledger.transfer("declined", "fay", "gus", 500)
+        with pytest.raises(example.NoOutcomeError):
+            ledger.transfer("new", "fay", "gus", 5)
+    ledger.transfer("new", "fay", "gus", 5)
+    assert (ledger.balance("fay"), ledger.balance("gus")) == (65, 135)

@@ -1,8 +1,6 @@
 """Stock clients at their default settings. The test of redis-rs runs with the Rust tests."""
 
 import asyncio
-import os
-import subprocess
 from pathlib import Path
 from typing import Any
 
@@ -10,20 +8,9 @@ import pytest
 import redis
 import redis.asyncio
 
-from cluster import PATIENCE_S, Cluster
+from cluster import Cluster
 
 HERE = Path(__file__).parent
-
-
-def run(cluster: Cluster, *argv: str, stdin: bytes = b"") -> str:
-    """Runs a client, which finds the port and password in its environment. Returns all that it printed."""
-    environment = os.environ | {"PORT": str(cluster.port), "REDISCLI_AUTH": cluster.password}
-    ended = subprocess.run(
-        argv, input=stdin, env=environment, capture_output=True, timeout=PATIENCE_S, check=False
-    )
-    printed = (ended.stdout + ended.stderr).decode()
-    assert ended.returncode == 0, printed
-    return printed
 
 
 @pytest.mark.filterwarnings("ignore:.*experimental.*ifeq")
@@ -77,16 +64,18 @@ def test_redis_py_asyncio(cluster: Cluster) -> None:
 
 
 def test_node_redis(cluster: Cluster) -> None:
-    assert run(cluster, "node", str(HERE / "node/smoke.mjs")) == "passed\n"
+    assert cluster.run_client("node", str(HERE / "node/smoke.mjs")) == "passed\n"
 
 
 def test_valkey_cli(cluster: Cluster) -> None:
     cli = ("valkey-cli", "-p", str(cluster.port))
-    assert run(cluster, *cli, "SET", "cli:a", "1") == "OK\n"
-    assert run(cluster, *cli, "-3", "INCR", "cli:a") == "2\n"
-    assert "errors: 0, replies: 2" in run(cluster, *cli, "--pipe", stdin=b"SET cli:b 1\r\nINCR cli:b\r\n")
-    assert run(cluster, *cli, "--scan", "--pattern", "cli:*") == "cli:a\ncli:b\n"
-    assert "Biggest string found" in run(cluster, *cli, "--bigkeys")
+    assert cluster.run_client(*cli, "SET", "cli:a", "1") == "OK\n"
+    assert cluster.run_client(*cli, "-3", "INCR", "cli:a") == "2\n"
+    assert "errors: 0, replies: 2" in cluster.run_client(
+        *cli, "--pipe", stdin=b"SET cli:b 1\r\nINCR cli:b\r\n"
+    )
+    assert cluster.run_client(*cli, "--scan", "--pattern", "cli:*") == "cli:a\ncli:b\n"
+    assert "Biggest string found" in cluster.run_client(*cli, "--bigkeys")
 
 
 def test_valkey_benchmark(cluster: Cluster) -> None:
@@ -101,7 +90,7 @@ def test_valkey_benchmark(cluster: Cluster) -> None:
         "ping,set,get,incr",
         "--csv",
     )
-    lines = run(cluster, "valkey-benchmark", *options).splitlines()
+    lines = cluster.run_client("valkey-benchmark", *options).splitlines()
     assert [line.split('"')[1] for line in lines] == [
         "test",
         "PING_INLINE",

@@ -99,7 +99,7 @@ def a_removed_user_is_logged_out_everywhere(bed: Testbed) -> Iterator[str]:
     bed.send_signal(["router1"], signal.SIGHUP)
     deadline = time.monotonic() + PATIENCE_S
     for session in sessions:
-        while error_of(reply := session.send(["GET", "scanned000"])[0]) != "NOAUTH":
+        while error_of(reply := session.send(["GET", "scanned000"])[0]) not in ("NOAUTH", "NOAUTHANYMORE"):
             if time.monotonic() > deadline:
                 yield f"{session.name} still gets {reply}"
                 return

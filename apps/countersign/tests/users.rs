@@ -17,7 +17,7 @@ fn users_are_added_changed_and_removed_while_a_router_serves() {
     };
     let expect = |client: &mut Client, command: &[&str], code: Option<&str>| {
         eventually("the router has read the file", || match client.insist(command) {
-            reply if reply.error_code() == code => Ok(()),
+            reply if reply.error_code().map(|word| word.trim_end_matches("ANYMORE")) == code => Ok(()),
             reply => Err(format!("{reply:?}")),
         });
     };

@@ -1,7 +1,8 @@
 //! The number of keys, for `DBSIZE` and `INFO`.
 //!
 //! No range keeps a count of its keys, since every `SET` would then have to read first. So they are counted
-//! one by one while that is quick. The nodes' estimate never stands in, since deleted keys count in it.
+//! one by one while that is quick. The nodes' estimate counts deleted keys for a while, so it never stands in for `DBSIZE`.
+//! It does in `INFO`, where monitoring would take a missing number for zero.
 
 use std::sync::Arc;
 
@@ -62,10 +63,18 @@ impl KeyCount {
         self.sections.is_some()
     }
 
+    /// A user who may read only some keys gets as many as were counted.
+    fn estimate(&self, sections: &[Bytes]) -> Option<u64> {
+        let estimate = self.info.keys.filter(|_| self.allowed.spans() == [Span::default()]);
+        estimate.max(Some(self.keys)).filter(|&keys| keys > 0 && Info::asks_for_keys(sections))
+    }
+
     /// `keys` is `None` if the count did not end.
     pub(crate) fn reply(&self, keys: Option<u64>) -> Frame {
         match (&self.sections, keys) {
-            (Some(sections), _) => Frame::Verbatim(self.info.render(sections, keys)),
+            (Some(sections), _) => {
+                Frame::Verbatim(self.info.render(sections, keys.or_else(|| self.estimate(sections))))
+            }
             (None, Some(keys)) => Frame::Integer(keys.try_into().unwrap_or(i64::MAX)),
             (None, None) => Frame::error(
                 "ERR",

@@ -4,7 +4,8 @@
 //! reply bytes come out, in the order of the requests.
 //!
 //! - `parser` cuts bytes into arguments, and `request` gives them meaning. Neither knows any state.
-//! - `session` takes requests in order. `login` and `transaction` hold what a connection remembers.
+//! - `session` takes requests in order. `login` and `transaction` hold what a connection remembers, and
+//!   `library` what its client would resend.
 //! - `lanes` has an entry for each request, and decides which commands may be in flight together. `batch` joins those
 //!   that had to wait. `dependencies` keeps later requests from overtaking a write that has failed.
 //! - `scatter` divides a request for many groups. `job` makes a reply that is more than a command's result, and
@@ -24,6 +25,7 @@ mod info;
 mod job;
 mod key_count;
 mod lanes;
+mod library;
 mod limits;
 mod listing;
 mod login;

@@ -6,6 +6,12 @@ use countersign_types::rate::Rate;
 /// A request is answered at the first tick this long after it arrived, whatever the cluster does. That keeps
 /// within the promised 4 s, and ahead of the 5 s after which stock clients resend.
 pub const ANSWER_WITHIN_MS: Millis = 3_750;
+/// go-redis up to 9.21 resends after 3 s, so its requests have this much less time.
+pub(crate) const EARLIER_FOR_OLD_GO_REDIS_MS: Millis = 1_250;
+/// A client that has all its replies and sends nothing for this long is not in the middle of a pipeline.
+pub(crate) const PAUSE_MS: Millis = 1_000;
+/// A pipeline of up to this size is no bulk load, so its wait for a slow access log counts toward its time.
+pub(crate) const SHORT_PIPELINE_BYTES: u64 = 128 << 10;
 /// `DELRANGE` begins no further range after this long, so that it can say exactly where it stopped.
 pub(crate) const PURGE_WITHIN_MS: Millis = 3_000;
 /// Reading and sending stop with this much held in requests and unwritten replies. It is generous because
@@ -20,6 +26,9 @@ pub(crate) const KEPT_REQUESTS: usize = 32;
 pub(crate) const MAX_WRITING_BYTES: usize = 4 << 20;
 /// Reading stops with this many requests, or parts of them, unanswered. No more than twice as many are started.
 pub(crate) const MAX_REQUESTS: usize = 4096;
+/// Answered requests keep their entries while an earlier command that ran out of time is still in flight. With this many,
+/// or 8 MiB, reading stops too.
+pub(crate) const MAX_KEPT_REQUESTS: usize = 16 * MAX_REQUESTS;
 /// Reading pauses with this many round trips queued one behind another, or twice as many requests waiting to start. A
 /// request's time begins when it is read, so more would run out of it in a healthy cluster.
 pub(crate) const MAX_QUEUED_TRIPS: usize = 128;

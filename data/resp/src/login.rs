@@ -1,5 +1,6 @@
 //! What a connection knows of its client: the user, the protocol and a name.
 
+use std::fmt;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
@@ -8,50 +9,70 @@ use countersign_types::Bytes;
 use crate::access::{Event, Record};
 use crate::frame::{Frame, Protocol};
 use crate::info::COMPATIBLE_VERSION;
+use crate::library::Library;
 use crate::request::{Credentials, LoginRequest};
 use crate::service::Service;
 use crate::user::User;
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub(crate) struct Login {
     id: i64,
     pub(crate) address: Option<SocketAddr>,
     pub(crate) user: Option<Arc<User>>,
+    /// A user who is added again gets a new salt, so only the password itself shows that it is still the same.
+    password: Password,
     pub(crate) protocol: Protocol,
     name: Option<Bytes>,
+    pub(crate) library: Library,
     /// The edition of the service's users against which `user` was last checked.
     users_edition: u64,
-    /// Whether it has had a user who was then changed or removed.
-    pub(crate) has_lapsed: bool,
+    pub(crate) lapse: Lapse,
+    /// Whether the last request was `CLIENT CACHING`. valkey-go ignores its error, and would cache the next reply.
+    pub(crate) would_cache: bool,
+}
+
+#[derive(Default)]
+struct Password(Vec<u8>);
+
+impl fmt::Debug for Password {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str("hidden")
+    }
+}
+
+/// Whether the connection has had a user who was then removed, or got a new password.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum Lapse {
+    #[default]
+    Never,
+    /// Perhaps in the middle of a pipeline, whose first writes have succeeded.
+    Recent,
+    /// The client has paused since.
+    Past,
 }
 
 impl Login {
     pub(crate) fn new(id: i64) -> Self {
-        Self {
-            id,
-            address: None,
-            user: None,
-            protocol: Protocol::default(),
-            name: None,
-            users_edition: 0,
-            has_lapsed: false,
-        }
+        Self { id, ..Self::default() }
     }
 
     pub(crate) fn reset(&mut self) {
-        *self = Self { address: self.address, has_lapsed: self.has_lapsed, ..Self::new(self.id) };
+        *self =
+            Self { address: self.address, library: self.library, lapse: self.lapse, ..Self::new(self.id) };
     }
 
-    /// Logs the user out if they have been changed or removed, and returns whether it did.
-    pub(crate) fn lapses(&mut self, service: &mut Service) -> bool {
+    /// Takes on the user's new rights, or logs them out if their password no longer holds. Returns whether the users have
+    /// changed under this login.
+    pub(crate) fn follow_users(&mut self, service: &mut Service) -> bool {
         let edition = std::mem::replace(&mut self.users_edition, service.users_edition);
-        let lapses = edition != service.users_edition
-            && self.user.as_ref().is_some_and(|user| !service.has_user(user));
-        if lapses {
+        let Some(old) = self.user.as_ref().filter(|_| edition != service.users_edition) else { return false };
+        let new = service.authenticate(old.name.as_bytes(), &self.password.0);
+        if new.is_none() {
             service.log(self.record(Event::LoggedOut));
-            (self.user, self.has_lapsed) = (None, true);
+            (self.password, self.lapse) = (Password::default(), Lapse::Recent);
         }
-        lapses
+        self.user = new;
+        true
     }
 
     /// Whether a `GET` or a `SET` of this key needs no further check, and no line in the access log.
@@ -64,14 +85,27 @@ impl Login {
         })
     }
 
+    pub(crate) fn end_recent_lapse(&mut self) {
+        if self.lapse == Lapse::Recent {
+            self.lapse = Lapse::Past;
+        }
+    }
+
     /// A record for the access log that names this client.
     pub(crate) fn record(&self, event: Event) -> Record {
         let user = self.user.as_ref().map(|user| user.name.clone().into());
         Record { event, user, client: self.id, address: self.address, command: None, key: None }
     }
 
+    /// redis-py takes `NOAUTH` for a broken connection. It logs in again, which another router may still allow, and
+    /// resends its whole pipeline. That is welcome only if none of the pipeline has run.
     pub(crate) fn user(&self) -> Result<&User, Frame> {
-        self.user.as_deref().ok_or_else(|| Frame::error("NOAUTH", "Authentication required."))
+        self.user.as_deref().ok_or_else(|| match self.lapse {
+            Lapse::Recent => {
+                Frame::error("NOAUTHANYMORE", "this user was removed or has a new password; log in again")
+            }
+            Lapse::Never | Lapse::Past => Frame::error("NOAUTH", "Authentication required."),
+        })
     }
 
     pub(crate) fn handle(&mut self, service: &mut Service, request: LoginRequest) -> Result<Frame, Frame> {
@@ -90,6 +124,21 @@ impl Login {
                 Ok(Frame::OK)
             }
             LoginRequest::GetName => self.user().map(|_| self.name.clone().filter(|n| !n.is_empty()).into()),
+            LoginRequest::Library(name) => {
+                self.user()?;
+                self.library = Library::named(&name);
+                Ok(Frame::OK)
+            }
+            LoginRequest::Version(version) => {
+                self.user()?;
+                self.library = self.library.of_version(&version);
+                Ok(Frame::OK)
+            }
+            LoginRequest::Caching => {
+                self.user()?;
+                self.would_cache = true;
+                Err(no_caching())
+            }
             LoginRequest::Id => self.user().map(|_| Frame::Integer(self.id)),
         }
     }
@@ -103,7 +152,8 @@ impl Login {
             service.log(Record { user, ..self.record(Event::WrongPassword) });
             return Err(Frame::error("WRONGPASS", "invalid username-password pair or user is disabled."));
         };
-        self.user = Some(user);
+        (self.user, self.password) = (Some(user), Password(password.to_vec()));
+        self.end_recent_lapse();
         service.log(self.record(Event::LoggedIn));
         Ok(())
     }
@@ -120,4 +170,11 @@ impl Login {
             ("modules", Frame::Array(Vec::new())),
         ])
     }
+}
+
+pub(crate) fn no_caching() -> Frame {
+    Frame::error(
+        "ERR",
+        "client-side caching is not supported, since no invalidations are sent; read without it",
+    )
 }

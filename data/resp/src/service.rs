@@ -51,7 +51,7 @@ impl Service {
         }
     }
 
-    /// Connections whose user is now different or gone must authenticate again.
+    /// Connections take on their users' new rights. Those whose password no longer holds must authenticate again.
     pub fn set_users(&mut self, users: Vec<User>) {
         self.users = users.into_iter().map(Arc::new).collect();
         self.users_edition += 1;
@@ -74,10 +74,6 @@ impl Service {
 
     pub(crate) fn log(&mut self, record: Record) {
         self.access.push(self.now_ms, record);
-    }
-
-    pub(crate) fn has_user(&self, user: &User) -> bool {
-        self.users.iter().any(|known| **known == *user)
     }
 
     pub(crate) fn has_name(&self, name: &[u8]) -> bool {

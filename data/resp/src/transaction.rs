@@ -21,6 +21,7 @@ use countersign_types::keys::group;
 
 use crate::frame::Frame;
 use crate::limits::MAX_WATCHED_KEYS;
+use crate::user::User;
 
 /// The commands since `MULTI`.
 #[derive(Debug, Default)]
@@ -31,7 +32,7 @@ struct Queue {
     /// Those that `ops` name.
     keys: usize,
     doomed: bool,
-    /// Whether its user has changed meanwhile.
+    /// Whether its user has meanwhile lost their login, or the right to make it.
     has_lapsed: bool,
 }
 
@@ -134,10 +135,13 @@ impl Transaction {
         }
     }
 
-    /// The same, because its user has changed. The same commands may be sent again, so that `EXEC` leaves the watches on.
-    pub(crate) fn lapse(&mut self) {
-        if let Some(queue) = &mut self.queue {
-            queue.has_lapsed = true;
+    /// Holds what is queued to its user's new rights. If they forbid it, `EXEC` fails. The same commands may be sent again
+    /// after another login, so that `EXEC` leaves the watches on.
+    pub(crate) fn authorize_again(&mut self, user: Option<&User>) {
+        let Some(queue) = &mut self.queue else { return };
+        match user.and_then(|user| queue.ops.iter().map(|op| user.authorize(op.clone()).ok()).collect()) {
+            Some(ops) => queue.ops = ops,
+            None => queue.has_lapsed = true,
         }
     }
 

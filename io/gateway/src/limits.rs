@@ -16,6 +16,8 @@ pub(crate) const DESCRIPTORS_PER_THREAD: usize = 3;
 pub(crate) const ACCEPTS_PER_TURN: usize = 64;
 /// Every command is answered within 4 s, so whatever is left after this is a client that does not read.
 pub(crate) const STOP_WITHIN: Duration = Duration::from_secs(5);
+/// The rest of a pipeline is served for this long after a stop has begun, which leaves it time to be answered. Then it is refused.
+pub(crate) const SERVE_WHILE_STOPPING_MS: Millis = 1_000;
 /// After a restart, every client's pool dials at once.
 pub(crate) const BACKLOG: i32 = 4096;
 /// Finds clients whose machines went away without closing.

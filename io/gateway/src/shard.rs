@@ -97,7 +97,7 @@ impl Shard {
             }
             Input::Users(users) => self.service.set_users(users),
             Input::Info(info) => self.service.info = info,
-            Input::Finish => self.finish(),
+            Input::Finish => self.finish(now_ms),
         }
     }
 
@@ -169,11 +169,11 @@ impl Shard {
         }
     }
 
-    /// Takes no more commands. Each connection closes once those already taken are answered.
-    fn finish(&mut self) {
+    /// Each connection closes once the commands that it has taken are answered.
+    fn finish(&mut self, now_ms: Millis) {
         for index in 0..self.slots.all.capacity() {
             if let Some(Slot { connection: Some(connection), .. }) = self.slots.wake(index) {
-                connection.finish();
+                connection.stop(now_ms);
             }
         }
     }

@@ -72,14 +72,30 @@ pub(super) fn client(mut arguments: Arguments) -> Parsed {
         (b"getname", 0) => Ok(Request::Login(LoginRequest::GetName)),
         (b"id", 0) => Ok(Request::Login(LoginRequest::Id)),
         (b"setinfo", 2) => match &arguments.keyword().unwrap_or_default()[..] {
-            b"lib-name" | b"lib-ver" => constant(Frame::OK),
+            b"lib-name" => Ok(Request::Login(LoginRequest::Library(arguments.bytes()?))),
+            b"lib-ver" => Ok(Request::Login(LoginRequest::Version(arguments.bytes()?))),
             other => Err(Mistake::refusal(format_args!("Unrecognized option {}", quoted(other)))),
         },
-        (b"setname" | b"getname" | b"id" | b"setinfo", _) => {
+        (b"tracking", 1..) => tracking(arguments),
+        (b"caching", 1) => Ok(Request::Login(LoginRequest::Caching)),
+        (b"setname" | b"getname" | b"id" | b"setinfo" | b"tracking" | b"caching", _) => {
             Err(Mistake::arity(&format!("client|{}", subcommand.escape_ascii())))
         }
-        _ => Err(unknown_subcommand(&subcommand, "CLIENT SETNAME, GETNAME, SETINFO and ID")),
+        _ => Err(unknown_subcommand(&subcommand, "CLIENT SETNAME, GETNAME, SETINFO, ID and TRACKING")),
     }
+}
+
+/// valkey-go does not connect without `ON OPTIN`. That promises invalidations only for reads that follow a
+/// `CLIENT CACHING YES`, and those are refused.
+fn tracking(arguments: Arguments) -> Parsed {
+    let is = |words: &[&str]| {
+        arguments.len() == words.len()
+            && arguments.clone().zip(words).all(|(own, word)| own.eq_ignore_ascii_case(word.as_bytes()))
+    };
+    if is(&["on", "optin"]) || is(&["off"]) {
+        return constant(Frame::OK);
+    }
+    Err(Mistake::refusal("no invalidations are sent, so CLIENT TRACKING takes only OFF or ON OPTIN"))
 }
 
 pub(super) fn select(mut arguments: Arguments) -> Parsed {

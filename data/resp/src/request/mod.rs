@@ -58,9 +58,17 @@ pub(crate) enum Request {
 #[derive(Debug)]
 pub(crate) enum LoginRequest {
     Auth(Credentials),
-    Hello { protocol: Option<Protocol>, credentials: Option<Credentials>, name: Option<Bytes> },
+    Hello {
+        protocol: Option<Protocol>,
+        credentials: Option<Credentials>,
+        name: Option<Bytes>,
+    },
     SetName(Bytes),
     GetName,
+    /// The two halves of `CLIENT SETINFO`.
+    Library(Bytes),
+    Version(Bytes),
+    Caching,
     Id,
 }
 

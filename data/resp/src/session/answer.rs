@@ -19,6 +19,9 @@ impl Session {
     /// Answers the requests that are out of time. Call it at least every 100 ms.
     pub fn handle_tick(&mut self, service: &mut Service, now_ms: Millis) {
         self.check_login(service);
+        if self.has_paused(now_ms) {
+            self.login.end_recent_lapse();
+        }
         self.logging.tick(now_ms);
         self.tick_pace(now_ms);
         self.advance(service);
@@ -55,13 +58,14 @@ impl Session {
     /// it then waits only for its turn. A write must not run after its client may have given up, so its time
     /// also ends that of the reads before it.
     fn must_give_up(&self, now_ms: Millis) -> bool {
+        let (is_flowing, now_ms) = (self.is_flowing(now_ms), self.deadline_clock(now_ms));
         let is_late = |entry: &Entry| {
             entry.arrived_ms + entry.job.as_ref().map_or(ANSWER_WITHIN_MS, |job| job.task.patience_ms())
                 <= now_ms
         };
         let mut unstarted = self.waiting.front().map(|it| it.began_ms(self.pace.paced_ms)).into_iter();
         self.lanes.unanswered().next().is_some_and(is_late)
-            && (!self.pace.is_flowing(now_ms)
+            && (!is_flowing
                 || self.lanes.unanswered().any(|entry| entry.writes() && is_late(entry))
                 || self
                     .parts
@@ -137,8 +141,11 @@ impl Session {
         service.counts.record(entry.name, Some(&frame), service.now_ms.saturating_sub(entry.arrived_ms));
         let number = self.lanes.number(self.lanes.answered);
         let (protocol, is_whole, writes) = (entry.protocol, entry.part.is_none(), entry.writes());
-        if let Some(cause) = frame.cause().filter(|_| writes) {
-            self.fail_with_dependents(number, cause);
+        if let Some(cause) = frame.cause() {
+            self.pace.note_failure(entry.arrived_ms, service.now_ms);
+            if writes {
+                self.fail_with_dependents(number, cause);
+            }
         }
         let frame = self.transaction.note_reply(number, frame);
         self.output.open(&mut service.spare_buffers).push(frame, protocol);
@@ -159,6 +166,7 @@ impl Session {
     #[inline]
     fn pass(&mut self) {
         let entry = &self.lanes[self.lanes.answered];
+        self.pace.unwritten_ms.get_or_insert(entry.arrived_ms);
         self.held.pending_bytes -= entry.bytes as usize;
         self.held.writing_bytes -= entry.writing_bytes as usize;
         self.lanes.answered += 1;

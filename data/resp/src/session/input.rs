@@ -41,6 +41,7 @@ impl Session {
         mut input: &'a [u8],
     ) -> &'a [u8] {
         let arrived_ms = self.input_began_ms(arrived_ms);
+        self.pace.read_ms = service.now_ms;
         let mut parser = std::mem::take(&mut self.parser);
         while !self.ending {
             let is_authenticated = self.is_authenticated();
@@ -52,9 +53,12 @@ impl Session {
                 Ok(None) => break,
                 Ok(Some(arguments)) => {
                     let command = arguments.command();
-                    let is_plain = is_settled && is_authenticated && command.is_some_and(CommandId::is_data);
+                    let is_plain = is_settled
+                        && is_authenticated
+                        && !self.login.would_cache
+                        && command.is_some_and(CommandId::is_data);
                     if is_plain && self.admission(admission) == Admission::Refuse {
-                        self.refuse_unread(service, command);
+                        self.refuse_unread(service, command, arrived_ms);
                         continue;
                     }
                     self.pace.note_request(arguments.sent_bytes());
@@ -155,7 +159,7 @@ impl Session {
         true
     }
 
-    fn refuse_unread(&mut self, service: &mut Service, command: Option<CommandId>) {
+    fn refuse_unread(&mut self, service: &mut Service, command: Option<CommandId>, arrived_ms: Millis) {
         let frame = Frame::Overloaded(1);
         service.refused += 1;
         service.counts.record(command, Some(&frame), 0);
@@ -165,7 +169,7 @@ impl Session {
             (*count, *bytes) = (*count + 1, *bytes + OVERLOADED.len() as u32);
             self.held.pending_bytes += OVERLOADED.len();
         } else {
-            self.push(Entry { state: State::Done(frame), ..Entry::default() }, 0);
+            self.push(Entry { state: State::Done(frame), arrived_ms, ..Entry::default() }, 0);
         }
         if command.is_some_and(CommandId::writes) {
             self.fail_at_start(Admission::Refuse, Tags::All, Cause::Other);

@@ -22,6 +22,8 @@ pub(super) struct Logging {
     moved_ms: Millis,
     /// Whether entries are held, and the session or the log has much to write.
     pub(super) is_behind: bool,
+    /// When that was last so.
+    behind_ms: Option<Millis>,
 }
 
 impl Logging {
@@ -53,6 +55,11 @@ impl Logging {
 
     pub(super) fn is_stalled(&self, now_ms: Millis) -> bool {
         now_ms >= self.moved_ms + STALLED_MS
+    }
+
+    #[inline]
+    pub(super) fn has_held_up_input(&self, since_ms: Millis) -> bool {
+        self.behind_ms >= Some(since_ms)
     }
 
     pub(super) fn bytes(&self) -> usize {
@@ -133,5 +140,8 @@ impl Session {
         self.logging.lines.take_if(|_| !awaited.contains(&Some(Awaited::Lots)));
         self.logging.is_behind =
             self.logging.lines.is_some() || (!self.logging.held.is_empty() && service.access.is_behind());
+        if self.logging.is_behind {
+            self.logging.behind_ms = Some(service.now_ms);
+        }
     }
 }

@@ -164,12 +164,13 @@ impl Session {
             self.pace.note_success();
         }
         // Sizes are not known beforehand, so more large values may have been asked for than could come in their time.
-        if self.pace.is_flowing(service.now_ms)
+        if self.is_flowing(service.now_ms)
             && result.as_ref().is_err_and(|failure| failure.is_transient() || *failure == Failure::Unknown)
             && let Some(flight) = self.lanes.read_again(ticket)
         {
             return flight;
         }
+        let clock_ms = self.deadline_clock(service.now_ms);
         let (mut failed, mut released) = (Vec::new(), Vec::new());
         let flight = self.lanes.settle(ticket, result, &mut |number, entry, result| {
             match &result {
@@ -187,11 +188,11 @@ impl Session {
             let is_kept = !entry.job.as_ref().is_some_and(|job| matches!(job.task, Task::Count(_)));
             let bytes = result.as_ref().ok().filter(|_| is_kept).map_or(0, |reply| reply.weight());
             usual_bytes = (7 * usual_bytes + bytes) / 8;
-            entry.is_advancing |= result.is_ok() && service.now_ms > entry.arrived_ms + ANSWER_WITHIN_MS / 2;
+            entry.is_advancing |= result.is_ok() && clock_ms > entry.arrived_ms + ANSWER_WITHIN_MS / 2;
             let before = entry.bytes;
             entry.bytes = before.saturating_add(bytes as u32);
             self.held.pending_bytes += (entry.bytes - before) as usize;
-            absorb(service, &mut self.transaction, entry, result);
+            absorb(service, &mut self.transaction, entry, result, clock_ms);
             // A listing's pages do not excuse its own lateness.
             if bytes >= LARGE_REPLY_BYTES && !entry.is_open() {
                 self.pace.note_large_reply();
@@ -229,6 +230,7 @@ impl Session {
     /// Notes that the first `written` bytes of [`Session::output`] have been written.
     pub fn advance_output(&mut self, service: &mut Service, written: usize) {
         self.output.advance(written, &mut service.spare_buffers);
+        self.pace.unwritten_ms.take_if(|_| self.output.len() == 0);
     }
 
     /// Whether every request has been answered, and every answer written.
@@ -334,7 +336,7 @@ impl Session {
             (Admission::Admit, None) => return self.push_in_lane(Entry { lane, ..entry }, command, false),
             (Admission::Admit, Some(cause)) => entry.state = State::Done(Frame::stopped(cause)),
             (Admission::Refuse, _) => {
-                absorb(service, &mut self.transaction, &mut entry, Err(Failure::Overloaded))
+                absorb(service, &mut self.transaction, &mut entry, Err(Failure::Overloaded), 0)
             }
         }
         let tags = if entry.is_purge() { Tags::All } else { Tags::Lanes(&[lane]) };
@@ -382,13 +384,19 @@ impl Session {
 }
 
 #[inline]
-fn absorb(service: &mut Service, transaction: &mut Transaction, entry: &mut Entry, result: Outcome) {
+fn absorb(
+    service: &mut Service,
+    transaction: &mut Transaction,
+    entry: &mut Entry,
+    result: Outcome,
+    now_ms: Millis,
+) {
     let writes = entry.writes();
     let Some(job) = &mut entry.job else { return entry.state = State::Settled(result) };
     if let Some(denial) = job.denial.take_if(|_| changes_write_once_key(&result)) {
         service.log(*denial);
     }
-    let age_ms = service.now_ms.saturating_sub(entry.arrived_ms);
+    let age_ms = now_ms.saturating_sub(entry.arrived_ms);
     entry.state = match job.task.absorb(result, age_ms, transaction, &service.cursors) {
         Ok(Step::Send(command)) => {
             let (lane, command) = encode(service, command, job.snapshot);

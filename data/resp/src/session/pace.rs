@@ -1,17 +1,20 @@
 //! How fast a connection is read, and when its requests' time begins and ends.
 //!
-//! A request's time begins when it is read. So a session that has much work queued stops reading, and leaves the rest
-//! in the socket. But if its results have stopped coming it reads on, so that in an outage a pipeline's requests run out
-//! of time together and not one lot after another.
+//! A session that has much work queued stops reading, and leaves the rest in the socket. That wait does not count toward
+//! a request's time while all goes well, so a bulk load is slowed and not refused. [It does](Session::date_backlog) once
+//! requests run out of time, and for a client that would resend the pipeline. And if results have stopped coming the
+//! session reads on, so that in an outage a pipeline's requests run out of time together and not one lot after another.
 
 use countersign_types::Millis;
 
-use super::Session;
+use super::{Admission, Session};
 use crate::lanes::Entry;
 use crate::limits::{
-    ANSWER_WITHIN_MS, HELD_BACK_MS, LEAST_REQUEST_BYTES, MAX_HELD_BYTES, MAX_QUEUED_TRIPS, MAX_REQUESTS,
-    MAX_UNAUTHENTICATED_BYTES, MAX_WRITING_BYTES, OVERDUE_MS, SHARE_REQUESTS, STALLED_MS,
+    ANSWER_WITHIN_MS, HELD_BACK_MS, LEAST_REQUEST_BYTES, MAX_HELD_BYTES, MAX_KEPT_REQUESTS, MAX_QUEUED_TRIPS,
+    MAX_REQUESTS, MAX_UNAUTHENTICATED_BYTES, MAX_WRITING_BYTES, OVERDUE_MS, PAUSE_MS, SHARE_REQUESTS,
+    SHORT_PIPELINE_BYTES, STALLED_MS,
 };
+use crate::login::Lapse;
 
 /// Whether results are coming.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -39,6 +42,12 @@ pub(super) struct Pace {
     /// have kept coming so.
     pub(super) was_deep: bool,
     pub(super) paced_ms: Millis,
+    /// When input last came.
+    pub(super) read_ms: Millis,
+    /// When the last two requests failed that had used up their time, the earlier first.
+    late_ms: [Option<Millis>; 2],
+    /// When the oldest request arrived whose reply has not been written.
+    pub(super) unwritten_ms: Option<Millis>,
 }
 
 impl Pace {
@@ -65,10 +74,10 @@ impl Pace {
         self.progress == Progress::Overdue
     }
 
-    /// Whether large replies keep coming, so that a late read waits only for its turn.
-    #[inline]
-    pub(super) fn is_flowing(&self, now_ms: Millis) -> bool {
-        self.had_large_reply || now_ms < self.flowing_until_ms
+    pub(super) fn note_failure(&mut self, arrived_ms: Millis, now_ms: Millis) {
+        if now_ms >= arrived_ms + OVERDUE_MS {
+            self.late_ms = [self.late_ms[1], Some(now_ms)];
+        }
     }
 }
 
@@ -76,7 +85,7 @@ impl Session {
     /// How much to read next: none while the session is full, or else the connection's fair share.
     pub fn wanted_bytes(&self) -> usize {
         // A client that writes a whole pipeline before it reads is owed its replies, though its login lapses meanwhile.
-        let is_trusted = self.is_authenticated() || self.login.has_lapsed;
+        let is_trusted = self.is_authenticated() || self.login.lapse != Lapse::Never;
         let max_bytes = if is_trusted { MAX_HELD_BYTES } else { MAX_UNAUTHENTICATED_BYTES };
         // A run of refusals takes one entry.
         let has_room = match self.pace.is_overdue() {
@@ -87,6 +96,54 @@ impl Session {
             return 0;
         }
         max_bytes.min(SHARE_REQUESTS * self.pace.usual_bytes.max(LEAST_REQUEST_BYTES))
+    }
+
+    /// For input that may have lain unread since `since_ms`, with `bytes` of its pipeline come so far. If that wait counts
+    /// toward its time, says whether enough is left to send it. Its arrival is then `since_ms`.
+    #[inline]
+    pub fn date_backlog(
+        &self,
+        since_ms: Millis,
+        now_ms: Millis,
+        bytes: impl FnOnce() -> u64,
+    ) -> Option<Admission> {
+        // One stuck command is no reason to refuse all behind it. With more, each lot would wait out its own time.
+        let is_failing =
+            self.pace.late_ms[0].is_some_and(|ms| ms >= since_ms && now_ms < ms + 2 * ANSWER_WITHIN_MS);
+        let is_slow_log = || self.logging.has_held_up_input(since_ms) && bytes() <= SHORT_PIPELINE_BYTES;
+        let is_late = self.deadline_clock(now_ms) >= since_ms + OVERDUE_MS;
+        (self.login.library.times_whole_pipelines() || is_failing || is_slow_log()).then_some(if is_late {
+            Admission::Refuse
+        } else {
+            Admission::Admit
+        })
+    }
+
+    /// The time by which requests are judged to be late.
+    #[inline]
+    pub(super) fn deadline_clock(&self, now_ms: Millis) -> Millis {
+        now_ms + self.login.library.earlier_ms()
+    }
+
+    /// Whether its output has a reply that must not wait any longer.
+    pub fn is_output_due(&self, now_ms: Millis) -> bool {
+        self.pace.unwritten_ms.is_some_and(|ms| self.deadline_clock(now_ms) >= ms + ANSWER_WITHIN_MS)
+    }
+
+    /// Whether its client would send a pipeline again from the start if the connection closed in the middle of it.
+    pub fn resends_pipelines(&self) -> bool {
+        self.login.library.resends_pipelines()
+    }
+
+    /// Whether large replies keep coming, so that a late read waits only for its turn.
+    #[inline]
+    pub(super) fn is_flowing(&self, now_ms: Millis) -> bool {
+        (self.pace.had_large_reply || now_ms < self.pace.flowing_until_ms)
+            && !self.login.library.times_whole_pipelines()
+    }
+
+    pub(super) fn has_paused(&self, now_ms: Millis) -> bool {
+        self.is_idle() && !self.parser.is_midway() && now_ms >= self.pace.read_ms + PAUSE_MS
     }
 
     /// When the time of input begins that the caller dates at `arrived_ms`.
@@ -103,16 +160,17 @@ impl Session {
         }
         let had_result = !std::mem::replace(&mut pace.is_quiet, true);
         let since_ms = now_ms.saturating_sub(pace.moved_ms);
-        if had_result && since_ms < STALLED_MS && pace.was_deep {
+        if had_result && since_ms < STALLED_MS && pace.was_deep && !self.login.library.times_whole_pipelines()
+        {
             pace.paced_ms += since_ms;
         }
         if had_result || self.lanes.unanswered().len() == 0 {
             pace.moved_ms = now_ms;
         }
-        let is_old = |oldest: &Entry| now_ms >= oldest.arrived_ms + OVERDUE_MS;
+        let is_old = |oldest: &Entry| self.deadline_clock(now_ms) >= oldest.arrived_ms + OVERDUE_MS;
         self.pace.progress = if now_ms < self.pace.moved_ms + STALLED_MS {
             Progress::Moving
-        } else if !self.pace.is_flowing(now_ms)
+        } else if !self.is_flowing(now_ms)
             && self.lanes.unanswered().next().is_some_and(is_old)
             && (self.pace.is_overdue() || self.is_full() && self.waits_for_cluster())
         {
@@ -148,7 +206,9 @@ impl Session {
 
     #[inline]
     fn is_full(&self) -> bool {
-        self.waiting.len() + self.lanes.len() >= MAX_REQUESTS || self.held.writing_bytes >= MAX_WRITING_BYTES
+        self.waiting.len() + self.lanes.unanswered().len() >= MAX_REQUESTS
+            || self.lanes.len() >= MAX_KEPT_REQUESTS
+            || self.held.writing_bytes >= MAX_WRITING_BYTES
     }
 
     /// Whether the cluster is what holds up most of its requests, and not its own client, its log or one that is stuck.

@@ -11,12 +11,12 @@ use crate::service::Service;
 use crate::user::{Denial, User};
 
 impl Session {
-    /// Ends the login of a user who has been changed or removed. What it queued was checked against its old
-    /// rights, so that cannot run. But the transaction stays open and the watches stay on: the client may log
-    /// in again and carry on, and must not find its next commands running alone or unguarded.
+    /// Follows a change of the users. An open transaction that its user may no longer make cannot run. But it stays
+    /// open and the watches stay on: the client may log in again and carry on, and must not find its next commands
+    /// running alone or unguarded.
     pub(super) fn check_login(&mut self, service: &mut Service) {
-        if self.login.lapses(service) {
-            self.transaction.lapse();
+        if self.login.follow_users(service) {
+            self.transaction.authorize_again(self.login.user.as_deref());
         }
     }
 

@@ -13,6 +13,7 @@ use crate::glob::Glob;
 use crate::job::{Step, Task};
 use crate::key_count::KeyCount;
 use crate::listing::{Range, Scan};
+use crate::login::no_caching;
 use crate::purge::Purge;
 use crate::request::{CommandId, Request};
 use crate::scatter::Scatter;
@@ -29,7 +30,15 @@ pub(super) enum Start {
 impl Session {
     pub(super) fn start(&mut self, service: &mut Service, request: Request) -> Start {
         self.check_login(service);
-        self.try_start(service, request).unwrap_or_else(|error| Start::Done(self.refuse(service, error)))
+        let would_cache = std::mem::take(&mut self.login.would_cache);
+        let start = match request {
+            Request::Op(_) | Request::At(..) if would_cache => Err(no_caching()),
+            request => self.try_start(service, request),
+        };
+        if would_cache {
+            self.transaction.doom();
+        }
+        start.unwrap_or_else(|error| Start::Done(self.refuse(service, error)))
     }
 
     /// Whatever a request is refused for, from its length to its user's rights, no guard may lapse with it.

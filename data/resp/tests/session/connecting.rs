@@ -129,7 +129,7 @@ fn a_prefix_that_takes_any_tag_is_read_as_a_write_once_one_is() {
 }
 
 #[test]
-fn a_changed_user_is_logged_out() {
+fn a_removed_user_is_logged_out() {
     let mut world = World::new();
     world.service.set_users(vec![user("default")]);
     world.script("MULTI; SET a 1 => +OK +QUEUED");

@@ -91,7 +91,6 @@ fn dbsize_is_exact_or_an_error_whatever_the_estimate() {
         world.script("DBSIZE => :1");
         let reply = world.call_slowly("DBSIZE", 1_000);
         assert!(reply.starts_with("-ERR") && reply.ends_with("estimated_keys in INFO"), "{reply}");
-        assert_eq!(world.call_slowly("INFO keyspace", 200), "$12 # Keyspace");
         assert!(!world.call("INFO").contains("db0"));
     }
 }
@@ -146,6 +145,17 @@ fn every_long_command_names_the_true_cause() {
     world.take_only_command();
     world.wait_until(world.now_ms + ANSWER_WITHIN_MS);
     assert_eq!(world.take_output(), "-TRYAGAINLATER the read got no answer in time");
+}
+
+/// `redis_exporter` shows a missing number as zero.
+#[test]
+fn info_gives_the_estimate_when_it_cannot_count_but_no_less_than_it_has_counted() {
+    let mut world = world_with(["a"], "v");
+    for (keys, shown) in [(Some(70), 70), (Some(9_000_000_000), 9_000_000_000_u64), (Some(0), 1), (None, 1)] {
+        world.service.info = Info { keys, ..Info::default() }.into();
+        let reply = world.call_slowly("INFO keyspace", 200);
+        assert!(reply.ends_with(&format!("db0:keys={shown},expires=0,avg_ttl=0")), "{reply}");
+    }
 }
 
 #[test]

@@ -13,6 +13,7 @@ mod purges;
 mod refusing;
 mod resending;
 mod snapshots;
+mod stock_clients;
 mod transactions;
 mod unlogged;
 mod watches;

@@ -1,0 +1,120 @@
+//! No reply leads a stock client to repeat a write that has succeeded, or to cache what may change.
+
+use countersign_resp::{ANSWER_WITHIN_MS, Admission, User};
+use countersign_types::{Failure, Hash};
+
+use crate::world::{World, user};
+
+/// The errors on which some client sends its whole pipeline again.
+const RESENT_ON: [&str; 10] = [
+    "TRYAGAIN ",
+    "LOADING",
+    "READONLY ",
+    "CLUSTERDOWN ",
+    "MASTERDOWN ",
+    "NOREPLICAS ",
+    "NOAUTH ",
+    "WRONGPASS ",
+    "ERR max number of clients",
+    "ERR invalid password",
+];
+
+#[track_caller]
+fn assert_none_is_resent(world: &mut World) {
+    let replies = world.take_output();
+    assert!(replies.contains('-'), "{replies}");
+    assert!(!RESENT_ON.iter().any(|start| replies.contains(&format!("-{start}"))), "{replies}");
+}
+
+#[test]
+fn no_failure_has_a_word_on_which_a_client_resends_its_pipeline() {
+    let failures = [
+        Failure::Unavailable,
+        Failure::Unproved,
+        Failure::Overloaded,
+        Failure::Unknown,
+        Failure::DiskFull,
+        Failure::TagFull,
+        Failure::Disputed("a".into()),
+        Failure::Restoring,
+    ];
+    for first in ["GET a", "SET a 1", "DEL a b", "WATCH a", "DELRANGE a b", "SCAN 0", "SNAPSHOT CREATE"] {
+        for failure in failures.iter().map(Some).chain([None]) {
+            let mut world = World::new();
+            world.send(&format!("AUTH purger secret; {first}; GET a; INCR a"));
+            for command in world.take_commands() {
+                failure.into_iter().for_each(|failure| world.fail(command.clone(), failure.clone()));
+            }
+            world.wait_until(ANSWER_WITHIN_MS);
+            assert_none_is_resent(&mut world);
+            world.admission = Admission::Refuse;
+            world.send(first);
+            assert_none_is_resent(&mut world);
+        }
+    }
+}
+
+/// `countersign user` changes rights by adding the user again, with a new salt.
+fn added_again(prefixes: &[&str]) -> Vec<User> {
+    let prefixes = prefixes.iter().map(|&prefix| prefix.into()).collect();
+    vec![User { prefixes, ..User::new("default", b"secret", Hash::of("salt", &1)) }]
+}
+
+#[test]
+fn a_change_of_rights_keeps_the_login_and_holds_at_once() {
+    let mut world = World::new();
+    world.service.set_users(added_again(&["a"]));
+    world.script("SET a 1; SET b 1 => +OK -NOPERM...");
+    world.service.set_users(added_again(&["a", "b"]));
+    world.script("SET b 1 => +OK");
+}
+
+#[test]
+fn an_open_transaction_is_held_to_the_new_rights() {
+    let write_once = vec![User { write_once: vec!["a".into()], ..user("default") }];
+    for (users, reply, value) in [
+        (added_again(&["a"]), "*1 +OK", "new"),
+        (added_again(&["b"]), "-EXECABORT...", "old"),
+        (vec![User { read_only: true, ..user("default") }], "-EXECABORT...", "old"),
+        (write_once, "-EXECABORT...", "old"),
+    ] {
+        let mut world = World::new();
+        world.script("SET a old; MULTI; SET a new => +OK +OK +QUEUED");
+        world.service.set_users(users);
+        world.script(&format!("EXEC => {reply}"));
+        world.service.set_users(added_again(&[]));
+        world.script(&format!("GET a => $3 {value}"));
+    }
+}
+
+#[test]
+fn a_login_that_ends_gets_plain_noauth_only_once_its_client_has_paused() {
+    let mut world = World::new();
+    world.send("INCR a");
+    world.service.set_users(vec![user("other")]);
+    for now_ms in (0..5_000).step_by(500) {
+        world.service.now_ms = now_ms;
+        world.wait_until(now_ms);
+        world.send("INCR a");
+        world.run_commands();
+        assert_none_is_resent(&mut world);
+    }
+    world.wait_until(6_000);
+    world.script("INCR a => -NOAUTH Authentication required.");
+}
+
+#[test]
+fn tracking_is_accepted_only_as_far_as_it_promises_nothing() {
+    World::new().script(
+        "CLIENT TRACKING ON OPTIN; client tracking off; SET a 1 => +OK +OK +OK
+         CLIENT TRACKING ON => -ERR no invalidations...
+         CLIENT TRACKING ON OPTOUT => -ERR no invalidations...
+         CLIENT TRACKING ON OPTIN BCAST => -ERR no invalidations...
+         CLIENT CACHING YES => -ERR client-side caching...
+         GET a => -ERR client-side caching...
+         GET a => $1 1
+         CLIENT CACHING YES => -ERR...
+         MULTI; GET a; EXEC => +OK +QUEUED -EXECABORT...
+         MULTI; GET a; EXEC => +OK +QUEUED *1 $1 1",
+    );
+}

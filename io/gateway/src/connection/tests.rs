@@ -1,0 +1,302 @@
+use std::io::Read;
+use std::ops::RangeInclusive;
+
+use countersign_testkit::eventually;
+use countersign_types::Failure;
+use countersign_types::command::{Reply, Value};
+use countersign_types::encoded::EncodedCommand;
+
+use super::*;
+use crate::limits::{READ_BYTES, SWEEP_EVERY_MS};
+
+/// A connection that is logged in, and its client's end.
+struct Pair {
+    service: Service,
+    connection: Connection,
+    client: std::net::TcpStream,
+}
+
+impl Pair {
+    fn new() -> Self {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let socket = mio::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let mut service = Service::new(vec![crate::users::create("default", b"sesame")], 0);
+        let connection =
+            Connection::new(Stream::accepted(socket, None).unwrap(), Session::new(&mut service), 0);
+        let mut pair = Self { service, connection, client: listener.accept().unwrap().0 };
+        pair.send("AUTH sesame\r\n");
+        pair.read();
+        pair
+    }
+
+    /// Returns once the bytes lie in the router's socket.
+    fn send(&mut self, text: &str) {
+        let expected = self.connection.stream.arrived_bytes().unwrap() + text.len() as u64;
+        self.client.write_all(text.as_bytes()).unwrap();
+        eventually("the input arrives", || match self.connection.stream.arrived_bytes().unwrap() {
+            arrived if arrived == expected => Ok(()),
+            arrived => Err(arrived.to_string()),
+        });
+    }
+
+    fn read(&mut self) {
+        self.connection.read(&mut self.service, Admission::Admit, 0, READ_BYTES);
+    }
+
+    fn write(&mut self) {
+        self.connection.write(&mut self.service, &mut Counts::default(), 0);
+    }
+
+    /// Lets time pass as a shard does, while the client writes its `input`. Every command is answered `trip_ms` after it
+    /// left, or else fails as in an outage. Returns the replies.
+    fn run(&mut self, input: &str, times: RangeInclusive<Millis>, trip_ms: Option<Millis>) -> Vec<String> {
+        let (mut input, mut in_flight, mut replies) = (input.as_bytes(), VecDeque::new(), Vec::new());
+        for now_ms in times.step_by(10) {
+            self.service.now_ms = now_ms;
+            let is_due = |(left_ms, _): &mut (Millis, _)| *left_ms + trip_ms.unwrap_or(3_500) <= now_ms;
+            while let Some((_, (ticket, command))) = in_flight.pop_front_if(is_due) {
+                let count = EncodedCommand::decode(&command).ops().len();
+                let reply =
+                    if count == 1 { Reply::One(Value::Ok) } else { Reply::Each(vec![Value::Ok; count]) };
+                let result = trip_ms.map(|_| reply.into()).ok_or(Failure::Unavailable);
+                self.connection.session.handle_result(&mut self.service, ticket, result);
+            }
+            if now_ms.is_multiple_of(SWEEP_EVERY_MS) {
+                self.connection.tick(&mut self.service, &mut Counts::default(), now_ms);
+            }
+            // The socket gets no more than it is sure to take. As on a full link, that ends within a request.
+            if self.connection.stream.arrived_bytes().unwrap() == self.connection.stream.delivered_bytes() {
+                let end = input.iter().enumerate().skip(16 << 10).find(|(_, byte)| **byte == b' ');
+                let piece = input.split_off(..end.map_or(input.len(), |(at, _)| at)).unwrap();
+                self.send(str::from_utf8(piece).unwrap());
+            }
+            if self.connection.can_read() {
+                self.connection.read(&mut self.service, Admission::Admit, now_ms, READ_BYTES);
+            }
+            in_flight.extend(
+                std::iter::from_fn(|| self.connection.session.poll_command(0)).map(|it| (now_ms, it)),
+            );
+            // Its output is taken here, so that no socket can hold it up.
+            self.connection.session.advance(&mut self.service);
+            while let piece @ [_, ..] = self.connection.session.output() {
+                replies.extend_from_slice(piece);
+                let count = piece.len();
+                self.connection.session.advance_output(&mut self.service, count);
+            }
+            self.connection.write(&mut self.service, &mut Counts::default(), now_ms);
+        }
+        String::from_utf8(replies).unwrap().lines().map(String::from).collect()
+    }
+
+    /// Of a client that has given these words to `CLIENT SETINFO`, and has no reply waiting.
+    fn of(name: &str, version: &str) -> Self {
+        let mut pair = Self::new();
+        let words = format!("CLIENT SETINFO LIB-NAME {name}\r\nCLIENT SETINFO LIB-VER {version}\r\n");
+        assert_eq!(pair.run(&words, 0..=0, None), ["+OK"; 3]);
+        pair
+    }
+
+    fn take_keys(&mut self) -> Vec<Vec<u8>> {
+        let commands = std::iter::from_fn(|| self.connection.session.poll_command(0));
+        commands.map(|(_, command)| command.key().to_vec()).collect()
+    }
+}
+
+#[test]
+fn a_write_that_lay_unread_when_a_failures_reply_left_fails_too() {
+    let mut pair = Pair::new();
+    pair.send("SET a older\r\n");
+    pair.read();
+    let (ticket, _) = pair.connection.session.poll_command(0).unwrap();
+    pair.connection.session.handle_result(&mut pair.service, ticket, Err(Failure::Unavailable));
+    pair.send("SET a newer\r\nSET b other\r\n");
+    pair.write();
+    pair.read();
+    assert_eq!(pair.take_keys(), [b"b"]);
+
+    pair.write();
+    pair.send("SET a older\r\n");
+    pair.read();
+    assert_eq!(pair.take_keys(), [b"a"]);
+}
+
+#[test]
+fn a_client_that_waits_for_replies_is_served_again_though_it_fills_its_link() {
+    const WAITING: usize = 8;
+    let mut pair = Pair::new();
+    pair.write();
+    pair.client.read_exact(&mut [0; 5]).unwrap();
+    pair.client.set_nonblocking(true).unwrap();
+    pair.send("SET a 1\r\n");
+    pair.connection.read(&mut pair.service, Admission::Refuse, 0, READ_BYTES);
+    // Each reply sets off another write, and the link has always just begun one if any is left to send.
+    pair.send("SET a");
+    let (mut sent, mut answered) = (1, 0);
+    for now_ms in (0..5_000).step_by(10) {
+        pair.service.now_ms = now_ms;
+        pair.read();
+        pair.connection.write(&mut pair.service, &mut Counts::default(), now_ms);
+        if !pair.take_keys().is_empty() {
+            return;
+        }
+        let (mut replies, was_dry) = (Vec::new(), sent == answered + WAITING);
+        _ = pair.client.read_to_end(&mut replies);
+        answered += replies.iter().filter(|&&byte| byte == b'\n').count();
+        if was_dry && sent < answered + WAITING {
+            pair.send("SET a");
+        } else if !was_dry {
+            sent += 1;
+            pair.send(if sent < answered + WAITING { " 1\r\nSET a" } else { " 1\r\n" });
+        }
+    }
+    panic!("all {sent} writes were refused");
+}
+
+/// Refuses a write at `since_ms`, and then trickles in more, of which one is always partly there. Returns the longest
+/// time for which no reply left.
+fn longest_hold(pair: &mut Pair, since_ms: Millis, for_ms: Millis) -> Millis {
+    pair.send("SET a");
+    let mut longest_ms = 0;
+    for now_ms in (since_ms..since_ms + for_ms).step_by(100) {
+        pair.send(" 1\r\nSET a");
+        pair.service.now_ms = now_ms;
+        pair.connection.read(&mut pair.service, Admission::Refuse, now_ms, READ_BYTES);
+        pair.connection.write(&mut pair.service, &mut Counts::default(), now_ms);
+        longest_ms = longest_ms.max(now_ms - pair.connection.written_ms);
+    }
+    longest_ms
+}
+
+#[test]
+fn a_refusal_that_ended_long_ago_does_not_hold_the_next_ones_replies() {
+    let mut pair = Pair::new();
+    pair.send("SET a 1\r\n");
+    pair.connection.read(&mut pair.service, Admission::Refuse, 0, READ_BYTES);
+    pair.write();
+    assert!(!pair.connection.session.refuses_everything());
+    assert!(longest_hold(&mut pair, 3_600_000, 5_000) < 4_000);
+}
+
+#[test]
+fn a_stream_that_never_pauses_gets_its_refusals_in_time() {
+    assert!(longest_hold(&mut Pair::new(), 0, 20_000) < 4_000, "every command is answered within 4 s");
+}
+
+#[test]
+fn input_is_still_taken_from_the_socket_while_the_last_replies_wait() {
+    for (input, stops) in [("GET a\r\n", true), ("GET a\r\nQUIT\r\n", false)] {
+        let mut pair = Pair::new();
+        pair.send(input);
+        pair.read();
+        if stops {
+            pair.connection.finish();
+        }
+        pair.send("GET b\r\n");
+        assert!(pair.connection.can_read());
+        pair.read();
+        assert!(!pair.connection.can_read() && !pair.connection.is_closed());
+        assert_eq!(pair.take_keys(), [b"a"]);
+    }
+}
+
+#[test]
+fn input_that_finds_the_session_full_is_handled_once_it_has_room() {
+    const COUNT: usize = 3_500;
+    let mut pair = Pair::new();
+    pair.send(&format!("GET a\r\n{}GET b\r\n", "COMMAND\r\n".repeat(COUNT)));
+    pair.read();
+    let (ticket, _) = pair.connection.session.poll_command(0).unwrap();
+    assert!(pair.take_keys().is_empty() && !pair.connection.can_read());
+
+    pair.connection.session.handle_result(&mut pair.service, ticket, Err(Failure::Unavailable));
+    pair.connection.session.advance(&mut pair.service);
+    assert!(pair.connection.can_read());
+    pair.read();
+    assert_eq!(pair.take_keys(), [b"b"]);
+    pair.write();
+    let mut first = [0; 19];
+    pair.client.read_exact(&mut first).unwrap();
+    assert_eq!(&first, b"+OK\r\n-TRYAGAINLATER");
+}
+
+#[test]
+fn only_a_client_that_does_not_log_in_is_closed_for_idling() {
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let mut service = Service::new(vec![crate::users::create("default", b"sesame")], 0);
+    for (input, is_closed) in [("AUTH sesame\r\n", false), ("AUTH wrong\r\n", true)] {
+        let socket = mio::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let mut connection =
+            Connection::new(Stream::accepted(socket, None).unwrap(), Session::new(&mut service), 0);
+        connection.session.handle_bytes(&mut service, Admission::Admit, 0, input.as_bytes());
+        let mut counts = Counts::default();
+        connection.tick(&mut service, &mut counts, LOGIN_WITHIN_MS - 1);
+        assert!(!connection.is_closed());
+        connection.tick(&mut service, &mut counts, LOGIN_WITHIN_MS);
+        assert_eq!((connection.is_closed(), counts.login_timeouts), (is_closed, is_closed.into()));
+    }
+}
+
+/// Each `WATCH` runs alone, so the session fills with requests that have not started.
+#[test]
+fn a_deep_pipeline_behind_stuck_commands_is_answered_in_time() {
+    const COUNT: usize = 20_000;
+    let mut pair = Pair::of("any", "1");
+    assert_eq!(pair.run(&"WATCH k\r\n".repeat(COUNT), 0..=4_000, None).len(), COUNT);
+    assert_eq!(pair.run("SET a 1\r\n", 4_010..=4_100, Some(10)), ["+OK"]);
+}
+
+#[test]
+fn a_deep_pipeline_is_slowed_unless_its_client_would_time_out_and_resend_it() {
+    const PAIRS: usize = 600;
+    for (name, version, within_ms) in [
+        ("redis-py", "8.2.1", None),
+        ("go-redis(,go1.26)", "9.22.0", Some(4_000)),
+        ("go-redis(,go1.26)", "10.0.0", Some(4_000)),
+        ("go-redis(,go1.26)", "9.7.3", Some(2_900)),
+    ] {
+        let mut pair = Pair::of(name, version);
+        let replies =
+            pair.run(&"INCR a\r\nSTRLEN a\r\n".repeat(PAIRS), 0..=within_ms.unwrap_or(30_000), Some(10));
+        assert_eq!(replies.len(), 2 * PAIRS, "{name} {version}");
+        let served = replies.iter().take_while(|reply| *reply == "+OK").count();
+        assert!(served >= within_ms.map_or(2 * PAIRS, |ms| ms as usize / 25), "{name} {version}: {served}");
+    }
+}
+
+#[test]
+fn a_wait_that_has_ended_counts_toward_no_later_pipeline() {
+    let mut pair = Pair::of("go-redis(,go1.26)", "9.24.1");
+    for began_ms in [0, 3_500, 60_000] {
+        assert_eq!(
+            pair.run(&"INCR a\r\nSTRLEN a\r\n".repeat(100), began_ms..=began_ms + 3_490, Some(10)),
+            ["+OK"; 200]
+        );
+    }
+}
+
+#[test]
+fn a_stop_waits_for_the_end_of_a_pipeline_that_its_client_would_resend() {
+    let mut pair = Pair::of("redis-py", "8.2.1");
+    pair.connection.stop(0);
+    for (now_ms, is_served) in [(0, true), (400, true), (800, true), (1_200, false)] {
+        pair.send(&format!("SET k{now_ms} 1\r\n"));
+        pair.connection.tick(&mut pair.service, &mut Counts::default(), now_ms);
+        pair.service.now_ms = now_ms;
+        pair.connection.read(&mut pair.service, Admission::Admit, now_ms, READ_BYTES);
+        let command = pair.connection.session.poll_command(0);
+        assert_eq!(command.is_some(), is_served, "at {now_ms} ms");
+        if let Some((ticket, _)) = command {
+            pair.connection.session.handle_result(
+                &mut pair.service,
+                ticket,
+                Ok(Reply::One(Value::Ok).into()),
+            );
+        }
+        pair.connection.write(&mut pair.service, &mut Counts::default(), now_ms);
+        assert_eq!(pair.connection.written_ms, 0, "a reply would set off the client's next pipeline");
+    }
+    pair.connection.write(&mut pair.service, &mut Counts::default(), 1_200 + STALLED_INPUT_MS);
+    let mut replies = String::new();
+    pair.client.read_to_string(&mut replies).unwrap();
+    assert!(replies.starts_with("+OK\r\n+OK\r\n+OK\r\n-TRYAGAINLATER"), "{replies}");
+}
