@@ -150,6 +150,7 @@
 - [What the fixes cost in speed](measurements/cost-of-the-fixes.md). Peaks and lone writes, before and after the fixes.
 - [Do the tests of 0.2.0's faults fail on 0.2.0?](measurements/faults-of-0.2.0.md). Each fault's test, run against the release that had it.
 - [Past performance](measurements/past-performance.md). Every run of 0.3.0 and earlier that the page on performance once held.
+- [What each release changed, in full](measurements/past-releases.md). The long lists that the changelog sums up.
 - [Past runs](measurements/past-runs.md). The manual keeps each method, and the figures of earlier builds are here.
 - [Running every planted bug](measurements/planted-bugs.md). Which checks no longer catch their bugs, and why. **Later reversed in part.** Each of 225 is caught, but no one whole run has passed.
 - [A rack's loss on one crowded machine fails requests](measurements/rack-loss-on-one-machine.md)
