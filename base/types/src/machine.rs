@@ -58,6 +58,8 @@ pub enum LinkEvent {
     Refused(Breach),
     /// For some seconds it has sent more than its key's share of this process's time can read.
     Flooded,
+    /// A node has just taken a large part of another node's time. An honest one under load does so too.
+    Demanding,
     /// Another process has used its key meanwhile. These are the addresses of the two hosts.
     KeyShared([IpAddr; 2]),
     /// Someone was refused a link for using a key that this member had before a rotation or its retirement.

@@ -222,6 +222,8 @@ pub const COST_WINDOW_MS: Millis = 10_000;
 /// When all are slow, moving leadership would only add to the load.
 pub const SLOW_COST_MS: Millis = 10;
 pub const SLOW_COST_FACTOR: Millis = 4;
+/// After a peer has taken much of the loop's time, waits are put down to it for this long. Its effect on round trips lingers.
+pub const DEMANDING_PEER_MS: Millis = 500;
 /// The cost while any router complains. Probation outlasts one complaint by 4 s, and many by up to 18 s.
 pub const UNREACHED_COST_MS: Millis = 30;
 /// A node must have been healthy for this long to be handed leadership, and a failed attempt rests as long.

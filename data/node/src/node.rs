@@ -126,7 +126,10 @@ impl Machine for Node {
     }
 
     fn handle_link_event(&mut self, now: Now, peer: Peer, event: LinkEvent) {
-        self.executor.env.chain.handle_link_event(now, peer, event);
+        match event {
+            LinkEvent::Demanding => self.heartbeats.cost.note_demanding_peer(now.steady_ms),
+            _ => self.executor.env.chain.handle_link_event(now, peer, event),
+        }
     }
 
     fn handle_link_down(&mut self, now: Now, peer: Peer, _: &mut Outbox) {
@@ -185,6 +188,9 @@ impl Machine for Node {
     fn flush(&mut self, now: Now, out: &mut Outbox) -> Result<(), DiskError> {
         self.begin(now);
         let executor = &mut self.executor;
+        if !self.unread.is_empty() {
+            self.heartbeats.cost.note_demanding_peer(now.steady_ms);
+        }
         self.unread.read(|from, notes, room| inbox::handle_notes(executor, from, notes, room));
         if let Some(took_ms) = executor.services.wal.poll(now.steady_ms)? {
             self.heartbeats.cost.note_sync(now.steady_ms, took_ms);

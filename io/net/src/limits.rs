@@ -18,6 +18,9 @@ pub const BURST_BYTES: usize = 128 << 10;
 pub const READ_BYTES_PER_TURN: usize = 2 << 20;
 /// However many links a key has, it leaves half of that to others.
 pub const KEY_READ_BYTES_PER_TURN: usize = READ_BYTES_PER_TURN / 2;
+/// A link between nodes may read one burst for each millisecond since the last turn began, up to this many. Otherwise a
+/// peer that made turns long could make the other links back up, and pings would wait behind their notes.
+pub const PEER_BURSTS_PER_TURN: Millis = (KEY_READ_BYTES_PER_TURN / BURST_BYTES) as Millis;
 /// A turn writes at most this many bursts to one link.
 pub const BURSTS_PER_TURN: usize = 8;
 /// A turn with this much work is logged, since every request waited for it.
@@ -42,6 +45,10 @@ pub const WARNINGS: Rate = Rate { per_s: 1, burst: 1 };
 const KEY_BURST_US: u64 = 5_000;
 /// For clients' commands and their replication, which are what a node or a router is for.
 pub const WHOLE_SHARE: Rate = Rate { per_s: 1_000_000, burst: 2 * KEY_BURST_US };
+/// For a node's peers. It is as much, in turns too short to hold up the others. A burst of honest notes takes less.
+pub const PEER_SHARE: Rate = Rate { per_s: WHOLE_SHARE.per_s, burst: KEY_BURST_US / 2 };
+/// A key that takes more than this may be what makes the loop slow. Less adds at most 5 ms to the mean wait.
+pub const MODEST_SHARE: Rate = Rate { per_s: 150_000, burst: 30_000 };
 /// For an approver's peers, from which it may have years of blocks to fetch.
 pub const HALF_SHARE: Rate = Rate { per_s: 500_000, burst: 2 * KEY_BURST_US };
 pub const QUARTER_SHARE: Rate = Rate { per_s: 250_000, burst: KEY_BURST_US };

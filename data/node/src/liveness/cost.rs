@@ -37,6 +37,8 @@ pub struct Cost {
     for_promises: Wait,
     /// If that is too long, the node asks its peers not to wait for it.
     pub sits_out: bool,
+    /// Until then a peer's messages may be what holds the loop up, so no wait counts toward sitting out.
+    excused_until: Millis,
     /// The event loop's part, over the last few ticks.
     pub late_ms: f64,
     paused_ms: f64,
@@ -80,15 +82,17 @@ impl Cost {
         let stall_ms = late_ms.min(SILENT_AFTER_MS) as f64;
         self.late_ms += (stall_ms - self.late_ms) / LATE_TICKS;
         self.count_lookups();
-        for (wait, outside_ms) in
-            [(&mut self.whole, network_ms + unreached_ms), (&mut self.for_promises, network_ms)]
-        {
-            wait.mean_ms +=
-                stall_cost(late_ms) + (stall_ms + outside_ms as f64) * TICK_MS as f64 / COST_WINDOW_MS as f64;
-            wait.mean_ms *= fade(gap_ms);
-        }
+        let each_tick = |wait_ms: f64| wait_ms * TICK_MS as f64 / COST_WINDOW_MS as f64;
+        let added_ms = stall_cost(late_ms) + each_tick(stall_ms + network_ms as f64);
+        self.whole.mean_ms = (self.whole.mean_ms + added_ms + each_tick(unreached_ms as f64)) * fade(gap_ms);
+        let counted_ms = if now < self.excused_until { 0.0 } else { added_ms };
+        self.for_promises.mean_ms = (self.for_promises.mean_ms + counted_ms) * fade(gap_ms);
         // A loop that is merely busy may miss one tick.
         self.paused_ms = (self.paused_ms + late_ms.saturating_sub(TICK_MS) as f64) * fade(gap_ms);
+    }
+
+    pub fn note_demanding_peer(&mut self, now: Millis) {
+        self.excused_until = now + DEMANDING_PEER_MS;
     }
 
     pub fn note_sync(&mut self, now: Millis, took_ms: Millis) {
@@ -161,6 +165,20 @@ mod tests {
     #[test]
     fn the_worse_a_node_stalls_the_sooner_its_probation_begins_and_the_later_it_ends() {
         assert_eq!([changes(200, 220, 1), changes(1_000, 3_000, 1)], [[1, 90], [6, 78]]);
+    }
+
+    #[test]
+    fn stalls_that_a_peer_causes_make_a_node_give_up_leading_but_not_sit_out() {
+        for is_flooded in [false, true] {
+            let mut cost = Cost::default();
+            for now in (0..10_000).step_by(100) {
+                is_flooded.then(|| cost.note_demanding_peer(now));
+                cost.note_tick(now, 0, 0);
+                cost.judge(0);
+                cost.judge_promises(0);
+            }
+            assert_eq!((cost.on_probation, cost.sits_out), (true, !is_flooded));
+        }
     }
 
     #[test]

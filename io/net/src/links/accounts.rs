@@ -14,6 +14,7 @@ use crate::limits::*;
 pub(super) struct Account {
     share: Rate,
     time_us: Bucket,
+    modest_us: Bucket,
     /// Since the start of the turn.
     pub read_bytes: usize,
     pub held_bytes: usize,
@@ -29,6 +30,7 @@ pub(super) struct Account {
 impl Account {
     pub fn new(role: Role, own: Role) -> Self {
         let share = match (role, own) {
+            (Role::Node, Role::Node) => PEER_SHARE,
             (Role::Node | Role::Router | Role::Reader, Role::Node | Role::Router) => WHOLE_SHARE,
             // An operator's command has nothing else to do.
             (_, Role::Observer | Role::Reader) => WHOLE_SHARE,
@@ -38,6 +40,7 @@ impl Account {
         Self {
             share,
             time_us: Bucket::default(),
+            modest_us: Bucket::default(),
             read_bytes: 0,
             held_bytes: 0,
             guests: 0,
@@ -49,7 +52,17 @@ impl Account {
 
     /// Whether the key may be kept waiting while the process has nothing else to do.
     pub fn is_rationed(&self) -> bool {
-        self.share != WHOLE_SHARE
+        self.share.per_s < WHOLE_SHARE.per_s
+    }
+
+    /// Whether the key and this process are both nodes.
+    pub fn is_peer(&self) -> bool {
+        self.share == PEER_SHARE
+    }
+
+    /// Counts a peer's work, and returns whether that has just passed a modest share of the loop's time.
+    pub fn is_demanding(&mut self, now: Millis, time: Duration) -> bool {
+        self.is_peer() && !self.modest_us.take(now, MODEST_SHARE, time.as_micros() as u64)
     }
 
     /// How long the key's messages may now take.

@@ -68,6 +68,8 @@ pub(crate) struct Links {
     now: Millis,
     /// The true time, by which keys earn their shares.
     steady_ms: Millis,
+    /// How long before that the last turn began.
+    turn_ms: Millis,
     warnings: Bucket,
 
     table: Slab<Link>,
@@ -128,6 +130,7 @@ impl Links {
             last_guest: 0,
             now: 0,
             steady_ms: 0,
+            turn_ms: 0,
             warnings: Bucket::default(),
             table: Slab::new(),
             routes: HashMap::default(),
@@ -156,7 +159,8 @@ impl Links {
     /// are merely late makes more work than finishing them.
     pub fn advance(&mut self, steady_ms: Millis) {
         let earlier_ms = std::mem::replace(&mut self.steady_ms, steady_ms);
-        self.now += (steady_ms - earlier_ms).min(TICK_MS + TICK_MS / 4);
+        self.turn_ms = steady_ms - earlier_ms;
+        self.now += self.turn_ms.min(TICK_MS + TICK_MS / 4);
         // Reading the thread's clock is a system call, and turns within one millisecond are not worth one.
         let work = if steady_ms == earlier_ms { Duration::ZERO } else { self.stopwatch.start_turn() };
         if work > LONG_TURN {
@@ -274,10 +278,15 @@ impl Links {
         }
 
         while self.table.iter().map(|(_, link)| link.held_bytes()).sum::<usize>() > self.max_held_bytes
-            && let Some((fullest, _)) = self.table.iter().max_by_key(|(_, link)| link.held_bytes())
+            && let Some((fullest, _)) = self.table.iter().max_by_key(|(_, link)| self.crowding(link))
         {
             self.close(fullest, LinkError::Crowded);
         }
+    }
+
+    /// What the link's key holds, and then what the link does. A key with many links must not get another's one closed.
+    fn crowding(&self, link: &Link) -> [usize; 2] {
+        [link.peer.map_or(link.held_bytes(), |peer| self.accounts[&peer.id].held_bytes), link.held_bytes()]
     }
 
     /// Drops a link and what it had queued, and tells the machine.

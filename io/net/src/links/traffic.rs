@@ -62,6 +62,16 @@ impl Links {
             let Some(slot) = self.to_read.pop_front_if(|_| bytes < READ_BYTES_PER_TURN) else { break };
             bytes += self.attend(slot, deliver);
         }
+        for _ in 1..self.turn_ms.min(PEER_BURSTS_PER_TURN) {
+            for _ in 0..self.to_read.len() {
+                let Some(slot) = self.to_read.pop_front_if(|_| bytes < READ_BYTES_PER_TURN) else { break };
+                let peer = self.table.get(slot).and_then(|link| link.peer);
+                match peer.is_some_and(|peer| self.accounts[&peer.id].is_peer()) {
+                    true => bytes += self.attend(slot, deliver),
+                    false => self.to_read.push_back(slot),
+                }
+            }
+        }
         // Finishing a handshake comes before starting one, which the peer's own dial may yet make needless.
         // One dial goes ahead regardless, so that strangers cannot keep this process from dialling.
         let steps = self.to_set_up.len().min(SET_UP_STEPS_PER_TURN - 1);
@@ -99,6 +109,9 @@ impl Links {
             let account = self.account(peer.id);
             account.charge(now, work);
             account.read_bytes += bytes;
+            if account.is_demanding(now, work) {
+                deliver(peer, Input::Event(LinkEvent::Demanding));
+            }
             self.readers.push(peer.id);
         }
         if let Err(error) = outcome {

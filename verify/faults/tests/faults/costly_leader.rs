@@ -23,7 +23,7 @@ const MEMORY_BYTES: u64 = 256 << 20;
 const EACH_TACTIC_FOR: Duration = Duration::from_secs(5);
 
 /// Learns the victim's term, where its log ends, and which start it takes notes from.
-struct Listener(Arc<Charter>, Option<(Term, Position)>, Between);
+pub struct Listener(pub Arc<Charter>, pub Option<(Term, Position)>, pub Between);
 
 impl Machine for Listener {
     fn handle_message(&mut self, _: Now, _: Peer, message: Message, _: &mut Outbox) {
@@ -46,7 +46,7 @@ impl Machine for Listener {
 }
 
 /// The range's own upkeep needs no router's seal, whatever effects it claims.
-fn upkeep(effects: usize, value_bytes: usize) -> Bytes {
+pub fn upkeep(effects: usize, value_bytes: usize) -> Bytes {
     let value = Some(Bytes::from(vec![0; value_bytes]));
     let effect = |at: usize| Effect { space: Space::Data, key: at.to_string().into(), value: value.clone() };
     let written = Written { client: None, clock_ms: 0, effects: (0..effects).map(effect).collect() };
@@ -56,7 +56,7 @@ fn upkeep(effects: usize, value_bytes: usize) -> Bytes {
 }
 
 /// So many notes, each with so many entries of one payload.
-fn appends(
+pub fn appends(
     (term, last): (Term, Position),
     (notes, entries): (u64, u64),
     payload: &Bytes,

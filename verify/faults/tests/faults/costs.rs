@@ -41,14 +41,14 @@ impl Machine for Deaf {
     }
 }
 
-fn zeros<T>(bytes: usize) -> Packed<T> {
+pub fn zeros<T>(bytes: usize) -> Packed<T> {
     let mut packed = Packed::default();
     packed.extend_encoded(&vec![0; bytes]);
     packed
 }
 
 /// The dearest of every family of message, whether or not the sender's role may send it.
-fn volley(cluster: Hash, starts: Between) -> Vec<Message> {
+pub fn volley(cluster: Hash, starts: Between) -> Vec<Message> {
     let (head, hash) = (Head::default(), Hash::default());
     let header = Header {
         cluster,

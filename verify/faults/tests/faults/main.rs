@@ -10,6 +10,7 @@ mod costly_leader;
 mod costs;
 mod dropped;
 mod each_fault;
+mod floods;
 mod images;
 mod memory;
 mod merges;
