@@ -136,6 +136,8 @@ pub struct NodeStatus {
     pub unreachable_from: Vec<String>,
     /// The age of its last heartbeat. Without one, `stats` is empty.
     pub age_ms: Option<Millis>,
+    /// How long it is since the start that `stats.unproved` names first asked for operators' word.
+    pub unproved_ms: Millis,
     /// From that heartbeat.
     pub stats: NodeStats,
 }

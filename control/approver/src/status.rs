@@ -288,6 +288,7 @@ impl View<'_> {
                 slow: self.watch.hears(now, id) && is_slow(&stats),
                 unreachable_from: cut_from.map(|&other| charter.name(other).to_owned()).collect(),
                 age_ms: self.heartbeat_age_ms(now, id),
+                unproved_ms: watched.map_or(0, |node| node.unproved_ms(now)),
                 stats,
             }
         };

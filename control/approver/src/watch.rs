@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use countersign_chain::Saved;
 use countersign_rules::Map;
 use countersign_types::disk::Files;
+use countersign_types::starts::StartId;
 use countersign_types::wire::health::{DiskMark, Heartbeat, MAX_COPIES_LISTED, MAX_CUT_OFF, NodeStats};
 use countersign_types::{Charter, Height, Millis, Now, Peer, ProcessId, Role, Signed};
 
@@ -25,6 +26,8 @@ pub struct NodeWatch {
     pub healthy_since_ms: Millis,
     pub cut_off: Vec<ProcessId>,
     pub stats: NodeStats,
+    /// Its latest start that has asked for operators' word, and when it first did.
+    unproved: Option<(StartId, Millis)>,
     /// When its maintenance hold ends by the charter, and by the steady clock as of when that was first seen.
     hold: (Millis, Millis),
 }
@@ -36,6 +39,10 @@ impl NodeWatch {
 
     pub fn is_healthy(&self, now: Now) -> bool {
         self.heard_healthy && self.silent_ms(now) < SUSPECT_MS
+    }
+
+    pub fn unproved_ms(&self, now: Now) -> Millis {
+        self.unproved.map_or(0, |(_, since_ms)| now.steady_ms.saturating_sub(since_ms))
     }
 
     fn has_missed(&self, id: ProcessId, time_ms: Millis) -> bool {
@@ -132,6 +139,9 @@ impl Watch {
         stats.unready = stats.unready.iter().copied().take(MAX_COPIES_LISTED).collect();
         stats.behind = stats.behind.iter().copied().take(MAX_COPIES_LISTED).collect();
         stats.hot = stats.hot.iter().copied().take(MAX_HOT).collect();
+        if let Some((start, _)) = stats.unproved {
+            node.unproved = node.unproved.filter(|it| it.0 == start).or(Some((start, now.steady_ms)));
+        }
         node.stats = stats;
 
         // Checking every mark would be costly, so one is checked only when the node may be behind it.

@@ -17,3 +17,4 @@ mod rotation;
 pub mod sign;
 pub mod submit;
 mod upgrade;
+mod waits;

@@ -19,7 +19,7 @@ use super::charter::update_file;
 use super::epoch::Beyond;
 use super::proposal::{Proposal, charter_in};
 use super::rotation::cut_off;
-use super::{rebuild, retirement, upgrade};
+use super::{rebuild, retirement, upgrade, waits};
 use crate::disputes::settle;
 use crate::inspect::{Access, Panel};
 use crate::limits::*;
@@ -81,8 +81,11 @@ pub fn run(Args { proposal: path, within, step, json, allowed, access }: Args) -
     // It erases nothing, and a script that has allowed it in `draft` need not do so again.
     slips.retain(|slip| slip.name != "majority");
     allowed.check(&slips)?;
-    let started = Instant::now();
     let pending = proposal.decisions.iter().take_while(|decision| is_in_force(&ledger, decision)).count();
+    if let Some(Entry::Amendment(next)) = proposal.decisions.get(pending) {
+        waits::outlast_cut_off_nodes(&mut panel, &ledger, &next.value)?;
+    }
+    let (started, was) = (Instant::now(), ledger.map().charter().clone());
     if pending == last {
         note("it was in force already");
     }
@@ -121,6 +124,7 @@ pub fn run(Args { proposal: path, within, step, json, allowed, access }: Args) -
         "only one approver answered, and its log may be one that replaced keys signed; start another, and submit it again"
     );
     let number = update_file(&access, &mut panel)?.lineage.newest().number;
+    waits::outlast_old_keys(&was, ledger.map().charter());
     let (height, in_force) = (ledger.head().height, ledger.map().charter().number >= number);
     if json {
         say_json(&json!({ "in_force": in_force, "charter": number, "log_height": height }));

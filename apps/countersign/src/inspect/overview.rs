@@ -279,6 +279,7 @@ fn nodes(charter: &Charter, accounts: &[&Status]) -> Vec<NodeStatus> {
                     .map(|it| &it.unreachable_from[..it.unreachable_from.len().min(charter.members.len())]),
             ),
             age_ms: needed.worst(said, age)?.age_ms,
+            unproved_ms: needed.worst(said, |node| Reverse(node.unproved_ms))?.unproved_ms,
             stats: needed.corroborate(&heartbeat.stats, &Vec::from_iter(said.iter().map(|node| &node.stats))),
         })
     };

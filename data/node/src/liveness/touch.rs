@@ -76,8 +76,12 @@ fn nodes(env: &Env) -> impl Iterator<Item = ProcessId> {
     env.chain.charter().with_role(Role::Node)
 }
 
-/// It leaves time to ping every node, however short `dead_after` is.
 fn span_ms(env: &Env) -> Millis {
-    let pinging_ms = env.chain.charter().members.len() as Millis * 1_000 / PINGS.per_s;
-    env.limits().dead_after_ms.min(MOST_TOUCH_MS).max(LEAST_TOUCH_MS + 3 * pinging_ms)
+    serves_for_ms(env.chain.charter().members.len(), env.limits().dead_after_ms)
+}
+
+/// It leaves time to ping every member, however short `dead_after` is.
+pub fn serves_for_ms(members: usize, dead_after_ms: Millis) -> Millis {
+    let pinging_ms = members as Millis * 1_000 / PINGS.per_s;
+    dead_after_ms.min(MOST_TOUCH_MS).max(LEAST_TOUCH_MS + 3 * pinging_ms)
 }

@@ -5,11 +5,13 @@ use countersign_raft::{Index, Position, Term};
 use countersign_types::dispute::Dispute;
 use countersign_types::order::Shape;
 use countersign_types::wire::health::Isolation;
-use countersign_types::{CopyId, ProcessId, RangeId};
+use countersign_types::{CopyId, Millis, ProcessId, RangeId};
 
 use super::Node;
 use crate::env::Env;
 use crate::executor::Executor;
+use crate::limits::LAPSE_MS;
+use crate::liveness::touch;
 use crate::replica::copy::Replica;
 use crate::transfer::single_source;
 
@@ -63,6 +65,14 @@ fn view<'a>(replica @ Replica { state, .. }: &'a Replica, env: &Env) -> CopyView
 }
 
 impl Node {
+    /// How long a node goes on counting a key or a right that an amendment has taken away.
+    pub const KEYS_LAPSE_MS: Millis = LAPSE_MS;
+
+    /// How long a node that is cut off from the cluster goes on serving, by a charter with these figures.
+    pub fn serves_cut_off_ms(members: usize, dead_after_ms: Millis) -> Millis {
+        touch::serves_for_ms(members, dead_after_ms)
+    }
+
     /// What operators name to vouch for this start.
     pub fn start_id(&self) -> u64 {
         self.executor.env.starts.saved.history.first_id()

@@ -1,6 +1,7 @@
-//! What is left on the disk of a node that has been taken out.
+//! When a node is taken out, and what is left on its disk.
 
 use std::path::Path;
+use std::time::{Duration, Instant};
 
 use countersign_testkit::{Cluster, Reply, Spec, spread_key};
 
@@ -34,4 +35,18 @@ fn a_drained_node_keeps_its_records_until_it_is_retired_and_then_has_none() {
     cluster.terminate(&["n1"]);
     assert_eq!(secrets_in(&folder), 0);
     keys.iter().for_each(|key| assert_eq!(client.insist(&["GET", key]), Reply::bulk(SECRET)));
+}
+
+/// For all that operators know, the node is only cut off, and goes on serving a router for half a minute.
+#[test]
+fn a_node_that_died_under_a_shortened_dead_after_is_retired_only_once_it_would_have_stopped_serving() {
+    let dead_after = Duration::from_secs(600);
+    let cluster = Cluster::start(Spec { nodes: 5, racks: 5, ranges: 1, dead_after, ..Spec::default() });
+    let lost = &cluster.locate("key").voters[..2];
+    let began = Instant::now();
+    cluster.kill(lost);
+    cluster.enact("limits --dead-after 2s");
+    cluster.wait_for_status("they are dead", |status| lost.iter().all(|it| status.node(it).state == "dead"));
+    cluster.enact(&format!("rebuild {}", lost.join(" ")));
+    assert!(began.elapsed() >= Duration::from_secs(30), "it took {:?}", began.elapsed());
 }

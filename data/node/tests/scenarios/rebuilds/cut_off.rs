@@ -42,12 +42,6 @@ fn known_issue_retired_nodes_serve_a_router_if_they_are_most_of_the_cluster() {
 }
 
 #[test]
-#[should_panic(expected = "a replaced range gave an old value")]
-fn known_issue_retired_nodes_serve_a_router_for_a_while_if_operators_have_shortened_dead_after() {
-    rebuild_beside(5, 0, 600_000, 0);
-}
-
-#[test]
 fn without_approvers_a_range_serves_for_as_long_as_its_nodes_hear_most_others() {
     let mut cluster = Cluster::new(5, 1);
     let voters @ [_, _, down] = cluster.voters();
