@@ -32,6 +32,7 @@
 - [Messages that can change under a running cluster](decisions/rolling-upgrades.md). Each link agrees on a protocol.
 - [One round of signatures for every key](decisions/rotating-every-key.md). One round of signatures.
 - [When will the repair be over?](decisions/time-left.md). Forecasting a repair.
+- [`submit` waits out what a decision ends](decisions/waiting-out.md). A rebuild or a vouched start waits until a cut-off node has stopped serving, and costs nothing when it has already.
 - [What one key may cost a process](decisions/what-a-key-may-cost.md). Kind and size first, and a share for each key.
 
 ## Decisions: routers and commands
