@@ -8,9 +8,9 @@ use std::time::Duration;
 use countersign_chain::ownership;
 use countersign_credentials::{Credentials, find_disk_keys};
 use countersign_disk::{DataDir, DirFiles, Disk};
+use countersign_dispatcher::Dispatcher;
 use countersign_net::Network;
 use countersign_router::Router;
-use countersign_snapshots::Driver;
 use countersign_types::command::{Command, Reply};
 use countersign_types::{Failure, Height, Millis, Role, Span};
 
@@ -66,8 +66,8 @@ impl Client {
         let router = Router::open(start, Box::new(DirFiles::open(disk)?), countersign_net::now())?;
         let calls = Calls::new(options.patience.as_millis().try_into().unwrap_or(Millis::MAX));
         let mailbox = Arc::new(Mailbox::new(network.waker()));
-        let snapshots = Driver::new(u64::from_le_bytes(countersign_credentials::random()));
-        let worker = Worker { network, router, snapshots, calls, mailbox: mailbox.clone() };
+        let dispatcher = Dispatcher::new(router, u64::from_le_bytes(countersign_credentials::random()));
+        let worker = Worker { network, dispatcher, calls, mailbox: mailbox.clone() };
         let thread = thread::Builder::new().name("countersign".into()).spawn(|| worker.run())?;
         Ok(Self(Arc::new(Shared { mailbox, thread: Some(thread) })))
     }
@@ -89,8 +89,12 @@ impl Client {
 
     pub(crate) fn call<T>(&self, command: Command, decode: Decode<T>) -> Call<T> {
         let (reply_to, receiver) = oneshot::channel();
-        let is_for_nodes = !matches!(command, Command::Snapshots(_));
-        match if is_for_nodes { countersign_kv::check(&command) } else { Ok(()) } {
+        let checked = match command {
+            Command::Snapshots(_) => Ok(()),
+            Command::Across(_) => Err("only a router's own driver takes the steps of a transaction".into()),
+            _ => countersign_kv::check(&command),
+        };
+        match checked {
             Ok(()) => self.0.mailbox.post(command, reply_to),
             Err(reason) => answer(reply_to, Err(Failure::Invalid(reason))),
         }

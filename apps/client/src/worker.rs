@@ -3,10 +3,9 @@
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
+use countersign_dispatcher::Dispatcher;
 use countersign_net::Network;
 use countersign_net::mio::Waker;
-use countersign_router::Router;
-use countersign_snapshots::Driver;
 use countersign_types::command::Command;
 use countersign_types::{Failure, Height, Now, Span};
 
@@ -88,8 +87,7 @@ impl Mailbox {
 
 pub struct Worker {
     pub network: Network,
-    pub router: Router,
-    pub snapshots: Driver,
+    pub dispatcher: Dispatcher,
     pub calls: Calls,
     pub mailbox: Arc<Mailbox>,
 }
@@ -102,30 +100,30 @@ impl Worker {
             contents.asleep = contents.submissions.is_empty();
             if contents.closed && contents.asleep && self.calls.is_empty() {
                 drop(contents);
-                return self.router.save();
+                return self.dispatcher.router.save();
             }
             let is_idle = contents.asleep && !self.calls.has_due(countersign_net::now().steady_ms);
             let max_wait = if is_idle { Duration::MAX } else { Duration::ZERO };
             drop(contents);
-            let now = self.network.receive(&mut self.router, max_wait, &mut |_, _| {});
+            let now = self.network.receive(&mut self.dispatcher, max_wait, &mut |_, _| {});
 
             let mut contents = self.mailbox.lock();
-            (contents.asleep, contents.log_height) = (false, self.router.chain().head().height);
+            (contents.asleep, contents.log_height) = (false, self.dispatcher.router.chain().head().height);
             std::mem::swap(&mut contents.submissions, &mut submissions);
             let asking = std::mem::take(&mut contents.asking);
             drop(contents);
-            asking.into_iter().for_each(|it| _ = it.send(self.router.spans_by_leader().concat()));
+            asking.into_iter().for_each(|it| _ = it.send(self.dispatcher.router.spans_by_leader().concat()));
             submissions
                 .drain(..)
                 .for_each(|(command, reply_to)| self.calls.add(now.steady_ms, command, reply_to));
             for _ in 0..TRIES_PER_TURN {
                 let Some((tag, command, patience_ms)) = self.calls.poll_due(now.steady_ms) else { break };
-                self.router.set_patience(patience_ms);
-                self.snapshots.submit(&mut self.router, now, tag, command);
+                self.dispatcher.router.set_patience(patience_ms);
+                self.dispatcher.submit(now, tag, command);
             }
-            self.router.set_patience(self.calls.patience_ms);
+            self.dispatcher.router.set_patience(self.calls.patience_ms);
             self.hand_out_results(now);
-            if self.network.flush(&mut self.router).is_err() {
+            if self.network.flush(&mut self.dispatcher).is_err() {
                 return;
             }
             self.hand_out_results(now);
@@ -133,7 +131,7 @@ impl Worker {
     }
 
     fn hand_out_results(&mut self, now: Now) {
-        while let Some((tag, outcome)) = self.snapshots.poll_done(&mut self.router, now) {
+        while let Some((tag, outcome)) = self.dispatcher.poll_done(now) {
             self.calls.settle(now.steady_ms, tag, outcome);
         }
     }

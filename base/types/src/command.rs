@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::restore::{RestoreStep, Standing};
 use crate::snapshot::{At, Manage, Managed, RangeReply, RangeStep, Read};
+use crate::transaction::{Ask, Decide, Lock, Since, TagStep, Told};
 use crate::wire::replica::Cursor;
 use crate::{Bytes, RangeId, Span};
 
@@ -91,9 +92,17 @@ pub enum StepKind {
     Exists,
     Absent,
     Equals(Bytes),
-    Adjust { delta: i64, floor: Option<i64> },
+    Adjust {
+        delta: i64,
+        floor: Option<i64>,
+    },
     Set(Bytes),
     Delete,
+    /// As `Adjust`, with no balance in the reply. So transactions that only add to a key can hold it together.
+    Add {
+        delta: i64,
+        floor: Option<i64>,
+    },
 }
 
 /// What a key must hold for [`Write::Set`] to change it.
@@ -164,6 +173,8 @@ pub enum Command {
     Cancel {
         key: Bytes,
     },
+    /// A step of a transaction across tags. Replies with [`Reply::Across`], or as `Atomic` does if a watch stops it.
+    Across(Box<TagStep>),
 }
 
 /// A request for the next piece of the part of `span` that lies in the range at its start.
@@ -324,6 +335,7 @@ impl StepKind {
             StepKind::Adjust { .. } => "ADJUST",
             StepKind::Set(_) => "SET",
             StepKind::Delete => "DEL",
+            StepKind::Add { .. } => "ADD",
         }
     }
 }
@@ -342,6 +354,28 @@ impl Command {
             Command::One(op) => slice::from_ref(op),
             Command::Atomic { ops, .. } => ops,
             _ => &[],
+        }
+    }
+
+    /// The keys whose marks must still hold for it to run.
+    #[inline]
+    pub fn watches(&self) -> &[(Bytes, Mark)] {
+        match self {
+            Command::Atomic { watches, .. } => watches,
+            Command::Across(step) => step.watches(),
+            _ => &[],
+        }
+    }
+
+    /// The age and the driver of its transaction, if it is a step that can meet a lock. The lesser of two goes first.
+    #[inline]
+    pub fn seniority(&self) -> Option<(Since, u64)> {
+        let Command::Across(step) = self else { return None };
+        match step.ask {
+            Ask::Lock(Lock { since, name, .. }) | Ask::Decide(Decide { since, name, .. }) => {
+                Some((since, name.driver))
+            }
+            _ => None,
         }
     }
 
@@ -368,6 +402,7 @@ impl Command {
             Command::Snapshots(_) => Route::At(&[]),
             Command::Purge { span } => Route::At(&span.start),
             Command::Restore(step) => Route::At(step.key()),
+            Command::Across(step) => Route::At(&step.tag),
         }
     }
 
@@ -388,7 +423,8 @@ impl Command {
             | Command::Snapshot(_)
             | Command::Snapshots(_)
             | Command::Restore(_)
-            | Command::Cancel { .. } => true,
+            | Command::Cancel { .. }
+            | Command::Across(_) => true,
             Command::Watch { .. } | Command::Page { .. } | Command::Export(_) | Command::At(_) => false,
         }
     }
@@ -502,6 +538,9 @@ pub enum Reply {
     Restore(Box<Standing>),
     /// The ticket's write has not run, and never will.
     Cancelled,
+    Across(Box<Told>),
+    /// The command has had no effect, and must wait for the lock with this key. No client ever gets this.
+    Locked(Box<Bytes>),
 }
 
 const _: () = assert!(size_of::<Reply>() == size_of::<Value>());

@@ -1,6 +1,7 @@
 //! The three kinds of storage that logic may use. No call waits for a sync unless it says so.
 
 use std::any::Any;
+use std::cmp::Ordering;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -69,7 +70,7 @@ pub trait RunPage {
 }
 
 /// Independent ordered key spaces within a [`Store`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Space {
     /// Clients' keys.
     Data,
@@ -81,11 +82,30 @@ pub enum Space {
     Past,
     /// What the node's copies have given up on others' word, until the grace time is over.
     Kept,
+    /// The locks and the outcomes of transactions across tags.
+    Locks,
 }
 
 impl Space {
-    pub const COUNT: usize = 5;
-    pub const ALL: [Self; Self::COUNT] = [Self::Data, Self::Once, Self::Meta, Self::Past, Self::Kept];
+    pub const COUNT: usize = 6;
+    pub const ALL: [Self; Self::COUNT] =
+        [Self::Data, Self::Once, Self::Meta, Self::Past, Self::Kept, Self::Locks];
+}
+
+/// [`Space::Kept`] comes last, since an image uses its cursors for what follows all of a range's rows.
+impl Ord for Space {
+    #[inline]
+    fn cmp(&self, other: &Self) -> Ordering {
+        let place = |space: Self| if space == Self::Kept { u8::MAX } else { space as u8 };
+        place(*self).cmp(&place(*other))
+    }
+}
+
+impl PartialOrd for Space {
+    #[inline]
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -143,6 +163,11 @@ pub trait Rows {
         _most: usize,
     ) -> Result<Option<Vec<Bytes>>, DiskError> {
         Ok(None)
+    }
+
+    /// False only if [`Space::Locks`] is empty. It spares a command the search for locks, and must decide nothing else.
+    fn may_have_locks(&self) -> bool {
+        true
     }
 }
 

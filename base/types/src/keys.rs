@@ -17,6 +17,14 @@ pub fn group(key: &[u8]) -> &[u8] {
     }
 }
 
+/// The keys of one [`group`].
+pub fn span_of_group(group: &[u8]) -> Span {
+    match group {
+        [b'{', .., b'}'] => Span::prefixed(group),
+        key => Span { start: Bytes::copy_from_slice(key), end: Some(successor(key)) },
+    }
+}
+
 /// The first key after `key`.
 pub fn successor(key: &[u8]) -> Bytes {
     [key, &[0]].concat().into()

@@ -39,6 +39,7 @@ pub mod sessions;
 pub mod snapshot;
 pub mod starts;
 pub mod status;
+pub mod transaction;
 pub mod vouch;
 pub mod wire;
 

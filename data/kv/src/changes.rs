@@ -4,6 +4,7 @@ use countersign_types::Bytes;
 use countersign_types::command::{Command, Op, StepKind, Write};
 use countersign_types::restore::RestoreStep;
 use countersign_types::snapshot::Phase;
+use countersign_types::transaction::Ask;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Change {
@@ -29,7 +30,7 @@ pub fn changes(op: &Op) -> impl Iterator<Item = (&Bytes, Option<Change>)> {
             }
             Some(Write::Steps { steps }) => match steps[position].kind {
                 StepKind::Exists | StepKind::Absent | StepKind::Equals(_) => None,
-                StepKind::Adjust { .. } => Some(Change::Adjust),
+                StepKind::Adjust { .. } | StepKind::Add { .. } => Some(Change::Adjust),
                 StepKind::Set(_) => Some(Change::Set),
                 StepKind::Delete => Some(Change::Delete),
             },
@@ -57,6 +58,12 @@ pub fn only_deletes(command: &Command) -> bool {
         Command::Snapshot(step) => step.snapshot.is_backups() || !matches!(step.phase, Phase::Keep { .. }),
         Command::Purge { .. } | Command::Cancel { .. } => true,
         Command::Restore(step) => !matches!(**step, RestoreStep::Load(..)),
+        // Locks and outcomes last only moments, and a transaction that has committed must be finished.
+        Command::Across(step) => match &step.ask {
+            Ask::Lock(lock) => lock.adds_nothing,
+            Ask::Decide(decide) => decide.ops.iter().all(adds_nothing),
+            Ask::Finish(_) | Ask::Find { .. } | Ask::Resolve(_) | Ask::Forget(_) => true,
+        },
         Command::Import { .. } | Command::Snapshots(_) => false,
         Command::Watch { .. } | Command::Page { .. } | Command::Export(_) | Command::At(_) => true,
     }

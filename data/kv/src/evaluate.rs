@@ -1,5 +1,7 @@
 //! The two ways in. Each is a pure function of its arguments, and takes a command that has passed [`check`].
 //!
+//! Both reply [`Reply::Locked`] to a command that a transaction's lock stands in the way of.
+//!
 //! [`check`]: crate::check
 
 use countersign_types::Span;
@@ -7,6 +9,7 @@ use countersign_types::command::{Command, Effect, Fault, Op, Reply, Value};
 use countersign_types::disk::{DiskError, Rows, Space};
 use countersign_types::snapshot::Read;
 
+use crate::locks::{self, Listable};
 use crate::snapshot::{self, View};
 use crate::{Clock, backup, execute, execute_all, page, purge, restore};
 
@@ -19,6 +22,9 @@ pub fn write(
     source: &mut dyn Rows,
     effects: &mut Vec<Effect>,
 ) -> Result<Reply, DiskError> {
+    if let Some(lock) = locks::conflict(command, bounds, source)? {
+        return Ok(Reply::Locked(lock.into()));
+    }
     match command {
         // The commonest write, which reads nothing.
         Command::One(Op::Set { key, value }) => {
@@ -36,6 +42,7 @@ pub fn write(
             let reply = purge::run(span, bounds, clock, None, source, effects)?;
             Ok(reply.unwrap_or_else(|| purge::unfinished(span)))
         }
+        Command::Across(step) => Ok(Reply::Across(locks::run(step, clock, source, effects)?.into())),
         Command::Cancel { .. } => Ok(Reply::Cancelled),
         _ => unreachable!("no other command writes"),
     }
@@ -51,9 +58,20 @@ pub fn read(
     // Only writes look at the time.
     let clock = Clock { now_ms: 0, once_ms: 0, slack_ms: 0 };
     match command {
+        Command::One(_) | Command::Atomic { .. }
+            if let Some(lock) = locks::conflict(command, bounds, rows)? =>
+        {
+            Ok(Reply::Locked(lock.into()))
+        }
         Command::One(op) => execute(op, clock, rows, &mut Vec::new()).map(Reply::One),
         Command::Atomic { ops, .. } => execute_all(ops, clock, rows, &mut Vec::new()).map(Reply::Each),
         Command::Page { span, reverse, limit, values } => {
+            let listable = locks::listable(span, *reverse, bounds, rows)?;
+            let bounds = match &listable {
+                Listable::All => bounds,
+                Listable::Within(free) => free,
+                Listable::Locked(lock) => return Ok(Reply::Locked(lock.clone().into())),
+            };
             page(rows, bounds, span, *reverse, *limit, *values, tombstones_max)
         }
         Command::Export(export) => {

@@ -64,7 +64,7 @@ fn run(op: &Op, clock: Clock, draft: &mut Draft) -> Result<Value, DiskError> {
         Op::GetMany { keys } => get_many(keys, draft),
         Op::Exists { keys } => count_present(keys, draft).map(Value::Integer),
         Op::Write(write) => run_write(write, draft),
-        Op::Once { id, write } => run_once(once::key(op.key(), id), write, clock, draft),
+        Op::Once { write, .. } => run_once(op, write, clock, draft),
         Op::Length { key } => {
             Ok(Value::Integer(draft.get(Space::Data, key)?.map_or(0, |value| value.len() as i64)))
         }
@@ -76,10 +76,7 @@ fn run(op: &Op, clock: Clock, draft: &mut Draft) -> Result<Value, DiskError> {
 /// It goes by what the write did, so no kind of write can get round it, and a repeat under `ONCE` passes.
 fn run_add_only(op: &Op, add: &AddOnly, clock: Clock, draft: &mut Draft) -> Result<Value, DiskError> {
     let result = draft.all_or_nothing(|draft| {
-        let value = match &add.id {
-            Some(id) => run_once(once::key(op.key(), id), &add.write, clock, draft)?,
-            None => run_write(&add.write, draft)?,
-        };
+        let value = run_once(op, &add.write, clock, draft)?;
         for (key, &is_write_once) in op.keys().zip(&add.write_once) {
             if is_write_once && draft.overwrites(key)? {
                 return Ok(Err(Fault::WriteOnce));
@@ -92,7 +89,8 @@ fn run_add_only(op: &Op, add: &AddOnly, clock: Clock, draft: &mut Draft) -> Resu
 
 /// An id counts for as long as it is stored, even past its time. So a kept id is never overwritten, and the
 /// sweep that deletes it cannot race with a newer use of it.
-fn run_once(id_key: Bytes, write: &Write, clock: Clock, draft: &mut Draft) -> Result<Value, DiskError> {
+fn run_once(op: &Op, write: &Write, clock: Clock, draft: &mut Draft) -> Result<Value, DiskError> {
+    let Some(id_key) = once::key_of(op) else { return run_write(write, draft) };
     let fingerprint = once::fingerprint(write);
     if let Some(stored) = draft.get(Space::Once, &id_key)? {
         let same = Kept::decode(&stored).filter(|kept| kept.fingerprint == fingerprint);
@@ -168,6 +166,7 @@ fn run_steps(steps: &[Step], draft: &mut Draft) -> Result<Result<Vec<i64>, StepF
             StepKind::Adjust { delta, floor } => {
                 adjust(key, *delta, *floor, draft)?.map(|balance| balances.push(balance)).err()
             }
+            StepKind::Add { delta, floor } => adjust(key, *delta, *floor, draft)?.err(),
             StepKind::Set(value) => {
                 set(key, value, draft);
                 None
@@ -181,7 +180,7 @@ fn run_steps(steps: &[Step], draft: &mut Draft) -> Result<Result<Vec<i64>, StepF
     Ok(Ok(balances))
 }
 
-fn adjust(
+pub(crate) fn adjust(
     key: &Bytes,
     delta: i64,
     floor: Option<i64>,

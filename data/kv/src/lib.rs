@@ -10,6 +10,7 @@ mod draft;
 mod evaluate;
 mod execute;
 mod limits;
+pub mod locks;
 pub mod once;
 mod page;
 pub mod purge;
@@ -39,7 +40,7 @@ pub use store::store;
 pub const MEANING: u8 = 1;
 
 /// The spaces in which a range keeps data.
-pub const SPACES: [Space; 3] = [Space::Data, Space::Once, Space::Past];
+pub const SPACES: [Space; 4] = [Space::Data, Space::Once, Space::Past, Space::Locks];
 
 /// What decides when a kept `ONCE` id or a snapshot expires.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -68,7 +69,7 @@ impl Clock {
 pub fn span_in(space: Space, bounds: &Span) -> Span {
     match space {
         Space::Data => bounds.clone(),
-        Space::Once | Space::Past => once::span(bounds),
+        Space::Once | Space::Past | Space::Locks => once::span(bounds),
         Space::Meta | Space::Kept => Span { start: Bytes::new(), end: Some(Bytes::new()) },
     }
 }
@@ -83,7 +84,7 @@ pub fn owns(bounds: &Span, effect: &Effect<impl AsRef<[u8]>>) -> bool {
     match effect.space {
         _ if key.len() > MAX_STORED_KEY_BYTES => false,
         Space::Data => bounds.contains(key),
-        Space::Once | Space::Past => once::is_within(key, bounds),
+        Space::Once | Space::Past | Space::Locks => once::is_within(key, bounds),
         Space::Meta | Space::Kept => false,
     }
 }

@@ -6,8 +6,8 @@ use countersign_types::restore::RestoreStep;
 use countersign_types::wire::MAX_MESSAGE_BYTES;
 use countersign_types::{Bytes, Span, codec};
 
-use crate::backup;
 use crate::once::Kept;
+use crate::{backup, locks};
 
 /// The longest `ONCE` id.
 pub const MAX_ID_BYTES: usize = 256;
@@ -16,7 +16,7 @@ pub const MAX_COMMAND_BYTES: usize = 8 << 20;
 /// The most keys that one command or transaction may name, repeats included. A node works it out and applies it
 /// without a break, at about a microsecond for each.
 pub const MAX_COMMAND_KEYS: usize = 5_000;
-/// The most effects of one entry: each operation of a transaction may keep a `ONCE` id too.
+/// The most effects of one entry. Each key may also keep a `ONCE` id, or lose a lock.
 pub const MAX_EFFECTS: usize = 2 * MAX_COMMAND_KEYS;
 /// The most that one reply may hold, as [`value_bytes`] counts.
 pub const MAX_REPLY_BYTES: usize = 8 << 20;
@@ -172,6 +172,7 @@ fn any_command_bytes(command: &Command) -> usize {
         Command::Snapshots(_) => ITEM_OVERHEAD_BYTES,
         Command::Restore(step) if step.items().is_empty() => codec::size(step),
         Command::Restore(step) => step.items().iter().map(backup::weight).sum(),
+        Command::Across(step) => locks::step_bytes(step),
     }
 }
 
@@ -183,6 +184,7 @@ pub fn command_keys(command: &Command) -> usize {
         Command::Atomic { watches, ops } => watches.len() + ops.iter().map(Op::key_count).sum::<usize>(),
         Command::Import { items } => items.len(),
         Command::Restore(step) => step.items().len().max(1),
+        Command::Across(step) => locks::step_keys(step),
         _ => 1,
     }
 }
@@ -216,6 +218,8 @@ fn any_reply_bytes(reply: &Reply) -> usize {
         Reply::Snapshot(range) => ITEM_OVERHEAD_BYTES + codec::size(range),
         Reply::Snapshots(managed) => ITEM_OVERHEAD_BYTES + codec::size(managed),
         Reply::Restore(standing) => ITEM_OVERHEAD_BYTES + codec::size(standing),
+        Reply::Across(told) => locks::told_bytes(told),
+        Reply::Locked(lock) => item_bytes(lock),
     }
 }
 
@@ -265,6 +269,7 @@ fn check_any(command: &Command) -> Result<(), String> {
         Command::Purge { span } if span.is_empty() => Err("the span's start must come before its end".into()),
         Command::Purge { span } => check_bounds(span),
         Command::Snapshot(step) => check_bounds(&step.span),
+        Command::Across(step) => locks::check(step),
         Command::Snapshots(_) => Err("no one range can manage the cluster's snapshots".into()),
     }
 }
@@ -294,12 +299,12 @@ pub fn check_item(Item { key, id, value }: &Item) -> Result<(), String> {
     }
 }
 
-fn check_key(key: &[u8]) -> Result<(), String> {
+pub(crate) fn check_key(key: &[u8]) -> Result<(), String> {
     check_size("key", key.len(), MAX_KEY_BYTES)
 }
 
 #[inline]
-fn check_total(bytes: usize) -> Result<(), String> {
+pub(crate) fn check_total(bytes: usize) -> Result<(), String> {
     check_size("command", bytes, MAX_COMMAND_BYTES)
 }
 

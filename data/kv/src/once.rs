@@ -10,7 +10,7 @@
 //! which sorts as the groups do. A range's ids therefore lie in one span, and splits and moves carry them
 //! like any other data.
 
-use countersign_types::command::{Effect, Value, Write};
+use countersign_types::command::{Effect, Op, Value, Write};
 use countersign_types::disk::Space;
 use countersign_types::restore::Closed;
 use countersign_types::{Bytes, Hash, Millis, Span, codec, keys};
@@ -71,6 +71,19 @@ pub fn key(data_key: &[u8], id: &[u8]) -> Bytes {
     })
 }
 
+/// Where an operation's id is kept, if it has one: in the tag of its first key. Clients often build an `MSET` or a `DEL`
+/// from a map, whose order can differ at a retry. So for those it is the tag of the least key.
+#[inline]
+pub fn key_of(op: &Op) -> Option<Bytes> {
+    let id = op.once_id()?;
+    let is_unordered = matches!(
+        op.write(),
+        Some(Write::SetMany { .. } | Write::SetManyIfAbsent { .. } | Write::Delete { .. })
+    );
+    let least = is_unordered.then(|| op.keys().min()).flatten();
+    Some(key(least.map_or(op.key(), |key| key), id))
+}
+
 /// Most keys have nothing to escape.
 #[inline]
 pub(crate) fn has_zero(text: &[u8]) -> bool {
@@ -120,6 +133,13 @@ pub(crate) fn unescape(mut text: &[u8]) -> (Vec<u8>, &[u8]) {
         plain.push(0);
         text = after;
     }
+}
+
+/// The rest that [`unescape`] returns.
+pub(crate) fn after_group(text: &[u8]) -> &[u8] {
+    &text[memchr::memchr_iter(0, text)
+        .find(|&at| !text[at..].starts_with(&ESCAPED_ZERO))
+        .unwrap_or(text.len())..]
 }
 
 pub(crate) fn escaped(group: &[u8]) -> impl Iterator<Item = u8> {

@@ -7,13 +7,13 @@
 //! What has been kept serves only the snapshots that were open then. So a piece ends between two tags where it can, and
 //! the purge then goes [`through`] it as if the range ended there. Only a tag of several pieces ever begins again.
 
-use countersign_types::command::{Effect, Reply};
+use countersign_types::command::{Command, Effect, Reply};
 use countersign_types::disk::{DiskError, Rows, Space, old_value};
 use countersign_types::{Bytes, Span, keys};
 
 use crate::limits::{MAX_COMMAND_KEYS, PIECE_BYTES};
 use crate::snapshot::{List, versions};
-use crate::{Clock, item_bytes};
+use crate::{Clock, item_bytes, locks};
 
 /// A part of a span, and those of its keys that had no old value when it was listed.
 #[derive(Debug)]
@@ -105,6 +105,9 @@ pub fn run(
     source: &mut dyn Rows,
     effects: &mut Vec<Effect>,
 ) -> Result<Option<Reply>, DiskError> {
+    if let Some(lock) = locks::conflict(&Command::Purge { span: span.clone() }, bounds, source)? {
+        return Ok(Some(Reply::Locked(lock.into())));
+    }
     let (here, before) = (span.intersection(bounds), List::load(bounds, source)?);
     let list = before.unexpired(clock);
     if list.has_open() {

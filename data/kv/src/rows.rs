@@ -2,8 +2,10 @@
 
 use countersign_types::command::{Command, Op};
 use countersign_types::disk::Space;
+use countersign_types::transaction::Ask;
 
-use crate::{once, snapshot};
+use crate::locks::rows::{self, Subject};
+use crate::{locks, once, snapshot};
 
 /// Names a row for operators.
 pub fn describe_row(space: Space, key: &[u8]) -> String {
@@ -16,6 +18,13 @@ pub fn describe_row(space: Space, key: &[u8]) -> String {
             format!("a snapshot's old value of {}", describe_row(space, &row))
         }
         (Space::Past, ..) => format!("the snapshots' record at \"{}\"", key.escape_ascii()),
+        (Space::Locks, ..) if let Some(subject) = rows::subject(key) => match subject {
+            Subject::Lock(space, row) => format!("a transaction's lock on {}", describe_row(space, &row)),
+            Subject::Holder(tag, _) => {
+                format!("a transaction's list of its locks in \"{}\"", tag.escape_ascii())
+            }
+            Subject::Outcome(tag, _) => format!("the outcome of a transaction in \"{}\"", tag.escape_ascii()),
+        },
         _ => format!("the stray row \"{}\"", key.escape_ascii()),
     }
 }
@@ -24,7 +33,7 @@ pub fn describe_row(space: Space, key: &[u8]) -> String {
 pub fn depends_on(command: &Command, space: Space, key: &[u8]) -> bool {
     let is_named = |op: &Op| match space {
         Space::Data => op.keys().any(|named| **named == *key),
-        _ => op.once_id().is_some_and(|id| *once::key(op.key(), id) == *key),
+        _ => once::key_of(op).is_some_and(|id| *id == *key),
     };
     match command {
         Command::Watch { .. } | Command::Cancel { .. } => false,
@@ -33,6 +42,16 @@ pub fn depends_on(command: &Command, space: Space, key: &[u8]) -> bool {
             (command.writes() || matches!(command, Command::At(_)))
                 && snapshot::version_of(key).is_none_or(|(space, row)| depends_on(command, space, &row))
         }
+        _ if space == Space::Locks => match (command, rows::subject(key)) {
+            (Command::At(_) | Command::Export(_), _) => false,
+            (Command::Across(step), _) => *locks::tag_of(space, key) == *step.tag,
+            (_, Some(Subject::Lock(space, row))) => depends_on(command, space, &row),
+            _ => false,
+        },
+        Command::Across(step) if let Ask::Finish(finish) = &step.ask => {
+            finish.changes.iter().any(|change| change.space == space && *change.key == *key)
+        }
+        Command::Across(_) => locks::wanted_by(command).iter().any(|it| it.space == space && *it.key == *key),
         Command::At(at) => depends_on(&at.command(), space, key),
         Command::One(op) => is_named(op),
         Command::Atomic { watches, ops } => {

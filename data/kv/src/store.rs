@@ -26,7 +26,7 @@ pub fn store(
             (effect.space, effect.key.as_ref(), effect.value.as_ref().map(AsRef::as_ref));
         if space == Space::Past && *key == *list_key(bounds) {
             *keeping = List::decode(value).keeping();
-        } else if let Some(epoch) = keeping.filter(|_| snapshot::is_change(effect)) {
+        } else if let Some(epoch) = keeping.filter(|_| snapshot::has_old_value(effect)) {
             store.keep_old(space, key, &versions::key(space, key, epoch));
         }
         store.write(space, key, value);

@@ -12,7 +12,7 @@ use countersign_types::wire::client::Outcome;
 use countersign_types::wire::health::NodeStats;
 use countersign_types::wire::image::Piece;
 use countersign_types::wire::replica::Body;
-use countersign_types::{Peer, ProcessId, Span};
+use countersign_types::{Bytes, Peer, ProcessId, Span};
 
 use crate::limits::*;
 use crate::range::decoded::Decoded;
@@ -85,6 +85,8 @@ pub struct Actions {
     pub acts: Vec<Act>,
     /// The nodes whose copies are being told to give up their data.
     pub diverged: Vec<(ProcessId, Index)>,
+    /// The keys of the locks that a leader's new entries free.
+    pub unlocked: Vec<Bytes>,
     /// A call that usually changes nothing has changed something that the copy's jobs must follow.
     pub has_news: bool,
     /// When the copy wants to be called again.

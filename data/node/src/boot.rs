@@ -20,6 +20,7 @@ use crate::replica::copy::Replica;
 use crate::replica::saved;
 use crate::storage::blocks::LoggedBlocks;
 use crate::storage::kept::Keep;
+use crate::storage::locks::WithLocks;
 use crate::storage::record::{
     self, BLOCKS_KEY, LogRecord, MISSED_KEY, NODE_KEY, OBJECTIONS_KEY, PAGES_KEY, Record, START_KEY,
     STARTS_KEY, SavedCopy, SavedNode,
@@ -49,7 +50,8 @@ pub enum OpenError {
 
 impl Node {
     pub fn open(start: Start, disks: Disks, options: Options, now: Now) -> Result<Self, OpenError> {
-        let Disks { mut wal, mut store, files, page } = disks;
+        let Disks { mut wal, store, files, page } = disks;
+        let mut store: Box<dyn Store> = Box::new(WithLocks::open(store)?);
         let (mut saved_node, mut saved_start, mut missed, mut saved_copies) = (None, None, None, Vec::new());
         let (mut pages, mut starts, mut objections, mut blocks) = (None, None, None, None);
         store.scan(Space::Meta, &Span::default(), false, &mut |key, value| {

@@ -5,7 +5,7 @@
 //! | Layer | Modules |
 //! |---|---|
 //! | The turn of the event loop | `boot`, `node`, `alterations` |
-//! | Taking inputs to copies | `serve`, `inbox`, `inquiries`, `forgotten`, `strays`, `placement`, `rebuild`, `merged`, `statements`, `outlines`, `upkeep`, `fitness` |
+//! | Taking inputs to copies | `serve`, `transactions`, `inbox`, `inquiries`, `forgotten`, `strays`, `placement`, `rebuild`, `merged`, `statements`, `outlines`, `upkeep`, `fitness` |
 //! | Calling a copy, and doing what it returns | `executor`, `replicas` |
 //! | One copy | `replica` |
 //! | A copy's jobs, which each own their state | `range`, `membership`, `leadership`, `transfer`, `scrub`, `split`, `merge`, `gauge`, `trust` |
@@ -54,6 +54,7 @@ mod split;
 mod statements;
 mod storage;
 mod strays;
+mod transactions;
 mod transfer;
 mod trust;
 mod unread;

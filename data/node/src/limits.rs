@@ -454,3 +454,20 @@ pub const LAPSE_MS: Millis = 10_000;
 pub const SECOND_MS: Millis = 500;
 /// How many such entries it compares at a time.
 pub const SHOWN_ENTRIES: usize = 1024;
+
+/// A command waits at most this long for a lock before its router is told to send it again. A router that hears nothing
+/// for 500 ms looks for another leader, and holds up the range's other commands meanwhile.
+pub const LOCK_WAIT_MS: Millis = 300;
+/// Two transactions may be waiting for each other, and the older then has the younger start again. A holder that is only
+/// slow has mostly finished within this time.
+pub const PATIENCE_FOR_YOUNGER_MS: Millis = 10;
+/// How often a node looks for old locks and outcomes, and how many messages of them one router then gets at most.
+pub const REMIND_EVERY_MS: Millis = 100;
+pub const REMINDERS_AT_ONCE: usize = 4;
+/// Other routers clear away a transaction once it is this old and its own router has been silent for as long. So a dead
+/// router's locks are gone within a second.
+pub const ORPHANED_AFTER_MS: Millis = 400;
+/// They do so even if that one answers once it is this old, since it may be cut off from another range.
+pub const ABANDONED_AFTER_MS: Millis = 5_000;
+/// Far more than the threads of a cluster's routers, so that mostly dead ones are dropped.
+pub const REMEMBERED_ROUTERS: usize = 1024;

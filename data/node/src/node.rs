@@ -15,6 +15,7 @@ use countersign_types::report::{Kind, Report};
 use countersign_types::wire::client::ClientMessage;
 use countersign_types::wire::health::HealthMessage;
 use countersign_types::wire::replica::ReplicaMessage;
+use countersign_types::wire::transactions::TransactionMessage;
 use countersign_types::{
     Charter, Height, LinkEvent, Machine, Message, Millis, Now, Outbox, Peer, ProcessId, RangeId, Role,
     Standing,
@@ -65,7 +66,11 @@ impl Machine for Node {
         let Executor { env, services, fault, .. } = &mut self.executor;
         env.clock = now;
         let Some(role) = env.role(from.id).filter(|_| fault.is_none()) else { return };
+        if role == Role::Router {
+            self.server.reminders.hear(from, now.steady_ms);
+        }
         match (role, message) {
+            (Role::Router, Message::Transaction(TransactionMessage::Alive)) => {}
             (_, Message::Client(ClientMessage::Requests { .. } | ClientMessage::Writes { .. }))
                 if env.peers.is_out_of_touch => {}
             (
@@ -136,6 +141,7 @@ impl Machine for Node {
         let Executor { env, services, .. } = &mut self.executor;
         env.clock = now;
         env.chain.handle_link_down(now, peer, &mut services.outgoing.out);
+        self.server.reminders.lose(peer);
         if peer.guest == 0 && env.role(peer.id) == Some(Role::Node) {
             env.peers.note_closed_link(peer.id, now.steady_ms);
         }
@@ -153,6 +159,9 @@ impl Machine for Node {
         placement::reconcile(executor, &replaced);
         upkeep::watch_space(executor);
         forgotten::review(executor);
+        if let Err(error) = self.server.reminders.tick(executor) {
+            executor.fault.get_or_insert(error);
+        }
         let is_new_second = now.steady_ms - self.load_counted_at >= 1000;
         if is_new_second {
             upkeep::count_load(

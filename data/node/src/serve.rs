@@ -27,6 +27,8 @@ use crate::range::writes::Attempt;
 use crate::range::{evaluate, owed};
 use crate::replica::leader::Served;
 use crate::replica::turn::Done;
+use crate::transactions::reminders::Reminders;
+use crate::transactions::waiting::Waiting;
 use crate::work::background::Task;
 use crate::work::budget::{Blocked, Class};
 
@@ -44,6 +46,8 @@ pub struct Server {
     heavy: Backlog,
     /// The reads that tasks are answering. A router sends a slow one again, which must not start it again.
     answering: BTreeSet<(Peer, u64, bool)>,
+    waiting: Waiting,
+    pub reminders: Reminders,
 }
 
 fn respond(executor: &mut Executor, call: &Call, outcome: Outcome) {
@@ -72,7 +76,7 @@ fn is_unproved(Executor { env, replicas, .. }: &Executor, call: &Call) -> bool {
 
 impl Server {
     pub fn has_backlog(&self) -> bool {
-        !self.light.calls.is_empty() || !self.heavy.calls.is_empty()
+        !self.light.calls.is_empty() || !self.heavy.calls.is_empty() || self.waiting.has_woken()
     }
 
     /// The batch ends at a request that cannot be read, or that passes a batch's bounds.
@@ -163,6 +167,7 @@ impl Server {
                     executor.services.outgoing.respond(from, ticket.number, Outcome::Invalid(reason));
                     continue;
                 }
+                self.reminders.note(from, &command, executor.env.clock.steady_ms);
                 let wanted = passed_over.map_or(Wanted::Agreed, Wanted::AgreedWithout);
                 let mut call = Call::new(from, ticket, reply_room, wanted, command, &executor.env.budgets);
                 let (tags, bytes) = (write.tags[..].into(), writes.share(write.bytes));
@@ -191,6 +196,44 @@ impl Server {
                 self.release(&call);
                 self.dispatch(executor, hint, call);
             }
+        }
+        if !self.waiting.is_empty() {
+            self.serve_unlocked(executor);
+        }
+        executor.actions.unlocked.clear();
+    }
+
+    /// Serves the requests whose locks have been freed, and ends the waits that have lasted too long.
+    fn serve_unlocked(&mut self, executor: &mut Executor) {
+        executor.actions.unlocked.drain(..).for_each(|lock| self.waiting.wake(lock));
+        for (range, call, is_late) in self.waiting.review(executor).unwrap_or_else(|error| {
+            executor.fault.get_or_insert(error);
+            Vec::new()
+        }) {
+            // Its router sends it again. One that heard nothing would take this node for stuck.
+            if is_late {
+                respond(executor, &call, Outcome::Overloaded)
+            } else {
+                self.submit(executor, range, call)
+            }
+        }
+        // New requests go first in a turn, so these have a budget of their own.
+        while executor.env.budgets.allows(Class::Unlocked)
+            && let Some((range, call, trial)) = self.waiting.next()
+        {
+            let worked = executor.env.budgets.total();
+            self.dispatch(executor, range, call);
+            executor.env.budgets.charge(Class::Unlocked, (executor.env.budgets.total() - worked) as usize);
+            self.waiting.tried(trial);
+        }
+    }
+
+    #[cold]
+    fn wait(&mut self, executor: &mut Executor, range: RangeId, call: Call, stopped_by: Option<Bytes>) {
+        if self.waiting.bytes < executor.env.options.backlog_bytes() {
+            self.waiting.add(executor, range, call, stopped_by);
+        } else {
+            respond(executor, &call, Outcome::Overloaded);
         }
     }
 
@@ -247,12 +290,16 @@ impl Server {
                 None => return,
             }
         }
+        if !self.waiting.is_empty() && self.waiting.is_behind_older(&call) {
+            return self.wait(executor, range, call, None);
+        }
         match executor.ask(range, |replica, turn| replica.serve(&mut call, turn)) {
             None | Some(Served::Write(Attempt::Logged)) => {}
             Some(Served::Refused(outcome) | Served::Write(Attempt::Answered(outcome))) => {
                 respond(executor, &call, outcome)
             }
             Some(Served::Wait) => _ = executor.call(range, |replica, turn| replica.hold(call, turn)),
+            Some(Served::Write(Attempt::Locked(lock))) => self.wait(executor, range, call, Some(*lock)),
             Some(Served::Write(Attempt::Blocked(Blocked::Costly))) => self.postpone(executor, range, call),
             Some(Served::Write(Attempt::Blocked(Blocked::Cold))) => self.fetch(executor, range, call),
         }

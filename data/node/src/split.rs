@@ -227,7 +227,7 @@ impl Survey {
             Space::Once => self.ids.add(&once::group(key), bytes, spacing),
             Space::Data => self.data.add(keys::group(key), bytes, spacing),
             // Old values go with their snapshots, and a split would stay.
-            Space::Past | Space::Meta | Space::Kept => {}
+            Space::Past | Space::Meta | Space::Kept | Space::Locks => {}
         }
     }
 

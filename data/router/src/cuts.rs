@@ -1,7 +1,8 @@
-//! What a snapshot's driver needs of the router. Its messages to and from whole nodes are not retried here.
+//! What the drivers of snapshots and transactions need of the router. Messages to and from whole nodes are not retried here.
 
 use std::collections::{BTreeMap, VecDeque};
 
+use countersign_types::command::Route;
 use countersign_types::snapshot::{CutReply, CutRequest, SnapshotId};
 use countersign_types::wire::client::ClientMessage;
 use countersign_types::{Millis, Outbox, ProcessId, Span};
@@ -37,6 +38,12 @@ impl Router {
 
     pub fn patience_ms(&self) -> Millis {
         self.patience_ms
+    }
+
+    /// Whether the range that holds this key is being searched for, or has failed its last request.
+    pub fn lacks_leader(&self, key: &[u8]) -> bool {
+        let range = self.chain.map().route(Route::At(key));
+        self.searches.covers(range) || self.outages.is_failing(range)
     }
 
     /// Every range's keys, grouped by the node that its requests would go to.

@@ -50,6 +50,11 @@ impl Outages {
         }
     }
 
+    /// Whether the range's last request has failed.
+    pub fn is_failing(&self, range: RangeId) -> bool {
+        self.ranges.get(&range).is_some_and(|range| !range.has_served)
+    }
+
     pub fn note_failure(&mut self, range: RangeId, submitted_ms: Millis, now_ms: Millis, why: Why) {
         let spell = Spell { since_ms: submitted_ms, failed_ms: now_ms };
         self.causes.entry(why).or_insert(spell).failed_ms = now_ms;

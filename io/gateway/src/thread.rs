@@ -8,11 +8,10 @@ use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender, TryRecvError};
 use std::time::{Duration, Instant};
 
+use countersign_dispatcher::Dispatcher;
 use countersign_net::Network;
 use countersign_resp::Service;
 use countersign_router::Router;
-use countersign_snapshots::Driver;
-use countersign_types::encoded::Form;
 use countersign_types::{Millis, Now};
 use mio::Waker;
 
@@ -41,8 +40,7 @@ impl Handle {
 pub struct Thread {
     number: usize,
     network: Network,
-    router: Router,
-    snapshots: Driver,
+    dispatcher: Dispatcher,
     shard: Shard,
     gauges: Arc<Gauges>,
     started: Instant,
@@ -56,8 +54,7 @@ impl Thread {
         let mut thread = Self {
             number,
             network,
-            router,
-            snapshots: Driver::new(u64::from_le_bytes(countersign_credentials::random())),
+            dispatcher: Dispatcher::new(router, u64::from_le_bytes(countersign_credentials::random())),
             shard: Shard::new(number, gauges.clone(), service),
             gauges,
             started: Instant::now(),
@@ -69,13 +66,14 @@ impl Thread {
 
     /// Returns whether to go on.
     fn turn(&mut self, inbox: &Receiver<Input>) -> bool {
-        let max_wait = match self.shard.has_work(self.router.is_saturated()) {
+        let max_wait = match self.shard.has_work(self.dispatcher.router.is_saturated()) {
             true => Duration::ZERO,
             false if self.shard.awaits_log() => ASK_LOG_EVERY,
             false => Duration::MAX,
         };
-        let now =
-            self.network.receive(&mut self.router, max_wait, &mut |event, _| self.shard.handle_event(event));
+        let now = self
+            .network
+            .receive(&mut self.dispatcher, max_wait, &mut |event, _| self.shard.handle_event(event));
         self.shard.service.now_ms = now.steady_ms;
         loop {
             match inbox.try_recv() {
@@ -87,18 +85,16 @@ impl Thread {
         if now.steady_ms >= self.next_sweep_ms {
             self.next_sweep_ms = now.steady_ms + SWEEP_EVERY_MS;
             self.shard.sweep(now.steady_ms);
-            self.gauges.post_routing(self.number, &self.router, &mut self.shard.latencies);
+            self.gauges.post_routing(self.number, &self.dispatcher.router, &mut self.shard.latencies);
         }
         self.shard.now_us = self.started.elapsed().as_micros() as u32;
         self.hand_out_results(now);
-        self.shard.take_input(now.steady_ms, self.router.is_saturated(), &mut |tag, command| match command
-            .form
-        {
-            Form::Snapshots => self.snapshots.submit(&mut self.router, now, tag, command.decode()),
-            _ => self.router.submit(now, tag, command),
+        let is_saturated = self.dispatcher.router.is_saturated();
+        self.shard.take_input(now.steady_ms, is_saturated, &mut |tag, command| {
+            self.dispatcher.submit(now, tag, command)
         });
         self.network.count_reads(std::mem::take(&mut self.shard.unprompted_reads));
-        if self.network.flush(&mut self.router).is_err() {
+        if self.network.flush(&mut self.dispatcher).is_err() {
             return false;
         }
         self.hand_out_results(now);
@@ -108,16 +104,11 @@ impl Thread {
 
     /// Their connections' entries have mostly left the processor's caches, so each is fetched some results ahead.
     fn hand_out_results(&mut self, now: Now) {
-        (0..PREFETCHED_RESULTS).for_each(|ahead| self.shard.prefetch(self.router.peek_done(ahead)));
-        while let Some((tag, result)) = self.router.poll_encoded() {
-            self.shard.prefetch(self.router.peek_done(PREFETCHED_RESULTS));
-            match Driver::owns(tag) {
-                true => self.snapshots.absorb(&self.router, now, tag, countersign_router::decode(result)),
-                false => self.shard.handle_result(tag, result),
-            }
-        }
-        while let Some((tag, result)) = self.snapshots.poll(&mut self.router, now) {
-            self.shard.handle_result(tag, result.map(Into::into));
+        (0..PREFETCHED_RESULTS)
+            .for_each(|ahead| self.shard.prefetch(self.dispatcher.router.peek_done(ahead)));
+        while let Some((tag, result)) = self.dispatcher.poll_encoded(now) {
+            self.shard.prefetch(self.dispatcher.router.peek_done(PREFETCHED_RESULTS));
+            self.shard.handle_result(tag, result);
         }
     }
 }

@@ -13,6 +13,7 @@ mod protocol;
 pub mod raft;
 pub mod replica;
 pub mod routers;
+pub mod transactions;
 pub mod write;
 
 use serde::{Deserialize, Serialize};
@@ -65,6 +66,7 @@ messages! {
     Health(health::HealthMessage),
     Chain(chain::ChainMessage),
     Control(control::ControlMessage),
+    Transaction(transactions::TransactionMessage),
 }
 
 impl Message {
@@ -73,7 +75,7 @@ impl Message {
             Message::Health(_) => Lane::Liveness,
             Message::Replica(message) => message.lane(),
             Message::Chain(message) => message.lane(),
-            Message::Client(_) | Message::Control(_) => Lane::Normal,
+            Message::Client(_) | Message::Control(_) | Message::Transaction(_) => Lane::Normal,
         }
     }
 }

@@ -8,6 +8,7 @@ use super::client::ClientMessage as Client;
 use super::control::ControlMessage as Control;
 use super::health::HealthMessage as Health;
 use super::replica::ReplicaMessage as Replica;
+use super::transactions::TransactionMessage as Transaction;
 use super::{MAX_MESSAGE_BYTES, Message, Protocol};
 use crate::Role::{self, *};
 use crate::codec::{self, DecodeError};
@@ -155,6 +156,10 @@ kinds! {
     Health::NewWord:      NODE        => NODE,        SMALL;
     Health::AskLease:     CLIENTS     => NODE,        SMALL;
     Health::Lease:        NODE        => CLIENTS,     MEDIUM;
+
+    Transaction::Old:     NODE        => &[Router],   LONG;
+    Transaction::InTheWay: NODE       => &[Router],   LONG;
+    Transaction::Alive:   &[Router]   => NODE,        SMALL;
 }
 
 impl MessageKind {

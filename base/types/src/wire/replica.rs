@@ -21,6 +21,7 @@ use crate::restore::Closed;
 use crate::seal::{Seal, Tag};
 use crate::sessions::{Sessions, Ticket};
 use crate::starts::Between;
+use crate::transaction::Resolved;
 use crate::{Bytes, CopyId, Hash, Millis, ProcessId, RangeId, Signature, Version, codec};
 
 /// The payload of an entry. `W` is how a write is held, and all the ways share one encoding.
@@ -216,6 +217,8 @@ pub struct Summary {
     pub marks: Marks,
     /// The hash of the log through the last applied entry that [changed the data](crate::moment).
     pub changed: Hash,
+    /// The transactions across tags that it will never decide.
+    pub resolved: Resolved,
 }
 
 impl Summary {

@@ -14,7 +14,7 @@ use countersign_types::{Bytes, Millis, RulesVersion, Span, codec};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{Clock, once};
+use crate::{Clock, locks, once};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct List {
@@ -168,6 +168,9 @@ impl Open {
 }
 
 /// The effects of opening a snapshot of the range as it is. There are none if it is open, or there is no room.
+///
+/// Nor are there any while the range has a transaction's outcome. An outcome lasts from the commit until every other tag
+/// has its share. So if no range has one at the moment, each transaction is in the snapshot whole or not at all.
 pub fn open(
     id: SnapshotId,
     bounds: &Span,
@@ -175,7 +178,10 @@ pub fn open(
     source: &mut dyn Rows,
 ) -> Result<Vec<Effect>, DiskError> {
     let mut list = List::load(bounds, source)?.unexpired(clock);
-    if list.epoch_of(id).is_some() || (list.is_full(id) && !id.is_backups()) {
+    if list.epoch_of(id).is_some()
+        || (list.is_full(id) && !id.is_backups())
+        || locks::has_outcome(bounds, source)?
+    {
         return Ok(Vec::new());
     }
     // Backups that were killed must not keep the next one out, so the one that was renewed longest ago gives way.

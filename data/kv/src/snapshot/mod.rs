@@ -22,8 +22,15 @@ pub use versions::epoch_of;
 pub(crate) use versions::version_of;
 pub(crate) use view::View;
 
+use crate::locks::rows::is_outcome;
+
 /// Whether a snapshot that opens after this effect would differ from one that opens before. Ids expire in both,
 /// so a leader deletes none that was still live at the moment of a backup that is under way.
+/// No snapshot opens beside a transaction's outcome, so those count too.
 pub fn is_change(effect: &Effect<impl AsRef<[u8]>>) -> bool {
+    has_old_value(effect) || (effect.space == Space::Locks && is_outcome(effect.key.as_ref()))
+}
+
+pub(crate) fn has_old_value(effect: &Effect<impl AsRef<[u8]>>) -> bool {
     effect.space == Space::Data || (effect.space == Space::Once && effect.value.is_some())
 }

@@ -22,10 +22,10 @@ const BEFORE_ID: [u8; 2] = [0x00, 0x01];
 const BEFORE_PROGRESS: [u8; 2] = [0x00, 0x02];
 
 /// Every write makes one while a snapshot is open, so usual ones are not allocated.
-type Key = SmallVec<[u8; 96]>;
+pub type Key = SmallVec<[u8; 96]>;
 
 /// Most keys have nothing to escape.
-fn escape_into(stem: &mut Key, text: &[u8]) {
+pub(crate) fn escape_into(stem: &mut Key, text: &[u8]) {
     if text.contains(&0) { stem.extend(escaped(text)) } else { stem.extend_from_slice(text) }
 }
 

@@ -108,6 +108,11 @@ impl Rows for View<'_> {
         self.present.get(space, key)
     }
 
+    /// A snapshot holds no part of a transaction that was unfinished, so its reads wait for none.
+    fn may_have_locks(&self) -> bool {
+        false
+    }
+
     /// A row that was made after the snapshot is visited as a tombstone.
     fn scan(&mut self, space: Space, span: &Span, reverse: bool, visit: Visit<'_>) -> Result<(), DiskError> {
         let mut unread = span.clone();

@@ -3,10 +3,12 @@
 //! Each copy evaluates an entry as soon as it has it, so that its verdict can travel with its acknowledgement.
 //! The entry may still be replaced, so its effects wait here, where later entries and reads can see them.
 
+use std::borrow::Cow;
 use std::collections::VecDeque;
 use std::hash::BuildHasher;
 use std::sync::Arc;
 
+use countersign_kv::locks::rows::lock_key;
 use countersign_raft::{Index, Position, Term};
 use countersign_types::clock::Elapsed;
 use countersign_types::command::{Command, Effect, Op, Reply};
@@ -14,12 +16,14 @@ use countersign_types::disk::{DiskError, Rows, Space, Visit};
 use countersign_types::dispute::DisputeStep;
 use countersign_types::marks::Marks;
 use countersign_types::sessions::{self, Sessions, Ticket};
+use countersign_types::transaction::{Name, Resolved, Told};
 use countersign_types::wire::replica::{Inspection, Job, LongRead, Summary, Written};
 use countersign_types::{Bytes, Span, prefetch};
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
 use smallvec::SmallVec;
 
+use super::overlay::Changed;
 use crate::work::budget::{Budgets, Class};
 
 /// Going through this many unapplied keys costs about as much as one lookup.
@@ -131,6 +135,10 @@ pub struct Ahead {
     hasher: RandomState,
     /// A bit for each hash that has been among those since it was last empty. It spares most reads a wait for the table.
     hashes: u64,
+    /// Whether an effect on a lock has been among them since then.
+    has_locks: bool,
+    /// The transactions that entries resolve, oldest first.
+    resolved: Vec<(Index, Name)>,
     /// Each effect that came while an earlier one on its row was among these, with that one. They ascend.
     overwrites: VecDeque<[(Index, u32); 2]>,
     /// The spans of clients' keys that entries delete, oldest first.
@@ -211,6 +219,22 @@ impl Ahead {
         self.purges.first().is_some_and(|(at, _)| *at == index).then(|| self.purges.remove(0).1)
     }
 
+    /// The entry that is being applied has resolved a transaction.
+    pub fn pop_resolved(&mut self, index: Index) {
+        self.resolved.retain(|(at, _)| *at > index);
+    }
+
+    /// The reply to a `Decide` of this name, if it has been resolved by an applied entry or by one of these.
+    pub fn too_late(&self, name: Name, applied: &Resolved) -> Option<Told> {
+        let mut resolved = Cow::Borrowed(applied);
+        self.resolved.iter().for_each(|(_, name)| resolved.to_mut().insert(*name));
+        resolved.refusal(name)
+    }
+
+    fn changes_lock(&self, key: &[u8]) -> bool {
+        self.has_locks && self.find(Space::Locks, &lock_key(Space::Data, key)).is_some()
+    }
+
     /// Adds the outcome of the next entry, which is of `term`.
     #[inline]
     pub fn push(&mut self, term: Term, outcome: Outcome) {
@@ -225,6 +249,9 @@ impl Ahead {
         }
         if let Outcome::Write(Written { client: Some((ticket, reply)), .. }) = &outcome {
             self.reply_bytes += sessions::cost(reply);
+            if let Some(name) = countersign_kv::locks::resolved_by(reply) {
+                self.resolved.push((index, name));
+            }
             if countersign_kv::restore::changed_by(reply).is_some() {
                 self.dispute_at = index;
             }
@@ -236,10 +263,11 @@ impl Ahead {
             }
         }
         self.outcomes.push_back((term, outcome));
-        let Self { outcomes, newest, hasher, hashes, overwrites, .. } = self;
+        let Self { outcomes, newest, hasher, hashes, has_locks, overwrites, .. } = self;
         for (effect, Effect { space, key, .. }) in effects_at(outcomes, index, index).iter().enumerate() {
             let place = Place { hash: hasher.hash_one(key), index, effect: effect as u32 };
             *hashes |= 1 << (place.hash % 64);
+            *has_locks |= *space == Space::Locks;
             let is_same = |older: &Place| {
                 older.is_of(place.hash, *space, key, effects_at(outcomes, index, older.index))
             };
@@ -261,7 +289,7 @@ impl Ahead {
             self.outcomes.clear();
             self.outcomes.shrink_to(KEPT_PLACES);
             self.sessions.clear();
-            self.hashes = 0;
+            (self.hashes, self.has_locks) = (0, false);
         }
         while self.overwrites.pop_front_if(|[(newer, _), _]| *newer <= index).is_some() {}
         if self.overwrites.is_empty() {
@@ -323,11 +351,15 @@ impl Ahead {
         self.stops.into_iter()
     }
 
-    /// The effects on these keys, oldest first, unless they are more than `most` or a span is being deleted.
+    /// The effects on these keys, oldest first, unless they are more than `most`, or a span is being deleted, or the
+    /// lock on one of the keys changes.
     #[inline]
     pub fn writes_to<'k>(&self, keys: impl Iterator<Item = &'k [u8]>, most: usize) -> Option<Changes<'_>> {
         let (applied, mut changes) = (self.through.index - self.outcomes.len() as Index, Changes::new());
         for key in keys {
+            if self.changes_lock(key) {
+                return None;
+            }
             let mut next = self.find(Space::Data, key).map(|place| (place.index, place.effect));
             while let Some((index, effect)) = next.filter(|(index, _)| *index > applied) {
                 let effects = effects_at(&self.outcomes, self.through.index, index);
@@ -367,14 +399,14 @@ impl Ahead {
 
     /// Whether any of these writes may change the reply to a read.
     pub fn touches(&self, command: &Command) -> bool {
-        let is_written = |key: &Bytes| self.get(Space::Data, key).is_some();
+        let is_written = |key: &Bytes| self.get(Space::Data, key).is_some() || self.changes_lock(key);
         match command {
             _ if self.newest.is_empty() && self.purges.is_empty() => false,
             Command::One(_) | Command::Atomic { .. } => {
                 command.ops().iter().any(|op| op.keys().any(is_written))
             }
             Command::At(_) => false,
-            _ if !self.purges.is_empty() => true,
+            _ if !self.purges.is_empty() || self.has_locks => true,
             Command::Page { span, .. } => {
                 let mut effects = self.newest.iter().filter_map(|place| self.effect(place));
                 effects.any(|effect| effect.space == Space::Data && span.contains(&effect.key))
@@ -395,8 +427,15 @@ impl Rows for Newest<'_> {
         }
     }
 
-    fn scan(&mut self, _: Space, _: &Span, _: bool, _: Visit<'_>) -> Result<(), DiskError> {
-        unreachable!("only commands that name their keys are evaluated ahead")
+    fn scan(&mut self, space: Space, span: &Span, reverse: bool, visit: Visit<'_>) -> Result<(), DiskError> {
+        assert_eq!(space, Space::Locks, "only commands that name their keys are evaluated ahead");
+        let effects = self.0.newest.iter().filter_map(|place| Some((place.index, self.0.effect(place)?)));
+        let changes: Changes = effects.filter(|(_, effect)| effect.space == space).collect();
+        Changed(&changes, &mut *self.1).scan(space, span, reverse, visit)
+    }
+
+    fn may_have_locks(&self) -> bool {
+        self.0.has_locks || self.1.may_have_locks()
     }
 
     fn keys_at_hand(

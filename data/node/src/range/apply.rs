@@ -106,6 +106,10 @@ impl State {
             purged.is_some() || effects.iter().any(|it| it.space == Space::Data && it.value.is_none());
         out.spare.give(effects);
         summary.clock.follow(clock_ms);
+        if let Some(name) = client.as_ref().and_then(|(_, reply)| kv::locks::resolved_by(reply)) {
+            summary.resolved.insert(name);
+            self.ahead.pop_resolved(summary.applied.index);
+        }
         match client.map(|client| remember(client, summary, &mut self.shed, store, env)) {
             Some(Err(error)) => Some(Applied::Failed(error)),
             _ => purged.map(|_| Applied::Purge),

@@ -4,9 +4,10 @@ use countersign_kv as kv;
 use countersign_raft::Index;
 use countersign_types::command::{Command, Reply};
 use countersign_types::sessions::Ticket;
+use countersign_types::transaction::Since;
 use countersign_types::wire::client::{Outcome, Wanted};
 use countersign_types::wire::write::SealedWrite;
-use countersign_types::{Peer, ProcessId};
+use countersign_types::{Millis, Peer, ProcessId};
 
 use super::purge::Listed;
 use crate::work::budget::{Budgets, Class, LOOKUP_WORK, WRITE_WORK, bytes_work};
@@ -30,6 +31,17 @@ pub struct Call {
     /// And its pages of remembered replies, through this row.
     pub fetched_page: u64,
     pub listed: Option<Box<Listed>>,
+    /// If it has had to wait for a lock.
+    pub place: Option<Box<Place>>,
+}
+
+/// A call's place among those that wait for locks. The least goes first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Place {
+    pub since: Since,
+    pub driver: u64,
+    pub arrival: u64,
+    pub arrived_ms: Millis,
 }
 
 impl Call {
@@ -57,6 +69,7 @@ impl Call {
             is_fetched: false,
             fetched_page: 0,
             listed: None,
+            place: None,
         }
     }
 

@@ -286,10 +286,10 @@ pub fn work_out(
         }
     }
     let (closed, clock) = (&summary.closed[..], clock::of_entry(summary, work.clock));
-    Ok(match &work.job {
+    let reply = match &work.job {
         Job::Write(command) | Job::Read(command, ..) if kv::restore::refuses(closed, command) => None,
         Job::Write(command) | Job::Read(command, ..) => {
-            Some(evaluate::command(command, (bounds, closed), clock, newest, effects)?)
+            Some(evaluate::command(command, (bounds, summary), clock, newest, effects)?)
         }
         Job::Purge(purge) if closed.iter().any(|it| it.span.overlaps(&purge.span)) => None,
         Job::Purge(purge) => {
@@ -326,7 +326,9 @@ pub fn work_out(
             None
         }
         Job::Set | Job::Import | Job::Repeat | Job::RepeatAt(_) | Job::OpenBy(_) => None,
-    })
+    };
+    // Its leader should have had it wait. It has no effect here, and gets no confirmation.
+    Ok(if matches!(reply, Some(Reply::Locked(_))) { None } else { reply })
 }
 
 /// What stands for a logged read's reply.

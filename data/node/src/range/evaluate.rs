@@ -2,9 +2,10 @@
 
 use countersign_kv::{self as kv, Clock};
 use countersign_types::Span;
-use countersign_types::command::{Command, Effect, Op, Reply};
+use countersign_types::command::{Command, Effect, Mark, Op, Reply};
 use countersign_types::disk::{DiskError, Rows, Space, Store};
-use countersign_types::restore::Closed;
+use countersign_types::transaction::Ask;
+use countersign_types::wire::replica::Summary;
 
 use super::ahead::{Ahead, Newest};
 use crate::env::Env;
@@ -13,21 +14,31 @@ use crate::work::budget::{Blocked, Class, Metered};
 /// Evaluates a write, a `WATCH` or a read of single keys.
 pub fn command(
     command: &Command,
-    (bounds, closed): (&Span, &[Closed]),
+    (bounds, summary): (&Span, &Summary),
     clock: Clock,
     rows: &mut Newest,
     effects: &mut Vec<Effect>,
 ) -> Result<Reply, DiskError> {
+    let unless_locked = |reply, rows: &mut Newest| {
+        Ok(kv::locks::conflict(command, bounds, rows)?.map_or(reply, |lock| Reply::Locked(lock.into())))
+    };
+    // The leader alone judges the marks of earlier releases, and only in a command of one tag.
+    let is_judged = |mark: Mark| mark.is_kept() || matches!(command, Command::Across(_));
     if let Command::Restore(step) = command
-        && let Some(reply) = kv::restore::decide(step, closed, bounds)
+        && let Some(reply) = kv::restore::decide(step, &summary.closed, bounds)
     {
-        Ok(reply)
+        unless_locked(reply, rows)
     } else if let Command::Watch { key } = command {
-        Ok(Reply::Mark(rows.0.marks.next(key)))
-    } else if let Command::Atomic { watches, .. } = command
-        && watches.iter().any(|(key, mark)| mark.is_kept() && !rows.0.marks.holds(key, *mark))
+        // Its mark would fall with the `Finish` of a transaction that its client may already have seen commit.
+        unless_locked(Reply::Mark(rows.0.marks.next(key)), rows)
+    } else if command.watches().iter().any(|(key, mark)| is_judged(*mark) && !rows.0.marks.holds(key, *mark))
     {
         Ok(Reply::Aborted)
+    } else if let Command::Across(step) = command
+        && let Ask::Decide(decide) = &step.ask
+        && let Some(told) = rows.0.too_late(decide.name, &summary.resolved)
+    {
+        Ok(Reply::Across(told.into()))
     } else if command.writes() {
         kv::write(command, bounds, clock, rows, effects)
     } else {

@@ -15,6 +15,7 @@ use countersign_types::holding::Holding;
 use countersign_types::marks::Marks;
 use countersign_types::order::{Seat, Shape};
 use countersign_types::sessions::Sessions;
+use countersign_types::transaction::Resolved;
 use countersign_types::wire::raft::CHAIN_START;
 use countersign_types::wire::replica::Summary;
 use countersign_types::{Hash, Millis, RulesVersion};
@@ -55,6 +56,8 @@ pub fn split(parent: &mut State, shape: Shape, store: &mut dyn Store, env: &Env,
         history: History { starts, doubted, forgot_below },
         keeping: own.keeping,
         closed,
+        // A name does not say which half is its home.
+        resolved: own.resolved.clone(),
         absorbed: own.absorbed.clone(),
         chain: own.chain,
         marks: own.marks.clone(),
@@ -115,6 +118,7 @@ pub fn merge(
         disputes,
         history: history @ History { doubted, forgot_below, starts: _ },
         closed,
+        resolved,
         absorbed,
         marks,
         // These are about the upper range's log, which ends.
@@ -137,6 +141,7 @@ pub fn merge(
     summary.absorbed.retain(|own| !absorbed.contains(own));
     summary.absorbed.extend(absorbed.iter().cloned().chain(doubted));
     summary.absorbed.drain(..summary.absorbed.len().saturating_sub(REMEMBERED_MERGES));
+    summary.resolved.absorb(resolved);
     summary.disputes.extend_from_slice(disputes);
     past::pass_on_dispute(upper, summary, warrant, env, out);
     summary.closed = restore::within(&summary.shape.span, summary.closed.iter().chain(closed));
@@ -189,6 +194,7 @@ pub fn rebuild(
         // Snapshots end, since writes may be lost.
         keeping: None,
         closed: Vec::new(),
+        resolved: Resolved::default(),
         absorbed: Vec::new(),
         chain: CHAIN_START,
         changed,
@@ -196,7 +202,7 @@ pub fn rebuild(
     };
     for source in origin.iter().rev().filter_map(|whole| old.iter().find(|it| it.range() == whole.range)) {
         let State {
-            summary: Summary { sessions, history, disputes, closed, .. },
+            summary: Summary { sessions, history, disputes, closed, resolved, .. },
             // `origin` says whether these cast doubt on the copy.
             is_unchecked: _,
             accused_at: _,
@@ -216,6 +222,7 @@ pub fn rebuild(
         summary.disputes.extend(disputed::within(&span, disputes));
         summary.written_bytes = summary.written_bytes.saturating_add(source.estimated_bytes());
         closed_keys.extend(closed);
+        summary.resolved.absorb(resolved);
     }
     summary.disputes.retain(|dispute| dispute.row.space != Space::Past);
     summary.closed = restore::within(&span, closed_keys);

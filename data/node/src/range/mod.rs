@@ -13,6 +13,7 @@ pub mod expiry;
 pub mod gate;
 pub mod inherit;
 pub mod opening;
+mod overlay;
 pub mod owed;
 pub mod past;
 pub mod payload;

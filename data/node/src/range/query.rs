@@ -4,21 +4,21 @@
 //! so it vouches for each version of the reply that it holds and that the leader may have stopped at. Both say which
 //! write they [owe](super::owed).
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use countersign_kv as kv;
 use countersign_raft::Index;
 use countersign_types::command::{Command, Effect, Op, Reply};
-use countersign_types::disk::{DiskError, Queue, Rows, Space, Store, Visit};
+use countersign_types::disk::{DiskError, Queue, Rows, Store};
 use countersign_types::order::half_votes;
 use countersign_types::seal::{Key, Tag};
 use countersign_types::wire::client::{Basis, Crew, Fingerprint, Opinion, Outcome, Wanted};
 use countersign_types::wire::replica::LongRead;
-use countersign_types::{Bytes, Hash, Span, snapshot};
+use countersign_types::{Bytes, Hash, snapshot};
 
 use super::ahead::Changes;
 use super::call::{Call, needs_room};
+use super::overlay::Changed;
 use super::state::State;
 use super::{check, owed};
 use crate::env::Env;
@@ -145,8 +145,13 @@ pub fn query(
     let reply = kv::read(read.command, bounds, tombstones_max, rows_as_of);
     env.budgets.charge(Class::Light, rows.work);
     Ok(match rows.blocked {
+        // No copy answers for a locked key. The leader has the read wait, and then takes it through the log.
+        None if matches!(reply, Ok(Reply::Locked(_))) => Query::Unfit,
         None => Query::Done(read.testify(reply?, basis)),
         Some(Blocked::Cold) if matches!(read.command, Command::One(Op::Get { .. })) => Query::Cold,
+        Some(_) if kv::locks::conflict(read.command, bounds, &mut Changed(changes, store))?.is_some() => {
+            Query::Unfit
+        }
         Some(_) => {
             let bounds = bounds.clone();
             let changes: Vec<_> = changes.iter().map(|&(index, effect)| (index, effect.clone())).collect();
@@ -209,47 +214,6 @@ pub fn opinion(copy: &State, read: &Read, store: &mut dyn Store, env: &Env) -> R
     Ok(newest)
 }
 
-/// Rows with the effects of later entries laid over them, oldest first.
-struct Changed<'a, R: ?Sized>(&'a [(Index, &'a Effect)], &'a mut R);
-
-impl<R: Rows + ?Sized> Rows for Changed<'_, R> {
-    fn get(&mut self, space: Space, key: &[u8]) -> Result<Option<Bytes>, DiskError> {
-        match self.0.iter().rfind(|(_, effect)| effect.space == space && effect.key == key) {
-            Some((_, effect)) => Ok(effect.value.clone()),
-            None => self.1.get(space, key),
-        }
-    }
-
-    fn scan(&mut self, space: Space, span: &Span, reverse: bool, visit: Visit<'_>) -> Result<(), DiskError> {
-        let within = self.0.iter().filter(|(_, it)| it.space == space && span.contains(&it.key));
-        let mut changed: BTreeMap<_, _> = within.map(|(_, it)| (&it.key[..], it.value.as_deref())).collect();
-        if changed.is_empty() {
-            return self.1.scan(space, span, reverse, visit);
-        }
-        // Gives the next change, unless it comes after this stored key.
-        let mut next = |stored: Option<&[u8]>| {
-            let first = if reverse { changed.last_entry() } else { changed.first_entry() }?;
-            let is_due = |stored| if reverse { *first.key() >= stored } else { *first.key() <= stored };
-            stored.is_none_or(is_due).then(|| first.remove_entry())
-        };
-        let mut goes_on = true;
-        self.1.scan(space, span, reverse, &mut |stored, old| {
-            while let Some((key, value)) = next(Some(stored)) {
-                goes_on = visit(key, value);
-                if !goes_on || key == stored {
-                    return goes_on;
-                }
-            }
-            goes_on = visit(stored, old);
-            goes_on
-        })?;
-        while goes_on && let Some((key, value)) = next(None) {
-            goes_on = visit(key, value);
-        }
-        Ok(())
-    }
-}
-
 fn queue(command: &Command) -> Queue {
     match command {
         Command::Export(_) => Queue::Walk,
@@ -276,7 +240,7 @@ pub fn query_logged(copy: &State, logged: Arc<LongRead>, env: &Env) -> Option<Ta
     let read = move |rows: &mut dyn Rows| {
         let reply = kv::read(&logged.command, &bounds, usize::MAX, rows)?;
         let hash = check::hash(Fingerprint::of(Some(&reply), &[]));
-        let confirmation = key.map(|key| {
+        let confirmation = key.filter(|_| !matches!(reply, Reply::Locked(_))).map(|key| {
             key.confirmation(logged.ticket.session, logged.ticket.number, Some(&logged.command), &reply)
         });
         Ok((index, reply, hash, confirmation))

@@ -3,9 +3,10 @@
 use countersign_kv::{self as kv, Clock};
 use countersign_raft::Index;
 use countersign_types::command::{Command, Effect, Op, Reply, Route};
-use countersign_types::disk::{DiskError, Store};
+use countersign_types::disk::{DiskError, Space, Store};
 use countersign_types::seal::Seal;
 use countersign_types::sessions::Recall;
+use countersign_types::transaction::TagStep;
 use countersign_types::wire::client::{Fingerprint, Outcome};
 use countersign_types::wire::replica::{Action, ForgottenWrite, Job, Run, Written};
 use countersign_types::wire::write::{Decision, Logged, SealedWrite};
@@ -33,6 +34,8 @@ pub enum Attempt {
     Answered(Outcome),
     /// It has had no effect, and must be tried again.
     Blocked(Blocked),
+    /// The same, once the lock with this key has been freed.
+    Locked(Box<Bytes>),
 }
 
 pub struct Writes {
@@ -202,8 +205,9 @@ impl Writes {
         let (clock, bounds, mut effects) = (clock::now(copy, env), &copy.latest().span, out.spare.take());
         let limits = (call.class, work_max, call.is_fetched);
         let reply = match evaluate::on_newest(&copy.ahead, store, limits, env, |newest| {
-            evaluate::command(&call.command, (bounds, &copy.summary.closed), clock, newest, &mut effects)
+            evaluate::command(&call.command, (bounds, &copy.summary), clock, newest, &mut effects)
         })? {
+            Ok(Reply::Locked(lock)) => return Ok(Attempt::Locked(lock)),
             Ok(reply) => reply,
             Err(blocked) => return Ok(Attempt::Blocked(blocked)),
         };
@@ -245,6 +249,9 @@ impl Writes {
         let Ok(Some(reply)) = evaluate::on_newest(&copy.ahead, store, limits, env, run)? else {
             return Ok(Attempt::Blocked(Blocked::Cold));
         };
+        if let Reply::Locked(lock) = reply {
+            return Ok(Attempt::Locked(lock));
+        }
         let deleted = kv::purge::deleted(span, &bounds, &reply);
         let of_piece = if through.is_some() { Decision::Tags } else { Decision::Piece };
         let decision = piece.map_or(Decision::Run, |piece| of_piece(piece.span.clone().into()));
@@ -278,7 +285,10 @@ impl Writes {
         let claim = payload::claim(Some(&call.command), Some(&reply), &effects);
         let SealedWrite { charter, tags, bytes } = call.sealed.as_ref().expect("it came as a write");
         let write = SealedWrite { charter: *charter, tags, bytes };
-        self.note_keys(copy, payload::named_keys(&call.command));
+        match &call.command {
+            Command::Across(step) => self.note_step(copy, step, &effects, out),
+            command => self.note_keys(copy, payload::named_keys(command)),
+        }
         let logged =
             Logged { meaning: kv::MEANING, clock_ms, once_ms, decision, claim, sender: call.from.id, write };
         let (index, bytes) = copy.propose_encoded(&(<Logged>::KIND, logged), out);
@@ -323,6 +333,13 @@ impl Writes {
             Some(keys) => keys.for_each(|key| self.written_at[group(key, groups)] = index),
             None => self.written_at.fill(index),
         }
+    }
+
+    /// The same for a step of a transaction. Whoever waits for a lock that it frees can be logged right behind it.
+    fn note_step(&mut self, copy: &State, step: &TagStep, effects: &[Effect], out: &mut Actions) {
+        self.note_keys(copy, Some(kv::locks::named_keys(step).into_iter()));
+        let freed = effects.iter().filter(|it| it.space == Space::Locks && step.is_ending());
+        out.unlocked.extend(freed.map(|it| it.key.clone()));
     }
 
     /// Appends a job of the range's own upkeep, with the effects that this copy got at `clock`.

@@ -1,5 +1,6 @@
 //! The jobs that a copy has only while it leads. They begin afresh in each term.
 
+use countersign_kv as kv;
 use countersign_raft::{Environment, Index, Term};
 use countersign_types::command::{Command, Op};
 use countersign_types::disk::{DiskError, Store};
@@ -203,6 +204,12 @@ impl Leader {
                 Attempt::Blocked(Blocked::Costly) => {}
                 attempt => return Ok(attempt),
             }
+        }
+        let conflict = |newest: &mut Newest| kv::locks::conflict(&call.command, &copy.latest().span, newest);
+        if let Ok(Some(lock)) =
+            evaluate::on_newest(&copy.ahead, *store, (call.class, usize::MAX, true), env, conflict)?
+        {
+            return Ok(Attempt::Locked(lock.into()));
         }
         let is_logged = self.results.ask(copy, call, env, out);
         Ok(if is_logged { Attempt::Logged } else { Attempt::Answered(Outcome::Overloaded) })

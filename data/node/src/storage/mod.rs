@@ -5,6 +5,7 @@ pub mod aside;
 pub mod blocks;
 pub mod checkpoints;
 pub mod kept;
+pub mod locks;
 pub mod missed;
 pub mod pages;
 pub mod record;

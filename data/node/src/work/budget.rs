@@ -31,6 +31,8 @@ pub enum Class {
     Plain,
     /// Requests that are too large to be light, and must not delay those that are.
     Heavy,
+    /// Requests that have waited for a lock. Their work counts in their own class too.
+    Unlocked,
     /// Working out the entries that other copies made.
     Check,
     /// Applying committed entries.
@@ -41,7 +43,7 @@ pub enum Class {
 
 pub struct Budgets {
     turn_work: usize,
-    spent: [Cell<usize>; 6],
+    spent: [Cell<usize>; 7],
     total: Cell<u64>,
 }
 
@@ -147,6 +149,10 @@ impl Rows for Metered<'_> {
         })?;
         self.spend(entries + bytes_work(bytes)).inspect_err(|_| self.work = self.work_max)?;
         if is_warm { Ok(()) } else { Err(self.block(Blocked::Cold)) }
+    }
+
+    fn may_have_locks(&self) -> bool {
+        self.store.may_have_locks()
     }
 
     fn keys_at_hand(

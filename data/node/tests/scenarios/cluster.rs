@@ -7,11 +7,11 @@ use std::sync::Arc;
 use countersign_approver::Approver;
 use countersign_chain::{Lineage, Start};
 use countersign_coordinator::Coordinator;
+use countersign_dispatcher::Dispatcher;
 use countersign_memory::MemoryDisk;
 use countersign_node::{CopyView, Disks, Node, OpenError, Options};
 use countersign_router::{Failure, Router};
 use countersign_rules::{Entry, Map, OperatorSplit, Unpin};
-use countersign_snapshots::Driver;
 use countersign_testbed::{self as testbed, Testbed};
 use countersign_types::command::{Command, Op, Reply, Route, Value};
 use countersign_types::disk::Space;
@@ -56,7 +56,7 @@ enum Program {
     Node(Box<Node>),
     Approver(Box<Approver>),
     Coordinator(Box<Coordinator>),
-    Router(Box<Router>),
+    Router(Box<Dispatcher>),
 }
 
 impl Program {
@@ -198,7 +198,10 @@ impl Cluster {
             }
             Some(Role::Approver) => Program::Approver(Approver::open(start, files, now).unwrap().into()),
             Some(Role::Coordinator) => Program::Coordinator(Coordinator::open(start, files).unwrap().into()),
-            Some(Role::Router) => Program::Router(Router::open(start, files, now).unwrap().into()),
+            Some(Role::Router) => {
+                let seed = start.seed;
+                Program::Router(Dispatcher::new(Router::open(start, files, now).unwrap(), seed).into())
+            }
             _ => return Ok(()),
         };
         self.running.insert(id, program);
@@ -471,10 +474,14 @@ impl Cluster {
 
 /// Clients and operators.
 impl Cluster {
-    pub fn router(&mut self, number: usize) -> &mut Router {
+    pub fn dispatcher(&mut self, number: usize) -> &mut Dispatcher {
         let id = self.with_role(Role::Router)[number];
-        let Some(Program::Router(router)) = self.running.get_mut(&id) else { unreachable!("it never stops") };
+        let Some(Program::Router(router)) = self.running.get_mut(&id) else { panic!("the router is down") };
         router
+    }
+
+    pub fn router(&mut self, number: usize) -> &mut Router {
+        &mut self.dispatcher(number).router
     }
 
     /// The router hears from every node. An idle one would send its next write unsealed first, and wait for the answer.
@@ -494,14 +501,16 @@ impl Cluster {
         self.submit_tagged(router, 0, command);
     }
 
+    /// Its keys may have several tags.
     pub fn submit_tagged(&mut self, router: usize, tag: u64, command: Command) {
         let now = self.now;
-        self.router(router).submit(now, tag, command);
+        self.dispatcher(router).submit_across(now, tag, command);
         self.turn(self.with_role(Role::Router)[router], |_, _, _| {});
     }
 
     pub fn poll_result(&mut self, router: usize) -> Option<Result<Reply, Failure>> {
-        self.router(router).poll_done().map(|(_, result)| result)
+        let now = self.now;
+        self.dispatcher(router).poll_done(now).map(|(_, result)| result)
     }
 
     /// A router gives every command a result in the end.
@@ -514,17 +523,10 @@ impl Cluster {
         }
     }
 
-    /// Runs a command that may need a snapshot's driver.
     pub fn ask(&mut self, router: usize, command: Command) -> Result<Reply, Failure> {
-        let (mut driver, now) = (Driver::new(self.now.steady_ms), self.now);
-        driver.submit(self.router(router), now, 0, command);
-        loop {
-            let now = self.now;
-            match driver.poll_done(self.router(router), now) {
-                Some((_, result)) => return result,
-                None => self.tick(),
-            }
-        }
+        let now = self.now;
+        self.dispatcher(router).submit_across(now, 0, command);
+        self.await_result(router)
     }
 
     /// Sets the key to its own name, and tries again as a client would.

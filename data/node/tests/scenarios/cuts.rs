@@ -4,7 +4,6 @@ use std::cell::OnceCell;
 use std::rc::Rc;
 
 use countersign_node::Options;
-use countersign_snapshots::Driver;
 use countersign_types::command::{Command, Fault, Op, Reply, Value};
 use countersign_types::disk::{Space, Store};
 use countersign_types::dispute::{Inquiry, Settlement};
@@ -355,14 +354,13 @@ fn old_values_that_a_dispute_kept_from_the_sweep_go_once_it_is_settled() {
 #[test]
 fn a_snapshot_that_was_refused_in_an_outage_is_dropped_after_it() {
     let mut cluster = cluster_with("a");
-    let (mut driver, router, now) = (Driver::new(0), cluster.with_role(Role::Router)[0], cluster.now);
+    let (router, now) = (cluster.with_role(Role::Router)[0], cluster.now);
     let submitted = cluster.router(0).counters().submitted;
     let create = Manage::Create { life_ms: 600_000, owner: Owner::default() };
-    driver.submit(cluster.router(0), now, 0, Command::Snapshots(create.into()));
+    cluster.dispatcher(0).submit(now, 0, Command::Snapshots(create.into()));
     let mut results = Vec::new();
     let mut drive = |cluster: &mut Cluster, is_done: &dyn Fn(&mut Cluster) -> bool| loop {
-        let now = cluster.now;
-        results.extend(driver.poll_done(cluster.router(0), now).map(|(_, result)| result));
+        results.extend(cluster.poll_result(0));
         if is_done(cluster) {
             break;
         }

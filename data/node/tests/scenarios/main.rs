@@ -34,6 +34,7 @@ mod stalls;
 mod stand_ins;
 mod stops;
 mod tags;
+mod transactions;
 mod unnoticed;
 mod versions;
 mod watches;

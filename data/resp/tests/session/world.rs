@@ -32,6 +32,10 @@ impl Rows for Cluster {
     fn get(&mut self, space: Space, key: &[u8]) -> Result<Option<Bytes>, DiskError> {
         self.store.get(space, key)
     }
+
+    fn may_have_locks(&self) -> bool {
+        false
+    }
 }
 
 impl Cluster {

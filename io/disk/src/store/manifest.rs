@@ -17,7 +17,8 @@ use crate::folder::{DRAFT, Folder, damaged};
 
 pub const FILE: &str = "manifest";
 /// Begins a manifest of format 3. Earlier ones begin with a count of runs, which was never this large.
-const MARK: &[u8] = b"\xff\xff3";
+const FORMAT_3_MARK: &[u8] = b"\xff\xff3";
+const MARK: &[u8] = b"\xff\xff6";
 pub const SPACES: [Space; Space::COUNT] = Space::ALL;
 
 /// A [`Piece`] whose table is not open.
@@ -51,8 +52,18 @@ pub struct Manifest {
 impl Manifest {
     pub fn read(folder: &Folder) -> io::Result<Self> {
         let bytes = folder.read_checked(FILE)?.ok_or_else(|| damaged("the manifest is missing"))?;
-        let decoded = bytes.strip_prefix(MARK).map_or_else(|| Self::decode_format_2(&bytes), codec::decode);
+        let decoded = match (bytes.strip_prefix(MARK), bytes.strip_prefix(FORMAT_3_MARK)) {
+            (Some(rest), _) => codec::decode(rest),
+            (_, Some(rest)) => Self::decode_format_3(rest),
+            _ => Self::decode_format_2(&bytes),
+        };
         decoded.map_err(|error| damaged(format!("the manifest: {error}")))
+    }
+
+    /// Formats 3 to 5 have no space for locks.
+    fn decode_format_3(bytes: &[u8]) -> Result<Self, codec::DecodeError> {
+        let ([data, once, meta, past, kept], lost): ([_; 5], _) = codec::decode(bytes)?;
+        Ok(Self { spaces: [data, once, meta, past, kept, Vec::new()], lost })
     }
 
     /// Formats 1 and 2 have three spaces, and their pieces all end with their tables.
@@ -63,7 +74,7 @@ impl Manifest {
             let facts = Facts::from(facts);
             Listed { start, end: successor(&facts.last), facts }
         };
-        let spaces = [data, once, meta, Vec::new(), Vec::new()]
+        let spaces = [data, once, meta, Vec::new(), Vec::new(), Vec::new()]
             .map(|runs| runs.into_iter().map(|run| run.into_iter().map(list).collect()).collect());
         Ok(Self { spaces, lost })
     }

@@ -171,7 +171,9 @@ impl World<'_> {
     fn any_cut(&mut self, space: Space) -> Option<Bytes> {
         let cut = match space {
             Space::Meta => Bytes::from(vec![b'r', 0, 0, 0, self.random.random_range(0..4)]),
-            Space::Data | Space::Once | Space::Past | Space::Kept => workload::any_boundary(&mut self.random),
+            Space::Data | Space::Once | Space::Past | Space::Kept | Space::Locks => {
+                workload::any_boundary(&mut self.random)
+            }
         };
         self.random.random::<bool>().then_some(cut)
     }

@@ -1,0 +1,29 @@
+//! Between nodes and the routers that drive [transactions across tags](crate::transaction).
+//!
+//! A hint is one node's word, so the router first has the tag's range confirm it. Otherwise a liar could have any range
+//! resolve made-up names, until that stopped the real ones too.
+
+use serde::{Deserialize, Serialize};
+
+use crate::Bytes;
+use crate::transaction::Name;
+
+/// The most hints in one message. With the longest keys they take 2 MiB.
+pub const MAX_HINTS: usize = 256;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum TransactionMessage {
+    /// These have lasted long. The router resolves each, unless it is still driving it, and answers with `Alive`.
+    Old(Vec<Hint>),
+    /// These keep an older transaction waiting, and may be waiting for it. The router resolves them all.
+    InTheWay(Vec<Hint>),
+    Alive,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Hint {
+    pub name: Name,
+    pub home: Bytes,
+    /// Where it holds locks. `None` stands for its outcome in the home.
+    pub tag: Option<Bytes>,
+}

@@ -1,0 +1,173 @@
+//! A [`Router`], with the drivers of the commands that need more than one range. It does no I/O.
+//!
+//! Whatever serves clients hosts one [`Dispatcher`]: it submits commands, runs the dispatcher as a [`Machine`], and
+//! collects results. A command for one range passes straight through to the router.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use countersign_router::{Router, decode};
+use countersign_snapshots::Driver as Snapshots;
+use countersign_transactions::{Driver as Transactions, Ranges};
+use countersign_types::command::{Command, Reply};
+use countersign_types::disk::DiskError;
+use countersign_types::encoded::{EncodedCommand, EncodedReply, Form};
+use countersign_types::wire::transactions::TransactionMessage;
+use countersign_types::{Charter, Failure, LinkEvent, Machine, Message, Millis, Now, Outbox, Peer, Role};
+
+/// The requests of transactions have the tags from this one up to those of snapshots. Callers' tags must be lower.
+const FIRST_OWN_TAG: u64 = u64::MAX << 33;
+
+pub struct Dispatcher {
+    /// For its settings and counters. Commands and results should go through the dispatcher.
+    pub router: Router,
+    snapshots: Snapshots,
+    transactions: Transactions,
+    /// Callers' results that were taken from the router in order to reach the drivers'.
+    done: VecDeque<(u64, Result<EncodedReply, Failure>)>,
+}
+
+impl Dispatcher {
+    /// `seed` must differ from every other dispatcher's, since snapshots and transactions are named from it.
+    pub fn new(router: Router, seed: u64) -> Self {
+        let (snapshots, transactions) = (Snapshots::new(seed), Transactions::new(seed));
+        Self { router, snapshots, transactions, done: VecDeque::new() }
+    }
+
+    /// As [`Router::submit`], for a command of one tag or a [`Command::Snapshots`].
+    #[inline]
+    pub fn submit(&mut self, now: Now, tag: u64, command: impl Into<EncodedCommand>) {
+        debug_assert!(tag < FIRST_OWN_TAG, "the tag is one of the drivers' own");
+        match command.into() {
+            command if command.form == Form::Snapshots => {
+                self.snapshots.submit(&mut self.router, now, tag, command.decode())
+            }
+            command => self.router.submit(now, tag, command),
+        }
+    }
+
+    /// The same for operations whose keys may have several tags.
+    pub fn submit_across(&mut self, now: Now, tag: u64, command: Command) {
+        if !countersign_transactions::is_across(&command) {
+            return self.submit(now, tag, command);
+        }
+        let patience_ms = self.router.patience_ms();
+        self.transactions.submit(&mut Steps(&mut self.router), now, (tag, patience_ms), command);
+    }
+
+    /// The next result and its tag.
+    pub fn poll_done(&mut self, now: Now) -> Option<(u64, Result<Reply, Failure>)> {
+        self.poll_encoded(now).map(|(tag, result)| (tag, decode(result)))
+    }
+
+    #[inline]
+    pub fn poll_encoded(&mut self, now: Now) -> Option<(u64, Result<EncodedReply, Failure>)> {
+        if !self.done.is_empty() {
+            return self.done.pop_front();
+        }
+        self.poll_router(now).or_else(|| self.poll_drivers(now))
+    }
+
+    /// Whether no command is under way, and nothing is left to clear away after one.
+    pub fn is_idle(&self) -> bool {
+        self.router.unsettled() == 0 && self.done.is_empty() && self.transactions.is_idle()
+    }
+
+    pub fn transactions(&self) -> &Transactions {
+        &self.transactions
+    }
+
+    /// Gives the drivers the router's results, up to the next one that is a caller's.
+    #[inline]
+    fn poll_router(&mut self, now: Now) -> Option<(u64, Result<EncodedReply, Failure>)> {
+        loop {
+            match self.router.poll_encoded()? {
+                (tag, result) if tag >= FIRST_OWN_TAG => self.absorb(now, tag, decode(result)),
+                callers => return Some(callers),
+            }
+        }
+    }
+
+    #[inline(never)]
+    fn absorb(&mut self, now: Now, tag: u64, result: Result<Reply, Failure>) {
+        if Snapshots::owns(tag) {
+            self.snapshots.absorb(&self.router, now, tag, result);
+        } else {
+            self.transactions.absorb(&mut Steps(&mut self.router), now, tag as u32, result);
+        }
+    }
+
+    fn poll_drivers(&mut self, now: Now) -> Option<(u64, Result<EncodedReply, Failure>)> {
+        self.transactions.advance(&mut Steps(&mut self.router), now);
+        let (tag, result) =
+            self.transactions.poll_done().or_else(|| self.snapshots.poll(&mut self.router, now))?;
+        Some((tag, result.map(Into::into)))
+    }
+
+    fn handle_hints(&mut self, now: Now, from: Peer, message: TransactionMessage, out: &mut Outbox) {
+        let (driver, steps) = (&mut self.transactions, &mut Steps(&mut self.router));
+        match message {
+            TransactionMessage::Old(hints) => {
+                out.send(from, TransactionMessage::Alive);
+                hints.into_iter().for_each(|hint| driver.handle_old(steps, now, hint));
+            }
+            TransactionMessage::InTheWay(hints) => {
+                hints.into_iter().for_each(|hint| driver.handle_in_the_way(steps, now, hint))
+            }
+            TransactionMessage::Alive => {}
+        }
+    }
+}
+
+/// The router, as the driver of transactions uses it.
+struct Steps<'a>(&'a mut Router);
+
+impl Ranges for Steps<'_> {
+    fn submit(&mut self, now: Now, request: u32, command: Command, patience_ms: Millis) {
+        let usual_ms = self.0.patience_ms();
+        self.0.set_patience(patience_ms);
+        self.0.submit(now, FIRST_OWN_TAG | u64::from(request), command);
+        self.0.set_patience(usual_ms);
+    }
+
+    fn is_doubted(&self, key: &[u8]) -> bool {
+        self.0.lacks_leader(key)
+    }
+}
+
+impl Machine for Dispatcher {
+    fn handle_message(&mut self, now: Now, from: Peer, message: Message, out: &mut Outbox) {
+        match message {
+            Message::Transaction(message) if self.charter().role(from.id) == Some(Role::Node) => {
+                self.handle_hints(now, from, message, out)
+            }
+            message => self.router.handle_message(now, from, message, out),
+        }
+    }
+
+    fn handle_link_event(&mut self, now: Now, peer: Peer, event: LinkEvent) {
+        self.router.handle_link_event(now, peer, event);
+    }
+
+    fn handle_link_down(&mut self, now: Now, peer: Peer, out: &mut Outbox) {
+        self.router.handle_link_down(now, peer, out);
+    }
+
+    fn handle_tick(&mut self, now: Now, out: &mut Outbox) {
+        self.router.handle_tick(now, out);
+    }
+
+    /// A transaction takes its next step in the turn in which the last has ended, whenever its host collects results.
+    fn flush(&mut self, now: Now, out: &mut Outbox) -> Result<(), DiskError> {
+        if !self.transactions.is_idle() {
+            while let Some(result) = self.poll_router(now).or_else(|| self.poll_drivers(now)) {
+                self.done.push_back(result);
+            }
+        }
+        self.router.flush(now, out)
+    }
+
+    fn charter(&self) -> &Arc<Charter> {
+        self.router.charter()
+    }
+}

@@ -1,0 +1,144 @@
+//! Whether a lock stands in a command's way.
+//!
+//! A transaction takes effect at its home, and its other keys hold their old values until it is finished there. So no
+//! command may read or change a locked key, unless the result is the same however the holder ends.
+
+use countersign_types::command::{Command, Op};
+use countersign_types::disk::{DiskError, Rows, Space};
+use countersign_types::restore::RestoreStep;
+use countersign_types::transaction::{Mode, Want};
+use countersign_types::{Bytes, Span, keys};
+
+use super::rows::{Additions, Held, Subject, lock_key, subject};
+use super::wants::wanted_by;
+use crate::{once, parse_integer};
+
+/// The key of a lock that the command must wait for, in a range with these `bounds`.
+#[inline]
+pub fn conflict(command: &Command, bounds: &Span, rows: &mut dyn Rows) -> Result<Option<Bytes>, DiskError> {
+    if rows.may_have_locks() { find(command, bounds, rows) } else { Ok(None) }
+}
+
+fn find(command: &Command, bounds: &Span, rows: &mut dyn Rows) -> Result<Option<Bytes>, DiskError> {
+    if let Command::Page { span, reverse, .. } = command {
+        let listable = listable(span, *reverse, bounds, rows)?;
+        return Ok(if let Listable::Locked(lock) = listable { Some(lock) } else { None });
+    }
+    if let Some(span) = awaited_span(command, bounds) {
+        return Ok(
+            first_lock(&span, false, |_, _| true, rows)?.map(|(space, key)| lock_key(space, &key)[..].into())
+        );
+    }
+    if matches!(command, Command::One(_) | Command::Atomic { .. }) && !names_a_locked_row(command, rows)? {
+        return Ok(None);
+    }
+    for want in &*wanted_by(command) {
+        let lock = lock_key(want.space, &want.key);
+        if let Some(held) = rows.get(Space::Locks, &lock)?
+            && share(Some(Held::decode(&held)), want, rows)?.is_none()
+        {
+            return Ok(Some(lock[..].into()));
+        }
+    }
+    Ok(None)
+}
+
+/// Most commands meet no lock, and this spares them working out what they want.
+fn names_a_locked_row(command: &Command, rows: &mut dyn Rows) -> Result<bool, DiskError> {
+    let named = command.ops().iter().flat_map(Op::keys).chain(command.watches().iter().map(|(key, _)| key));
+    let ids = command.ops().iter().filter_map(once::key_of).map(|id| lock_key(Space::Once, &id));
+    for lock in named.map(|key| lock_key(Space::Data, key)).chain(ids) {
+        if rows.get(Space::Locks, &lock)?.is_some() {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+/// How a row would be locked with one more holder, unless that one cannot share it.
+pub(super) fn share(held: Option<Held>, want: &Want, rows: &mut dyn Rows) -> Result<Option<Held>, DiskError> {
+    let mut add = |open: Additions, delta, floor| {
+        let balance = rows.get(want.space, &want.key)?.map_or(Some(0), |text| parse_integer(&text));
+        Ok::<_, DiskError>(balance.and_then(|balance| open.admit(delta, floor, balance)).map(Held::Add))
+    };
+    Ok(match (held, want.mode) {
+        (None, Mode::Read) => Some(Held::Read { holders: 1 }),
+        (Some(Held::Read { holders }), Mode::Read) => {
+            holders.checked_add(1).map(|holders| Held::Read { holders })
+        }
+        // Alone, an addition that may fail runs as an `ADJUST`. So its refusal is never a guess.
+        (None, Mode::Add { delta, floor }) => add(Additions::default(), delta, floor)?.or(Some(Held::Write)),
+        (Some(Held::Add(open)), Mode::Add { delta, floor }) => add(open, delta, floor)?,
+        (None, Mode::Write) => Some(Held::Write),
+        _ => None,
+    })
+}
+
+/// The keys that must all be free before a command runs, if it is one that names no single keys.
+pub fn awaited_span(command: &Command, bounds: &Span) -> Option<Span> {
+    let span = match command {
+        Command::Purge { span } => span.clone(),
+        Command::Import { .. } => bounds.clone(),
+        // `None` stands for keys that are open to clients, which this step closes.
+        Command::Restore(step)
+            if let RestoreStep::Advance { span, from, to: Some(_), .. } = &**step
+                && from.contains(&None) =>
+        {
+            span.clone()
+        }
+        _ => return None,
+    };
+    Some(span.intersection(bounds))
+}
+
+/// How much of a range a listing may read.
+pub(crate) enum Listable {
+    All,
+    /// It ends before a tag with a locked key, as if the range had these bounds. A later page waits for that tag.
+    Within(Span),
+    /// The tag that it begins with has this lock.
+    Locked(Bytes),
+}
+
+pub(crate) fn listable(
+    span: &Span,
+    reverse: bool,
+    bounds: &Span,
+    rows: &mut dyn Rows,
+) -> Result<Listable, DiskError> {
+    let here = span.intersection(bounds);
+    let may_change = |space, held| space == Space::Data && !matches!(held, Held::Read { .. });
+    let Some((space, key)) = first_lock(&here, reverse, may_change, rows)? else { return Ok(Listable::All) };
+    let tag = keys::span_of_group(keys::group(&key));
+    let before = match reverse {
+        false => Span { start: bounds.start.clone(), end: Some(tag.start) },
+        true => Span { start: tag.end.expect("a group ends"), end: bounds.end.clone() },
+    };
+    let has_progress = before.overlaps(&here);
+    Ok(if has_progress {
+        Listable::Within(before)
+    } else {
+        Listable::Locked(lock_key(space, &key)[..].into())
+    })
+}
+
+/// The first row in `span` whose lock `counts`.
+fn first_lock(
+    span: &Span,
+    reverse: bool,
+    counts: impl Fn(Space, Held) -> bool,
+    rows: &mut dyn Rows,
+) -> Result<Option<(Space, Bytes)>, DiskError> {
+    let mut found = None;
+    if rows.may_have_locks() && !span.is_empty() {
+        rows.scan(Space::Locks, &once::span(span), reverse, &mut |key, value| {
+            if let Some((held, Subject::Lock(space, row))) = value.and_then(|it| Some((it, subject(key)?)))
+                && counts(space, Held::decode(held))
+            {
+                found = Some((space, row));
+            }
+            found.is_none()
+        })?;
+    }
+    Ok(found)
+}

@@ -1,0 +1,24 @@
+//! One range's part in [transactions across tags](countersign_types::transaction).
+//!
+//! Locks and outcomes are rows of [`Space::Locks`](countersign_types::disk::Space::Locks), which sort by tag as `ONCE`
+//! ids do. So splits, merges, images and comparisons carry them like any other rows.
+//!
+//! - `rows` says what those rows are.
+//! - `wants` says which rows a command uses, and how.
+//! - `conflict` is the check that every evaluation makes first. A command that fails it has no effect, and waits.
+//! - `steps` runs the steps.
+//! - `bounds` holds a step to the limits on commands.
+
+mod bounds;
+mod conflict;
+pub mod rows;
+mod steps;
+mod wants;
+
+pub use bounds::MAX_TAGS;
+pub(crate) use bounds::{check, step_bytes, step_keys, told_bytes};
+pub(crate) use conflict::{Listable, listable};
+pub use conflict::{awaited_span, conflict};
+pub(crate) use steps::run;
+pub use steps::{has_outcome, resolved_by};
+pub use wants::{named_keys, tag_of, wanted_by, wants};

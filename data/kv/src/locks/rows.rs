@@ -1,0 +1,143 @@
+//! The rows of [`Space::Locks`].
+//!
+//! ```text
+//! the lock on a key:    escaped key | 00 00           how it is held
+//! the lock on an id:    escaped tag | 00 01 | id      the same
+//! a holder:             escaped tag | 00 02 | name    what one transaction has locked in the tag
+//! an outcome:           escaped tag | 00 03 | name    what one that committed in the tag changes elsewhere
+//! ```
+//!
+//! A lock only counts its holders, so sharing a busy key costs the same however many others do.
+
+use countersign_types::disk::Space;
+use countersign_types::transaction::{Mode, Name, Since};
+use countersign_types::{Bytes, codec};
+use serde::{Deserialize, Serialize};
+
+use crate::once::{self, END_OF_GROUP};
+use crate::snapshot::versions::{Key, escape_into};
+
+const ON_KEY: [u8; 2] = [0x00, 0x00];
+const ON_ID: [u8; 2] = [0x00, 0x01];
+const HOLDER: [u8; 2] = [0x00, 0x02];
+const OUTCOME: [u8; 2] = [0x00, 0x03];
+
+/// What a row is about.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Subject {
+    /// The lock on this row of another space.
+    Lock(Space, Bytes),
+    Holder(Bytes, Name),
+    Outcome(Bytes, Name),
+}
+
+/// The key of the lock on a client's key or on a kept id.
+#[inline]
+pub fn lock_key(space: Space, row: &[u8]) -> Key {
+    if space == Space::Data {
+        return joined(row, ON_KEY, &[]);
+    }
+    let rest = once::unescape(row).1;
+    let (tag, id) = (&row[..row.len() - rest.len()], rest.strip_prefix(&END_OF_GROUP).unwrap_or(rest));
+    [tag, &ON_ID, id].into_iter().flatten().copied().collect()
+}
+
+pub fn holder_key(tag: &[u8], name: Name) -> Key {
+    codec::with_encoding(&name, |name| joined(tag, HOLDER, name))
+}
+
+pub fn outcome_key(home: &[u8], name: Name) -> Key {
+    codec::with_encoding(&name, |name| joined(home, OUTCOME, name))
+}
+
+/// What the keys of all holders in a tag begin with.
+pub fn holders_prefix(tag: &[u8]) -> Key {
+    joined(tag, HOLDER, &[])
+}
+
+#[inline]
+fn joined(first: &[u8], kind: [u8; 2], rest: &[u8]) -> Key {
+    let mut key = Key::new();
+    escape_into(&mut key, first);
+    key.extend_from_slice(&kind);
+    key.extend_from_slice(rest);
+    key
+}
+
+/// `None` if no step could have made the key.
+pub fn subject(key: &[u8]) -> Option<Subject> {
+    let (first, rest) = once::unescape(key);
+    let (&kind, rest) = rest.split_first_chunk()?;
+    match kind {
+        ON_KEY => Some(Subject::Lock(Space::Data, first.into())),
+        ON_ID => Some(Subject::Lock(Space::Once, once::key(&first, rest))),
+        HOLDER => Some(Subject::Holder(first.into(), codec::decode(rest).ok()?)),
+        OUTCOME => Some(Subject::Outcome(first.into(), codec::decode(rest).ok()?)),
+        _ => None,
+    }
+}
+
+pub fn is_outcome(key: &[u8]) -> bool {
+    once::after_group(key).starts_with(&OUTCOME)
+}
+
+/// What one transaction has locked in one tag.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Holder {
+    pub since: Since,
+    pub home: Bytes,
+    /// An `ADD` that was not sure to pass holds a write lock.
+    pub locks: Vec<(Space, Bytes, Mode)>,
+}
+
+/// How a row is locked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Held {
+    Read { holders: u32 },
+    Add(Additions),
+    Write,
+}
+
+/// The `ADD` steps that hold a balance. Any of them may yet commit, or not.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Additions {
+    holders: u32,
+    debits: i64,
+    credits: i64,
+    /// The highest of any holder since the key was last free. One that has left can only make another wait.
+    floor: Option<i64>,
+}
+
+impl Additions {
+    /// These with one more, if each of them is then sure to pass on `balance`, however the others end.
+    pub(super) fn admit(self, delta: i64, floor: Option<i64>, balance: i64) -> Option<Self> {
+        let (debits, credits) =
+            (self.debits.checked_add(delta.min(0))?, self.credits.checked_add(delta.max(0))?);
+        let (lowest, floor) = (balance.checked_add(debits)?, self.floor.max(floor));
+        let is_sure = balance.checked_add(credits).is_some() && floor.is_none_or(|floor| lowest >= floor);
+        is_sure.then_some(Self { holders: self.holders.checked_add(1)?, debits, credits, floor })
+    }
+}
+
+impl Held {
+    /// A row that does not decode was altered, and comparing the copies will show that. Until then it admits no one.
+    pub(super) fn decode(stored: &[u8]) -> Self {
+        codec::decode(stored).unwrap_or(Self::Write)
+    }
+
+    /// What is left when a holder in this mode lets go.
+    pub(super) fn without(self, mode: Mode) -> Option<Self> {
+        match (self, mode) {
+            (Self::Read { holders: holders @ 2.. }, _) => Some(Self::Read { holders: holders - 1 }),
+            (Self::Add(open @ Additions { holders: 2.., .. }), Mode::Add { delta, .. }) => {
+                Some(Self::Add(Additions {
+                    holders: open.holders - 1,
+                    debits: open.debits.saturating_sub(delta.min(0)),
+                    credits: open.credits.saturating_sub(delta.max(0)),
+                    floor: open.floor,
+                }))
+            }
+            _ => None,
+        }
+    }
+}

@@ -1,0 +1,197 @@
+//! What each step does. The caller has found no [conflict](super::conflict), and has checked the step's watches.
+
+use std::collections::BTreeMap;
+
+use countersign_types::command::{Effect, Fault, Reply};
+use countersign_types::disk::{DiskError, Rows, Space, Visit};
+use countersign_types::transaction::{Ask, Decide, Finish, Lock, Mode, Name, Need, Share, TagStep, Told};
+use countersign_types::{Bytes, Span, codec};
+use serde::Serialize;
+
+use super::bounds::{REMEMBERED_SHARES_BYTES, rows_bytes, shares_bytes};
+use super::conflict::share;
+use super::rows::{Held, Holder, holder_key, is_outcome, lock_key, outcome_key};
+use super::wants::tag_of;
+use crate::draft::Draft;
+use crate::execute::adjust;
+use crate::limits::{MAX_COMMAND_BYTES, MAX_REPLY_BYTES};
+use crate::once::{self, Kept};
+use crate::{Clock, execute_all};
+
+pub(crate) fn run(
+    TagStep { tag, ask }: &TagStep,
+    clock: Clock,
+    source: &mut dyn Rows,
+    effects: &mut Vec<Effect>,
+) -> Result<Told, DiskError> {
+    if let Ask::Decide(step) = ask {
+        return decide(tag, step, clock, source, effects);
+    }
+    let mut draft = Draft::new(source, effects);
+    let told = match ask {
+        Ask::Lock(step) => lock(tag, step, &mut draft)?,
+        Ask::Finish(step) => finish(tag, step, clock, &mut draft).map(|()| Told::Done)?,
+        Ask::Find { name, home } if home == tag => {
+            Told::Found(draft.get(Space::Locks, &outcome_key(home, *name))?.is_some())
+        }
+        Ask::Find { name, home } => Told::Found(holder(tag, *name, home, &mut draft)?.is_some()),
+        Ask::Resolve(name) => resolve(tag, *name, &mut draft)?,
+        Ask::Forget(names) => {
+            names.iter().for_each(|name| draft.put(Space::Locks, outcome_key(tag, *name)[..].into(), None));
+            Told::Done
+        }
+        Ask::Decide(_) => unreachable!("it has a draft of its own"),
+    };
+    let fault = if let Told::Refused(fault) = told { Some(fault) } else { None };
+    Ok(draft.finish(fault).map_or(told, Told::Refused))
+}
+
+/// The name that a range must never decide after this reply. The range keeps those apart from its rows, since a name
+/// that it drops leaves a trace for all its tags.
+#[inline]
+pub fn resolved_by(reply: &Reply) -> Option<Name> {
+    match reply {
+        Reply::Across(told) if let Told::Resolved { name, .. } = **told => Some(name),
+        _ => None,
+    }
+}
+
+/// Whether a transaction has committed in a range with these `bounds`, and is not known to be finished elsewhere.
+pub fn has_outcome(bounds: &Span, rows: &mut dyn Rows) -> Result<bool, DiskError> {
+    let mut is_found = false;
+    if rows.may_have_locks() {
+        rows.scan(Space::Locks, &once::span(bounds), false, &mut |key, value| {
+            is_found = value.is_some() && is_outcome(key);
+            !is_found
+        })?;
+    }
+    Ok(is_found)
+}
+
+fn stored(value: &impl Serialize) -> Bytes {
+    codec::with_encoding(value, Bytes::copy_from_slice)
+}
+
+fn lock(
+    tag: &[u8],
+    Lock { name, since, home, wants, .. }: &Lock,
+    draft: &mut Draft,
+) -> Result<Told, DiskError> {
+    let (mut given, mut locks) = (Vec::new(), Vec::with_capacity(wants.len()));
+    for want in wants {
+        let (space, key, lock) = (want.space, &want.key, lock_key(want.space, &want.key));
+        let held = draft.get(Space::Locks, &lock)?.map(|held| Held::decode(&held));
+        // Only a draft that has read too much can show a conflict that the caller did not see.
+        let Some(held) = share(held, want, draft)? else { return Ok(Told::Refused(Fault::ReadsTooMuch)) };
+        draft.put(Space::Locks, lock[..].into(), Some(stored(&held)));
+        locks.push((space, key.clone(), if held == Held::Write { Mode::Write } else { want.mode }));
+        let value = match want.need {
+            Need::Nothing => None,
+            Need::Presence => draft.get(space, key)?.map(|_| Bytes::new()),
+            Need::Value => draft.get(space, key)?,
+        };
+        given.extend(value.is_some().then(|| Effect { space, key: key.clone(), value }));
+    }
+    let holder = Holder { since: *since, home: home.clone(), locks };
+    draft.put(Space::Locks, holder_key(tag, *name)[..].into(), Some(stored(&holder)));
+    Ok(if rows_bytes(&given) > MAX_REPLY_BYTES {
+        Told::Refused(Fault::ReplyTooLarge)
+    } else {
+        Told::Granted(given)
+    })
+}
+
+/// Runs the command undivided, so it keeps its meaning and its errors. A shared `ADD` runs on the balance that its lock
+/// saw, on which it is sure to pass.
+fn decide(
+    home: &[u8],
+    Decide { name, ops, given, .. }: &Decide,
+    clock: Clock,
+    own: &mut dyn Rows,
+    effects: &mut Vec<Effect>,
+) -> Result<Told, DiskError> {
+    let values = execute_all(ops, clock, &mut AllTags { home, own, given }, effects)?;
+    let mut elsewhere = BTreeMap::<Bytes, Vec<Effect>>::new();
+    for change in effects.extract_if(.., |it| *tag_of(it.space, &it.key) != *home) {
+        elsewhere.entry(tag_of(change.space, &change.key)[..].into()).or_default().push(change);
+    }
+    let shares = Vec::from_iter(elsewhere.into_iter().map(|(tag, changes)| Share { tag, changes }));
+    let bytes = shares_bytes(&shares);
+    // Each share must fit in a `Finish`, beside the name of the home.
+    if bytes + crate::item_bytes(home) > MAX_COMMAND_BYTES.min(MAX_REPLY_BYTES) {
+        effects.clear();
+        return Ok(Told::Refused(Fault::ReplyTooLarge));
+    }
+    // With nothing to change elsewhere, letting go of the locks is right whether it committed or not.
+    if !shares.is_empty() {
+        let key = outcome_key(home, *name)[..].into();
+        effects.push(Effect { space: Space::Locks, key, value: Some(stored(&shares)) });
+    }
+    Ok(Told::Decided { values, shares: (bytes <= REMEMBERED_SHARES_BYTES).then_some(shares) })
+}
+
+/// The home's own rows, with those that the other tags' locks have returned.
+struct AllTags<'a> {
+    home: &'a [u8],
+    own: &'a mut dyn Rows,
+    given: &'a [Effect],
+}
+
+impl Rows for AllTags<'_> {
+    fn get(&mut self, space: Space, key: &[u8]) -> Result<Option<Bytes>, DiskError> {
+        if *tag_of(space, key) == *self.home {
+            return self.own.get(space, key);
+        }
+        Ok(find(self.given, space, key).and_then(|row| row.value.clone()))
+    }
+
+    fn scan(&mut self, _: Space, _: &Span, _: bool, _: Visit<'_>) -> Result<(), DiskError> {
+        unreachable!("an operation names its keys")
+    }
+}
+
+fn find<'a>(sorted: &'a [Effect], space: Space, key: &[u8]) -> Option<&'a Effect> {
+    sorted.binary_search_by(|row| (row.space, &row.key[..]).cmp(&(space, key))).ok().map(|at| &sorted[at])
+}
+
+/// Any other range would say that the transaction has not committed, so only its own home's word counts.
+fn holder(tag: &[u8], name: Name, home: &[u8], draft: &mut Draft) -> Result<Option<Holder>, DiskError> {
+    let holder =
+        draft.get(Space::Locks, &holder_key(tag, name))?.and_then(|it| codec::decode::<Holder>(&it).ok());
+    Ok(holder.filter(|holder| *holder.home == *home))
+}
+
+/// Without the locks it writes nothing, so any number of routers may send it, however late.
+fn finish(
+    tag: &[u8],
+    Finish { name, home, changes }: &Finish,
+    clock: Clock,
+    draft: &mut Draft,
+) -> Result<(), DiskError> {
+    let Some(Holder { locks, .. }) = holder(tag, *name, home, draft)? else { return Ok(()) };
+    draft.put(Space::Locks, holder_key(tag, *name)[..].into(), None);
+    for (space, key, mode) in locks {
+        let lock = lock_key(space, &key);
+        let left = draft.get(Space::Locks, &lock)?.and_then(|held| Held::decode(&held).without(mode));
+        draft.put(Space::Locks, lock[..].into(), left.as_ref().map(stored));
+        match (mode, find(changes, space, &key).map(|change| change.value.clone())) {
+            (Mode::Read, _) | (_, None) => {}
+            // Others may have changed the balance since the home saw it. The lock has made sure that this passes.
+            (Mode::Add { delta, .. }, Some(_)) => _ = adjust(&key, delta, None, draft)?,
+            // The home's clock means nothing here.
+            (Mode::Write, Some(value)) if space == Space::Once => {
+                let kept = value.as_deref().and_then(Kept::decode);
+                draft.put(space, key, kept.map(|kept| Kept { since_ms: clock.now_ms, ..kept }.encode()))
+            }
+            (Mode::Write, Some(value)) => draft.put(space, key, value),
+        }
+    }
+    Ok(())
+}
+
+fn resolve(home: &[u8], name: Name, draft: &mut Draft) -> Result<Told, DiskError> {
+    let outcome = draft.get(Space::Locks, &outcome_key(home, name))?;
+    // An outcome that does not decode was altered. It must not pass for a transaction that never committed.
+    let shares = outcome.map_or(Ok(Vec::new()), |stored| codec::decode(&stored));
+    Ok(shares.map_or(Told::Refused(Fault::Differs), |shares| Told::Resolved { name, shares }))
+}

@@ -1,0 +1,207 @@
+//! The commands that wait for locks. They are not logged, and have had no effect.
+//!
+//! Two rules keep transactions from starving and from waiting for each other for ever:
+//!
+//! - No new lock passes an older command that waits for the same row.
+//! - A transaction that has waited [`PATIENCE_FOR_YOUNGER_MS`] has its router resolve the younger ones in its way.
+//!
+//! A command of one tag holds no locks, so it goes before all transactions, and has none resolved.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound::{self, Excluded, Unbounded};
+
+use countersign_kv::locks::rows::{self, Holder, Subject, lock_key};
+use countersign_kv::locks::{awaited_span, tag_of, wanted_by};
+use countersign_types::command::Command;
+use countersign_types::disk::{DiskError, Rows, Space};
+use countersign_types::transaction::{Ask, Lock};
+use countersign_types::wire::transactions::{Hint, MAX_HINTS, TransactionMessage};
+use countersign_types::{Bytes, Millis, RangeId, Span, codec, keys};
+
+use crate::executor::Executor;
+use crate::limits::*;
+use crate::range::call::{Call, Place};
+
+struct Waiter {
+    range: RangeId,
+    call: Call,
+    /// The keys of the locks on all rows that it names, and of the one that stopped it.
+    locks: Vec<Bytes>,
+    /// `None` if it waits only behind an older command.
+    stopped_by: Option<Bytes>,
+}
+
+#[derive(Default)]
+pub struct Waiting {
+    waiters: BTreeMap<Place, Waiter>,
+    by_lock: BTreeMap<Bytes, BTreeSet<Place>>,
+    /// For the waiters that need whole spans free, such as a purge.
+    spans: BTreeMap<Place, Span>,
+    /// The locks whose waiters are to be tried again, and how far that has come.
+    woken: BTreeMap<Bytes, Bound<Place>>,
+    arrivals: u64,
+    reviewed_ms: Millis,
+    pub bytes: usize,
+}
+
+/// A waiter that has left the queue to be tried again. [`Waiting::tried`] must follow.
+pub struct Trial {
+    place: Place,
+    woken_by: Bytes,
+    locks: Vec<Bytes>,
+    had_span: bool,
+}
+
+impl Waiting {
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.waiters.is_empty()
+    }
+
+    pub fn has_woken(&self) -> bool {
+        !self.woken.is_empty()
+    }
+
+    /// Whether the call would take a lock that an older command waits for.
+    pub fn is_behind_older(&self, call: &Call) -> bool {
+        let Command::Across(step) = &call.command else { return false };
+        let Ask::Lock(Lock { since, name, wants, .. }) = &step.ask else { return false };
+        let place = call.place.as_deref().copied();
+        let place =
+            place.unwrap_or(Place { since: *since, driver: name.driver, arrival: u64::MAX, arrived_ms: 0 });
+        let is_awaited =
+            |lock: &[u8]| self.by_lock.get(lock).is_some_and(|places| places.first() < Some(&place));
+        let tag = keys::span_of_group(&step.tag);
+        wants.iter().any(|want| is_awaited(&lock_key(want.space, &want.key)))
+            || self.spans.range(..place).any(|(_, span)| span.overlaps(&tag))
+    }
+
+    /// A call that has waited before gets its old place back.
+    pub fn add(&mut self, executor: &Executor, range: RangeId, mut call: Call, stopped_by: Option<Bytes>) {
+        let (command, now) = (&call.command, executor.env.clock);
+        let span = match command {
+            Command::Page { .. } => {
+                stopped_by.as_ref().map(|lock| keys::span_of_group(&tag_of(Space::Locks, lock)))
+            }
+            _ => executor.replicas.state(range).and_then(|copy| awaited_span(command, &copy.shape().span)),
+        };
+        // Transactions that are under way may need more locks in the span before they can free it.
+        let plain_since = if span.is_some() { now.unix_ms.saturating_mul(1_000) } else { 0 };
+        let (since, driver) = command.seniority().unwrap_or((plain_since, 0));
+        let named =
+            wanted_by(command).iter().map(|it| Bytes::from(&lock_key(it.space, &it.key)[..])).collect();
+        let locks = if span.is_some() { Vec::from_iter(stopped_by.clone()) } else { named };
+        self.arrivals += 1;
+        let new = Place { since, driver, arrival: self.arrivals, arrived_ms: now.steady_ms };
+        let place = **call.place.get_or_insert_with(|| new.into());
+        locks.iter().for_each(|lock| _ = self.by_lock.entry(lock.clone()).or_default().insert(place));
+        self.spans.extend(span.map(|span| (place, span)));
+        self.bytes += call.weight();
+        self.waiters.insert(place, Waiter { range, call: call.kept(), locks, stopped_by });
+    }
+
+    /// The lock has been freed, or has lost a holder.
+    pub fn wake(&mut self, lock: Bytes) {
+        if self.by_lock.contains_key(&lock) {
+            self.woken.insert(lock, Unbounded);
+        }
+    }
+
+    fn take(&mut self, place: Place, woken_by: Bytes) -> (RangeId, Call, Trial) {
+        let Waiter { range, call, locks, .. } = self.waiters.remove(&place).expect("it waits");
+        for lock in &locks {
+            if self.by_lock.get_mut(lock).is_some_and(|places| places.remove(&place) && places.is_empty()) {
+                self.by_lock.remove(lock);
+            }
+        }
+        self.bytes -= call.weight();
+        (range, call, Trial { place, woken_by, locks, had_span: self.spans.remove(&place).is_some() })
+    }
+
+    /// The next waiter that may be able to run.
+    pub fn next(&mut self) -> Option<(RangeId, Call, Trial)> {
+        loop {
+            let (lock, from) = self.woken.pop_first()?;
+            if let Some(&place) = self.by_lock.get(&lock).and_then(|it| it.range((from, Unbounded)).next()) {
+                return Some(self.take(place, lock));
+            }
+        }
+    }
+
+    /// Goes on to the waiters behind that one, unless the same lock would stop them too. So freeing a busy key costs
+    /// the same however many wait for it.
+    pub fn tried(&mut self, Trial { place, woken_by, locks, had_span }: Trial) {
+        match self.waiters.get(&place).map(|again| &again.stopped_by) {
+            Some(Some(other)) if *other != woken_by => {
+                _ = self.woken.entry(woken_by).or_insert(Excluded(place))
+            }
+            Some(_) => {}
+            None if had_span => {
+                self.woken = self.by_lock.keys().map(|lock| (lock.clone(), Unbounded)).collect()
+            }
+            None => locks.into_iter().for_each(|lock| self.wake(lock)),
+        }
+    }
+
+    /// Asks for the transactions that are in an older one's way to be resolved. Returns the calls that must leave, each
+    /// with whether that is because it has waited for too long. The others' ranges are no longer led here.
+    pub fn review(&mut self, executor: &mut Executor) -> Result<Vec<(RangeId, Call, bool)>, DiskError> {
+        let (now_ms, mut leaving) = (executor.env.clock.steady_ms, Vec::new());
+        if now_ms < self.reviewed_ms + PATIENCE_FOR_YOUNGER_MS {
+            return Ok(Vec::new());
+        }
+        self.reviewed_ms = now_ms;
+        for (&place, waiter @ Waiter { range, call, .. }) in &self.waiters {
+            let waited_ms = now_ms - place.arrived_ms;
+            let is_led = executor
+                .replicas
+                .state(*range)
+                .is_some_and(|it| it.serves() && it.holds(call.command.route()));
+            if !is_led || waited_ms >= LOCK_WAIT_MS {
+                leaving.push((place, is_led));
+            } else if waited_ms >= PATIENCE_FOR_YOUNGER_MS && self.is_foremost(place, waiter) {
+                let hints = in_the_way(&call.command, &mut *executor.services.store)?;
+                let message = (!hints.is_empty()).then_some(TransactionMessage::InTheWay(hints));
+                executor.services.outgoing.out.send_any(call.from, message);
+            }
+        }
+        let leave = |(place, is_late)| {
+            let (range, call, trial) = self.take(place, Bytes::new());
+            self.tried(trial);
+            (range, call, is_late)
+        };
+        Ok(leaving.into_iter().map(leave).collect())
+    }
+
+    /// Whether it is the oldest transaction that waits for one of its rows. Those behind it need not ask too.
+    fn is_foremost(&self, place: Place, waiter: &Waiter) -> bool {
+        let is_transaction = |place: &&Place| self.waiters[place].call.command.seniority().is_some();
+        is_transaction(&&place)
+            && waiter.locks.iter().any(|lock| self.by_lock[lock].iter().find(is_transaction) == Some(&place))
+    }
+}
+
+/// The younger transactions that hold a row which this step names. One that could share the row counts too, since it
+/// may be holding up a command that this one must not pass.
+fn in_the_way(command: &Command, store: &mut dyn Rows) -> Result<Vec<Hint>, DiskError> {
+    let (Command::Across(step), Some(own)) = (command, command.seniority()) else { return Ok(Vec::new()) };
+    let (wants, mut hints) = (wanted_by(command), Vec::new());
+    let is_wanted =
+        |space, key: &Bytes| wants.binary_search_by(|it| (it.space, &it.key).cmp(&(space, key))).is_ok();
+    store.scan(
+        Space::Locks,
+        &Span::prefixed(&rows::holders_prefix(&step.tag)),
+        false,
+        &mut |key, value| {
+            if let Some(Subject::Holder(tag, name)) = rows::subject(key)
+                && let Some(Ok(Holder { since, home, locks })) = value.map(codec::decode)
+                && (since, name.driver) > own
+                && locks.iter().any(|(space, key, _)| is_wanted(*space, key))
+            {
+                hints.push(Hint { name, home, tag: Some(tag) });
+            }
+            hints.len() < MAX_HINTS
+        },
+    )?;
+    Ok(hints)
+}

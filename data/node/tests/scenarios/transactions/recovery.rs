@@ -1,0 +1,156 @@
+//! A router dies in the middle of a payment, and the ranges change before another clears it away.
+
+use countersign_types::transaction::Name;
+use countersign_types::wire::transactions::{Hint, TransactionMessage};
+
+use super::*;
+
+fn is_forget(ask: &Ask) -> bool {
+    matches!(ask, Ask::Forget(_))
+}
+
+/// What can happen to ranges that hold locks and outcomes.
+const UPHEAVALS: [fn(&mut Cluster); 6] = [
+    |_| {},
+    |cluster| ["{alice}", "{zenith}"].into_iter().for_each(|at| _ = (cluster.split(at), cluster.settle())),
+    |cluster| cluster.order_merge(),
+    |cluster| cluster.move_off(cluster.voters()[0]),
+    |cluster| {
+        for node in cluster.with_role(Role::Node) {
+            cluster.restart(node);
+            cluster.settle();
+        }
+    },
+    // The copy needs an image.
+    |cluster| {
+        let [.., node] = cluster.voters();
+        cluster.crash(node);
+        cluster.disk(node).wipe();
+        cluster.start(node);
+    },
+];
+
+#[test]
+fn a_dead_routers_payment_is_whole_or_absent_within_a_second() {
+    for (step, expected) in
+        [(is_decide as fn(&Ask) -> bool, [100, 100]), (is_finish, [70, 130]), (is_forget, [70, 130])]
+    {
+        let mut cluster = two_ranges(3);
+        cluster.run(5_000);
+        stop_at(&mut cluster, pay("1", 30), step);
+        cluster.crash(first_router(&cluster));
+        cluster.heal();
+        assert!(lock_rows(&cluster) > 0);
+        assert!(await_no_locks(&mut cluster) <= 1_000);
+        assert_balances(&mut cluster, expected);
+        assert_eq!(cluster.ask(1, pay("1", 30)), balances([70, 130]));
+    }
+}
+
+#[test]
+fn a_committed_payment_is_finished_whatever_has_become_of_its_ranges() {
+    for upheaval in UPHEAVALS {
+        let mut cluster = two_ranges(4);
+        stop_at(&mut cluster, pay("1", 30), is_finish);
+        assert_eq!(cluster.await_result(0), balances([70, 130]));
+        cluster.crash(first_router(&cluster));
+        upheaval(&mut cluster);
+        cluster.settle();
+        cluster.submit_command(1, get(ALICE));
+        cluster.run(100);
+        assert_eq!(cluster.poll_result(1), None, "the key is still locked");
+        cluster.heal();
+        assert_eq!(cluster.await_result(1), found("70"));
+        assert_balances(&mut cluster, [70, 130]);
+        await_no_locks(&mut cluster);
+    }
+}
+
+#[test]
+fn a_decide_that_comes_after_its_locks_have_gone_has_no_effect() {
+    for upheaval in UPHEAVALS {
+        let mut cluster = two_ranges(4);
+        let late = stop_at(&mut cluster, pay("1", 30), is_decide);
+        cluster.crash(first_router(&cluster));
+        await_no_locks(&mut cluster);
+        upheaval(&mut cluster);
+        cluster.settle();
+        let to_each = cluster.with_role(Role::Node).into_iter().map(|to| Sent { to, ..late.clone() });
+        cluster.deliver_again(&Vec::from_iter(to_each));
+        cluster.run(100);
+        assert_balances(&mut cluster, [100, 100]);
+    }
+}
+
+#[test]
+fn a_decide_has_no_effect_behind_a_resolve_that_is_not_yet_applied() {
+    let mut cluster = two_ranges(3);
+    let late = stop_at(&mut cluster, pay("1", 30), is_decide);
+    cluster.crash(first_router(&cluster));
+    cluster.lost.clear();
+    cluster.lose(|sent| carries(sent, |ask| matches!(ask, Ask::Resolve(_))));
+    cluster.run_until("the other router resolved it", |cluster| !cluster.lost.is_empty());
+    cluster.heal();
+    cluster.deliver_again(&[cluster.lost[0].clone(), late]);
+    await_no_locks(&mut cluster);
+    assert_balances(&mut cluster, [100, 100]);
+}
+
+#[test]
+fn a_router_that_is_only_slow_keeps_its_transaction() {
+    let mut cluster = two_ranges(3);
+    stop_at(&mut cluster, pay("1", 30), is_decide);
+    cluster.run(1_200);
+    cluster.heal();
+    assert_eq!(cluster.await_result(0), balances([70, 130]));
+    assert_eq!([0, 1].map(|router| cluster.dispatcher(router).transactions().counters().retries), [0, 0]);
+}
+
+#[test]
+fn a_router_that_wakes_after_its_transaction_was_resolved_starts_it_again() {
+    let mut cluster = two_ranges(3);
+    stop_at(&mut cluster, pay("1", 30), is_decide);
+    cluster.paused.insert(first_router(&cluster));
+    cluster.heal();
+    await_no_locks(&mut cluster);
+    assert_eq!(cluster.ask(1, pay("2", 5)), balances([95, 105]));
+    cluster.paused.clear();
+    assert_eq!(cluster.await_result(0), balances([65, 135]));
+}
+
+#[test]
+fn a_node_cannot_stop_transactions_with_hints_that_it_has_made_up() {
+    let mut cluster = two_ranges(3);
+    let hint = |driver| Hint {
+        name: Name { number: u64::MAX, driver },
+        home: bytes("{zenith}"),
+        tag: Some(bytes("{alice}")),
+    };
+    let (from, to) = (cluster.voters()[0].into(), first_router(&cluster));
+    let lies = [0..256, 256..512].map(|drivers| TransactionMessage::InTheWay(drivers.map(hint).collect()));
+    cluster.deliver_again(&lies.map(|lie| Sent { from, to, message: lie.into() }));
+    cluster.run(200);
+    assert_eq!(cluster.dispatcher(0).transactions().counters().recoveries, 512);
+    assert_eq!(cluster.ask(1, pay("1", 30)), balances([70, 130]));
+}
+
+#[test]
+fn a_range_that_is_down_holds_up_only_the_transactions_that_need_it() {
+    let mut cluster = two_ranges(3);
+    let is_for_bank = |sent: &Sent| match &sent.message {
+        Message::Client(ClientMessage::Writes { writes, .. }) => writes.iter().any(|it| it.range.0 == 1),
+        Message::Client(ClientMessage::Requests { requests, .. }) => {
+            requests.iter().any(|it| it.range.0 == 1)
+        }
+        _ => false,
+    };
+    cluster.lose(is_for_bank);
+    assert_eq!(cluster.ask(0, get(BANK)), Err(Failure::Unavailable));
+    cluster.submit_command(0, pay("1", 30));
+    cluster.run(1_000);
+    assert_eq!(lock_rows(&cluster), 0, "no key is locked for a home that is known to be down");
+    assert_eq!(cluster.ask(1, atomic([adjust(ALICE, -1), adjust("{bob}", 1)])), balances([99, 1]));
+    assert_eq!(cluster.await_result(0), Err(Failure::Unavailable));
+    cluster.heal();
+    assert_eq!(cluster.ask(0, pay("1", 30)), balances([69, 130]));
+}

@@ -1,0 +1,92 @@
+//! Chooses a transaction's home. Its keys are never locked, so it should hold the busiest. A poor choice only costs time.
+
+use std::hash::BuildHasher;
+
+use countersign_types::disk::Space;
+use countersign_types::transaction::{Mode, Want};
+use foldhash::fast::FixedState;
+
+use crate::limits::*;
+
+/// About how often this driver's transactions have lately written each key.
+#[derive(Default)]
+pub struct Heat {
+    counts: Vec<u16>,
+    writes: u32,
+}
+
+fn slot(key: &[u8]) -> usize {
+    FixedState::default().hash_one(key) as usize % HEAT_COUNTERS
+}
+
+fn is_written(want: &&Want) -> bool {
+    want.space == Space::Data && want.mode != Mode::Read
+}
+
+impl Heat {
+    pub fn note(&mut self, wants: &[Want]) {
+        self.counts.resize(HEAT_COUNTERS, 0);
+        for want in wants.iter().filter(is_written) {
+            self.counts[slot(&want.key)] += 1;
+            self.writes += 1;
+            if self.writes == HEAT_PERIOD {
+                self.writes = 0;
+                self.counts.iter_mut().for_each(|count| *count /= 2);
+            }
+        }
+    }
+
+    /// 0 unless the row is a hot key that is written.
+    pub fn of(&self, want: &Want) -> u16 {
+        let count = self.counts.get(slot(&want.key)).filter(|_| is_written(&want));
+        count.copied().filter(|&count| count >= HOT_COUNT).unwrap_or(0)
+    }
+
+    /// The key whose tag is to be the home: the last of the hottest written ones. A hot key that needs a lock to itself
+    /// goes before a hotter one that an `ADD` can share.
+    pub fn home<'a>(&self, wants: &'a [Want]) -> Option<&'a Want> {
+        let is_exclusive = |want: &Want| want.mode == Mode::Write && self.of(want) > 0;
+        let has_exclusive = wants.iter().any(is_exclusive);
+        let candidates =
+            || wants.iter().filter(is_written).filter(move |it| !has_exclusive || is_exclusive(it));
+        let least = candidates().map(|want| self.of(want)).max().unwrap_or(0).div_ceil(HEAT_TOLERANCE);
+        let written = candidates().rfind(|want| self.of(want) >= least);
+        written.or_else(|| wants.iter().rfind(|want| want.space == Space::Data))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use countersign_types::transaction::Need;
+
+    use super::*;
+
+    const ADD: Mode = Mode::Add { delta: 1, floor: None };
+
+    fn wants(rows: &[(&str, Mode)]) -> Vec<Want> {
+        let want = |&(key, mode): &(&str, Mode)| Want {
+            space: Space::Data,
+            key: key.into(),
+            mode,
+            need: Need::Value,
+        };
+        rows.iter().map(want).collect()
+    }
+
+    #[test]
+    fn the_home_is_where_a_lock_would_cost_most() {
+        let mut heat = Heat::default();
+        for payment in 0..20_000 {
+            let bank = ["a", "a", "a", "b", "b", "c"][payment % 6];
+            let bank = if bank == "c" && payment % 60 != 5 { "a" } else { bank };
+            heat.note(&wants(&[(bank, ADD), (&format!("z{payment}"), Mode::Write)]));
+        }
+        let home = |rows: &[(&str, Mode)]| heat.home(&wants(rows)).unwrap().key.clone();
+        assert_eq!(home(&[("a", ADD), ("y", Mode::Write)]), "a", "a bank goes before its customer");
+        assert_eq!(home(&[("a", ADD), ("c", ADD)]), "a", "one that is far busier goes first");
+        assert_eq!(home(&[("a", ADD), ("b", ADD)]), "b", "among equals the last goes first");
+        assert_eq!(home(&[("a", ADD), ("c", Mode::Write)]), "c", "an exact balance cannot be shared");
+        assert_eq!(home(&[("a", Mode::Read), ("x", Mode::Write), ("y", Mode::Read)]), "x");
+        assert_eq!(home(&[("a", Mode::Read), ("y", Mode::Read)]), "y");
+    }
+}

@@ -1,0 +1,124 @@
+//! What the driver asks of its router, step by step.
+
+use countersign_transactions::{Driver, Ranges};
+use countersign_types::command::{Command, Effect, Op, Reply, Value, Write};
+use countersign_types::disk::Space;
+use countersign_types::keys::MAX_VALUE_BYTES;
+use countersign_types::transaction::{Ask, TagStep, Told};
+use countersign_types::{Failure, Millis, Now};
+
+const NOW: Now = Now { steady_ms: 0, unix_ms: 5 };
+const PATIENCE_MS: Millis = 3_200;
+
+#[derive(Default)]
+struct Asked(Vec<(u32, TagStep)>);
+
+impl Ranges for Asked {
+    fn submit(&mut self, _: Now, request: u32, command: Command, _: Millis) {
+        let Command::Across(step) = command else { panic!("{command:?}") };
+        self.0.push((request, *step));
+    }
+
+    fn is_doubted(&self, _: &[u8]) -> bool {
+        false
+    }
+}
+
+#[derive(Default)]
+struct Rig {
+    driver: Driver,
+    asked: Asked,
+}
+
+impl Rig {
+    fn set(&mut self, keys: &[&str]) {
+        let pairs = keys.iter().map(|&key| (key.into(), "1".into())).collect();
+        self.driver.submit(
+            &mut self.asked,
+            NOW,
+            (0, PATIENCE_MS),
+            Command::One(Write::SetMany { pairs }.into()),
+        );
+    }
+
+    /// Gives every step so far this reply, and returns them.
+    fn answer(&mut self, now: Now, told: Told) -> Vec<TagStep> {
+        let (requests, steps): (Vec<_>, _) = std::mem::take(&mut self.asked.0).into_iter().unzip();
+        for request in requests {
+            self.driver.absorb(&mut self.asked, now, request, Ok(Reply::Across(told.clone().into())));
+        }
+        steps
+    }
+
+    fn grant(&mut self) -> Vec<String> {
+        let steps = self.answer(NOW, Told::Granted(Vec::new()));
+        steps.iter().map(|step| step.tag.escape_ascii().to_string()).collect()
+    }
+
+    fn only_unlocks(&self) -> bool {
+        matches!(&self.asked.0[..], [(_, TagStep { ask: Ask::Finish(finish), .. })] if finish.changes.is_empty())
+    }
+}
+
+#[test]
+fn a_command_keeps_its_age_and_no_range_can_make_later_ones_younger() {
+    let mut rig = Rig::default();
+    rig.set(&["a", "z"]);
+    rig.grant();
+    rig.answer(NOW, Told::TooLate { floor: 1 << 60 });
+    rig.set(&["b", "z"]);
+    let locks = rig
+        .asked
+        .0
+        .iter()
+        .filter_map(|(_, step)| if let Ask::Lock(lock) = &step.ask { Some(lock) } else { None });
+    assert_eq!(
+        Vec::from_iter(locks.map(|it| (it.since, it.name.number))),
+        [(5_000, 1 << 60), (5_001, (1 << 60) + 1)]
+    );
+}
+
+#[test]
+fn hot_keys_are_locked_last_and_the_hottest_not_at_all() {
+    let mut rig = Rig::default();
+    (0..100).for_each(|at| rig.set(&["bank1", if at % 10 == 0 { "bank2" } else { "bank0" }]));
+    rig.asked.0.clear();
+    rig.set(&["alice", "bank1", "bank2", "zoe"]);
+    assert_eq!(rig.grant(), ["alice", "zoe"]);
+    assert_eq!(rig.grant(), ["bank2"]);
+    assert!(matches!(&rig.asked.0[..], [(_, TagStep { tag, ask: Ask::Decide(_) })] if *tag == "bank1"));
+}
+
+#[test]
+fn a_command_whose_time_is_nearly_up_is_refused_rather_than_left_in_doubt() {
+    let mut rig = Rig::default();
+    rig.set(&["a", "z"]);
+    rig.answer(Now { steady_ms: PATIENCE_MS - 100, ..NOW }, Told::Granted(Vec::new()));
+    assert_eq!(rig.driver.poll_done(), Some((0, Err(Failure::Overloaded))));
+    assert!(rig.only_unlocks());
+}
+
+#[test]
+fn a_command_whose_rows_make_it_too_large_is_refused_and_lets_go() {
+    let (mut rig, keys) = (Rig::default(), Vec::from_iter((0..8).map(|at| format!("{{a}}{at}").into())));
+    let read = Op::GetMany { keys: [&keys[..], &["{z}".into()]].concat() };
+    rig.driver.submit(&mut rig.asked, NOW, (0, PATIENCE_MS), Command::One(read));
+    let row = |key| Effect { space: Space::Data, key, value: Some(vec![0; MAX_VALUE_BYTES].into()) };
+    rig.answer(NOW, Told::Granted(keys.into_iter().map(row).collect()));
+    assert!(
+        matches!(rig.driver.poll_done(), Some((0, Err(Failure::Invalid(why)))) if why.contains("too large"))
+    );
+    assert!(rig.only_unlocks());
+}
+
+#[test]
+fn a_busy_home_forgets_many_outcomes_in_one_entry() {
+    let mut rig = Rig::default();
+    ["a", "b", "c"].into_iter().for_each(|key| rig.set(&[key, "z"]));
+    rig.grant();
+    let shares = Some(vec![countersign_types::transaction::Share { tag: "a".into(), changes: Vec::new() }]);
+    rig.answer(NOW, Told::Decided { values: vec![Value::Ok], shares });
+    rig.answer(NOW, Told::Done);
+    rig.driver.advance(&mut rig.asked, Now { steady_ms: 20, ..NOW });
+    assert!(matches!(&rig.asked.0[..], [(_, TagStep { ask: Ask::Forget(names), .. })] if names.len() == 3));
+}

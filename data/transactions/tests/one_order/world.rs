@@ -1,0 +1,364 @@
+//! The drivers, the ranges, and all that can go wrong between them.
+
+use std::collections::BTreeMap;
+
+use countersign_kv::locks::rows::{Holder, Subject, subject};
+use countersign_kv::{self as kv, locks};
+use countersign_transactions::{Driver, Ranges, is_across};
+use countersign_types::command::{Command, Reply, Route};
+use countersign_types::disk::Space;
+use countersign_types::snapshot::SnapshotId;
+use countersign_types::transaction::{Ask, Mode, Resolved, Since, Told};
+use countersign_types::wire::transactions::Hint;
+use countersign_types::{Bytes, Failure, Millis, Now, Span, codec, keys};
+use rand::seq::{IndexedRandom, IteratorRandom};
+use rand::{RngExt, SeedableRng};
+use rand_xoshiro::Xoshiro256PlusPlus as Random;
+
+use crate::judge::{self, Call, Ending, Kind};
+use crate::table::{CLOCK, Table};
+use crate::workload::{self, TAGS, Workload};
+
+const COMMANDS: usize = 10;
+const PATIENCE_MS: Millis = 100_000;
+/// The rounds of the calm. Ten commands that each wait for all the others need far fewer.
+const CALM_ROUNDS: usize = 600;
+
+/// How often the runs had each thing that they are meant to try.
+pub type Seen = BTreeMap<&'static str, u64>;
+
+/// Who waits for a request's result.
+#[derive(Clone, Copy)]
+enum Asker {
+    Driver(usize, u32),
+    Client(usize),
+    /// Its router has died, or has said that the outcome is unknown.
+    Nobody,
+}
+
+/// Stands for a driver's router.
+struct Mail<'a> {
+    driver: usize,
+    is_doubting: bool,
+    requests: &'a mut Vec<(Asker, Command)>,
+}
+
+impl Ranges for Mail<'_> {
+    fn submit(&mut self, _: Now, request: u32, command: Command, _: Millis) {
+        assert_eq!(kv::check(&command), Ok(()), "{command:?}");
+        self.requests.push((Asker::Driver(self.driver, request), command));
+    }
+
+    fn is_doubted(&self, _: &[u8]) -> bool {
+        self.is_doubting
+    }
+}
+
+pub struct World<'a> {
+    random: Random,
+    seen: &'a mut Seen,
+    time: u64,
+    table: Table,
+    /// When each key was last written, which is what a range's marks tell.
+    written: BTreeMap<Bytes, u64>,
+    range_of: [usize; TAGS.len()],
+    resolved: Vec<Resolved>,
+    /// `None` once it has died.
+    drivers: Vec<Option<Driver>>,
+    requests: Vec<(Asker, Command)>,
+    results: Vec<(Asker, Result<Reply, Failure>)>,
+    calls: Vec<Call>,
+}
+
+impl<'a> World<'a> {
+    pub fn new(seed: u64, seen: &'a mut Seen) -> Self {
+        let mut random = Random::seed_from_u64(seed);
+        Self {
+            table: workload::first_rows(&mut random),
+            random,
+            seen,
+            time: 0,
+            written: BTreeMap::new(),
+            range_of: [0, 1, 2, 3],
+            resolved: vec![Resolved::default(); TAGS.len()],
+            drivers: (0..3).map(|id| Some(Driver::new(id))).collect(),
+            requests: Vec::new(),
+            results: Vec::new(),
+            calls: Vec::new(),
+        }
+    }
+
+    pub fn run(mut self) -> Result<(), String> {
+        let first = self.table.clone();
+        self.storm();
+        self.calm()?;
+        let is_explained = judge::explains(&self.calls, first, &self.table);
+        if is_explained { Ok(()) } else { Err(format!("no order explains {:#?}", (self.calls, self.table))) }
+    }
+
+    fn storm(&mut self) {
+        let (tags, adds) = (self.random.random_range(2..=TAGS.len()), self.random.random_range(0..=4));
+        let mut commands = Workload { random: &mut self.random, tags, adds }.commands(COMMANDS);
+        let pace = self.random.random_range(2..30);
+        let [hints, faults, deaths, shapes] =
+            [20, 30, 150, 40].map(|odds| odds << self.random.random_range(0..4) >> 1);
+        let mut snapshots = 3;
+        for _ in 0..COMMANDS as u32 * pace + 120 {
+            self.time += 1;
+            if let Some(command) = commands.pop_if(|_| self.random.random_ratio(1, pace)) {
+                self.submit(command);
+            }
+            if self.random.random_ratio(1, shapes) {
+                self.reshape();
+            }
+            if snapshots > 0 && self.random.random_ratio(1, 40) {
+                snapshots -= usize::from(self.take_snapshot());
+            }
+            if self.random.random_ratio(1, deaths) {
+                let dying = self.any_driver();
+                self.drivers[dying] = None;
+                self.drivers.push(Some(Driver::new(self.drivers.len() as u64)));
+            }
+            if self.random.random_ratio(1, hints) {
+                self.give_any_hint();
+            }
+            if self.random.random() {
+                self.move_any_request(faults);
+            } else if let Some(at) = (0..self.results.len()).choose(&mut self.random) {
+                let (asker, result) = self.results.swap_remove(at);
+                self.answer(asker, result);
+            }
+        }
+    }
+
+    /// Only a leader's own reasons now bring hints: an older waiter, and a row that has grown old.
+    fn calm(&mut self) -> Result<(), String> {
+        for _ in 0..CALM_ROUNDS {
+            self.time += 20;
+            for (asker, result) in std::mem::take(&mut self.results) {
+                self.answer(asker, result);
+            }
+            (0..self.drivers.len()).for_each(|driver| self.drive(driver, |_, _, _| {}));
+            let mut waiting = std::mem::take(&mut self.requests);
+            waiting.sort_by_key(|(_, command)| command.seniority());
+            // No new lock passes an older transaction that waits for the same row.
+            let mut awaited = Vec::new();
+            waiting.retain(|(asker, command)| {
+                let rows = Vec::from_iter(locks::wanted_by(command).iter().map(|it| it.key.clone()));
+                let is_lock = matches!(command, Command::Across(step) if matches!(step.ask, Ask::Lock(_)));
+                let is_behind = is_lock && rows.iter().any(|row| awaited.contains(row));
+                let reply = if is_behind { None } else { self.serve(command) };
+                awaited.extend(rows.into_iter().filter(|_| reply.is_none() && command.seniority().is_some()));
+                reply.map(|reply| self.results.push((*asker, Ok(reply)))).is_none()
+            });
+            let oldest = waiting.iter().filter_map(|(_, command)| command.seniority()).min();
+            self.requests = waiting;
+            if !self.results.is_empty() {
+                continue;
+            }
+            if self.table.lock_rows().count() == 0 && self.drivers.iter().flatten().all(Driver::is_idle) {
+                return Ok(());
+            }
+            for (hint, since) in self.hints() {
+                let is_younger =
+                    oldest.is_some_and(|oldest| since.map(|it| (it, hint.name.driver)) > Some(oldest));
+                let owner =
+                    Some(hint.name.driver as usize).filter(|&it| self.drivers[it].is_some() && !is_younger);
+                self.note("a deadlock to break", is_younger);
+                let driver = owner.unwrap_or_else(|| self.any_driver());
+                self.give_hint(driver, hint, is_younger);
+            }
+        }
+        Err(format!(
+            "it never ends: {:#?}",
+            (&self.table, Vec::from_iter(self.requests.iter().map(|it| &it.1)))
+        ))
+    }
+
+    fn note(&mut self, what: &'static str, is_so: bool) {
+        if is_so {
+            *self.seen.entry(what).or_default() += 1;
+        }
+    }
+
+    fn any_driver(&mut self) -> usize {
+        (0..self.drivers.len()).filter(|&it| self.drivers[it].is_some()).choose(&mut self.random).unwrap()
+    }
+
+    /// Drivers' dates differ.
+    fn drive(&mut self, driver: usize, input: impl FnOnce(&mut Driver, &mut Mail, Now)) {
+        let Some(living) = &mut self.drivers[driver] else { return };
+        let now = Now { steady_ms: self.time, unix_ms: self.time + 30 * driver as u64 };
+        let mut mail =
+            Mail { driver, is_doubting: self.random.random_ratio(1, 10), requests: &mut self.requests };
+        input(living, &mut mail, now);
+        living.advance(&mut mail, now);
+        for (call, result) in Vec::from_iter(std::iter::from_fn(|| living.poll_done())) {
+            self.answer(Asker::Client(call as usize), result);
+        }
+    }
+
+    fn submit(&mut self, mut command: Command) {
+        if let Command::Atomic { watches, .. } = &mut command
+            && let [(key, mark)] = &mut watches[..]
+        {
+            mark.index = self.time;
+            let kind = Kind::Watch(key.clone(), self.calls.len() + 1);
+            self.calls.push(Call {
+                kind,
+                began: self.time,
+                ending: Ending::Replied(Reply::Aborted, self.time),
+            });
+            self.time += 1;
+        }
+        let (call, driver) = (self.calls.len(), self.any_driver());
+        self.calls.push(Call { kind: Kind::Run(command.clone()), began: self.time, ending: Ending::Unknown });
+        if is_across(&command) {
+            self.drive(driver, |it, mail, now| it.submit(mail, now, (call as u64, PATIENCE_MS), command));
+        } else {
+            self.requests.push((Asker::Client(call), command));
+        }
+    }
+
+    fn answer(&mut self, asker: Asker, result: Result<Reply, Failure>) {
+        match (asker, result) {
+            (Asker::Driver(driver, request), result) => {
+                self.drive(driver, |it, mail, now| it.absorb(mail, now, request, result))
+            }
+            (Asker::Client(call), Ok(mut reply)) => {
+                // A page that ends early has read only so much.
+                if let (Kind::Run(Command::Page { span, reverse, .. }), Reply::Page { rest, .. }) =
+                    (&mut self.calls[call].kind, &mut reply)
+                    && let Some(rest) = rest.take()
+                {
+                    if *reverse {
+                        span.start = rest.end.unwrap()
+                    } else {
+                        span.end = Some(rest.start)
+                    }
+                    self.note("a page that ends before a lock", true);
+                }
+                self.calls[call].ending = Ending::Replied(reply, self.time);
+            }
+            (Asker::Client(_), Err(Failure::Unknown)) => self.note("an unknown outcome", true),
+            (Asker::Client(call), Err(_)) => self.calls[call].ending = Ending::Refused,
+            (Asker::Nobody, _) => {}
+        }
+    }
+
+    /// A router's failures are true, but for an unknown outcome, after which the command may run at any time.
+    fn move_any_request(&mut self, faults: u32) {
+        let Some(at) = (0..self.requests.len()).choose(&mut self.random) else { return };
+        let (asker, command) = self.requests.swap_remove(at);
+        if self.random.random_ratio(1, faults) {
+            let is_known = self.random.random();
+            self.results.push((asker, Err(if is_known { Failure::Unavailable } else { Failure::Unknown })));
+            self.requests
+                .extend((!is_known && self.random.random_ratio(3, 4)).then_some((Asker::Nobody, command)));
+        } else if let Some(reply) = self.serve(&command) {
+            self.results.push((asker, Ok(reply)));
+        } else {
+            self.requests.push((asker, command));
+        }
+    }
+
+    /// `None` if it has to wait.
+    fn serve(&mut self, command: &Command) -> Option<Reply> {
+        self.time += 1;
+        if command.watches().iter().any(|(key, mark)| self.written.get(key) > Some(&mark.index)) {
+            return Some(Reply::Aborted);
+        }
+        let tag = if let Route::At(key) = command.route() { keys::group(key) } else { &[] };
+        let range = TAGS.iter().position(|it| it.as_bytes() == tag).map_or(0, |tag| self.range_of[tag]);
+        let ask = if let Command::Across(step) = command { Some(&step.ask) } else { None };
+        if let Some(Ask::Decide(decide)) = ask
+            && let Some(told) = self.resolved[range].refusal(decide.name)
+        {
+            self.note("a Decide that came too late", true);
+            return Some(Reply::Across(told.into()));
+        }
+        let is_shared = |want: &_| matches!(want, Mode::Add { .. });
+        let is_held = |key| {
+            self.table.0.contains_key(&(Space::Locks, locks::rows::lock_key(Space::Data, key)[..].into()))
+        };
+        let joins = locks::wanted_by(command).iter().any(|it| is_shared(&it.mode) && is_held(&it.key));
+        let (reply, written) = self.table.run(command);
+        if let Reply::Locked(_) = reply {
+            self.note("a command that waits", true);
+            return None;
+        }
+        locks::resolved_by(&reply).into_iter().for_each(|name| self.resolved[range].insert(name));
+        let is_orphan =
+            matches!(ask, Some(Ask::Finish(it)) if self.drivers[it.name.driver as usize].is_none());
+        self.note("a share of a dead driver", is_orphan && !written.is_empty());
+        self.note("an ADD beside another", joins);
+        let told = if let Reply::Across(told) = &reply { Some(&**told) } else { None };
+        self.note("a commit", matches!(told, Some(Told::Decided { .. })));
+        self.note("shares too large to remember", matches!(told, Some(Told::Decided { shares: None, .. })));
+        self.note("a false hint", told == Some(&Told::Found(false)));
+        self.written.extend(written.into_iter().map(|key| (key, self.time)));
+        Some(reply)
+    }
+
+    /// Every holder, with its age, and every outcome.
+    fn hints(&self) -> Vec<(Hint, Option<Since>)> {
+        let hint = |(key, value): (&Bytes, &Bytes)| match subject(key)? {
+            Subject::Outcome(home, name) => Some((Hint { name, home, tag: None }, None)),
+            Subject::Holder(tag, name) => {
+                let Holder { home, since, .. } = codec::decode(value).unwrap();
+                Some((Hint { name, home, tag: Some(tag) }, Some(since)))
+            }
+            Subject::Lock(..) => None,
+        };
+        self.table.lock_rows().filter_map(hint).collect()
+    }
+
+    /// A liar may name another home, or another tag.
+    fn give_any_hint(&mut self) {
+        let Some((mut hint, _)) = self.hints().choose(&mut self.random).cloned() else { return };
+        let other = Bytes::from(*TAGS.choose(&mut self.random).unwrap());
+        match self.random.random_range(0..6) {
+            0 => hint.home = other,
+            1 => hint.tag = Some(other),
+            // The home that it names then has locks of that name too, if only for another home.
+            2 => (hint.home, hint.tag) = (hint.tag.unwrap_or(other.clone()), Some(other)),
+            _ => {}
+        }
+        let (driver, is_in_the_way) = (self.any_driver(), self.random.random());
+        self.give_hint(driver, hint, is_in_the_way);
+    }
+
+    fn give_hint(&mut self, driver: usize, hint: Hint, is_in_the_way: bool) {
+        self.drive(driver, |it, mail, now| match is_in_the_way {
+            true => it.handle_in_the_way(mail, now, hint),
+            false => it.handle_old(mail, now, hint),
+        });
+    }
+
+    fn reshape(&mut self) {
+        let edge = self.random.random_range(1..TAGS.len());
+        let (lower, upper) = (self.range_of[edge - 1], self.range_of[edge]);
+        let theirs = self.resolved[upper].clone();
+        let to = if lower == upper {
+            self.resolved.push(theirs);
+            self.resolved.len() - 1
+        } else {
+            self.resolved[lower].absorb(&theirs);
+            lower
+        };
+        self.range_of[edge..].iter_mut().filter(|range| **range == upper).for_each(|range| *range = to);
+    }
+
+    /// A snapshot is an instant copy of all rows, if every range is willing to open it.
+    fn take_snapshot(&mut self) -> bool {
+        let opens =
+            !kv::snapshot::open(SnapshotId(1), &Span::default(), CLOCK, &mut self.table).unwrap().is_empty();
+        if opens {
+            self.note("a snapshot beside locks", self.table.lock_rows().count() > 0);
+            let (kind, ending) =
+                (Kind::Snapshot(self.table.without_locks()), Ending::Replied(Reply::Aborted, self.time));
+            self.calls.push(Call { kind, began: self.time, ending });
+        }
+        opens
+    }
+}
