@@ -127,6 +127,8 @@ impl Command {
 pub enum CutRequest {
     /// Changes nothing. It brings the link up, so that no write waits for a handshake.
     Prepare,
+    /// Let no transaction across tags commit until the hold, and reply once those that have are all finished.
+    Drain,
     /// Pause writes, and note each copy's last change.
     Hold,
     /// The moment has passed. A copy that has not changed since the hold with this root may open the snapshot.
@@ -140,7 +142,10 @@ pub enum CutReply {
     /// A hold would be refused for so much longer.
     Prepared {
         rest_ms: Millis,
+        /// It has lately taken part in a transaction across tags, so all nodes should drain before they hold.
+        has_transactions: bool,
     },
+    Drained,
     /// With the root of the tree over its copies' last changes.
     Held {
         root: Digest,

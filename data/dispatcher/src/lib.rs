@@ -160,9 +160,10 @@ impl Machine for Dispatcher {
     /// A transaction takes its next step in the turn in which the last has ended, whenever its host collects results.
     fn flush(&mut self, now: Now, out: &mut Outbox) -> Result<(), DiskError> {
         if !self.transactions.is_idle() {
-            while let Some(result) = self.poll_router(now).or_else(|| self.poll_drivers(now)) {
+            while let Some(result) = self.poll_router(now) {
                 self.done.push_back(result);
             }
+            self.transactions.advance(&mut Steps(&mut self.router), now);
         }
         self.router.flush(now, out)
     }

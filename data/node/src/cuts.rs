@@ -25,13 +25,41 @@ pub struct Cuts {
     /// Resumes are numbered in the order in which they came.
     events: u64,
     /// The latest pause. Holds that join it do not prolong it.
+    pause: Pause,
+}
+
+/// A short pause that a driver has asked for, and the longer rest that follows it.
+#[derive(Default)]
+pub struct Pause {
     since_ms: Millis,
     until_ms: Millis,
 }
 
+impl Pause {
+    pub fn is_on(&self, now_ms: Millis) -> bool {
+        now_ms < self.until_ms
+    }
+
+    /// How long it is until another may begin. One that is on can be joined at once.
+    pub fn rest_ms(&self, now_ms: Millis) -> Millis {
+        let rested_ms = self.until_ms + REST_PER_PAUSE * (self.until_ms - self.since_ms);
+        if self.is_on(now_ms) { 0 } else { rested_ms.saturating_sub(now_ms) }
+    }
+
+    pub fn begin(&mut self, now_ms: Millis) {
+        if !self.is_on(now_ms) {
+            (self.since_ms, self.until_ms) = (now_ms, now_ms + MAX_PAUSE_MS);
+        }
+    }
+
+    pub fn end(&mut self, now_ms: Millis) {
+        self.until_ms = self.until_ms.min(now_ms);
+    }
+}
+
 impl Cuts {
     pub fn is_pausing(&self, now_ms: Millis) -> bool {
-        now_ms < self.until_ms
+        self.pause.is_on(now_ms)
     }
 
     pub fn last_event(&self) -> u64 {
@@ -61,7 +89,10 @@ impl Cuts {
         now_ms: Millis,
     ) -> Option<CutReply> {
         let reply = match request {
-            CutRequest::Prepare => Some(CutReply::Prepared { rest_ms: self.rest_ms(now_ms) }),
+            CutRequest::Prepare => {
+                Some(CutReply::Prepared { rest_ms: self.pause.rest_ms(now_ms), has_transactions: false })
+            }
+            CutRequest::Drain => None,
             CutRequest::Hold => Some(self.hold(id, last_changes, now_ms)),
             CutRequest::Resume { root, proof } => {
                 let is_its =
@@ -80,27 +111,20 @@ impl Cuts {
                 None
             }
         };
-        if !self.cuts.iter().any(|cut| cut.resumed.is_none() && cut.since_ms >= self.since_ms) {
-            self.until_ms = self.until_ms.min(now_ms);
+        if !self.cuts.iter().any(|cut| cut.resumed.is_none() && cut.since_ms >= self.pause.since_ms) {
+            self.pause.end(now_ms);
         }
         reply
-    }
-
-    fn rest_ms(&self, now_ms: Millis) -> Millis {
-        let rested_ms = self.until_ms + REST_PER_PAUSE * (self.until_ms - self.since_ms);
-        if self.is_pausing(now_ms) { 0 } else { rested_ms.saturating_sub(now_ms) }
     }
 
     fn hold(&mut self, id: SnapshotId, last_changes: impl FnOnce() -> Tree, now_ms: Millis) -> CutReply {
         if let Some(cut) = self.cuts.iter().find(|cut| cut.id == id) {
             return CutReply::Held { root: cut.tree.root() };
         }
-        if self.rest_ms(now_ms) > 0 {
+        if self.pause.rest_ms(now_ms) > 0 {
             return CutReply::TooSoon;
         }
-        if !self.is_pausing(now_ms) {
-            (self.since_ms, self.until_ms) = (now_ms, now_ms + MAX_PAUSE_MS);
-        }
+        self.pause.begin(now_ms);
         // Those that drivers have left behind give way.
         self.cuts.drain(..self.cuts.len().saturating_sub(MAX_OPEN - 1));
         let tree = last_changes();

@@ -471,3 +471,8 @@ pub const ORPHANED_AFTER_MS: Millis = 400;
 pub const ABANDONED_AFTER_MS: Millis = 5_000;
 /// Far more than the threads of a cluster's routers, so that mostly dead ones are dropped.
 pub const REMEMBERED_ROUTERS: usize = 1024;
+/// A snapshot has nodes drain only if one has locks, or has been sent a `Decide` within this time. So a cluster that
+/// runs no transactions is spared the round.
+pub const DECIDED_LATELY_MS: Millis = 2_000;
+/// Routers that have been silent get hints in one sweep of this many. The others may all be cut off from the home.
+pub const IDLE_ROUTERS_TURN: usize = 5;

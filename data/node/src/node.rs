@@ -94,7 +94,7 @@ impl Machine for Node {
                 }
             }
             (Role::Router | Role::Reader, Message::Client(ClientMessage::CutRequest(id, request))) => {
-                upkeep::cut(&mut self.executor, from, id, request)
+                upkeep::cut(&mut self.executor, &mut self.server.drain, from, id, request)
             }
             (Role::Router | Role::Reader, Message::Client(ClientMessage::Inquiry { id, inquiry })) => {
                 inquiries::handle(&mut self.executor, from, id, *inquiry)

@@ -9,7 +9,7 @@ use countersign_kv as kv;
 use countersign_raft::Environment;
 use countersign_types::acts::{Act, ActKind};
 use countersign_types::command::{Command, Op};
-use countersign_types::disk::Queue;
+use countersign_types::disk::{DiskError, Queue};
 use countersign_types::seal::Key;
 use countersign_types::sessions::Ticket;
 use countersign_types::wire::client::{Outcome, Request, Response, Wanted};
@@ -27,6 +27,7 @@ use crate::range::writes::Attempt;
 use crate::range::{evaluate, owed};
 use crate::replica::leader::Served;
 use crate::replica::turn::Done;
+use crate::transactions::drain::Drain;
 use crate::transactions::reminders::Reminders;
 use crate::transactions::waiting::Waiting;
 use crate::work::background::Task;
@@ -48,6 +49,7 @@ pub struct Server {
     answering: BTreeSet<(Peer, u64, bool)>,
     waiting: Waiting,
     pub reminders: Reminders,
+    pub drain: Drain,
 }
 
 fn respond(executor: &mut Executor, call: &Call, outcome: Outcome) {
@@ -66,6 +68,11 @@ fn respond(executor: &mut Executor, call: &Call, outcome: Outcome) {
         }
     };
     executor.services.outgoing.respond(call.from, call.ticket.number, outcome);
+}
+
+/// After an error the node stops without sending anything.
+fn unless_failed<T>(calls: Result<Vec<T>, DiskError>, executor: &mut Executor) -> Vec<T> {
+    calls.map_err(|error| _ = executor.fault.get_or_insert(error)).unwrap_or_default()
 }
 
 fn is_unproved(Executor { env, replicas, .. }: &Executor, call: &Call) -> bool {
@@ -180,6 +187,12 @@ impl Server {
 
     /// Serves the requests that have waited, as far as this turn has room.
     pub fn serve_backlog(&mut self, executor: &mut Executor) {
+        if !self.drain.is_idle() {
+            for (range, call) in unless_failed(self.drain.review(executor), executor) {
+                self.release(&call);
+                self.submit(executor, range, call);
+            }
+        }
         for (range, call) in std::mem::take(&mut executor.released) {
             self.submit(executor, range, call);
         }
@@ -206,10 +219,7 @@ impl Server {
     /// Serves the requests whose locks have been freed, and ends the waits that have lasted too long.
     fn serve_unlocked(&mut self, executor: &mut Executor) {
         executor.actions.unlocked.drain(..).for_each(|lock| self.waiting.wake(lock));
-        for (range, call, is_late) in self.waiting.review(executor).unwrap_or_else(|error| {
-            executor.fault.get_or_insert(error);
-            Vec::new()
-        }) {
+        for (range, call, is_late) in unless_failed(self.waiting.review(executor), executor) {
             // Its router sends it again. One that heard nothing would take this node for stuck.
             if is_late {
                 respond(executor, &call, Outcome::Overloaded)
@@ -289,6 +299,12 @@ impl Server {
                 Some(unfit) => return respond(executor, &unfit, Outcome::NotHere),
                 None => return,
             }
+        }
+        if self.drain.pauses(&call, executor.env.clock.steady_ms) {
+            if self.reserve(executor, &call, None) {
+                self.drain.keep(range, call);
+            }
+            return;
         }
         if !self.waiting.is_empty() && self.waiting.is_behind_older(&call) {
             return self.wait(executor, range, call, None);

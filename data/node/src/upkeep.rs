@@ -22,6 +22,7 @@ use crate::storage::age::DiskAge;
 use crate::storage::record::{
     MISSED_KEY, NODE_KEY, OBJECTIONS_KEY, Record, START_KEY, STARTS_KEY, SavedCopy, SavedNode, copy_key,
 };
+use crate::transactions::drain::Drain;
 use crate::transfer::intake::Lane;
 use crate::work::scheduler::Duty;
 
@@ -241,14 +242,15 @@ fn begin_checkpoint(executor: &mut Executor, age: &DiskAge) {
 }
 
 /// Does the node's part in fixing a snapshot's moment.
-pub fn cut(executor: &mut Executor, driver: Peer, id: SnapshotId, request: CutRequest) {
-    let Executor { env, replicas, services, .. } = executor;
+pub fn cut(executor: &mut Executor, drain: &mut Drain, driver: Peer, id: SnapshotId, request: CutRequest) {
+    let Executor { env, replicas, .. } = executor;
     let (now_ms, may_end_pause) =
         (env.now(), matches!(request, CutRequest::Resume { .. } | CutRequest::Forget));
     let last_changes =
         || replicas.all_mut().filter_map(|replica| opening::mark(&mut replica.state)).collect();
-    if let Some(reply) = env.local.cuts.handle(id, request, last_changes, now_ms) {
-        services.outgoing.out.send(driver, ClientMessage::CutReply(id, reply));
+    let reply = env.local.cuts.handle(id, request.clone(), last_changes, now_ms);
+    if let Some(reply) = drain.handle(executor, (driver, id, &request), reply) {
+        executor.services.outgoing.out.send(driver, ClientMessage::CutReply(id, reply));
     }
     // The copies that hold writes back are waiting for a tick.
     if may_end_pause {

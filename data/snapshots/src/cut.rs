@@ -1,4 +1,6 @@
 //! Fixes a snapshot's moment, in three rounds with every node. Writes pause from the second to the third.
+//!
+//! A cluster that runs transactions across tags has one more after the first, in which those that have committed finish.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -7,11 +9,12 @@ use countersign_types::moment::{Digest, Proof, Tree};
 use countersign_types::snapshot::{CutReply, CutRequest, SnapshotId};
 use countersign_types::{Millis, ProcessId, Role};
 
-use crate::limits::{HOLD_ROUND_MS, NODES_SILENT_MS, PATIENT_FACTOR, RESEND_MS};
+use crate::limits::{DRAIN_ROUND_MS, HOLD_ROUND_MS, NODES_SILENT_MS, PATIENT_FACTOR, RESEND_MS};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Round {
     Prepare,
+    Drain,
     Hold,
     Resume,
 }
@@ -22,7 +25,7 @@ pub enum Ended {
     Resumed(SnapshotId),
     /// A node is resting from another driver's pause.
     TooSoon,
-    /// Some nodes held so late that others have let writes through.
+    /// Some nodes drained or held so late that others have let writes through.
     Lapsed,
 }
 
@@ -35,12 +38,14 @@ pub struct Cut {
     awaited: BTreeMap<ProcessId, CutRequest>,
     /// Those that have replied, and what each will be asked in the next.
     replied: BTreeMap<ProcessId, CutRequest>,
+    /// When the drain began, and then the hold.
     held_ms: Millis,
     heard_ms: Millis,
     resend_ms: Millis,
     /// By then every node has rested from its last pause.
     rested_ms: Millis,
     is_too_soon: bool,
+    has_transactions: bool,
 }
 
 fn live_nodes(router: &Router) -> Vec<ProcessId> {
@@ -61,17 +66,20 @@ impl Cut {
             resend_ms: now_ms,
             rested_ms: now_ms,
             is_too_soon: false,
+            has_transactions: false,
         }
     }
 
     /// A hold that is confirmed after its round is never resumed, since it may have begun after the moment.
     pub fn absorb(&mut self, node: ProcessId, reply: CutReply, now_ms: Millis) {
         let next = match (self.awaited.get(&node), reply) {
-            (Some(CutRequest::Prepare), CutReply::Prepared { rest_ms }) => {
+            (Some(CutRequest::Prepare), CutReply::Prepared { rest_ms, has_transactions }) => {
+                self.has_transactions |= has_transactions;
                 // No one node can put snapshots off for good.
                 self.rested_ms = self.rested_ms.max(now_ms + rest_ms.min(1_000));
                 CutRequest::Hold
             }
+            (Some(CutRequest::Drain), CutReply::Drained) => CutRequest::Hold,
             (Some(CutRequest::Hold), CutReply::Held { root }) => {
                 CutRequest::Resume { root, proof: Proof::default() }
             }
@@ -92,14 +100,27 @@ impl Cut {
         if self.is_too_soon {
             return Some(Ended::TooSoon);
         }
-        if has_time && self.round == Round::Hold && now_ms >= self.held_ms + HOLD_ROUND_MS {
+        let has_lasted = |round, limit_ms| self.round == round && now_ms >= self.held_ms + limit_ms;
+        let is_undrained = has_lasted(Round::Drain, DRAIN_ROUND_MS) && !self.awaited.is_empty();
+        if has_time && (is_undrained || has_lasted(Round::Hold, HOLD_ROUND_MS)) {
             return Some(Ended::Lapsed);
         }
         let silent_ms = if has_time { NODES_SILENT_MS * PATIENT_FACTOR } else { NODES_SILENT_MS };
-        if self.is_round_over(router, silent_ms, now_ms) {
+        if is_undrained || self.is_round_over(router, silent_ms, now_ms) {
             self.round = match self.round {
+                Round::Prepare if self.has_transactions => {
+                    self.held_ms = now_ms;
+                    self.replied.values_mut().for_each(|next| *next = CutRequest::Drain);
+                    Round::Drain
+                }
                 Round::Prepare => {
                     self.held_ms = now_ms;
+                    Round::Hold
+                }
+                // A node that is late may yet drain before its hold arrives.
+                Round::Drain => {
+                    self.held_ms = now_ms;
+                    self.replied.extend(self.awaited.keys().map(|&node| (node, CutRequest::Hold)));
                     Round::Hold
                 }
                 Round::Hold => {

@@ -30,3 +30,5 @@ pub const NODES_SILENT_MS: Millis = 400;
 pub const PATIENT_FACTOR: Millis = 4;
 /// A node pauses writes for 230 ms at most. A resume that is sent later than this is likely to come after that.
 pub const HOLD_ROUND_MS: Millis = 150;
+/// The same for its pause of transactions, which must last until the hold has arrived.
+pub const DRAIN_ROUND_MS: Millis = 150;

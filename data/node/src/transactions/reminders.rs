@@ -122,10 +122,11 @@ impl Reminders {
         if is_driven { Some(owner) } else { helper }
     }
 
-    /// Each of the routers in turn. A dead one may seem to have a link, so those that were heard lately go alone.
+    /// Each of the routers in turn. A dead one may seem to have a link, so those that were heard lately get most turns.
     fn helper(&self, now_ms: Millis) -> Option<Peer> {
         let is_recent = |heard_ms: Millis| now_ms < heard_ms + ORPHANED_AFTER_MS;
-        let is_any_recent = self.routers.values().copied().any(is_recent) && self.sweeps % 4 != 0;
+        let is_any_recent =
+            self.routers.values().copied().any(is_recent) && !self.sweeps.is_multiple_of(IDLE_ROUTERS_TURN);
         let routers = self.routers.iter().filter(|(_, heard_ms)| !is_any_recent || is_recent(**heard_ms));
         let routers = Vec::from_iter(routers.map(|(peer, _)| *peer));
         routers.get(self.sweeps.checked_rem(routers.len())?).copied()

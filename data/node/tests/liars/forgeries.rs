@@ -4,6 +4,7 @@ use countersign_types::codec;
 use countersign_types::command::{Command, Op, Write};
 use countersign_types::seal::Tag;
 use countersign_types::sessions::Sessions;
+use countersign_types::transaction::{Ask, Lock, Name, TagStep};
 use countersign_types::wire::client::{ClientMessage, Fingerprint};
 use countersign_types::wire::replica::ForgottenWrite;
 use countersign_types::wire::write::{Decision, Logged, Sealed, SealedWrite, push_tag};
@@ -71,14 +72,19 @@ fn a_write_that_differs_from_what_was_sealed_is_not_logged() {
 
 /// The same increment in today's form, with the claim that it leaves `sum`.
 fn logged(rig: &Rig, ticket: Ticket, sum: i64) -> Logged {
+    let effects = [Effect { space: Space::Data, key: "n".into(), value: Some(sum.to_string().into()) }];
+    sealed(rig, ticket, increment(), (&Reply::One(Value::Integer(sum)), &effects))
+}
+
+/// A router's command, with the claim that it has this result.
+fn sealed(rig: &Rig, ticket: Ticket, command: Command, (reply, effects): (&Reply, &[Effect])) -> Logged {
     let (charter, me) = (&rig.genesis.charter, rig.shape.voters[0].node);
     let (sender, bytes) =
-        (charter.by_name("r0").unwrap(), codec::encode(&Sealed::new(ticket, None, increment())));
+        (charter.by_name("r0").unwrap(), codec::encode(&Sealed::new(ticket, None, &command)));
     let (key, mut tags) =
         (Key::between(rig.node.chain().identity(), &charter.member(sender).unwrap().key), Vec::new());
     push_tag(&mut tags, me, key.seal(&bytes));
-    let effects = [Effect { space: Space::Data, key: "n".into(), value: Some(sum.to_string().into()) }];
-    let claim = countersign_node::claim(Some(&increment()), Some(&Reply::One(Value::Integer(sum))), &effects);
+    let claim = countersign_node::claim(Some(&command), Some(reply), effects);
     let (write, once_ms) =
         (SealedWrite { charter: 0, tags: tags.into(), bytes: bytes.into() }, charter.limits.once_ms);
     Logged {
@@ -127,6 +133,25 @@ fn a_copy_stores_its_own_result_and_gives_a_confirmation_only_for_a_true_claim()
         "a transaction that watches the key would miss the write"
     );
     assert_eq!(rig.disk.contents(Space::Data)[&b"n"[..]], b"3"[..]);
+}
+
+#[test]
+fn a_write_to_a_locked_key_has_no_effect_and_gets_no_confirmation_whatever_is_claimed() {
+    let (mut rig, wants) = (Rig::with_data(), countersign_kv::locks::wants(increment().ops(), &[]));
+    let (name, home) = (Name::default(), "z".into());
+    let ask = Ask::Lock(Lock { name, since: 0, home, wants, watches: Vec::new(), adds_nothing: false });
+    let lock = sealed(
+        &rig,
+        TICKET,
+        Command::Across(TagStep { tag: "n".into(), ask }.into()),
+        (&Reply::Aborted, &[]),
+    );
+    rig.log(&Action::Sealed(lock.into()));
+    assert!(!rig.log(&Action::Sealed(logged(&rig, Ticket { number: 101, ..TICKET }, 1).into())));
+    let truth = Reply::Locked(Box::new(b"n\0\0"[..].into()));
+    let truthful = sealed(&rig, Ticket { number: 102, ..TICKET }, increment(), (&truth, &[]));
+    assert!(!rig.log(&Action::Sealed(truthful.into())));
+    assert_eq!((rig.copy().applied.index, rig.disk.contents(Space::Data).get(&b"n"[..])), (4, None));
 }
 
 #[test]

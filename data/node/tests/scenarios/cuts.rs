@@ -22,15 +22,15 @@ use crate::cluster::{Cluster, FIRST, Sent, bytes, found};
 use crate::disputes;
 
 const ATTEMPT: SnapshotId = SnapshotId(7);
-const GONE: Result<Reply, Failure> = Ok(Reply::One(Value::Fault(Fault::NoSnapshot)));
+pub const GONE: Result<Reply, Failure> = Ok(Reply::One(Value::Fault(Fault::NoSnapshot)));
 
-fn ask(cluster: &mut Cluster, requests: &[(ProcessId, CutRequest)]) -> Vec<(ProcessId, CutReply)> {
+pub fn ask(cluster: &mut Cluster, requests: &[(ProcessId, CutRequest)]) -> Vec<(ProcessId, CutReply)> {
     requests.iter().for_each(|(node, request)| cluster.router(0).send_cut(*node, ATTEMPT, request.clone()));
     cluster.run(20);
     std::iter::from_fn(|| cluster.router(0).poll_cut()).map(|(node, _, reply)| (node, reply)).collect()
 }
 
-fn hold(cluster: &mut Cluster) -> Vec<(ProcessId, CutRequest)> {
+pub fn hold(cluster: &mut Cluster) -> Vec<(ProcessId, CutRequest)> {
     hold_only(cluster, &cluster.with_role(Role::Node))
 }
 
@@ -61,7 +61,11 @@ fn call(cluster: &mut Cluster, command: Command) -> Result<Reply, Failure> {
 }
 
 /// Keeps the snapshot, as its driver would, and reads it.
-fn get_then(cluster: &mut Cluster, resumes: &[(ProcessId, CutRequest)], key: &str) -> Result<Reply, Failure> {
+pub fn get_then(
+    cluster: &mut Cluster,
+    resumes: &[(ProcessId, CutRequest)],
+    key: &str,
+) -> Result<Reply, Failure> {
     let (span, phase) = (Span { start: bytes(key), end: None }, Phase::Keep { life_ms: 60_000 });
     call(cluster, Command::Snapshot(Box::new(RangeStep { span, snapshot: id(resumes), phase }))).unwrap();
     call(cluster, Command::One(Op::Get { key: bytes(key) }).at(Some(id(resumes))))

@@ -4,19 +4,11 @@ use countersign_kv::locks::rows::lock_key;
 use countersign_types::disk::Store;
 use countersign_types::report::Kind;
 use countersign_types::restore::{Restore, RestoreStep, Stage};
-use countersign_types::snapshot::{Manage, Managed, Owner};
 use countersign_types::wire::client::{Outcome, Request, Wanted};
 use countersign_types::{Peer, Span};
 
 use super::*;
 use crate::cluster::FIRST;
-
-fn unfinished() -> Cluster {
-    let mut cluster = two_ranges(3);
-    stop_at(&mut cluster, pay("1", 30), is_finish);
-    assert_eq!(cluster.await_result(0), balances([70, 130]));
-    cluster
-}
 
 /// Returns what the command gives once the payment is finished, and checks that it gives nothing before.
 #[track_caller]
@@ -138,28 +130,4 @@ fn a_copy_that_has_lost_a_lock_gets_it_back_from_a_comparison() {
     });
     assert_eq!(after_waiting(&mut cluster, atomic([adjust(ALICE, -1)])), balances([69]));
     assert!(!cluster.reported.contains(&Kind::AnswersDiffer));
-}
-
-#[test]
-fn no_snapshot_holds_half_of_a_payment() {
-    let create = || Command::Snapshots(Manage::Create { life_ms: 60_000, owner: Owner::default() }.into());
-    let mut cluster = unfinished();
-    assert!(
-        matches!(cluster.ask(1, create()), Ok(Reply::Snapshots(it)) if matches!(*it, Managed::Refused(_)))
-    );
-    cluster.heal();
-    await_no_locks(&mut cluster);
-
-    // Locks alone are no obstacle, since their payment has not taken effect.
-    stop_at(&mut cluster, pay("2", 5), is_decide);
-    let Ok(Reply::Snapshots(managed)) = cluster.ask(1, create()) else { panic!() };
-    let Managed::Created(id, _) = *managed else { panic!("{managed:?}") };
-    assert_eq!(cluster.ask(1, get(ALICE).at(Some(id))), found("70"));
-    cluster.heal();
-    assert_eq!(cluster.await_result(0), balances([65, 135]));
-    await_no_locks(&mut cluster);
-    assert_eq!(
-        [ALICE, BANK].map(|account| cluster.ask(1, get(account).at(Some(id)))),
-        [found("70"), found("130")]
-    );
 }

@@ -3,6 +3,7 @@
 mod contention;
 mod locked_keys;
 mod recovery;
+mod snapshots;
 
 use countersign_types::command::{Command, Fault, Op, Reply, Step, StepKind, Value, Write};
 use countersign_types::disk::Space;
@@ -65,6 +66,10 @@ fn is_decide(ask: &Ask) -> bool {
     matches!(ask, Ask::Decide(_))
 }
 
+fn is_forget(ask: &Ask) -> bool {
+    matches!(ask, Ask::Forget(_))
+}
+
 fn is_finish(ask: &Ask) -> bool {
     matches!(ask, Ask::Finish(_))
 }
@@ -76,6 +81,14 @@ fn stop_at(cluster: &mut Cluster, command: Command, is_such: fn(&Ask) -> bool) -
     cluster.submit_command(0, command);
     cluster.run_until("the step was sent", |cluster| !cluster.lost.is_empty());
     cluster.lost[0].clone()
+}
+
+/// A payment of 30 has committed, and its `Finish` is being lost.
+fn unfinished() -> Cluster {
+    let mut cluster = two_ranges(3);
+    stop_at(&mut cluster, pay("1", 30), is_finish);
+    assert_eq!(cluster.await_result(0), balances([70, 130]));
+    cluster
 }
 
 fn first_router(cluster: &Cluster) -> ProcessId {

@@ -5,10 +5,6 @@ use countersign_types::wire::transactions::{Hint, TransactionMessage};
 
 use super::*;
 
-fn is_forget(ask: &Ask) -> bool {
-    matches!(ask, Ask::Forget(_))
-}
-
 /// What can happen to ranges that hold locks and outcomes.
 const UPHEAVALS: [fn(&mut Cluster); 6] = [
     |_| {},

@@ -1,0 +1,104 @@
+//! A snapshot holds all of a payment or none of it.
+
+use countersign_types::machine::TICK_MS;
+use countersign_types::snapshot::{CutReply, CutRequest, Manage, Managed, Owner, SnapshotId};
+
+use super::*;
+use crate::cuts;
+
+fn create() -> Command {
+    Command::Snapshots(Manage::Create { life_ms: 60_000, owner: Owner::default() }.into())
+}
+
+fn created(result: Result<Reply, Failure>) -> Option<SnapshotId> {
+    let Ok(Reply::Snapshots(managed)) = result else { panic!("{result:?}") };
+    if let Managed::Created(id, _) = *managed { Some(id) } else { None }
+}
+
+fn balances_at(cluster: &mut Cluster, id: SnapshotId) -> [i64; 2] {
+    [ALICE, BANK].map(|account| match cluster.ask(1, get(account).at(Some(id))) {
+        Ok(Reply::One(Value::Bytes(text))) => countersign_kv::parse_integer(&text).unwrap(),
+        other => panic!("{other:?}"),
+    })
+}
+
+#[test]
+fn no_snapshot_holds_half_of_a_payment() {
+    let mut cluster = unfinished();
+    assert_eq!(created(cluster.ask(1, create())), None);
+    cluster.heal();
+    await_no_locks(&mut cluster);
+
+    // Locks alone are no obstacle, since their payment has not taken effect.
+    cluster.run(2_000);
+    stop_at(&mut cluster, pay("2", 5), is_decide);
+    let id = created(cluster.ask(1, create())).unwrap();
+    assert_eq!(balances_at(&mut cluster, id), [70, 130]);
+    cluster.heal();
+    assert_eq!(cluster.await_result(0), balances([65, 135]));
+    await_no_locks(&mut cluster);
+    assert_eq!(balances_at(&mut cluster, id), [70, 130]);
+}
+
+#[test]
+fn a_home_opens_no_snapshot_for_a_payment_that_it_has_forgotten_since_the_moment() {
+    let mut cluster = unfinished();
+    let resumes = cuts::hold(&mut cluster);
+    // The customer's range opens it with the old balance. The home's resume comes only after its pause has lapsed.
+    cluster.heal();
+    let [customers, homes] = [0, 1].map(|range| {
+        let leads = |node: &ProcessId| cluster.copy(*node, countersign_types::RangeId(range)).unwrap().leads;
+        cluster.voters().into_iter().find(leads).unwrap()
+    });
+    assert_ne!(customers, homes);
+    cuts::ask(&mut cluster, &Vec::from_iter(resumes.iter().filter(|(node, _)| *node == customers).cloned()));
+    await_no_locks(&mut cluster);
+    cuts::ask(&mut cluster, &resumes);
+    assert_eq!(cuts::get_then(&mut cluster, &resumes, ALICE), found("100"));
+    assert_eq!(cuts::get_then(&mut cluster, &resumes, BANK), cuts::GONE);
+}
+
+#[test]
+fn a_snapshot_is_made_while_payments_never_stop_and_fails_none_of_them() {
+    let mut cluster = two_ranges(3);
+    // Each step takes a tick, and a payment begins in each, so the home always has outcomes.
+    cluster.lose(|sent| carries(sent, |_| true));
+    let (mut result, mut payments) = (None, 0);
+    while result.is_none() {
+        let steps = std::mem::take(&mut cluster.lost);
+        cluster.deliver_again(&steps);
+        payments += 1;
+        cluster.submit_command(0, atomic([adjust(&format!("{{a{payments}}}"), 1), adjust(BANK, 1)]));
+        if payments == 20 {
+            cluster.submit_command(1, create());
+        }
+        cluster.run(TICK_MS);
+        result = cluster.poll_result(1);
+    }
+    let id = created(result.unwrap()).expect("the snapshot is made");
+    cluster.heal();
+    assert!((0..payments).all(|_| matches!(cluster.await_result(0), Ok(Reply::One(Value::Balances(_))))));
+    let is_paid = |at| cluster.ask(1, get(&format!("{{a{at}}}")).at(Some(id))) == found("1");
+    let paid = (1..=payments).map(is_paid).filter(|&is_paid| is_paid).count() as i64;
+    assert_eq!(balances_at(&mut cluster, id), [100, 100 + paid]);
+    assert!((10..payments).contains(&paid));
+}
+
+#[test]
+fn a_drain_lets_payments_finish_and_pauses_commits_only_briefly() {
+    let mut cluster = unfinished();
+    let (finish, nodes) = (cluster.lost[0].clone(), cluster.with_role(Role::Node));
+    let drains = Vec::from_iter(nodes.into_iter().map(|node| (node, CutRequest::Drain)));
+    assert_eq!(cuts::ask(&mut cluster, &drains).len(), 2, "the home's leader has an outcome");
+    cluster.submit_command(0, atomic([adjust("{bob}", 1), adjust(BANK, 1)]));
+    cluster.heal();
+    cluster.deliver_again(&[finish]);
+    cluster.run(3 * TICK_MS);
+    assert!(matches!(cuts::ask(&mut cluster, &[])[..], [(_, CutReply::Drained)]));
+    assert_eq!(cluster.poll_result(0), None);
+    assert_balances(&mut cluster, [70, 130]);
+
+    // Its driver has died.
+    cluster.run(200);
+    assert_eq!(cluster.poll_result(0), Some(balances([1, 131])));
+}
