@@ -10,6 +10,6 @@
 
 **Wrong guess.** Counting only the dead that hold copies *now*. Repair empties every dead node, so whoever can silence racks could take one after another, and drive the copies onto those that are left. `a_dead_node_still_counts_once_its_copies_have_been_made_again` guards that.
 
-**What is left.** An admitted node is in ranges' windows at once, so moves are ordered to it until it is declared dead. They are given up, and lose nothing.
+**What is left.** An admitted node is in ranges' windows at once, so moves are ordered to it until it is declared dead. They are given up, and lose nothing (`known_issue_no_copy_is_sent_to_admitted_nodes_that_have_never_run`). A patient coordinator is no cure, since the rules make those moves due and approvers count a delay as neglect. Admitting a node as dead, until three approvers hear it, would be one. That was not built.
 
 **Test.** `nodes_that_die_empty_neither_use_up_the_limit_nor_raise_it`.

@@ -1,11 +1,11 @@
 //! Bugs that are still open. Each test asserts the right behaviour, and is expected to fail at that assertion alone.
 
-use countersign_rules::Testimony;
+use countersign_rules::{Entry, Testimony};
 use countersign_types::block::{Phase, Vote};
 use countersign_types::order::{Order, Task};
 use countersign_types::wire::chain::ChainMessage;
 use countersign_types::wire::control::ControlMessage;
-use countersign_types::{Millis, ProcessId};
+use countersign_types::{Millis, ProcessId, Role};
 
 use crate::checkpoints::{aged, assert_whole, start_empty};
 use crate::harness::Cluster;
@@ -165,4 +165,23 @@ fn an_empty_approver_catches_up_after_one_other_has_had_its_key_replaced() {
 #[should_panic(expected = "it has no block")]
 fn known_issue_an_empty_approver_catches_up_after_two_others_have_had_their_keys_replaced() {
     assert!(an_empty_approver_catches_up_after(2), "it has no block");
+}
+
+/// They are in ranges' windows at once, which makes moves to them due.
+#[test]
+#[should_panic(expected = "copies were sent to them")]
+fn known_issue_no_copy_is_sent_to_admitted_nodes_that_have_never_run() {
+    let mut cluster = Cluster::running(1);
+    let first = cluster.genesis.charter.members.len() as u16;
+    let admit = cluster.keys.amendment(|charter| {
+        charter.members.extend(
+            ["a", "b"].map(|it| countersign_testbed::member(format!("new-{it}"), Role::Node, it.into())),
+        );
+    });
+    let new = [first, first + 1].map(ProcessId);
+    new.into_iter().for_each(|node| cluster.lose_node(node));
+    cluster.carries_out_orders = false;
+    cluster.submit(&Entry::Amendment(admit));
+    cluster.within(10_000, "their deaths", |it| new.iter().all(|&node| it.map().is_dead(node)));
+    assert_eq!(new.map(|node| cluster.map().load(node).held), [0, 0], "copies were sent to them");
 }

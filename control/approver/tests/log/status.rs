@@ -201,3 +201,21 @@ fn a_drain_that_waits_for_a_settlement_says_so() {
     cluster.run(2 * HEARTBEAT_MS);
     assert_eq!([0, 1, 2].map(|holders| says_so(&mut cluster, holders)), [false, false, true]);
 }
+
+#[test]
+fn the_time_that_a_node_has_asked_for_operators_word_begins_anew_with_each_start() {
+    let mut cluster = Cluster::running(1);
+    let asks_after = |cluster: &mut Cluster, time_ms, start| {
+        cluster.run(time_ms);
+        let stats = NodeStats { unproved: Some((start, 1)), ..NodeStats::default() };
+        let heartbeat = Heartbeat { healthy: true, stats, ..Heartbeat::default() };
+        let (id, now) = (cluster.approvers[0], cluster.now(cluster.approvers[0]));
+        let Some(Process::Approver(approver)) = cluster.processes.get_mut(&id) else { panic!("it is down") };
+        let message = HealthMessage::Heartbeat(Box::new(heartbeat));
+        approver.handle_message(now, N0.into(), message.into(), &mut Outbox::default());
+        approver.status(now).nodes[0].unproved_ms
+    };
+    let times =
+        [(0, 7), (4_000, 7), (4_000, 8)].map(|(time_ms, start)| asks_after(&mut cluster, time_ms, start));
+    assert_eq!(times, [0, 4_000, 0]);
+}
