@@ -2,7 +2,7 @@
 
 > **Links and operators.** A rebuild or a vouched start waits until a cut-off node has stopped serving, and costs nothing when it has already.
 
-**Problem.** A node that is cut off with a router serves it for up to 30 s. Operators who think it lost can replace it sooner, and both sides then acknowledge writes. They could shorten `dead_after` and rebuild: on real processes the cut-off router then gave the old value after `submit` had ended (`tests/bugs/rebuild-beside-cut-off-nodes.py`). Or they could vouch for a clone. The manual said to power such nodes off, but a default should not rest on that.
+**Problem.** A node that is cut off with a router serves it for up to 30 s. Operators who think it lost can replace it sooner, and both sides then acknowledge writes. They could shorten `dead_after` and rebuild: on real processes the cut-off router then gave the old value after `submit` had ended (`tests/bugs/rebuild-beside-cut-off-nodes.py`). Or they could vouch for a clone, which also lost an acknowledged write (`vouched-clone-old-read.py`). Both scripts now hold, the second after a wait of 30 s. The manual said to power such nodes off, but a default should not rest on that.
 
 | Option | Why not |
 |---|---|

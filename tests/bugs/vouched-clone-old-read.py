@@ -3,7 +3,8 @@
 Trigger: the leader, a follower and a router are cut off from the rest. The follower's disk is cloned, with all
 that it has written, and started at a new address beside the third voter. `status` asks for `draft vouch`, and
 operators sign. A client writes a new value through the other router.
-Expected: the cut-off router gives an error. Happens: it gives the old value, and acknowledges a write that is lost.
+Expected: the cut-off router gives an error.
+There are five nodes, since two that are most of the cluster serve on, as the threat model says.
 CONTROL=1 signs nothing, and then only the cut-off side serves.
 """
 
@@ -16,13 +17,13 @@ from kit import Cluster, Err, isolate, now, until, verdict
 
 isolate()
 
-with Cluster(nodes=3, racks=3, ranges=1, routers=2, dead_after="10m", memory="128MiB") as c:
+with Cluster(nodes=5, racks=5, ranges=1, routers=2, dead_after="10m", memory="128MiB") as c:
     c.prepare_cuts(c.named(role="node") + c.named(role="router") + c.named(role="approver"))
     near, far = c.conn(0), c.conn(1)
     until(lambda: near("SET", "balance", "old") == b"OK" and far("GET", "balance") == b"old", 20, "service")
     time.sleep(3)
     [leader] = [node["name"] for node in c.ask("status")["nodes"] if node["leaders"]]
-    cloned, third = [name for name in c.named(role="node") if name != leader]
+    cloned, third = [name for name in c.ask("locate", "balance")["voters"] if name != leader]
     argv = [
         word.replace(f"/data/{cloned}", "/data/clone")
         .replace(f"/run/{cloned}", "/run/clone")
