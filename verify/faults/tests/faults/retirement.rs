@@ -3,15 +3,24 @@
 use std::path::Path;
 use std::time::{Duration, Instant};
 
+use countersign_credentials::load_disk_keys;
+use countersign_disk::read_set_aside;
 use countersign_testkit::{Cluster, Reply, Spec, spread_key};
+use countersign_types::encryption::DiskKeys;
 
 const SECRET: &str = "4000-1234-5678-9010";
 
-fn secrets_in(path: &Path) -> usize {
+/// As someone sees them who has the node's disk key.
+fn secrets_in(path: &Path, keys: &DiskKeys) -> usize {
     match path.read_dir() {
-        Ok(entries) => entries.map(|entry| secrets_in(&entry.unwrap().path())).sum(),
+        Ok(entries) => entries.map(|entry| secrets_in(&entry.unwrap().path(), keys)).sum(),
         Err(_) => {
-            std::fs::read(path).unwrap().windows(SECRET.len()).filter(|it| *it == SECRET.as_bytes()).count()
+            let name = path.file_name().unwrap().to_str().unwrap();
+            read_set_aside(keys, name, std::fs::read(path).unwrap())
+                .unwrap()
+                .windows(SECRET.len())
+                .filter(|it| *it == SECRET.as_bytes())
+                .count()
         }
     }
 }
@@ -23,17 +32,18 @@ fn a_drained_node_keeps_its_records_until_it_is_retired_and_then_has_none() {
     let mut client = cluster.client();
     keys.iter().for_each(|key| assert_eq!(client.insist(&["SET", key, SECRET]), Reply::ok()));
     let folder = cluster.member("n1").data_dir.clone();
+    let disk_keys = load_disk_keys(&cluster.disk_key("n1")).unwrap();
 
     cluster.enact("drain n1");
     cluster.wait_for_status("n1 is empty", |status| status.node("n1").copies == 0 && status.moves_open == 0);
     cluster.terminate(&["n1"]);
-    assert!(secrets_in(&folder) > 0, "a drain alone erased it, which may yet be undone");
+    assert!(secrets_in(&folder, &disk_keys) > 0, "a drain alone erased it, which may yet be undone");
     cluster.restart(&["n1"]);
     cluster.wait_for_status("n1 is back", |status| status.node("n1").state != "dead");
 
     cluster.enact("retire n1");
     cluster.terminate(&["n1"]);
-    assert_eq!(secrets_in(&folder), 0);
+    assert_eq!(secrets_in(&folder, &disk_keys), 0);
     keys.iter().for_each(|key| assert_eq!(client.insist(&["GET", key]), Reply::bulk(SECRET)));
 }
 
