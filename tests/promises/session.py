@@ -115,7 +115,8 @@ def _read(reader: BufferedReader) -> Reply:
             return int(text)
         case "-":
             word, _, rest = text.partition(" ")
-            return {"error": word, "text": rest}
+            # A run may begin on an older release, which has the shorter word.
+            return {"error": "TRYAGAINLATER" if word == "TRYAGAIN" else word, "text": rest}
         case "$":
             body = reader.read(int(text) + 2)
             if len(body) < int(text) + 2:

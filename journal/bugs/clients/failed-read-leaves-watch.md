@@ -1,6 +1,6 @@
 # redis-rs takes an aborted transaction for done, after a read has failed under `WATCH`
 
-**Found by** the independent test of the router's fixes. Open.
+**Found by** the independent test of the router's fixes. Fixed later by [two rules for `WATCH`](../../decisions/one-rule-for-failures.md#two-rules-for-watch).
 
 **How it shows.** A `GET` inside `redis::transaction` gets `TRYAGAIN`, and that helper returns with no `UNWATCH`. Later the connection sends an unrelated atomic pipeline on that tag. It gets nil, which redis-rs returns as `Ok(())`, and the write is not made.
 

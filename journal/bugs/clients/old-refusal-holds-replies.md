@@ -12,4 +12,4 @@
 
 **Cost.** One more check before each read of a connection. That was not measured.
 
-**Still open.** A stream that never pauses gets its refusals ever later, in the end after over 4 s (`known_issue_a_stream_that_never_pauses_gets_its_refusals_ever_later`). A cap would leave a client with a longer queue refused for good.
+**Left, and [capped later](../../decisions/what-clients-resend.md#counting-the-wait-in-the-socket).** A stream that never pauses gets its refusals ever later, in the end after over 4 s (`known_issue_a_stream_that_never_pauses_gets_its_refusals_ever_later`). A cap would leave a client with a longer queue refused for good.

@@ -1,6 +1,6 @@
 # A watched transaction that only reads runs unguarded at its third repeat
 
-**Found by** the independent test of [the fix for lost watches](empty-exec-loses-watch.md). Open.
+**Found by** the independent test of [the fix for lost watches](empty-exec-loses-watch.md). Gone with the guessing that had it: see [two rules for `WATCH`](../../decisions/one-rule-for-failures.md#two-rules-for-watch).
 
 **How it shows.** The transaction gets `TRYAGAIN`, with a `WATCH` on its tag pipelined behind it. The same commands are then sent with no `WATCH`: they get nil, then `EXECABORT`, and then run.
 

@@ -1,6 +1,6 @@
 # Beside bulk loads on a slow log, a short pipeline is answered late
 
-**Still open.** Found by the independent test of clients (`slow-log-starves-short-pipeline`). It is the price of [slowing a bulk load to its log's pace](slow-log-stalls-router.md).
+**[Fixed later](../../decisions/what-clients-resend.md#counting-the-wait-in-the-socket).** Found by the independent test of clients (`slow-log-starves-short-pipeline`). It is the price of [slowing a bulk load to its log's pace](slow-log-stalls-router.md).
 
 **How it shows.** The log takes 1 MB a second, and four clients pipeline `MSET`s of 1,000 keys. Another's 2,000 `SET`s all succeed, but took up to 23 s. With held writes looked at every millisecond, three runs took 5.9 to 6.2 s.
 
@@ -13,4 +13,4 @@
 
 **Tried.** Letting less wait in the log, so that its turns are shorter. On a busy machine the pipeline took 13 s with 1 or 4 MiB, 21 s with 256 KiB, and 27 s with 128 KiB.
 
-**Test.** The script, which is expected to fail.
+**Test.** The script.
