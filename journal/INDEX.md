@@ -47,6 +47,7 @@
 - [Making the safe way to move money the easy way](decisions/ledger-commands.md). `ONCE` and `ADJUST`.
 - [Commands that outlast their time](decisions/long-commands.md). An error that says where to go on, and no estimate in place of a count.
 - [One record for a request, in its encoding](decisions/one-record.md). Commands and replies stay encoded, and a tag keeps one command in flight. **Not met:** a router's budget, by a factor of two.
+- [One rule for what fails with a write, and two for `WATCH`](decisions/one-rule-for-failures.md). One queue of dependencies for each connection, in place of four mechanisms, and no more guessing at repeats.
 - [Pipelines: one command in flight for each tag, and the rest in a batch](decisions/pipelines.md). One command in flight for each tag, and the rest in a batch.
 - [A request's path through its router, and its seal](decisions/request-table.md). SipHash stays, a request is encoded once, and why instructions misled. **Not met:** the budgets for a read and a `SET`.
 - [Replies of unknown size](decisions/room-for-replies.md). A window of its own for large values.
@@ -55,6 +56,7 @@
 - [How the router retries](decisions/router-retries.md). Trouble is learnt once for each node and range.
 - [A router's threads](decisions/router-threads.md). Workers for sockets, and one thread for the cluster. **Later reversed.** Identical threads.
 - [Cancel a refused write, and offer it while its range is in trouble](decisions/true-refusals.md). No node's word shows that a write was not done.
+- [Giving stock clients no cause to resend a write that succeeded](decisions/what-clients-resend.md). New error words, logins that outlast a change of rights, and deadlines and stops that suit the two libraries that resend whole pipelines.
 
 ## Decisions: speed and scale
 

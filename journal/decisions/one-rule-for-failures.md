@@ -13,7 +13,7 @@ That was 735 lines in five files, and over 500 words of the manual. Three known 
 |---|---|
 | Close the connection at a failure | Tried with a relay. redis-py resent its pipeline and debited eleven times. ioredis ran `EXEC` without its `WATCH` |
 | An error stops nothing, as in Valkey | It deletes the most. But Valkey has no error that passes within a second, and we do. Programs rely on resending in order |
-| One rule, but plain deletes of other keys pass a write that found no room | What we had. It needs the keys of all refused writes, for hours, and had five bugs of its own. It also lets `SET new; DEL old` delete the old key when the new one was not written |
+| One rule, but plain deletes of other keys pass a write that found no room | What we had. It needs the keys of all refused writes, for hours, and had four bugs of its own. It also lets `SET new; DEL old` delete the old key when the new one was not written |
 | **One rule for every error** | Chosen: a write fails with any earlier failed write to its tags whose error had not left when it came |
 
 ## How it works

@@ -58,13 +58,15 @@ We first thought of refusing all input until a pause, but a busy worker never pa
 
 ## Counting the wait in the socket
 
-A late reply has the effect of a bad error. Three known cases passed 4 s, and reading go-redis added two. These are single runs on a busy machine:
+A late reply has the effect of a bad error. Three known cases passed 4 s, and reading the clients added four. These are single runs on a busy machine:
 
 | Case | Before | Now |
 |---|---|---|
 | go-redis 9.24: 10,000 `INCR`s, each followed by a read, in a sound cluster | Timed out after 20 s with no reply. The counter stood at **17,604** | 2,064 made and the rest refused, in 3.3 s. The counter stands at 2,064 |
 | go-redis 9.21: a read of a range that is down, and a debit of 30 from 1,000 | Timed out four times, and left **880**. A new word alone would not have helped | 970 |
 | 2,000 `SET`s beside bulk loads on a slow access log | 6 to 23 s | 3.7 to 3.9 s in four runs, with 36 to 74% failing |
+| redis-py: an `INCR`, and reads with over 64 MiB of replies, all written before any is read | The router stopped reading, so the client timed out in its write and resent | After a second the rest is read and refused |
+| `SNAPSHOT` in a large cluster, behind a write of one of the two | Extra time, which may pass 5 s | None |
 | Over 4,096 commands behind stuck ones | 3.75 s for each lot | All within 4 s. Answered requests had also counted as filling the session |
 | Refusals held back for a client that never pauses | Ever later | Within 4 s. A client with more than that queued on a full link stays refused until it pauses |
 
@@ -83,7 +85,7 @@ The router knows go-redis by its `CLIENT SETINFO`. We disliked going by a name, 
 
 - A deep pipeline of another client may take over 4 s as a whole, though its replies keep coming. None of those above resends for that.
 - go-redis with its identity turned off, or before it sent one, is treated as any client. Version 8 is such a one.
-- `SNAPSHOT` in a large cluster may take over 5 s, and so may the replies of a client that writes over 64 MiB's worth before it reads. A write earlier in that pipeline is then resent.
+- Clients whose buffers together pass 512 MiB are closed, as above.
 - A flooded router that is short of cores has taken 4.7 s.
 
 ## valkey-go, and monitoring

@@ -112,6 +112,16 @@ def test_a_router_that_is_restarted_has_no_pipeline_sent_again(cluster: Cluster)
     wait_until("the router serves", lambda: succeeds(lambda: client.get("restarted:00000")))
 
 
+def test_a_pipeline_with_more_replies_than_a_router_holds_is_not_sent_again(cluster: Cluster) -> None:
+    client, padding = connect(cluster), "p" * 1000
+    client.set("large" + padding, "v" * 10_000)
+    pipeline = client.pipeline(transaction=False).incr("before")
+    for _ in range(50_000):
+        pipeline.get("large" + padding)
+    assert pipeline.execute(raise_on_error=False)[0] == 1
+    assert client.get("before") == b"1"
+
+
 def debit_with_python(library: Any) -> Callable[[Cluster, str, str], str]:
     def debit(cluster: Cluster, down: str, balance: str) -> str:
         pipeline = library("127.0.0.1", cluster.port, password=cluster.password).pipeline(transaction=False)

@@ -17,6 +17,8 @@ pub(crate) const PURGE_WITHIN_MS: Millis = 3_000;
 /// Reading and sending stop with this much held in requests and unwritten replies. It is generous because
 /// some clients write a whole pipeline before they read any of it.
 pub(crate) const MAX_HELD_BYTES: usize = 64 << 20;
+/// Room beyond that for the refusals of a client that still has not read any. Millions fit, since they are compressed.
+pub(crate) const JAMMED_REFUSAL_BYTES: usize = MAX_HELD_BYTES / 4;
 /// A full pipeline of replies this large is all that a connection may hold, so it cannot all be sent at once.
 pub(crate) const LARGE_REPLY_BYTES: usize = MAX_HELD_BYTES / MAX_REQUESTS;
 /// An idle connection keeps room for this many requests.

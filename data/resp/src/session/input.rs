@@ -14,7 +14,7 @@ use super::{Session, Waiting};
 use crate::dependencies::{Cause, Tags};
 use crate::frame::{Frame, OVERLOADED};
 use crate::lanes::{Entry, State};
-use crate::limits::{MAX_HELD_BYTES, MAX_PARTS, MAX_UNAUTHENTICATED_BYTES};
+use crate::limits::{MAX_PARTS, MAX_UNAUTHENTICATED_BYTES};
 use crate::parser::{Arguments, ParseError};
 use crate::request::{CommandId, Request};
 use crate::scatter::{self, Part};
@@ -98,13 +98,13 @@ impl Session {
             let request =
                 Waiting { command, request, admission, arrived_ms, paced_ms: self.pace.paced_ms, bytes };
             if self.waiting.is_empty() && self.may_start(self.waits_for_all(&request.request)) {
-                self.begin(service, request);
+                self.begin(service, request, false);
             } else {
                 self.waiting.push_back(request);
                 self.pace.was_deep = self.is_deep() || (self.pace.was_deep && self.waiting.len() > 1);
             }
             self.advance(service);
-            if self.held_bytes() >= MAX_HELD_BYTES || self.is_paced() {
+            if self.held_bytes() >= self.most_held_bytes() || self.is_paced() {
                 break;
             }
         }

@@ -80,6 +80,8 @@ impl Waiting {
 struct Starting {
     command: Option<CommandId>,
     admission: Admission,
+    /// Whether it had to wait for earlier requests.
+    has_waited: bool,
     denial: Option<Box<Record>>,
     snapshot: Option<SnapshotId>,
     /// What it needs of the access log, unless its lines are written already.
@@ -218,7 +220,7 @@ impl Session {
                 return;
             }
             let next = self.waiting.pop_front().expect("it is there");
-            self.begin(service, next);
+            self.begin(service, next, true);
         }
     }
 
@@ -230,6 +232,9 @@ impl Session {
     /// Notes that the first `written` bytes of [`Session::output`] have been written.
     pub fn advance_output(&mut self, service: &mut Service, written: usize) {
         self.output.advance(written, &mut service.spare_buffers);
+        if written > 0 {
+            self.pace.note_written(service.now_ms);
+        }
         self.pace.unwritten_ms.take_if(|_| self.output.len() == 0);
     }
 
@@ -282,13 +287,13 @@ impl Session {
         self.parts.scattering.is_none() && !self.logging.has_lots() && (unanswered == 0 || !is_held_up)
     }
 
-    fn begin(&mut self, service: &mut Service, next: Waiting) {
+    fn begin(&mut self, service: &mut Service, next: Waiting, has_waited: bool) {
         let arrived_ms = next.began_ms(self.pace.paced_ms);
         let Waiting { command: name, request, admission, bytes, .. } = next;
         let admission = self.admission(admission);
         self.order.dependencies.count_start();
         self.order.running_alone = request.runs_alone();
-        self.starting = Starting { command: name, admission, ..Starting::default() };
+        self.starting = Starting { command: name, admission, has_waited, ..Starting::default() };
         let start = self.start(service, request);
         let (denial, snapshot) = (self.starting.denial.take(), self.starting.snapshot);
         let entry = Entry { name, arrived_ms, protocol: self.login.protocol, ..Entry::default() };

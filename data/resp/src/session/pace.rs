@@ -10,9 +10,9 @@ use countersign_types::Millis;
 use super::{Admission, Session};
 use crate::lanes::Entry;
 use crate::limits::{
-    ANSWER_WITHIN_MS, HELD_BACK_MS, LEAST_REQUEST_BYTES, MAX_HELD_BYTES, MAX_KEPT_REQUESTS, MAX_QUEUED_TRIPS,
-    MAX_REQUESTS, MAX_UNAUTHENTICATED_BYTES, MAX_WRITING_BYTES, OVERDUE_MS, PAUSE_MS, SHARE_REQUESTS,
-    SHORT_PIPELINE_BYTES, STALLED_MS,
+    ANSWER_WITHIN_MS, HELD_BACK_MS, JAMMED_REFUSAL_BYTES, LEAST_REQUEST_BYTES, MAX_HELD_BYTES,
+    MAX_KEPT_REQUESTS, MAX_QUEUED_TRIPS, MAX_REQUESTS, MAX_UNAUTHENTICATED_BYTES, MAX_WRITING_BYTES,
+    OVERDUE_MS, PAUSE_MS, SHARE_REQUESTS, SHORT_PIPELINE_BYTES, STALLED_MS,
 };
 use crate::login::Lapse;
 
@@ -25,6 +25,9 @@ enum Progress {
     Stalled,
     /// The same, and the input that the session has no room for is [about to be late](OVERDUE_MS).
     Overdue,
+    /// The session is full of replies that its client will not read until it has written all, and would time out and
+    /// resend if the session waited for it. So the rest of its input is refused.
+    Jammed,
 }
 
 #[derive(Debug, Default)]
@@ -42,8 +45,9 @@ pub(super) struct Pace {
     /// have kept coming so.
     pub(super) was_deep: bool,
     pub(super) paced_ms: Millis,
-    /// When input last came.
+    /// When input last came, and when output last left.
     pub(super) read_ms: Millis,
+    written_ms: Millis,
     /// When the last two requests failed that had used up their time, the earlier first.
     late_ms: [Option<Millis>; 2],
     /// When the oldest request arrived whose reply has not been written.
@@ -59,7 +63,7 @@ impl Pace {
     #[inline]
     pub(super) fn note_success(&mut self) {
         self.is_quiet = false;
-        if self.is_overdue() {
+        if self.progress == Progress::Overdue {
             self.progress = Progress::Stalled;
         }
     }
@@ -71,7 +75,15 @@ impl Pace {
 
     #[inline]
     pub(super) fn is_overdue(&self) -> bool {
-        self.progress == Progress::Overdue
+        matches!(self.progress, Progress::Overdue | Progress::Jammed)
+    }
+
+    #[inline]
+    pub(super) fn note_written(&mut self, now_ms: Millis) {
+        self.written_ms = now_ms;
+        if self.progress == Progress::Jammed {
+            self.progress = Progress::Stalled;
+        }
     }
 
     pub(super) fn note_failure(&mut self, arrived_ms: Millis, now_ms: Millis) {
@@ -86,7 +98,7 @@ impl Session {
     pub fn wanted_bytes(&self) -> usize {
         // A client that writes a whole pipeline before it reads is owed its replies, though its login lapses meanwhile.
         let is_trusted = self.is_authenticated() || self.login.lapse != Lapse::Never;
-        let max_bytes = if is_trusted { MAX_HELD_BYTES } else { MAX_UNAUTHENTICATED_BYTES };
+        let max_bytes = if is_trusted { self.most_held_bytes() } else { MAX_UNAUTHENTICATED_BYTES };
         // A run of refusals takes one entry.
         let has_room = match self.pace.is_overdue() {
             true => self.waiting.len() + self.lanes.len() < 4 * MAX_REQUESTS,
@@ -96,6 +108,11 @@ impl Session {
             return 0;
         }
         max_bytes.min(SHARE_REQUESTS * self.pace.usual_bytes.max(LEAST_REQUEST_BYTES))
+    }
+
+    #[inline]
+    pub(super) fn most_held_bytes(&self) -> usize {
+        MAX_HELD_BYTES + if self.pace.progress == Progress::Jammed { JAMMED_REFUSAL_BYTES } else { 0 }
     }
 
     /// For input that may have lain unread since `since_ms`, with `bytes` of its pipeline come so far. If that wait counts
@@ -168,11 +185,17 @@ impl Session {
             pace.moved_ms = now_ms;
         }
         let is_old = |oldest: &Entry| self.deadline_clock(now_ms) >= oldest.arrived_ms + OVERDUE_MS;
-        self.pace.progress = if now_ms < self.pace.moved_ms + STALLED_MS {
+        let is_unread = self.output.len() > 0 && now_ms >= self.pace.written_ms + STALLED_MS;
+        self.pace.progress = if is_unread
+            && self.resends_pipelines()
+            && (self.pace.progress == Progress::Jammed || self.held_bytes() >= MAX_HELD_BYTES)
+        {
+            Progress::Jammed
+        } else if now_ms < self.pace.moved_ms + STALLED_MS {
             Progress::Moving
         } else if !self.is_flowing(now_ms)
             && self.lanes.unanswered().next().is_some_and(is_old)
-            && (self.pace.is_overdue() || self.is_full() && self.waits_for_cluster())
+            && (self.pace.progress == Progress::Overdue || self.is_full() && self.waits_for_cluster())
         {
             Progress::Overdue
         } else {

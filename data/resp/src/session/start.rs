@@ -91,7 +91,11 @@ impl Session {
             }
             Request::Snapshots(manage) => {
                 let manage = self.allow(service, |user| user.authorize_snapshots(manage))?;
-                let task = Task::Snapshots { extra_ms: service.info.snapshot_extra_ms };
+                // A late reply could have the writes before it sent again.
+                let may_be_late = !(self.starting.has_waited && self.resends_pipelines());
+                let task = Task::Snapshots {
+                    extra_ms: if may_be_late { service.info.snapshot_extra_ms } else { 0 },
+                };
                 Ok(Start::Send(Command::Snapshots(Box::new(manage)), task, false))
             }
             Request::Purge(span) => self.start_purge(service, span),

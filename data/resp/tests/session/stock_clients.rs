@@ -1,6 +1,7 @@
 //! No reply leads a stock client to repeat a write that has succeeded, or to cache what may change.
 
-use countersign_resp::{ANSWER_WITHIN_MS, Admission, User};
+use countersign_resp::{ANSWER_WITHIN_MS, Admission, Info, User};
+use countersign_types::command::Command;
 use countersign_types::{Failure, Hash};
 
 use crate::world::{World, user};
@@ -52,6 +53,44 @@ fn no_failure_has_a_word_on_which_a_client_resends_its_pipeline() {
             assert_none_is_resent(&mut world);
         }
     }
+}
+
+#[test]
+fn a_snapshot_gets_no_extra_time_behind_a_write_that_would_be_resent() {
+    for (requests, is_answered) in [("INCR a; SNAPSHOT CREATE", true), ("SNAPSHOT CREATE", false)] {
+        let mut world = World::new();
+        world.service.info = Info { snapshot_extra_ms: 10_000, ..Info::default() }.into();
+        world.script("CLIENT SETINFO LIB-NAME redis-py => +OK");
+        world.send(requests);
+        while let Some(write) =
+            world.poll_command().filter(|(_, command)| !matches!(command, Command::Snapshots(_)))
+        {
+            world.complete(write);
+        }
+        world.wait_until(ANSWER_WITHIN_MS);
+        assert_eq!(world.take_output().contains("-TRYAGAINLATER"), is_answered, "{requests}");
+    }
+}
+
+#[test]
+fn a_pipeline_whose_replies_fill_the_session_is_read_to_its_end_before_its_client_times_out() {
+    const COUNT: usize = 100_000;
+    let mut world = World::new();
+    world.call(&format!("CLIENT SETINFO LIB-NAME redis-py; SET a {}", "v".repeat(100_000)));
+    let mut sent = 0;
+    for now_ms in (0..2_000).step_by(100) {
+        world.service.now_ms = now_ms;
+        world.wait_until(now_ms);
+        while sent < COUNT && world.session.wanted_bytes() > 0 {
+            world.send_bytes(&b"GET a\r\nINCR b\r\n".repeat(100));
+            world.run_commands();
+            sent += 100;
+        }
+    }
+    assert!(sent == COUNT && world.unread.is_empty() && world.session.buffered_bytes() < 81 << 20);
+    world.wait_until(ANSWER_WITHIN_MS);
+    let made = world.take_first_words().iter().filter(|word| word.starts_with(':')).count();
+    world.script(&format!("INCR b => :{}", made + 1));
 }
 
 /// `countersign user` changes rights by adding the user again, with a new salt.

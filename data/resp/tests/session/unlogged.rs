@@ -20,7 +20,7 @@ impl Sink for Full {
     }
 }
 
-fn break_log(world: &mut World) {
+pub fn break_log(world: &mut World) {
     world.service.access = AccessLog::new(Arc::new(Full), true);
 }
 

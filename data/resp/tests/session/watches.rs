@@ -1,9 +1,9 @@
 //! No error lets a transaction run without its watches, or pass for done when it is not.
 
-use countersign_resp::access::{AccessLog, Position, Record, Sink};
 use countersign_resp::{ANSWER_WITHIN_MS, Admission};
 use countersign_types::Failure;
 
+use crate::unlogged::break_log;
 use crate::world::World;
 
 /// Has the one command of these requests fail, at once or after its time. Returns the replies.
@@ -118,21 +118,11 @@ fn a_watched_exec_that_did_not_run_gets_execabort_with_the_cause_and_spoils_no_l
 
 #[test]
 fn so_does_one_that_the_router_refuses() {
-    #[derive(Debug)]
-    struct Broken;
-
-    impl Sink for Broken {
-        fn write(&self, _: Record) {}
-
-        fn flush(&self) -> Result<Option<Position>, String> {
-            Err("the disk is full".into())
-        }
-    }
     for cause in ["NOLOG", "TRYAGAINLATER"] {
         let mut world = World::new();
         world.script("WATCH a; MULTI; INCR a => +OK +OK +QUEUED");
         match cause {
-            "NOLOG" => world.service.access = AccessLog::new(std::sync::Arc::new(Broken), true),
+            "NOLOG" => break_log(&mut world),
             _ => world.admission = Admission::Refuse,
         }
         world.script(&format!("EXEC => -EXECABORT Transaction discarded because of: {cause}..."));
