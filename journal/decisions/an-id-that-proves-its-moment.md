@@ -42,4 +42,11 @@ The proof also replaced the numbering of holds. A leader opens a snapshot just i
 
 ## Cost
 
-There is no new round and no new wait. The rest is calculated for 450 nodes with 1,200 copies each: a hold sorts and hashes 1,200 leaves, and the driver 450. A resume grows by 160 bytes, and an opening entry by 320. Each write that changes data copies 32 bytes.
+There is no new round and no new wait. Six nodes with 12,000 ranges, five times as many copies to a node as in the full cluster, ran on a crowded machine. Each figure is the median of seven snapshots, and the runs alternated.
+
+| | Before | After |
+|---|---|---|
+| `SNAPSHOT CREATE`, s | 0.74; 0.34; 0.42 | 0.54; 0.38; 0.37 |
+| CPU of the nodes and the router, s | 1.16; 0.94; 1.02 | 1.24; 1.33; 1.16 |
+
+So it takes about a fifth more CPU, which is 6 µs for each copy, or 7 ms for a node of the full cluster. It has not been run at that size. The rest is calculated for 450 nodes with 1,200 copies each: a hold sorts and hashes 1,200 leaves, and the driver 450. A resume grows by 160 bytes, and an opening entry by 320. Each write that changes data copies 32 bytes.

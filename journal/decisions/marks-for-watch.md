@@ -33,7 +33,7 @@ The leader's questions to other voters about [entries before its own log](../bug
 
 ## Cost
 
-- A `WATCH` takes an entry and a sync, like a write. It took one round trip to the leader. It now also needs a range that can commit, as its `EXEC` always did.
+- A `WATCH` takes an entry and a sync, like a write. It took one round trip to the leader. On loopback that is 1.1 ms against 0.2, in one pair of runs. It now also needs a range that can commit, as its `EXEC` always did.
 - A write in a range without marks tests two counters. With marks it hashes each key that it changes, twice.
 - A mark stays until its key is written, or 7,168 other keys have been watched since. A range whose watched keys are never written keeps about 600 KB in memory, and 120 KB in each checkpoint of its summary. Those figures are calculated.
 - A `WATCH` now outlasts any length of log, and any restart or move.

@@ -8,7 +8,7 @@ use countersign_types::sessions::Ticket;
 use countersign_types::wire::client::{ClientMessage, Request, Wanted};
 use countersign_types::wire::write::{InPlace, Sealed, SealedWrite, WriteRequest, push_tag};
 use countersign_types::wire::{MAX_BATCH_ITEMS, Packed};
-use countersign_types::{Now, Outbox, ProcessId, codec};
+use countersign_types::{Failure, Now, Outbox, ProcessId, codec};
 
 use crate::Router;
 use crate::leaders::Candidates;
@@ -88,6 +88,10 @@ impl Router {
             }
             link[size].waiting.pop_front();
             let Some(pending) = pending else { continue };
+            if link.is_too_late_to_seal(pending, now.steady_ms) {
+                self.give_up(now, number, Failure::Overloaded);
+                continue;
+            }
             link.send(pending, lent);
             self.counters.attempts += 1;
             (pending.has_left, pending.sent_ms) = (true, now.steady_ms);

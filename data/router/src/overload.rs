@@ -60,9 +60,17 @@ impl Link {
     /// until it is too late to cancel it. It can go on waiting unsealed.
     pub fn turns_away(&self, pending: &Pending, now_ms: Millis) -> bool {
         let since_ms = pending.submitted_ms.max(pending.trouble().renewed_ms);
-        let is_due = now_ms + OVERLOAD_WAIT_MS >= pending.deadline_ms
+        let is_due = now_ms + self.timeout_ms(OVERLOAD_WAIT_MS) >= pending.deadline_ms
             || (now_ms >= since_ms + OVERLOAD_WAIT_MS && !pending.in_doubt());
         self.sheds(pending, now_ms) || (is_due && pending.may_run() && !pending.is_cancelling())
+    }
+
+    /// Whether a write that is still unsealed should stay so, since this slow node might neither answer nor cancel it in
+    /// time. It has at least the first half of its time.
+    #[inline]
+    pub fn is_too_late_to_seal(&self, pending: &Pending, now_ms: Millis) -> bool {
+        let margin_ms = self.timeout_ms(0).min((pending.deadline_ms - pending.submitted_ms) / 2);
+        now_ms + margin_ms > pending.deadline_ms && !pending.is_sealed && pending.command.changes_data()
     }
 
     /// What to call a lack of room here. A node that responds to nothing is stuck, and less work would not help.

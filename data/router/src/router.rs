@@ -250,8 +250,8 @@ impl Router {
             self.backlog.push(node);
         }
         let queue = &mut link[pending.size];
-        // A cancellation has waited its turn as a write. The queue keeps the time for which it has stood.
-        match queue.waiting.front().filter(|_| pending.is_cancelling()) {
+        // A cancellation has waited its turn as a write, and a seal as an offer. The queue keeps the time for which it has stood.
+        match queue.waiting.front().filter(|_| pending.has_had_its_turn()) {
             Some(&(_, since_ms)) => queue.waiting.push_front((number, since_ms)),
             None => queue.waiting.push_back((number, now.steady_ms)),
         }

@@ -206,6 +206,11 @@ impl Pending {
     }
 
     #[inline]
+    pub fn has_had_its_turn(&self) -> bool {
+        self.is_cancelling() || (self.trouble().is_wanted_sealed && !self.is_sealed)
+    }
+
+    #[inline]
     pub fn is_cancelling(&self) -> bool {
         self.trouble().cancellation.is_some()
     }

@@ -169,3 +169,30 @@ fn one_range_that_is_down_makes_the_router_offer_writes_to_its_nodes_other_range
     rig.submit(set(&keys[1]));
     assert!(!only_write(&mut rig).3);
 }
+
+#[test]
+fn a_write_is_not_sealed_when_its_node_is_too_slow_to_settle_it_in_time() {
+    let outcome_after = |reply_ms| {
+        let mut rig = Rig::new();
+        rig.is_idle = true;
+        rig.submit(set("k"));
+        // Each offer is refused, until half a second is left.
+        while rig.now.steady_ms < DEADLINE_MS - 500 - reply_ms {
+            rig.sent().iter().for_each(|batch| rig.answer(batch, &Outcome::Overloaded));
+            rig.wait(20);
+        }
+        rig.wait(40);
+        let (leader, number, ..) = only_write(&mut rig);
+        rig.submit(get("k"));
+        let (_, read) = rig.only_request();
+        rig.wait(reply_ms);
+        rig.respond(leader, read, done(OK));
+        rig.respond(leader, number, Outcome::NeedsSeal);
+        (
+            rig.sent().iter().any(|batch| batch.has_sealed(number)),
+            rig.results().into_iter().find(|it| it.0 == 0),
+        )
+    };
+    assert_eq!(outcome_after(20), (true, None));
+    assert_eq!(outcome_after(400), (false, Some((0, Err(Failure::Overloaded)))));
+}
