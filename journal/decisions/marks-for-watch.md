@@ -22,7 +22,8 @@ A follower must reach the same verdict as every other copy, whenever it started 
 ## How it came out
 
 - **A `WATCH` stays a read.** The first design logged it as a sealed write. That would have given it `UNKNOWN`, a place among the remembered replies, and an exemption for read-only users. None is needed if marks come from the range's own counter: a liar that logs a `WATCH` again only gets a new mark. We had first thought of making the mark from the request's number, and a replay would then have brought a lost mark back.
-- **An `EXEC` uses up nothing.** Clients that watch one key share its mark, and a transaction across tags may have to try again with the same marks.
+- **One mark serves all the keys of a `WATCH`.** At first each key had a mark of its own, which had to be equal at `EXEC`. We had missed that the session asks for one mark and uses it for all, so every `WATCH a b` failed for ever. Only the comparison with Valkey showed it, since the session's tests imitated the old marks and the simulator watches one key. Now a mark is the range's count, and a key must have been listed since then or before.
+- **An `EXEC` uses up nothing.** Other clients watch the same keys, and a transaction across tags may have to try again with the same marks.
 - **Copies work entries out before they are committed,** and a full table must drop the same marks on each. Dropping at commit would make a verdict depend on how far a copy has applied. So each copy has the table twice, as applied and as worked out, and passes every entry through the same function for both.
 - **A split gives both halves the whole table,** since hashes do not show whose keys they are. So a merge must drop it: the lower half has not seen the upper half's writes. A merge aborted a `WATCH` before too.
 - **A purge is remembered as a span,** up to eight. Dropping all marks would have let any `DELRANGE` abort a range's other transactions.

@@ -90,7 +90,7 @@ mod tests {
     /// Fails every try at once, and says when the caller heard.
     fn heard_ms(failure: Failure) -> Millis {
         let (mut calls, (reply_to, receiver)) = (Calls::new(10_000), oneshot::channel());
-        calls.add(0, Command::Watch { key: "a".into() }, reply_to);
+        calls.add(0, Command::Watch { keys: vec!["a".into()] }, reply_to);
         let has_ended = |&now_ms: &Millis| {
             if let Some((tag, _, left_ms)) = calls.poll_due(now_ms) {
                 assert_eq!(now_ms + left_ms, 10_000);

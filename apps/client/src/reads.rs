@@ -60,7 +60,7 @@ impl Client {
 
     /// Starts a watch for [`transact`](Self::transact). Wait for it before reading the key.
     pub fn watch(&self, key: impl AsRef<[u8]>) -> Call<Watch> {
-        self.call(Command::Watch { key: own(key) }, |reply| match reply {
+        self.call(Command::Watch { keys: vec![own(key)] }, |reply| match reply {
             Reply::Mark(mark) => Ok(Watch(mark)),
             _ => Err(Error::Unintelligible),
         })

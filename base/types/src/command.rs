@@ -139,9 +139,9 @@ pub enum Command {
         watches: Vec<(Bytes, Mark)>,
         ops: Vec<Op>,
     },
-    /// Replies with [`Reply::Mark`].
+    /// Replies with one [`Reply::Mark`] for all these keys, which share a group.
     Watch {
-        key: Bytes,
+        keys: Vec<Bytes>,
     },
     /// Reads the part of `span` that lies in the range at its start (its end, if `reverse`).
     Page {
@@ -387,7 +387,8 @@ impl Command {
                 let watched = watches.first().map(|(key, _)| &key[..]);
                 Route::At(ops.first().map(Op::key).or(watched).unwrap_or_default())
             }
-            Command::Watch { key } | Command::Cancel { key } => Route::At(key),
+            Command::Watch { keys } => Route::At(keys.first().map_or(&[], |key| key)),
+            Command::Cancel { key } => Route::At(key),
             Command::Page { span, reverse: false, .. } => Route::At(&span.start),
             Command::Page { span, reverse: true, .. } => Route::Below(span.end.as_deref()),
             Command::Export(export) => Route::At(&export.span.start),

@@ -1,9 +1,9 @@
 //! A range's memory of the keys that clients watch.
 //!
-//! It is part of the replicated state, so every copy works out whether a `WATCH` has failed. A `WATCH` is logged, and
-//! gives its key a [`Mark`] unless it has one. A write to the key takes the mark away, and no mark is ever given twice.
-//! So a key that still has a transaction's mark has not been written since. Whatever else drops a mark only aborts a
-//! transaction that could have run.
+//! It is part of the replicated state, so every copy works out whether a `WATCH` has failed. A `WATCH` is logged. It
+//! lists its keys with the range's count of watches, unless they are listed, and its [`Mark`] is the count after that. A
+//! write takes its key off the list. So a key that has been listed since a mark or before has not been written since.
+//! Whatever else takes it off only aborts a transaction that could have run.
 
 use std::collections::BTreeMap;
 
@@ -12,7 +12,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::command::{Effect, Mark};
 use crate::disk::Space;
-use crate::{RangeId, Span};
+use crate::{Bytes, RangeId, Span, keys};
 
 /// A range keeps marks for this many keys, in about 300 KB. Past that, the eighth that was watched longest ago goes.
 /// The rest are still more than one transaction may watch.
@@ -21,13 +21,18 @@ pub const MAX_MARKS: usize = 8192;
 const MAX_PURGES: usize = 8;
 /// A rebuilt range may have lost its last entries, but not so many.
 const LOST_WATCHES: u64 = 1 << 32;
-/// Stands in a kept mark where others name a range.
-const KEPT: RangeId = RangeId(u32::MAX);
+/// In a kept mark, the place of the range holds this bit, and a hash of the keys' group.
+const KEPT: u32 = 1 << 31;
 
 impl Mark {
     /// Whether it is one that a range keeps, as all are that a `WATCH` gives. Any other names a point in a range's log.
     pub fn is_kept(self) -> bool {
-        self.range == KEPT
+        self.range.0 & KEPT != 0
+    }
+
+    /// Another group may lie in a range that counts otherwise, so a mark is good only for its own.
+    fn kept(key: &[u8], count: u64) -> Self {
+        Self { range: RangeId(KEPT | xxh3_64(keys::group(key)) as u32), index: count }
     }
 }
 
@@ -41,21 +46,21 @@ struct Watched {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Marks {
     count: u64,
-    /// By the hash of the key. Keys with one hash share a mark, which a write to either takes away.
+    /// By the hash of the key. Keys with one hash are listed together, and a write to either takes both off.
     keys: BTreeMap<u64, Watched>,
     /// The spans that have been deleted, each with the count at the time. Hashes do not show which keys lay in them.
     purges: Vec<(u64, Span)>,
 }
 
 impl Marks {
-    /// What the next `WATCH` of this key replies.
-    pub fn next(&self, key: &[u8]) -> Mark {
-        Mark { range: KEPT, index: self.first_watch(key).unwrap_or(self.count + 1) }
+    /// What the next `WATCH` replies, if it is of these keys of one group.
+    pub fn next(&self, keys: &[Bytes]) -> Mark {
+        Mark::kept(keys.first().map_or(&[], |key| key), self.count + keys.len() as u64)
     }
 
-    /// Whether the key is sure not to have been written since it was given this mark.
+    /// Whether the key is sure not to have been written since this mark.
     pub fn holds(&self, key: &[u8], mark: Mark) -> bool {
-        mark.is_kept() && self.first_watch(key) == Some(mark.index)
+        mark == Mark::kept(key, mark.index) && self.first_watch(key).is_some_and(|first| first <= mark.index)
     }
 
     fn first_watch(&self, key: &[u8]) -> Option<u64> {
@@ -63,9 +68,13 @@ impl Marks {
         self.purges.iter().all(|(count, span)| *count < first || !span.contains(key)).then_some(first)
     }
 
-    pub fn watch(&mut self, key: &[u8]) {
-        let first = self.next(key).index;
+    pub fn watch(&mut self, keys: &[Bytes]) {
+        keys.iter().for_each(|key| self.list(key));
+    }
+
+    fn list(&mut self, key: &[u8]) {
         self.count += 1;
+        let first = self.first_watch(key).unwrap_or(self.count);
         self.keys.insert(xxh3_64(key), Watched { first, last: self.count });
         if self.keys.len() > MAX_MARKS {
             let mut lasts = Vec::from_iter(self.keys.values().map(|it| it.last));
@@ -113,8 +122,9 @@ mod tests {
     use super::*;
 
     fn watch(marks: &mut Marks, key: &[u8]) -> Mark {
-        let mark = marks.next(key);
-        marks.watch(key);
+        let keys = [Bytes::copy_from_slice(key)];
+        let mark = marks.next(&keys);
+        marks.watch(&keys);
         mark
     }
 
@@ -126,12 +136,25 @@ mod tests {
     fn a_mark_holds_until_its_key_is_written_and_no_later_watch_brings_it_back() {
         let mut marks = Marks::default();
         let (first, other) = (watch(&mut marks, b"a"), watch(&mut marks, b"b"));
-        assert_eq!(watch(&mut marks, b"a"), first);
+        let again = watch(&mut marks, b"a");
         write(&mut marks, Space::Once, "a");
-        assert!(marks.holds(b"a", first) && !marks.holds(b"b", first));
+        assert!(marks.holds(b"a", first) && marks.holds(b"a", again));
+        assert!(!marks.holds(b"b", again), "it is of another group");
         write(&mut marks, Space::Data, "a");
         let second = watch(&mut marks, b"a");
         assert!(!marks.holds(b"a", first) && marks.holds(b"a", second) && marks.holds(b"b", other));
+    }
+
+    #[test]
+    fn one_mark_serves_all_the_keys_of_a_watch_whenever_each_was_first_listed() {
+        let (mut marks, keys) = (Marks::default(), ["{t}a", "{t}b", "{t}c"].map(Bytes::from));
+        watch(&mut marks, b"{t}b");
+        let mark = marks.next(&keys);
+        marks.watch(&keys);
+        assert!(keys.iter().all(|key| marks.holds(key, mark)));
+        write(&mut marks, Space::Data, "{t}c");
+        watch(&mut marks, b"{t}c");
+        assert_eq!(keys.map(|key| marks.holds(&key, mark)), [true, true, false]);
     }
 
     #[test]
@@ -150,8 +173,8 @@ mod tests {
         let mut marks = Marks::default();
         let (idle, busy) = (watch(&mut marks, b"idle"), watch(&mut marks, b"busy"));
         for number in 0..3 * MAX_MARKS {
-            marks.watch(&number.to_le_bytes());
-            marks.watch(b"busy");
+            marks.list(&number.to_le_bytes());
+            marks.list(b"busy");
             assert!(marks.keys.len() <= MAX_MARKS);
         }
         assert!(!marks.holds(b"idle", idle) && marks.holds(b"busy", busy));
@@ -161,6 +184,8 @@ mod tests {
     fn a_merged_range_gives_no_mark_that_either_half_has_given() {
         let (lower, mut upper) = (Marks::default(), Marks::default());
         let mark = watch(&mut upper, b"z");
-        assert_ne!(lower.joined(&upper).next(b"z"), mark);
+        let mut joined = lower.joined(&upper);
+        watch(&mut joined, b"z");
+        assert!(!joined.holds(b"z", mark));
     }
 }

@@ -159,7 +159,8 @@ fn any_command_bytes(command: &Command) -> usize {
         Command::Atomic { watches, ops } => {
             watches.iter().map(|(key, _)| item_bytes(key)).chain(ops.iter().map(op_bytes)).sum()
         }
-        Command::Watch { key } | Command::Cancel { key } => item_bytes(key),
+        Command::Watch { keys } => keys.iter().map(|key| item_bytes(key)).sum(),
+ Command::Cancel { key } => item_bytes(key),
         Command::Page { span, .. } | Command::Purge { span } => {
             span.end.iter().chain([&span.start]).map(|key| item_bytes(key)).sum()
         }
@@ -182,6 +183,7 @@ pub fn command_keys(command: &Command) -> usize {
     match command {
         Command::One(op) => op.key_count(),
         Command::Atomic { watches, ops } => watches.len() + ops.iter().map(Op::key_count).sum::<usize>(),
+        Command::Watch { keys } => keys.len(),
         Command::Import { items } => items.len(),
         Command::Restore(step) => step.items().len().max(1),
         Command::Across(step) => locks::step_keys(step),
@@ -242,7 +244,12 @@ fn check_any(command: &Command) -> Result<(), String> {
             check_total(marks.chain(ops.iter().map(check_op)).sum::<Result<_, _>>()?)?;
             check_one_group(watched.chain(ops.iter().flat_map(Op::keys)))
         }
-        Command::Watch { key } | Command::Cancel { key } => check_key(key),
+        Command::Watch { keys } if keys.is_empty() => Err("WATCH names no key".into()),
+        Command::Watch { keys } => {
+            keys.iter().try_for_each(|key| check_key(key))?;
+            check_total(command_bytes(command)).and_then(|()| check_one_group(keys.iter()))
+        }
+        Command::Cancel { key } => check_key(key),
         Command::Page { limit: 0, .. } => Err("a page must have a limit of at least 1".into()),
         Command::Page { span, .. } => {
             // Paging resumes from a key's successor, which is one byte longer than the key.
@@ -358,7 +365,7 @@ mod tests {
         let add_only = |write| Op::AddOnly(Box::new(AddOnly { write_once: vec![true], id: None, write }));
         for op in writes.into_iter().flat_map(|write| [write.clone().into(), add_only(write)]) {
             let ops = vec![op.clone(); MAX_COMMAND_KEYS];
-            let mut commands = vec![Command::Watch { key: key() }; MAX_BATCH_ITEMS - 1];
+            let mut commands = vec![Command::Watch { keys: vec![key()] }; MAX_BATCH_ITEMS - 1];
             commands.push(Command::Atomic { watches: Vec::new(), ops });
             let packed = Packed::from(commands);
             let taken =

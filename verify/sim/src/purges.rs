@@ -99,7 +99,7 @@ impl Purges {
                 Command::One(Write::Delete { keys: keys(batch).collect() }.into()),
             )),
             (Task::Fill(batch), Reply::One(Value::Ok)) => {
-                Some((Task::Watch(batch), Command::Watch { key: first_key(batch) }))
+                Some((Task::Watch(batch), Command::Watch { keys: vec![first_key(batch)] }))
             }
             (Task::Watch(batch), Reply::Mark(mark)) => {
                 Some((Task::Purge(batch, Some(mark)), Command::Purge { span: span(batch) }))

@@ -178,7 +178,7 @@ impl Workload {
                 let ops = [adjust(account(bank, 0), amount), adjust(account(bank, 2), -amount)];
                 (Task::Unchecked, Command::Atomic { watches: Vec::new(), ops: ops.map(Op::from).into() })
             }
-            14 => (Task::Watch(bank), Command::Watch { key: account(bank, 0) }),
+            14 => (Task::Watch(bank), Command::Watch { keys: vec![account(bank, 0)] }),
             15 => (Task::Audit(bank), Command::One(accounts(bank))),
             16 => self.begin_payment(letter, amount),
             17 => (Task::Unchecked, Command::One(Write::Delete { keys: vec![scratch] }.into())),

@@ -83,7 +83,7 @@ pub fn wanted_by(command: &Command) -> Cow<'_, [Want]> {
     match command {
         Command::One(_) => wants(command.ops(), &[]).into(),
         Command::Atomic { watches, ops } => wants(ops, watches).into(),
-        Command::Watch { key } => vec![watched(key)].into(),
+        Command::Watch { keys } => keys.iter().map(watched).collect(),
         Command::Across(step) if let Ask::Lock(lock) = &step.ask => lock.wants[..].into(),
         Command::Across(step) if let Ask::Decide(decide) = &step.ask => {
             let mut wants = wants(&decide.ops, &decide.watches);

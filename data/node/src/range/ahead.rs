@@ -43,8 +43,8 @@ pub type Changes<'a> = SmallVec<[(Index, &'a Effect); 4]>;
 pub enum Outcome {
     Nothing,
     Write(Written),
-    /// With the key.
-    Watch(Bytes),
+    /// With the keys.
+    Watch(Vec<Bytes>),
     Step,
     Inspect(Arc<Inspection>),
     Query(Arc<LongRead>),
@@ -60,7 +60,7 @@ impl Outcome {
     /// For a read, a `WATCH` or a repeat, none of which changes a row.
     pub fn of_reply(job: &Job) -> Self {
         match job {
-            Job::Read(Command::Watch { key }, ..) => Self::Watch(key.clone()),
+            Job::Read(Command::Watch { keys }, ..) => Self::Watch(keys.clone()),
             _ => Self::Nothing,
         }
     }
@@ -86,7 +86,7 @@ impl Outcome {
     pub fn change_marks(&self, marks: &mut Marks) {
         match self {
             Self::Write(written) => marks.note_effects(&written.effects),
-            Self::Watch(key) => marks.watch(key),
+            Self::Watch(keys) => marks.watch(keys),
             // A ruling writes a row. And copies whose rows have differed may differ in their marks too.
             Self::Dispute(_) => *marks = marks.cleared(),
             _ => {}

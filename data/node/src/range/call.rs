@@ -115,7 +115,7 @@ pub fn needs_room(reply: &Reply, room: u32) -> Option<Outcome> {
 
 /// The most work that a command makes the loop do. A read that turns out to be large goes to the background.
 fn loop_work(command: &Command) -> usize {
-    if !command.writes() {
+    if command.is_comparable() {
         return 0;
     }
     // While a snapshot is open, it keeps as many old values as one step may.

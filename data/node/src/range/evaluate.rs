@@ -28,9 +28,9 @@ pub fn command(
         && let Some(reply) = kv::restore::decide(step, &summary.closed, bounds)
     {
         unless_locked(reply, rows)
-    } else if let Command::Watch { key } = command {
+    } else if let Command::Watch { keys } = command {
         // Its mark would fall with the `Finish` of a transaction that its client may already have seen commit.
-        unless_locked(Reply::Mark(rows.0.marks.next(key)), rows)
+        unless_locked(Reply::Mark(rows.0.marks.next(keys)), rows)
     } else if command.watches().iter().any(|(key, mark)| is_judged(*mark) && !rows.0.marks.holds(key, *mark))
     {
         Ok(Reply::Aborted)

@@ -201,7 +201,7 @@ impl Leader {
         }
         if evaluate::reads_single_keys(&call.command) {
             match self.writes.run(copy, call, *store, env, out)? {
-                Attempt::Blocked(Blocked::Costly) => {}
+                Attempt::Blocked(Blocked::Costly) if call.command.is_comparable() => {}
                 attempt => return Ok(attempt),
             }
         }

@@ -10,7 +10,7 @@ use crate::forgeries::{TICKET, counted};
 /// Logs a `WATCH` of `n` that claims this mark, and returns whether the copy confirms it.
 fn watch(rig: &mut Rig, mark: Mark) -> bool {
     let fingerprint = Fingerprint::of(Some(&Reply::Mark(mark)), &[]);
-    let job = Job::Read(Command::Watch { key: "n".into() }, fingerprint, TICKET);
+    let job = Job::Read(Command::Watch { keys: vec!["n".into()] }, fingerprint, TICKET);
     let run = rig.run(job, &Subject::set(TICKET, None, b"", b""), None);
     rig.log(&Action::Run(Written { client: None, clock_ms: 0, effects: Vec::new() }, run))
 }
@@ -27,7 +27,7 @@ fn commits(rig: &mut Rig, mark: Mark, job: fn(Command) -> Job) -> bool {
 }
 
 fn watching() -> (Rig, Mark) {
-    let (mut rig, mark) = (Rig::with_data(), Marks::default().next(b"n"));
+    let (mut rig, mark) = (Rig::with_data(), Marks::default().next(&["n".into()]));
     assert!(watch(&mut rig, mark));
     (rig, mark)
 }

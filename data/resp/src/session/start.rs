@@ -171,7 +171,7 @@ impl Session {
     fn start_watch(&mut self, service: &mut Service, keys: Vec<Bytes>) -> Result<Start, Frame> {
         for key in &keys {
             self.allow(service, |user| user.check_key(key))?;
-            check_limits(&Command::Watch { key: key.clone() })?;
+            check_limits(&Command::Watch { keys: vec![key.clone()] })?;
         }
         let Some(key) = self.transaction.watch(keys)? else { return Ok(Start::Done(Frame::OK)) };
         Ok(Start::Send(Command::Watch { key }, Task::Watch, false))

@@ -71,7 +71,7 @@ impl Cluster {
         let snapshot = SnapshotId(1);
         for key in RANGE_STARTS {
             let (bounds, clock) =
-                (bounds(&Command::Watch { key: key.into() }), Clock { now_ms: 0, once_ms: 1, slack_ms: 0 });
+                (bounds(&Command::Watch { keys: vec![key.into()] }), Clock { now_ms: 0, once_ms: 1, slack_ms: 0 });
             let opened = countersign_kv::snapshot::open(snapshot, &bounds, clock, &mut self.store);
             opened
                 .unwrap()

@@ -93,7 +93,7 @@ fn no_new_lock_passes_a_command_that_waits() {
 }
 
 fn watch(cluster: &mut Cluster, key: &str) -> (Bytes, Mark) {
-    let Ok(Reply::Mark(mark)) = cluster.ask(0, Command::Watch { key: bytes(key) }) else { panic!() };
+    let Ok(Reply::Mark(mark)) = cluster.ask(0, Command::Watch { keys: vec![bytes(key)] }) else { panic!() };
     (bytes(key), mark)
 }
 
@@ -133,7 +133,7 @@ fn a_watch_is_not_stopped_by_a_payment_that_had_committed_before_it() {
     let mut cluster = two_ranges(3);
     stop_at(&mut cluster, pay("0", 1), is_finish);
     assert_eq!(cluster.await_result(0), balances([99, 101]));
-    cluster.submit_command(1, Command::Watch { key: bytes(ALICE) });
+    cluster.submit_command(1, Command::Watch { keys: vec![bytes(ALICE)] });
     cluster.run(100);
     cluster.heal();
     let Ok(Reply::Mark(mark)) = cluster.await_result(1) else { panic!() };
