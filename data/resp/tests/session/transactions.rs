@@ -56,6 +56,17 @@ fn a_write_to_any_watched_key_aborts() {
 }
 
 #[test]
+fn each_of_several_watched_keys_has_its_own_mark() {
+    let mut world = World::new();
+    world.call_elsewhere("WATCH {a}2");
+    for (elsewhere, reply) in [("GET {a}1", "*1 :1"), ("SET {a}1 x", "*-1"), ("SET {a}3 x", "*-1")] {
+        world.script("WATCH {a}3 {a}1 {a}2 {a}1 => +OK");
+        world.call_elsewhere(elsewhere);
+        world.script(&format!("MULTI; INCR {{a}}n; EXEC => +OK +QUEUED {reply}"));
+    }
+}
+
+#[test]
 fn a_pipelined_exec_never_runs_unguarded_after_a_failed_watch() {
     let mut world = World::new();
     world.send("WATCH a; MULTI; SET a 1; EXEC");

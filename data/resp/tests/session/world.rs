@@ -1,6 +1,6 @@
 //! A router's sessions and the cluster behind them, in memory.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::iter;
 use std::sync::{Arc, Mutex};
 
@@ -11,16 +11,16 @@ use countersign_resp::access::{AccessLog, Position, Record, Sink};
 use countersign_resp::{Admission, Service, Session, Ticket, User};
 use countersign_types::command::{Command, Mark, Reply, Route};
 use countersign_types::disk::{DiskError, Rows, Space, Store, Visit};
+use countersign_types::marks::Marks;
 use countersign_types::snapshot::{Managed, SnapshotId};
-use countersign_types::{Bytes, Failure, Hash, Millis, RangeId, Span};
+use countersign_types::{Bytes, Failure, Hash, Millis, Span};
 
 /// Where the imitation's ranges begin. Each is its own group, as in a real cluster.
 const RANGE_STARTS: [&str; 6] = ["", "b", "k3", "k30", "{a}", "{b}"];
 
 pub struct Cluster {
     store: MemoryStore,
-    index: u64,
-    written_at: BTreeMap<Bytes, u64>,
+    marks: Marks,
     pub commands_run: usize,
 }
 
@@ -47,21 +47,23 @@ impl Cluster {
         self.commands_run += 1;
         let clock = Clock { now_ms: 0, once_ms: 1, slack_ms: 0 };
         let mut effects = Vec::new();
-        let changed = |(key, mark): &(Bytes, Mark)| self.written_at.get(key) > Some(&mark.index);
+        let changed = |(key, mark): &(Bytes, Mark)| !self.marks.holds(key, *mark);
         let reply = match command {
             Command::Atomic { watches, .. } if watches.iter().any(changed) => Ok(Reply::Aborted),
-            Command::Watch { .. } => Ok(Reply::Mark(Mark { range: RangeId(0), index: self.index })),
+            Command::Watch { key } => {
+                self.marks.watch(key);
+                Ok(Reply::Mark(self.marks.next(key)))
+            }
             write if write.writes() => {
                 countersign_kv::write(write, &bounds(write), clock, self, &mut effects)
             }
             read => countersign_kv::read(read, &bounds(read), 2, &mut self.store),
         };
-        self.index += 1;
         if let (Command::Purge { span }, Ok(reply)) = (command, &reply) {
             let deleted = countersign_kv::purge::deleted(span, &bounds(command), reply);
             deleted.iter().for_each(|span| self.store.delete_span(Space::Data, span));
         }
-        self.written_at.extend(effects.iter().map(|effect| (effect.key.clone(), self.index)));
+        self.marks.note_effects(&effects);
         let mut keeping = List::load(&bounds(command), self).unwrap().keeping();
         countersign_kv::store(&effects, (&bounds(command), &mut keeping), &mut self.store);
         reply.unwrap()
@@ -133,7 +135,7 @@ impl World {
         let others = [reader, adder, teller, tenant].map(|user| User { delete_spans: true, ..user });
         let mut service = Service::new([user("default"), purger].into_iter().chain(others).collect(), seed);
         let store = MemoryDisk::new(usize::MAX).store();
-        let cluster = Cluster { store, index: 0, written_at: BTreeMap::new(), commands_run: 0 };
+        let cluster = Cluster { store, marks: Marks::default(), commands_run: 0 };
         let records = Arc::<Records>::default();
         service.access = AccessLog::new(records.clone(), false);
         let session = Session::new(&mut service);
