@@ -160,7 +160,7 @@ fn any_command_bytes(command: &Command) -> usize {
             watches.iter().map(|(key, _)| item_bytes(key)).chain(ops.iter().map(op_bytes)).sum()
         }
         Command::Watch { keys } => keys.iter().map(|key| item_bytes(key)).sum(),
- Command::Cancel { key } => item_bytes(key),
+        Command::Cancel { key } => item_bytes(key),
         Command::Page { span, .. } | Command::Purge { span } => {
             span.end.iter().chain([&span.start]).map(|key| item_bytes(key)).sum()
         }

@@ -1,8 +1,8 @@
 //! `WATCH`, `MULTI` and `EXEC`.
 //!
-//! Nodes keep nothing for a transaction. `WATCH` fetches a [`Mark`], the router queues the commands, and `EXEC`
-//! sends marks and commands as one [`Command::Atomic`]. So any leader can judge it, and a client that vanishes
-//! leaves nothing behind.
+//! Nodes keep nothing for a connection. `WATCH` fetches a [`Mark`], the router queues the commands, and `EXEC`
+//! sends marks and commands as one [`Command::Atomic`]. So every copy can judge it, and a client that vanishes
+//! holds nothing up.
 //!
 //! Two rules keep a transaction from running without the watches that its client relies on:
 //!
@@ -67,10 +67,10 @@ impl Transaction {
         self.bytes
     }
 
-    /// Notes the keys, and returns one that needs a mark, if any does. They share a range, so one mark serves all.
-    pub(crate) fn watch(&mut self, keys: Vec<Bytes>) -> Result<Option<Bytes>, Frame> {
+    /// Notes the keys, and returns those that need a mark. They share a tag, so one mark serves all.
+    pub(crate) fn watch(&mut self, keys: Vec<Bytes>) -> Result<Vec<Bytes>, Frame> {
         keys.into_iter().try_for_each(|key| self.add_watch(key))?;
-        Ok(self.unmarked.first().cloned())
+        Ok(self.unmarked.iter().cloned().collect())
     }
 
     /// The keys go too. If a pool's earlier borrower left them, they would refuse every later `WATCH` on another tag.

@@ -63,7 +63,9 @@ fn a_merge_keeps_ids_and_open_snapshots_and_fails_a_watch() {
 
     let Ok(Reply::Snapshots(created)) = cluster.ask(0, create) else { panic!("no snapshot") };
     let Managed::Created(snapshot, _) = *created else { panic!("{created:?}") };
-    let Ok(Reply::Mark(mark)) = cluster.ask(0, Command::Watch { keys: vec![bytes("x")] }) else { panic!("no mark") };
+    let Ok(Reply::Mark(mark)) = cluster.ask(0, Command::Watch { keys: vec![bytes("x")] }) else {
+        panic!("no mark")
+    };
     cluster.write("x");
     cluster.set("y", "7");
 

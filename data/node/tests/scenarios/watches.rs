@@ -8,7 +8,9 @@ use countersign_types::{Message, Role, Span};
 use crate::cluster::{Cluster, FIRST, bytes};
 
 fn watch(cluster: &mut Cluster) -> Mark {
-    let Ok(Reply::Mark(mark)) = cluster.ask(0, Command::Watch { keys: vec![bytes("k")] }) else { panic!("no mark") };
+    let Ok(Reply::Mark(mark)) = cluster.ask(0, Command::Watch { keys: vec![bytes("k")] }) else {
+        panic!("no mark")
+    };
     mark
 }
 
@@ -106,11 +108,15 @@ fn a_key_that_leaves_in_a_split_is_written_and_comes_back_has_lost_its_mark() {
 fn a_watch_of_a_thousand_keys_takes_one_entry_and_any_of_them_can_fail_it() {
     let mut cluster = Cluster::new(3, 1);
     cluster.write("k");
-    let (leader, keys) = (cluster.voters()[0], Vec::from_iter((0..1_000).map(|it| bytes(&format!("{{t}}{it}")))));
+    let (leader, keys) =
+        (cluster.voters()[0], Vec::from_iter((0..1_000).map(|it| bytes(&format!("{{t}}{it}")))));
     let last = cluster.copy(leader, FIRST).unwrap().last.index;
-    let Ok(Reply::Mark(mark)) = cluster.ask(0, Command::Watch { keys: keys.clone() }) else { panic!("no mark") };
+    let Ok(Reply::Mark(mark)) = cluster.ask(0, Command::Watch { keys: keys.clone() }) else {
+        panic!("no mark")
+    };
     assert_eq!(cluster.copy(leader, FIRST).unwrap().last.index, last + 1);
-    let transaction = Command::Atomic { watches: keys.into_iter().map(|key| (key, mark)).collect(), ops: Vec::new() };
+    let transaction =
+        Command::Atomic { watches: keys.into_iter().map(|key| (key, mark)).collect(), ops: Vec::new() };
     assert_eq!(cluster.ask(0, transaction.clone()), Ok(Reply::Each(Vec::new())));
     cluster.write("{t}777");
     assert_eq!(cluster.ask(0, transaction), Ok(Reply::Aborted));
@@ -131,7 +137,7 @@ fn a_watch_works_on_full_disks() {
     assert!(has_run(&mut cluster, mark));
 }
 
-/// It could otherwise name the mark that the key will be given after its next write.
+/// It could otherwise name a mark from the future, which would hold after any write and a later `WATCH`.
 #[test]
 fn a_mark_on_the_leaders_word_is_not_taken() {
     let mut cluster = Cluster::new(3, 1);
@@ -141,11 +147,14 @@ fn a_mark_on_the_leaders_word_is_not_taken() {
     cluster.run_until("the leader answered", |it| !it.lost.is_empty());
     let mut answer = cluster.lost.remove(0);
     if let Message::Client(ClientMessage::Responses { responses, .. }) = &mut answer.message {
-        let later = Reply::Mark(Mark { index: true_mark.index + 1, ..true_mark });
+        let later = Reply::Mark(Mark { index: u64::MAX, ..true_mark });
         let twist = |it| Response { outcome: Outcome::Done(later.clone(), Default::default()), ..it };
         *responses = responses.iter().map(twist).collect();
     }
     cluster.heal();
     cluster.deliver_again(&[answer]);
-    assert_eq!(cluster.await_result(0), Ok(Reply::Mark(true_mark)));
+    let Ok(Reply::Mark(mark)) = cluster.await_result(0) else { panic!("no mark") };
+    cluster.write("k");
+    watch(&mut cluster);
+    assert!(!has_run(&mut cluster, mark));
 }

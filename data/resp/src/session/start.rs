@@ -173,8 +173,12 @@ impl Session {
             self.allow(service, |user| user.check_key(key))?;
             check_limits(&Command::Watch { keys: vec![key.clone()] })?;
         }
-        let Some(key) = self.transaction.watch(keys)? else { return Ok(Start::Done(Frame::OK)) };
-        Ok(Start::Send(Command::Watch { key }, Task::Watch, false))
+        let keys = self.transaction.watch(keys)?;
+        Ok(if keys.is_empty() {
+            Start::Done(Frame::OK)
+        } else {
+            Start::Send(Command::Watch { keys }, Task::Watch, false)
+        })
     }
 
     fn start_range(

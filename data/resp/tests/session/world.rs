@@ -50,9 +50,10 @@ impl Cluster {
         let changed = |(key, mark): &(Bytes, Mark)| !self.marks.holds(key, *mark);
         let reply = match command {
             Command::Atomic { watches, .. } if watches.iter().any(changed) => Ok(Reply::Aborted),
-            Command::Watch { key } => {
-                self.marks.watch(key);
-                Ok(Reply::Mark(self.marks.next(key)))
+            Command::Watch { keys } => {
+                let mark = self.marks.next(keys);
+                self.marks.watch(keys);
+                Ok(Reply::Mark(mark))
             }
             write if write.writes() => {
                 countersign_kv::write(write, &bounds(write), clock, self, &mut effects)
@@ -72,8 +73,10 @@ impl Cluster {
     fn create_snapshot(&mut self) -> Reply {
         let snapshot = SnapshotId(1);
         for key in RANGE_STARTS {
-            let (bounds, clock) =
-                (bounds(&Command::Watch { keys: vec![key.into()] }), Clock { now_ms: 0, once_ms: 1, slack_ms: 0 });
+            let (bounds, clock) = (
+                bounds(&Command::Watch { keys: vec![key.into()] }),
+                Clock { now_ms: 0, once_ms: 1, slack_ms: 0 },
+            );
             let opened = countersign_kv::snapshot::open(snapshot, &bounds, clock, &mut self.store);
             opened
                 .unwrap()
