@@ -11,6 +11,8 @@
 //!
 //! The first three each bear their format, their owner and their keys, which [`DataDir`] reads before they are opened.
 //!
+//! With a disk key, all that they hold is encrypted: see `encryption`.
+//!
 //! The log and the store are called from an event loop, so all their syncs happen on threads of their own.
 
 mod aside;

@@ -72,8 +72,12 @@ impl FolderArgs {
             );
         }
         let device = |path: &Path| path.ancestors().find_map(|it| Some(it.metadata().ok()?.dev()));
-        let shares_the_data_disk = device(file) == device(&std::path::absolute(&self.data_dir)?);
-        tracing::info!(%id, file = %file.display(), shares_the_data_disk, "read its disk key");
+        tracing::info!(%id, file = %file.display(), "read its disk key");
+        if device(file) == device(&std::path::absolute(&self.data_dir)?) {
+            tracing::warn!(
+                "its disk key is on the same file system as its data; in production, keep it on another disk"
+            );
+        }
         Ok(())
     }
 }

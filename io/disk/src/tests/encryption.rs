@@ -124,6 +124,10 @@ fn a_disk_that_fills_amid_a_conversion_loses_nothing_and_the_work_goes_on_once_t
         let (used, mut waited) = (used_machine(old), 0);
         for seed in 0..seeds(24) {
             let mut machine = used.fork(seed, new);
+            if seed % 4 == 3 {
+                let capacity_bytes = machine.sectors.used_bytes();
+                machine.sectors.alter(|it| it.capacity_bytes = capacity_bytes);
+            }
             let mut process = machine.start().unwrap();
             machine.turns.sleep(Duration::from_millis(seed % 24 * 2));
             // The reserve is taken too, by what another program writes as soon as it is given up.
@@ -208,6 +212,21 @@ fn what_was_damaged_before_a_conversion_is_encrypted_too_and_still_reads_as_dama
             assert_eq!(files.record("log", 1), Ok(Some(SECRET.repeat(2).into())));
         }
     }
+}
+
+#[test]
+fn a_list_keeps_no_record_that_was_cut_off_or_replaced() {
+    let mut machine = Machine::new(0, &[]);
+    let mut files = DirFiles::open(machine.disk()).unwrap();
+    ["cut", "replaced"].into_iter().for_each(|list| files.push(list, SECRET.as_bytes()).unwrap());
+    files.truncate("cut", 0).unwrap();
+    drop(files);
+    machine.keys = vec![1];
+    let mut files = DirFiles::open(machine.disk()).unwrap();
+    files.rewrite("replaced", 0, b"new").unwrap();
+    machine.turns.sleep(Duration::from_secs(1));
+    assert!(is_converted(&machine) && outdated_files(&machine).is_empty());
+    assert_eq!((files.count("cut"), files.record("replaced", 0)), (Ok(0), Ok(Some(b"new".into()))));
 }
 
 #[test]
