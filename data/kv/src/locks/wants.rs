@@ -1,6 +1,7 @@
 //! Which rows a command uses, and how, as far as can be told without running it.
 
 use std::borrow::Cow;
+use std::collections::BTreeSet;
 
 use countersign_types::command::{Answer, Command, Condition, Mark, Op, StepKind, Write};
 use countersign_types::disk::Space;
@@ -83,7 +84,7 @@ pub fn wanted_by(command: &Command) -> Cow<'_, [Want]> {
     match command {
         Command::One(_) => wants(command.ops(), &[]).into(),
         Command::Atomic { watches, ops } => wants(ops, watches).into(),
-        Command::Watch { keys } => keys.iter().map(watched).collect(),
+        Command::Watch { keys } => BTreeSet::from_iter(keys).into_iter().map(watched).collect(),
         Command::Across(step) if let Ask::Lock(lock) = &step.ask => lock.wants[..].into(),
         Command::Across(step) if let Ask::Decide(decide) = &step.ask => {
             let mut wants = wants(&decide.ops, &decide.watches);
