@@ -17,10 +17,17 @@ use countersign_types::{Charter, Failure, LinkEvent, Machine, Message, Millis, N
 
 /// The requests of transactions have the tags from this one up to those of snapshots. Callers' tags must be lower.
 const FIRST_OWN_TAG: u64 = u64::MAX << 33;
+const ON_CALL_MS: Millis = 1_000;
 
 pub struct Dispatcher {
     /// For its settings and counters. Commands and results should go through the dispatcher.
     pub router: Router,
+    /// It tells every node each second that it is there. A node cannot dial a router, so one that no router has a link to
+    /// could have nobody clear away a dead router's transaction, and that would hold up snapshots. It is off because it
+    /// costs a link to every node. Turn it on in one thread of each router once clients can reach transactions. See
+    /// `journal/decisions/transactions.md`.
+    pub is_on_call: bool,
+    called_ms: Millis,
     snapshots: Snapshots,
     transactions: Transactions,
     /// Callers' results that were taken from the router in order to reach the drivers'.
@@ -31,7 +38,7 @@ impl Dispatcher {
     /// `seed` must differ from every other dispatcher's, since snapshots and transactions are named from it.
     pub fn new(router: Router, seed: u64) -> Self {
         let (snapshots, transactions) = (Snapshots::new(seed), Transactions::new(seed));
-        Self { router, snapshots, transactions, done: VecDeque::new() }
+        Self { router, is_on_call: false, called_ms: 0, snapshots, transactions, done: VecDeque::new() }
     }
 
     /// As [`Router::submit`], for a command of one tag or a [`Command::Snapshots`].
@@ -155,6 +162,12 @@ impl Machine for Dispatcher {
 
     fn handle_tick(&mut self, now: Now, out: &mut Outbox) {
         self.router.handle_tick(now, out);
+        if self.is_on_call && now.steady_ms >= self.called_ms + ON_CALL_MS {
+            self.called_ms = now.steady_ms;
+            let map = self.router.log().map();
+            let nodes = map.charter().with_role(Role::Node).filter(|&node| !map.is_dead(node));
+            nodes.for_each(|node| out.send(node, TransactionMessage::Alive));
+        }
     }
 
     /// A transaction takes its next step in the turn in which the last has ended, whenever its host collects results.

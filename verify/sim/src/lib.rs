@@ -9,7 +9,7 @@
 //! | What a seed varies | `scenario` |
 //! | Time, processes and messages | `world`, `process`, `network` |
 //! | What goes wrong, and how much may at once | `faults`, `liars` |
-//! | What clients and operators do | `workload`, `purges`, `operator`, `rotations` |
+//! | What clients and operators do | `workload`, `payers`, `purges`, `operator`, `rotations` |
 //! | What must hold | `checks`, and `workload` for clients' answers |
 
 /// Ends the run with a violation unless the condition holds.
@@ -28,6 +28,7 @@ mod liars;
 mod moments;
 mod network;
 mod operator;
+mod payers;
 mod process;
 mod purges;
 mod rotations;
@@ -89,7 +90,13 @@ impl std::fmt::Display for Failure {
 
 /// Runs one seed. The same code and seed always give the same events and the same result.
 pub fn run(seed: u64, mode: Mode, tracer: Option<Tracer<'_>>) -> Result<Tally, Failure> {
+    run_paying(seed, mode, false, tracer)
+}
+
+/// The same, with clients that move money between ranges if it `pays`.
+pub fn run_paying(seed: u64, mode: Mode, pays: bool, tracer: Option<Tracer<'_>>) -> Result<Tally, Failure> {
     let mut world = World::new(seed, mode, tracer);
+    world.workload.pays = pays;
     let verdict = catch_unwind(AssertUnwindSafe(|| {
         if matches!(mode, Mode::Liar | Mode::Forks) {
             world.scenario.lying_node =

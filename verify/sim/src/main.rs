@@ -17,6 +17,9 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 struct Arguments {
     #[arg(long, value_enum, default_value_t = Mode::Promises)]
     mode: Mode,
+    /// Add clients that move money between ranges.
+    #[arg(long)]
+    payments: bool,
     /// The first seed.
     #[arg(long, default_value_t = 0)]
     seed: u64,
@@ -34,24 +37,24 @@ struct Arguments {
     trace: bool,
 }
 
-fn run(seed: u64, mode: Mode, trace: bool) -> Result<Tally, Failure> {
+fn run(seed: u64, mode: Mode, payments: bool, trace: bool) -> Result<Tally, Failure> {
     if !trace {
-        return countersign_sim::run(seed, mode, None);
+        return countersign_sim::run_paying(seed, mode, payments, None);
     }
     let mut out = std::io::BufWriter::new(std::io::stdout().lock());
     // A reader that has seen enough, such as `head`, is no reason to fail.
-    countersign_sim::run(seed, mode, Some(&mut |line| drop(writeln!(out, "{line}"))))
+    countersign_sim::run_paying(seed, mode, payments, Some(&mut |line| drop(writeln!(out, "{line}"))))
 }
 
 fn main() -> ExitCode {
-    let Arguments { mode, seed: first, count, jobs, max_failures, trace } = Arguments::parse();
+    let Arguments { mode, payments, seed: first, count, jobs, max_failures, trace } = Arguments::parse();
     let (began, next) = (Instant::now(), AtomicU64::new(0));
     let results = Mutex::new((Tally::default(), 0_u64, 0_usize));
     let work = || {
         while let offset = next.fetch_add(1, Ordering::Relaxed)
             && offset < count
         {
-            let result = run(first.wrapping_add(offset), mode, trace);
+            let result = run(first.wrapping_add(offset), mode, payments, trace);
             let (total, passed, failed) = &mut *results.lock().expect("no thread panics with the lock");
             match result {
                 Ok(tally) => {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use countersign_approver::Approver;
 use countersign_chain::{ChainClient, Start, ownership};
 use countersign_coordinator::Coordinator;
+use countersign_dispatcher::Dispatcher;
 use countersign_memory::MemoryDisk;
 use countersign_node::{Disks, Node, Options};
 use countersign_router::Router;
@@ -19,7 +20,7 @@ pub enum Program {
     Node(Box<Node>),
     Approver(Box<Approver>),
     Coordinator(Box<Coordinator>),
-    Router(Box<Router>),
+    Router(Box<Dispatcher>),
 }
 
 impl Program {
@@ -37,7 +38,7 @@ impl Program {
             Self::Node(node) => node.chain(),
             Self::Approver(approver) => approver.chain(),
             Self::Coordinator(coordinator) => coordinator.chain(),
-            Self::Router(router) => router.chain(),
+            Self::Router(dispatcher) => dispatcher.router.chain(),
         }
     }
 }
@@ -143,7 +144,12 @@ impl Process {
             Role::Coordinator => {
                 Program::Coordinator(Coordinator::open(start, files).map_err(|e| refused(&e))?.into())
             }
-            Role::Router => Program::Router(Router::open(start, files, now).map_err(|e| refused(&e))?.into()),
+            Role::Router => {
+                let seed = start.seed;
+                Program::Router(
+                    Dispatcher::new(Router::open(start, files, now).map_err(|e| refused(&e))?, seed).into(),
+                )
+            }
             Role::Observer | Role::Reader => return Ok(()),
         });
         self.life += 1;

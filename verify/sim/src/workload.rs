@@ -8,18 +8,19 @@
 //! | Ledgers | `ONCE ADJUST`, repeated through any router, then and later | Each id applies once, and repeats get its first result |
 //! | Batches | `MSET`, `DEL`, `DELRANGE` and listings, in bulk | A listing has each batch whole or not at all, whatever it crosses |
 //! | The relay | `ONCE ATOMIC` round a ring of counters, and snapshots | See [`moments`](crate::moments) |
+//! | Accounts | `ONCE ATOMIC` and `MGET` across tags, if it is asked for | See [`payers`](crate::payers) |
 //! | Scratch | `SET`, `DEL` and `DELRANGE` | Nothing here: they grow ranges, and give snapshots deletions to carry |
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use countersign_history::{ABSENT, Outcome, Read, Register, Write as OpenWrite};
-use countersign_snapshots::Driver;
 use countersign_types::command::{Command, Mark, Op, Reply, Route, Value, Write};
 use countersign_types::{Bytes, Failure, ProcessId, RangeId, Span};
 use rand::RngExt;
 
 use crate::faults::is_marked;
 use crate::moments::{self, Moments};
+use crate::payers::{self, Payers};
 use crate::process::{Input, Program};
 use crate::purges::{self, Purges};
 use crate::scenario::pick;
@@ -32,6 +33,8 @@ const RELAY: usize = 6;
 const AUDITOR: usize = 7;
 /// Then come those that only [probe](World::probe): a `GET`, a `SET` and a payment for each letter.
 const PROBES: usize = 3 * LETTERS;
+/// The last are those that pay across tags.
+const FIRST_PAYER: usize = CLIENTS + PROBES;
 /// Key `n` of each kind begins with letter `n`, so every range has some of each.
 pub const LETTERS: usize = 8;
 const BANKS: usize = 2;
@@ -86,6 +89,7 @@ enum Task {
     Reconcile(usize),
     Purges(purges::Task),
     Moments(moments::Task),
+    Payers(payers::Task),
     Unchecked,
 }
 
@@ -123,8 +127,8 @@ pub struct Workload {
     payments: Vec<Payment>,
     purges: Purges,
     moments: Moments,
-    /// For each router that has been used since it started.
-    drivers: BTreeMap<ProcessId, Driver>,
+    payers: Payers,
+    pub pays: bool,
     unique: u64,
     /// Clients finish what they have begun, and begin nothing.
     pub closing: bool,
@@ -137,14 +141,15 @@ impl Workload {
     pub fn new(routers: &[ProcessId]) -> Self {
         let client = |&router| Client { router, task: None, next: None, probes: None };
         Self {
-            clients: routers.iter().cycle().take(CLIENTS + PROBES).map(client).collect(),
+            clients: routers.iter().cycle().take(FIRST_PAYER + payers::CLIENTS).map(client).collect(),
             registers: Default::default(),
             counters: Default::default(),
             ledgers: [0; LETTERS],
             payments: Vec::new(),
             purges: Purges::default(),
             moments: Moments::default(),
-            drivers: BTreeMap::new(),
+            payers: Payers::default(),
+            pays: false,
             unique: ABSENT,
             closing: false,
             gives_up: false,
@@ -152,8 +157,9 @@ impl Workload {
         }
     }
 
-    pub fn client_count(&self) -> usize {
-        CLIENTS
+    /// Those that draw their own tasks.
+    pub fn busy_clients(&self) -> impl Iterator<Item = usize> + use<> {
+        (0..CLIENTS).chain(FIRST_PAYER..if self.pays { self.clients.len() } else { 0 })
     }
 
     pub fn is_idle(&self) -> bool {
@@ -161,6 +167,10 @@ impl Workload {
     }
 
     fn draw(&mut self, client: usize, random: &mut Random) -> (Task, Command) {
+        if client >= FIRST_PAYER {
+            let (task, command) = self.payers.draw(client - FIRST_PAYER, random);
+            return (Task::Payers(task), command);
+        }
         if let RELAY | AUDITOR = client {
             let (task, command) = if client == RELAY { self.moments.step() } else { self.moments.create() };
             return (Task::Moments(task), command);
@@ -344,7 +354,7 @@ impl Workload {
             | Task::Audit(_)
             | Task::Reconcile(_)
             | Task::Unchecked => {}
-            Task::Purges(_) | Task::Moments(_) => {}
+            Task::Purges(_) | Task::Moments(_) | Task::Payers(_) => {}
         }
         Ok(None)
     }
@@ -380,10 +390,11 @@ impl World<'_> {
         if client.task.is_some() {
             return Ok(());
         }
-        if (workload.closing || index >= CLIENTS) && client.next.is_none() {
+        if (workload.closing || (CLIENTS..FIRST_PAYER).contains(&index)) && client.next.is_none() {
             return Ok(());
         }
-        if matches!(client.next, Some((Task::Pay(_), _))) || matches!(index, RELAY | AUDITOR) {
+        if matches!(client.next, Some((Task::Pay(_), _))) || matches!(index, RELAY | AUDITOR | FIRST_PAYER..)
+        {
             client.router = pick(&mut self.random, &self.scenario.with_role(countersign_types::Role::Router));
         }
         let id = client.router;
@@ -395,8 +406,7 @@ impl World<'_> {
         };
         let (task, command) = client.next.take().unwrap_or_else(|| workload.draw(index, &mut self.random));
         workload.clients[index].task = Some(task);
-        let driver = workload.drivers.entry(id).or_insert_with(|| Driver::new(self.random.random()));
-        driver.submit(router, now, index as u64, command.clone());
+        router.submit_across(now, index as u64, command.clone());
         self.trace(format_args!("client {index} sends {command:?}"));
         self.feed(id, Input::Wake)
     }
@@ -404,8 +414,7 @@ impl World<'_> {
     pub fn collect_results(&mut self, id: ProcessId) -> Verdict {
         let now = self.process(id).now(self.time);
         while let Some(Program::Router(router)) = &mut self.processes[usize::from(id.0)].program
-            && let Some(driver) = self.workload.drivers.get_mut(&id)
-            && let Some((tag, result)) = driver.poll_done(router, now)
+            && let Some((tag, result)) = router.poll_done(now)
         {
             self.answer(tag as usize, result)?;
         }
@@ -414,8 +423,7 @@ impl World<'_> {
 
     /// Clients of a router that stops cannot know what became of their commands.
     pub fn abandon_clients_of(&mut self, router: ProcessId) -> Verdict {
-        self.workload.drivers.remove(&router);
-        for index in 0..CLIENTS + PROBES {
+        for index in 0..self.workload.clients.len() {
             if self.workload.clients[index].router == router && self.workload.clients[index].task.is_some() {
                 self.answer(index, Err(Failure::Unknown))?;
             }
@@ -445,6 +453,10 @@ impl World<'_> {
                 self.tally
                     .add("cluster snapshots read", std::mem::take(&mut self.workload.moments.snapshots_read));
                 next.map(|next| next.map(|(task, command)| (Task::Moments(task), command)))
+            }
+            Task::Payers(task) => {
+                let next = self.workload.payers.finish(task, result, &mut self.tally);
+                next.map(|next| next.map(|(task, command)| (Task::Payers(task), command)))
             }
             task => self.workload.finish(task, result),
         };
@@ -496,6 +508,12 @@ impl World<'_> {
             self.demand(waiting, |_| (Task::Reconcile(letter), Command::One(ledger)))?;
         }
         self.demand(waiting, |workload| workload.list(false))?;
+        if self.workload.pays && waiting.is_empty() {
+            let (audited, (task, command)) =
+                (self.tally.count("audits across tags"), self.workload.payers.audit());
+            self.demand(waiting, |_| (Task::Payers(task), command))?;
+            ensure!(self.tally.count("audits across tags") > audited, "the accounts cannot be read back");
+        }
         (0..BANKS)
             .try_for_each(|bank| self.demand(waiting, |_| (Task::Audit(bank), Command::One(accounts(bank)))))
     }

@@ -148,7 +148,7 @@ impl<'a> World<'a> {
             process.disk.set_cold(self.random.random_ratio(1, 4));
         }
         self.start_all()?;
-        (0..self.workload.client_count()).for_each(|client| self.schedule(0, Event::Client(client)));
+        self.workload.busy_clients().for_each(|client| self.schedule(0, Event::Client(client)));
         self.schedule(0, Event::Operator);
         if self.mode != Mode::Outages && self.random.random() {
             self.allow_merges();
@@ -310,6 +310,9 @@ impl<'a> World<'a> {
         let channel = |from: Peer| Channel { from: role(from.id), to: role(id), protocol: Protocol::NEWEST };
         let process = &mut self.processes[usize::from(id.0)];
         let (now, out) = (process.now(self.time), &mut process.outbox);
+        if let Some(Program::Router(dispatcher)) = &mut process.program {
+            dispatcher.is_on_call = self.workload.pays;
+        }
         let Some(machine) = process.program.as_mut().map(Program::machine) else { return Ok(()) };
         match input {
             Input::Message(from, message) => match channel(from).check(&message) {

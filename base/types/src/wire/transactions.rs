@@ -17,6 +17,7 @@ pub enum TransactionMessage {
     Old(Vec<Hint>),
     /// These keep an older transaction waiting, and may be waiting for it. The router resolves them all.
     InTheWay(Vec<Hint>),
+    /// The router is there to take hints.
     Alive,
 }
 

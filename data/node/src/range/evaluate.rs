@@ -1,11 +1,11 @@
 //! Works out a job from a copy's own data. The leader and its followers run this same code.
 
 use countersign_kv::{self as kv, Clock};
-use countersign_types::Span;
 use countersign_types::command::{Command, Effect, Mark, Op, Reply};
 use countersign_types::disk::{DiskError, Rows, Space, Store};
 use countersign_types::transaction::Ask;
 use countersign_types::wire::replica::Summary;
+use countersign_types::{Bytes, Span};
 
 use super::ahead::{Ahead, Newest};
 use crate::env::Env;
@@ -69,22 +69,37 @@ pub fn on_newest<T>(
 /// as they are by then.
 pub fn rehearse(it: &Command, bounds: &Span, rows: &mut dyn Rows) -> Result<(), DiskError> {
     let (clock, effects) = (Clock { now_ms: 0, once_ms: 0, slack_ms: 0 }, &mut Vec::new());
-    let ops = match it {
-        Command::One(op) => std::slice::from_ref(op),
-        Command::Atomic { ops, .. } => ops,
-        Command::Watch { .. } => return Ok(()),
-        _ => &[],
-    };
-    // A command that stops early now may go further then, as when its id has expired.
+    // A command that stops early now may go further then, as when its id has expired or a lock has gone.
     let mut read_bytes = 0;
-    for key in ops.iter().filter(|op| !matches!(op, Op::Set { .. })).flat_map(|op| op.keys()) {
-        read_bytes += rows.get(Space::Data, key)?.map_or(0, |value| value.len());
+    for (space, key) in named_rows(it) {
+        read_bytes += rows.get(space, &key)?.map_or(0, |value| value.len());
         if read_bytes > kv::MAX_READ_BYTES {
             break;
         }
     }
-    match it.writes() {
-        true => kv::write(it, bounds, clock, rows, effects).map(drop),
-        false => kv::read(it, bounds, 0, rows).map(drop),
+    match it {
+        Command::Watch { .. } => Ok(()),
+        _ if it.writes() => kv::write(it, bounds, clock, rows, effects).map(drop),
+        _ => kv::read(it, bounds, 0, rows).map(drop),
+    }
+}
+
+/// The rows that a command names and may read.
+fn named_rows(command: &Command) -> Vec<(Space, Bytes)> {
+    match command {
+        Command::Across(step) if let Ask::Finish(finish) = &step.ask => finish
+            .changes
+            .iter()
+            .filter(|it| it.space == Space::Data)
+            .map(|it| (it.space, it.key.clone()))
+            .collect(),
+        Command::Across(_) => {
+            kv::locks::wanted_by(command).iter().map(|it| (it.space, it.key.clone())).collect()
+        }
+        _ => {
+            let reading = command.ops().iter().filter(|op| !matches!(op, Op::Set { .. }));
+            let ids = command.ops().iter().filter_map(kv::once::key_of).map(|id| (Space::Once, id));
+            ids.chain(reading.flat_map(Op::keys).map(|key| (Space::Data, key.clone()))).collect()
+        }
     }
 }

@@ -96,6 +96,8 @@ impl Waiting {
         let place = **call.place.get_or_insert_with(|| new.into());
         locks.iter().for_each(|lock| _ = self.by_lock.entry(lock.clone()).or_default().insert(place));
         self.spans.extend(span.map(|span| (place, span)));
+        // Its rows may have left the caches by the time that it runs.
+        call.is_fetched = false;
         self.bytes += call.weight();
         self.waiters.insert(place, Waiter { range, call: call.kept(), locks, stopped_by });
     }

@@ -90,6 +90,9 @@ impl World<'_> {
                 .find(|copy| map.voters(copy.shape.range).iter().all(|seat| seat.node != id));
             ensure!(stray.is_none(), "node {} keeps a removed copy: {stray:?}", id.0);
         }
+        let has_locks = |shape: &Shape| !self.contents(shape.voters[0].node, Space::Locks, shape).is_empty();
+        let locked = map.ranges().filter_map(|range| map.shape(range)).find(has_locks);
+        ensure!(locked.is_none() || !waiting.is_empty(), "a transaction is left in {locked:?}");
         self.check_all_sound(waiting)?;
         ensure!(self.operator.is_idle(), "the operator's decision is not settled");
         // A client may be waiting for those keys. It is told to give up, and all other keys are then read back.

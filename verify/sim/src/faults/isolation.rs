@@ -127,12 +127,12 @@ impl World<'_> {
 
     fn resume_load(&mut self) {
         (self.workload.closing, self.workload.last_failure) = (false, None);
-        (0..self.workload.client_count()).for_each(|client| self.schedule(0, Event::Client(client)));
+        self.workload.busy_clients().for_each(|client| self.schedule(0, Event::Client(client)));
     }
 
     fn is_missed_by_a_router(&self, node: ProcessId) -> bool {
         self.processes.iter().any(|process| match &process.program {
-            Some(Program::Router(router)) => router.nodes_down().any(|down| down == node),
+            Some(Program::Router(dispatcher)) => dispatcher.router.nodes_down().any(|down| down == node),
             _ => false,
         })
     }
