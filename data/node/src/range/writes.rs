@@ -51,6 +51,20 @@ fn group(key: &[u8], groups: usize) -> usize {
     foldhash::fast::FixedState::default().hash_one(key) as usize & (groups - 1)
 }
 
+/// For a call that is not about to be worked out here. It reads nothing from the disk, and so can miss the lock that
+/// stops an `ADD`.
+pub fn lock_in_the_way(
+    copy: &State,
+    call: &Call,
+    store: &mut dyn Store,
+    env: &Env,
+) -> Result<Option<Attempt>, DiskError> {
+    let conflict =
+        |newest: &mut ahead::Newest| kv::locks::conflict(&call.command, &copy.latest().span, newest);
+    let lock = evaluate::on_newest(&copy.ahead, store, (call.class, usize::MAX, false), env, conflict)?;
+    Ok(lock.ok().flatten().map(|lock| Attempt::Locked(lock.into())))
+}
+
 impl Writes {
     /// For a copy that has just been elected.
     pub fn new(copy: &State) -> Self {
@@ -130,8 +144,11 @@ impl Writes {
         if matches!(call.command, Command::Purge { .. }) && is_disk_full && copy.summary.keeping.is_some() {
             return Ok(Attempt::Answered(Outcome::DiskFull));
         }
+        // A write that waits for a lock stays unsealed, so that its router can still say that nothing was written.
         if call.is_offer() {
-            return Ok(Attempt::Answered(Outcome::NeedsSeal));
+            return Ok(
+                lock_in_the_way(copy, call, store, env)?.unwrap_or(Attempt::Answered(Outcome::NeedsSeal))
+            );
         }
         if let Command::Purge { span } = &call.command {
             return self.purge(copy, (call, span), store, env, out);

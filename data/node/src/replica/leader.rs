@@ -1,6 +1,5 @@
 //! The jobs that a copy has only while it leads. They begin afresh in each term.
 
-use countersign_kv as kv;
 use countersign_raft::{Environment, Index, Term};
 use countersign_types::command::{Command, Op};
 use countersign_types::disk::{DiskError, Store};
@@ -25,7 +24,7 @@ use crate::range::opening::Opener;
 use crate::range::past::{self, Sweeper, Swept};
 use crate::range::query::{self, Query, Read};
 use crate::range::state::{State, Verified};
-use crate::range::writes::{Attempt, Writes};
+use crate::range::writes::{self, Attempt, Writes};
 use crate::scrub::disputes::Disputes;
 use crate::scrub::results::Results;
 use crate::split::Splits;
@@ -205,11 +204,8 @@ impl Leader {
                 attempt => return Ok(attempt),
             }
         }
-        let conflict = |newest: &mut Newest| kv::locks::conflict(&call.command, &copy.latest().span, newest);
-        if let Ok(Some(lock)) =
-            evaluate::on_newest(&copy.ahead, *store, (call.class, usize::MAX, true), env, conflict)?
-        {
-            return Ok(Attempt::Locked(lock.into()));
+        if let Some(locked) = writes::lock_in_the_way(copy, call, *store, env)? {
+            return Ok(locked);
         }
         let is_logged = self.results.ask(copy, call, env, out);
         Ok(if is_logged { Attempt::Logged } else { Attempt::Answered(Outcome::Overloaded) })

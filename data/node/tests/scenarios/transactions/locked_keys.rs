@@ -115,10 +115,7 @@ fn no_copy_vouches_for_a_locked_key_even_if_it_has_not_applied_the_lock() {
 fn a_copy_that_has_lost_a_lock_gets_it_back_from_a_comparison() {
     let mut cluster = unfinished();
     let [leader, ..] = cluster.voters();
-    cluster.disk(leader).set_checkpoint_bytes(1);
-    cluster.write("a");
-    cluster.run(1_000);
-    cluster.disk(leader).set_checkpoint_bytes(usize::MAX / 16);
+    checkpoint(&mut cluster, leader);
     let mut store = cluster.disk(leader).store();
     store.write(Space::Locks, &lock_key(Space::Data, ALICE.as_bytes()), None);
     store.checkpoint();
@@ -130,4 +127,15 @@ fn a_copy_that_has_lost_a_lock_gets_it_back_from_a_comparison() {
     });
     assert_eq!(after_waiting(&mut cluster, atomic([adjust(ALICE, -1)])), balances([69]));
     assert!(!cluster.reported.contains(&Kind::AnswersDiffer));
+}
+
+#[test]
+fn commands_that_wait_in_vain_are_refused_with_nothing_written() {
+    for command in [get(ALICE), atomic([adjust(ALICE, 1)]), pay("2", 5)] {
+        let mut cluster = unfinished();
+        assert!(cluster.ask(1, command).is_err_and(|failure| failure.is_transient()));
+        cluster.heal();
+        await_no_locks(&mut cluster);
+        assert_balances(&mut cluster, [70, 130]);
+    }
 }

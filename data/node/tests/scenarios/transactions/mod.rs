@@ -91,6 +91,14 @@ fn unfinished() -> Cluster {
     cluster
 }
 
+/// The node's next start finds its locks in its store, and not by replaying its log.
+fn checkpoint(cluster: &mut Cluster, node: ProcessId) {
+    cluster.disk(node).set_checkpoint_bytes(1);
+    cluster.ask(1, Command::One(Op::Set { key: bytes("a"), value: bytes("a") })).unwrap();
+    cluster.run(1_000);
+    cluster.disk(node).set_checkpoint_bytes(usize::MAX / 16);
+}
+
 fn first_router(cluster: &Cluster) -> ProcessId {
     cluster.with_role(Role::Router)[0]
 }

@@ -13,6 +13,7 @@ const UPHEAVALS: [fn(&mut Cluster); 6] = [
     |cluster| cluster.move_off(cluster.voters()[0]),
     |cluster| {
         for node in cluster.with_role(Role::Node) {
+            checkpoint(cluster, node);
             cluster.restart(node);
             cluster.settle();
         }
@@ -128,6 +129,7 @@ fn a_node_cannot_stop_transactions_with_hints_that_it_has_made_up() {
     cluster.run(200);
     assert_eq!(cluster.dispatcher(0).transactions().counters().recoveries, 512);
     assert_eq!(cluster.ask(1, pay("1", 30)), balances([70, 130]));
+    assert_eq!(cluster.dispatcher(1).transactions().counters().retries, 0);
 }
 
 #[test]
