@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use countersign_approver::Approver;
 use countersign_chain::{Lineage, Start};
+use countersign_dispatcher::Dispatcher;
 use countersign_memory::MemoryDisk;
 use countersign_node::{Disks, Node};
 use countersign_resp::{Admission, DEFAULT_USER, Service, Session, Ticket, User};
@@ -102,9 +103,12 @@ impl Wires {
     }
 }
 
+/// The tag of the commands that go straight to the dispatcher. A session's tickets are shorter.
+const PAST_SESSION: u64 = 1 << 32;
+
 pub struct Cluster {
     machines: Vec<(usize, Box<dyn Machine>)>,
-    router: (usize, Router),
+    router: (usize, Dispatcher),
     service: Service,
     session: Session,
     wires: Wires,
@@ -148,7 +152,10 @@ impl Cluster {
                 Role::Approver => {
                     machines.push((id, Box::new(Approver::open(start, files, now).expect("it is new"))))
                 }
-                Role::Router => router = Some((id, Router::open(start, files, now).expect("it is new"))),
+                Role::Router => {
+                    router =
+                        Some((id, Dispatcher::new(Router::open(start, files, now).expect("it is new"), 0)))
+                }
                 _ => {}
             }
         }
@@ -189,12 +196,20 @@ impl Cluster {
     }
 
     pub fn reads_through_log(&self) -> u64 {
-        self.router.1.counters().reads_through_log
+        self.router.1.router.counters().reads_through_log
     }
 
     /// Sends one pipeline in each turn, and returns when all are answered. No reply may be an error.
     pub fn serve(&mut self, pipelines: &[Pipeline]) {
         for pipeline in pipelines {
+            if !pipeline.across.is_empty() {
+                let now = self.now();
+                pipeline
+                    .across
+                    .iter()
+                    .for_each(|it| self.router.1.submit_across(now, PAST_SESSION, it.clone()));
+                self.turn();
+            }
             let mut unread = &pipeline.bytes[..];
             while !unread.is_empty() {
                 while self.session.wanted_bytes() == 0 {
@@ -205,7 +220,7 @@ impl Cluster {
                 self.turn();
             }
         }
-        while !self.session.is_idle() {
+        while !self.session.is_idle() || !self.router.1.is_idle() {
             self.wait();
         }
     }
@@ -229,8 +244,11 @@ impl Cluster {
             router.submit(now, ticket.0.into(), command);
         }
         self.wires.turn(*id, router, now, ticks);
-        while let Some((tag, result)) = router.poll_encoded() {
+        while let Some((tag, result)) = router.poll_encoded(now) {
             assert!(result.is_ok(), "{result:?}");
+            if tag == PAST_SESSION {
+                continue;
+            }
             self.session.handle_result(&mut self.service, Ticket(tag as u32), result);
         }
         self.session.advance(&mut self.service);

@@ -1,7 +1,8 @@
 //! Requests as a client sends them.
 
-use std::io::Write;
+use std::io::Write as _;
 
+use countersign_types::command::{Command, Op, Step, StepKind, Write};
 use rand::{RngExt, SeedableRng};
 use rand_distr::Zipf;
 use rand_xoshiro::Xoshiro256PlusPlus;
@@ -26,12 +27,16 @@ pub enum Workload {
     Postings,
     /// 80% `GET` and `MGET`, and otherwise `SET`, conditional `SET` and postings, at Zipf 0.99
     Mixed,
+    /// `ONCE ... ATOMIC` from any account to one bank, with a record. It is handed to the router already parsed
+    Transfers,
 }
 
 #[derive(Default)]
 pub struct Pipeline {
     pub bytes: Vec<u8>,
     pub commands: usize,
+    /// Commands across tags.
+    pub across: Vec<Command>,
 }
 
 impl Pipeline {
@@ -94,6 +99,18 @@ impl Traffic {
         pipelines
     }
 
+    fn transfer(&mut self) -> Command {
+        let (customer, id) =
+            (self.random.random_range(1..ACCOUNTS), format!("{:032x}", self.random.random::<u128>()));
+        let steps = [
+            (key(customer, ":balance"), StepKind::Adjust { delta: -1, floor: None }),
+            (key(customer, &format!(":balance{id}")), StepKind::Set(VALUE[..].into())),
+            (key(0, ":balance"), StepKind::Adjust { delta: 1, floor: Some(0) }),
+        ];
+        let write = Write::Steps { steps: steps.map(|(key, kind)| Step { key: key.into(), kind }).into() };
+        Command::One(Op::Once { id: id.into(), write: write.into() })
+    }
+
     fn add(&mut self, workload: Workload, to: &mut Pipeline) {
         let zipf = Zipf::new(ACCOUNTS as f64, 0.99).expect("both are positive");
         let (rank, percent) = match workload {
@@ -102,6 +119,7 @@ impl Traffic {
             Workload::Listings => (self.random.random_range(..LISTED_ACCOUNTS), 100),
             Workload::Writes => (self.random.random_range(..ACCOUNTS), 80),
             Workload::Postings => (self.random.random_range(..ACCOUNTS), 99),
+            Workload::Transfers => return to.across.push(self.transfer()),
             Workload::Mixed => (self.random.sample(zipf) as u64, self.random.random_range(0..100)),
         };
         let [profile, balance] = [":profile", ":balance"].map(|field| key(rank * SCATTER % ACCOUNTS, field));
