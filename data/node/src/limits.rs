@@ -209,6 +209,8 @@ pub const CONTROL_PINGS: usize = 3;
 /// A node that has failed itself puts a silent peer out after this long, even if no approver has missed that peer. It is
 /// longer than a peer takes to dial again and be heard.
 pub const OWN_FAILURE_MS: Millis = 5000;
+/// A peer that has ignored a copy's questions stays out for this long after the copy last said so.
+pub const IGNORING_MS: Millis = 1000;
 /// A node that is stopping waits at most this long for its peers to go on without it.
 pub const SIT_OUT_MS: Millis = 2 * SILENT_AFTER_MS;
 /// Status needs no more than these to show that a node is busy.

@@ -115,7 +115,9 @@ pub enum HealthMessage {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Word {
     pub fitness: Fitness,
-    /// The sender goes on without the receiver.
+    /// The sender is about to go on without the receiver, or does so already.
+    pub is_leaving_you: bool,
+    /// It does.
     pub has_left_you_out: bool,
 }
 

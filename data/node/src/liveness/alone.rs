@@ -6,6 +6,7 @@
 //!
 //! - The peer leaves pings unanswered, or its link has closed and a new one has failed too.
 //! - The peer *sits out*: it answers that it is stopping, that its disk has stalled, or that it is slow.
+//! - The peer answers pings, but not what a copy here asks of it.
 //!
 //! The peer may still be answering reads. So the node first *lists* it in the leases that it gives routers, until every
 //! earlier lease has run out. It stays listed until it is back, and has been told of all that passed without it.
@@ -28,6 +29,8 @@ struct Pair {
     /// How many links to the peer have closed or failed to open since its last answer.
     closed_links: u8,
     word: Word,
+    /// Until when it counts as ignoring a copy's questions.
+    ignores_until: Option<Millis>,
     /// Since when it has been listed because it is out or about to be.
     listed_since: Option<Millis>,
     is_out: bool,
@@ -49,6 +52,7 @@ impl Pair {
 
     fn is_usual(&self, now: Millis) -> bool {
         self.listing(now).is_none()
+            && self.ignores_until.is_none()
             && self.missed_ms.is_none()
             && self.closed_links == 0
             && self.word == Word::default()
@@ -57,6 +61,7 @@ impl Pair {
 
 /// What a tick needs to know of the rest of the node.
 pub struct Outlook<'a> {
+    pub me: ProcessId,
     pub now: Millis,
     pub own: Fitness,
     /// How long a ping may go unanswered.
@@ -91,6 +96,12 @@ impl Alone {
     /// Whether the peer has said that it goes on without this node.
     pub fn is_left_out_by(&self, node: ProcessId) -> bool {
         self.pairs.get(&node).is_some_and(|pair| pair.word.has_left_you_out)
+    }
+
+    /// What to tell the peer.
+    pub fn word_for(&self, node: ProcessId, fitness: Fitness) -> Word {
+        let is_leaving_you = self.pairs.get(&node).is_some_and(|pair| pair.listed_since.is_some());
+        Word { fitness, is_leaving_you, has_left_you_out: self.is_out(node) }
     }
 
     /// For a router's lease.
@@ -131,6 +142,11 @@ impl Alone {
         pair.closed_links = pair.closed_links.saturating_add(1);
     }
 
+    /// A copy has long had no answer from the peer. It says so again for as long as that lasts.
+    pub fn note_unanswered(&mut self, node: ProcessId, now: Millis) {
+        self.pairs.entry(node).or_default().ignores_until = Some(now + IGNORING_MS);
+    }
+
     pub fn note_approver(&mut self, now: Millis) {
         self.answered_at = now;
     }
@@ -144,7 +160,7 @@ impl Alone {
         let pair = self.pairs.entry(node).or_default();
         (pair.word, pair.closed_links) = (word, 0);
         pair.missed_ms = (word.fitness == Fitness::Unfit).then(|| pair.missed_ms.unwrap_or(0));
-        if word.fitness == Fitness::Fit {
+        if word.fitness == Fitness::Fit && pair.ignores_until.is_none() {
             self.let_back(node);
         }
     }
@@ -154,7 +170,7 @@ impl Alone {
         self.pairs.retain(|&node, _| !is_retired(node));
     }
 
-    pub fn tick(&mut self, Outlook { now, own, patience_ms, approvers_miss }: Outlook) {
+    pub fn tick(&mut self, Outlook { me, now, own, patience_ms, approvers_miss }: Outlook) {
         let gap_ms = self.ticked_at.replace(now).map_or(Millis::MAX, |at| now - at);
         let is_cut_off = self.unheard_since().is_some_and(|at| now - at > patience_ms / 2);
         if gap_ms > OWN_PAUSE_MS || is_cut_off || own != Fitness::Fit {
@@ -170,8 +186,12 @@ impl Alone {
             let missed_ms = pair.missed_ms.unwrap_or(0);
             let may_be_out_there = pair.word.has_left_you_out
                 || (now - self.failed_at < OWN_FAILURE_MS && !self.met.contains(&node));
+            // A liar may have made each of the two ignore the other. Only one of them goes on then.
+            pair.ignores_until.take_if(|until| now >= *until);
+            let ignores =
+                pair.ignores_until.is_some() && (pair.is_out || me < node || !pair.word.is_leaving_you);
             // Of two nodes that are both slow, each waits for the other.
-            let sits_out = pair.word.fitness == Fitness::Slow && !may_be_out_there;
+            let sits_out = (pair.word.fitness == Fitness::Slow || ignores) && !may_be_out_there;
             let is_late = pair.closed_links > 0 || missed_ms + LISTED_MS >= patience_ms;
             // A lying leader may have stalled the disks of both.
             if own == Fitness::Unfit && !pair.is_out {
@@ -209,5 +229,31 @@ impl Alone {
         self.out.resize(self.out.len().max(at + 1), false);
         self.out[at] = is_out;
         self.changed.insert(node);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn of_two_nodes_that_ignore_each_others_copies_only_one_goes_on_alone() {
+        for lead_ms in (-400..=400).step_by(20) {
+            let mut nodes = [Alone::default(), Alone::default()];
+            for now in (0..4_000).step_by(20) {
+                for (at, from_ms) in [(0, 1_000), (1, Millis::wrapping_add_signed(1_000, lead_ms))] {
+                    let [me, peer] = [at, 1 - at].map(|it| ProcessId(it as u16));
+                    if now % PROBE_MS == 0 {
+                        let word = nodes[1 - at].word_for(me, Fitness::Fit);
+                        nodes[at].note_answer(peer, word, now);
+                    }
+                    (now >= from_ms).then(|| nodes[at].note_unanswered(peer, now));
+                    let (own, patience_ms, approvers_miss) = (Fitness::Fit, SILENT_AFTER_MS, &|_| false);
+                    nodes[at].tick(Outlook { me, now, own, patience_ms, approvers_miss });
+                    let outs = [nodes[0].is_out(ProcessId(1)), nodes[1].is_out(ProcessId(0))];
+                    assert!(outs != [true; 2] && (now < 2_000 || outs != [false; 2]), "{lead_ms} at {now}");
+                }
+            }
+        }
     }
 }

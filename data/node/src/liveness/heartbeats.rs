@@ -162,6 +162,7 @@ impl Heartbeats {
     }
 
     pub fn pong(&self, to: Peer, nonce: u64, env: &Env, out: &mut Outbox) {
+        let fitness = if env.starts.is_mutual(to.id) { self.own_fitness(env) } else { Fitness::Unfit };
         let pong = HealthMessage::Pong {
             nonce,
             head: env.chain.head(),
@@ -170,10 +171,7 @@ impl Heartbeats {
             isolation: env.local.isolation.clone(),
             cost_ms: self.cost.told_ms(env.peers.least_round_trip_ms),
             pending_bytes: env.options.pending_bytes as u64,
-            word: Word {
-                fitness: if env.starts.is_mutual(to.id) { self.own_fitness(env) } else { Fitness::Unfit },
-                has_left_you_out: env.peers.alone.is_out(to.id),
-            },
+            word: env.peers.alone.word_for(to.id, fitness),
         };
         out.send(to, pong);
     }
@@ -197,7 +195,7 @@ impl Heartbeats {
     fn tick_alone(&mut self, env: &mut Env, out: &mut Outbox) {
         let (now, own, patience_ms) = (env.now(), self.own_fitness(env), env.peers.patience(SILENT_AFTER_MS));
         let approvers_miss = &|node| self.accusers(node) >= ENOUGH_APPROVERS;
-        env.peers.alone.tick(Outlook { now, own, patience_ms, approvers_miss });
+        env.peers.alone.tick(Outlook { me: env.me, now, own, patience_ms, approvers_miss });
         env.peers.alone.to_ping().into_iter().for_each(|node| env.peers.hurry(node));
         let mut concerned = std::mem::take(&mut env.peers.alone.changed);
         for &node in &concerned {
