@@ -105,6 +105,7 @@
 - [Rebuilding an old disk's copies in place](decisions/old-disks.md). Every copy recovers at every start, and is rebuilt in place. **Later reversed in part.** Starts have ids, and a clean stop spares the wait.
 - [One way to compare copies, and the last second source](decisions/one-comparison.md). Manifests settle every doubt, and a sole holder keeps the entries that make a second source.
 - [One cost decides who leads](decisions/one-cost.md). A mean wait that fades, in place of three measures and handover for load. Giving way by lateness is not measured.
+- [One history under a node that lies](decisions/one-history.md). No copy backs an answer until the other voters have promised the same hash, noted it, or been found silent. Why not a notary, and why the leader now syncs before it sends.
 - [Our own Raft, with effects in the log](decisions/own-raft.md). No Raft library; effects in the log. **Later reversed in part.** The log now holds commands, which every copy works out, and the store has views of one moment.
 - [Reads in place, from a cache of two visits](decisions/reads-in-place.md). A row cache of two visits, and a short path for plain reads. **Not met:** a read's budget.
 - [The read's path](decisions/reads.md). A follower vouches for each version that its leader may have applied, with one hash for each read.

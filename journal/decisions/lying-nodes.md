@@ -42,7 +42,7 @@ At peak load it cost nothing that could be told from noise. The trial (`COUNTERS
 chain over the log that V6 also needs, so these are lower bounds.
 
 **Decision.** V6 is not built. One lost node is common and one hostile leader is rare, so it should not be the default. It would suit a charter option.
-`known_issue_a_lying_leader_cannot_serve_an_old_value` and `known_issue_a_lying_leader_cannot_have_an_honest_copy_rebuilt` show what two logs can do.
+That was later found too pessimistic: see [one history](one-history.md).
 
 ## What the guards cost
 

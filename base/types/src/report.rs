@@ -102,6 +102,8 @@ pub enum Kind {
     RepairHeld,
     /// An approver testified to the silence of a node that another approver, and the nodes, can hear.
     TestimonyDisputed,
+    /// Two copies of a range hold different histories. One of them lies, or some leader has.
+    ForkedRange,
 }
 
 impl Kind {
@@ -129,6 +131,7 @@ impl Kind {
             | KeyShared
             | RepairHeld
             | TestimonyDisputed
+            | ForkedRange
             | RivalHead
             | UnreachableDestination
             | CoordinatorIdle

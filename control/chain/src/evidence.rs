@@ -129,8 +129,8 @@ fn could_observe(reporter: Role, report: &Report, accused: Option<Role>) -> bool
             matches!(reporter, Role::Node | Role::Approver)
         }
         ForgedMembership | ForgedSnapshot | Trespass | DeathDisputed | StallDisputed | DiskOld | DiskFull
-        | CopyDiverged | CopiesDisputed | AnswersDiffer | SingleSource | WritesDropped | DisputeSettled
-        | TagTooLarge | ForgedWrite | RepairHeld | LeaderDoubted => reporter == Role::Node,
+        | CopyDiverged | CopiesDisputed | AnswersDiffer | SingleSource | WritesDropped | ForkedRange
+        | DisputeSettled | TagTooLarge | ForgedWrite | RepairHeld | LeaderDoubted => reporter == Role::Node,
         FalseAnswer => matches!(reporter, Role::Router | Role::Reader) && accused == Some(Role::Node),
         IllegalCommand
         | Replay

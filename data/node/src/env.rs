@@ -52,7 +52,6 @@ pub struct Local {
     pub cuts: Cuts,
     pub lapse: Lapse,
     pub renounced: Renounced,
-    #[allow(dead_code)]
     pub untold: Untold,
 
     pub disk_full: bool,
@@ -274,10 +273,14 @@ impl Environment for Env {
         Some((version, map.voters(range)))
     }
 
+    fn is_seated(&self, range: RangeId, seat: Seat) -> bool {
+        self.map_seats(range, seat)
+    }
+
     fn timeout(&self, timer: Timer) -> Millis {
         let usual_ms = timer.usual_ms();
         match timer {
-            Timer::Resend => self.peers.patience(usual_ms),
+            Timer::Resend | Timer::Late | Timer::Unanswered | Timer::Odds => self.peers.patience(usual_ms),
             Timer::Question => self.peers.patience(usual_ms * self.peers.thinning()),
             // With hundreds of partners a notice has its packets to itself, and would double those of a write.
             Timer::Notice => usual_ms * self.peers.thinning().pow(2),

@@ -27,6 +27,7 @@ use crate::storage::pages::Pages;
 use crate::storage::trash::Trash;
 use crate::storage::wal::SharedWal;
 use crate::transfer::intake::Intake;
+use crate::trust::unborn::Unborn;
 use crate::work::background::{Background, Task};
 use crate::work::scheduler::{Duty, Scheduler};
 
@@ -58,6 +59,7 @@ pub struct Executor {
     /// The first disk error. Nothing that the node produces after it is sent.
     pub fault: Option<DiskError>,
     pub actions: Actions,
+    pub unborn: Unborn,
     spawned: Spawned,
     /// Notes from copies to themselves.
     own_notes: VecDeque<Note>,
@@ -77,6 +79,7 @@ impl Executor {
         let (replicas, released, dropped, fault, actions, spawned, own_notes, retained) = Default::default();
         Self {
             rebuilding: Vec::new(),
+            unborn: Unborn::default(),
             env,
             replicas,
             services,

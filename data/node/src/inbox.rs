@@ -4,7 +4,7 @@ use countersign_raft::{Environment, RaftMessage, Status, Term};
 use countersign_types::order::{Order, Seat, Shape, Task};
 use countersign_types::report::{Kind, Report};
 use countersign_types::wire::image::Piece;
-use countersign_types::wire::replica::{Body, Note, Usual};
+use countersign_types::wire::replica::{Body, Note, Usual, UsualRaft};
 use countersign_types::wire::{MAX_BATCH_ITEMS, MAX_BATCH_MEMORY_BYTES, Packed};
 use countersign_types::{Height, ProcessId, codec};
 use serde::Deserialize;
@@ -85,7 +85,7 @@ fn deliver_usual(executor: &mut Executor, node: ProcessId, note: &Note<Usual>) -
             && node != env.me
             && is_within_reach(note.term, copy, env)
             && services.outgoing.has_room_for(node, TURN_BYTES)
-            && is_admitted(env, copy, node)
+            && (matches!(note.body, Usual::Raft(UsualRaft::Promise(_))) || is_admitted(env, copy, node))
     });
     is_usual
         && executor
@@ -118,7 +118,17 @@ fn can_bind(body: &Body) -> bool {
             | Body::AskHistory
             | Body::History(_)
     );
-    !is_about_committed && !matches!(body, Body::Raft(RaftMessage::AskStatus { .. }))
+    !is_about_committed
+        && !matches!(
+            body,
+            Body::Raft(
+                RaftMessage::AskStatus { .. }
+                    | RaftMessage::Ask(_)
+                    | RaftMessage::Answer(_)
+                    | RaftMessage::Promise(_)
+                    | RaftMessage::Gone
+            )
+        )
 }
 
 /// A node that was shut out is heard again only once the range's voters have recorded that.
@@ -151,7 +161,10 @@ fn handle_note(executor: &mut Executor, node: ProcessId, height: Height, note: N
         placement::create_if_seated(executor, range, note.to);
     }
     let Some(copy) = executor.replicas.state(range).filter(|copy| copy.raft.me().copy == note.to) else {
-        return answer_for_the_gone(executor, sender, &note);
+        return match note.body {
+            Body::Raft(RaftMessage::Ask(_)) => answer_question(executor, sender, note),
+            _ => answer_for_the_gone(executor, sender, &note),
+        };
     };
     let env = &mut executor.env;
     if !is_within_reach(note.term, copy, env)
@@ -189,11 +202,35 @@ fn handle_note(executor: &mut Executor, node: ProcessId, height: Height, note: N
     }
 }
 
-fn is_unmapped_child(env: &Env, replicas: &Replicas, note: &Note) -> bool {
+/// For a copy that is not here. An asker that got no answer would go on without this node in all its ranges.
+fn answer_question(Executor { env, replicas, services, unborn, .. }: &mut Executor, asker: Seat, note: Note) {
+    let (range, me, map) = (note.range, Seat { node: env.me, copy: note.to }, env.chain.map());
+    let is_buried = replicas.gone.get(&range).is_some_and(|it| it.copy >= me.copy);
+    let is_seated = env.map_seats(range, me);
+    let is_to_come = match unmapped_parent(env, replicas, &note) {
+        Some(parent) => is_member(parent, asker) || env.map_seats(parent.range(), asker),
+        None => is_seated && env.map_seats(range, asker),
+    };
+    let is_known = map.version(range).is_some() || map.is_merged(range) || map.is_replaced(range);
+    let answer = match note.body {
+        Body::Raft(question) if is_to_come && !is_buried => {
+            unborn.answer((range, me), (asker, note.term), question, env)
+        }
+        _ => (is_buried || (is_known && !is_seated)).then_some((0, RaftMessage::Gone)),
+    };
+    if let Some((term, answer)) = answer {
+        services
+            .outgoing
+            .note(asker.node, &Note { range, from: me.copy, to: asker.copy, term, body: Body::Raft(answer) });
+    }
+}
+
+/// The copy here that is to split off the one that the note is for, if the map does not show that split yet.
+fn unmapped_parent<'a>(env: &Env, replicas: &'a Replicas, note: &Note) -> Option<&'a State> {
     let map = env.chain.map();
     let is_parent = |order: &&Order| matches!(order.task, Task::Split { child, .. } if child == note.range);
-    let parent = || replicas.state(map.orders().find(is_parent)?.range);
-    map.version(note.range).is_none() && parent().is_some_and(|parent| parent.raft.me().copy == note.to)
+    map.version(note.range).is_none().then_some(())?;
+    replicas.state(map.orders().find(is_parent)?.range).filter(|parent| parent.raft.me().copy == note.to)
 }
 
 fn answer_for_the_gone(Executor { env, replicas, services, .. }: &mut Executor, asker: Seat, note: &Note) {
@@ -204,7 +241,7 @@ fn answer_for_the_gone(Executor { env, replicas, services, .. }: &mut Executor, 
         (Some(tombstone), _) => (tombstone.copy, &tombstone.shape),
         (_, Some(successor)) => (successor.raft.me().copy, successor.shape()),
         // An image has taken its parent past the split, and the map has yet to make the empty copy that would answer.
-        _ if is_unmapped_child(env, replicas, note) => (note.to, &Shape::default()),
+        _ if unmapped_parent(env, replicas, note).is_some() => (note.to, &Shape::default()),
         _ => return,
     };
     let message = match note.body {

@@ -29,14 +29,13 @@ use crate::liveness::starts::Admission;
 use crate::liveness::unrecorded::{Batch, Unrecorded};
 use crate::membership::lag::Lags;
 use crate::rebuild::{holdings, leftovers, origins};
-use crate::replica::copy::Replica;
 use crate::replica::turn::Done;
 use crate::serve::Server;
 use crate::statements::Teller;
 use crate::storage::age::DiskAge;
 use crate::storage::blocks;
 use crate::strays::{self, Strays};
-use crate::trust::signers;
+use crate::trust::pardons::Pardons;
 use crate::unread::Unread;
 use crate::work::budget::Class;
 use crate::work::scheduler::Duty;
@@ -52,6 +51,7 @@ pub struct Node {
     survey: Survey,
     lags: Lags,
     strays: Strays,
+    pardons: Pardons,
     teller: Teller,
     load_counted_at: Millis,
     copies_ticked_at: Millis,
@@ -179,6 +179,7 @@ impl Machine for Node {
             self.copies_ticked_at = now.steady_ms;
             upkeep::tick_copies(executor);
         }
+        upkeep::review_copies(executor);
         upkeep::admit_moves(executor, is_new_second.into());
         for duty in [HandOver, StartMove, Scrub, Survey, CheckExpiry, ConsiderMerge, Gauge] {
             executor.run(duty, |_| true);
@@ -244,6 +245,7 @@ impl Machine for Node {
 impl Node {
     pub(crate) fn new(mut executor: Executor) -> Self {
         let (age, heartbeats, server) = Default::default();
+        let pardons = Pardons::new(&executor.env);
         let teller = Teller::open(executor.env.chain.files());
         Self {
             executor,
@@ -255,6 +257,7 @@ impl Node {
             survey: Survey::default(),
             lags: Lags::default(),
             strays: Strays::default(),
+            pardons,
             teller,
             load_counted_at: 0,
             copies_ticked_at: 0,
@@ -361,18 +364,7 @@ impl Node {
         if !env.local.disk_full && ranges.iter().any(is_concerned) {
             env.local.blocks.log(&mut env.chain, &mut services.wal);
         }
-        // A copy that is recovering may wait for a log or a voter that a liar has made up.
-        if let Some(earlier) = earlier {
-            self.executor.call_all(|Replica { state, .. }, turn| {
-                if state
-                    .latest()
-                    .members()
-                    .any(|seat| signers::is_revoked_since(earlier, seat.node, turn.env))
-                {
-                    state.raft.ask_anew();
-                }
-            });
-        }
+        earlier.into_iter().for_each(|earlier| self.pardons.follow(earlier, &mut self.executor));
     }
 
     fn note_head(&mut self, from: Peer, head: Head) {

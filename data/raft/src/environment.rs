@@ -1,7 +1,7 @@
 //! All that Raft learns from its owner, and all that it asks for.
 
 use countersign_types::order::{Seat, Voters};
-use countersign_types::wire::raft::{Index, RaftMessage, SliceView, Term};
+use countersign_types::wire::raft::{Index, Link, RaftMessage, SliceView, Term};
 use countersign_types::{Millis, ProcessId, RangeId, Version};
 
 use crate::limits::Timer;
@@ -34,6 +34,11 @@ pub trait Environment {
     /// The range's voters by some record outside its log, which an old disk has not forgotten.
     fn recorded_voters(&self, range: RangeId) -> Option<(Version, Voters)>;
 
+    /// Whether that record has this seat in the range, or an order to add it.
+    fn is_seated(&self, range: RangeId, seat: Seat) -> bool {
+        self.recorded_voters(range).is_some_and(|(_, voters)| voters.contains(&seat))
+    }
+
     /// The owner lengthens timers while the network or the disk is slow, when repeats only add to the load.
     fn timeout(&self, timer: Timer) -> Millis {
         timer.usual_ms()
@@ -62,10 +67,22 @@ pub enum Trust {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Output {
-    /// A leader's own acknowledgement of its entries is such a message too, addressed to itself.
-    Send { to: Seat, term: Term, message: RaftMessage, after_sync: bool },
+    Send {
+        to: Seat,
+        term: Term,
+        message: RaftMessage,
+        after_sync: bool,
+    },
+    /// Call [`crate::Raft::synced`] with these, once the log so far is on disk.
+    Sync(Term, Link),
     /// This node is slow to answer, so find out whether it is there.
     Probe(ProcessId),
+    /// This voter's node may answer pings, but its copy has long answered no question. The range waits until it is out.
+    Unanswered(ProcessId),
+    /// This node's copy has shown another history. It lies, or some leader has.
+    AtOdds(ProcessId),
+    /// The copy has dropped entries that it had passed, because two other voters have gone on without them.
+    DroppedPassed,
     /// Another voter has given up on this node.
     Suspect(ProcessId),
     /// This node sent what no honest copy could.
@@ -85,7 +102,12 @@ pub enum Output {
 
 /// Where outputs go. An owner may encode entries straight from the log, and so save a copy of them for each follower.
 pub trait Outputs {
-    fn push(&mut self, output: Output);
+    fn list(&mut self) -> &mut Vec<Output>;
+
+    #[inline]
+    fn push(&mut self, output: Output) {
+        self.list().push(output);
+    }
 
     fn append(&mut self, to: Seat, term: Term, slice: SliceView) {
         self.push(Output::Send {
@@ -99,8 +121,8 @@ pub trait Outputs {
 
 impl Outputs for Vec<Output> {
     #[inline]
-    fn push(&mut self, output: Output) {
-        self.push(output);
+    fn list(&mut self) -> &mut Vec<Output> {
+        self
     }
 }
 

@@ -1,7 +1,7 @@
 //! The leader's side of replication: what each follower holds, what to send it, and what is committed.
 
 use countersign_types::order::Seat;
-use countersign_types::wire::raft::{Index, RaftMessage, SliceView};
+use countersign_types::wire::raft::{Appended, Index, RaftMessage, SliceView};
 use countersign_types::{Millis, ProcessId};
 use smallvec::SmallVec;
 
@@ -27,19 +27,19 @@ struct Progress {
 }
 
 impl Progress {
-    /// Sends what follows `sent`, up to `flushed`. With no bytes allowed, that tells the follower the commit
+    /// Sends what follows `sent`, up to `shown`. With no bytes allowed, that tells the follower the commit
     /// index and asks where it stands.
     fn send<C: Change>(
         &mut self,
         state: &State<C>,
-        flushed: Index,
+        shown: Index,
         max_bytes: usize,
         now: Millis,
         out: &mut impl Outputs,
     ) {
         // A follower that lacks the oldest entry here could use none of those that follow.
         let max_bytes = if self.sent < state.log.base().index { 0 } else { max_bytes };
-        let (run, last) = state.log.run(self.sent, flushed, max_bytes);
+        let (run, last) = state.log.run(self.sent, shown, max_bytes);
         let slice =
             SliceView { commit: state.commit.index, held: state.held.0, ..run.with(run.entries[..].into()) };
         // A new entry was made in this very turn. One that a follower has missed may have lain for long.
@@ -50,7 +50,7 @@ impl Progress {
             self.active_at = now;
         }
         self.sent = last;
-        if self.probing.is_some() || self.sent < flushed {
+        if self.probing.is_some() || self.sent < shown {
             self.probing = Some(slice.after.index);
         }
         out.append(self.seat, state.term, slice);
@@ -61,17 +61,24 @@ impl Progress {
     fn stream<C: Change>(
         &mut self,
         state: &State<C>,
-        flushed: Index,
+        shown: Index,
         env: &dyn Environment,
         out: &mut impl Outputs,
     ) {
-        if self.probing.is_none() && self.sent < flushed && env.hears(self.seat.node) {
-            self.send(state, flushed, SLICE_BYTES, env.now(), out);
+        if self.probing.is_none() && self.sent < shown && self.is_worth_sending(state, env) {
+            self.send(state, shown, SLICE_BYTES, env.now(), out);
         }
     }
 
-    fn is_behind(&self, flushed: Index) -> bool {
-        self.matched < flushed || !self.ready
+    /// A follower that only seems silent gets entries until it is out, since the range waits for it until then.
+    #[inline]
+    fn is_worth_sending<C: Change>(&self, state: &State<C>, env: &dyn Environment) -> bool {
+        let node = self.seat.node;
+        env.hears(node) || (state.members.latest().has_voter(node) && !env.is_out(node))
+    }
+
+    fn is_behind(&self, shown: Index) -> bool {
+        self.matched < shown || !self.ready
     }
 }
 
@@ -86,8 +93,11 @@ struct Transfer {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Leader {
     followers: SmallVec<[Progress; 3]>,
-    /// Entries after this have been neither written nor sent. They gather until the end of the turn.
+    /// Entries after this have not been written. They gather until the end of the turn.
     pub flushed: Index,
+    /// Followers are sent entries only through this one. Of its own term, those are the ones on its disk: a follower must
+    /// not promise an entry that a crash could take from its leader, or no later leader might have it.
+    shown: Index,
     /// The last index on its own disk.
     durable: Index,
     transfer: Option<Transfer>,
@@ -96,7 +106,8 @@ pub(crate) struct Leader {
 impl Leader {
     pub fn new<C: Change>(state: &State<C>, now: Millis) -> Self {
         let flushed = state.log.last().index;
-        let mut leader = Self { followers: SmallVec::new(), flushed, durable: 0, transfer: None };
+        let mut leader =
+            Self { followers: SmallVec::new(), flushed, shown: flushed, durable: 0, transfer: None };
         leader.track_members(state, now);
         leader
     }
@@ -114,7 +125,7 @@ impl Leader {
         self.followers.retain(|progress| members().any(|seat| seat == progress.seat));
         for seat in members() {
             if self.follower(seat.node).is_none() {
-                let (sent, active_at) = (self.flushed, now);
+                let (sent, active_at) = (self.shown, now);
                 let progress =
                     Progress { seat, matched: 0, sent, commit: 0, ready: false, probing: None, active_at };
                 self.followers.push(progress);
@@ -142,27 +153,37 @@ impl Leader {
         self.is_ready(node) && self.matched(node) >= index
     }
 
-    /// Sends the new entries to the followers, while its own disk takes them.
-    pub fn flush<C: Change>(&mut self, state: &State<C>, env: &dyn Environment, out: &mut impl Outputs) {
-        let (index, commit) = (state.log.last().index, state.commit.index);
-        if std::mem::replace(&mut self.flushed, index) < index {
-            state.promise(state.me, RaftMessage::Appended { index, commit, ready: true }, out);
-            self.followers.iter_mut().for_each(|progress| progress.stream(state, index, env, out));
+    /// Has the new entries written.
+    pub fn flush<C: Change>(&mut self, state: &State<C>, out: &mut impl Outputs) {
+        let last = state.log.last_link();
+        if std::mem::replace(&mut self.flushed, last.at.index) < last.at.index {
+            out.push(Output::Sync(state.term, last));
         }
+    }
+
+    /// Its own disk has the entries through `index`, so the followers may have them too.
+    #[inline]
+    pub fn handle_synced<C: Change>(
+        &mut self,
+        state: &State<C>,
+        index: Index,
+        env: &dyn Environment,
+        out: &mut impl Outputs,
+    ) {
+        (self.durable, self.shown) = (self.durable.max(index), self.shown.max(index));
+        self.followers.iter_mut().for_each(|progress| progress.stream(state, self.shown, env, out));
     }
 
     pub fn handle_appended<C: Change>(
         &mut self,
         state: &State<C>,
         from: Seat,
-        (index, commit, ready): (Index, Index, bool),
+        Appended { index, commit, ready, .. }: Appended,
         env: &dyn Environment,
         out: &mut Vec<Output>,
     ) {
-        let flushed = self.flushed;
-        if from == state.me {
-            self.durable = self.durable.max(index);
-        } else if let Some(progress) = self.follower_mut(from).filter(|_| index <= flushed) {
+        let shown = self.shown;
+        if let Some(progress) = self.follower_mut(from).filter(|_| index <= shown) {
             if index > progress.matched {
                 (progress.matched, progress.active_at) = (index, env.now());
             }
@@ -175,7 +196,7 @@ impl Leader {
             if !std::mem::replace(&mut progress.ready, ready) && ready {
                 out.push(Output::Progress);
             }
-            progress.stream(state, flushed, env, out);
+            progress.stream(state, shown, env, out);
         }
     }
 
@@ -187,15 +208,15 @@ impl Leader {
         now: Millis,
         out: &mut Vec<Output>,
     ) {
-        let flushed = self.flushed;
+        let shown = self.shown;
         // One gap makes the follower reject every slice behind it, and only the first needs an answer.
         if let Some(progress) = self.follower_mut(from).filter(|p| p.probing.is_none_or(|at| at == after)) {
-            progress.sent = hint.min(flushed);
+            progress.sent = hint.min(shown);
             // Its disk may have been rolled back.
             progress.matched = progress.matched.min(progress.sent);
             progress.probing = Some(progress.sent);
             // One that had room for only a part of the last slice would drop most of another.
-            progress.send(state, flushed, if hint < after { SLICE_BYTES } else { BUNDLE_BYTES }, now, out);
+            progress.send(state, shown, if hint < after { SLICE_BYTES } else { BUNDLE_BYTES }, now, out);
         }
     }
 
@@ -207,10 +228,10 @@ impl Leader {
 
     /// Tells a copy that has restarted, or lost track, who leads. What it acknowledged before is void.
     pub fn reintroduce<C: Change>(&mut self, state: &State<C>, to: Seat, now: Millis, out: &mut Vec<Output>) {
-        let flushed = self.flushed;
+        let shown = self.shown;
         if let Some(progress) = self.follower_mut(to) {
             (progress.matched, progress.commit, progress.ready) = (0, 0, false);
-            progress.send(state, flushed, 0, now, out);
+            progress.send(state, shown, 0, now, out);
         }
     }
 
@@ -245,7 +266,7 @@ impl Leader {
     ) {
         let is_due = |it: &&mut Progress| it.commit < state.commit.index && env.hears(it.seat.node);
         for progress in self.followers.iter_mut().filter(is_due) {
-            progress.send(state, self.flushed, 0, env.now(), out);
+            progress.send(state, self.shown, 0, env.now(), out);
         }
     }
 
@@ -282,7 +303,7 @@ impl Leader {
         };
         if self.is_transferring() {
             NextTick::Soon
-        } else if any(&|progress| progress.is_behind(self.flushed)) {
+        } else if any(&|progress| progress.is_behind(self.shown)) {
             NextTick::Later
         } else if any(&|progress| progress.commit < commit) {
             NextTick::ForNotice
@@ -296,7 +317,7 @@ impl Leader {
         let now = env.now();
         self.transfer.take_if(|transfer| now >= transfer.until);
         for progress in self.followers.iter_mut().filter(|progress| env.hears(progress.seat.node)) {
-            let is_behind = progress.is_behind(self.flushed);
+            let is_behind = progress.is_behind(self.shown);
             let is_overdue = is_behind && now - progress.active_at >= env.timeout(Timer::Resend);
             let period = |at: Millis| at / env.timeout(Timer::Notice);
             let is_notice_due = period(now) > period(progress.active_at) + 1;
@@ -304,7 +325,7 @@ impl Leader {
                 out.push(Output::Probe(progress.seat.node));
             }
             if is_overdue || (is_notice_due && (is_behind || progress.commit < state.commit.index)) {
-                progress.send(state, self.flushed, 0, now, out);
+                progress.send(state, self.shown, 0, now, out);
             }
         }
     }

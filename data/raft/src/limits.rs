@@ -23,16 +23,24 @@ pub enum Timer {
     /// Followers learn of commits with the next entry. An idle leader tells them at a multiple of this time, so
     /// that many ranges share a packet.
     Notice,
+    /// A promise that takes longer than this is replaced by a note, which costs two more messages.
+    Late,
+    /// A voter that answers pings, but no question for this long, is left out as if it were silent.
+    Unanswered,
+    /// A copy whose log contradicts another's for this long reports that, and has the range begin a new term.
+    Odds,
 }
 
 impl Timer {
     pub const fn usual_ms(self) -> Millis {
         match self {
+            Self::Late => 10,
             Self::Stagger => 60,
             Self::Election => 150,
             Self::Transfer | Self::Resend | Self::Question => 200,
             Self::CheckLeader => 300,
-            Self::Notice => 1000,
+            Self::Unanswered => 600,
+            Self::Notice | Self::Odds => 1000,
             Self::CatchUp => 2000,
         }
     }

@@ -152,7 +152,27 @@ impl Log {
     /// Whether it has the very entries that lead to the link, and not just others of the same terms.
     #[inline]
     pub fn holds_link(&self, link: &Link) -> bool {
-        self.link_at(link.at.index) == Some(*link)
+        // A copy with no data does not know the hash that its range began with.
+        self.link_at(link.at.index)
+            .is_some_and(|own| own == *link || (own.at == link.at && own.at.index == 0))
+    }
+
+    /// The same, or the link lies among the entries that it has trimmed, as far as their terms show.
+    #[inline]
+    pub(crate) fn includes(&self, link: &Link) -> bool {
+        if link.at.index < self.base.index { link.at.term <= self.base.term } else { self.holds_link(link) }
+    }
+
+    /// Whether it lacks the link although it is as good a log. If the link is committed, Raft alone never lets that be.
+    pub(crate) fn contradicts(&self, link: &Link) -> bool {
+        self.last >= link.at && !self.includes(link)
+    }
+
+    /// The last entry that a log which ends at `end` could share with this one. It is at least the base.
+    pub(crate) fn last_within(&self, end: Position) -> Index {
+        let of_earlier_terms = self.bundles.partition_point(|bundle| bundle.last.term <= end.term);
+        let index = self.bundles.get(of_earlier_terms).map_or(self.last.index, |later| later.after);
+        index.min(end.index).max(self.base.index)
     }
 
     #[inline]

@@ -38,11 +38,22 @@ pub struct Members<C> {
     changes: Vec<(Index, C)>,
     /// How many of those are committed.
     committed: usize,
+    /// [`Self::current`] may have changed since this was last taken.
+    has_changed: bool,
 }
 
 impl<C: Change> Members<C> {
     pub(crate) fn new(base: Shape) -> Self {
-        Self { base, changes: Vec::new(), committed: 0 }
+        Self { base, changes: Vec::new(), committed: 0, has_changed: true }
+    }
+
+    #[inline]
+    pub(crate) fn has_changed(&self) -> bool {
+        self.has_changed
+    }
+
+    pub(crate) fn set_changed(&mut self, has_changed: bool) {
+        self.has_changed = has_changed;
     }
 
     fn after(&self, changes: usize) -> &Shape {
@@ -82,6 +93,13 @@ impl<C: Change> Members<C> {
         (self.committed..=self.changes.len()).map(|changes| self.after(changes))
     }
 
+    /// The first uncommitted entry that makes the seat a voter if it is none, or removes it if it is one.
+    pub(crate) fn turning_point(&self, seat: Seat) -> Option<Index> {
+        let is_voter = self.committed().voters.contains(&seat);
+        let turns = |(_, change): &&(Index, C)| change.shape().voters.contains(&seat) != is_voter;
+        self.changes[self.committed..].iter().find(turns).map(|(index, _)| *index)
+    }
+
     pub fn includes(&self, seat: Seat) -> bool {
         self.current().any(|shape| shape.voters.contains(&seat) || shape.learner == Some(seat))
     }
@@ -106,18 +124,22 @@ impl<C: Change> Members<C> {
     pub(crate) fn push(&mut self, index: Index, change: C) {
         assert!(change.shape().version > self.latest().version, "a change advances the version");
         self.changes.push((index, change));
+        self.has_changed = true;
     }
 
     /// Forgets the changes after `index`.
     pub(crate) fn truncate(&mut self, index: Index) {
         self.changes.truncate(self.changes_through(index));
+        self.has_changed = true;
         assert!(self.committed <= self.changes.len(), "a committed change is never dropped");
     }
 
     /// Returns whether that commits a change.
     pub(crate) fn commit(&mut self, index: Index) -> bool {
         let committed = self.changes_through(index);
-        std::mem::replace(&mut self.committed, committed) < committed
+        let is_news = std::mem::replace(&mut self.committed, committed) < committed;
+        self.has_changed |= is_news;
+        is_news
     }
 
     pub(crate) fn pop_committed(&mut self) -> Option<(Index, C)> {
@@ -130,6 +152,6 @@ impl<C: Change> Members<C> {
     /// Takes on an image's membership in place of the changes through `index`.
     pub(crate) fn install(&mut self, index: Index, shape: Shape) {
         self.changes.drain(..self.changes_through(index));
-        (self.base, self.committed) = (shape, 0);
+        (self.base, self.committed, self.has_changed) = (shape, 0, true);
     }
 }

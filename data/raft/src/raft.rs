@@ -4,14 +4,17 @@ mod elections;
 mod following;
 mod images;
 mod leading;
+mod meetings;
 mod passing;
 
 use countersign_types::order::{Seat, Shape};
+use countersign_types::wire::history::Promise;
 use countersign_types::wire::raft::{
-    Entry, Index, Link, Position, RaftMessage, Slice, SliceView, Term, opening,
+    Appended, Entry, Index, Link, Position, RaftMessage, Slice, SliceView, Term, opening,
 };
 use countersign_types::{Millis, ProcessId, prefetch};
 
+use crate::accounts::Accounts;
 use crate::election::{self, Ballot};
 use crate::environment::{Environment, NextTick, Output, Outputs};
 use crate::leader::Leader;
@@ -83,7 +86,9 @@ impl<C: Change> Raft<C> {
             state.log.close();
         }
         state.commit_through(commit);
-        (state.written, state.must_write) = (state.log.last().index, false);
+        let last = state.log.last().index;
+        (state.written, state.must_write) = (last, false);
+        state.accounts.restore(state.log.link_at(state.commit.index).expect("it lies in the log"), last);
     }
 
     /// If not, a replay leaves out the entries that follow this index.
@@ -107,15 +112,18 @@ impl<C: Change> Raft<C> {
         } else if self.leads() {
             child.campaign_at = Some(0);
         }
+        child.inherit_accounts(self, env);
         child
     }
 
-    /// Takes the place of an empty copy of the same seat, which may have learned of later terms.
+    /// Takes the place of an empty copy of the same seat, which may have learned of later terms, and noted entries.
     pub fn replace(&mut self, empty: &Self) {
         if empty.term() > self.term() {
             (self.state.term, self.role) = (empty.term(), Role::Follower { leader: None });
             self.recovery.restart();
+            self.state.accounts.enter_term();
         }
+        self.inherit_debts(empty);
     }
 
     pub fn me(&self) -> Seat {
@@ -136,6 +144,15 @@ impl<C: Change> Raft<C> {
         self.state.log.encoded_mut(index)
     }
 
+    /// Forgets all that guards against a liar. A model of honest copies would otherwise have far too many states.
+    #[doc(hidden)]
+    pub fn forget_accounts(&mut self) {
+        let State { accounts, log, commit, heard_commit, members, .. } = &mut self.state;
+        (*accounts, *heard_commit) =
+            (Accounts::after(log.link_at(commit.index).expect("it lies in the log")), 0);
+        members.set_changed(true);
+    }
+
     /// Asks for the memory outside itself that an append or an acknowledgment needs.
     #[inline]
     pub fn prefetch(&self) {
@@ -147,9 +164,18 @@ impl<C: Change> Raft<C> {
         self.state.commit
     }
 
+    /// How far it has been told that its log is committed. It commits that too once it has accounted for the other voters.
+    pub fn heard_commit(&self) -> Index {
+        self.state.commit.index.max(self.state.heard_commit)
+    }
+
     /// How far others may take its log for committed.
     pub fn known_commit(&self) -> Index {
-        self.state.commit.index.max(self.state.heard_commit.min(self.state.log.last().index))
+        self.state.commit.index.max(if self.state.data == Data::OnlyLog {
+            self.state.heard_commit
+        } else {
+            0
+        })
     }
 
     /// An index through which every voter has held the log. Nothing but what is kept for them depends on it.
@@ -297,6 +323,7 @@ impl<C: Change> Raft<C> {
                 | AskStatus { .. }
                 | Status { .. }
                 | Fetch { .. }
+                | Gone
         );
         if !is_termless {
             self.observe_term(term, env);
@@ -331,9 +358,11 @@ impl<C: Change> Raft<C> {
             Fetched { slice, last } => self.handle_fetched(from, (&slice, last), check, env, out),
 
             Append(slice) => _ = self.append((from, term), &slice.view(), check, env, out),
-            Appended { index, commit, ready } => {
-                self.appended((from, term), (index, commit, ready), env, out)
-            }
+            Appended(appended) => return self.appended((from, term), appended, env, out),
+            Promise(promise) => return self.promised((from, term), promise, env, out),
+            Ask(ask) => self.handle_ask((from, term), &ask, env, out),
+            Answer(answer) => self.handle_answer((from, term), &answer, env),
+            Gone => self.handle_gone(from),
             _ if term < self.state.term => {}
             TimeoutNow if self.role == (Role::Follower { leader: Some(from) }) && self.may_stand(env) => {
                 self.campaign(false, env, out)
@@ -344,6 +373,7 @@ impl<C: Change> Raft<C> {
             Busy if let Role::Leader(leader) = &mut self.role => leader.handle_busy(from),
             Rejected { .. } | Busy | StaleTerm | TimeoutNow | Vote { .. } | Status { .. } => {}
         }
+        self.review(env, out);
     }
 
     /// Does whatever is due.
@@ -366,6 +396,7 @@ impl<C: Change> Raft<C> {
         } else if self.state.data != Data::Whole && self.recovery.is_done() {
             self.rebuild_without_leader(env, out);
         }
+        self.review(env, out);
     }
 
     /// Takes note of the term of any message from a member. Returns whether that is the current one.
@@ -373,6 +404,7 @@ impl<C: Change> Raft<C> {
     pub fn observe_term(&mut self, term: Term, env: &dyn Environment) -> bool {
         if term > self.state.term {
             (self.state.term, self.state.must_write, self.voted_for) = (term, true, None);
+            self.state.accounts.enter_term();
             self.become_follower(env);
         }
         term == self.state.term
@@ -408,10 +440,20 @@ impl<C: Change> Raft<C> {
         self.leader().map_or(self.state.log.last().index, |leader| leader.flushed)
     }
 
-    /// A deposed leader's acknowledgement of its own entries needs no reply.
-    fn reply(&self, to: Seat, message: RaftMessage, out: &mut Vec<Output>) {
-        if to != self.state.me {
-            self.state.send(to, message, out);
+    /// Handles an [`Output::Sync`].
+    #[inline]
+    pub fn synced(&mut self, term: Term, link: Link, env: &dyn Environment, out: &mut impl Outputs) {
+        let state = &mut self.state;
+        if !state.log.includes(&link) {
+            return;
         }
+        state.accounts.synced = state.accounts.synced.max(link.at.index);
+        match &mut self.role {
+            _ if term < state.term => {}
+            Role::Leader(leader) => leader.handle_synced(state, link.at.index, env, out),
+            &mut Role::Follower { leader } => return self.follower_synced(leader, link, env, out.list()),
+            Role::Candidate(_) => {}
+        }
+        self.review(env, out.list());
     }
 }

@@ -1,9 +1,12 @@
 //! What a copy keeps whatever its role: its term, its log, and who is in the group.
 
 use countersign_types::order::{Seat, Shape};
-use countersign_types::wire::raft::{Entry, Index, Link, Position, RaftMessage, SliceView, Status, Term};
+use countersign_types::wire::raft::{
+    Entry, Index, Link, Position, RaftMessage, SliceView, Status, Term, opens_after,
+};
 use serde::{Deserialize, Serialize};
 
+use crate::accounts::Accounts;
 use crate::environment::{Environment, Output, Outputs};
 use crate::log::Log;
 use crate::members::{Change, Members, Verdict};
@@ -67,8 +70,9 @@ pub(crate) struct State<C> {
     pub log: Log,
     pub commit: Position,
     pub held: Held,
-    /// How far a copy that keeps only its log knows that to be committed. Its own commit waits for an image.
+    /// How far other copies say that its log is committed. It commits only what it can also account for.
     pub heard_commit: Index,
+    pub accounts: Accounts,
     pub members: Members<C>,
     pub data: Data,
     /// It has asked for an image, and takes no entries meanwhile.
@@ -91,6 +95,7 @@ impl<C: Change> State<C> {
             commit,
             held: Held(0),
             heard_commit: 0,
+            accounts: Accounts::after(base),
             members: Members::new(shape),
             data,
             awaits_image: false,
@@ -179,7 +184,37 @@ impl<C: Change> State<C> {
         assert!(index >= self.commit.index, "a committed entry is never dropped");
         self.log.truncate(index);
         self.members.truncate(index);
-        self.written = self.written.min(index);
+        self.accounts.truncate(index);
+        (self.written, self.heard_commit) = (self.written.min(index), self.heard_commit.min(index));
+    }
+
+    /// The entries through this one may not be dropped.
+    pub fn lock(&self) -> Index {
+        self.accounts.lock(&self.log).max(self.commit.index)
+    }
+
+    /// Drops the entries after `index`, none of which is locked.
+    pub fn drop_after(&mut self, index: Index, out: &mut Vec<Output>) {
+        self.truncate(index);
+        if self.accounts.passed.at.index > index {
+            self.accounts.passed = self.log.last_link();
+            out.push(Output::DroppedPassed);
+        }
+    }
+
+    /// The opening of a term shows that the leader has other entries before it than this copy, under the same terms.
+    /// They may part anywhere, so it drops all that it may, and is sent them again. If that has not helped, they part
+    /// among those that it has committed.
+    #[cold]
+    fn part_from_leader(&mut self, matched: Index, out: &mut Vec<Output>) -> Fit {
+        let lock = self.lock();
+        if lock < matched && self.accounts.dropped_to.is_none_or(|before| lock < before) {
+            self.drop_after(lock, out);
+            self.accounts.dropped_to = Some(lock);
+            return Fit::Gap(lock);
+        }
+        self.accounts.would_drop = self.log.link_at(lock).filter(|_| lock > self.commit.index);
+        if lock == self.commit.index { Fit::TooFar } else { Fit::Through(self.commit.index) }
     }
 
     /// Commits through `index`, or as far as the log goes. Returns whether that changed the membership.
@@ -211,6 +246,7 @@ impl<C: Change> State<C> {
             return if slice.oldest { Fit::TooFar } else { Fit::Gap(hint) };
         }
 
+        let mut has_appended = false;
         let (mut index, mut following_bytes) = (slice.after.index, slice.entries.len());
         for (entry, encoded) in slice.entries() {
             let term = entry.term;
@@ -225,23 +261,35 @@ impl<C: Change> State<C> {
                     out.push(Output::Shun(from.node));
                     break;
                 }
+                if opens_after(entry.payload).is_some_and(|hash| self.log.hash_at(index) != Some(hash)) {
+                    // The owner expects the entries that it has just checked to be the last of the log.
+                    if has_appended {
+                        break;
+                    }
+                    return self.part_from_leader(index, out);
+                }
+                if index < self.log.last().index && index < self.lock() {
+                    self.accounts.would_drop = self.log.link_at(index + 1);
+                    break;
+                }
                 let change = match check(self.members.as_of(index), entry.payload) {
                     Verdict::Accept => None,
                     Verdict::Change(change) => Some(change),
                     Verdict::Refuse => break,
                 };
                 if index < self.log.last().index {
-                    self.truncate(index);
+                    self.drop_after(index, out);
                 }
                 self.append(entry, change, following_bytes);
+                has_appended = true;
             }
             index += 1;
         }
         self.log.close();
-        self.commit_through(slice.commit.min(index));
+        self.heard_commit = self.heard_commit.max(slice.commit.min(index));
         self.held.raise(slice.held.min(index));
-        if self.data == Data::OnlyLog {
-            self.heard_commit = self.heard_commit.max(slice.commit.min(index));
+        if has_appended && self.accounts.leader != Some(from) {
+            self.accounts.foreign = index;
         }
         Fit::Through(index)
     }
@@ -253,7 +301,11 @@ impl<C: Change> State<C> {
             self.log.trim(at.index);
         } else {
             self.truncate(self.commit.index);
-            self.log = Log::after(link);
+            (self.log, self.accounts.passed) = (Log::after(link), link);
+        }
+        // Two other voters have passed it.
+        if self.accounts.passed.at.index < at.index {
+            self.accounts.passed = link;
         }
         self.members.install(at.index, shape);
         (self.commit, self.data, self.written) = (at, Data::Partial, self.written.max(at.index));

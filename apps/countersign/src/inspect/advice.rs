@@ -388,6 +388,12 @@ fn text(kind: Kind, has_culprit: bool) -> Text {
             data: (MayBeLost, "Clients may have been told that those writes were saved."),
             next: "List them with `countersign kept {who}`, and check them against your own records. They never expire.",
         },
+        Kind::ForkedRange => Text {
+            summary: "Two copies of a range hold different histories. One of the range's nodes lies.",
+            effect: "Neither copy backs the other's history. The range stops unless a new leader ends the difference.",
+            data: (Safe, "Each copy keeps every write that it has confirmed."),
+            next: "Find the node that these alerts have in common, as leader or as the other copy, and `draft revoke` it.",
+        },
         Kind::AnswersDiffer => Text {
             summary: "Two copies of a range worked out different results for one command.",
             effect: "No client was given a result that only one copy had. The third copy decides.",

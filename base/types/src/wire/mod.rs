@@ -5,6 +5,7 @@ pub mod client;
 mod compressed;
 pub mod control;
 pub mod health;
+pub mod history;
 pub mod image;
 mod logged_client;
 mod packed;

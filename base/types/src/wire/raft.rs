@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::history::{Answer, Ask, Promise};
 use super::write::InPlace;
 use super::{MAX_PACKED_ITEMS, Packed};
 use crate::order::Voters;
@@ -122,15 +123,26 @@ pub struct Slice<E = Packed<Entry>> {
     pub oldest: bool,
 }
 
+/// The sender's log matches through `index`, durably. For an entry of the present term, that is also a [`Promise`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Appended {
+    pub index: Index,
+    pub hash: Hash,
+    pub commit: Index,
+    /// It has recovered.
+    pub ready: bool,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum RaftMessage {
     Append(Slice),
-    /// The sender's log matches through `index`, durably. `ready` says that it has recovered.
-    Appended {
-        index: Index,
-        commit: Index,
-        ready: bool,
-    },
+    Appended(Appended),
+    /// From one follower to another.
+    Promise(Promise),
+    Ask(Box<Ask>),
+    Answer(Box<Answer>),
+    /// In place of an answer: the range has gone on without the sender's copy, which is no longer there.
+    Gone,
     /// The sender does not hold `after`. The logs may match at `hint`.
     ///
     /// Or, if `hint` is no less: it had room for the entries after `after` only through `hint`, and has more now.

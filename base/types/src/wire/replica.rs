@@ -6,8 +6,9 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::client::Fingerprint;
+use super::history::Promise;
 use super::image::{ImageNote, Listing, Piece};
-use super::raft::{Index, Link, Position, RaftMessage, SliceView, Term, opens_after};
+use super::raft::{Appended, Index, Link, Position, RaftMessage, SliceView, Term, opens_after};
 use super::write::{InPlace, Logged};
 use super::{Lane, Packed};
 use crate::block::Head;
@@ -328,7 +329,8 @@ pub enum Usual<'a> {
 #[derive(Debug, Serialize, Deserialize)]
 pub enum UsualRaft<'a> {
     Append(#[serde(borrow)] SliceView<'a>),
-    Appended { index: Index, commit: Index, ready: bool },
+    Appended(Appended),
+    Promise(Promise),
 }
 
 /// The sender worked out the same results as the leader for the entries after `after`, through `through`.
@@ -336,8 +338,8 @@ pub enum UsualRaft<'a> {
 pub struct Matched<B = Bytes> {
     pub after: Index,
     pub through: Index,
-    /// With a commit index and whether the sender is ready, this is also a [`RaftMessage::Appended`] for `through`.
-    pub appended: Option<(Index, bool)>,
+    /// An acknowledgment often goes with it.
+    pub appended: Option<Appended>,
     /// For the clients' entries among those, unless it has sent them before. Each is an index and a tag, of eight bytes each.
     pub confirmations: B,
 }
@@ -345,6 +347,11 @@ pub struct Matched<B = Bytes> {
 #[inline]
 pub fn spell_confirmation(index: Index, tag: Tag) -> [u8; 16] {
     (u128::from(index) | u128::from(u64::from_le_bytes(tag.0)) << 64).to_le_bytes()
+}
+
+#[inline]
+pub fn confirmed_index(spelled: &[u8; 16]) -> Index {
+    u128::from_le_bytes(*spelled) as Index
 }
 
 impl<B: AsRef<[u8]>> Matched<B> {
@@ -359,8 +366,8 @@ impl Body {
     /// The index through which it acknowledges the log, if it does.
     pub fn appended(&self) -> Option<Index> {
         match self {
-            Self::Raft(RaftMessage::Appended { index, .. }) => Some(*index),
-            Self::Matched(matched) => matched.appended.map(|_| matched.through),
+            Self::Raft(RaftMessage::Appended(appended)) => Some(appended.index),
+            Self::Matched(matched) => matched.appended.map(|appended| appended.index),
             _ => None,
         }
     }

@@ -16,8 +16,9 @@ use crate::work::scheduler::Duty;
 
 impl Executor {
     /// A copy that `awaits_save` has a state that the write-ahead log cannot explain.
-    pub fn insert(&mut self, replica: Replica, awaits_save: bool) {
+    pub fn insert(&mut self, mut replica: Replica, awaits_save: bool) {
         let range = replica.state.range();
+        self.unborn.hand_over(range, &mut replica.state.raft);
         self.env.local.partners.first_keys.insert(range, replica.state.shape().span.start.clone());
         self.replicas.insert(replica);
         self.call(range, |replica, turn| {
@@ -33,6 +34,7 @@ impl Executor {
     pub fn remove(&mut self, range: RangeId) -> Option<Box<Replica>> {
         self.call(range, Replica::close)?;
         let mut replica = self.replicas.remove(range)?;
+        self.env.local.untold.replace(range, &replica.books.untold, &[]);
         self.env.local.partners.set(range, None);
         self.env.local.partners.first_keys.remove(&range);
         self.env.local.memory.recount(self.env.me, &mut replica.books.counted, Footprint::default());

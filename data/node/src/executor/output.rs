@@ -3,7 +3,7 @@
 
 use std::collections::VecDeque;
 
-use countersign_raft::{Environment, Output, Position, RaftMessage};
+use countersign_raft::{Environment, Output, RaftMessage};
 use countersign_types::disk::DiskError;
 use countersign_types::dispute::{GivenUp, Kept, Series};
 use countersign_types::order::Seat;
@@ -17,6 +17,7 @@ use crate::action::{Action, Actions};
 use crate::env::Env;
 use crate::range::state::{State, altered};
 use crate::replica::copy::Replica;
+use crate::replica::settle::ask_for_review;
 use crate::storage::record::Record;
 use crate::storage::wal::Promise;
 use crate::work::scheduler::Duty;
@@ -39,21 +40,38 @@ impl Executor {
             env.local.unsynced_bytes = books.logged_at - services.wal.synced;
             actions.duties.insert(Duty::Save);
         }
+        // It confirms only what it has passed, all of which is on its disk.
+        let mut matched = checker.news(state);
         let is_synced = books.logged_at <= services.wal.synced;
-        let mut matched = checker.news(state, state.ahead.through.index);
-        if let [.., Output::Send { to, term, message: RaftMessage::Appended { index, commit, ready }, .. }] =
-            actions.raft[..]
-        {
-            let is_same = |(leader, it): &&mut (Seat, Matched<_>)| {
-                (*leader, state.raft.term(), it.through) == (to, term, index)
-            };
-            if let Some((_, matched)) = matched.as_mut().filter(is_same) {
-                matched.appended = Some((commit, ready));
-                actions.raft.pop();
-            } else if to == me {
-                services.wal.hold_written(range, me.copy, Position { term, index });
-                actions.raft.pop();
+        let is_usual = |output: &Output| {
+            matches!(
+                output,
+                Output::Sync(..)
+                    | Output::Send { message: RaftMessage::Appended(_) | RaftMessage::Promise(_), .. }
+            )
+        };
+        if actions.raft.iter().all(is_usual) {
+            for output in actions.raft.drain(..) {
+                match (output, &mut matched) {
+                    (Output::Sync(term, link), _) => services.wal.hold_written(range, me.copy, (term, link)),
+                    (
+                        Output::Send {
+                            to, message: RaftMessage::Appended(appended), after_sync: false, ..
+                        },
+                        Some((leader, matched)),
+                    ) if to == *leader => matched.appended = Some(appended),
+                    (Output::Send { to, term, message, after_sync }, _) => {
+                        let note =
+                            Note { range, from: me.copy, to: to.copy, term, body: Body::Raft(message) };
+                        services.send(to.node, &note, after_sync && !is_synced)
+                    }
+                    _ => unreachable!("it is not usual"),
+                }
             }
+        }
+        if !books.untold.is_empty() || state.raft.untold().next().is_some() {
+            let before = std::mem::replace(&mut books.untold, state.raft.untold().collect());
+            env.local.untold.replace(range, &before, &books.untold);
         }
         let (term, latest) = (state.raft.term(), state.latest());
         if books.pinged.replace(latest.version) != Some(latest.version) {
@@ -70,7 +88,7 @@ impl Executor {
             let matched =
                 Matched { after, through, appended, confirmations: confirmations.as_flattened().into() };
             let note = Note { range, from: me.copy, to: leader.copy, term, body: Usual::Matched(matched) };
-            services.send(leader.node, &note, !is_synced);
+            services.outgoing.note(leader.node, &note);
         }
         services.scheduler.request(
             range,
@@ -97,18 +115,14 @@ impl Executor {
                 Promise::Note(to, note) => {
                     self.services.outgoing.add_note(to, |notes| notes.extend_from_slice(note))
                 }
-                Promise::Written(range, copy, Position { term, index }) => {
+                Promise::Written(range, copy, (term, link)) => {
                     self.ask(range, |Replica { state: State { raft, .. }, .. }, turn| {
-                        let (me, commit) = (Seat { node, copy }, raft.commit());
-                        if raft.me() == me {
-                            raft.appended(
-                                (me, term),
-                                (index, commit.index, true),
-                                turn.env,
-                                &mut turn.out.raft,
-                            );
+                        let commit = raft.commit();
+                        if raft.me().copy == copy {
+                            raft.synced(term, link, turn.env, turn);
                         }
                         turn.out.has_news = raft.commit() != commit;
+                        ask_for_review(raft, turn);
                     });
                 }
             }
@@ -159,7 +173,9 @@ fn carry_out_actions(
             Output::Send { to, term, message, after_sync } => {
                 send(services, to, term, Body::Raft(message), after_sync)
             }
+            Output::Sync(term, link) => services.wal.hold_written(range, me.copy, (term, link)),
             Output::Probe(node) => env.peers.probe(node),
+            Output::Unanswered(node) => env.peers.alone.note_unanswered(node, now),
             Output::Suspect(node) => env.peers.suspect(node),
             Output::Shun(node) => env.peers.shun(node, now, dead_after_ms),
             Output::Save => {
@@ -167,7 +183,11 @@ fn carry_out_actions(
                 [Duty::Save, Duty::AwaitSave].into_iter().for_each(|duty| actions.duties.insert(duty));
             }
             Output::Altered(index) => _ = fault.get_or_insert(altered(range, index)),
-            Output::FetchImage(_) | Output::Progress | Output::RecoveredAlone => {}
+            Output::AtOdds(_)
+            | Output::DroppedPassed
+            | Output::FetchImage(_)
+            | Output::Progress
+            | Output::RecoveredAlone => {}
         }
     }
     for action in actions.list.drain(..) {

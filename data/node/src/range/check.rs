@@ -12,7 +12,7 @@ use countersign_types::report::{Kind, Report};
 use countersign_types::sessions::Recall;
 use countersign_types::wire::image::ImageNote;
 use countersign_types::wire::replica::{
-    Action as Entered, Body, Job, Matched, Summary, Written, spell_confirmation,
+    Action as Entered, Body, Job, Matched, Summary, Written, confirmed_index, spell_confirmation,
 };
 use countersign_types::{Hash, Millis, Span};
 use serde::Serialize;
@@ -167,18 +167,7 @@ impl Checker {
                     };
                     let own = work.claim_of(reply.as_ref(), &effects);
                     if own != work.claim {
-                        if let Some((leader, Matched { after, through, appended, confirmations })) =
-                            self.news(copy, index - 1)
-                        {
-                            let matched = Matched {
-                                after,
-                                through,
-                                appended,
-                                confirmations: confirmations.as_flattened().into(),
-                            };
-                            out.push(Action::Promise(leader, Body::Matched(matched)));
-                        }
-                        (self.matched_after, self.told) = (index, index);
+                        self.matched_after = index;
                         dissent(copy, work, env, out);
                         if env.now() >= self.forgets_at {
                             self.forgets_at = env.now() + ROUND_RETRY.most_ms;
@@ -236,18 +225,25 @@ impl Checker {
         self.told = 0;
     }
 
-    /// What it has yet to tell its leader of the entries through this one. That must wait until they are on disk.
+    /// What it has yet to tell its leader of the entries that it has both worked out and passed.
     #[inline]
-    pub fn news(&mut self, copy: &State, through: Index) -> Option<(Seat, Matched<Confirmations>)> {
+    pub fn news(&mut self, copy: &State) -> Option<(Seat, Matched<Confirmations>)> {
         // Only an entry of the present term shows that the log so far is this leader's.
+        let through = copy.ahead.through.index.min(copy.raft.passed());
         let is_news = !copy.raft.leads()
-            && through > self.told.max(self.matched_after)
-            && copy.raft.log().term_at(through) == Some(copy.raft.term());
+            && through > self.told
+            && copy.raft.log().term_at(through) == Some(copy.raft.term())
+            && copy.raft.may_answer();
         let leader = copy.raft.known_leader().filter(|_| is_news)?;
-        let after = self.matched_after;
-        let confirmations = std::mem::take(&mut self.confirmations);
+        let passed = self.confirmations.partition_point(|it| confirmed_index(it) <= through);
+        let confirmations = match passed == self.confirmations.len() {
+            true => std::mem::take(&mut self.confirmations),
+            false => self.confirmations.drain(..passed).collect(),
+        };
         self.told = through;
-        Some((leader, Matched { after, through, appended: None, confirmations }))
+        let after = self.matched_after.min(through);
+        (after < through || passed > 0)
+            .then_some((leader, Matched { after, through, appended: None, confirmations }))
     }
 }
 

@@ -9,6 +9,7 @@
 
 use countersign_kv as kv;
 use countersign_raft::{Index, Position, Term};
+use countersign_types::ProcessId;
 use countersign_types::command::{Command, Effect, Op, Reply, Value};
 use countersign_types::disk::Space;
 use countersign_types::dispute::{GivenUp, History};
@@ -35,6 +36,8 @@ pub struct Tail {
     /// The term that it last led, and the last entry that it may have answered for.
     answered: Position,
     dropped: Option<Box<Dropped>>,
+    /// The first node to have said that the range went on without entries that this copy has committed.
+    overruled_by: Option<ProcessId>,
 }
 
 /// The entries that were last set aside.
@@ -88,7 +91,7 @@ impl Tail {
         self.keep(copy, |at| at.index >= index, out).then_some(())?;
         let is_overruled = index <= copy.raft.commit().index;
         if is_overruled {
-            self.report(copy, "had committed", out);
+            self.report_overruled(copy, Some(leader.node), out);
         }
         // The logs may part before that entry.
         out.send(leader, Body::AskHistory);
@@ -155,8 +158,14 @@ impl Tail {
         dropped.first <= log.base().index + 1 || !is_dropped(&(dropped.first - 1))
     }
 
-    /// Takes in what another copy knows. Returns false if some entries are left to keep.
-    pub fn handle_history(&mut self, copy: &State, history: &History, out: &mut Actions) -> bool {
+    /// Takes in what the copy on `teller` knows, or with `None` what two agree on. Returns false if some entries are left
+    /// to keep.
+    pub fn handle_history(
+        &mut self,
+        copy: &State,
+        (teller, history): (Option<ProcessId>, &History),
+        out: &mut Actions,
+    ) -> bool {
         // The range remembers only where its latest terms began. What it doubts of earlier ones may be lost.
         let oldest = history.starts.first().filter(|_| history.starts.len() >= REMEMBERED_TERMS);
         let is_in_doubt = |at: Position| {
@@ -171,13 +180,25 @@ impl Tail {
                 .is_none_or(|term| history.supersedes(Position { term, index: it.first }))
         });
         if copy.owns_keys() && history.supersedes(copy.raft.commit()) {
-            self.report(copy, "had committed", out);
+            self.report_overruled(copy, teller, out);
         } else if self.is_doubted(history) {
             self.report(copy, if is_known { "may have acknowledged" } else { UNTRACED }, out);
         } else if copy.owns_keys() && is_in_doubt(copy.raft.commit()) {
             self.report(copy, UNTRACED, out);
         }
         is_all_kept
+    }
+
+    /// The copy gives up nothing that it has committed on one node's word, since that node may lie.
+    fn report_overruled(&mut self, copy: &State, teller: Option<ProcessId>, out: &mut Actions) {
+        match teller {
+            Some(teller) if *self.overruled_by.get_or_insert(teller) == teller => {
+                let detail =
+                    "another copy has gone on without entries that its copy here has committed".into();
+                out.report(copy.report(Kind::ForkedRange, None, detail))
+            }
+            _ => self.report(copy, "had committed", out),
+        }
     }
 
     /// Committed entries may have left the log already. Then only their rows are left to keep.

@@ -3,7 +3,7 @@
 use countersign_raft::Index;
 use countersign_types::disk::Lsn;
 use countersign_types::order::{Shape, Statement};
-use countersign_types::{Version, prefetch};
+use countersign_types::{ProcessId, Version, prefetch};
 
 use super::images::Images;
 use super::leader::Leader;
@@ -65,6 +65,8 @@ pub struct Books {
     pub is_retained: bool,
     /// The membership whose nodes the node pings.
     pub pinged: Option<Version>,
+    /// Its part of the node's list of those that have yet to be told what passed without them.
+    pub untold: Vec<ProcessId>,
 }
 
 impl Replica {

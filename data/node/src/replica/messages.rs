@@ -44,7 +44,7 @@ impl Replica {
             }
             Body::AskHistory => return self.tell_history(from, turn),
             Body::History(history) => {
-                self.tail.handle_history(&self.state, &history, turn.out);
+                self.tail.handle_history(&self.state, (Some(from.node), &history), turn.out);
                 return;
             }
             _ if !self.state.raft.observe_term(term, env) => return,
@@ -142,7 +142,10 @@ impl Replica {
     fn consent(&mut self, leader: Seat, (version, step, through): (Version, Step, Index), turn: &mut Turn) {
         let (Turn { env, out, .. }, copy) = (turn, &self.state);
         // One change at a time: the step before must be applied, and no other under way.
-        let is_caught_up = copy.shape().version == version && copy.is_settled() && copy.applied() >= through;
+        let is_caught_up = copy.shape().version == version
+            && copy.is_settled()
+            && copy.applied() >= through
+            && copy.raft.may_answer();
         self.consents.is_fit_to_merge =
             copy.is_checked() && self.candidate.is_fit(copy, self.consents.busy_until, env) != Some(false);
         if is_caught_up && let Some(signature) = self.consents.give(copy, step, env, out) {

@@ -25,8 +25,11 @@ impl Replica {
     pub fn handle_usual(&mut self, sender: (Seat, Term), body: &Usual, turn: &mut Turn) {
         match *body {
             Usual::Raft(UsualRaft::Append(ref slice)) => self.append(sender, slice, turn),
-            Usual::Raft(UsualRaft::Appended { index, commit, ready }) => {
-                self.state.raft.appended(sender, (index, commit, ready), turn.env, &mut turn.out.raft)
+            Usual::Raft(UsualRaft::Appended(appended)) => {
+                self.state.raft.appended(sender, appended, turn.env, &mut turn.out.raft)
+            }
+            Usual::Raft(UsualRaft::Promise(promise)) => {
+                self.state.raft.promised(sender, promise, turn.env, &mut turn.out.raft)
             }
             Usual::Matched(ref matched) => self.handle_matched(sender, matched, turn),
         }
@@ -40,8 +43,8 @@ impl Replica {
         turn: &mut Turn,
     ) {
         let (raft, env) = (&mut self.state.raft, turn.env);
-        if let Some((commit, ready)) = matched.appended {
-            raft.appended((from, term), (matched.through, commit, ready), env, &mut turn.out.raft);
+        if let Some(appended) = matched.appended {
+            raft.appended((from, term), appended, env, &mut turn.out.raft);
         }
         let is_current = raft.observe_term(term, env) && raft.leads();
         if let Some(leader) = self.leader.as_mut().filter(|_| is_current) {
@@ -128,7 +131,7 @@ impl Replica {
         if slice.after.index <= slice.commit && !self.may_take(sender, &slice.view(), turn) {
             return;
         }
-        let (env, before) = (turn.env, self.state.raft.commit().index);
+        let (env, before) = (turn.env, self.state.raft.heard_commit());
         self.take_entries(sender, &slice.view(), Offered::default(), turn, |raft, slice, check, out| {
             raft.take_committed(sender, &slice.to_slice(), |shape, entry| check.check(shape, entry), env, out)
         });
@@ -186,7 +189,7 @@ impl Replica {
 
     /// Sets aside the entries that the range went on without. Returns false if some are left to keep.
     pub fn handle_history(&mut self, history: &History, turn: &mut Turn) -> bool {
-        self.tail.handle_history(&self.state, history, turn.out)
+        self.tail.handle_history(&self.state, (None, history), turn.out)
     }
 
     pub(super) fn tell_history(&self, to: Seat, turn: &mut Turn) {

@@ -67,6 +67,8 @@ impl Scrubbing<'_> {
         if let Some(leader) = &mut self.leader {
             leader.results.handle_reply(index, Some((reply, hash)), turn.env, turn.out);
         }
+        // A copy that is behind applies entries that it has yet to pass.
+        let confirmation = confirmation.filter(|_| self.copy.raft.may_answer());
         if let Some(leader) = self.copy.leader(turn.env) {
             turn.out.send(leader, Body::Digest(Box::new(Digest { index, hash, confirmation })));
         }

@@ -1,6 +1,6 @@
 //! What follows any call to a copy: its jobs take up Raft's role, and entries are evaluated and then applied.
 
-use countersign_raft::{NextTick, Output};
+use countersign_raft::{Environment, NextTick, Output, Raft};
 use countersign_types::order::{Ending, Seat, Shape};
 
 use super::copy::Replica;
@@ -8,11 +8,13 @@ use super::leader::Leader;
 use super::turn::{Child, Finished, Turn};
 use crate::action::Action;
 use crate::env::Env;
+use crate::limits::*;
 use crate::merge::absorb;
 use crate::range::apply::Applied;
 use crate::range::inherit;
+use crate::range::state::Verified;
 use crate::split::Splits;
-use crate::trust::clock;
+use crate::trust::{clock, forks};
 use crate::work::scheduler::Duty;
 
 impl Replica {
@@ -28,7 +30,7 @@ impl Replica {
         if self.state.has_unapplied() && !turn.env.local.has_unapplied {
             self.apply(turn);
         }
-        if turn.out.raft.iter().any(|output| !matches!(output, Output::Send { .. })) {
+        if turn.out.raft.iter().any(|output| !matches!(output, Output::Send { .. } | Output::Sync(..))) {
             self.follow_outputs(turn);
         }
         let env = turn.env;
@@ -51,6 +53,7 @@ impl Replica {
                 NextTick::Never => {}
             }
         }
+        ask_for_review(raft, turn);
         if raft.needs_flush() {
             turn.out.need(Duty::Flush);
         }
@@ -72,6 +75,8 @@ impl Replica {
                     turn.out.duties.insert(Duty::TickLater);
                 }
                 Output::Progress => has_progressed = true,
+                Output::AtOdds(other) => turn.out.list.push(forks::at_odds(&self.state, other, turn.env)),
+                Output::DroppedPassed => turn.out.list.push(forks::dropped(&self.state)),
                 _ => {}
             }
         }
@@ -164,6 +169,14 @@ impl Replica {
             self.leader.iter_mut().for_each(|leader| leader.splits.forget_wish(turn.out));
         }
         self.follow_map(turn);
+    }
+}
+
+/// For a copy whose Raft waits for other copies.
+#[inline]
+pub fn ask_for_review(raft: &Raft<Verified>, turn: &mut Turn) {
+    if let Some(at) = raft.review_at() {
+        turn.out.need(if at < turn.env.now() + LATER_MS { Duty::Review } else { Duty::TickLater });
     }
 }
 

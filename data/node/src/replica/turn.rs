@@ -117,8 +117,8 @@ impl Turn<'_> {
 
 impl Outputs for Turn<'_> {
     #[inline]
-    fn push(&mut self, output: Output) {
-        self.out.raft.push(output);
+    fn list(&mut self) -> &mut Vec<Output> {
+        &mut self.out.raft
     }
 
     #[inline]

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use countersign_raft::{Log, Position, Unwritten};
+use countersign_raft::{Link, Log, Term, Unwritten};
 use countersign_types::disk::{DiskError, Lsn, Progress, RunPage, Wal};
 use countersign_types::wire::replica::Note;
 use countersign_types::{CopyId, Millis, ProcessId, RangeId, codec};
@@ -14,8 +14,8 @@ use crate::limits::*;
 /// `N` stands for a note's encoding.
 pub enum Promise<N> {
     Note(ProcessId, N),
-    /// A leader's own entries are durable through this one.
-    Written(RangeId, CopyId, Position),
+    /// A copy's entries are durable through this one, which it asked for in this term.
+    Written(RangeId, CopyId, (Term, Link)),
 }
 
 pub struct SharedWal {
@@ -75,7 +75,7 @@ impl SharedWal {
         self.promises.push_back((self.end(), Promise::Note(to, self.promised.len() - before)));
     }
 
-    pub fn hold_written(&mut self, range: RangeId, copy: CopyId, last: Position) {
+    pub fn hold_written(&mut self, range: RangeId, copy: CopyId, last: (Term, Link)) {
         self.promises.push_back((self.end(), Promise::Written(range, copy, last)));
     }
 

@@ -70,7 +70,7 @@ impl CatchUp {
             let new = || Question { nonce: env.random(), since: now, is_repeated: false, again_at: None };
             let Question { nonce, again_at, .. } = self.question.get_or_insert_with(new);
             *again_at = Some(now + self.wait_ms);
-            let (commit, last) = (copy.raft.commit().index, copy.raft.log().last().index);
+            let (commit, last) = (copy.raft.heard_commit(), copy.raft.log().last().index);
             out.send(self.sources[0], Body::AskMissed { nonce: *nonce, commit, last });
         }
     }
@@ -100,7 +100,7 @@ impl CatchUp {
         self.sources[0] == from && self.question.as_ref().is_some_and(|it| it.nonce == nonce)
     }
 
-    /// This slice has taken the copy's commit index from `before` to `after`.
+    /// This slice has taken what the copy knows to be committed from `before` to `after`.
     pub fn note_answer(&mut self, (before, after): (Index, Index), slice: &Slice, env: &Env) -> Progress {
         let took_ms = self.question.take().map_or(0, |it| env.now() - it.since);
         self.wait_ms = (2 * took_ms).max(env.peers.patience(PULL_AGAIN_MS)).min(LONGEST_WAIT_MS);

@@ -1,11 +1,13 @@
 //! What a copy does not take on its leader's word, since the leader may lie.
 
 pub mod clock;
+pub mod forks;
 pub mod lapse;
 pub mod lives;
+pub mod pardons;
 pub mod renounced;
 pub mod seals;
 pub mod seconds;
 pub mod signers;
-#[allow(dead_code)]
+pub mod unborn;
 pub mod untold;

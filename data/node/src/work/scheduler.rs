@@ -18,7 +18,9 @@ pub enum Duty {
     TickLater,
     /// The same, or later still where notices of commits are rare.
     TickForNotice,
-    /// A leader has entries to write and send at the end of this turn.
+    /// It waits for another copy's promise or answer. Unless that is overdue at the next tick, nothing comes of this.
+    Review,
+    /// A leader has entries to write at the end of this turn.
     Flush,
     /// It has committed entries that an earlier turn had no room to apply.
     Apply,

@@ -274,6 +274,8 @@ fn a_lone_holder_ends_no_id_by_a_time_that_the_copy_has_not_counted() {
     assert!(rig.takes_stated(101 * HOUR_MS, true));
     // After another start it cannot tell how much of its clock was counted.
     let mut rig = upgraded();
+    // Its disk learns of a commit with the next entry.
+    rig.log(&Action::Open);
     rig.restart_and_follow();
     assert!(rig.takes_stated(101 * HOUR_MS, false) && !rig.takes_stated(101 * HOUR_MS, true));
 }

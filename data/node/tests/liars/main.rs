@@ -26,8 +26,10 @@ use countersign_types::report::Kind;
 use countersign_types::seal::{Key, Seal, Subject};
 use countersign_types::sessions::Ticket;
 use countersign_types::starts::{Between, NewStart, StartNumber, Witnessed};
+use countersign_types::wire::Packed;
 use countersign_types::wire::chain::ChainMessage;
 use countersign_types::wire::health::HealthMessage;
+use countersign_types::wire::history::{Answer, Claim};
 use countersign_types::wire::image::{Hold, ImageNote};
 use countersign_types::wire::raft::{Entry, Position, RaftMessage, Slice, Status, Term};
 use countersign_types::wire::replica::{Action, Body, Cursor, Job, Note, ReplicaMessage, Run, Written};
@@ -44,6 +46,8 @@ struct Rig {
     disk: MemoryDisk,
     shape: Shape,
     now: Now,
+    /// The other voters promise whatever it does, so that it passes every entry that it takes.
+    is_seconded: bool,
 }
 
 fn open(genesis: &Arc<Genesis>, id: ProcessId, disk: &MemoryDisk, now: Now) -> Node {
@@ -84,6 +88,34 @@ fn bodies(messages: Vec<Message>) -> Vec<Body> {
     messages.into_iter().flat_map(notes).collect()
 }
 
+/// What a copy replies that has the same history as the sender: it returns each promise, and notes all that it is asked to.
+fn agree(message: &Message, promises: bool) -> Option<ReplicaMessage> {
+    let Message::Replica(ReplicaMessage::Notes { head, notes, .. }) = message else { return None };
+    let reply = |Note { range, from, to, term, body }| {
+        let reply = match body {
+            Body::Raft(promise @ RaftMessage::Promise(_)) if promises => promise,
+            Body::Raft(RaftMessage::Ask(ask)) => {
+                let Claim { passed, asked, doubt } = ask.claim;
+                let (noted, owed) = (asked.unwrap_or(passed), doubt.unwrap_or_default());
+                RaftMessage::Answer(
+                    Answer {
+                        nonce: ask.nonce,
+                        claim: Claim { passed, ..Claim::default() },
+                        noted,
+                        owed,
+                        overruled: None,
+                    }
+                    .into(),
+                )
+            }
+            _ => return None,
+        };
+        Some(Note { range, from: to, to: from, term, body: Body::Raft(reply) })
+    };
+    let notes: Packed<Note> = notes.iter().filter_map(reply).collect();
+    (!notes.is_empty()).then(|| ReplicaMessage::Notes { head: *head, starts: Between::default(), notes })
+}
+
 impl Rig {
     fn new() -> Self {
         Self::among(4, 1)
@@ -98,8 +130,14 @@ impl Rig {
     fn on(genesis: Genesis) -> Self {
         let (genesis, disk, now) = (Arc::new(genesis), MemoryDisk::default(), Now::default());
         let shape = Testbed::from_genesis(&genesis).map.shape(RANGE).unwrap();
-        let mut rig =
-            Self { node: open(&genesis, shape.voters[0].node, &disk, now), genesis, disk, shape, now };
+        let mut rig = Self {
+            node: open(&genesis, shape.voters[0].node, &disk, now),
+            genesis,
+            disk,
+            shape,
+            now,
+            is_seconded: true,
+        };
         // Every other node is in its start 0.
         let start = NewStart { id: 0, replaces: rig.node.start_id(), since: Some(0) };
         for node in rig.genesis.clone().charter.with_role(Role::Node) {
@@ -165,7 +203,12 @@ impl Rig {
         input(&mut self.node, self.now, &mut out);
         self.node.flush(self.now, &mut out).unwrap();
         self.disk.complete_all();
-        out.messages.into_iter().map(|(_, message)| message).collect()
+        let replies = Vec::from_iter(
+            out.messages.iter().filter_map(|(to, it)| Some((to.id, agree(it, self.is_seconded)?))),
+        );
+        let mut sent = Vec::from_iter(out.messages.into_iter().map(|(_, message)| message));
+        replies.into_iter().for_each(|(from, reply)| sent.extend(self.send(from, reply)));
+        sent
     }
 
     fn send(&mut self, from: ProcessId, message: impl Into<Message>) -> Vec<Message> {

@@ -9,6 +9,7 @@ mod decisions;
 mod disks;
 mod disputes;
 mod epochs;
+mod forks;
 mod full_disks;
 mod hot_spots;
 mod ids;

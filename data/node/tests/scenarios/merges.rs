@@ -226,6 +226,7 @@ fn a_write_that_crosses_a_merge_needs_no_third_voter() {
     cluster.order_merge();
     cluster.run_until("the ranges merged", |cluster| cluster.map().is_merged(UPPER));
     cluster.crash(third);
+    cluster.write("the others go on without it");
     // The router learns of the merge between its request and the answer.
     let is_answer = move |sent: &Sent| sent.to == router && matches!(sent.message, Message::Client(_));
     cluster.lose(move |sent| is_map(sent) || (is_answer(sent) && sent.from.id == leader));

@@ -12,7 +12,7 @@ fn has_applied(cluster: &Cluster, node: ProcessId, version: u32) -> bool {
     cluster.copy(node, FIRST).is_some_and(|copy| copy.shape.version >= version)
 }
 
-fn has_entries(sent: &Sent) -> bool {
+pub fn has_entries(sent: &Sent) -> bool {
     let Message::Replica(ReplicaMessage::Notes { notes, .. }) = &sent.message else { return false };
     notes
         .iter()

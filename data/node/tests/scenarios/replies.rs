@@ -157,7 +157,8 @@ fn add_one_while_losing(
 ) -> Result<Reply, Failure> {
     let [router, other] = cluster.with_role(Role::Router)[..] else { unreachable!() };
     cluster.lose(is_lost);
-    cluster.set("n", "0");
+    // The first may be refused for a while, until the others go on without a follower that answers nothing.
+    (0..2).for_each(|_| cluster.set("n", "0"));
     cluster.lose(move |sent| {
         is_lost(sent) || (sent.touches(router) && matches!(sent.message, Message::Client(_)))
     });

@@ -29,8 +29,10 @@ fn a_node_that_stutters_hands_over_five_thousand_ranges_within_five_seconds() {
         assert!(cluster.now_ms() - began_ms <= 5_000, "it still leads {} ranges", led(&cluster));
     }
 
-    // The router has yet to learn who leads these ranges now, and must not wait for the node to tell it.
-    cluster.stall(&[NODE], 200, |_| {});
+    // The others wait for its promises until they have listed it to routers as sitting out. The router has yet to learn who
+    // leads these ranges now, and must not wait for the node to tell it.
+    (0..2).for_each(|_| cluster.stall(&[NODE], 200, |_| {}));
+    assert!(cluster.now_ms() - began_ms <= 5_000);
     std::iter::from_fn(|| cluster.poll_result(0)).for_each(|result| assert!(result.is_ok(), "{result:?}"));
     for _ in 0..5 {
         write(&mut cluster);

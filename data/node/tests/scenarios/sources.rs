@@ -9,6 +9,7 @@ use countersign_types::{Message, ProcessId, Role, Standing};
 
 use crate::altered::bodies;
 use crate::cluster::{Cluster, DEAD_AFTER_MS, FIRST, Sent, bytes, found};
+use crate::moves::has_entries;
 use crate::rebuilds::rebuild;
 
 fn is_between_copies(sent: &Sent, from: ProcessId, to: ProcessId) -> bool {
@@ -260,7 +261,7 @@ fn a_removed_copy_that_still_hears_its_leader_holds_up_no_image() {
         let consents = |body: &Body| matches!(body, Body::Consent { step: Step::Remove { .. }, .. });
         it.history.last().is_some_and(|sent| sent.from.id == laggard && bodies(sent).iter().any(consents))
     });
-    cluster.lose(move |sent| [laggard, leaving].iter().any(|&to| is_between_copies(sent, leader, to)));
+    cluster.lose(move |sent| [laggard, leaving].contains(&sent.to) && has_entries(sent));
     cluster.outrun_the_logs("a");
     assert!(cluster.copy(leader, FIRST).unwrap().shape.seat_of(leaving).is_none());
     empty(&mut cluster, new);

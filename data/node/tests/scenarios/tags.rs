@@ -1,10 +1,11 @@
 //! All the keys of a tag have one order, whichever copy is altered. And a tag is refused only while it is full.
 
+use countersign_types::Failure;
 use countersign_types::command::{Command, Op, Reply, Step, StepKind, Value, Write};
 use countersign_types::disk::{Space, Store};
-use countersign_types::{Failure, Message};
 
 use crate::cluster::{Cluster, bytes, found};
+use crate::moves::has_entries;
 
 #[test]
 fn a_write_that_failed_only_on_an_altered_leader_is_not_hidden_from_later_reads() {
@@ -21,8 +22,8 @@ fn a_write_that_failed_only_on_an_altered_leader_is_not_hidden_from_later_reads(
         [("{t}guard", "1"), ("{t}b", "old")].into_iter().for_each(|(key, value)| cluster.set(key, value));
         cluster.run(100);
         cluster.disk(voters[0]).store().put(Space::Data, bytes("{t}guard"), Some(bytes("2")));
-        cluster
-            .lose(move |sent| sent.touches(voters[lagging]) && matches!(sent.message, Message::Replica(_)));
+        cluster.lose(move |sent| sent.to == voters[lagging] && has_entries(sent));
+        cluster.write("the others learn that it lags");
 
         cluster.submit_command(1, Command::One(Write::Steps { steps: steps.clone() }.into()));
         cluster.deliver_all();

@@ -136,8 +136,7 @@ fn a_follower_whose_store_was_stalled_asks_as_soon_as_it_has_room_and_no_sooner(
 
 /// Every store ends a checkpoint at the same pace, and writers use all that the leader's allows.
 #[test]
-#[should_panic(expected = "it stayed behind")]
-fn known_issue_a_voter_catches_up_beside_writers_that_keep_every_store_busy() {
+fn a_voter_catches_up_beside_writers_that_keep_every_store_busy() {
     let mut cluster = with_a_large_value(8 << 20);
     let voters @ [leader, _, late] = miss(&mut cluster, &large_reply(), 0);
     voters.iter().for_each(|&node| cluster.disk(node).set_checkpoint_bytes(4 << 20));

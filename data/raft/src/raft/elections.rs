@@ -5,6 +5,7 @@ use super::*;
 impl<C: Change> Raft<C> {
     pub(super) fn become_follower(&mut self, env: &dyn Environment) {
         self.role = Role::Follower { leader: None };
+        self.state.members.set_changed(true);
         self.campaign_at = Some(env.after_about(env.timeout(Timer::Election)));
     }
 
@@ -49,6 +50,7 @@ impl<C: Change> Raft<C> {
 
     pub(super) fn may_stand(&self, env: &dyn Environment) -> bool {
         let is_fit = self.is_ready() && !self.state.awaits_save && env.hears(self.state.me.node);
+        let is_fit = is_fit && self.state.accounts.contradicted_by(&self.state.log).is_none();
         is_fit && !self.is_retiring && election::is_eligible(&self.state)
     }
 
@@ -57,6 +59,7 @@ impl<C: Change> Raft<C> {
         if !pre_vote {
             (state.term, state.must_write) = (state.term.saturating_add(1), true);
             self.voted_for = Some(state.me.node);
+            state.accounts.enter_term();
         }
         self.role = Role::Candidate(Ballot::new(state.me.node, pre_vote));
         self.campaign_at = Some(env.after_about(env.timeout(Timer::Election) * if pre_vote { 1 } else { 2 }));
@@ -124,6 +127,8 @@ impl<C: Change> Raft<C> {
                 return self.campaign(false, env, out);
             }
             (self.role, self.campaign_at) = (Role::Leader(Leader::new(&self.state, env.now()).into()), None);
+            self.state.accounts.leader = Some(self.state.me);
+            self.state.members.set_changed(true);
             self.state.propose(&opening(&self.state.log.last_link().hash), None);
         }
     }

@@ -13,7 +13,7 @@ impl<C: Change> Raft<C> {
         out: &mut Vec<Output>,
     ) -> Option<Index> {
         if !self.observe_term(term, env) {
-            self.reply(from, RaftMessage::StaleTerm, out);
+            self.state.send(from, RaftMessage::StaleTerm, out);
             return None;
         }
         if self.spurns(from) {
@@ -22,6 +22,12 @@ impl<C: Change> Raft<C> {
         // Either the sender lies, or a voter has voted for both.
         if self.leads() {
             self.resign(env, out);
+            return None;
+        }
+        // It has passed entries without its leader's promise, so no other copy may get its confirmations in this term.
+        if *self.state.accounts.leader.get_or_insert(from) != from {
+            self.note_odds(from, env);
+            self.review(env, out);
             return None;
         }
         // A leader whose node is unhealthy, or cannot be reached, may go on sending. That puts off no election.
@@ -37,6 +43,12 @@ impl<C: Change> Raft<C> {
         match self.state.accept(from, slice, check, out) {
             Fit::Through(index) => {
                 self.recovery.check_caught_up(&self.state);
+                self.promise_through(index, env, out);
+                self.review(env, out);
+                // A copy that is at odds with another may just have begun a new term, or dropped entries.
+                if self.state.term > term || index > self.state.log.last().index {
+                    return None;
+                }
                 self.acknowledge(from, index, out);
                 if self.state.data == Data::OnlyLog {
                     self.state.request_image(from, out);
@@ -51,7 +63,45 @@ impl<C: Change> Raft<C> {
                 self.state.send(from, RaftMessage::Busy, out);
             }
         }
+        self.review(env, out);
         None
+    }
+
+    /// Its log is the leader's through `index`. If that entry is of the present term, it is bound to it from now on.
+    #[inline]
+    fn promise_through(&mut self, index: Index, env: &dyn Environment, out: &mut Vec<Output>) {
+        self.review_members(env);
+        let State { accounts, log, term, .. } = &mut self.state;
+        if let Some(link) =
+            log.link_at(index).filter(|link| link.at.term == *term && index > accounts.matched)
+        {
+            accounts.matched = index;
+            accounts.others.iter_mut().for_each(|account| account.promised = account.promised.max(index));
+            if self.promises_early() {
+                self.promise_followers(link, false, env, out);
+            }
+        }
+    }
+
+    /// Its disk has the log through `link`, which was its leader's when it asked for that.
+    #[inline]
+    pub(super) fn follower_synced(
+        &mut self,
+        leader: Option<Seat>,
+        link: Link,
+        env: &dyn Environment,
+        out: &mut Vec<Output>,
+    ) {
+        if link.at.term == self.state.term
+            && link.at.index <= self.state.accounts.matched
+            && !self.promises_early()
+        {
+            self.promise_followers(link, true, env, out);
+        }
+        self.review(env, out);
+        if let Some(leader) = leader.filter(|_| !self.is_busy()) {
+            self.state.send(leader, self.acknowledgment(link), out);
+        }
     }
 
     /// Its owner had room for the slice after `after` only through `through`, and has more now. The leader cannot tell
@@ -70,9 +120,27 @@ impl<C: Change> Raft<C> {
         self.recovery.is_asking() || self.state.is_stuck() || self.state.awaits_save
     }
 
-    pub(super) fn acknowledge(&self, leader: Seat, index: Index, out: &mut Vec<Output>) {
-        let (commit, ready) = (self.state.commit.index, self.is_ready());
-        self.state.promise(leader, RaftMessage::Appended { index, commit, ready }, out);
+    /// New entries are acknowledged once they are on disk. By then it has usually passed them too, so that the owner can
+    /// send its confirmations in the same message.
+    #[inline]
+    fn acknowledge(&self, leader: Seat, index: Index, out: &mut Vec<Output>) {
+        let log = &self.state.log;
+        let link = log.link_at(index.max(log.base().index)).expect("it lies in the log");
+        if link.at.index > self.state.accounts.synced {
+            out.push(Output::Sync(self.state.term, link));
+        } else {
+            self.state.promise(leader, self.acknowledgment(link), out);
+        }
+    }
+
+    #[inline]
+    fn acknowledgment(&self, Link { at, hash }: Link) -> RaftMessage {
+        RaftMessage::Appended(Appended {
+            index: at.index,
+            hash,
+            commit: self.state.commit.index,
+            ready: self.is_ready(),
+        })
     }
 
     /// Tells the leader where this copy stands. It replies with what comes next, or that it no longer leads.
@@ -155,5 +223,10 @@ impl<C: Change> Raft<C> {
     pub fn recover_anew(&mut self, env: &dyn Environment, out: &mut Vec<Output>) {
         self.stand_down(env, out);
         self.recovery.restart();
+        self.state
+            .accounts
+            .others
+            .iter_mut()
+            .for_each(|account| (account.is_met, account.question) = (false, None));
     }
 }

@@ -6,10 +6,23 @@ impl<C: Change> Raft<C> {
     /// Another copy asks for an image, and has committed through `position`. This copy may not have heard
     /// that, even if it has just been elected, and it may need the asker before it can commit anything. But only
     /// a leader's own count commits an entry of its own term.
-    pub fn learn_commit(&mut self, position: Position, env: &dyn Environment, out: &mut Vec<Output>) {
-        if self.state.log.holds(position) && !(self.leads() && position.term == self.state.term) {
-            self.commit_through(position.index, env, out);
+    pub fn hear_commit(&mut self, position: Position, env: &dyn Environment, out: &mut Vec<Output>) {
+        if self.may_learn_commit(position) {
+            self.state.heard_commit = self.state.heard_commit.max(position.index);
+            self.review(env, out);
         }
+    }
+
+    /// The same, on more than one copy's word: that of an image on which voters agree, or of operators.
+    pub fn learn_commit(&mut self, position: Position, env: &dyn Environment, out: &mut Vec<Output>) {
+        if self.may_learn_commit(position) {
+            self.commit_through(position.index, env, out);
+            self.review(env, out);
+        }
+    }
+
+    fn may_learn_commit(&self, position: Position) -> bool {
+        self.state.log.holds(position) && !(self.leads() && position.term == self.state.term)
     }
 
     /// The owner's data is not to be believed. The copy keeps its log and promises, and takes an image.
@@ -53,6 +66,7 @@ impl<C: Change> Raft<C> {
         if self.state.awaits_image && !self.state.awaits_save && !self.leads() {
             self.state.accept(from, &slice.view(), check, out);
         }
+        self.review(env, out);
     }
 
     /// Those entries have brought it up to date, or it can get no more for now.
@@ -66,6 +80,11 @@ impl<C: Change> Raft<C> {
     pub fn begin_image(&mut self, link: Link, shape: Shape, env: &dyn Environment, out: &mut Vec<Output>) {
         self.stand_down(env, out);
         self.observe_term(link.at.term, env);
+        let State { accounts, log, commit, .. } = &self.state;
+        if accounts.passed.at.index >= link.at.index && accounts.passed.at > *commit && !log.holds_link(&link)
+        {
+            out.push(Output::DroppedPassed);
+        }
         self.state.install(link, shape);
     }
 
@@ -98,6 +117,7 @@ impl<C: Change> Raft<C> {
     /// The state as of the latest [`Output::Save`] is durable.
     pub fn handle_saved(&mut self, env: &dyn Environment, out: &mut Vec<Output>) {
         self.state.awaits_save = false;
+        self.review(env, out);
         self.recovery.check_caught_up(&self.state);
         if self.state.has_log() {
             self.greet_leader(env, out);

@@ -3,7 +3,7 @@
 use super::*;
 
 impl<C: Change> Raft<C> {
-    /// Appends an entry, and returns its index. It is written and sent at the next [`Raft::flush`].
+    /// Appends an entry, and returns its index. It is written at the next [`Raft::flush`], and sent once it is on disk.
     pub fn propose(&mut self, payload: &[u8]) -> Index {
         assert!(self.serves() && !self.is_transferring(), "only a leader that serves takes proposals");
         self.state.propose(payload, None);
@@ -24,10 +24,10 @@ impl<C: Change> Raft<C> {
     }
 
     /// Releases the entries that have been proposed, so that a turn's entries share a message and a record.
-    pub fn flush(&mut self, env: &dyn Environment, out: &mut impl Outputs) {
+    pub fn flush(&mut self, out: &mut impl Outputs) {
         if let Role::Leader(leader) = &mut self.role {
             self.state.log.close();
-            leader.flush(&self.state, env, out);
+            leader.flush(&self.state, out);
         }
     }
 
@@ -51,17 +51,24 @@ impl<C: Change> Raft<C> {
     pub fn appended(
         &mut self,
         (from, term): (Seat, Term),
-        (index, commit, ready): (Index, Index, bool),
+        appended @ Appended { index, hash, .. }: Appended,
         env: &dyn Environment,
         out: &mut Vec<Output>,
     ) {
         if !self.observe_term(term, env) {
-            return self.reply(from, RaftMessage::StaleTerm, out);
+            return self.state.send(from, RaftMessage::StaleTerm, out);
         }
-        let Role::Leader(leader) = &mut self.role else { return self.reply(from, RaftMessage::Resign, out) };
-        leader.handle_appended(&self.state, from, (index, commit, ready), env, out);
-        let index = leader.committable(&self.state);
-        self.commit_through(index.unwrap_or(0), env, out);
+        let Role::Leader(leader) = &mut self.role else {
+            return self.state.send(from, RaftMessage::Resign, out);
+        };
+        match self.state.log.link_at(index) {
+            Some(link) if link.hash != hash && index > 0 => self.note_odds(from, env),
+            link => {
+                leader.handle_appended(&self.state, from, appended, env, out);
+                link.into_iter().for_each(|link| self.take_promise(from, Promise { link, is_synced: true }));
+            }
+        }
+        self.review(env, out);
     }
 
     pub(super) fn commit_through(&mut self, index: Index, env: &dyn Environment, out: &mut Vec<Output>) {

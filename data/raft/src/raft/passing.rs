@@ -1,25 +1,277 @@
-//! How far a copy may back answers.
+//! How far a copy may back answers, and how far it may apply. `accounts` has the rules.
 
 use super::*;
+use crate::accounts::{Account, Accounts, second_highest};
+
+/// What the owner may look at.
+impl<C: Change> Raft<C> {
+    /// How far it may confirm entries or offer their results to a reader. That is nowhere until it has passed an entry
+    /// of the present term, since it passes an entry only for the leader that it then follows.
+    #[inline]
+    pub fn passed(&self) -> Index {
+        let Accounts { passed, synced, leader, is_voter, .. } = &self.state.accounts;
+        let is_current = passed.at.term == self.state.term && *is_voter && *leader == self.known_leader();
+        if is_current { passed.at.index.min(*synced) } else { 0 }
+    }
+
+    /// How far it or another voter may have backed answers.
+    #[inline]
+    pub fn owed(&self) -> Index {
+        let accounts = &self.state.accounts;
+        let owed = |it: &Account| {
+            it.promised.max(it.doubt).max(it.debt.as_ref().map_or(0, |debt| debt.link.at.index))
+        };
+        accounts
+            .others
+            .iter()
+            .filter(|it| it.is_voter || it.debt.is_some())
+            .map(owed)
+            .fold(accounts.passed.at.index, Index::max)
+    }
+
+    /// Whether its log holds all that another voter may have backed. If not, its data may be old, or even of another
+    /// history, so it must give neither answers nor images.
+    #[inline]
+    pub fn may_answer(&self) -> bool {
+        self.state.accounts.is_sure(&self.state.log)
+    }
+
+    /// The nodes whose copies have yet to learn of entries that this one has passed without them.
+    #[inline]
+    pub fn untold(&self) -> impl Iterator<Item = ProcessId> {
+        self.state.accounts.voters().filter(|it| it.untold > 0 && !self.is_retiring).map(|it| it.seat.node)
+    }
+
+    /// The voters that may have backed entries which its log lacks.
+    pub fn creditors(&self) -> impl Iterator<Item = ProcessId> {
+        let lacking = self.state.accounts.debts().filter(|(_, debt)| !self.state.log.includes(&debt.link));
+        lacking.map(|(seat, _)| seat.node)
+    }
+
+    /// When it needs [`Raft::review`] or a tick, on account of the other copies.
+    #[inline]
+    pub fn review_at(&self) -> Option<Millis> {
+        self.state.accounts.due_at
+    }
+}
 
 impl<C: Change> Raft<C> {
-    /// How far it may confirm entries or offer their results to a reader.
-    pub fn passed(&self) -> Index {
-        self.state.log.last().index
+    /// Passes and commits what it now can, and asks the other copies for what it still lacks.
+    #[inline]
+    pub fn review(&mut self, env: &dyn Environment, out: &mut Vec<Output>) {
+        let wanted = loop {
+            self.review_members(env);
+            let State { accounts, log, heard_commit, .. } = &mut self.state;
+            for account in &mut accounts.others {
+                account.catch_up(accounts.passed.at, log);
+                account.is_excused = !account.is_met && env.is_out(account.seat.node);
+                // A copy passes, or asks for a note of, only what a quorum has synced.
+                let links = account
+                    .debt
+                    .iter()
+                    .filter(|_| account.is_voter)
+                    .flat_map(|debt| [&debt.passed, &debt.link]);
+                *heard_commit = links
+                    .filter(|link| log.holds_link(link))
+                    .fold(*heard_commit, |most, link| most.max(link.at.index));
+            }
+            let (committed, wanted) = self.quorum_has();
+            let is_sure = self.may_answer();
+            let passable = self.state.accounts.passable(wanted);
+            if is_sure && passable > self.state.accounts.passed.at.index {
+                let accounted = self.accounted_through(passable, env);
+                self.pass(accounted.max(self.state.commit.index), env);
+            }
+            let mut through = committed.min(self.state.accounts.passed.at.index);
+            if through < committed && !(is_sure && passable == wanted) {
+                through = through.max(self.witnessed_through(committed, env));
+            }
+            self.commit_through(through, env, out);
+            if is_sure {
+                self.pass(self.state.commit.index, env);
+            }
+            if !self.state.members.has_changed() {
+                break wanted;
+            }
+        };
+        self.ask(wanted, env, out);
     }
 
-    /// How far other copies may have backed answers.
-    pub fn owed(&self) -> Index {
-        self.state.commit.index
+    /// How far the log is committed by Raft's own rules, and how far a quorum has it on disk. Both are on others' word.
+    #[inline]
+    fn quorum_has(&self) -> (Index, Index) {
+        let State { accounts, members, heard_commit, me, .. } = &self.state;
+        let heard = self.state.commit.index.max(*heard_commit);
+        if let Some(leader) = self.leader() {
+            let committed = leader.committable(&self.state).unwrap_or(0).max(heard);
+            return (committed, committed);
+        }
+        let own = accounts.synced.min(accounts.matched);
+        if own <= heard.max(accounts.passed.at.index) {
+            return (heard, heard);
+        }
+        let synced = |node| match accounts.leader {
+            Some(leader) if node == me.node || node == leader.node => own,
+            _ => accounts.voters().find(|it| it.seat.node == node).map_or(0, |it| it.synced.min(own)),
+        };
+        let (shape, mut best) = (members.latest(), heard);
+        for index in shape.voters.iter().map(|seat| synced(seat.node)) {
+            if index > best && shape.is_quorum(|node| synced(node) >= index) {
+                best = index;
+            }
+        }
+        (heard, best)
     }
 
-    /// Whether its log holds all that another voter may have backed.
-    pub fn may_answer(&self) -> bool {
-        true
+    /// How far the other copy has promised or noted the log. Its leader need only have sent it.
+    #[inline]
+    pub(super) fn credit(&self, account: &Account) -> Index {
+        let Accounts { leader, matched, foreign, .. } = self.state.accounts;
+        // A term's opening names the hash of all before it, but nothing shows that later entries are the leader's.
+        let is_all_its = || {
+            foreign == 0
+                || account.credit >= foreign
+                || self.state.log.term_at(foreign) < Some(self.state.term)
+        };
+        if leader == Some(account.seat) && is_all_its() {
+            matched.max(account.credit)
+        } else {
+            account.credit
+        }
     }
 
-    /// Whether it has backed answers that the copy on `node` has yet to learn of.
-    pub fn has_passed_without(&self, _node: ProcessId) -> bool {
-        false
+    #[inline]
+    fn accounted_through(&self, wanted: Index, env: &dyn Environment) -> Index {
+        self.state.accounts.voters().fold(wanted, |through, account| {
+            let credit = self.credit(account);
+            if credit >= through || account.is_gone || env.is_out(account.seat.node) {
+                through
+            } else {
+                credit
+            }
+        })
+    }
+
+    #[inline]
+    fn pass(&mut self, index: Index, env: &dyn Environment) {
+        let State { accounts, log, .. } = &mut self.state;
+        if index > accounts.passed.at.index {
+            accounts.passed = log.link_at(index).expect("it lies between the commit index and the last");
+            for account in accounts.others.iter_mut().filter(|it| it.is_voter && it.credit < index) {
+                if accounts.is_voter && env.is_out(account.seat.node) {
+                    account.untold = index;
+                }
+            }
+        }
+    }
+
+    /// How far a copy that cannot pass, because it is behind or is joining or leaving, may apply all the same. Either two
+    /// other voters have passed that far, or each that is not out has passed or noted it. If they are ahead of its log, it
+    /// finds out that the entries are theirs only when it reaches its debts. It answers nothing until then.
+    #[cold]
+    fn witnessed_through(&self, committed: Index, env: &dyn Environment) -> Index {
+        let State { accounts, log, heard_commit, .. } = &self.state;
+        if accounts.contradicted_by(log).is_some() {
+            return 0;
+        }
+        let passed = |account: &Account| {
+            let claimed = account.debt.as_ref().map_or(0, |debt| match debt.passed {
+                link if log.holds_link(&link) => link.at.index,
+                link if link.at > log.last() => link.at.index.min(*heard_commit),
+                _ => 0,
+            });
+            let is_leader = accounts.leader == Some(account.seat);
+            claimed.max(if is_leader { self.credit(account).min(*heard_commit) } else { 0 })
+        };
+        let present = accounts.voters().filter(|account| !account.is_gone && !env.is_out(account.seat.node));
+        // The only voter that is left may also take it past its turning point.
+        let noted = |account: &Account| accounts.passable(account.credit).max(passed(account));
+        let by_all = present.map(noted).min().unwrap_or(0);
+        second_highest(accounts.voters().map(passed)).max(by_all).min(committed)
+    }
+
+    #[inline]
+    pub(super) fn review_members(&mut self, env: &dyn Environment) {
+        if self.state.members.has_changed() {
+            self.state.members.set_changed(false);
+            self.track_members(env);
+        }
+    }
+
+    /// Opens an account for each member, and closes those of copies that have left.
+    #[cold]
+    fn track_members(&mut self, env: &dyn Environment) {
+        let leads = self.leads();
+        let State { accounts, members, me, .. } = &mut self.state;
+        let range = members.latest().range;
+        accounts
+            .others
+            .retain(|it| members.includes(it.seat) || (!it.is_voter && env.is_seated(range, it.seat)));
+        for seat in members.current().flat_map(Shape::members).filter(|seat| seat.node != me.node) {
+            if accounts.of(seat).is_none() {
+                accounts.others.push(Account::new(seat, accounts.inherited));
+            }
+        }
+        for account in &mut accounts.others {
+            account.is_voter = members.current().any(|shape| shape.voters.contains(&account.seat));
+            // One that is being removed gets no more entries, so it can only note them.
+            account.is_leaving = account.is_voter && !members.latest().voters.contains(&account.seat);
+            account.is_late |= account.is_leaving;
+        }
+        accounts.others.shrink_to_fit();
+        // A copy that joins may have been kept from entries that the old voters passed without asking it. Routers with
+        // an old map would believe one that has left, but a leader's answers need followers anyway.
+        let was_voter = members.committed().voters.contains(me);
+        accounts.turning_point = members.turning_point(*me).filter(|_| !(leads && was_voter));
+        accounts.is_voter = was_voter && accounts.turning_point.is_none();
+    }
+
+    /// Promises the other followers its log through this entry of the present term.
+    #[inline]
+    pub(super) fn promise_followers(
+        &mut self,
+        link: Link,
+        is_synced: bool,
+        env: &dyn Environment,
+        out: &mut Vec<Output>,
+    ) {
+        let State { accounts, .. } = &self.state;
+        for account in accounts.voters().filter(|account| accounts.leader != Some(account.seat)) {
+            if env.hears(account.seat.node) || !env.is_out(account.seat.node) {
+                self.state.send(account.seat, RaftMessage::Promise(Promise { link, is_synced }), out);
+            }
+        }
+    }
+
+    /// Whether it promises entries as it takes them. With three voters its leader's disk and its own are a quorum. With
+    /// more, a follower needs to know that others have synced them too.
+    #[inline]
+    pub(super) fn promises_early(&self) -> bool {
+        self.state.members.latest().voters.len() == 3
+    }
+
+    /// Handles a [`RaftMessage::Promise`].
+    #[inline]
+    pub fn promised(
+        &mut self,
+        (from, term): (Seat, Term),
+        promise: Promise,
+        env: &dyn Environment,
+        out: &mut Vec<Output>,
+    ) {
+        if self.observe_term(term, env) {
+            self.take_promise(from, promise);
+            self.review(env, out);
+        }
+    }
+
+    #[inline]
+    pub(super) fn take_promise(&mut self, from: Seat, Promise { link, is_synced }: Promise) {
+        let State { accounts, log, term, .. } = &mut self.state;
+        let is_in_time = link.at.index > accounts.passed.at.index;
+        if let Some(account) = accounts.of(from).filter(|_| link.at.term == *term) {
+            account.take_promise(link, is_synced, log);
+            account.is_late &= !is_in_time;
+        }
     }
 }

@@ -1,7 +1,8 @@
 //! Messages and copies, each in one line.
 
-use countersign_raft::{Data, Position, Raft, RaftMessage, Slice};
+use countersign_raft::{Appended, Data, Position, Raft, RaftMessage, Slice};
 use countersign_types::order::{Seat, Shape};
+use countersign_types::wire::history::Claim;
 
 pub fn position(Position { term, index }: Position) -> String {
     format!("{index}:{term}")
@@ -13,12 +14,25 @@ fn slice_of(Slice { after, entries, commit, .. }: &Slice) -> String {
     format!("{} [{}] commit={commit}", position(*after), entries.collect::<Vec<_>>().join(" "))
 }
 
+fn claim(Claim { passed, asked, doubt }: &Claim) -> String {
+    let asked = asked.map(|link| format!(" asked={}", position(link.at))).unwrap_or_default();
+    let doubt = doubt.map(|at| format!(" doubt={}", position(at))).unwrap_or_default();
+    format!("passed={}{asked}{doubt}", position(passed.at))
+}
+
 pub fn message(message: &RaftMessage) -> String {
     let pre = |pre_vote: &bool| if *pre_vote { "Pre" } else { "" };
     match message {
         RaftMessage::Append(slice) => format!("Append {}", slice_of(slice)),
-        RaftMessage::Appended { index, ready: true, .. } => format!("Appended {index}"),
-        RaftMessage::Appended { index, .. } => format!("Appended {index}, still recovering"),
+        RaftMessage::Appended(Appended { index, ready: true, .. }) => format!("Appended {index}"),
+        RaftMessage::Appended(Appended { index, .. }) => format!("Appended {index}, still recovering"),
+        RaftMessage::Promise(promise) => format!("Promise {}", position(promise.link.at)),
+        RaftMessage::Ask(ask) => {
+            format!("Ask {}{}", claim(&ask.claim), if ask.has_forgotten { ", to meet" } else { "" })
+        }
+        RaftMessage::Answer(answer) => {
+            format!("Answer {} noted={}", claim(&answer.claim), position(answer.noted.at))
+        }
         RaftMessage::Rejected { after, hint } => format!("Rejected {after}, try {hint}"),
         RaftMessage::RequestVote { last, pre_vote } => {
             format!("Request{}Vote last={}", pre(pre_vote), position(*last))
@@ -30,7 +44,11 @@ pub fn message(message: &RaftMessage) -> String {
         }
         RaftMessage::Fetch { after } => format!("Fetch after {after}"),
         RaftMessage::Fetched { slice, .. } => format!("Fetched {}", slice_of(slice)),
-        RaftMessage::Busy | RaftMessage::StaleTerm | RaftMessage::TimeoutNow | RaftMessage::Resign => {
+        RaftMessage::Gone
+        | RaftMessage::Busy
+        | RaftMessage::StaleTerm
+        | RaftMessage::TimeoutNow
+        | RaftMessage::Resign => {
             format!("{message:?}")
         }
     }
@@ -60,4 +78,10 @@ pub fn copy(raft: &Raft<Shape>, leader: Option<Seat>) -> String {
     ];
     line.extend(notes.iter().filter(|(holds, _)| *holds).map(|(_, note)| *note));
     line
+}
+
+pub fn account(raft: &Raft<Shape>) -> String {
+    let untold: String = raft.untold().map(|node| format!(", has yet to tell n{}", node.0)).collect();
+    let answers = if raft.may_answer() { "" } else { ", answers nothing" };
+    format!("passed={} owed={}{answers}{untold}", raft.passed(), raft.owed())
 }

@@ -113,7 +113,7 @@ impl Member {
     ) -> Vec<Output> {
         let mut out = Vec::new();
         call(&mut self.raft, &mut out);
-        self.raft.flush(env, &mut out);
+        self.raft.flush(&mut out);
         loop {
             while self.raft.pop_change().is_some() {}
             if let Some(unwritten) = self.raft.take_unwritten().filter(|_| !self.raft.awaits_save()) {
@@ -174,7 +174,7 @@ impl Member {
         position: Position,
         env: &dyn Environment,
     ) -> (Option<(Link, Shape)>, Vec<Output>) {
-        let out = self.drive(env, |raft, out| raft.learn_commit(position, env, out));
+        let out = self.drive(env, |raft, out| raft.hear_commit(position, env, out));
         let (commit, shape) = (self.committed(), self.raft.members().committed().clone());
         (
             (self.raft.data() == Data::Whole && commit.at.index >= position.index).then_some((commit, shape)),

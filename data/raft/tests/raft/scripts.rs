@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::error::Error;
 use std::fmt::Write;
 
-use countersign_raft::{Data, Entry, Environment, Index, Output, Trust};
+use countersign_raft::{Data, Entry, Environment, Index, Link, Output, RaftMessage, Term, Trust};
 use countersign_types::machine::TICK_MS;
 use countersign_types::order::{Order, Seat, Step, Voters};
 use countersign_types::wire::raft::opens_after;
@@ -37,6 +37,10 @@ enum Command {
     Delay(Node, Node),
     Release,
     Status,
+    /// From here on, prints promises, and the questions and answers that take their place.
+    Accounts,
+    /// Shows how far the copy may back answers.
+    Account(Node),
     Log(Node),
     /// The value is repeated `times` times, if that is given.
     Put(Node, String, #[arg(key = "times", optional)] usize),
@@ -91,13 +95,14 @@ struct Cluster {
     hung: BTreeSet<Node>,
     cuts: BTreeSet<(Node, Node)>,
     /// The disk as it was when it stalled, and the promises that wait for it.
-    stalled: BTreeMap<Node, (Disk, Vec<Envelope>)>,
+    stalled: BTreeMap<Node, (Disk, Vec<Output>)>,
     backups: BTreeMap<Node, Disk>,
     in_flight: VecDeque<Envelope>,
     delayed: Vec<Envelope>,
     order: Option<Order>,
     /// Nodes that have found their disks old, until their copies have recovered.
     fenced: BTreeSet<Node>,
+    shows_accounts: bool,
     printed: String,
 }
 
@@ -120,6 +125,10 @@ impl Environment for View {
 
     fn hears(&self, node: ProcessId) -> bool {
         self.heard.contains(&node.0)
+    }
+
+    fn is_out(&self, node: ProcessId) -> bool {
+        !self.hears(node)
     }
 
     /// In a script, operators vouch for a start as soon as the voters that it waits for are lost.
@@ -176,12 +185,21 @@ impl Cluster {
         }
         for output in outputs {
             match output {
-                Output::Send { to, term, message, after_sync } => {
-                    let envelope = Envelope { from: seat(node), to, term, message };
-                    match self.stalled.get_mut(&node).filter(|_| after_sync) {
-                        Some((_, promises)) => promises.push(envelope),
-                        None => self.send(envelope),
-                    }
+                Output::Sync(..) | Output::Send { after_sync: true, .. }
+                    if let Some((_, waiting)) = self.stalled.get_mut(&node) =>
+                {
+                    waiting.push(output)
+                }
+                Output::Sync(term, link) => self.synced(node, term, link),
+                Output::Send { to, term, message, .. } => {
+                    self.send(Envelope { from: seat(node), to, term, message })
+                }
+                Output::Unanswered(other) => self.say(format!("n{node} gets no answer from n{}", other.0)),
+                Output::AtOdds(other) => {
+                    self.say(format!("n{node} reports that n{} has another history", other.0))
+                }
+                Output::DroppedPassed => {
+                    self.say(format!("n{node} reports that it drops what it had passed"))
                 }
                 Output::FetchImage(source) => self.copy_image(source.node.0, node),
                 Output::Suspect(other) => self.say(format!("n{node} has its node check n{}", other.0)),
@@ -192,13 +210,21 @@ impl Cluster {
         }
     }
 
+    fn synced(&mut self, node: Node, term: Term, link: Link) {
+        self.with(node, |member, env| member.drive(env, |raft, out| raft.synced(term, link, env, out)))
+    }
+
     fn send(&mut self, envelope: Envelope) {
         let (from, to) = (envelope.from.node.0, envelope.to.node.0);
-        if from == to {
-            return self.with(to, |member, env| member.receive(envelope, env));
-        }
         let arrow = if self.reaches(from, to) { "→" } else { "⇥" };
-        self.say(format!("n{from}@{} {arrow} n{to} {}", envelope.term, describe::message(&envelope.message)));
+        use RaftMessage::{Answer, Ask, Promise};
+        if self.shows_accounts || !matches!(envelope.message, Promise(_) | Ask(_) | Answer(_)) {
+            self.say(format!(
+                "n{from}@{} {arrow} n{to} {}",
+                envelope.term,
+                describe::message(&envelope.message)
+            ));
+        }
         if self.reaches(from, to) {
             self.in_flight.push_back(envelope);
         }
@@ -387,6 +413,10 @@ impl Cluster {
                     ));
                 }
             }
+            Command::Accounts => self.shows_accounts = true,
+            Command::Account(node) => {
+                self.say(format!("n{node} {}", describe::account(&self.members[&node].raft)))
+            }
             Command::Log(node) => self.print_log(node),
             Command::Put(node, ref value, times) => {
                 let value = value.repeat(times.max(1));
@@ -423,7 +453,7 @@ impl Cluster {
             Command::Sync(node) => {
                 self.hung.remove(&node);
                 let (_, promises) = self.stalled.remove(&node).ok_or("its disk has not stalled")?;
-                promises.into_iter().for_each(|promise| self.send(promise));
+                self.with(node, |_, _| promises);
             }
             Command::Crash(ref nodes) => self.down.extend(nodes),
             Command::Restart { node, ref disk, noticed } => self.restart(node, disk, noticed)?,

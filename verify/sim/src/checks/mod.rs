@@ -86,6 +86,7 @@ impl World<'_> {
             {
                 true
             }
+            Kind::ForkedRange => self.scenario.lying_node.is_some(),
             Kind::DiskOld | Kind::DiskDamaged => was_harmed,
             Kind::DoubleVote => was_harmed || lies,
             Kind::CopyDiverged => report

@@ -28,7 +28,7 @@ impl Images {
                 .for_each(|seat| turn.out.send(*seat, Body::Image(ImageNote::HoldFor(asker, hold))));
         }
         self.hold(copy, asker, hold, turn);
-        copy.raft.learn_commit(hold.committed, turn.env, &mut turn.out.raft);
+        copy.raft.hear_commit(hold.committed, turn.env, &mut turn.out.raft);
         if hold.committed.index > copy.raft.log().last().index
             && copy.raft.is_ready()
             && self.gets_no_entries(copy, turn.env)
@@ -71,6 +71,12 @@ impl Images {
     }
 
     fn offer(copy: &State, (asker, nonce): (Seat, u64), offer: Offer, turn: &mut Turn) {
+        // With a leader that lies, a copy of another history would outvote the one that has the acknowledged writes.
+        let offer = if matches!(offer, Offer::Manifest(_)) && !copy.raft.may_answer() {
+            Offer::Hashing
+        } else {
+            offer
+        };
         turn.out.send(asker, Body::Image(ImageNote::Offer { nonce, commit: copy.raft.commit(), offer }));
     }
 

@@ -171,7 +171,7 @@ impl Images {
     /// Raft has been given a slice, when its commit index was `before`.
     pub fn note_missed(&mut self, copy: &mut State, before: Index, slice: &Slice, turn: &mut Turn) {
         turn.out.push(Action::CaughtUp(slice.entries.bytes().len()));
-        let moved = (before, copy.raft.commit().index);
+        let moved = (before, copy.raft.heard_commit());
         let progress = self.catch_up.as_mut().map(|catch_up| catch_up.note_answer(moved, slice, turn.env));
         self.follow_catch_up(copy, progress, turn);
     }
@@ -430,7 +430,8 @@ fn is_needed(copy: &mut State, tail: &mut Tail, summary: &Summary, turn: &mut Tu
     // Its own log may have a split, whose upper half the image lacks. So it first applies all that it can.
     let own = (copy.raft.commit().index + 1..=log.last().index.min(at.index)).rev();
     let mut own = own.filter_map(|index| Some(Position { term: log.term_at(index)?, index }));
-    if let Some(committed) = own.find(|&it| it == at || summary.history.has_committed(it)) {
+    let is_forked = log.holds(at) && !log.holds_link(&summary.link());
+    if let Some(committed) = own.find(|&it| !is_forked && (it == at || summary.history.has_committed(it))) {
         copy.raft.learn_commit(committed, turn.env, &mut turn.out.raft);
     }
     let commit = copy.raft.commit();
@@ -438,7 +439,7 @@ fn is_needed(copy: &mut State, tail: &mut Tail, summary: &Summary, turn: &mut Tu
     let is_ahead = if copy.is_whole() { at.index > commit.index } else { at.index >= commit.index };
     if !(is_ahead || is_overruled)
         || (copy.is_whole() && copy.applied() < commit.index && !copy.is_settled())
-        || !tail.handle_history(copy, &summary.history, turn.out)
+        || !tail.handle_history(copy, (None, &summary.history), turn.out)
     {
         return false;
     }

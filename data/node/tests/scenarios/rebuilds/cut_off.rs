@@ -47,6 +47,10 @@ fn without_approvers_a_range_serves_for_as_long_as_its_nodes_hear_most_others() 
     let voters @ [_, _, down] = cluster.voters();
     let spares = Vec::from_iter(cluster.with_role(Role::Node).into_iter().filter(|it| !voters.contains(it)));
     cluster.paused.extend(cluster.with_role(Role::Approver).into_iter().chain([down, spares[0]]));
+    // The first write waits until the voter that is down has been found silent.
+    let paused_ms = cluster.now_ms();
+    cluster.write("k");
+    assert!(cluster.now_ms() - paused_ms < 1_000);
     for _ in 0..4 * DEAD_AFTER_MS / 100 {
         cluster.run(100);
         let asked_ms = cluster.now_ms();

@@ -7,7 +7,7 @@
 use std::rc::Rc;
 
 use countersign_raft::{
-    Data, Entry, Environment, Index, Output, Position, Raft, RaftMessage, Slice, Term, Timer, Trust,
+    Appended, Data, Entry, Environment, Index, Output, Position, Raft, RaftMessage, Slice, Term, Timer, Trust,
 };
 use countersign_types::order::{Seat, Shape, Step, Voters};
 use countersign_types::{Millis, ProcessId, RangeId, Version};
@@ -117,6 +117,11 @@ impl Environment for View {
         !self.is_deaf && !self.silent.has(node.0)
     }
 
+    /// The guards against a liar only ever hold a step of Raft back. `verify/sim/tests/liar` has their model.
+    fn is_out(&self, _: ProcessId) -> bool {
+        true
+    }
+
     fn knows_of_start(&self, node: ProcessId) -> bool {
         !self.unaware.has(node.0)
     }
@@ -190,16 +195,19 @@ impl Local {
     fn carry_out(&mut self, outputs: Vec<Output>) -> Vec<Envelope> {
         let (from, mut sent) = (self.member.raft.me(), Vec::new());
         for output in outputs {
-            self.synced.take_if(|_| matches!(output, Output::Send { after_sync: true, .. }));
+            self.synced
+                .take_if(|_| matches!(output, Output::Sync(..) | Output::Send { after_sync: true, .. }));
             match output {
-                Output::Send { to, term, message, .. } if to == from => {
-                    sent.extend(self.receive(from.node.0, term, message))
+                Output::Sync(term, link) => {
+                    sent.extend(self.call(CALM, |raft, out| raft.synced(term, link, CALM, out)))
                 }
                 Output::Send { to, term, message, .. } => sent.push(Envelope { from, to, term, message }),
                 Output::FetchImage(_) => self.wants_image = true,
                 Output::Shun(other) => panic!("the honest copy {} is shunned", other.0),
                 Output::Altered(_) => unreachable!("the model alters no entry"),
+                Output::AtOdds(_) | Output::DroppedPassed => panic!("honest copies have different histories"),
                 Output::Probe(_)
+                | Output::Unanswered(_)
                 | Output::Suspect(_)
                 | Output::Progress
                 | Output::RecoveredAlone
@@ -336,7 +344,12 @@ impl Copies {
                 copy.receive_twice(voters, term, RaftMessage::Vote { pre_vote: false })
             }
             Input::Acknowledgements(term, index, senders) => {
-                copy.receive_twice(senders, term, RaftMessage::Appended { index, commit: 0, ready: false })
+                let hash = raft.log().hash_at(index).unwrap_or_default();
+                copy.receive_twice(
+                    senders,
+                    term,
+                    RaftMessage::Appended(Appended { index, hash, ..Appended::default() }),
+                )
             }
             Input::Put if raft.serves() => copy.call(CALM, |raft, _| _ = raft.propose(b"x")),
             Input::PutUnsynced if raft.serves() => {
@@ -345,8 +358,7 @@ impl Copies {
                 Vec::new()
             }
             Input::Sync if raft.leads() && copy.synced.take().is_some() => {
-                let index = raft.log().last().index;
-                copy.receive(me, term, RaftMessage::Appended { index, commit: 0, ready: true })
+                copy.call(CALM, |raft, out| raft.synced(term, raft.log().last_link(), CALM, out))
             }
             Input::Step { is_joint, learner_consents } if raft.is_steady() => {
                 let take = |step| {
@@ -422,6 +434,7 @@ impl Copies {
 
     fn number(&mut self, mut copy: Local) -> CopyId {
         let whole_log = copy.rest(self.has_lone_candidates);
+        copy.member.raft.forget_accounts();
         if let Some(known) = self.states.get_index_of(&copy) {
             return known as CopyId;
         }
@@ -474,7 +487,9 @@ fn names_another(payload: &[u8]) -> bool {
 /// The message without what only paces a leader, if the model keeps its kind. One for all is addressed to its sender.
 fn essence(Envelope { from, to, term, message }: Envelope) -> Option<Envelope> {
     let (to, message) = match message {
-        RaftMessage::Appended { index, .. } => (to, RaftMessage::Appended { index, commit: 0, ready: false }),
+        RaftMessage::Appended(Appended { index, .. }) => {
+            (to, RaftMessage::Appended(Appended { index, ..Appended::default() }))
+        }
         RaftMessage::Vote { pre_vote: false } => (to, message),
         RaftMessage::RequestVote { pre_vote: false, .. }
         | RaftMessage::Status { .. }

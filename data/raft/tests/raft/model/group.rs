@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use countersign_raft::{Index, RaftMessage, Term};
+use countersign_raft::{Appended, Index, RaftMessage, Term};
 use foldhash::fast::RandomState;
 use foldhash::{HashMap, HashSet};
 use indexmap::IndexSet;
@@ -106,9 +106,10 @@ impl Group {
         let (one, other) = (self.copies.message(one), self.copies.message(other));
         (one.from, one.to, one.term) == (other.from, other.to, other.term)
             && match (&one.message, &other.message) {
-                (RaftMessage::Appended { index, .. }, RaftMessage::Appended { index: less, .. }) => {
-                    index >= less
-                }
+                (
+                    RaftMessage::Appended(Appended { index, .. }),
+                    RaftMessage::Appended(Appended { index: less, .. }),
+                ) => index >= less,
                 (RaftMessage::Append(slice), RaftMessage::Append(less)) => {
                     slice.commit >= less.commit && slice.entries.bytes().starts_with(less.entries.bytes())
                 }
@@ -121,7 +122,8 @@ impl Group {
             return known;
         }
         let mut messages = self.networks[network as usize].to_vec();
-        let is_idle = matches!(self.copies.message(message).message, RaftMessage::Appended { index: 0, .. });
+        let is_idle =
+            matches!(self.copies.message(message).message, RaftMessage::Appended(Appended { index: 0, .. }));
         if !is_idle && !messages.iter().any(|&sent| self.covers(sent, message)) {
             messages.retain(|&sent| !self.covers(message, sent));
             messages.push(message);
@@ -143,7 +145,7 @@ impl Group {
         messages.retain(|&id| {
             let sent = self.copies.message(id);
             commits[sent.term as usize].is_some_and(
-                |commit| !matches!(sent.message, RaftMessage::Appended { index, .. } if index <= commit.into()),
+                |commit| !matches!(sent.message, RaftMessage::Appended(Appended { index, .. }) if index <= commit.into()),
             )
         });
         let number = self.number(messages);
@@ -358,8 +360,7 @@ impl Group {
         }
         for term in (1..=self.bounds.terms).filter(|_| leads_with.is_some()) {
             for index in commit.index + 1..=last.index {
-                let reaches =
-                    |it: &_| matches!(*it, RaftMessage::Appended { index: held, .. } if held >= index);
+                let reaches = |it: &_| matches!(*it, RaftMessage::Appended(Appended { index: held, .. }) if held >= index);
                 let senders = self.senders(state, node, term, reaches);
                 self.give(state, node, Input::Acknowledgements(term, index, senders), next);
             }

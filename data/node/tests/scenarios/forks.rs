@@ -1,0 +1,193 @@
+//! A node that lies tries to make two honest copies back different histories.
+
+use countersign_types::command::{Op, Reply, Value};
+use countersign_types::disk::{RunPage, Space};
+use countersign_types::report::Kind;
+use countersign_types::wire::client::{ClientMessage, Response};
+use countersign_types::wire::raft::{Entry, Position, RaftMessage};
+use countersign_types::wire::replica::{Body, Note, ReplicaMessage};
+use countersign_types::{Failure, Message, ProcessId, Standing};
+
+use crate::altered::bodies;
+use crate::cluster::{Cluster, DEAD_AFTER_MS, FIRST, Sent, bytes, found};
+use crate::moves::has_entries;
+
+fn is_between_copies(sent: &Sent, from: ProcessId, to: ProcessId) -> bool {
+    (sent.from.id, sent.to) == (from, to) && matches!(sent.message, Message::Replica(_))
+}
+
+/// The leader commits a write with one follower, and answers a read as it did before that.
+#[test]
+fn a_lying_leader_cannot_serve_an_old_value() {
+    let mut cluster = Cluster::new(3, 1);
+    let [leader, ..] = cluster.voters();
+    cluster.set("k", "old");
+    cluster.run(200);
+    cluster.lose(|sent| matches!(sent.message, Message::Client(ClientMessage::Responses { .. })));
+    cluster.submit(0, Op::Get { key: bytes("k") });
+    cluster.deliver_all();
+    let answers = std::mem::take(&mut cluster.lost);
+    cluster.deliver_again(&answers);
+    assert_eq!(cluster.await_result(0), found("old"));
+    let mut claim = answers.iter().find(|sent| sent.from.id == leader).unwrap().clone();
+    let second = answers.iter().find(|sent| sent.from.id != leader).unwrap().from.id;
+
+    cluster.lose(move |sent| is_between_copies(sent, leader, second));
+    cluster.set("k", "new");
+    cluster.lose(move |sent| is_between_copies(sent, leader, second) || sent.to == leader);
+    cluster.submit(0, Op::Get { key: bytes("k") });
+    let number = |sent: &Sent| match &sent.message {
+        Message::Client(ClientMessage::Requests { requests, .. }) => Some(requests.iter().next()?.number),
+        _ => None,
+    };
+    let number = cluster.lost.iter().find_map(number).unwrap();
+    let Message::Client(ClientMessage::Responses { responses, .. }) = &mut claim.message else {
+        unreachable!("only responses were lost")
+    };
+    *responses = responses.iter().map(|it| Response { number, ..it }).collect();
+    cluster.deliver_again(&[claim]);
+    assert_ne!(cluster.await_result(0), found("old"), "a read missed an acknowledged write");
+}
+
+/// The leader gives one follower two writes in the other order, so the comparison finds that one in the minority.
+#[test]
+fn a_lying_leader_cannot_have_an_honest_copy_rebuilt() {
+    let mut cluster = Cluster::new(3, 1);
+    let [leader, honest, _] = cluster.voters();
+    cluster.write("a");
+    cluster.run(200);
+    let after = cluster.copy(honest, FIRST).unwrap().last;
+    cluster.lose(move |sent| is_between_copies(sent, leader, honest));
+    for router in 0..2 {
+        cluster.submit(router, Op::Set { key: bytes("k"), value: bytes(&router.to_string()) });
+        cluster.deliver_all();
+    }
+    let mut lie = cluster.lost[0].clone();
+    let mut slices = cluster.lost.iter().flat_map(bodies).filter_map(|body| match body {
+        Body::Raft(RaftMessage::Append(slice)) => Some(slice),
+        _ => None,
+    });
+    let mut slice = slices.next().unwrap();
+    let mut entries = Vec::from_iter(slice.entries.iter());
+    slices.for_each(|later| entries.extend(later.entries.iter()));
+    assert_eq!((slice.after, entries.len()), (after, 2));
+    entries.reverse();
+    let place = |(index, entry): (_, Entry)| Entry::new(Position { index, ..after }, entry.payload);
+    slice.entries = (after.index + 1..).zip(entries).map(place).collect();
+    let Message::Replica(ReplicaMessage::Notes { notes, .. }) = &mut lie.message else { unreachable!() };
+    let body = Body::Raft(RaftMessage::Append(slice));
+    *notes = notes.iter().take(1).map(|note| Note { body: body.clone(), ..note }).collect();
+    cluster.deliver_again(&[lie]);
+    cluster.heal();
+
+    let value = |cluster: &Cluster| cluster.disk(honest).contents(Space::Data).remove(&b"k"[..]);
+    cluster.run_until("it ran both writes", |it| {
+        it.copy(honest, FIRST).unwrap().applied.index >= after.index + 2
+    });
+    let own = value(&cluster).unwrap();
+    cluster.run(60_000);
+    let is_blamed = cluster.reported.contains(&Kind::CopyDiverged);
+    assert!(!is_blamed || value(&cluster) == Some(own), "an honest copy gave up its data");
+}
+
+fn read(cluster: &mut Cluster, key: &str) -> Result<Reply, Failure> {
+    cluster.submit(0, Op::Get { key: bytes(key) });
+    cluster.await_result(0)
+}
+
+/// The follower acknowledges a write to `a`, and then comes back with a disk that lacks it and a proof that it does not.
+fn acknowledge_and_deny(cluster: &mut Cluster, follower: ProcessId, meanwhile: impl FnOnce(&mut Cluster)) {
+    let (backup, progress) = (cluster.disk(follower).image(), cluster.disk(follower).page().read().unwrap());
+    cluster.write("a");
+    meanwhile(cluster);
+    cluster.lose_power(follower);
+    cluster.disk(follower).restore(&backup);
+    cluster.disk(follower).page().write(progress).unwrap();
+    cluster.start(follower);
+    cluster.run(3 * DEAD_AFTER_MS);
+}
+
+/// The third copy has only noted the write, and its leader fails.
+#[test]
+fn a_follower_that_denies_what_it_acknowledged_loses_no_write() {
+    let mut cluster = Cluster::new(4, 1);
+    let [leader, liar, third] = cluster.voters();
+    cluster.lose(move |sent| sent.to == third && has_entries(sent));
+    acknowledge_and_deny(&mut cluster, liar, |cluster| {
+        cluster.lose(move |sent| sent.touches(leader));
+    });
+    assert!(read(&mut cluster, "a").is_err(), "the range answered without an acknowledged write");
+    assert!(cluster.reported.contains(&Kind::ForkedRange));
+
+    // No copy can tell which of the other two lies, so the range waits for operators.
+    cluster.heal();
+    cluster.crash(liar);
+    cluster.run_until("it died", |it| it.map().is_dead(liar));
+    cluster.amend(|charter| charter.members[usize::from(liar.0)].standing = Standing::Retired);
+    cluster.run(10_000);
+    cluster.assert_holds("a");
+    assert!(!cluster.reported.contains(&Kind::WritesDropped));
+}
+
+/// The leader and the third copy cannot hear each other. The liar acknowledges a write to one, and denies it to the other.
+fn fork_across_a_cut() -> (Cluster, ProcessId) {
+    let mut cluster = Cluster::new(3, 1);
+    let [leader, liar, third] = cluster.voters();
+    cluster.lose(move |sent| sent.touches(leader) && sent.touches(third));
+    acknowledge_and_deny(&mut cluster, liar, |cluster| cluster.lose(move |sent| sent.touches(leader)));
+    (cluster, leader)
+}
+
+/// Each takes the other for failed, and no protocol of three copies can tell that from a failure.
+#[test]
+#[should_panic(expected = "an acknowledged write is gone")]
+fn known_issue_a_liar_loses_no_write_while_its_two_peers_are_cut_off_from_each_other() {
+    let (mut cluster, _) = fork_across_a_cut();
+    assert_ne!(read(&mut cluster, "a"), Ok(Reply::One(Value::Nil)), "an acknowledged write is gone");
+}
+
+#[test]
+fn copies_that_have_forked_keep_their_writes_and_report_that_when_they_meet() {
+    let (mut cluster, leader) = fork_across_a_cut();
+    cluster.write("b");
+    cluster.heal();
+    cluster.run_until("it was reported", |it| it.reported.contains(&Kind::WritesDropped));
+    cluster.settle();
+    cluster.assert_holds("b");
+    let is_kept =
+        |(kind, detail): &(Kind, String)| *kind == Kind::WritesDropped && detail.contains("the key \"a\"");
+    assert!(cluster.details.iter().any(is_kept), "{:?}", cluster.details);
+    assert!(!cluster.disk(leader).contents(Space::Kept).is_empty());
+}
+
+/// The liar answers pings, and nothing else.
+#[test]
+fn a_follower_that_promises_nothing_holds_writes_up_for_under_two_seconds() {
+    let mut cluster = Cluster::new(3, 1);
+    let [.., liar] = cluster.voters();
+    cluster.lose(move |sent| sent.from.id == liar && matches!(sent.message, Message::Replica(_)));
+    for most_ms in [2_000, 100, 100] {
+        let began_ms = cluster.now_ms();
+        cluster.write("k");
+        assert!(cluster.now_ms() - began_ms < most_ms);
+        cluster.run(3_000);
+    }
+}
+
+/// It takes notes without its disk, so the others need not go on without it, and a liar gains nothing by starving it.
+#[test]
+fn a_follower_that_lags_costs_a_round_trip_and_is_not_left_out() {
+    let mut cluster = Cluster::new(3, 1);
+    let [leader, other, slow] = cluster.voters();
+    cluster.slow_logs.insert(slow);
+    cluster.write("k");
+    cluster.submit(0, Op::Set { key: bytes("k"), value: bytes("again") });
+    cluster.deliver_all();
+    assert_eq!(cluster.poll_result(0), Some(Ok(Reply::One(Value::Ok))));
+    let is_note =
+        |sent: &Sent| bodies(sent).iter().any(|it| matches!(it, Body::Raft(RaftMessage::Answer(_))));
+    cluster.history.clear();
+    cluster.write("k");
+    assert!(cluster.history.iter().any(|sent| is_between_copies(sent, slow, leader) && is_note(sent)));
+    assert!(!cluster.history.iter().any(|sent| sent.touches(other) && is_note(sent)));
+}

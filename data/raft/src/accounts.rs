@@ -1,0 +1,336 @@
+//! What a copy knows of each other copy's history, so that a node which lies cannot make two honest copies part.
+//!
+//! Raft believes its leader. But a leader that lies can give its followers different logs, and a follower that lies can
+//! deny what it has acknowledged. So a copy backs no answer, by confirming, committing or offering an entry, until it has
+//! *passed* the entry. For that, every other voter must be accounted for, in one of three ways:
+//!
+//! - It has *promised* the same log, hash and all. Followers promise each other directly, and an acknowledgment is a
+//!   promise to the leader. A follower needs no promise from its leader, the only copy that gets its confirmations.
+//! - It has *noted* the position without the entries. A copy asks for that when a promise is late, so a voter that lags
+//!   costs a round trip and stops nothing.
+//! - It is *out*: this node has found it silent for itself. It is told what it has missed when it returns.
+//!
+//! A copy never drops what it has passed. It drops what it has promised only when the other releases it, by saying in a
+//! later term how far it has passed. What another copy has passed, or asked it to note, is a *debt*: while its log lacks
+//! one, it passes nothing and answers no read.
+//!
+//! All of this is in memory. After a start a copy *meets* each other copy, by the same question that asks for a note.
+//! Until then it passes nothing without that copy, and drops none of its log, any of which it may have passed.
+//!
+//! So two honest copies back one history, unless both have restarted or been found silent since they last heard from each
+//! other. With no liar, none of this stops an election: a leader sends only what its disk has, and a copy passes or asks
+//! for only what a quorum has synced, so every debt is in every later leader's log.
+
+use countersign_types::order::Seat;
+use countersign_types::wire::history::Claim;
+use countersign_types::wire::raft::{Index, Link, Position, Term};
+use countersign_types::{Millis, ProcessId};
+use smallvec::SmallVec;
+
+use crate::log::Log;
+
+/// What another copy has claimed beyond all that this one has passed.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Debt {
+    pub passed: Link,
+    /// No less than that.
+    pub link: Link,
+    /// The term in which it said so.
+    said_in: Term,
+}
+
+/// The latest question to another copy.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Question {
+    pub nonce: u64,
+    /// The index that this copy wanted to reach.
+    pub about: Index,
+    pub asked_at: Millis,
+    pub unanswered_since: Option<Millis>,
+    /// How often it has been asked about that index.
+    pub repeats: u32,
+    /// The debt has not risen since the nonce was drawn, so the answer is the latest word on it.
+    pub is_latest: bool,
+    pub has_probed: bool,
+}
+
+/// All that a copy keeps about one other.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Account {
+    pub seat: Seat,
+    /// In any membership from the committed one on.
+    pub is_voter: bool,
+    pub is_met: bool,
+    /// The latest membership is without it.
+    pub is_leaving: bool,
+    /// Its node says that the range has removed it. Unless it is leaving here too, this copy is behind, and knows too
+    /// few of the voters to go on.
+    pub is_gone: bool,
+    /// It is not met, and out.
+    pub is_excused: bool,
+    /// Its last promise came after a note, so it is asked for the next note at once.
+    pub is_late: bool,
+    /// How far it has promised or noted this copy's log in this term, and how far it has that on its disk.
+    pub credit: Index,
+    pub synced: Index,
+    /// Its first and its latest promise of entries that have yet to come here.
+    early: Option<Box<[(Link, bool); 2]>>,
+    /// How far this copy has promised it the log, and has not been released.
+    pub promised: Index,
+    /// How far this copy may have passed or promised before it restarted.
+    pub doubt: Index,
+    /// How far this copy has passed without it, unless it has learned of that since.
+    pub untold: Index,
+    /// It has said that it went on without the entry at this index, or 0.
+    pub overruled: Index,
+    pub debt: Option<Box<Debt>>,
+    pub question: Option<Box<Question>>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub(crate) struct Accounts {
+    pub others: SmallVec<[Account; 2]>,
+    pub passed: Link,
+    /// How far it has asked for notes in this term.
+    pub asked: Index,
+    /// How far its own disk has the log.
+    pub synced: Index,
+    /// The one copy that it follows in this term, and the last entry of this term that their logs share.
+    pub leader: Option<Seat>,
+    pub matched: Index,
+    /// The last entry that came from its disk or from a copy other than its leader, unless the leader is known to hold it.
+    pub foreign: Index,
+    /// It is a voter in the committed membership, and in the latest unless it leads. Only then does it back answers.
+    pub is_voter: bool,
+    /// The entry that makes it a voter, or removes it. It gets past that only behind two other voters.
+    pub turning_point: Option<Index>,
+    /// Its log is as it was at its start through here, which is the doubt of each new account.
+    pub inherited: Index,
+    /// It waits to pass this entry, and takes the promises that it lacks for late from this time on.
+    pub awaited: Option<(Index, Millis)>,
+    /// It is to drop its log from this entry on, and may not yet.
+    pub would_drop: Option<Link>,
+    /// How far back it has dropped its log in this term, because the leader's opening named another hash.
+    pub dropped_to: Option<Index>,
+    /// Until when it waits, since another copy has shown a log that cannot be the same as its own.
+    pub odds: Option<(ProcessId, Millis)>,
+    /// When it next has a question to ask, or a wait to end.
+    pub due_at: Option<Millis>,
+}
+
+impl Account {
+    pub fn new(seat: Seat, doubt: Index) -> Self {
+        Self {
+            seat,
+            is_voter: false,
+            is_met: false,
+            is_leaving: false,
+            is_gone: false,
+            is_excused: false,
+            is_late: false,
+            credit: 0,
+            synced: 0,
+            early: None,
+            promised: 0,
+            doubt,
+            untold: 0,
+            overruled: 0,
+            debt: None,
+            question: None,
+        }
+    }
+
+    /// Takes a promise of the present term.
+    #[inline]
+    pub fn take_promise(&mut self, link: Link, is_synced: bool, log: &Log) {
+        if link.at.index > log.last().index {
+            // The first is kept too, or a copy that is always a step behind would reach none.
+            self.early.get_or_insert_with(|| Box::new([(link, is_synced); 2]))[1] = (link, is_synced);
+        } else if log.holds_link(&link) {
+            self.raise_credit(link.at.index);
+            self.synced = self.synced.max(if is_synced { link.at.index } else { 0 });
+        }
+    }
+
+    #[inline]
+    pub fn raise_credit(&mut self, index: Index) {
+        self.credit = self.credit.max(index);
+        if self.credit >= self.untold {
+            self.untold = 0;
+        }
+    }
+
+    /// Its promises and notes so far no longer count.
+    pub fn void_credit(&mut self) {
+        (self.credit, self.synced, self.early) = (0, 0, None);
+    }
+
+    /// Compares what it has said with a log that may have grown since.
+    #[inline]
+    pub fn catch_up(&mut self, passed: Position, log: &Log) {
+        if let Some(early) = self.early.take_if(|early| early[0].0.at.index <= log.last().index) {
+            early.into_iter().for_each(|(link, is_synced)| self.take_promise(link, is_synced, log));
+        }
+        let Some(Debt { passed: theirs, link, .. }) = self.debt.as_deref().cloned() else { return };
+        if log.holds_link(&theirs) {
+            self.raise_credit(theirs.at.index);
+        }
+        // If this copy has passed a later term without it, the range has gone on, and the other must give way.
+        if link.at.term < passed.term || (link.at.index <= passed.index && log.includes(&link)) {
+            self.debt = None;
+        }
+    }
+
+    /// Takes its claim, made in `term`. Returns how much of that now binds this copy.
+    ///
+    /// A claim that `is_current` is the other's latest, so it may also lower the debt.
+    pub fn take_claim(&mut self, claim: &Claim, term: Term, is_current: bool, log: &Log) -> Link {
+        // Were it to note what contradicts its log, one copy's fault would stop them both.
+        let link = match claim.asked.filter(|asked| asked.at > claim.passed.at) {
+            Some(asked) if !log.contradicts(&asked) => asked,
+            _ => claim.passed,
+        };
+        let is_refused = claim.asked.is_some_and(|asked| asked != link);
+        let new = Debt { passed: claim.passed, link, said_in: term };
+        let Some(old) = self.debt.as_deref_mut() else {
+            self.debt = Some(Box::new(new));
+            self.question.iter_mut().for_each(|question| question.is_latest = false);
+            return link;
+        };
+        if claim.doubt.is_none() && (term > old.said_in || (is_current && !is_refused)) {
+            *old = new;
+        } else if link.at > old.link.at {
+            let passed = if claim.passed.at > old.passed.at { claim.passed } else { old.passed };
+            *old = Debt { passed, link, said_in: term.max(old.said_in) };
+        } else {
+            old.passed = if claim.passed.at > old.passed.at { claim.passed } else { old.passed };
+            return old.link;
+        }
+        self.question.iter_mut().for_each(|question| question.is_latest = false);
+        link
+    }
+
+    /// The last position that the other may have passed on this copy's word, if its log ends no later than `doubt`.
+    pub fn owed(&self, doubt: Position, log: &Log) -> Position {
+        let index = self.promised.max(self.doubt).min(log.last_within(doubt));
+        let held = Position { term: log.term_at(index).unwrap_or(log.base().term), index };
+        let noted = self.debt.as_ref().map_or(held, |debt| debt.link.at);
+        Position { term: held.term.max(noted.term), index: held.index.max(noted.index) }
+    }
+
+    /// The entries through this one may not be dropped on its account. No promise holds beyond `standing`.
+    fn lock(&self, standing: Index, log: &Log) -> Index {
+        let held = |link: &Link| if log.holds_link(link) { link.at.index } else { 0 };
+        let debt = self.debt.as_ref().map_or(0, |debt| held(&debt.link).max(held(&debt.passed)));
+        debt.max(self.promised.max(if self.is_excused { 0 } else { self.doubt }).min(standing))
+    }
+}
+
+impl Accounts {
+    /// For a log that ends at `base`, which is committed.
+    pub fn after(base: Link) -> Self {
+        Self { passed: base, synced: base.at.index, ..Self::default() }
+    }
+
+    /// The log has been read from the disk through `last`. What it had committed, it had passed.
+    pub fn restore(&mut self, commit: Link, last: Index) {
+        (self.passed, self.synced, self.foreign, self.inherited) = (commit, last, last, last);
+        self.others.iter_mut().for_each(|account| account.doubt = last);
+    }
+
+    /// As much of `wanted` as it may pass by accounting for the voters.
+    #[inline]
+    pub fn passable(&self, wanted: Index) -> Index {
+        self.turning_point.map_or(wanted, |index| wanted.min(index - 1))
+    }
+
+    pub fn of(&mut self, seat: Seat) -> Option<&mut Account> {
+        self.others.iter_mut().find(|account| account.seat == seat)
+    }
+
+    #[inline]
+    pub fn voters(&self) -> impl Iterator<Item = &Account> + Clone {
+        self.others.iter().filter(|account| account.is_voter)
+    }
+
+    /// Those to copies that it does not know as voters count too, since it may be behind.
+    pub fn debts(&self) -> impl Iterator<Item = (Seat, &Debt)> {
+        self.others.iter().filter_map(|account| Some((account.seat, account.debt.as_deref()?)))
+    }
+
+    /// Whether it has met every voter that is not out, and its log holds every debt.
+    #[inline]
+    pub fn is_sure(&self, log: &Log) -> bool {
+        self.others.iter().all(|account| {
+            (!account.is_voter
+                || if account.is_gone { account.is_leaving } else { account.is_met || account.is_excused })
+                && account.debt.as_ref().is_none_or(|debt| log.includes(&debt.link))
+        })
+    }
+
+    /// A voter whose debt the log can never hold, short of dropping entries. No honest range has one.
+    pub fn contradicted_by(&self, log: &Log) -> Option<Seat> {
+        self.debts()
+            .find(|(_, debt)| log.contradicts(&debt.link) || log.contradicts(&debt.passed))
+            .map(|it| it.0)
+    }
+
+    /// The entries through this one may not be dropped.
+    ///
+    /// What two other voters have passed takes the place of any earlier lock. One of them is honest, so it holds all that
+    /// the range has answered so far, and this copy is in its debt.
+    ///
+    /// With more than three voters, an entry that it has promised to a leader may have been on no quorum, and that leader
+    /// may be silent for good. So two voters that have gone on without an entry release it from every promise. The honest
+    /// one of them would have had to promise or note the entry before anyone could pass it.
+    pub fn lock(&self, log: &Log) -> Index {
+        let overruled = second_highest(
+            self.voters().filter(|it| it.overruled > 0).map(|it| Index::MAX - (it.overruled - 1)),
+        );
+        let standing = Index::MAX - overruled;
+        let floor = second_highest(self.voters().filter_map(|it| Some(it.debt.as_ref()?.passed.at)));
+        let locks = self
+            .voters()
+            .map(|account| account.lock(standing, log))
+            .chain([self.passed.at.index, self.asked]);
+        let binds = |&index: &Index| log.term_at(index).is_some_and(|term| Position { term, index } > floor);
+        locks.filter(binds).max().unwrap_or(0)
+    }
+
+    pub fn claim_to(&self, account: &Account, log: &Log) -> Claim {
+        let claimed = self.passed.at.index.max(self.asked);
+        Claim {
+            passed: self.passed,
+            asked: log.link_at(self.asked).filter(|_| self.asked > self.passed.at.index),
+            doubt: log.link_at(account.doubt).filter(|_| account.doubt > claimed).map(|link| link.at),
+        }
+    }
+
+    /// Promises count only in the term in which they were made, so that saying a later term releases them.
+    pub fn enter_term(&mut self) {
+        (self.asked, self.leader, self.matched, self.awaited, self.would_drop) = (0, None, 0, None, None);
+        self.dropped_to = None;
+        self.others.iter_mut().for_each(Account::void_credit);
+    }
+
+    /// The log has dropped its entries after `index`.
+    pub fn truncate(&mut self, index: Index) {
+        let Self { asked, synced, matched, foreign, inherited, others, .. } = self;
+        let of_others = others
+            .iter_mut()
+            .flat_map(|it| [&mut it.credit, &mut it.synced, &mut it.promised, &mut it.doubt, &mut it.untold]);
+        [asked, synced, matched, foreign, inherited]
+            .into_iter()
+            .chain(of_others)
+            .for_each(|it| *it = index.min(*it));
+        self.others.iter_mut().for_each(|account| account.overruled = 0);
+        (self.awaited, self.would_drop) = (None, None);
+    }
+}
+
+pub(crate) fn second_highest<T: Ord + Default>(values: impl Iterator<Item = T>) -> T {
+    let keep_two = |(first, second): (T, T), value: T| {
+        if value > first { (value, first) } else { (first, second.max(value)) }
+    };
+    values.fold(Default::default(), keep_two).1
+}

@@ -1,0 +1,360 @@
+//! The one question that copies ask each other. It is a request for a note, a meeting and a release, as the case may be.
+//! `accounts` has the rules.
+
+use countersign_types::wire::history::{Answer, Ask, Claim};
+
+use super::*;
+use crate::accounts::{Account, Accounts, Question};
+
+/// Why a copy has a question for another.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Reason {
+    /// To pass this entry, it needs a note.
+    Note(Index),
+    /// It needs to know how far the other has passed, perhaps to apply this entry, or has something to tell it.
+    News(Index),
+    /// Its log lacks the other's debt, which may be a mistake that the other no longer makes.
+    Debt,
+}
+
+impl<C: Change> Raft<C> {
+    /// Asks the copies that it has a reason to. A quorum has the log through `wanted`.
+    #[inline]
+    pub(super) fn ask(&mut self, wanted: Index, env: &dyn Environment, out: &mut Vec<Output>) {
+        let State { accounts, commit, heard_commit, .. } = &mut self.state;
+        let (passed, held) = (accounts.passed.at.index, accounts.synced.min(accounts.matched));
+        accounts.awaited.take_if(|(index, _)| *index <= passed);
+        if accounts.awaited.is_none() && accounts.passable(wanted.max(held)) > passed {
+            accounts.awaited = Some((accounts.passable(wanted.max(held)), env.deadline(Timer::Late)));
+        }
+        accounts.due_at = accounts.awaited.map(|(_, at)| at);
+        let is_plain = |it: &Account| {
+            it.is_met
+                && !it.is_gone
+                && it.untold == 0
+                && it.debt.is_none()
+                && it.question.is_none()
+                && !it.is_late
+        };
+        // Nearly every call ends here.
+        if accounts.others.iter().all(is_plain)
+            && *heard_commit <= commit.index
+            && accounts.is_voter
+            && accounts.due_at.is_none_or(|at| env.now() < at)
+            && accounts.would_drop.is_none()
+            && accounts.odds.is_none()
+        {
+            return;
+        }
+        self.ask_each(wanted, env, out);
+    }
+
+    #[cold]
+    fn ask_each(&mut self, wanted: Index, env: &dyn Environment, out: &mut Vec<Output>) {
+        let now = env.now();
+        let is_overdue = self.state.accounts.due_at.take_if(|at| now >= *at).is_some();
+        for at in 0..self.state.accounts.others.len() {
+            let reason = self.reason(&self.state.accounts.others[at], wanted, is_overdue, env);
+            let due_at = match reason {
+                Some(reason) => Some(self.ask_one(at, reason, env, out)),
+                None => self.state.accounts.others[at].question.take().and(None),
+            };
+            let accounts = &mut self.state.accounts;
+            accounts.due_at = accounts.due_at.into_iter().chain(due_at).min();
+        }
+        self.settle_odds(env, out);
+    }
+
+    fn reason(
+        &self,
+        account: &Account,
+        wanted: Index,
+        is_overdue: bool,
+        env: &dyn Environment,
+    ) -> Option<Reason> {
+        let State { accounts, log, commit, heard_commit, data, .. } = &self.state;
+        let (node, passed) = (account.seat.node, accounts.passed.at.index);
+        // One that is out for leaving questions unanswered stays out only while they go on.
+        let is_unanswered = account.question.as_ref().is_some_and(|it| it.unanswered_since.is_some());
+        if self.is_retiring || (env.is_out(node) && !(is_unanswered && env.hears(node))) {
+            return None;
+        }
+        if !account.is_voter {
+            let is_learner = self.state.members.includes(account.seat) && env.hears(node);
+            let debt = account.debt.as_ref().filter(|debt| !log.includes(&debt.link));
+            return (is_learner && !account.is_met).then_some(Reason::News(0)).or(debt.map(|_| Reason::Debt));
+        }
+        // It is asked again in case its map was wrong.
+        if account.is_gone {
+            return Some(Reason::Debt);
+        }
+        let (passable, credit, is_sure) =
+            (accounts.passable(wanted), self.credit(account), self.may_answer());
+        let has_passed = account.debt.as_ref().map_or(0, |debt| debt.passed.at.index);
+        // A promise that was sent at all has usually come by the time of the commit.
+        let is_late = is_overdue || account.is_late || *heard_commit > credit || !env.hears(node);
+        let to_note = match is_sure {
+            true => passable,
+            false if *data != Data::Whole || accounts.contradicted_by(log).is_some() => 0,
+            false => {
+                Some(passable.min(*heard_commit)).filter(|&it| it > has_passed.max(commit.index)).unwrap_or(0)
+            }
+        };
+        // A leader that is still joining commits only behind two voters, who may know of no quorum unless it tells them.
+        if self.leads() && is_sure && wanted > passable.max(accounts.asked) {
+            return Some(Reason::Note(wanted));
+        }
+        if to_note > credit.max(passed) && is_late {
+            return Some(Reason::Note(to_note));
+        }
+        let is_leader = accounts.leader == Some(account.seat);
+        let lacks_witness = wanted > has_passed.max(commit.index) && !(is_leader && credit >= wanted);
+        let lacks_quorum =
+            is_overdue && is_leader && accounts.awaited.is_some_and(|(index, _)| index > wanted);
+        let is_lock = accounts.would_drop.is_some_and(|link| accounts.lock(log) >= link.at.index);
+        if (lacks_witness && (passable < wanted || !is_sure) && *data == Data::Whole) || lacks_quorum {
+            Some(Reason::News(wanted))
+        } else if !account.is_met || account.untold > 0 || is_lock || accounts.odds.is_some() {
+            Some(Reason::News(0))
+        } else {
+            account.debt.as_ref().filter(|debt| !log.includes(&debt.link)).map(|_| Reason::Debt)
+        }
+    }
+
+    /// Asks, unless it has done so too lately. Returns when to look again.
+    fn ask_one(&mut self, at: usize, reason: Reason, env: &dyn Environment, out: &mut Vec<Output>) -> Millis {
+        let (now, is_led) = (env.now(), self.leads() || self.following(env).is_some());
+        let State { accounts, log, .. } = &mut self.state;
+        let is_raised = matches!(reason, Reason::Note(index) if index > accounts.asked);
+        let about = match reason {
+            Reason::Note(index) => {
+                (accounts.asked, accounts.others[at].is_late) = (accounts.asked.max(index), true);
+                index
+            }
+            Reason::News(index) => index,
+            Reason::Debt => 0,
+        };
+        let account = &mut accounts.others[at];
+        let wait_ms = |question: &Question| match reason {
+            _ if question.unanswered_since.is_some() => env.timeout(Timer::Resend),
+            Reason::Debt => env.timeout(Timer::Odds),
+            _ => (env.timeout(Timer::Late) << question.repeats.min(8)).min(env.timeout(Timer::Odds)),
+        };
+        let is_due = account.question.as_ref().map_or(reason != Reason::Debt, |question| {
+            let is_new = about > question.about
+                && (question.unanswered_since.is_none() || reason == Reason::Note(about));
+            is_new || is_raised || now >= question.asked_at + wait_ms(question)
+        });
+        let question = account.question.get_or_insert_with(|| {
+            Box::new(Question {
+                nonce: 0,
+                about,
+                asked_at: now,
+                unanswered_since: None,
+                repeats: 0,
+                is_latest: false,
+                has_probed: false,
+            })
+        });
+        let (seat, mut ask) = (account.seat, None);
+        if is_due {
+            if question.unanswered_since.is_none() {
+                (question.nonce, question.unanswered_since, question.is_latest) =
+                    (env.random(), Some(now), true);
+                question.has_probed = false;
+            }
+            question.repeats = if about > question.about { 0 } else { question.repeats.saturating_add(1) };
+            (question.about, question.asked_at) = (about, now);
+            ask = Some((question.nonce, !account.is_met));
+        }
+        let mut due_at = question.asked_at + wait_ms(question);
+        if let Some(since) = question.unanswered_since {
+            let probe_at = since + env.timeout(Timer::Late);
+            if now < probe_at {
+                due_at = due_at.min(probe_at);
+            } else if !std::mem::replace(&mut question.has_probed, true) || is_due {
+                out.push(Output::Probe(seat.node));
+            }
+            // A copy that has no leader may have been removed, and then no one owes it an answer.
+            if is_due && is_led && account.is_voter && now - since >= env.timeout(Timer::Unanswered) {
+                out.push(Output::Unanswered(seat.node));
+            }
+        }
+        if let Some((nonce, has_forgotten)) = ask {
+            let claim = accounts.claim_to(&accounts.others[at], log);
+            let ask = Ask { nonce, claim, has_forgotten, would_drop: accounts.would_drop };
+            self.state.send(seat, RaftMessage::Ask(Box::new(ask)), out);
+        }
+        due_at
+    }
+
+    pub(super) fn handle_ask(
+        &mut self,
+        (from, term): (Seat, Term),
+        ask: &Ask,
+        env: &dyn Environment,
+        out: &mut Vec<Output>,
+    ) {
+        self.review_members(env);
+        let accounts = &mut self.state.accounts;
+        // A copy that is behind does not know every voter yet.
+        if accounts.of(from).is_none() {
+            accounts.others.push(Account::new(from, accounts.inherited));
+        }
+        accounts.of(from).filter(|_| ask.has_forgotten).into_iter().for_each(Account::void_credit);
+        let noted = self.take_claim((from, term), &ask.claim, false, env);
+        let State { accounts, log, .. } = &self.state;
+        let account = accounts.others.iter().find(|it| it.seat == from).expect("it has an account");
+        let owed = ask.claim.doubt.map_or(Position::default(), |doubt| account.owed(doubt, log));
+        let is_overruled = |link: &Link| log.last().term > link.at.term && !log.includes(link);
+        let overruled =
+            ask.would_drop.filter(|link| is_overruled(link) && accounts.is_voter && self.may_answer());
+        let answer =
+            Answer { nonce: ask.nonce, claim: accounts.claim_to(account, log), noted, owed, overruled };
+        self.state.send(from, RaftMessage::Answer(Box::new(answer)), out);
+    }
+
+    pub(super) fn handle_answer(
+        &mut self,
+        (from, term): (Seat, Term),
+        answer: &Answer,
+        env: &dyn Environment,
+    ) {
+        let State { accounts, log, term: own_term, .. } = &mut self.state;
+        let (passed, claimed) = (accounts.passed, accounts.passed.at.index.max(accounts.asked));
+        let Some(account) = accounts.of(from) else { return };
+        let mut is_current = false;
+        if let Some(question) = &mut account.question
+            && question.nonce == answer.nonce
+            && question.unanswered_since.take().is_some()
+        {
+            (is_current, account.is_met, account.is_gone) = (question.is_latest, true, false);
+            account.doubt = account.doubt.min(log.last_within(answer.owed));
+        }
+        if let Some(link) = answer.overruled.filter(|link| log.holds_link(link)) {
+            account.overruled = link.at.index;
+        }
+        if term == *own_term && (answer.noted == passed || log.includes(&answer.noted)) {
+            account.raise_credit(answer.noted.at.index.min(claimed));
+        }
+        self.take_claim((from, term), &answer.claim, is_current, env);
+    }
+
+    pub(super) fn handle_gone(&mut self, from: Seat) {
+        if let Some(account) = self.state.accounts.of(from) {
+            account.is_gone = true;
+            account.question.iter_mut().for_each(|question| question.unanswered_since = None);
+        }
+    }
+
+    /// Returns how much of the claim now binds this copy.
+    fn take_claim(
+        &mut self,
+        (from, term): (Seat, Term),
+        claim: &Claim,
+        is_current: bool,
+        env: &dyn Environment,
+    ) -> Link {
+        let State { accounts, log, term: own_term, .. } = &mut self.state;
+        // A note of an earlier term would not count. What has been passed stays passed.
+        let is_timely = term == *own_term;
+        let claim = &Claim { asked: claim.asked.filter(|_| is_timely), ..claim.clone() };
+        let Some(account) = accounts.of(from) else { return Link::default() };
+        let noted = account.take_claim(claim, if is_timely { term } else { 0 }, is_current && is_timely, log);
+        if log.term_at(account.promised).is_none_or(|promised_in| promised_in < term) {
+            account.promised = account.promised.min(claim.doubt.map_or(0, |doubt| log.last_within(doubt)));
+        }
+        // Whatever this copy passed before it restarted, the other has passed too, or the two have parted anyway.
+        let doubt = log.link_at(account.doubt).map(|link| link.at);
+        if doubt <= Some(claim.passed.at) || log.contradicts(&claim.passed) {
+            account.doubt = 0;
+        }
+        if account.is_voter && claim.asked.is_some_and(|asked| log.contradicts(&asked)) {
+            self.note_odds(from, env);
+        }
+        noted
+    }
+
+    /// Another copy has shown entries that differ from this one's under the same terms. One of them, or a leader, lies.
+    pub(super) fn note_odds(&mut self, other: Seat, env: &dyn Environment) {
+        self.state.accounts.odds.get_or_insert((other.node, env.deadline(Timer::Odds)));
+    }
+
+    /// Only a new term can end such a difference: it releases promises, and its opening shows whose log is the leader's.
+    fn settle_odds(&mut self, env: &dyn Environment, out: &mut Vec<Output>) {
+        let creditor = self.state.accounts.contradicted_by(&self.state.log);
+        // A leader has every honest debt in its log, so it can never make up one that it lacks.
+        let lacked =
+            self.leads().then(|| self.state.accounts.debts().find(|it| !self.state.log.includes(&it.1.link)));
+        creditor.or(lacked.flatten().map(|it| it.0)).into_iter().for_each(|seat| self.note_odds(seat, env));
+        let Accounts { odds, due_at, .. } = &mut self.state.accounts;
+        let Some((other, at)) = *odds else { return };
+        if env.now() < at {
+            *due_at = Some(due_at.map_or(at, |due_at| due_at.min(at)));
+            return;
+        }
+        *odds = None;
+        out.push(Output::AtOdds(other));
+        if self.state.log.last().term == self.state.term {
+            self.observe_term(self.state.term.saturating_add(1), env);
+            self.state.other_voters().for_each(|seat| self.state.promise(seat, RaftMessage::StaleTerm, out));
+        } else if creditor.is_some() && !self.is_busy() {
+            // Its log must not keep the creditor from being elected.
+            let lock = self.state.lock();
+            self.state.accounts.would_drop =
+                self.state.log.link_at(lock).filter(|_| lock > self.state.commit.index);
+            if lock < self.state.log.last().index {
+                self.state.drop_after(lock, out);
+            }
+        }
+        self.state.accounts.due_at = Some(env.deadline(Timer::Late));
+    }
+
+    /// Operators have given this node up, or its key. The copy is no longer bound by what it has said to the node or
+    /// heard from it, and the two must meet again as after a start.
+    pub fn forgive(&mut self, node: ProcessId, env: &dyn Environment, out: &mut Vec<Output>) {
+        let last = self.state.log.last().index;
+        for account in self.state.accounts.others.iter_mut().filter(|it| it.seat.node == node) {
+            let Account { seat, is_voter, untold, .. } = *account;
+            *account = Account::new(seat, last);
+            (account.is_voter, account.untold) = (is_voter, untold);
+        }
+        self.review(env, out);
+    }
+}
+
+/// What a new copy takes over.
+impl<C: Change> Raft<C> {
+    /// For the child of a split. One that is born since the node started has made no promise yet, and needs no meeting.
+    pub(super) fn inherit_accounts(&mut self, parent: &Self, env: &dyn Environment) {
+        self.review_members(env);
+        let (split, is_sure) = (self.state.commit.index, parent.may_answer());
+        let (is_new, leader) = (self.recovery.is_done(), self.known_leader());
+        let accounts = &mut self.state.accounts;
+        accounts.leader = leader;
+        if !is_sure {
+            accounts.passed = Link::default();
+        }
+        for account in accounts.others.iter_mut().filter(|_| is_sure && is_new) {
+            let Some(of_parent) = parent.state.accounts.voters().find(|it| it.seat == account.seat) else {
+                continue;
+            };
+            account.is_met = of_parent.is_met;
+            // A voter that has only noted the split may yet be given another, and must find that out in the child too.
+            if of_parent.is_late || parent.credit(of_parent) < split {
+                (account.untold, account.is_late) = (split, true);
+            }
+        }
+    }
+
+    /// An empty copy of its seat has taken notes in its name.
+    pub(super) fn inherit_debts(&mut self, empty: &Self) {
+        let accounts = &mut self.state.accounts;
+        for theirs in empty.state.accounts.others.iter().filter(|it| it.debt.is_some()) {
+            if accounts.of(theirs.seat).is_none() {
+                accounts.others.push(Account::new(theirs.seat, 0));
+            }
+            accounts.of(theirs.seat).into_iter().for_each(|account| account.debt = theirs.debt.clone());
+        }
+    }
+}

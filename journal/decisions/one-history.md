@@ -1,0 +1,77 @@
+# One history under a node that lies
+
+> **The data path.** No copy backs an answer until the other voters have promised the same hash, noted it, or been found silent. Why not a notary, and why the leader now syncs before it sends.
+
+**Problem.** A leader that lies could give its followers different logs, and a follower could deny what it had acknowledged. Both lose acknowledged writes, with no honest copy at fault.
+Two scenarios showed it, and a simulated liar that forks broke 31% of seeds. [An earlier page](lying-nodes.md#why-there-is-no-v6) set this aside as impossible with three copies. It is impossible only if the two honest copies fail as well.
+
+## The options
+
+| Option | Safe against one liar | What it costs | Verdict |
+|---|---|---|---|
+| A hash chain alone | No. It shows a fork and stops none | A hash for each entry | Needed by all the others |
+| A fixed second that hands over in person | Always | A range stops when its second dies | Rejected before |
+| Approvers exclude a silent copy (Vertical Paxos) | Always | Every failover needs three approvers, and failures in turn need operators | Rejected |
+| Leases between nodes | As the last row | 2,200 pings a second from each of 450 nodes, against a budget of 125 | Rejected |
+| A notary: a fourth party without data, and three of four for everything | Always, whatever the network does | About 4,000 lines, in the map, the rules, moves and elections. Any two failed parties stop a range, so a double failure stops twice as many. Three-node clusters need approvers for it. In a trial a write took 75,197 instructions for 60,481, and mixed traffic 11% more. Its model held in 42,651,378 states | The fallback. It could later replace going on alone |
+| **Account for the third copy** (as XFT does) | Unless both honest copies have failed since they last met | Two more messages for a write, and a pause when a follower fails | Built |
+
+The limit that remains is the price of riding out a failure with no fourth party. Two honest copies that cannot hear each other each take the other for dead, and the liar makes a majority with either.
+`known_issue_a_liar_loses_no_write_while_its_two_peers_are_cut_off_from_each_other` shows it. The copy that loses keeps its writes and reports them.
+
+`data/raft/src/accounts.rs` has the protocol. The rest of this page is what changed between the design and the code, and why.
+
+## The stall with no liar
+
+The design's model found a range that waited for operators after two honest failures. The cause was general: a promise could name an entry that Raft might still drop.
+The leader sent entries while its own disk took them. If it crashed, a follower was bound to an entry that no later leader had. It could not be released while the other party was silent, since that looks exactly like a liar who denies a write.
+
+| Cure | Messages for a write | Added to a write's time | Stalls left |
+|---|---|---|---|
+| Meet the third copy before taking a term's opening (the design's guess) | 6 | None | Several. No rule for meetings helps when the creditor is dead |
+| Followers promise after their sync, and pass only what a quorum has synced | 6, and more beside a failed copy | A hop | One: the leader loses an entry, a follower that has it is cut off, and a third copy then dies for good |
+| The leader sends at once, and says when it has synced | 8 | About a hop | None |
+| **The leader sends only what it has synced** | 6 | The leader's sync, which used to overlap the followers' | None with three voters |
+
+I had the second half designed before the model showed that its stall needs less than I thought. The last is also the simplest, and packets are what limits a large cluster.
+The third is the way to win the sync back, where disks are slow and links are not. It is not built.
+
+With more than three voters, a leader and one follower are no quorum, so a promise can still name an entry that is dropped. The script `move-learner-votes-for-a-worse-log` stalled on that at once.
+There followers promise after their sync, and pass only what a quorum has. Two voters that have gone on without an entry release a third from its promise.
+
+## Simpler than the design
+
+- **One question does everything.** The design had notes, meetings for each pair of nodes, and rounds that void promises. Here `Ask` and `Answer` each carry how far the sender has passed and wants to pass.
+  After going on alone, the meeting is a note, and a range that passed nothing sends nothing.
+- **Terms release promises.** A promise counts only in its own term, as an acknowledgment does. So a copy that names a later term has released every earlier promise beyond what it says it has passed.
+- **A promise is unconditional.** It only locks the promiser's own log, and is kept apart from what others claim. So a laggard's acknowledgments go on pacing its leader.
+- **A restarted copy does not restore what it passed.** It *doubts* its whole log, and the other's answer cuts that down. Restoring made a liar's claim servable.
+- **A term's opening names the hash before it.** Otherwise a follower with a forked tail matched the new leader by terms, promised the opening, and was locked again in every term. It also spares each `Append` 32 bytes.
+
+## Where a chain starts
+
+Copies of earlier releases have trimmed their logs at different points, so no two could hash the same entries. Their hash stays zero until the first opening that names one, which every copy sees at the same index.
+A cluster that is founded under rules 5 starts from a constant. In an upgraded one, a liar that leads the first term can still give two copies different entries from before that opening. Comparisons of copies find that, as they did before.
+
+Each entry keeps its 32-byte hash in memory. One for each bundle would save a tenth of the log's memory, but a 50-byte message could then ask for 32 KB to be hashed. The entry's 64-bit checksum would not do, since a leader can search for two logs that share it.
+
+## What tests and models found in the first version
+
+| Found by | Fault | Cure |
+|---|---|---|
+| Model | A copy that joins was never asked to note what the old voters passed, and forked with one failure | It gets past its own promotion only behind two other voters |
+| Model | A copy that slept through a move found the removed voter silent, and went on with the liar | A node answers for a copy that is gone, and the asker then passes nothing until its log has the removal |
+| Model | A liar keeps a split from a follower, whose node then has no copy to take notes | An empty Raft copy takes them, and hands them to the child |
+| Scenarios | A learner that needed two witnesses could not become the second source beside two lagging voters | It asks for notes like a voter, up to its promotion |
+| Simulator | Catching up judged progress by the commit index, which now trails by a round trip. It gave up and took a second image, in 9 of 120 seeds | It goes by what it has heard is committed |
+| Simulator | A joining copy was elected, and waited for two voters that waited for its commit | Its request for a note tells them of the quorum |
+| Simulator | A liar's word alone raised `writes-dropped` | One node's word raises `forked-range`, and it takes two, or an agreed image |
+
+Raft's exhaustive model grew past 2 GB with the accounts in its states. It now forgets them after each step, and checks Raft beneath them as before.
+
+A follower that answers pings and no question is left out after 600 ms. Otherwise a liar could stop ranges that it does not lead, merely by saying nothing.
+It can still stop them by claiming to have passed what no one has. No copy can tell that from a leader that hides a write, so that is reported, and operators revoke it.
+
+## Cost
+
+A write takes six messages between nodes where it took four, and an idle range still takes none.
