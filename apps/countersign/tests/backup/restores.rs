@@ -92,7 +92,7 @@ fn payments_that_came_after_the_backup_apply_once_when_an_account_is_restored() 
 }
 
 #[test]
-fn an_unfinished_restore_is_refused_to_clients_through_splits_merges_moves_and_restarts() {
+fn an_unfinished_restore_is_refused_to_clients_through_splits_moves_and_restarts_and_holds_up_a_merge() {
     let (scratch, source) = (tempfile::tempdir().unwrap(), bank());
     let [place, other] = ["backup", "other"].map(|name| scratch.path().join(name));
     ACCOUNTS.iter().for_each(|account| pay(&mut source.client(), account, 0..10));
@@ -120,14 +120,15 @@ fn an_unfinished_restore_is_refused_to_clients_through_splits_merges_moves_and_r
     });
     assert_all_closed(&target);
     target.enact("merge ! --through ~");
-    target.wait_for_status("the ranges merge", |status| status.ranges == 1);
     let nodes: Vec<_> = target.status().nodes.into_iter().map(|node| node.name).collect();
     target.kill(&nodes);
     target.restart(&nodes);
     assert_all_closed(&target);
+    assert_eq!(target.status().ranges, 2);
 
     let resumed = restore(&target, &place, &["--resume"]).unwrap();
     assert_eq!((&resumed["finished"], &resumed["keys"]), (&true.into(), &22.into()), "{resumed}");
+    target.wait_for_status("the ranges merge", |status| status.ranges == 1);
     ACCOUNTS.iter().for_each(|account| assert_exact_after_resending(&mut target.client(), account, 15));
     wait_for_health(&target, "restore-unfinished", false);
     create(&target, &other, &[]).unwrap();
