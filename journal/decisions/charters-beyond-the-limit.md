@@ -17,4 +17,6 @@ Charters must follow from the receiver's *newest* one. Counting any line that ve
 
 **Cost.** The checkpoint still grows, as the charter file and each process's memory do, and a start checks every signature: about half a second for each thousand amendments in a debug build. A liar can make a receiver hold twice the genuine charters, where that is more than the limit.
 
+**A mistake, found by review.** An approver that fetches its older history gave `Allowance` the latest part, and not all that it held. Once the charters came to half a part, 512 KiB, every part passed, and one lying approver could fill its memory. That approver has every charter already, so it now adds their size to the limit, and needs no `Allowance`. `one_approver_cannot_send_an_endless_checkpoint_however_large_the_charters_are` failed before.
+
 **Tests.** `a_router_gets_a_map_however_many_amendments_there_have_been` sends a checkpoint of over 32 MiB from a node to a router with the first charter file, and failed before. The tests in `checkpoint.rs` try forged and padded ones.

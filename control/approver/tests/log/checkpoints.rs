@@ -1,10 +1,12 @@
 //! Approvers that begin at a checkpoint, and what a liar can make of that.
 
+use countersign_chain::limits::CHECKPOINT_PART_BYTES;
 use countersign_chain::volumes::Volumes;
+use countersign_rules::Entry;
 use countersign_types::disk::Files;
 use countersign_types::report::Kind;
 use countersign_types::wire::chain::{ChainMessage, CheckpointPart};
-use countersign_types::{Bytes, Height, ProcessId};
+use countersign_types::{Bytes, Charter, Height, ProcessId, Role, codec};
 
 use crate::harness::Cluster;
 use crate::script::N0;
@@ -82,6 +84,33 @@ fn one_approver_can_neither_forge_a_checkpoint_nor_hold_a_newcomer_back_with_an_
 
     for _ in 0..1_000 {
         let part = CheckpointPart { height, part: 0, parts: 1, bytes: forged.clone().into() };
+        cluster.send(liar, new, ChainMessage::Checkpoint(part));
+        cluster.run(10);
+    }
+    cluster.expect_alert(Kind::UncertifiedChain, "a0");
+    assert_whole(&mut cluster, new);
+}
+
+/// Charters come on top of the limit, but only by their own size.
+#[test]
+fn one_approver_cannot_send_an_endless_checkpoint_however_large_the_charters_are() {
+    let mut cluster = aged();
+    let (liar, new) = (cluster.approvers[0], cluster.approvers[3]);
+    while codec::size(&cluster.ledger().lineage().revisions()) < CHECKPOINT_PART_BYTES {
+        let number = cluster.map().charter().number + 1;
+        let mut next = Charter { number, ..Charter::clone(cluster.map().charter()) };
+        for node in next.members.iter_mut().filter(|it| it.role == Role::Node) {
+            node.address = format!("{:x>250}", format!("{}-{number}.test:7000", node.name));
+        }
+        cluster.submit(&Entry::Amendment(cluster.keys.endorse(next)));
+        cluster.within(3_000, "amendment", |cluster| cluster.map().charter().number == number);
+    }
+    cluster.crash(liar);
+    start_empty(&mut cluster, new);
+    cluster.within(5_000, "checkpoint", |cluster| cluster.chain(new).skipped_to() > 0);
+    let bytes = Bytes::from(vec![0; CHECKPOINT_PART_BYTES]);
+    for _ in 0..300 {
+        let part = CheckpointPart { height: 1, part: 0, parts: 1 << 20, bytes: bytes.clone() };
         cluster.send(liar, new, ChainMessage::Checkpoint(part));
         cluster.run(10);
     }

@@ -10,13 +10,13 @@ use countersign_types::block::CertifiedBlock;
 use countersign_types::rate::Bucket;
 use countersign_types::report::Kind;
 use countersign_types::wire::chain::{ChainMessage, CheckpointPart};
-use countersign_types::{Height, Millis, Outbox, ProcessId};
+use countersign_types::{Height, Millis, Outbox, ProcessId, codec};
 
 use super::store::Store;
 use crate::limits::*;
 use crate::pace::Pace;
 use crate::volumes::{Volumes, weight};
-use crate::{Allowance, Denial, Excuse, Handled, Ledger, Rejection};
+use crate::{Denial, Excuse, Handled, Ledger, Rejection};
 
 enum Stage {
     /// The height of the checkpoint, and its parts so far.
@@ -106,8 +106,9 @@ impl Backfill {
         let is_last = part + 1 >= parts;
         // This approver has every charter that an older checkpoint can hold.
         let total_bytes = parts.saturating_mul(CHECKPOINT_PART_BYTES as u64);
+        let charters_bytes = || codec::size(&store.lineage().revisions()) as u64;
         let is_bounded =
-            Allowance::default().admits(store.lineage(), &bytes, total_bytes, MAX_CHECKPOINT_BYTES);
+            total_bytes.checked_sub(MAX_CHECKPOINT_BYTES).is_none_or(|more| more <= charters_bytes());
         if !is_bounded || (!is_last && bytes.len() != CHECKPOINT_PART_BYTES) {
             return Err(forged(&"its parts have the wrong sizes"));
         }
