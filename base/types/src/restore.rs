@@ -46,14 +46,17 @@ pub struct Closed {
 /// One range's part in a restore. Each may be repeated.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum RestoreStep {
-    /// Takes those keys of `span` that are at one of the stages `from` to the stage `to`, in the range at its start.
-    /// `None` stands for keys that are open to clients. It replies with [`Standing`].
-    Advance { restore: Box<Restore>, span: Span, from: Vec<Option<Stage>>, to: Option<Stage> },
+    /// [`Self::Advance`] as earlier releases logged it. They refused to shorten a list that stayed over its limit, and a
+    /// copy that replays their entry must do as the others did.
+    ReleasedAdvance { restore: Box<Restore>, span: Span, from: Vec<Option<Stage>>, to: Option<Stage> },
     /// Adds the leading items that lie in one range, and replies with how many those were. It replies with
     /// [`Standing`] instead if the restore is not writing there.
     Load(RestoreId, Vec<Item>),
     /// The same, but it deletes them, and the restore must be clearing or erasing.
     Erase(RestoreId, Vec<Item>),
+    /// Takes those keys of `span` that are at one of the stages `from` to the stage `to`, in the range at its start.
+    /// `None` stands for keys that are open to clients. It replies with [`Standing`].
+    Advance { restore: Box<Restore>, span: Span, from: Vec<Option<Stage>>, to: Option<Stage> },
 }
 
 /// All that is closed in a range after a step.
@@ -70,14 +73,14 @@ impl RestoreStep {
     /// The key that decides its range.
     pub fn key(&self) -> &[u8] {
         match self {
-            Self::Advance { span, .. } => &span.start,
+            Self::Advance { span, .. } | Self::ReleasedAdvance { span, .. } => &span.start,
             Self::Load(_, items) | Self::Erase(_, items) => items.first().map_or(&[], |item| &item.key),
         }
     }
 
     pub fn items(&self) -> &[Item] {
         match self {
-            Self::Advance { .. } => &[],
+            Self::Advance { .. } | Self::ReleasedAdvance { .. } => &[],
             Self::Load(_, items) | Self::Erase(_, items) => items,
         }
     }

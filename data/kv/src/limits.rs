@@ -262,7 +262,7 @@ fn check_any(command: &Command) -> Result<(), String> {
         }
         Command::Import { items } => check_items(items, true),
         Command::Restore(step) => match &**step {
-            RestoreStep::Advance { from, .. } => {
+            RestoreStep::Advance { from, .. } | RestoreStep::ReleasedAdvance { from, .. } => {
                 check_size("list of stages", from.len(), 8)?;
                 check_size("restore's step", codec::size(step), 8 * MAX_KEY_BYTES)
             }

@@ -60,12 +60,17 @@ pub fn decide(step: &RestoreStep, closed: &[Closed], bounds: &Span) -> Option<Re
         RestoreStep::Load(id, _) if admits(id, [Stage::Writing, Stage::Written]) => return None,
         RestoreStep::Erase(id, _) if admits(id, [Stage::Clearing, Stage::Erasing]) => return None,
         RestoreStep::Load(..) | RestoreStep::Erase(..) => None,
-        RestoreStep::Advance { restore, span, from, to } => {
+        RestoreStep::Advance { restore, span, from, to }
+        | RestoreStep::ReleasedAdvance { restore, span, from, to } => {
             Some(advance(&before, restore, &span.intersection(bounds), from, *to))
         }
     };
     // A rebuild, or an earlier release's merge, may have joined two lists. Restores must be able to end all the same.
-    let fits = |after: &Vec<Closed>| codec::size(after) <= MAX_CLOSED_BYTES.max(codec::size(&before));
+    let may_stay_long = matches!(step, RestoreStep::Advance { .. });
+    let fits = |after: &Vec<Closed>| {
+        codec::size(after) <= MAX_CLOSED_BYTES
+            || (may_stay_long && codec::size(after) <= codec::size(&before))
+    };
     let after = after.filter(|after| *after != before && fits(after));
     let (end, has_changed) = (bounds.end.clone(), after.is_some());
     Some(Reply::Restore(Box::new(Standing { end, closed: after.unwrap_or(before), has_changed })))
@@ -224,6 +229,12 @@ mod tests {
         let step = RestoreStep::Advance { restore: restore.into(), span, from: vec![Some(stage)], to: None };
         let reply = decide(&step, &closed, &Span::default()).unwrap();
         assert!(changed_by(&reply).is_some(), "the restore stays");
+
+        // Earlier releases logged it as the first variant and refused it, and some copies may have applied that.
+        let mut logged = codec::encode(&step).to_vec();
+        logged[0] = 0;
+        let reply = decide(&codec::decode(&logged).unwrap(), &closed, &Span::default()).unwrap();
+        assert_eq!(changed_by(&reply).map(<[_]>::len), None, "a replay differs from the first time");
     }
 
     #[test]

@@ -10,6 +10,6 @@
 
 **Wrong guess.** That the first check is enough. A restore can close keys after the followers have consented to the freeze and before the leader logs it, so only the frozen range's list is final. The test stages that.
 
-**Cost.** An earlier release may have logged such a step and refused it, and this one takes it when it replays the entry. If only some copies replay it, they differ in that list until their next comparison, whose manifests cover it.
+**Old entries.** An earlier release may have logged such a step and refused it. The first fix took that entry when it replayed it, and left the difference to the copies' next comparison. But copies stop for an upgrade at different checkpoints, so some would open keys that others keep closed, and then work out later writes differently. The rules' version cannot gate this, since a range's log does not record it. So the old step keeps its number and its meaning as `ReleasedAdvance`, and `Advance` is a new variant.
 
 **Tests.** `a_range_is_not_absorbed_while_a_restore_has_closed_some_of_its_keys`, and `a_list_that_is_too_long_can_be_shortened`.

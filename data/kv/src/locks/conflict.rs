@@ -81,7 +81,8 @@ pub fn awaited_span(command: &Command, bounds: &Span) -> Option<Span> {
         Command::Import { .. } => bounds.clone(),
         // `None` stands for keys that are open to clients, which this step closes.
         Command::Restore(step)
-            if let RestoreStep::Advance { span, from, to: Some(_), .. } = &**step
+            if let RestoreStep::Advance { span, from, to: Some(_), .. }
+            | RestoreStep::ReleasedAdvance { span, from, to: Some(_), .. } = &**step
                 && from.contains(&None) =>
         {
             span.clone()
