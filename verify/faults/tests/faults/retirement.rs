@@ -44,6 +44,8 @@ fn a_drained_node_keeps_its_records_until_it_is_retired_and_then_has_none() {
     cluster.enact("retire n1");
     cluster.terminate(&["n1"]);
     assert_eq!(secrets_in(&folder, &disk_keys), 0);
+    // That search cannot decrypt what a reused segment of the log held before.
+    assert!(!countersign_disk::has_node_data(&folder));
     keys.iter().for_each(|key| assert_eq!(client.insist(&["GET", key]), Reply::bulk(SECRET)));
 }
 
