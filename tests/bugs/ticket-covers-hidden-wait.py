@@ -44,7 +44,10 @@ with Cluster(
         return int((waiting()[0] or [0, 0])[1])
 
     assert r("SET", first, b"=1000=" + padding) == b"OK"
-    c.enact("hold", *nodes, "--for", "10m", allow=os.environ.get("ALLOW", "").split())
+    # Approvers must find `lost` silent, which they do not under a hold. With no coordinator, no copy moves.
+    held = [name for name in nodes if name != lost]
+    c.enact("hold", *held, "--for", "10m", allow=os.environ.get("ALLOW", "").split())
+    c.stop(c.named(role="coordinator"), signal.SIGTERM)
     c.stop([behind], signal.SIGTERM)
     for key in [first] * 200 + [second] * 200:
         until(lambda: r("SET", key + ":bulk", os.urandom(256 << 10)) == b"OK", 20, "a write")
