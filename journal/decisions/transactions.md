@@ -118,6 +118,8 @@ What they found:
 | Write | 70,102 | 70,512 |
 | Posting under `ONCE` | 180,019 | 180,209 |
 
+A transfer from any customer to one bank, under an id and with a record of 256 bytes, takes 621,104 instructions and 5,361 bytes of messages. A posting takes 1,523 bytes. Nothing has been tuned. The record travels in the `Decide`, in its reply and in the `Finish`, and each of those is sealed or confirmed: hashing is a fifth of the count, which Valgrind inflates by hiding the processor's SHA instructions. Searching the tree of locks is about a tenth.
+
 No rate or latency has been measured.
 
 ## Left open

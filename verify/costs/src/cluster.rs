@@ -105,6 +105,7 @@ impl Wires {
 
 /// The tag of the commands that go straight to the dispatcher. A session's tickets are shorter.
 const PAST_SESSION: u64 = 1 << 32;
+const UNSETTLED_STEPS: usize = 256;
 
 pub struct Cluster {
     machines: Vec<(usize, Box<dyn Machine>)>,
@@ -203,6 +204,10 @@ impl Cluster {
     pub fn serve(&mut self, pipelines: &[Pipeline]) {
         for pipeline in pipelines {
             if !pipeline.across.is_empty() {
+                // A session would hold its client back too.
+                while self.router.1.router.unsettled() > UNSETTLED_STEPS {
+                    self.wait();
+                }
                 let now = self.now();
                 pipeline
                     .across
