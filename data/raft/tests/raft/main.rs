@@ -2,6 +2,7 @@
 //! state that it can reach within small bounds.
 
 mod describe;
+mod liar;
 mod member;
 mod model;
 mod scripts;

@@ -32,7 +32,11 @@ pub fn decode_change(payload: &[u8]) -> Option<(Order, Step)> {
     codec::decode(payload.strip_prefix(&[CHANGE])?).ok()
 }
 
-fn check(shape: &Shape, payload: &[u8]) -> Verdict<Shape> {
+pub fn change_payload(order: &Order, step: Step) -> Vec<u8> {
+    [&[CHANGE][..], &codec::encode(&(order, step))].concat()
+}
+
+pub fn check(shape: &Shape, payload: &[u8]) -> Verdict<Shape> {
     let Some((order, step)) = decode_change(payload) else { return Verdict::Accept };
     step::advance(shape, &order, step).map_or(Verdict::Refuse, |next| Verdict::Change(next.shape))
 }
@@ -164,7 +168,7 @@ impl Member {
         env: &dyn Environment,
     ) -> Result<Vec<Output>, StepRefusal> {
         let next = step::advance(self.raft.members().latest(), order, step)?.shape;
-        let payload = [&[CHANGE][..], &codec::encode(&(order, step))].concat();
+        let payload = change_payload(order, step);
         Ok(self.drive(env, |raft, _| raft.propose_change(&payload, next, env)))
     }
 

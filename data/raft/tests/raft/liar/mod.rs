@@ -1,0 +1,71 @@
+//! Real copies beside a liar that has no program, and so may say anything at any time.
+//!
+//! Each seed is a short random run of one range. Messages between honest copies are lost, late and repeated, and one
+//! honest copy at a time restarts or is found silent. After every step, all that honest copies have backed must be one
+//! history, which an honest disk holds. In the end the liar is revoked, and the range must commit again.
+//!
+//! `LIAR_SEEDS=FIRST..END` chooses other seeds. If that is just one, and it fails, the fewest events that fail alike are printed.
+
+mod history;
+mod lies;
+mod range;
+
+use std::ops::Range;
+
+use range::{Cast, Event};
+
+fn outcome(cast: Cast, seed: u64, events: &[(Event, u64)], is_traced: bool) -> Result<u64, String> {
+    std::panic::catch_unwind(|| range::run(cast, seed, events, is_traced)).unwrap_or(Err("a panic".into()))
+}
+
+/// Leaves out events for as long as the run ends in the same way.
+fn shrink(cast: Cast, seed: u64, mut events: Vec<(Event, u64)>) -> Vec<(Event, u64)> {
+    let failure = outcome(cast, seed, &events, false);
+    for length in [64, 16, 4, 2, 1, 8, 3, 2, 1, 2, 1, 1] {
+        for first in (0..events.len()).rev() {
+            let fewer =
+                [events.get(..first), events.get(first + length..)].map(Option::unwrap_or_default).concat();
+            if first < events.len() && outcome(cast, seed, &fewer, false) == failure {
+                events = fewer;
+            }
+        }
+    }
+    events
+}
+
+fn run(cast: Cast, usual: Range<u64>) {
+    let chosen = std::env::var("LIAR_SEEDS").ok().map(|text| {
+        let (first, end) = text.split_once("..").expect("FIRST..END");
+        first.parse().expect("a number")..end.parse().expect("a number")
+    });
+    let seeds = chosen.unwrap_or(usual);
+    let (is_traced, mut answered, mut failures) = (seeds.end - seeds.start == 1, 0, Vec::new());
+    for seed in seeds.clone() {
+        let events = range::plan(seed);
+        match outcome(cast, seed, &events, false) {
+            Ok(entries) => answered += entries,
+            Err(violation) => failures.push(format!("seed {seed}: {violation}")),
+        }
+        if is_traced && !failures.is_empty() {
+            _ = outcome(cast, seed, &shrink(cast, seed, events), true);
+        }
+    }
+    println!("{cast:?}, seeds {seeds:?}: {answered} entries were answered while the liar was at large");
+    assert!(failures.is_empty(), "{} seeds failed:\n{}", failures.len(), failures.join("\n"));
+    assert!(is_traced || answered > seeds.end - seeds.start, "the runs hardly get anywhere");
+}
+
+#[test]
+fn three_voters_keep_one_history_beside_a_liar() {
+    run(Cast::Three, 0..10_000);
+}
+
+#[test]
+fn five_voters_keep_one_history_beside_a_liar() {
+    run(Cast::Five, 0..2_000);
+}
+
+#[test]
+fn a_move_keeps_one_history_beside_a_liar() {
+    run(Cast::Move, 0..5_000);
+}

@@ -1,0 +1,541 @@
+//! The honest copies, their disks, the network between them, and what must hold.
+
+use std::cell::RefCell;
+
+use countersign_raft::{Data, Environment, Link, Output, Raft, RaftMessage, Trust};
+use countersign_types::order::{Order, Seat, Shape, Step, Voters};
+use countersign_types::{Millis, ProcessId, RangeId, Version};
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use rand_xoshiro::Xoshiro256PlusPlus as Random;
+
+use super::history::{ROOT, Tree};
+use crate::describe;
+use crate::member::{Disk, Envelope, Member, first_shape, move_order, seat};
+
+const STRETCHES: usize = 8;
+const STRETCH_EVENTS: usize = 50;
+/// More messages than this are lost, oldest first.
+const IN_FLIGHT: usize = 12;
+const TICK_MS: Millis = 20;
+/// For the range to commit in, once the liar is revoked.
+const PATIENCE_MS: Millis = 30_000;
+const LEAVER: u16 = 1;
+const JOINER: u16 = 4;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Cast {
+    Three,
+    Five,
+    /// Three voters, of which the first is to be replaced.
+    Move,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Event {
+    Deliver,
+    Repeat,
+    Answer,
+    Lead,
+    Speak,
+    Sync,
+    Wait,
+    Propose,
+    Doubt,
+    LeaveOut,
+    LetIn,
+    Restart,
+    CatchUp,
+    Retire,
+}
+
+/// What one node makes of the others.
+pub struct View {
+    now: Millis,
+    random: RefCell<Random>,
+    unheard: Vec<ProcessId>,
+    out: Vec<ProcessId>,
+    seated: Option<Seat>,
+}
+
+impl Environment for View {
+    fn now(&self) -> Millis {
+        self.now
+    }
+
+    fn random(&self) -> u64 {
+        self.random.borrow_mut().random()
+    }
+
+    fn hears(&self, node: ProcessId) -> bool {
+        !self.unheard.contains(&node) && !self.is_out(node)
+    }
+
+    fn is_out(&self, node: ProcessId) -> bool {
+        self.out.contains(&node)
+    }
+
+    fn trust(&self, _: RangeId, _: &[Seat], _: &[Seat]) -> Trust {
+        Trust::Proved
+    }
+
+    fn recorded_voters(&self, _: RangeId) -> Option<(Version, Voters)> {
+        None
+    }
+
+    fn is_seated(&self, _: RangeId, seat: Seat) -> bool {
+        self.seated == Some(seat)
+    }
+}
+
+pub struct Copy {
+    member: Member,
+    view: View,
+    /// What a crash surely leaves, and then what it may leave, each with the outputs that wait for it.
+    durable: Disk,
+    unsynced: Vec<(Disk, Vec<Output>)>,
+    /// The honest copies that have not answered since it restarted, each with the questions that it has put to them.
+    unmet: Vec<(Seat, Vec<u64>)>,
+    wants_image: bool,
+    is_gone: bool,
+}
+
+pub struct Range {
+    pub random: Random,
+    pub liar: Seat,
+    pub copies: Vec<Copy>,
+    pub tree: Tree,
+    pub first_shape: Shape,
+    pub order: Order,
+    /// In a hundred: how many claims the liar makes up, and how many entries it sends to all.
+    pub boldness: u32,
+    pub fairness: u32,
+    cast: Cast,
+    messages: Vec<Envelope>,
+    to_liar: Vec<Envelope>,
+    /// The longest log that an honest voter has backed.
+    answered: Link,
+    writes: u32,
+    violation: Option<String>,
+    is_traced: bool,
+}
+
+/// Events, each with the seed that decides its details, so that any of them can be left out.
+pub fn plan(seed: u64) -> Vec<(Event, u64)> {
+    use Event::*;
+    let mut random = Random::seed_from_u64(!seed);
+    let usual = [
+        (Deliver, 12),
+        (Repeat, 1),
+        (Answer, 6),
+        (Lead, 3),
+        (Speak, 2),
+        (Sync, 8),
+        (Wait, 4),
+        (Propose, 2),
+        (Doubt, 1),
+        (LeaveOut, 1),
+        (LetIn, 1),
+        (Restart, 1),
+        (CatchUp, 1),
+        (Retire, 1),
+    ];
+    let mut events = Vec::new();
+    // With every kind of event at once, nothing gets far.
+    for _ in 0..STRETCHES {
+        let weights = usual.map(|(event, weight)| (event, weight * [0, 1, 2, 6][random.random_range(0..4)]));
+        let weights = [&weights[..], &[(Sync, 4), (Deliver, 4)]].concat();
+        let mut draw = || {
+            (weights.choose_weighted(&mut random, |it| it.1).expect("some have weight").0, random.random())
+        };
+        events.extend(std::iter::repeat_with(&mut draw).take(STRETCH_EVENTS));
+    }
+    events
+}
+
+/// Returns how many entries were answered before the liar was revoked.
+pub fn run(cast: Cast, seed: u64, events: &[(Event, u64)], is_traced: bool) -> Result<u64, String> {
+    let mut range = Range::new(cast, Random::seed_from_u64(seed));
+    range.is_traced = is_traced;
+    for &(event, details) in events {
+        range.random = Random::seed_from_u64(details);
+        range.take(event);
+        range.violation.take().map_or(Ok(()), Err)?;
+    }
+    let answered = range.answered.at.index;
+    range.revoke_the_liar().map(|()| answered)
+}
+
+impl Range {
+    fn new(cast: Cast, mut random: Random) -> Self {
+        let (voters, seats) = match cast {
+            Cast::Three => (3, 3),
+            Cast::Five => (5, 5),
+            Cast::Move => (3, JOINER),
+        };
+        let (liar, shape) = (seat(random.random_range(1..=seats)), first_shape(voters));
+        let copies = (1..=seats).map(seat).filter(|&it| it != liar).map(|me| {
+            let data = if shape.voters.contains(&me) { Data::Whole } else { Data::Absent };
+            let disk = Disk::empty(shape.clone(), data);
+            let view = View {
+                now: 0,
+                random: Random::seed_from_u64(random.random()).into(),
+                unheard: Vec::new(),
+                out: Vec::new(),
+                seated: (cast == Cast::Move).then_some(seat(JOINER)),
+            };
+            let (member, unsynced, unmet) = (Member::start(me, disk.clone()), Vec::new(), Vec::new());
+            Copy { member, view, durable: disk, unsynced, unmet, wants_image: false, is_gone: false }
+        });
+        let mut range = Self {
+            copies: copies.collect(),
+            boldness: [0, 3, 30][random.random_range(0..3)],
+            fairness: [30, 70, 95][random.random_range(0..3)],
+            first_shape: shape,
+            order: move_order(0, LEAVER, JOINER),
+            tree: Tree::default(),
+            messages: Vec::new(),
+            to_liar: Vec::new(),
+            answered: ROOT,
+            writes: 0,
+            violation: None,
+            random,
+            liar,
+            cast,
+            is_traced: false,
+        };
+        // All have just started, and must meet before any counts as sound.
+        range.run_fairly(3 * TICK_MS, true);
+        range
+    }
+
+    pub fn raft(&self, at: usize) -> &Raft<Shape> {
+        &self.copies[at].member.raft
+    }
+
+    pub fn any_copy(&mut self) -> usize {
+        self.random.random_range(0..self.copies.len())
+    }
+
+    pub fn place_of(&self, seat: Seat) -> Option<usize> {
+        self.copies.iter().position(|copy| copy.member.raft.me() == seat)
+    }
+
+    pub fn new_write(&mut self) -> Vec<u8> {
+        self.writes += 1;
+        format!("w{}", self.writes).into_bytes()
+    }
+
+    /// Now and then, the step of the move that follows this membership.
+    pub fn next_step(&mut self, shape: &Shape) -> Option<Step> {
+        let leaving = seat(LEAVER);
+        let steps = [Step::AddLearner, Step::Join { leaving }, Step::Remove { seat: leaving, failed: false }];
+        steps.get(shape.version as usize).copied().filter(|_| self.cast == Cast::Move && self.random.random())
+    }
+
+    fn trace(&self, line: impl FnOnce() -> String) {
+        if self.is_traced {
+            println!("{:>6} {}", self.copies[0].view.now, line());
+        }
+    }
+
+    /// A copy has failed from its restart until the others have answered it, and from being left out until it is told.
+    fn has_failed(&self, at: usize) -> bool {
+        let (copy, node) = (&self.copies[at], self.raft(at).me().node);
+        let is_without = |it: &Copy| it.view.is_out(node) || it.member.raft.untold().any(|it| it == node);
+        !copy.is_gone
+            && (!copy.unmet.is_empty() || self.copies.iter().any(|it| !it.is_gone && is_without(it)))
+    }
+
+    fn may_fail(&self, at: usize) -> bool {
+        !self.copies[at].is_gone && (0..self.copies.len()).all(|other| other == at || !self.has_failed(other))
+    }
+
+    fn take(&mut self, event: Event) {
+        let (at, other) = (self.any_copy(), self.any_copy());
+        let me = self.raft(at).me().node.0;
+        let node = if at == other { self.liar } else { self.raft(other).me() }.node;
+        match event {
+            Event::Deliver | Event::Repeat if !self.messages.is_empty() => {
+                let which =
+                    if self.random.random() { 0 } else { self.random.random_range(0..self.messages.len()) };
+                let is_kept = matches!(event, Event::Repeat);
+                let envelope =
+                    if is_kept { self.messages[which].clone() } else { self.messages.remove(which) };
+                self.deliver(envelope);
+            }
+            Event::Answer => self.to_liar.pop().into_iter().for_each(|envelope| self.answer(envelope)),
+            Event::Lead => self.lead(at),
+            Event::Speak => self.speak_unasked(at),
+            Event::Sync => self.sync(at),
+            Event::Wait => {
+                let time_ms = [11, 11, 11, 70, 210, 1_100][self.random.random_range(0..6)];
+                self.wait(time_ms);
+            }
+            Event::Propose => self.propose(at),
+            Event::Doubt => {
+                self.trace(|| format!("{me} changes its mind on whether it hears {}", node.0));
+                let unheard = &mut self.copies[at].view.unheard;
+                if unheard.extract_if(.., |it| *it == node).count() == 0 {
+                    unheard.push(node);
+                }
+            }
+            Event::LeaveOut if at == other || self.may_fail(other) => {
+                self.trace(|| format!("{me} leaves out {}", node.0));
+                self.copies[at].view.out.push(node);
+                self.drive(at, |raft, env, out| raft.tick(env, out));
+            }
+            Event::LetIn => {
+                self.trace(|| format!("{me} hears everyone"));
+                (self.copies[at].view.out, self.copies[at].view.unheard) = Default::default();
+                self.drive(at, |raft, env, out| raft.tick(env, out));
+            }
+            Event::Restart if self.may_fail(at) => self.restart(at),
+            Event::CatchUp => self.catch_up(at, other),
+            Event::Retire => self.retire(at),
+            _ => {}
+        }
+    }
+
+    fn wait(&mut self, time_ms: Millis) {
+        self.copies.iter_mut().for_each(|copy| copy.view.now += time_ms);
+        (0..self.copies.len()).for_each(|at| self.drive(at, |raft, env, out| raft.tick(env, out)));
+    }
+
+    fn propose(&mut self, at: usize) {
+        if self.raft(at).is_steady() && !self.copies[at].is_gone {
+            let (step, write) = (self.next_step(&self.raft(at).members().latest().clone()), self.new_write());
+            self.trace(|| format!("{} proposes {step:?}", self.raft(at).me().node.0));
+            let Some(step) = step else { return self.drive(at, |raft, _, _| _ = raft.propose(&write)) };
+            let Copy { member, view, .. } = &mut self.copies[at];
+            let out = member.take_step(&self.order, step, view).unwrap_or_default();
+            self.carry_out(at, out);
+        }
+    }
+
+    fn restart(&mut self, at: usize) {
+        let me = self.raft(at).me();
+        let voters = self.raft(at).members().latest().voters.clone();
+        let honest = voters
+            .into_iter()
+            .filter(|&it| it != me && self.place_of(it).is_some_and(|it| !self.copies[it].is_gone));
+        let unmet = honest.map(|it| (it, Vec::new())).collect();
+        let copy = &mut self.copies[at];
+        copy.unsynced.truncate(self.random.random_range(0..=copy.unsynced.len()));
+        copy.unsynced.drain(..).for_each(|(disk, _)| copy.durable = disk);
+        (copy.member, copy.unmet, copy.wants_image) = (Member::start(me, copy.durable.clone()), unmet, false);
+        // Its peers take nothing more from its last start once they have heard from this one.
+        self.messages.retain(|it| it.from != me);
+        self.trace(|| format!("{} restarts", me.node.0));
+        self.drive(at, |raft, env, out| raft.tick(env, out));
+    }
+
+    /// The liar can send any entries as committed. An image takes an honest copy, with which the liar agrees.
+    fn catch_up(&mut self, at: usize, source: usize) {
+        if !std::mem::take(&mut self.copies[at].wants_image) || self.copies[at].is_gone {
+            return;
+        }
+        let (term, commit) = (self.raft(at).term(), self.raft(at).commit());
+        let out = if at == source {
+            let (slice, end) = self.some_slice(at, term);
+            self.trace(|| format!("{} takes {:?} as committed", self.raft(at).me().node.0, end.at));
+            let Copy { member, view, .. } = &mut self.copies[at];
+            member.take_committed((self.liar, term), &slice, view)
+        } else {
+            let Copy { member, view, is_gone, .. } = &mut self.copies[source];
+            let (image, out) = member.give_image(commit, view);
+            let image = image.filter(|_| member.raft.may_answer() && !*is_gone);
+            self.carry_out(source, out);
+            self.trace(|| {
+                format!(
+                    "{} takes an image of {:?}",
+                    self.raft(at).me().node.0,
+                    image.as_ref().map(|it| it.0.at)
+                )
+            });
+            let Copy { member, view, .. } = &mut self.copies[at];
+            member.take_image(image, view)
+        };
+        self.carry_out(at, out);
+    }
+
+    /// A majority must say that a copy is removed, and one of those is honest. Its node still answers.
+    fn retire(&mut self, at: usize) {
+        let me = self.raft(at).me();
+        let has_removed =
+            |it: &Copy| it.member.raft.may_answer() && it.member.raft.members().committed().version == 3;
+        if me == seat(LEAVER) && self.copies.iter().any(|it| it.member.raft.me() != me && has_removed(it)) {
+            self.trace(|| format!("{} is gone", me.node.0));
+            self.copies[at].is_gone = true;
+            for copy in &mut self.copies {
+                copy.view.out.retain(|&node| node != me.node);
+                copy.unmet.retain(|it| it.0 != me);
+            }
+        }
+    }
+
+    pub fn deliver(&mut self, envelope: Envelope) {
+        let Some(at) = self.place_of(envelope.to) else { return };
+        let Envelope { from, to, term, ref message } = envelope;
+        self.trace(|| format!("{} > {} in {term}: {}", from.node.0, to.node.0, describe::message(message)));
+        let Copy { member, view, unmet, is_gone, .. } = &mut self.copies[at];
+        if *is_gone {
+            let answer = Envelope { from: to, to: from, term: 0, message: RaftMessage::Gone };
+            return self.messages.extend(matches!(message, RaftMessage::Ask(_)).then_some(answer));
+        }
+        if let RaftMessage::Answer(answer) = message {
+            unmet.retain(|(seat, nonces)| *seat != from || !nonces.contains(&answer.nonce));
+        }
+        let out = member.receive(envelope, view);
+        self.carry_out(at, out);
+    }
+
+    pub fn drive(&mut self, at: usize, call: impl FnOnce(&mut Raft<Shape>, &View, &mut Vec<Output>)) {
+        let Copy { member, view, is_gone: false, .. } = &mut self.copies[at] else { return };
+        let out = member.drive(view, |raft, out| call(raft, view, out));
+        self.carry_out(at, out);
+    }
+
+    fn carry_out(&mut self, at: usize, mut out: Vec<Output>) {
+        let copy = &mut self.copies[at];
+        let waits = |it: &mut Output| matches!(it, Output::Sync(..) | Output::Send { after_sync: true, .. });
+        let waiting = Vec::from_iter(out.extract_if(.., waits));
+        if !waiting.is_empty() || *copy.unsynced.last().map_or(&copy.durable, |it| &it.0) != copy.member.disk
+        {
+            copy.unsynced.push((copy.member.disk.clone(), waiting));
+        }
+        out.into_iter().for_each(|output| self.emit(at, output));
+        self.tree.learn(self.copies[at].member.raft.log());
+        self.check(at);
+    }
+
+    fn emit(&mut self, at: usize, output: Output) {
+        let from = self.raft(at).me();
+        match output {
+            Output::Send { to, term, message, .. } => {
+                if let RaftMessage::Ask(ask) = &message {
+                    let unmet = self.copies[at].unmet.iter_mut().filter(|it| it.0 == to);
+                    unmet.for_each(|(_, nonces)| nonces.push(ask.nonce));
+                }
+                let queue = if to == self.liar { &mut self.to_liar } else { &mut self.messages };
+                queue.push(Envelope { from, to, term, message });
+                queue.drain(..queue.len().saturating_sub(IN_FLIGHT * self.copies.len()));
+            }
+            Output::Sync(term, link) => self.drive(at, |raft, env, out| raft.synced(term, link, env, out)),
+            Output::FetchImage(_) => self.copies[at].wants_image = true,
+            Output::Shun(node) if node != self.liar.node => {
+                self.fail(format!("{} shuns {}", from.node.0, node.0))
+            }
+            _ => {}
+        }
+    }
+
+    fn sync(&mut self, at: usize) {
+        for (disk, waiting) in std::mem::take(&mut self.copies[at].unsynced) {
+            self.copies[at].durable = disk;
+            waiting.into_iter().for_each(|output| self.emit(at, output));
+        }
+    }
+
+    fn fail(&mut self, violation: String) {
+        self.trace(|| format!("!!! {violation}"));
+        self.violation.get_or_insert(violation);
+    }
+
+    fn can_answer(&self, at: usize) -> bool {
+        self.raft(at).leads() || self.raft(at).known_leader() == Some(self.liar)
+    }
+
+    fn check(&mut self, at: usize) {
+        let (raft, answered) = (self.raft(at), self.answered);
+        let (me, end) = (raft.me().node.0, raft.log().last_link());
+        let [passed, commit] = [raft.passed(), raft.commit().index].map(|index| self.tree.at(end, index));
+        self.trace(|| {
+            let (term, sure, owed) = (raft.term(), raft.may_answer(), raft.owed());
+            let [end, passed, commit] = [end, passed, commit].map(|it| format!("{}#{:02x}", describe::position(it.at), it.hash.0[0]));
+            format!("      {me}: term {term} log {end} passed {passed} commit {commit} owed {owed} sure {sure} leads {}", raft.leads())
+        });
+        let is_sure = raft.may_answer();
+        let parts = |link| !self.tree.extends(link, answered) && !self.tree.extends(answered, link);
+        // What a follower passes reaches a client only through its leader.
+        let is_backed = self.can_answer(at) && (is_sure || passed.at.index > commit.at.index);
+        let passed = if is_backed { passed } else { ROOT };
+        if parts(commit) {
+            return self.fail(format!("{me} applies another history"));
+        }
+        if parts(passed) {
+            return self.fail(format!("{me} backs another history"));
+        }
+        self.answered = if passed.at.index > answered.at.index { passed } else { answered };
+        let write = self.tree.last_write(self.answered);
+        if !self
+            .copies
+            .iter()
+            .any(|it| !it.is_gone && self.tree.extends(it.member.raft.log().last_link(), write))
+        {
+            return self.fail("no honest copy holds an answered write".into());
+        }
+        if let Some(old) = (0..self.copies.len()).find(|&at| self.would_give_old_value(at, write)) {
+            self.fail(format!("{} would give an old value", self.raft(old).me().node.0));
+        }
+    }
+
+    /// A router believes a copy and the liar if each other node is out for that copy, or says that it has left no one out.
+    fn would_give_old_value(&self, at: usize, write: Link) -> bool {
+        let (Copy { view, is_gone, .. }, raft) = (&self.copies[at], self.raft(at));
+        let me = raft.me().node;
+        let is_covered = |it: &Copy| {
+            let is_listed = it.view.is_out(me) || it.member.raft.untold().any(|it| it == me);
+            !is_listed || view.is_out(it.member.raft.me().node)
+        };
+        let sees_it = raft.owed() >= write.at.index && self.tree.extends(raft.log().last_link(), write);
+        !is_gone
+            && self.can_answer(at)
+            && raft.may_answer()
+            && raft.passed() > 0
+            && !sees_it
+            && self.copies.iter().all(is_covered)
+    }
+
+    /// Nothing is lost or late. The liar gives helpful answers, or none.
+    fn run_fairly(&mut self, time_ms: Millis, is_liar_heard: bool) {
+        for _ in 0..time_ms / TICK_MS {
+            self.wait(TICK_MS);
+            for at in 0..self.copies.len() {
+                let source = (at + self.random.random_range(1..self.copies.len())) % self.copies.len();
+                self.catch_up(at, source);
+                self.sync(at);
+            }
+            std::mem::take(&mut self.messages).into_iter().for_each(|envelope| self.deliver(envelope));
+            let questions = std::mem::take(&mut self.to_liar).into_iter().filter(|_| is_liar_heard);
+            questions.for_each(|envelope| self.answer(envelope));
+        }
+    }
+
+    fn revoke_the_liar(&mut self) -> Result<(), String> {
+        self.trace(|| "the liar is revoked".into());
+        let liar = self.liar.node;
+        for at in 0..self.copies.len() {
+            (self.copies[at].view.out, self.copies[at].view.unheard) = (vec![liar], Vec::new());
+            self.drive(at, |raft, env, out| {
+                raft.forgive(liar, env, out);
+                raft.ask_anew();
+            });
+        }
+        let first_write = self.writes;
+        for _ in 0..PATIENCE_MS / 200 {
+            self.run_fairly(200, false);
+            self.violation.take().map_or(Ok(()), Err)?;
+            let is_new = |payload: &[u8]| {
+                String::from_utf8_lossy(&payload[1..]).parse().is_ok_and(|it: u32| it > first_write)
+            };
+            let write = self.tree.last_write(self.answered);
+            if self.tree.entries(write.at.index.saturating_sub(1), write).iter().any(|it| is_new(&it.payload))
+            {
+                return Ok(());
+            }
+            (0..self.copies.len()).for_each(|at| self.propose(at));
+        }
+        Err("the range commits nothing once the liar is revoked".into())
+    }
+}
