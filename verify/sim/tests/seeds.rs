@@ -56,7 +56,16 @@ fn a_lying_node_forges_nothing_and_gets_no_sound_one_blamed() {
 #[ignore = "copies do not yet account for the third, so a node that forks loses writes"]
 fn a_node_that_forks_and_lies_in_votes_loses_no_write_while_another_fails() {
     let total = run_all(Mode::Forks, 0..30);
-    let lies = ["twins", "false vote", "incitement", "denial", "false refusal", "false health"];
+    let lies = [
+        "twins",
+        "false vote",
+        "incitement",
+        "denial",
+        "false refusal",
+        "false health",
+        "false promise",
+        "no answer",
+    ];
     for what in
         lies.map(|lie| format!("lie: {lie}")).iter().map(String::as_str).chain(["faults beside a liar"])
     {

@@ -28,10 +28,11 @@ impl World<'_> {
         self.send(liar.into(), to.into(), message.into());
     }
 
-    /// It votes for anyone who asks, whatever their log, and however often in a term.
-    pub(super) fn overhear_candidates(&mut self, from: ProcessId, liar: ProcessId, message: &Message) {
+    /// The liar votes for anyone who asks, whatever their log, and however often in a term.
+    pub(super) fn overhear_notes(&mut self, from: ProcessId, liar: ProcessId, message: &Message) {
         let Message::Replica(ReplicaMessage::Notes { notes, .. }) = message else { return };
         for note in notes.iter() {
+            self.overhear_links(&note);
             if let Body::Raft(RaftMessage::RequestVote { pre_vote, .. }) = note.body
                 && self.tells(Lie::FalseVote, "lie: false vote")
             {

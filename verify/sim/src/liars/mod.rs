@@ -8,6 +8,7 @@ mod coordinator;
 mod elections;
 mod garble;
 mod node;
+mod promises;
 mod twins;
 
 use countersign_types::block::Block;
@@ -26,6 +27,7 @@ pub struct Lies {
     twins: Option<twins::Twins>,
     twins_begun: u32,
     envelopes: elections::Envelopes,
+    shown: promises::Shown,
     /// The lying node may have strayed from the history, so nothing that its program believes is evidence.
     has_strayed: bool,
     batches: Vec<Bytes>,

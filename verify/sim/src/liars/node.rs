@@ -1,8 +1,8 @@
 //! A storage node whose key an attacker holds, and which the operator retires in the end.
 //!
 //! It runs the honest program. The attacker changes that program's data, memory and clock, feeds it requests that no
-//! router sent, and rewrites what it says. In [`Mode::Forks`] it also runs [twins](super::twins) and lies in
-//! [elections](super::elections), and another node may fail meanwhile.
+//! router sent, and rewrites what it says. In [`Mode::Forks`] it also runs [twins](super::twins), and lies in
+//! [elections](super::elections) and [promises](super::promises). Another node may fail meanwhile.
 
 use countersign_types::command::{Command, Mark, Op, Reply, Value, Write};
 use countersign_types::seal::Tag;
@@ -53,6 +53,10 @@ pub enum Lie {
     FalseRefusal,
     /// It hides from routers whom it has left out, and tells its peers that it sits out or has left them out.
     FalseHealth,
+    /// It promises and notes whatever it is shown, and denies or invents what it has passed.
+    FalsePromise,
+    /// It keeps back its promises and answers.
+    Silence,
 }
 
 #[derive(Default)]
@@ -119,10 +123,11 @@ impl World<'_> {
 
     fn begin_forking(&mut self, liar: ProcessId) -> Verdict {
         use Lie::*;
-        let more = [Twins, FalseVote, Denial, FalseRefusal, FalseHealth]
+        let more = [Twins, FalseVote, Denial, FalseRefusal, FalseHealth, FalsePromise]
             .into_iter()
             .filter(|_| self.random.random_ratio(3, 5));
         self.lies.node.tells.extend(more);
+        self.lies.node.tells.extend(self.random.random_ratio(1, 4).then_some(Silence));
         self.lies.has_strayed = true;
         self.note_altered(liar, &Span::default());
         if self.lies.node.tells.contains(&Twins) {
@@ -211,7 +216,7 @@ impl World<'_> {
 
     pub(super) fn overhear_as_node(&mut self, from: ProcessId, to: Peer, message: &Message) {
         if self.has_strayed(to.id) {
-            self.overhear_candidates(from, to.id, message);
+            self.overhear_notes(from, to.id, message);
         }
         if let Message::Client(requests @ (ClientMessage::Requests { .. } | ClientMessage::Writes { .. })) =
             message
@@ -375,7 +380,10 @@ impl World<'_> {
                 digest.hash = Hash(self.random.random());
                 vec![Body::Digest(digest)]
             }
-            Body::Raft(message) => vec![Body::Raft(self.twist_raft(&note, message))],
+            Body::Raft(message) => {
+                let message = self.twist_raft(&note, message);
+                Vec::from_iter(self.twist_promise(note.range, message).map(Body::Raft))
+            }
             honest => vec![honest],
         };
         bodies.into_iter().map(|body| Note { body, ..note.clone() }).collect()

@@ -22,7 +22,7 @@ pub enum Setting {
     Honest,
     /// Three voters, of which one lies.
     Liar,
-    /// These steps of a move, in which the node in this seat lies. The joiner is a learner already.
+    /// These steps of a move, in which the node in this seat lies. All have passed the earlier steps.
     Move(usize, &'static [Entry]),
     /// A split, with a liar as the third voter.
     Split,
@@ -122,7 +122,8 @@ impl World {
         };
         let voters = logs.all().map(|pos| {
             let seat = |entry, seat: usize| u8::from(logs.holds(pos, entry)) << seat;
-            let first = if bounds.setting == Setting::Split { 0b1111 } else { 0b111 };
+            let has_four = matches!(bounds.setting, Setting::Split | Setting::Move(_, [Entry::Remove]));
+            let first = if has_four { 0b1111 } else { 0b111 };
             first ^ seat(Entry::Remove, LEAVER) ^ seat(Entry::Promote, JOINER)
         });
         Self { bounds, voters: voters.collect(), logs, orders }
