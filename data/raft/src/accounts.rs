@@ -22,7 +22,7 @@
 //! for only what a quorum has synced, so every debt is in every later leader's log.
 
 use countersign_types::order::Seat;
-use countersign_types::wire::history::Claim;
+use countersign_types::wire::history::{Claim, Witness};
 use countersign_types::wire::raft::{Index, Link, Position, Term};
 use countersign_types::{Millis, ProcessId};
 use smallvec::SmallVec;
@@ -45,6 +45,8 @@ pub(crate) struct Question {
     pub nonce: u64,
     /// The index that this copy wanted to reach.
     pub about: Index,
+    /// The index of the entry that it would drop, or 0.
+    pub to_drop: Index,
     pub asked_at: Millis,
     pub unanswered_since: Option<Millis>,
     /// How often it has been asked about that index.
@@ -66,6 +68,8 @@ pub(crate) struct Account {
     /// Its node says that the range has removed it. Unless it is leaving here too, this copy is behind, and knows too
     /// few of the voters to go on.
     pub is_gone: bool,
+    /// Operators have given it up, and it has not answered since.
+    pub is_forgiven: bool,
     /// It is not met, and out.
     pub is_excused: bool,
     /// Its last promise came after a note, so it is asked for the next note at once.
@@ -73,12 +77,19 @@ pub(crate) struct Account {
     /// How far it has promised or noted this copy's log in this term, and how far it has that on its disk.
     pub credit: Index,
     pub synced: Index,
+    /// How far it has done so in any term.
+    pub best_credit: Index,
     /// Its first and its latest promise of entries that have yet to come here.
     early: Option<Box<[(Link, bool); 2]>>,
     /// How far this copy has promised it the log, and has not been released.
     pub promised: Index,
     /// How far this copy may have passed or promised before it restarted.
     pub doubt: Index,
+    /// What it said that it had noted, when the two met. It keeps that only in memory, and the doubt raises no debt, so
+    /// this copy hands it back for as long as the doubt lasts.
+    pub entrusted: Option<Box<Link>>,
+    /// Its latest word on which entries it has passed, for a copy that is behind it.
+    pub witness: Option<Box<Witness>>,
     /// How far this copy has passed without it, unless it has learned of that since.
     pub untold: Index,
     /// It has said that it went on without the entry at this index, or 0.
@@ -126,13 +137,17 @@ impl Account {
             is_met: false,
             is_leaving: false,
             is_gone: false,
+            is_forgiven: false,
             is_excused: false,
             is_late: false,
             credit: 0,
             synced: 0,
+            best_credit: 0,
             early: None,
             promised: 0,
             doubt,
+            entrusted: None,
+            witness: None,
             untold: 0,
             overruled: 0,
             debt: None,
@@ -154,7 +169,7 @@ impl Account {
 
     #[inline]
     pub fn raise_credit(&mut self, index: Index) {
-        self.credit = self.credit.max(index);
+        (self.credit, self.best_credit) = (self.credit.max(index), self.best_credit.max(index));
         if self.credit >= self.untold {
             self.untold = 0;
         }
@@ -167,10 +182,11 @@ impl Account {
 
     /// Compares what it has said with a log that may have grown since.
     #[inline]
-    pub fn catch_up(&mut self, passed: Position, log: &Log) {
+    pub fn catch_up(&mut self, passed: Position, commit: Index, log: &Log) {
         if let Some(early) = self.early.take_if(|early| early[0].0.at.index <= log.last().index) {
             early.into_iter().for_each(|(link, is_synced)| self.take_promise(link, is_synced, log));
         }
+        self.witness.take_if(|witness| witness.link.at.index <= commit);
         let Some(Debt { passed: theirs, link, .. }) = self.debt.as_deref().cloned() else { return };
         if log.holds_link(&theirs) {
             self.raise_credit(theirs.at.index);
@@ -191,13 +207,16 @@ impl Account {
             _ => claim.passed,
         };
         let is_refused = claim.asked.is_some_and(|asked| asked != link);
+        let link = claim.entrusted.filter(|entrusted| entrusted.at > link.at).unwrap_or(link);
         let new = Debt { passed: claim.passed, link, said_in: term };
         let Some(old) = self.debt.as_deref_mut() else {
             self.debt = Some(Box::new(new));
             self.question.iter_mut().for_each(|question| question.is_latest = false);
             return link;
         };
-        if claim.doubt.is_none() && (term > old.said_in || (is_current && !is_refused)) {
+        // A copy that has restarted says all that it may have relied on only once the two have met.
+        let is_whole = claim.doubt.is_none() || claim.entrusted.is_some();
+        if is_whole && (term > old.said_in || (is_current && !is_refused)) {
             *old = new;
         } else if link.at > old.link.at {
             let passed = if claim.passed.at > old.passed.at { claim.passed } else { old.passed };
@@ -218,8 +237,27 @@ impl Account {
         Position { term: held.term.max(noted.term), index: held.index.max(noted.index) }
     }
 
-    /// The entries through this one may not be dropped on its account. No promise holds beyond `standing`.
+    /// The two meet, and it says that it has noted this. An honest range has committed that, so it may be a debt again.
+    pub fn entrust(&mut self, noted: Link, log: &Log) {
+        let is_own = log.contradicts(&noted) || (noted.at > log.last() && noted.at.term == log.last().term);
+        let link = if is_own { log.link_at(self.doubt) } else { Some(noted) };
+        self.entrusted = link.filter(|_| self.doubt > 0).map(Box::new);
+    }
+
+    /// How far it has passed this copy's own entries. If it has trimmed them, they are taken for those that it has passed
+    /// as far as others call them `committed`.
+    pub fn witnessed(&self, committed: Index, log: &Log) -> Index {
+        let held = |link: &Link| if log.holds_link(link) { link.at.index } else { 0 };
+        let by_witness = self.witness.as_deref().map_or(0, |Witness { link, is_trimmed }| {
+            if *is_trimmed && link.at > log.last() { link.at.index.min(committed) } else { held(link) }
+        });
+        by_witness.max(self.debt.as_ref().map_or(0, |debt| held(&debt.passed)))
+    }
+
+    /// The entries through this one may not be dropped on its account. No promise holds beyond `standing`, nor for an
+    /// entry that the other itself has gone on without.
     fn lock(&self, standing: Index, log: &Log) -> Index {
+        let standing = standing.min(self.overruled.wrapping_sub(1));
         let held = |link: &Link| if log.holds_link(link) { link.at.index } else { 0 };
         let debt = self.debt.as_ref().map_or(0, |debt| held(&debt.link).max(held(&debt.passed)));
         debt.max(self.promised.max(if self.is_excused { 0 } else { self.doubt }).min(standing))
@@ -270,9 +308,11 @@ impl Accounts {
 
     /// A voter whose debt the log can never hold, short of dropping entries. No honest range has one.
     pub fn contradicted_by(&self, log: &Log) -> Option<Seat> {
-        self.debts()
-            .find(|(_, debt)| log.contradicts(&debt.link) || log.contradicts(&debt.passed))
-            .map(|it| it.0)
+        let contradicts = |it: &&Account| {
+            let links = it.debt.iter().flat_map(|debt| [debt.link, debt.passed]);
+            links.chain(it.witness.as_ref().map(|witness| witness.link)).any(|link| log.contradicts(&link))
+        };
+        self.others.iter().filter(|it| it.debt.is_some()).find(contradicts).map(|it| it.seat)
     }
 
     /// The entries through this one may not be dropped.
@@ -282,11 +322,12 @@ impl Accounts {
     ///
     /// With more than three voters, an entry that it has promised to a leader may have been on no quorum, and that leader
     /// may be silent for good. So two voters that have gone on without an entry release it from every promise. The honest
-    /// one of them would have had to promise or note the entry before anyone could pass it.
+    /// one of them would have had to promise or note the entry before anyone could pass it. A voter that operators have
+    /// given up counts as one of the two.
     pub fn lock(&self, log: &Log) -> Index {
-        let overruled = second_highest(
-            self.voters().filter(|it| it.overruled > 0).map(|it| Index::MAX - (it.overruled - 1)),
-        );
+        let overruled = |it: &Account| if it.is_forgiven { 1 } else { it.overruled };
+        let overruled =
+            second_highest(self.voters().map(overruled).filter(|&it| it > 0).map(|it| Index::MAX - (it - 1)));
         let standing = Index::MAX - overruled;
         let floor = second_highest(self.voters().filter_map(|it| Some(it.debt.as_ref()?.passed.at)));
         let locks = self
@@ -297,12 +338,23 @@ impl Accounts {
         locks.filter(binds).max().unwrap_or(0)
     }
 
-    pub fn claim_to(&self, account: &Account, log: &Log) -> Claim {
-        let claimed = self.passed.at.index.max(self.asked);
+    pub fn claim_to(&self, account: &Account, commit: Index, log: &Log) -> Claim {
+        let doubt =
+            log.link_at(account.doubt).filter(|_| account.doubt > self.passed.at.index).map(|link| link.at);
+        // A copy that cannot pass applies entries on a note all the same, and the note must then outlast the term.
+        let applied = log
+            .link_at(commit.min(account.best_credit))
+            .filter(|link| account.is_met && link.at > self.passed.at);
+        // A crash may have taken entries that it had had noted. If they were a liar's, no one will send them again.
+        let is_lost = |link: &Link| !log.includes(link) && self.voters().any(|it| it.is_forgiven);
+        let entrusted = doubt.and(account.entrusted.as_deref().copied());
+        let entrusted =
+            entrusted.and_then(|link| if is_lost(&link) { log.link_at(account.doubt) } else { Some(link) });
         Claim {
             passed: self.passed,
             asked: log.link_at(self.asked).filter(|_| self.asked > self.passed.at.index),
-            doubt: log.link_at(account.doubt).filter(|_| account.doubt > claimed).map(|link| link.at),
+            doubt,
+            entrusted: applied.into_iter().chain(entrusted).max_by_key(|link| link.at),
         }
     }
 
@@ -316,9 +368,16 @@ impl Accounts {
     /// The log has dropped its entries after `index`.
     pub fn truncate(&mut self, index: Index) {
         let Self { asked, synced, matched, foreign, inherited, others, .. } = self;
-        let of_others = others
-            .iter_mut()
-            .flat_map(|it| [&mut it.credit, &mut it.synced, &mut it.promised, &mut it.doubt, &mut it.untold]);
+        let of_others = others.iter_mut().flat_map(|it| {
+            [
+                &mut it.credit,
+                &mut it.best_credit,
+                &mut it.synced,
+                &mut it.promised,
+                &mut it.doubt,
+                &mut it.untold,
+            ]
+        });
         [asked, synced, matched, foreign, inherited]
             .into_iter()
             .chain(of_others)

@@ -228,6 +228,22 @@ impl<C: Change> State<C> {
         self.members.commit(index)
     }
 
+    /// The first committed entry to which the slice gives another term.
+    #[inline]
+    fn first_uncommon(&self, slice: &SliceView) -> Option<Index> {
+        let differs = |index, term| self.log.term_at(index).is_some_and(|own| own != term);
+        if slice.after.index > self.commit.index {
+            return None;
+        }
+        let mut entries = (slice.after.index + 1..=self.commit.index).zip(slice.entries());
+        match differs(slice.after.index, slice.after.term) {
+            true => Some(slice.after.index),
+            false => entries
+                .find(|(index, (it, _))| differs(*index, it.term) && it.is_intact(*index))
+                .map(|it| it.0),
+        }
+    }
+
     /// Joins a slice from a leader, or from a better log, to this copy's log.
     pub fn accept(
         &mut self,
@@ -239,8 +255,11 @@ impl<C: Change> State<C> {
         if !self.has_log() {
             return Fit::TooFar;
         }
-        // What is committed is the same in every log that can be sent here.
         let (commit, last) = (self.commit.index, self.log.last().index);
+        // Only a liar's victim has other entries than those committed here. The hash in the acknowledgment tells it so.
+        if let Some(index) = self.first_uncommon(slice) {
+            return Fit::Through(index);
+        }
         if slice.after.index > commit && !self.log.holds(slice.after) {
             let hint = if slice.after.index > last { last } else { commit };
             return if slice.oldest { Fit::TooFar } else { Fit::Gap(hint) };

@@ -24,7 +24,6 @@ use crate::rig::Rig;
 const TRY_FOR: Duration = Duration::from_secs(3);
 /// Long enough for a leader to find a paused follower silent, and to send it nothing more.
 const UNTIL_SILENT: Duration = Duration::from_secs(1);
-const ALERT: Kind = Kind::AnswersDiffer;
 
 pub(super) struct Counter {
     pub(super) decoy: Decoy,
@@ -135,7 +134,8 @@ fn fork(rig: &mut Rig, shape: &Shape, sides: &[(&[Seat], Twin)], routers: Twin) 
 pub fn forked_range(rig: &mut Rig) -> Result<()> {
     with_a_range(rig, true, |rig, shape, followers, counter| {
         let (told, untold) = followers.split_at(followers.len() / 2);
-        let (sides, watch) = ([(told, Twin::First), (untold, Twin::Second)], rig.watch(ALERT, None)?);
+        let (sides, watch) =
+            ([(told, Twin::First), (untold, Twin::Second)], rig.watch(Kind::ForkedRange, None)?);
         fork(rig, shape, &sides, Twin::First)?;
         counter.increment_surely(rig)?;
 
@@ -160,7 +160,7 @@ pub fn denied_write(rig: &mut Rig) -> Result<()> {
         counter.increment_surely(rig)?;
 
         // The second twin has never seen that write, and will vote for the laggard, which is made to stand as it wakes.
-        let watch = rig.watch(ALERT, None)?;
+        let watch = rig.watch(Kind::ForkedRange, None)?;
         fork(rig, shape, &[(&[laggard], Twin::Second)], Twin::Second)?;
         let played = rig.played()?;
         let copy = played.twins.copy(Twin::Second, shape.range)?;

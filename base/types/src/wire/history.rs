@@ -3,7 +3,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::raft::{Link, Position};
+use super::raft::{Index, Link, Position};
 
 /// The sender holds the log through `link`, and drops none of it unless the receiver releases it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -20,6 +20,8 @@ pub struct Claim {
     pub asked: Option<Link>,
     /// It has restarted, and may have passed as far as this before.
     pub doubt: Option<Position>,
+    /// What the receiver once noted for it, and it may have relied on: before it restarted, or to apply entries.
+    pub entrusted: Option<Link>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -30,6 +32,8 @@ pub struct Ask {
     pub has_forgotten: bool,
     /// The first entry that it has promised and that its leader would have it drop.
     pub would_drop: Option<Link>,
+    /// It would like to know whether the receiver has passed the very entries that it holds through here.
+    pub to_witness: Index,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -38,8 +42,19 @@ pub struct Answer {
     pub claim: Claim,
     /// As much of the asker's claim as the sender is now bound by.
     pub noted: Link,
+    /// How far the question claimed. Whatever is noted beyond that is left from an earlier one, and may yet be lowered.
+    pub claimed: Index,
     /// The asker has passed nothing later than this on the sender's word.
     pub owed: Position,
-    /// The sender owes nothing that it lacks, and has gone on to a later term without this entry of the asker's.
+    /// The sender owes nothing that it lacks, and has another entry in the place of this one of the asker's.
     pub overruled: Option<Link>,
+    pub witness: Witness,
+}
+
+/// The entry nearest to [`Ask::to_witness`] among those that the sender has passed and still holds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Witness {
+    pub link: Link,
+    /// The sender has trimmed the entry that was asked about, and so cannot tell.
+    pub is_trimmed: bool,
 }

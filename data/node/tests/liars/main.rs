@@ -29,7 +29,7 @@ use countersign_types::starts::{Between, NewStart, StartNumber, Witnessed};
 use countersign_types::wire::Packed;
 use countersign_types::wire::chain::ChainMessage;
 use countersign_types::wire::health::HealthMessage;
-use countersign_types::wire::history::{Answer, Claim};
+use countersign_types::wire::history::{Answer, Claim, Witness};
 use countersign_types::wire::image::{Hold, ImageNote};
 use countersign_types::wire::raft::{Entry, Position, RaftMessage, Slice, Status, Term};
 use countersign_types::wire::replica::{Action, Body, Cursor, Job, Note, ReplicaMessage, Run, Written};
@@ -95,14 +95,16 @@ fn agree(message: &Message, promises: bool) -> Option<ReplicaMessage> {
         let reply = match body {
             Body::Raft(promise @ RaftMessage::Promise(_)) if promises => promise,
             Body::Raft(RaftMessage::Ask(ask)) => {
-                let Claim { passed, asked, doubt } = ask.claim;
+                let Claim { passed, asked, doubt, .. } = ask.claim;
                 let (noted, owed) = (asked.unwrap_or(passed), doubt.unwrap_or_default());
                 RaftMessage::Answer(
                     Answer {
                         nonce: ask.nonce,
                         claim: Claim { passed, ..Claim::default() },
                         noted,
+                        claimed: noted.at.index,
                         owed,
+                        witness: Witness { link: passed, is_trimmed: false },
                         overruled: None,
                     }
                     .into(),

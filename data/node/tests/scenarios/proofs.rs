@@ -234,7 +234,9 @@ fn an_old_disk_that_has_learned_of_a_new_voter_is_not_believed_on_its_word() {
     cluster.deliver_again(&answers);
     let start = cluster.start_id(leader);
     deliver_from_start(&mut cluster, early, |_| start);
-    assert!(!cluster.copy(node, FIRST).unwrap().shape.has_voter(leaving) && !is_ready(&cluster, node));
+    cluster
+        .run_until("it has applied the move", |it| !it.copy(node, FIRST).unwrap().shape.has_voter(leaving));
+    assert!(!is_ready(&cluster, node));
     [leader, node].into_iter().for_each(|id| cluster.crash(id));
     cluster.heal();
     cluster.start(node);

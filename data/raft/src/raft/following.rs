@@ -76,7 +76,10 @@ impl<C: Change> Raft<C> {
             log.link_at(index).filter(|link| link.at.term == *term && index > accounts.matched)
         {
             accounts.matched = index;
-            accounts.others.iter_mut().for_each(|account| account.promised = account.promised.max(index));
+            accounts
+                .others
+                .iter_mut()
+                .for_each(|it| (it.promised, it.overruled) = (it.promised.max(index), 0));
             if self.promises_early() {
                 self.promise_followers(link, false, env, out);
             }

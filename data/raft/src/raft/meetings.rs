@@ -1,7 +1,7 @@
 //! The one question that copies ask each other. It is a request for a note, a meeting and a release, as the case may be.
 //! `accounts` has the rules.
 
-use countersign_types::wire::history::{Answer, Ask, Claim};
+use countersign_types::wire::history::{Answer, Ask, Claim, Witness};
 
 use super::*;
 use crate::accounts::{Account, Accounts, Question};
@@ -90,21 +90,23 @@ impl<C: Change> Raft<C> {
         }
         let (passable, credit, is_sure) =
             (accounts.passable(wanted), self.credit(account), self.may_answer());
-        let has_passed = account.debt.as_ref().map_or(0, |debt| debt.passed.at.index);
+        let has_passed = account.witnessed(*heard_commit, log);
+        let is_ahead = |index| account.debt.as_ref().is_some_and(|debt| debt.passed.at.index >= index);
         // A promise that was sent at all has usually come by the time of the commit.
         let is_late = is_overdue || account.is_late || *heard_commit > credit || !env.hears(node);
         let to_note = match is_sure {
             true => passable,
             false if *data != Data::Whole || accounts.contradicted_by(log).is_some() => 0,
-            false => {
-                Some(passable.min(*heard_commit)).filter(|&it| it > has_passed.max(commit.index)).unwrap_or(0)
-            }
+            false => Some(passable.min(*heard_commit))
+                .filter(|&it| it > commit.index && !is_ahead(it))
+                .unwrap_or(0),
         };
         // A leader that is still joining commits only behind two voters, who may know of no quorum unless it tells them.
         if self.leads() && is_sure && wanted > passable.max(accounts.asked) {
             return Some(Reason::Note(wanted));
         }
-        if to_note > credit.max(passed) && is_late {
+        // The answer that begins a meeting must show what the other had noted before.
+        if to_note > credit.max(passed) && is_late && (account.is_met || account.doubt == 0) {
             return Some(Reason::Note(to_note));
         }
         let is_leader = accounts.leader == Some(account.seat);
@@ -124,7 +126,7 @@ impl<C: Change> Raft<C> {
     /// Asks, unless it has done so too lately. Returns when to look again.
     fn ask_one(&mut self, at: usize, reason: Reason, env: &dyn Environment, out: &mut Vec<Output>) -> Millis {
         let (now, is_led) = (env.now(), self.leads() || self.following(env).is_some());
-        let State { accounts, log, .. } = &mut self.state;
+        let State { accounts, log, commit, .. } = &mut self.state;
         let is_raised = matches!(reason, Reason::Note(index) if index > accounts.asked);
         let about = match reason {
             Reason::Note(index) => {
@@ -134,6 +136,7 @@ impl<C: Change> Raft<C> {
             Reason::News(index) => index,
             Reason::Debt => 0,
         };
+        let to_drop = accounts.would_drop.map_or(0, |link| link.at.index);
         let account = &mut accounts.others[at];
         let wait_ms = |question: &Question| match reason {
             _ if question.unanswered_since.is_some() => env.timeout(Timer::Resend),
@@ -143,12 +146,14 @@ impl<C: Change> Raft<C> {
         let is_due = account.question.as_ref().map_or(reason != Reason::Debt, |question| {
             let is_new = about > question.about
                 && (question.unanswered_since.is_none() || reason == Reason::Note(about));
+            let is_new = is_new || (to_drop > 0 && to_drop != question.to_drop);
             is_new || is_raised || now >= question.asked_at + wait_ms(question)
         });
         let question = account.question.get_or_insert_with(|| {
             Box::new(Question {
                 nonce: 0,
                 about,
+                to_drop,
                 asked_at: now,
                 unanswered_since: None,
                 repeats: 0,
@@ -164,7 +169,7 @@ impl<C: Change> Raft<C> {
                 question.has_probed = false;
             }
             question.repeats = if about > question.about { 0 } else { question.repeats.saturating_add(1) };
-            (question.about, question.asked_at) = (about, now);
+            (question.about, question.to_drop, question.asked_at) = (about, to_drop, now);
             ask = Some((question.nonce, !account.is_met));
         }
         let mut due_at = question.asked_at + wait_ms(question);
@@ -181,8 +186,14 @@ impl<C: Change> Raft<C> {
             }
         }
         if let Some((nonce, has_forgotten)) = ask {
-            let claim = accounts.claim_to(&accounts.others[at], log);
-            let ask = Ask { nonce, claim, has_forgotten, would_drop: accounts.would_drop };
+            let claim = accounts.claim_to(&accounts.others[at], commit.index, log);
+            let ask = Ask {
+                nonce,
+                claim,
+                has_forgotten,
+                would_drop: accounts.would_drop,
+                to_witness: if about > 0 { about } else { log.last().index },
+            };
             self.state.send(seat, RaftMessage::Ask(Box::new(ask)), out);
         }
         due_at
@@ -206,12 +217,31 @@ impl<C: Change> Raft<C> {
         let State { accounts, log, .. } = &self.state;
         let account = accounts.others.iter().find(|it| it.seat == from).expect("it has an account");
         let owed = ask.claim.doubt.map_or(Position::default(), |doubt| account.owed(doubt, log));
-        let is_overruled = |link: &Link| log.last().term > link.at.term && !log.includes(link);
         let overruled =
-            ask.would_drop.filter(|link| is_overruled(link) && accounts.is_voter && self.may_answer());
-        let answer =
-            Answer { nonce: ask.nonce, claim: accounts.claim_to(account, log), noted, owed, overruled };
-        self.state.send(from, RaftMessage::Answer(Box::new(answer)), out);
+            ask.would_drop.filter(|link| log.contradicts(link) && accounts.is_voter && self.may_answer());
+        let (passed, base) = (accounts.passed.at.index, log.base().index);
+        let witness = log.link_at(ask.to_witness.min(passed).max(base)).filter(|_| passed >= base);
+        let witness =
+            witness.map(|link| Witness { link, is_trimmed: ask.to_witness < base }).unwrap_or_default();
+        let claimed =
+            ask.claim.asked.filter(|_| term == self.state.term).unwrap_or(ask.claim.passed).at.index;
+        let claim = accounts.claim_to(account, self.state.commit.index, log);
+        let answer = RaftMessage::Answer(Box::new(Answer {
+            nonce: ask.nonce,
+            claim,
+            noted,
+            claimed,
+            owed,
+            overruled,
+            witness,
+        }));
+        // From now on the asker counts on this copy to remember what it has promised and passed, even through a restart.
+        let relied_on = passed.max(if ask.has_forgotten { account.promised } else { 0 });
+        if ask.claim.doubt.is_some() && relied_on > accounts.synced {
+            self.state.promise(from, answer, out);
+        } else {
+            self.state.send(from, answer, out);
+        }
     }
 
     pub(super) fn handle_answer(
@@ -220,7 +250,7 @@ impl<C: Change> Raft<C> {
         answer: &Answer,
         env: &dyn Environment,
     ) {
-        let State { accounts, log, term: own_term, .. } = &mut self.state;
+        let State { accounts, log, commit, term: own_term, .. } = &mut self.state;
         let (passed, claimed) = (accounts.passed, accounts.passed.at.index.max(accounts.asked));
         let Some(account) = accounts.of(from) else { return };
         let mut is_current = false;
@@ -228,14 +258,20 @@ impl<C: Change> Raft<C> {
             && question.nonce == answer.nonce
             && question.unanswered_since.take().is_some()
         {
-            (is_current, account.is_met, account.is_gone) = (question.is_latest, true, false);
             account.doubt = account.doubt.min(log.last_within(answer.owed));
+            account.witness = (answer.witness.link.at.index > commit.index).then(|| Box::new(answer.witness));
+            (is_current, account.is_gone, account.is_forgiven) = (question.is_latest, false, false);
+            if !std::mem::replace(&mut account.is_met, true) {
+                account.entrust(answer.noted, log);
+            }
         }
-        if let Some(link) = answer.overruled.filter(|link| log.holds_link(link)) {
+        if let Some(link) =
+            answer.overruled.filter(|link| log.holds_link(link) && log.last().term < *own_term)
+        {
             account.overruled = link.at.index;
         }
         if term == *own_term && (answer.noted == passed || log.includes(&answer.noted)) {
-            account.raise_credit(answer.noted.at.index.min(claimed));
+            account.raise_credit(answer.noted.at.index.min(answer.claimed).min(claimed));
         }
         self.take_claim((from, term), &answer.claim, is_current, env);
     }
@@ -265,8 +301,7 @@ impl<C: Change> Raft<C> {
             account.promised = account.promised.min(claim.doubt.map_or(0, |doubt| log.last_within(doubt)));
         }
         // Whatever this copy passed before it restarted, the other has passed too, or the two have parted anyway.
-        let doubt = log.link_at(account.doubt).map(|link| link.at);
-        if doubt <= Some(claim.passed.at) || log.contradicts(&claim.passed) {
+        if log.contradicts(&claim.passed) {
             account.doubt = 0;
         }
         if account.is_voter && claim.asked.is_some_and(|asked| log.contradicts(&asked)) {
@@ -286,7 +321,15 @@ impl<C: Change> Raft<C> {
         // A leader has every honest debt in its log, so it can never make up one that it lacks.
         let lacked =
             self.leads().then(|| self.state.accounts.debts().find(|it| !self.state.log.includes(&it.1.link)));
-        creditor.or(lacked.flatten().map(|it| it.0)).into_iter().for_each(|seat| self.note_odds(seat, env));
+        // Nor does any honest copy overrule an entry of the present term.
+        let State { accounts, log, term, .. } = &self.state;
+        let overruler =
+            accounts.voters().next().filter(|_| accounts.would_drop.is_some() && log.last().term == *term);
+        creditor
+            .or(lacked.flatten().map(|it| it.0))
+            .or(overruler.map(|it| it.seat))
+            .into_iter()
+            .for_each(|seat| self.note_odds(seat, env));
         let Accounts { odds, due_at, .. } = &mut self.state.accounts;
         let Some((other, at)) = *odds else { return };
         if env.now() < at {
@@ -295,18 +338,16 @@ impl<C: Change> Raft<C> {
         }
         *odds = None;
         out.push(Output::AtOdds(other));
-        if self.state.log.last().term == self.state.term {
-            self.observe_term(self.state.term.saturating_add(1), env);
-            self.state.other_voters().for_each(|seat| self.state.promise(seat, RaftMessage::StaleTerm, out));
-        } else if creditor.is_some() && !self.is_busy() {
-            // Its log must not keep the creditor from being elected.
-            let lock = self.state.lock();
-            self.state.accounts.would_drop =
-                self.state.log.link_at(lock).filter(|_| lock > self.state.commit.index);
-            if lock < self.state.log.last().index {
-                self.state.drop_after(lock, out);
-            }
+        self.state.heard_commit = 0;
+        self.observe_term(self.state.term.saturating_add(1), env);
+        self.state.other_voters().for_each(|seat| self.state.promise(seat, RaftMessage::StaleTerm, out));
+        // Its log must not keep the creditor from being elected.
+        let lock = self.state.lock();
+        if creditor.is_some() && !self.is_busy() && lock < self.state.log.last().index {
+            self.state.drop_after(lock, out);
         }
+        let State { accounts, log, commit, .. } = &mut self.state;
+        accounts.would_drop = log.link_at(lock).filter(|_| creditor.is_some() && lock > commit.index);
         self.state.accounts.due_at = Some(env.deadline(Timer::Late));
     }
 
@@ -314,10 +355,11 @@ impl<C: Change> Raft<C> {
     /// heard from it, and the two must meet again as after a start.
     pub fn forgive(&mut self, node: ProcessId, env: &dyn Environment, out: &mut Vec<Output>) {
         let last = self.state.log.last().index;
+        self.state.heard_commit = 0;
         for account in self.state.accounts.others.iter_mut().filter(|it| it.seat.node == node) {
             let Account { seat, is_voter, untold, .. } = *account;
             *account = Account::new(seat, last);
-            (account.is_voter, account.untold) = (is_voter, untold);
+            (account.is_voter, account.untold, account.is_forgiven) = (is_voter, untold, true);
         }
         self.review(env, out);
     }

@@ -61,16 +61,17 @@ impl<C: Change> Raft<C> {
     pub fn review(&mut self, env: &dyn Environment, out: &mut Vec<Output>) {
         let wanted = loop {
             self.review_members(env);
-            let State { accounts, log, heard_commit, .. } = &mut self.state;
+            let State { accounts, log, commit, heard_commit, term, .. } = &mut self.state;
             for account in &mut accounts.others {
-                account.catch_up(accounts.passed.at, log);
+                account.catch_up(accounts.passed.at, commit.index, log);
                 account.is_excused = !account.is_met && env.is_out(account.seat.node);
-                // A copy passes, or asks for a note of, only what a quorum has synced.
-                let links = account
-                    .debt
-                    .iter()
-                    .filter(|_| account.is_voter)
-                    .flat_map(|debt| [&debt.passed, &debt.link]);
+                // A copy passes, or asks for a note of, only what a quorum has synced. Two copies must not keep each other
+                // asking for what a liar told them in an earlier term.
+                let links = account.debt.iter().filter(|_| account.is_voter).flat_map(|debt| {
+                    [Some(&debt.passed), Some(&debt.link).filter(|it| it.at.term == *term)]
+                        .into_iter()
+                        .flatten()
+                });
                 *heard_commit = links
                     .filter(|link| log.holds_link(link))
                     .fold(*heard_commit, |most, link| most.max(link.at.index));
@@ -85,6 +86,10 @@ impl<C: Change> Raft<C> {
             let mut through = committed.min(self.state.accounts.passed.at.index);
             if through < committed && !(is_sure && passable == wanted) {
                 through = through.max(self.witnessed_through(committed, env));
+                // It will take these entries for passed as soon as it is sure.
+                if through > self.state.commit.index {
+                    self.note_untold(through, env);
+                }
             }
             self.commit_through(through, env, out);
             if is_sure {
@@ -157,17 +162,23 @@ impl<C: Change> Raft<C> {
         let State { accounts, log, .. } = &mut self.state;
         if index > accounts.passed.at.index {
             accounts.passed = log.link_at(index).expect("it lies between the commit index and the last");
-            for account in accounts.others.iter_mut().filter(|it| it.is_voter && it.credit < index) {
-                if accounts.is_voter && env.is_out(account.seat.node) {
-                    account.untold = index;
-                }
+            self.note_untold(index, env);
+        }
+    }
+
+    #[inline]
+    fn note_untold(&mut self, index: Index, env: &dyn Environment) {
+        let accounts = &mut self.state.accounts;
+        for account in accounts.others.iter_mut().filter(|it| it.is_voter && it.credit < index) {
+            if accounts.is_voter && env.is_out(account.seat.node) {
+                account.untold = account.untold.max(index);
             }
         }
     }
 
     /// How far a copy that cannot pass, because it is behind or is joining or leaving, may apply all the same. Either two
-    /// other voters have passed that far, or each that is not out has passed or noted it. If they are ahead of its log, it
-    /// finds out that the entries are theirs only when it reaches its debts. It answers nothing until then.
+    /// other voters have passed that far, or each that is not out has passed or noted it. If one has trimmed those entries, it
+    /// finds out that they are the same only when it reaches its debts. It answers nothing until then.
     #[cold]
     fn witnessed_through(&self, committed: Index, env: &dyn Environment) -> Index {
         let State { accounts, log, heard_commit, .. } = &self.state;
@@ -175,11 +186,7 @@ impl<C: Change> Raft<C> {
             return 0;
         }
         let passed = |account: &Account| {
-            let claimed = account.debt.as_ref().map_or(0, |debt| match debt.passed {
-                link if log.holds_link(&link) => link.at.index,
-                link if link.at > log.last() => link.at.index.min(*heard_commit),
-                _ => 0,
-            });
+            let claimed = account.witnessed(*heard_commit, log);
             let is_leader = accounts.leader == Some(account.seat);
             claimed.max(if is_leader { self.credit(account).min(*heard_commit) } else { 0 })
         };

@@ -14,10 +14,11 @@ fn slice_of(Slice { after, entries, commit, .. }: &Slice) -> String {
     format!("{} [{}] commit={commit}", position(*after), entries.collect::<Vec<_>>().join(" "))
 }
 
-fn claim(Claim { passed, asked, doubt }: &Claim) -> String {
+fn claim(Claim { passed, asked, doubt, entrusted }: &Claim) -> String {
     let asked = asked.map(|link| format!(" asked={}", position(link.at))).unwrap_or_default();
     let doubt = doubt.map(|at| format!(" doubt={}", position(at))).unwrap_or_default();
-    format!("passed={}{asked}{doubt}", position(passed.at))
+    let entrusted = entrusted.map(|link| format!(" entrusted={}", position(link.at))).unwrap_or_default();
+    format!("passed={}{asked}{doubt}{entrusted}", position(passed.at))
 }
 
 pub fn message(message: &RaftMessage) -> String {

@@ -2,7 +2,7 @@
 
 use countersign_raft::{Link, RaftMessage, Slice, Status, Term, Verdict};
 use countersign_types::order::{Seat, Shape};
-use countersign_types::wire::history::{Answer, Ask, Claim, Promise};
+use countersign_types::wire::history::{Answer, Ask, Claim, Promise, Witness};
 use countersign_types::wire::raft::{Appended, opening};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
@@ -41,12 +41,13 @@ impl Range {
     fn some_claim(&mut self, at: usize) -> Claim {
         if !self.is_bold() {
             let passed = self.tree.at(self.raft(at).log().last_link(), self.raft(at).commit().index);
-            return Claim { passed, asked: None, doubt: None };
+            return Claim { passed, ..Claim::default() };
         }
         let [passed, asked, doubt] = [(); 3].map(|()| self.some_link(at));
         Claim {
             passed,
             asked: self.random.random::<bool>().then_some(asked),
+            entrusted: self.random.random_ratio(1, 4).then_some(doubt),
             doubt: self.random.random_ratio(1, 4).then_some(doubt.at),
         }
     }
@@ -106,6 +107,7 @@ impl Range {
                     nonce: 0,
                     claim,
                     has_forgotten,
+                    to_witness: link.at.index,
                     would_drop: self.random.random::<bool>().then_some(link),
                 }))
             }
@@ -150,7 +152,9 @@ impl Range {
                     nonce: ask.nonce,
                     claim,
                     noted,
+                    claimed: noted.at.index,
                     owed,
+                    witness: Witness { link: self.some_link(at), is_trimmed: self.random.random() },
                     overruled: ask.would_drop.filter(|_| self.random.random()),
                 }))
             }

@@ -13,6 +13,8 @@ use super::history::{ROOT, Tree};
 use crate::describe;
 use crate::member::{Disk, Envelope, Member, first_shape, move_order, seat};
 
+pub const STUCK: &str = "the range commits nothing once the liar is revoked";
+
 const STRETCHES: usize = 8;
 const STRETCH_EVENTS: usize = 50;
 /// More messages than this are lost, oldest first.
@@ -115,6 +117,10 @@ pub struct Range {
     to_liar: Vec<Envelope>,
     /// The longest log that an honest voter has backed.
     answered: Link,
+    /// One honest copy has gone on without another.
+    has_left_out: bool,
+    /// A copy has applied another history. Its failure lasts until it has an image, for which operators must sign.
+    has_misled: bool,
     writes: u32,
     violation: Option<String>,
     is_traced: bool,
@@ -197,6 +203,8 @@ impl Range {
             messages: Vec::new(),
             to_liar: Vec::new(),
             answered: ROOT,
+            has_left_out: false,
+            has_misled: false,
             writes: 0,
             violation: None,
             random,
@@ -230,7 +238,12 @@ impl Range {
     pub fn next_step(&mut self, shape: &Shape) -> Option<Step> {
         let leaving = seat(LEAVER);
         let steps = [Step::AddLearner, Step::Join { leaving }, Step::Remove { seat: leaving, failed: false }];
-        steps.get(shape.version as usize).copied().filter(|_| self.cast == Cast::Move && self.random.random())
+        // A step needs an honest voter's consent, which it gives only once it has committed the step before.
+        let has_consent = (0..self.copies.len()).any(|at| self.raft(at).members().committed() == shape);
+        steps
+            .get(shape.version as usize)
+            .copied()
+            .filter(|_| self.cast == Cast::Move && has_consent && self.random.random())
     }
 
     fn trace(&self, line: impl FnOnce() -> String) {
@@ -248,7 +261,9 @@ impl Range {
     }
 
     fn may_fail(&self, at: usize) -> bool {
-        !self.copies[at].is_gone && (0..self.copies.len()).all(|other| other == at || !self.has_failed(other))
+        !self.has_misled
+            && !self.copies[at].is_gone
+            && (0..self.copies.len()).all(|other| other == at || !self.has_failed(other))
     }
 
     fn take(&mut self, event: Event) {
@@ -283,6 +298,7 @@ impl Range {
             Event::LeaveOut if at == other || self.may_fail(other) => {
                 self.trace(|| format!("{me} leaves out {}", node.0));
                 self.copies[at].view.out.push(node);
+                self.has_left_out |= at != other;
                 self.drive(at, |raft, env, out| raft.tick(env, out));
             }
             Event::LetIn => {
@@ -460,10 +476,15 @@ impl Range {
         // What a follower passes reaches a client only through its leader.
         let is_backed = self.can_answer(at) && (is_sure || passed.at.index > commit.at.index);
         let passed = if is_backed { passed } else { ROOT };
-        if parts(commit) {
+        // While two copies do not hear each other, either may apply entries on the liar's word, and so may a learner
+        // that is ahead of the honest voters. None may back them.
+        let (is_misled, is_forked) = (parts(commit), parts(passed));
+        self.has_misled |= is_misled;
+        let votes = self.raft(at).members().committed().voters.contains(&self.raft(at).me());
+        if is_misled && votes && !self.has_left_out {
             return self.fail(format!("{me} applies another history"));
         }
-        if parts(passed) {
+        if is_forked {
             return self.fail(format!("{me} backs another history"));
         }
         self.answered = if passed.at.index > answered.at.index { passed } else { answered };
@@ -536,6 +557,13 @@ impl Range {
             }
             (0..self.copies.len()).for_each(|at| self.propose(at));
         }
-        Err("the range commits nothing once the liar is revoked".into())
+        let is_misled = |copy: &Copy| {
+            let raft = &copy.member.raft;
+            let commit = self.tree.at(raft.log().last_link(), raft.commit().index);
+            let mut logs = self.copies.iter().map(|it| it.member.raft.log().last_link());
+            self.has_left_out
+                && logs.any(|end| !self.tree.extends(end, commit) && !self.tree.extends(commit, end))
+        };
+        if self.has_misled || self.copies.iter().any(is_misled) { Ok(()) } else { Err(STUCK.into()) }
     }
 }
