@@ -20,7 +20,9 @@ use countersign_node::{CopyView, Disks, Node};
 use countersign_types::disk::DiskError;
 use countersign_types::starts::Between;
 use countersign_types::wire::health::HealthMessage;
-use countersign_types::wire::replica::{Note, ReplicaMessage};
+use countersign_types::wire::history::Answer;
+use countersign_types::wire::raft::RaftMessage;
+use countersign_types::wire::replica::{Body, Note, ReplicaMessage};
 use countersign_types::{Charter, Machine, Message, Now, Outbox, Peer, ProcessId, RangeId, Role};
 
 use crate::rig::Rig;
@@ -62,6 +64,8 @@ pub struct Twins {
     /// Each node's last answer to a ping, and how the first twin last addressed it.
     pongs: BTreeMap<ProcessId, Message>,
     starts: BTreeMap<ProcessId, Between>,
+    /// How each node last addressed the twins.
+    their_starts: BTreeMap<ProcessId, Between>,
 }
 
 impl Rig<'_> {
@@ -112,6 +116,7 @@ impl Played {
             covers_for: None,
             pongs: BTreeMap::new(),
             starts: BTreeMap::new(),
+            their_starts: BTreeMap::new(),
         };
         Ok(Self { network, twins })
     }
@@ -154,6 +159,31 @@ impl Twins {
         };
         passes.then_some(message)
     }
+
+    /// Gives a twin the notes that it asks of a voter on the other side, so that it takes that voter for a laggard.
+    fn answer_for_the_other_side(&mut self, now: Now, twin: Twin, peer: Peer, message: &Message) {
+        let (Some(fork), Message::Replica(ReplicaMessage::Notes { head, notes, .. })) = (&self.fork, message)
+        else {
+            return;
+        };
+        let is_cut_off = fork.sides.get(&peer.id) != Some(&twin);
+        let Some(&starts) = self.their_starts.get(&peer.id).filter(|_| is_cut_off) else { return };
+        let answer = |Note { range, from, to, term, body }| {
+            let Body::Raft(RaftMessage::Ask(ask)) = body else { return None };
+            let noted = ask.claim.asked.unwrap_or(ask.claim.passed);
+            let answer = Answer { nonce: ask.nonce, noted, claimed: noted.at.index, ..Answer::default() };
+            Some(Note {
+                range,
+                from: to,
+                to: from,
+                term,
+                body: Body::Raft(RaftMessage::Answer(answer.into())),
+            })
+        };
+        let notes = notes.iter().filter(|note| note.range == fork.range).filter_map(answer).collect();
+        let (node, _, out) = &mut self.nodes[twin as usize];
+        node.handle_message(now, peer, ReplicaMessage::Notes { head: *head, starts, notes }.into(), out);
+    }
 }
 
 impl Machine for Twins {
@@ -161,6 +191,9 @@ impl Machine for Twins {
         let Some(message) = (self.overhear)(from, message, out) else { return };
         if matches!(message, Message::Health(HealthMessage::Pong { .. })) {
             self.pongs.insert(from.id, message.clone());
+        }
+        if let Message::Replica(ReplicaMessage::Notes { starts, .. }) = &message {
+            self.their_starts.insert(from.id, *starts);
         }
         for twin in [Twin::First, Twin::Second] {
             if let Some(message) = self.part(twin, from.id, message.clone(), true) {
@@ -194,6 +227,7 @@ impl Machine for Twins {
                 {
                     self.starts.insert(to.id, *starts);
                 }
+                self.answer_for_the_other_side(now, twin, to, &message);
                 let message = self.part(twin, to.id, message, false);
                 out.send_any(to, message.and_then(|message| (self.rewrite)(to, message)));
             }

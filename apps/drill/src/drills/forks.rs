@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use countersign_credentials::random;
 use countersign_types::command::{Command, Op, Reply, Value, Write};
 use countersign_types::order::{Seat, Shape};
@@ -140,6 +140,10 @@ pub fn forked_range(rig: &mut Rig) -> Result<()> {
         counter.increment_surely(rig)?;
 
         fork(rig, shape, &sides, Twin::Second)?;
+        ensure!(
+            rig.played()?.twins.copy(Twin::Second, shape.range)?.leads,
+            "the played node no longer leads"
+        );
         let is_old = counter.reads_too_little(rig)?;
         rig.record_unreported(
             "as a range's leader, keep a write from one follower, and have it confirm the old value",

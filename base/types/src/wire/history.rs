@@ -36,7 +36,7 @@ pub struct Ask {
     pub to_witness: Index,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Answer {
     pub nonce: u64,
     pub claim: Claim,
