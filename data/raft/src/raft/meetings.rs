@@ -96,6 +96,14 @@ impl<C: Change> Raft<C> {
         let is_late = is_overdue || account.is_late || *heard_commit > credit || !env.hears(node);
         let to_note = match is_sure {
             true => passable,
+            // The answer in a meeting must show only what the other had noted before.
+            false
+                if accounts
+                    .voters()
+                    .any(|it| !it.is_met && !it.is_excused && !it.is_gone && it.doubt > 0) =>
+            {
+                0
+            }
             false if *data != Data::Whole || accounts.contradicted_by(log).is_some() => 0,
             false => Some(passable.min(*heard_commit))
                 .filter(|&it| it > commit.index && !is_ahead(it))
@@ -105,8 +113,7 @@ impl<C: Change> Raft<C> {
         if self.leads() && is_sure && wanted > passable.max(accounts.asked) {
             return Some(Reason::Note(wanted));
         }
-        // The answer that begins a meeting must show what the other had noted before.
-        if to_note > credit.max(passed) && is_late && (account.is_met || account.doubt == 0) {
+        if to_note > credit.max(passed) && is_late {
             return Some(Reason::Note(to_note));
         }
         let is_leader = accounts.leader == Some(account.seat);
