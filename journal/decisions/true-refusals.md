@@ -44,7 +44,7 @@ A large write is not offered whole unless its range has refused one, since it wo
 
 A write whose number its range has forgotten takes a new one if the followers [disclaim](../bugs/clients/renumbered-write.md) it. A follower that the router could not reach was excused, and one that was behind could speak in its place. So a liar ran the write with the first, and again under the new number.
 
-Now a quorum must disclaim it through the log, which is final. That alone would have given `UNKNOWN` whenever the followers had restarted since the range forgot, because a copy's list of forgotten writes is in memory. So a disclaimer says how far back that list reaches, rounded down to a power of two. The router tries the 64 possible tags, which needs no new field, and accepts one that reaches back before the write was made. After an unanswered attempt only an unlimited one counts, so no clock decides for an honest range.
+Now a quorum must disclaim it through the log. With one history that is final, so the nodes' promises to [renounce](../bugs/clients/full-follower-blocks-renumbering.md) a write are gone, with two messages. That alone would have given `UNKNOWN` whenever the followers had restarted since the range forgot, because a copy's list of forgotten writes is in memory. So a disclaimer says how far back that list reaches, rounded down to a power of two. The router tries the 64 possible tags, which needs no new field, and accepts one that reaches back before the write was made. After an unanswered attempt only an unlimited one counts, so no clock decides for an honest range.
 
 ## What honest clusters answer
 

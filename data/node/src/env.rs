@@ -24,7 +24,6 @@ use crate::presence::Presence;
 use crate::storage::blocks::LoggedBlocks;
 use crate::storage::versions::Versions;
 use crate::trust::lapse::Lapse;
-use crate::trust::renounced::Renounced;
 use crate::trust::untold::Untold;
 use crate::work::budget::Budgets;
 
@@ -51,7 +50,6 @@ pub struct Local {
     pub isolation: Isolation,
     pub cuts: Cuts,
     pub lapse: Lapse,
-    pub renounced: Renounced,
     pub untold: Untold,
 
     pub disk_full: bool,

@@ -24,7 +24,6 @@ mod cuts;
 mod env;
 mod executor;
 mod fitness;
-mod forgotten;
 mod gauge;
 mod inbox;
 mod inquiries;

@@ -39,7 +39,7 @@ use crate::trust::pardons::Pardons;
 use crate::unread::Unread;
 use crate::work::budget::Class;
 use crate::work::scheduler::Duty;
-use crate::{forgotten, inbox, inquiries, placement, restart, upkeep};
+use crate::{inbox, inquiries, placement, restart, upkeep};
 
 pub struct Node {
     pub(crate) executor: Executor,
@@ -99,10 +99,6 @@ impl Machine for Node {
             (Role::Router | Role::Reader, Message::Client(ClientMessage::Inquiry { id, inquiry })) => {
                 inquiries::handle(&mut self.executor, from, id, *inquiry)
             }
-            (
-                Role::Router | Role::Reader,
-                Message::Client(ClientMessage::Renounce { session, number, key }),
-            ) => forgotten::renounce(&mut self.executor, from, (session, number), &key),
             (Role::Node, Message::Replica(message)) => self.handle_replica(from, message),
             (Role::Coordinator, _) => self.refuse_role(from, "a message to a node"),
             (Role::Observer | Role::Reader, Message::Health(HealthMessage::AskHoldings { below })) => {
@@ -158,7 +154,6 @@ impl Machine for Node {
         let replaced = Vec::from_iter(executor.env.local.partners.replaced.take());
         placement::reconcile(executor, &replaced);
         upkeep::watch_space(executor);
-        forgotten::review(executor);
         if let Err(error) = self.server.reminders.tick(executor) {
             executor.fault.get_or_insert(error);
         }

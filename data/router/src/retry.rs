@@ -110,10 +110,10 @@ impl Router {
             Outcome::Disputed(row) => self.fail(now, from, number, range, Failure::Disputed(row)),
             Outcome::Restoring => self.fail(now, from, number, range, Failure::Restoring),
             Outcome::Invalid(reason) => self.handle_invalid(now, from, number, reason),
-            Outcome::Forgotten(through) => self.handle_forgotten(now, from, number, through, None),
-            Outcome::Disclaimed(through, tags) => {
-                self.handle_forgotten(now, from, number, through, Some(&tags))
+            Outcome::Forgotten(through) => {
+                self.handle_forgotten(now, from, number, through, &Default::default())
             }
+            Outcome::Disclaimed(through, tags) => self.handle_forgotten(now, from, number, through, &tags),
             Outcome::NeedsRoom(bytes) => self.make_room(now, from, number, bytes as usize),
         }
     }

@@ -97,8 +97,6 @@ pub struct Router {
     /// A tag without a result shares the next one, which is copied only as it is collected.
     done: VecDeque<(u64, Option<Result<EncodedReply, Failure>>)>,
     pub(crate) cut_mail: CutMail,
-    /// The nodes that are to be asked to renounce a write, each with its number.
-    pub(crate) renouncers: Vec<(ProcessId, u64)>,
     pub(crate) counters: Counters,
 }
 
@@ -146,7 +144,6 @@ impl Router {
             ticks: 0,
             done: VecDeque::new(),
             cut_mail: CutMail::default(),
-            renouncers: Vec::new(),
             counters: Counters::default(),
         };
         router.follow_map();
@@ -410,11 +407,6 @@ impl Machine for Router {
             Message::Client(ClientMessage::CutReply(id, reply)) if self.is_node(from.id) => {
                 self.cut_mail.receive(from.id, id, reply)
             }
-            Message::Client(ClientMessage::Renounced { session, number, within_ms })
-                if session == self.session =>
-            {
-                self.handle_renounced(now, from.id, number, within_ms)
-            }
             Message::Health(HealthMessage::Lease { session, lease })
                 if session == self.session && self.is_node(from.id) =>
             {
@@ -469,7 +461,6 @@ impl Machine for Router {
         let floor = self.write_floor();
         self.lift_fences(now, floor);
         self.cut_mail.send(out);
-        self.ask_to_renounce(out);
         self.evacuate(now);
         for (&(voter, down), told) in self.hints.iter_mut().filter(|(_, told)| !**told) {
             out.send(voter, ClientMessage::Unreachable(down));

@@ -97,20 +97,11 @@ pub struct Trouble {
     pub spoiled: Option<(ProcessId, ProcessId)>,
     /// The first and the last of the numbers that it has had before.
     pub former: Option<(u64, u64)>,
-    pub forgotten: Option<Forgotten>,
     /// A leader has been [offered](crate::offers) the write, and would take it.
     pub is_wanted_sealed: bool,
     pub cancellation: Option<Cancellation>,
     /// When it took its present number after a cancellation, or 0.
     pub renewed_ms: Millis,
-}
-
-/// A leader has said that the write's number is forgotten.
-pub struct Forgotten {
-    /// An attempt had gone unanswered before that, so even an honest leader may have run it.
-    pub was_in_doubt: bool,
-    /// The followers that have yet to renounce it. It takes a new number once they all have.
-    pub awaited: Vec<ProcessId>,
 }
 
 static NO_TROUBLE: Trouble = Trouble {
@@ -121,7 +112,6 @@ static NO_TROUBLE: Trouble = Trouble {
     unmapped: Vec::new(),
     spoiled: None,
     former: None,
-    forgotten: None,
     is_wanted_sealed: false,
     cancellation: None,
     renewed_ms: 0,

@@ -13,7 +13,7 @@ use crate::dispute::{Disclosure, Inquiry};
 use crate::seal::Confirmations;
 use crate::snapshot::{CutReply, CutRequest, SnapshotId};
 use crate::starts::Pairs;
-use crate::{Bytes, Millis, ProcessId, RangeId, Version, codec};
+use crate::{ProcessId, RangeId, Version, codec};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ClientMessage {
@@ -45,18 +45,6 @@ pub enum ClientMessage {
     Disclosure {
         id: u64,
         disclosure: Box<Disclosure>,
-    },
-    /// From a router, to a voter that has not disclaimed a forgotten write to `key`. The node is never to run it.
-    Renounce {
-        session: u64,
-        number: u64,
-        key: Bytes,
-    },
-    /// The node promises that, and has not run the write in the last `within_ms`. `None` if it cannot say so.
-    Renounced {
-        session: u64,
-        number: u64,
-        within_ms: Option<Millis>,
     },
 }
 

@@ -151,8 +151,6 @@ kinds! {
     Health::Starts:       APPROVER    => APPROVER,    MEDIUM;
     Control::AskAlerts:   APPROVER    => APPROVER,    SMALL;
     Control::HeldAlerts:  APPROVER    => APPROVER,    LARGEST;
-    Client::Renounce:     CLIENTS     => NODE,        SMALL;
-    Client::Renounced:    NODE        => CLIENTS,     SMALL;
     Health::NewWord:      NODE        => NODE,        SMALL;
     Health::AskLease:     CLIENTS     => NODE,        SMALL;
     Health::Lease:        NODE        => CLIENTS,     MEDIUM;

@@ -132,12 +132,6 @@ impl EntryCheck<'_> {
             Payload::Work(work) if !is_possible(&work.job) => {
                 self.refuse_malformed(shape, "a command that no router may send")
             }
-            Payload::Work(work)
-                if work.ticket.is_some_and(|it| self.env.local.renounced.includes(work.sender, it)) =>
-            {
-                self.is_stuck = true;
-                Verdict::Refuse
-            }
             _ if self.is_swamped && adds_data(&entry) => Verdict::Refuse,
             Payload::Work(work) => {
                 let ends_ids = matches!(work.job, Job::Expire) && work.clock.has_outlived(0);

@@ -183,7 +183,7 @@ impl Answers {
         }
     }
 
-    /// Returns whether a quorum has had its say. The router asks the other voters itself, since they may take no entries.
+    /// Returns whether a quorum has had its say.
     #[cold]
     fn release_forgotten(&mut self, at: usize, copy: &State, env: &Env, outgoing: &mut Outgoing) -> bool {
         let has_spoken =

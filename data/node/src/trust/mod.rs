@@ -5,7 +5,6 @@ pub mod forks;
 pub mod lapse;
 pub mod lives;
 pub mod pardons;
-pub mod renounced;
 pub mod seals;
 pub mod seconds;
 pub mod signers;

@@ -5,7 +5,7 @@ use countersign_types::command::{Command, Op, Write};
 use countersign_types::seal::Tag;
 use countersign_types::sessions::Sessions;
 use countersign_types::transaction::{Ask, Lock, Name, TagStep};
-use countersign_types::wire::client::{ClientMessage, Fingerprint};
+use countersign_types::wire::client::Fingerprint;
 use countersign_types::wire::replica::ForgottenWrite;
 use countersign_types::wire::write::{Decision, Logged, Sealed, SealedWrite, push_tag};
 
@@ -212,45 +212,6 @@ fn a_copy_disclaims_only_a_forgotten_write_that_it_is_sure_not_to_have_run() {
     assert!(!disclaims(&mut rig, TICKET.number, b"n"), "it has run");
     assert!(disclaims(&mut rig, TICKET.number - 1, b"n") && disclaims(&mut rig, TICKET.number + 1, b"n"));
     assert!(!disclaims(&mut rig, TICKET.number + 1, b"x"), "it may have run in another range");
-}
-
-/// For how long past the node says that it has not run the write to `n` with this number.
-fn renounce(rig: &mut Rig, number: u64) -> Option<u64> {
-    let router = rig.genesis.charter.by_name("r0").unwrap();
-    let sent = rig.send(router, ClientMessage::Renounce { session: TICKET.session, number, key: "n".into() });
-    let answer = |message| match message {
-        Message::Client(ClientMessage::Renounced { within_ms, .. }) => Some(within_ms),
-        _ => None,
-    };
-    sent.into_iter().find_map(answer).expect("it answers")
-}
-
-/// The leader could otherwise run it here, in a log of this copy's own, after the others have disclaimed it.
-#[test]
-fn a_node_that_has_renounced_a_write_takes_no_entry_for_it() {
-    let mut rig = Rig::with_data();
-    assert_eq!(renounce(&mut rig, TICKET.number + 1), Some(u64::MAX));
-    tick(&mut rig);
-    assert!(rig.log(&counted(&rig, TICKET, None, 1)));
-    let last = rig.copy().last;
-    assert!(!rig.log(&counted(&rig, Ticket { number: TICKET.number + 1, ..TICKET }, None, 2)));
-    assert_eq!(rig.copy().last, last);
-}
-
-#[test]
-fn a_node_renounces_no_write_that_it_has_logged_or_run() {
-    let mut rig = Rig::with_data();
-    let after = rig.copy().last;
-    let payload = counted(&rig, TICKET, None, 1).to_payload();
-    let entries = vec![Entry::new(Position { index: after.index + 1, ..after }, payload.into())].into();
-    let slice = Slice { after, entries, commit: after.index, held: 0, oldest: true };
-    rig.tell(rig.shape.voters[1], after.term, [Body::Raft(RaftMessage::Append(slice))]);
-    assert_eq!(renounce(&mut rig, TICKET.number), None, "it is in the log");
-    for other in 1..300 {
-        let ticket = Ticket { session: TICKET.session + other, number: TICKET.number + other, floor: 0 };
-        assert!(rig.log(&counted(&rig, ticket, None, 1 + other as i64)));
-        assert_eq!(renounce(&mut rig, TICKET.number), None, "it has run, {other} writes ago");
-    }
 }
 
 /// It would find the key absent.

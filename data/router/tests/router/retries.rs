@@ -2,7 +2,7 @@
 
 use countersign_router::DEADLINE_MS;
 use countersign_types::Failure;
-use countersign_types::wire::client::{Outcome, Response};
+use countersign_types::wire::client::Outcome;
 
 use crate::rig::{OK, Rig, disclaimed, done, get, set};
 
@@ -146,61 +146,30 @@ fn numbers_keep_up_with_the_clock_so_that_no_ended_session_seems_newer() {
 
 /// A leader that lies may have run the write, and waited until the range had to forget it.
 #[test]
-fn a_write_gets_a_new_number_only_if_every_follower_that_runs_disclaims_it() {
-    let is_renumbered = |disclaiming: usize, silent: usize| {
-        let mut rig = Rig::new();
-        let (tag, [_, followers @ ..]) = (rig.submit(set("k")), rig.voters("k"));
-        rig.silent.extend(followers.iter().rev().take(silent));
-        let (node, number) = rig.only_request();
-        let mut tags = followers.map(|node| rig.confirmation(node, number, &OK));
-        (0..disclaiming).for_each(|at| tags[at] = rig.disclaimer(followers[at], number));
-        loop {
-            rig.respond(node, number, Outcome::Disclaimed(number, tags.into()));
-            rig.wait(100);
-            if let [result] = &rig.results()[..] {
-                assert_eq!(*result, (tag, Err(Failure::Unknown)));
-                return false;
-            }
-            if rig.only_request().1 != number {
-                return true;
-            }
-        }
-    };
-    assert!(is_renumbered(2, 0) && is_renumbered(1, 1));
-    assert!(!is_renumbered(1, 0) && !is_renumbered(0, 0) && !is_renumbered(0, 2));
-}
-
-#[test]
-fn a_follower_that_has_not_disclaimed_a_write_may_renounce_it() {
-    let is_renumbered = |is_in_doubt: bool, disclaiming: usize, within_ms: Option<u64>| {
+fn a_write_gets_a_new_number_only_if_a_follower_disclaims_it() {
+    let is_renumbered = |disclaiming: &[usize], silent: &[usize]| {
         let mut rig = Rig::new();
         let (tag, voters) = (rig.submit(set("k")), rig.voters("k"));
-        let (mut node, number) = rig.only_request();
-        rig.wait(100);
-        if is_in_doubt {
-            rig.respond(node, number, Outcome::Interrupted);
-            rig.wait(40);
-            node = rig.only_request().0;
-        }
-        let followers = Vec::from_iter(voters.into_iter().filter(|&other| other != node));
-        let tags = followers[..disclaiming].iter().map(|&it| rig.disclaimer(it, number)).collect();
-        rig.respond_bare(node, vec![Response { number, outcome: Outcome::Disclaimed(number, tags) }]);
-        rig.renounce(node, number, Some(u64::MAX));
-        for &follower in &followers[disclaiming..] {
-            assert!(rig.sent().is_empty(), "every follower must speak for itself");
-            rig.renounce(follower, number, within_ms);
-        }
+        let (node, number) = rig.only_request();
+        silent.iter().for_each(|&at| rig.disconnect(voters[at]));
+        let tag_of = |at| match disclaiming.contains(&at) {
+            true => rig.disclaimer(voters[at], number),
+            false => rig.confirmation(voters[at], number, &OK),
+        };
+        rig.respond(node, number, Outcome::Disclaimed(number, (0..3).map(tag_of).collect()));
         let results = rig.results();
         assert!(results.is_empty() || results == [(tag, Err(Failure::Unknown))]);
         results.is_empty() && rig.only_request().1 > number
     };
-    assert!(is_renumbered(false, 1, Some(u64::MAX)) && is_renumbered(true, 1, Some(u64::MAX)));
-    assert!(!is_renumbered(false, 1, None));
-    // The followers have restarted, before the write was made or after.
-    assert!(is_renumbered(false, 1, Some(1_000)) && !is_renumbered(false, 1, Some(50)));
-    for is_in_doubt in [false, true] {
-        assert!(!is_renumbered(is_in_doubt, 0, Some(u64::MAX)), "those behind know nothing of the others");
-    }
+    assert!(is_renumbered(&[1, 2], &[]) && is_renumbered(&[1], &[2]) && is_renumbered(&[2], &[]));
+    assert!(
+        !is_renumbered(&[], &[]) && !is_renumbered(&[0], &[]),
+        "the leader's own word counts for nothing"
+    );
+    assert!(
+        !is_renumbered(&[], &[1]) && !is_renumbered(&[], &[1, 2]),
+        "a follower that is down excuses no other"
+    );
 }
 
 /// The followers have restarted, and know only what they have run since.

@@ -244,11 +244,6 @@ impl Rig {
         self.respond_all(batch.to, batch.requests.iter().map(response).collect());
     }
 
-    pub fn renounce(&mut self, from: ProcessId, number: u64, within_ms: Option<Millis>) {
-        let session = self.asked[&number].0.session;
-        self.deliver(from, ClientMessage::Renounced { session, number, within_ms });
-    }
-
     fn pong_unless_down(&mut self, node: ProcessId) {
         if self.router.nodes_down().all(|down| down != node) {
             self.pong(node, true);
