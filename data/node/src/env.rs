@@ -246,6 +246,10 @@ impl Environment for Env {
         if node == self.me { self.is_healthy() } else { self.peers.hears(node) }
     }
 
+    fn expects(&self, node: ProcessId) -> bool {
+        self.hears(node) || self.peers.is_fitful(node, self.now())
+    }
+
     #[inline]
     fn is_out(&self, node: ProcessId) -> bool {
         self.peers.alone.is_out(node) || self.is_retired(node)

@@ -160,6 +160,10 @@ pub const LONG_CHAIN_BLOCKS: Height = 4 * countersign_chain::limits::EMPTY_BLOCK
 pub const SILENT_AFTER_MS: Millis = 400;
 /// The same, when a router or another voter has already waited for it in vain.
 pub const SUSPECT_SILENT_AFTER_MS: Millis = 150;
+/// A node that came back from a silence within the first of these is waited for through another of up to the second, by
+/// the ranges that have no majority without it. Requests then still meet their deadlines.
+pub const FITFUL_MS: Millis = 10_000;
+pub const NEEDED_VOTER_MS: Millis = 2_000;
 /// Every timeout grows by this many usual round trips. When all peers are slow, the network or this node is
 /// overloaded, and elections and second questions would only add to that.
 pub const ROUND_TRIPS_OF_PATIENCE: Millis = 4;

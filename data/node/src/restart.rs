@@ -108,7 +108,8 @@ pub fn note_recoveries(Executor { env, replicas, .. }: &mut Executor, is_heartbe
 }
 
 /// A peer is shut out only if approvers have answered since it fell silent. Otherwise it is this node that is cut off,
-/// and it might not reach the witnesses that it needs to let the peer back.
+/// and it might not reach the witnesses that it needs to let the peer back. Nor is one that keeps pausing, which would
+/// lose each moment in which it runs to being let back.
 pub fn shut_out_the_silent(Executor { env, .. }: &mut Executor, approvers_answered_at: Option<Millis>) {
     let (now, patience) = (env.now(), env.peers.patience(SILENT_AFTER_MS) * env.peers.thinning());
     env.starts.noted_at.retain(|_, at| now - *at < patience);
@@ -116,6 +117,7 @@ pub fn shut_out_the_silent(Executor { env, .. }: &mut Executor, approvers_answer
         let silent_for = env.silent_for(peer);
         if silent_for >= patience
             && approvers_answered_at > Some(now - silent_for)
+            && !env.expects(peer)
             && !env.starts.noted_at.contains_key(&peer)
         {
             env.starts.shut_out(peer);

@@ -16,6 +16,11 @@ pub trait Environment {
     /// Whether `node` answers and is healthy. The copy's own node is asked about too.
     fn hears(&self, node: ProcessId) -> bool;
 
+    /// Whether `node` is heard, or has a habit of pausing and is likely to be heard again in a moment.
+    fn expects(&self, node: ProcessId) -> bool {
+        self.hears(node)
+    }
+
     /// Whether the copy may back answers without a promise from `node`. That takes more than not hearing it: the copy's
     /// own node must have found it silent or been told that it sits out, and have let routers know.
     fn is_out(&self, _node: ProcessId) -> bool {

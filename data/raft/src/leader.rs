@@ -70,11 +70,11 @@ impl Progress {
         }
     }
 
-    /// A follower that only seems silent gets entries until it is out, since the range waits for it until then.
+    /// A voter that keeps pausing gets entries meanwhile, if there is no majority without it. Any other that is silent or
+    /// unhealthy is only asked for notes. One whose disk has hung would answer entries, and so never stay shut out.
     #[inline]
     fn is_worth_sending<C: Change>(&self, state: &State<C>, env: &dyn Environment) -> bool {
-        let node = self.seat.node;
-        env.hears(node) || (state.members.latest().has_voter(node) && !env.is_out(node))
+        env.hears(self.seat.node) || (env.expects(self.seat.node) && !state.hears_majority(env))
     }
 
     fn is_behind(&self, shown: Index) -> bool {

@@ -261,6 +261,11 @@ impl<C: Change> Raft<C> {
         self.state.hears_majority(env)
     }
 
+    /// Whether a leader's entries are worth making. It may have to wait for a voter that keeps pausing.
+    pub fn expects_majority(&self, env: &dyn Environment) -> bool {
+        self.state.expects_majority(env)
+    }
+
     /// Whether this copy leads, and the one on `node` has recovered.
     pub fn is_follower_ready(&self, node: ProcessId) -> bool {
         self.leader().is_some_and(|leader| leader.is_ready(node))
@@ -289,7 +294,7 @@ impl<C: Change> Raft<C> {
         match self.leader() {
             Some(leader) => leader.next_tick(commit, env),
             None if !self.recovery.is_done() => NextTick::Soon,
-            None if self.following(env).is_none() && self.hears_majority(env) => NextTick::Soon,
+            None if self.following(env).is_none() && self.may_find_votes(env) => NextTick::Soon,
             None => NextTick::Never,
         }
     }
@@ -383,7 +388,7 @@ impl<C: Change> Raft<C> {
             leader.tick(&self.state, env, out);
         } else if self.following(env).is_some() {
             self.campaign_at = None;
-        } else if !self.hears_majority(env) {
+        } else if !self.may_find_votes(env) {
             if matches!(self.role, Role::Candidate(_)) {
                 self.role = Role::Follower { leader: None };
             }

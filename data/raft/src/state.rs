@@ -143,6 +143,10 @@ impl<C: Change> State<C> {
         self.members.latest().is_quorum(|node| node == self.me.node || env.hears(node))
     }
 
+    pub fn expects_majority(&self, env: &dyn Environment) -> bool {
+        self.members.latest().is_quorum(|node| node == self.me.node || env.expects(node))
+    }
+
     pub fn status(&self, leads: bool) -> Status {
         let shape = self.members.committed();
         Status {

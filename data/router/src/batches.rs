@@ -88,11 +88,15 @@ impl Router {
             }
             link[size].waiting.pop_front();
             let Some(pending) = pending else { continue };
-            if link.is_too_late_to_seal(pending, now.steady_ms) {
+            // A leader that has lost a voter was slow because it waited for the others, and may well be quick now.
+            let is_down = |&voter: &ProcessId| self.links[voter].down;
+            if self.links[node].is_too_late_to_seal(pending, now.steady_ms)
+                && !self.leaders.members(self.chain.map(), pending.range).0.iter().any(is_down)
+            {
                 self.give_up(now, number, Failure::Overloaded);
                 continue;
             }
-            link.send(pending, lent);
+            self.links[node].send(pending, lent);
             self.counters.attempts += 1;
             (pending.has_left, pending.sent_ms) = (true, now.steady_ms);
             let due_ms = pending.enter(Stage::Sent(node), now.steady_ms, RESEND.first_ms);
@@ -136,9 +140,11 @@ impl Router {
                         self.counters.reads_through_log += 1 + pending.sharers.len() as u64;
                     }
                     pending.tally.begun_ms.get_or_insert(now.steady_ms);
-                    let voters =
-                        self.leaders.members(map, range).0.iter().filter(|&&it| !self.links[it].down);
-                    voters.for_each(|&voter| self.leases.need(voter, now.steady_ms));
+                    self.leaders
+                        .members(map, range)
+                        .0
+                        .iter()
+                        .for_each(|&voter| self.leases.need(voter, now.steady_ms));
                 }
                 let (start, wanted) = (requests.bytes().len(), pending.wanted);
                 let after = pending.tally.awaited_index(range);

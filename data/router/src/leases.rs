@@ -12,7 +12,7 @@ use std::ops::RangeInclusive;
 use countersign_types::wire::health::{HealthMessage, LEASE_MEMORY_MS, LEASE_MS, Lease, Listing};
 use countersign_types::{Millis, Outbox, ProcessId};
 
-use crate::limits::LEASE_RENEWAL_MS;
+use crate::limits::{LEASE_RENEWAL_MS, LESSOR_MS};
 
 /// One node's lease, by the router's clock.
 #[derive(Default)]
@@ -142,6 +142,11 @@ impl Leases {
     pub fn is_coming(&self, node: ProcessId, begun_ms: Millis) -> bool {
         let held = &self.held[usize::from(node.0)];
         held.asked_until_ms > begun_ms && held.span.as_ref().is_none_or(|span| *span.end() < begun_ms)
+    }
+
+    /// Whether the node has lately given a lease. One whose disk has stalled is down, and still does.
+    pub fn is_giving(&self, node: ProcessId, now_ms: Millis) -> bool {
+        self.held[usize::from(node.0)].span.as_ref().is_some_and(|span| now_ms < *span.end() + LESSOR_MS)
     }
 
     pub fn wait(&mut self, node: ProcessId, number: u64) {

@@ -30,6 +30,8 @@ pub const READ_TRIES: u8 = 4;
 /// A node that is being sent reads is asked for a new lease this long before the last ends. So a busy link needs no
 /// packet for leases alone.
 pub const LEASE_RENEWAL_MS: Millis = LEASE_MS / 2;
+/// Reads wait for the lease of a node that is down, if its last one ended within this time.
+pub const LESSOR_MS: Millis = 1_000;
 /// No honest opinion has more.
 pub const MAX_VERSIONS: usize = 8;
 /// A follower that could give no opinion of a range is not asked about it for this long, unless there is no other.

@@ -70,7 +70,7 @@ impl Router {
         // Those who agreed may be going on without it.
         let begun_ms = tally.begun_ms.unwrap_or(now_ms);
         let coming = agreed.iter().copied().find(|&node| self.leases.is_coming(node, begun_ms));
-        if is_up && cover == Cover::Awaited {
+        if cover == Cover::Awaited && (is_up || self.leases.is_giving(voter, now_ms)) {
             self.leases.need(voter, now_ms);
             [voter].into_iter().chain(coming).for_each(|node| self.leases.wait(node, number));
             tally.awaited_lease = Some(voter);

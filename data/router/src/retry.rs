@@ -127,6 +127,15 @@ impl Router {
         }
     }
 
+    /// Takes `node` for up. One that keeps pausing may be gone again by the next tick, so searches go on at once.
+    pub(crate) fn regain(&mut self, now: Now, node: ProcessId) {
+        let was_down = self.links[node].down;
+        self.links[node].set_down(false);
+        if was_down {
+            self.send_scouts(now);
+        }
+    }
+
     pub(crate) fn evacuate(&mut self, now: Now) {
         while let Some(node) = self.lost.pop_first() {
             for number in self.table.at(node) {
@@ -144,6 +153,10 @@ impl Router {
         while let Some(number) = self.table.pop_due(now.steady_ms) {
             self.time_out(now, number);
         }
+        self.send_scouts(now);
+    }
+
+    fn send_scouts(&mut self, now: Now) {
         for (range, scout) in self.searches.tick(|number| self.table.is_parked(number)) {
             self.dispatch(now, scout, 0);
             // After a split or a rebuild, no reply may ever come for the range that they were parked on.

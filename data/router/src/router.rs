@@ -402,7 +402,7 @@ impl Machine for Router {
                 self.chain.note_head(now, from, head, out);
                 self.links.hear(from.id);
                 self.links[from.id].on_probation = isolation.on_probation;
-                if healthy { self.links[from.id].set_down(false) } else { self.lose(from.id) }
+                if healthy { self.regain(now, from.id) } else { self.lose(from.id) }
             }
             Message::Client(ClientMessage::CutReply(id, reply)) if self.is_node(from.id) => {
                 self.cut_mail.receive(from.id, id, reply)

@@ -128,7 +128,7 @@ pub enum Fitness {
     Fit,
     /// Its event loop or its network is far slower than its peers'.
     Slow,
-    /// It is unhealthy, or the two have yet to record each other's starts and so drop each other's notes.
+    /// It is stopping, or the two have yet to record each other's starts and so drop each other's notes.
     Unfit,
 }
 

@@ -5,7 +5,7 @@
 //! what it has seen for itself, and never on the word of a leader or a router:
 //!
 //! - The peer leaves pings unanswered, or its link has closed and a new one has failed too.
-//! - The peer *sits out*: it answers that it is stopping, that its disk has stalled, or that it is slow.
+//! - The peer *sits out*: it answers that it is stopping or slow, or that the two cannot record each other's starts.
 //! - The peer answers pings, but not what a copy here asks of it.
 //!
 //! The peer may still be answering reads. So the node first *lists* it in the leases that it gives routers, until every
@@ -24,8 +24,8 @@ use crate::trust::untold::Untold;
 /// What there is to know about a peer that is anything but present and fit.
 #[derive(Default)]
 struct Pair {
-    /// How long this node has run since its first ping that got no answer, or only [`Fitness::Unfit`].
-    missed_ms: Option<Millis>,
+    /// When this node sent the first ping that got no answer, or only [`Fitness::Unfit`], and how long it has run since.
+    missed: Option<(Millis, Millis)>,
     /// How many links to the peer have closed or failed to open since its last answer.
     closed_links: u8,
     word: Word,
@@ -53,7 +53,7 @@ impl Pair {
     fn is_usual(&self, now: Millis) -> bool {
         self.listing(now).is_none()
             && self.ignores_until.is_none()
-            && self.missed_ms.is_none()
+            && self.missed.is_none()
             && self.closed_links == 0
             && self.word == Word::default()
     }
@@ -63,6 +63,7 @@ impl Pair {
 pub struct Outlook<'a> {
     pub me: ProcessId,
     pub now: Millis,
+    /// It is unfit while it is unhealthy in any way.
     pub own: Fitness,
     /// How long a ping may go unanswered.
     pub patience_ms: Millis,
@@ -83,6 +84,8 @@ pub struct Alone {
     /// The last few peers to have done so.
     answerers: VecDeque<ProcessId>,
     ticked_at: Option<Millis>,
+    /// Until then it has only just woken from a pause.
+    paused_until: Millis,
     /// The peers that have been put out or let back, until the caller has told them and their ranges.
     pub changed: BTreeSet<ProcessId>,
 }
@@ -133,8 +136,8 @@ impl Alone {
         }
     }
 
-    pub fn note_ping(&mut self, node: ProcessId) {
-        self.pairs.entry(node).or_default().missed_ms.get_or_insert(0);
+    pub fn note_ping(&mut self, node: ProcessId, now: Millis) {
+        self.pairs.entry(node).or_default().missed.get_or_insert((now, 0));
     }
 
     pub fn note_closed_link(&mut self, node: ProcessId) {
@@ -159,7 +162,7 @@ impl Alone {
         self.answerers.truncate(CONTROL_PINGS);
         let pair = self.pairs.entry(node).or_default();
         (pair.word, pair.closed_links) = (word, 0);
-        pair.missed_ms = (word.fitness == Fitness::Unfit).then(|| pair.missed_ms.unwrap_or(0));
+        pair.missed = (word.fitness == Fitness::Unfit).then(|| pair.missed.unwrap_or((now, 0)));
         if word.fitness == Fitness::Fit && pair.ignores_until.is_none() {
             self.let_back(node);
         }
@@ -172,6 +175,8 @@ impl Alone {
 
     pub fn tick(&mut self, Outlook { me, now, own, patience_ms, approvers_miss }: Outlook) {
         let gap_ms = self.ticked_at.replace(now).map_or(Millis::MAX, |at| now - at);
+        self.paused_until = if gap_ms > OWN_PAUSE_MS { now + OWN_PAUSE_MS } else { self.paused_until };
+        let has_paused = now < self.paused_until;
         let is_cut_off = self.unheard_since().is_some_and(|at| now - at > patience_ms / 2);
         if gap_ms > OWN_PAUSE_MS || is_cut_off || own != Fitness::Fit {
             self.failed_at = now;
@@ -182,8 +187,8 @@ impl Alone {
         let (mut back, mut gone) = (Vec::new(), Vec::new());
         self.pairs.retain(|_, pair| !pair.is_usual(now));
         for (&node, pair) in &mut self.pairs {
-            pair.missed_ms = pair.missed_ms.map(|ms| ms + ran_ms);
-            let missed_ms = pair.missed_ms.unwrap_or(0);
+            pair.missed = pair.missed.map(|(since, ms)| (since, ms + ran_ms));
+            let (missed_ms, waited_ms) = pair.missed.map_or((0, 0), |(since, ms)| (now - since, ms));
             let may_be_out_there = pair.word.has_left_you_out
                 || (now - self.failed_at < OWN_FAILURE_MS && !self.met.contains(&node));
             // A liar may have made each of the two ignore the other. Only one of them goes on then.
@@ -192,19 +197,22 @@ impl Alone {
                 pair.ignores_until.is_some() && (pair.is_out || me < node || !pair.word.is_leaving_you);
             // Of two nodes that are both slow, each waits for the other.
             let sits_out = (pair.word.fitness == Fitness::Slow || ignores) && !may_be_out_there;
-            let is_late = pair.closed_links > 0 || missed_ms + LISTED_MS >= patience_ms;
-            // A lying leader may have stalled the disks of both.
+            // A node that keeps pausing has few moments in which to act, so it lists a peer ahead of need.
+            let is_late = pair.closed_links > 0
+                || missed_ms + LISTED_MS >= patience_ms
+                || (missed_ms > 0 && has_paused);
+            // It cannot record a peer's start, so that peer seems unfit through no fault of its own.
             if own == Fitness::Unfit && !pair.is_out {
-                (pair.listed_since, pair.missed_ms) = (None, pair.missed_ms.min(Some(0)));
+                (pair.listed_since, pair.missed) = (None, pair.missed.map(|_| (now, 0)));
                 continue;
             }
             if !sits_out && !is_late {
-                back.extend((pair.listed_since.is_some() && pair.missed_ms.is_none()).then_some(node));
+                back.extend((pair.listed_since.is_some() && pair.missed.is_none()).then_some(node));
                 continue;
             }
             let listed_since = *pair.listed_since.get_or_insert(now);
             let is_silent = missed_ms >= patience_ms || (pair.closed_links > 1 && missed_ms > 0);
-            let is_confirmed = !may_be_out_there || approvers_miss(node) || missed_ms >= OWN_FAILURE_MS;
+            let is_confirmed = !may_be_out_there || approvers_miss(node) || waited_ms >= OWN_FAILURE_MS;
             let may_go_on = self.answered_at > listed_since;
             let has_leases = now - listed_since < LISTED_MS;
             if !pair.is_out && (sits_out || (is_silent && is_confirmed)) && may_go_on && !has_leases {

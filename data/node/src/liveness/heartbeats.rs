@@ -176,11 +176,12 @@ impl Heartbeats {
         out.send(to, pong);
     }
 
+    /// A stalled disk is no cause to sit out. The node can still note what its peers ask, and a liar could bring that about.
     fn own_fitness(&self, env: &Env) -> Fitness {
-        match (env.is_healthy(), self.cost.sits_out) {
-            (false, _) => Fitness::Unfit,
-            (true, true) => Fitness::Slow,
-            (true, false) => Fitness::Fit,
+        match (env.local.is_stopping, self.cost.sits_out) {
+            (true, _) => Fitness::Unfit,
+            (false, true) => Fitness::Slow,
+            (false, false) => Fitness::Fit,
         }
     }
 
@@ -195,7 +196,8 @@ impl Heartbeats {
     fn tick_alone(&mut self, env: &mut Env, out: &mut Outbox) {
         let (now, own, patience_ms) = (env.now(), self.own_fitness(env), env.peers.patience(SILENT_AFTER_MS));
         let approvers_miss = &|node| self.accusers(node) >= ENOUGH_APPROVERS;
-        env.peers.alone.tick(Outlook { me: env.me, now, own, patience_ms, approvers_miss });
+        let able = if env.is_healthy() { own } else { Fitness::Unfit };
+        env.peers.alone.tick(Outlook { me: env.me, now, own: able, patience_ms, approvers_miss });
         env.peers.alone.to_ping().into_iter().for_each(|node| env.peers.hurry(node));
         let mut concerned = std::mem::take(&mut env.peers.alone.changed);
         for &node in &concerned {

@@ -28,6 +28,9 @@ struct State {
     /// When it last answered as healthy, and since when it has done so without a break.
     heard_at: Option<Millis>,
     steady_since: Millis,
+    /// When it last came back from a silence, and whether a link to it has closed since it last answered.
+    returned_at: Option<Millis>,
+    has_hung_up: bool,
     /// How often it has started since it was last well, and how long its silences have been in all.
     relapses: (u32, Millis),
     start: Option<StartId>,
@@ -116,6 +119,12 @@ impl Peers {
 
     pub fn silent_for(&self, node: ProcessId, now: Millis) -> Millis {
         self.get(node).and_then(|state| state.silent_since).map_or(0, |since| now - since)
+    }
+
+    /// Whether the node has lately been silent and come back, and so is likely to end its present silence too. One that has
+    /// restarted or hung up does not count.
+    pub fn is_fitful(&self, node: ProcessId, now: Millis) -> bool {
+        self.get(node).and_then(|state| state.returned_at).is_some_and(|at| now - at < FITFUL_MS)
     }
 
     /// The node has answered, and this start of it is on record. A silence that is long enough for a death and has led
@@ -280,6 +289,8 @@ impl Peers {
 
     pub fn note_closed_link(&mut self, node: ProcessId, now: Millis) {
         self.alone.note_closed_link(node);
+        let state = self.entry(node);
+        (state.returned_at, state.has_hung_up) = (None, true);
         self.lose(node, now);
     }
 
@@ -317,6 +328,9 @@ impl Peers {
         if returned {
             (state.relapses, state.silent_since, state.steady_since) = (state.relapses_at(now), None, now);
         }
+        if !std::mem::take(&mut state.has_hung_up) && returned {
+            state.returned_at = Some(now);
+        }
         state.heard_at = Some(now);
         self.changed.extend(returned.then_some(node));
     }
@@ -331,7 +345,8 @@ impl Peers {
         self.watched.retain(|&node| {
             let state = &mut self.states[usize::from(node.0)];
             if let Some(since) = &mut state.unanswered_since {
-                if paused {
+                // A node that keeps pausing would otherwise never find a peer silent.
+                if paused && !self.alone.is_out(node) {
                     *since = now;
                 } else if now - *since >= patience[usize::from(state.suspected)]
                     && state.silent_since.is_none()
@@ -339,6 +354,10 @@ impl Peers {
                     state.silent_since = Some(*since);
                     self.changed.insert(node);
                 }
+            }
+            let is_overdue = state.silent_since.is_some_and(|since| now - since >= NEEDED_VOTER_MS);
+            if state.returned_at.take_if(|at| is_overdue || now - *at >= FITFUL_MS).is_some() {
+                self.changed.insert(node);
             }
             let interval = match state.silent_since {
                 Some(_) if state.is_retired => return true,
@@ -376,7 +395,7 @@ impl Peers {
             let state = self.entry(node);
             (state.wanted, state.is_urgent, state.pinged_at) = (false, false, Some(now));
             state.unanswered_since.get_or_insert(now);
-            self.alone.note_ping(node);
+            self.alone.note_ping(node, now);
         }
         due.into_iter().map(|(.., node)| node).collect()
     }

@@ -108,10 +108,15 @@ impl Answers {
         index > self.agreed_after && self.held.front().is_none_or(|held| index < held.index)
     }
 
-    /// Whether its oldest entry has waited for a quorum for as long as makes a node silent.
+    /// Whether its oldest entry has waited for a quorum for as long as makes a node silent, or longer beside a voter that
+    /// keeps pausing.
     pub fn is_stalled(&self, copy: &State, env: &Env) -> bool {
         let oldest = self.held.front().filter(|held| held.index > copy.raft.commit().index);
-        oldest.is_some_and(|held| env.now() - held.since >= env.peers.patience(SILENT_AFTER_MS))
+        let has_waited =
+            |span_ms| oldest.is_some_and(|held| env.now() - held.since >= env.peers.patience(span_ms));
+        let is_fitful = |seat: &Seat| env.peers.is_fitful(seat.node, env.now());
+        has_waited(SILENT_AFTER_MS)
+            && (has_waited(NEEDED_VOTER_MS) || !copy.latest().voters.iter().any(is_fitful))
     }
 
     #[inline]

@@ -254,7 +254,7 @@ impl Tail {
 
     /// For a leader. Without a majority it drops the replies that it holds, and logs that. A retry takes a new entry.
     pub fn give_up_answers(copy: &mut State, answers: &mut Answers, env: &Env, out: &mut Actions) {
-        if answers.is_empty() || copy.raft.hears_majority(env) {
+        if answers.is_empty() || copy.raft.expects_majority(env) {
             return;
         }
         if copy.raft.serves() && !copy.raft.is_transferring() && !copy.latest().is_frozen {

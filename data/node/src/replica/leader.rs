@@ -133,7 +133,7 @@ impl Leader {
     pub fn serve(&mut self, copy: &mut State, call: &mut Call, turn: &mut Turn) -> Result<Served, DiskError> {
         let (env, writes) = (turn.env, call.command.writes());
         // Routers then keep the range's requests apart, where they take no room from the node's other ranges.
-        if !copy.raft.hears_majority(env) || self.writes.answers.is_stalled(copy, env) {
+        if !copy.raft.expects_majority(env) || self.writes.answers.is_stalled(copy, env) {
             return Ok(Served::Refused(Outcome::NotLeader(None)));
         }
         let changes_data = call.command.changes_data();

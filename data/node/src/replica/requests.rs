@@ -118,7 +118,7 @@ impl Replica {
     pub(super) fn review_waiting(&mut self, turn: &mut Turn) {
         let (env, copy) = (turn.env, &self.state);
         let is_paused =
-            || copy.raft.leads() && !copy.may_serve(Service::Entry, env) && copy.raft.hears_majority(env);
+            || copy.raft.leads() && !copy.may_serve(Service::Entry, env) && copy.raft.expects_majority(env);
         if self.leader.as_ref().is_some_and(|leader| gate::holds_changes(copy, leader.pace.as_ref(), env)) {
             turn.out.need(Duty::Tick);
         } else if !copy.raft.is_candidate() && !is_paused() {

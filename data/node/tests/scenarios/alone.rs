@@ -124,14 +124,30 @@ fn a_slow_node_sits_out_but_two_slow_nodes_never_go_on_without_each_other() {
     assert!(!is_without(&cluster, b, c) && !is_without(&cluster, c, b) && !is_without(&cluster, b, a));
 }
 
-/// A lying leader can stall both followers' disks with its entries.
+/// A lying leader can stall a follower's disk with its entries.
 #[test]
-fn two_nodes_whose_disks_have_stalled_never_go_on_without_each_other() {
+fn a_node_whose_disk_has_stalled_is_not_left_out_and_holds_up_no_request() {
     let (mut cluster, [a, b, c]) = three();
-    cluster.slow_logs.extend([b, c]);
-    cluster.submit(0, countersign_types::command::Op::Set { key: "k".into(), value: "v".into() });
+    cluster.slow_logs.insert(c);
+    for round in 0..20 {
+        let began_ms = cluster.now_ms();
+        cluster.write("k");
+        cluster.assert_holds("k");
+        assert!(cluster.now_ms() - began_ms <= if round < 10 { 100 } else { 40 });
+        assert_stays_with(&mut cluster, b, c, 100);
+        assert!(!is_without(&cluster, a, c));
+    }
+    assert!(cluster.router(0).counters().reads_through_log <= 1);
+}
+
+#[test]
+fn a_node_whose_disk_has_stalled_leaves_no_one_out() {
+    let (mut cluster, [_, b, c]) = three();
+    cluster.slow_logs.insert(b);
+    cluster.write("k");
+    cluster.run(1_000);
+    cluster.restart(c);
     assert_stays_with(&mut cluster, b, c, 8_000);
-    assert!(is_without(&cluster, a, c) && !is_without(&cluster, c, b));
 }
 
 #[test]

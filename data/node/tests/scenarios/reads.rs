@@ -1,9 +1,9 @@
 //! Reads of rows that are being written, and of ranges that have lost a voter.
 
 use countersign_types::command::{Command, Op, Reply, Value, Write};
-use countersign_types::wire::client::{ClientMessage, Wanted};
-use countersign_types::wire::health::HealthMessage;
-use countersign_types::{Message, RangeId, Span};
+use countersign_types::wire::client::{ClientMessage, Outcome, Wanted};
+use countersign_types::wire::health::{HealthMessage, Listing};
+use countersign_types::{Message, ProcessId, RangeId, Span};
 
 use crate::cluster::{Cluster, Sent, bytes, found};
 
@@ -133,4 +133,64 @@ fn a_router_that_cannot_reach_the_third_copy_still_reads() {
     cluster.submit(0, Op::Get { key: bytes("k") });
     assert_eq!(cluster.await_result(0), found("k"));
     assert_eq!(cluster.router(0).counters().reads_through_log, 1);
+}
+
+/// Reads the key, and returns what `node` sends the router meanwhile, which the router never gets.
+fn overhear(
+    cluster: &mut Cluster,
+    node: ProcessId,
+    is_lost: impl Fn(&Sent) -> bool + 'static,
+) -> Vec<Message> {
+    let router = cluster.with_role(countersign_types::Role::Router)[0];
+    let is_overheard = move |sent: &Sent| (sent.from.id, sent.to) == (node, router);
+    cluster.lose(move |sent| is_overheard(sent) || is_lost(sent));
+    cluster.lost.clear();
+    cluster.submit(0, Op::Get { key: bytes("k") });
+    cluster.deliver_all();
+    cluster.lost.drain(..).filter(is_overheard).map(|sent| sent.message).collect()
+}
+
+#[test]
+fn a_follower_owes_a_write_that_has_not_passed_and_does_not_show_it() {
+    let mut cluster = Cluster::new(3, 1);
+    let [leader, second, third] = cluster.voters();
+    cluster.write("k");
+    let is_lost = move |sent: &Sent| is_between_nodes(sent) && sent.from.id == third;
+    cluster.lose(is_lost);
+    cluster.wake(1);
+    cluster.submit(1, Op::Set { key: bytes("k"), value: bytes("new") });
+    cluster.deliver_all();
+    let index = cluster.copy(leader, RangeId(0)).unwrap().last.index;
+    let outcomes = overhear(&mut cluster, second, is_lost).into_iter().flat_map(|message| match message {
+        Message::Client(ClientMessage::Responses { responses, .. }) => responses.iter().collect(),
+        _ => Vec::new(),
+    });
+    let [Outcome::Opinion(versions)] = &Vec::from_iter(outcomes.map(|it| it.outcome))[..] else { panic!() };
+    assert!(
+        matches!(versions[..], [(_, basis)] if (basis.index, basis.owes) == (index - 1, index)),
+        "{versions:?}"
+    );
+}
+
+#[test]
+fn a_node_lists_a_peer_in_its_leases_until_it_has_been_told_what_passed_without_it() {
+    let mut cluster = Cluster::new(3, 1);
+    let [_, second, third] = cluster.voters();
+    let listing = |cluster: &mut Cluster, is_withheld: bool| {
+        let is_lost = move |sent: &Sent| is_withheld && is_between_nodes(sent) && sent.to == second;
+        cluster.lose(is_lost);
+        cluster.run(500);
+        overhear(cluster, third, is_lost).into_iter().find_map(|message| match message {
+            Message::Health(HealthMessage::Lease { lease, .. }) => {
+                lease.listed.iter().find(|it| it.0 == second).map(|it| it.1)
+            }
+            _ => None,
+        })
+    };
+    cluster.paused.insert(second);
+    cluster.write("k");
+    assert_eq!(listing(&mut cluster, true), Some(Listing::Out));
+    cluster.paused.clear();
+    assert_eq!(listing(&mut cluster, true), Some(Listing::Unsettled));
+    assert_eq!(listing(&mut cluster, false), Some(Listing::Told));
 }

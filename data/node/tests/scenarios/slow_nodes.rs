@@ -1,7 +1,7 @@
 //! A node that runs, but seldom.
 
-use countersign_types::ProcessId;
 use countersign_types::command::Op;
+use countersign_types::{Bytes, ProcessId};
 
 use crate::cluster::Cluster;
 
@@ -52,4 +52,31 @@ fn one_pause_moves_no_leader_for_long_but_a_pause_in_every_few_seconds_does() {
     };
     assert_eq!([(); 4].map(|()| led_after_a_pause()), [usual, 0, 0, 0]);
     cluster.run_until("it leads again", |cluster| led(cluster) == usual);
+}
+
+#[test]
+fn requests_wait_for_a_voter_that_keeps_pausing_when_the_third_is_lost() {
+    for (pause_ms, awake_ms) in [(500, 40), (900, 40), (500, 0)] {
+        let mut cluster = Cluster::new(3, 6);
+        let copies = cluster.node(NODE).unwrap().copies();
+        let keys: Vec<_> =
+            copies.map(|copy| Bytes::from([&copy.shape.span.start[..], b"k"].concat())).collect();
+        let mut sent = 0;
+        cluster.crash(ProcessId(2));
+        for _ in 0..12 {
+            cluster.stall(&[NODE], 0, |cluster| {
+                for key in keys.iter().cycle().take(pause_ms / 20).cloned() {
+                    cluster.submit(0, Op::Get { key: key.clone() });
+                    cluster.submit(0, Op::Set { value: key.clone(), key });
+                    cluster.run(20);
+                    sent += 2;
+                }
+            });
+            cluster.run(awake_ms);
+        }
+        cluster.run(4_000);
+        let results = Vec::from_iter(std::iter::from_fn(|| cluster.poll_result(0)));
+        let failed = results.iter().filter(|result| result.is_err()).count();
+        assert_eq!((results.len(), failed), (sent, 0), "pauses of {pause_ms} ms");
+    }
 }

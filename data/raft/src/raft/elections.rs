@@ -48,6 +48,12 @@ impl<C: Change> Raft<C> {
         }
     }
 
+    /// A voter that keeps pausing answers when it wakes, so it is asked. If that one leads, it is waited for.
+    pub(super) fn may_find_votes(&self, env: &dyn Environment) -> bool {
+        let awaits_leader = matches!(self.role, Role::Follower { leader: Some(it) } if env.expects(it.node));
+        self.hears_majority(env) || (self.expects_majority(env) && !awaits_leader)
+    }
+
     pub(super) fn may_stand(&self, env: &dyn Environment) -> bool {
         let is_fit = self.is_ready() && !self.state.awaits_save && env.hears(self.state.me.node);
         let is_fit = is_fit && self.state.accounts.contradicted_by(&self.state.log).is_none();

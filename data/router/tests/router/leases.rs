@@ -80,6 +80,7 @@ fn a_read_needs_no_lease_from_a_voter_that_both_answerers_have_left_out() {
     ] {
         let (mut rig, [leader, second, third]) = rig();
         rig.disconnect(third);
+        rig.silent.push(third);
         for (node, (listing, for_ms)) in [leader, second].into_iter().zip(listings) {
             rig.listed.insert(node, vec![(third, listing, for_ms)]);
         }
@@ -128,4 +129,17 @@ fn a_voter_that_a_copy_names_is_accounted_for_though_the_map_lacks_it() {
     assert!(!is_answered(&mut rig));
     assert!(rig.sent().is_empty() && is_answered(&mut rig));
     last_request_to(&rig, joined);
+}
+
+#[test]
+fn a_voter_that_is_unhealthy_still_gives_the_leases_that_spare_reads_the_log() {
+    let (mut rig, [.., third]) = rig();
+    agree(&mut rig);
+    assert!(is_answered(&mut rig));
+    rig.silent.push(third);
+    rig.pong(third, false);
+    rig.wait(2 * LEASE_MS);
+    agree(&mut rig);
+    rig.give_lease(last_request_to(&rig, third));
+    assert!(is_answered(&mut rig));
 }

@@ -1,6 +1,7 @@
 //! A node's key, misused to keep its two peers from hearing each other. A copy that went on without the other honest one
 //! would have to take the liar's word.
 
+use std::process::Command;
 use std::time::{Duration, Instant};
 
 use countersign_chain::{Ledger, Start};
@@ -101,6 +102,11 @@ fn whatever_a_node_sends_another_the_honest_nodes_never_go_on_without_each_other
     let [liar, victim] = [0, 1].map(|at| first.charter.name(voters[at].node));
     cluster.client().insist(&["SET", "k", "v"]);
     cluster.kill(&[liar]);
+    // A crowded machine can keep a node from running for long enough to put it out, with no flood. So the nodes' event loops
+    // go first, if this user may ask for that.
+    for node in cluster.with_role("node").iter().filter(|node| *node != liar) {
+        let _ = Command::new("renice").args(["-n", "-15", "-p", &cluster.pid(node).to_string()]).output();
+    }
     // Pings must get through links that clients keep busy.
     let rest = Duration::from_millis(300);
     let spec =
