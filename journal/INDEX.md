@@ -97,6 +97,7 @@
 - [Proving a stopped disk current](decisions/clean-stops.md). Witnesses remember starts, and vouch for a stopped disk. **Later reversed in part.** They keep that on disk.
 - [Copying a range without the event loop handling its rows](decisions/copying-ranges.md). Rows pass the event loop in bulk. **Later reversed in part.** Reading ahead gave way to short turns.
 - [The floor and the claim](decisions/floor-and-claim.md). Writes wait behind an unknown one, and a read is dated by the keys that writes name.
+- [When a node may go on without a peer](decisions/going-on-alone.md). Decided once for each pair of nodes, on the node's own evidence. Also a flooding liar, and a slow voter beside a lost one.
 - [One rack holds both ends of a move](decisions/joint-moves.md). Both ends of a move share one vote.
 - [A leader that lies](decisions/lying-nodes.md). Seals, receipts and followers that ask each other, and why no second is fixed. **Later reversed in part.** Followers no longer ask each other.
 - [The main job, and what we took from others](decisions/main-job.md). What the store is for, and what it took from others.
@@ -107,6 +108,7 @@
 - [One cost decides who leads](decisions/one-cost.md). A mean wait that fades, in place of three measures and handover for load. Giving way by lateness is not measured.
 - [One history under a node that lies](decisions/one-history.md). No copy backs an answer until the other voters have promised the same hash, noted it, or been found silent. Why not a notary, and why the leader now syncs before it sends.
 - [Our own Raft, with effects in the log](decisions/own-raft.md). No Raft library; effects in the log. **Later reversed in part.** The log now holds commands, which every copy works out, and the store has views of one moment.
+- [Reads that account for the third copy](decisions/read-leases.md). Owed writes, and leases from the voters that a read does not ask.
 - [Reads in place, from a cache of two visits](decisions/reads-in-place.md). A row cache of two visits, and a short path for plain reads. **Not met:** a read's budget.
 - [The read's path](decisions/reads.md). A follower vouches for each version that its leader may have applied, with one hash for each read.
 - [Rebuilding the node around a Raft crate](decisions/rebuilding-the-node.md). Raft as a crate, and jobs that return actions.
@@ -478,6 +480,7 @@
 - [A drained node could not erase its data with the current charter file](bugs/repair/retired-node-keeps-data.md)
 - [Retired nodes stretched every timeout](bugs/repair/retired-nodes-slow-failover.md)
 - [Retiring a node erased the dropped writes that it kept](bugs/repair/retirement-erases-kept-writes.md)
+- [A second image, after a round was given up for one at an earlier index](bugs/repair/second-image-after-an-earlier-round.md)
 - [Repairs that took a second image](bugs/repair/second-images.md)
 - [An emptied disk regained four copies in three seconds](bugs/repair/slow-refill.md)
 - [Reverse listings kept a range from splitting](bugs/repair/split-at-range-end.md)
