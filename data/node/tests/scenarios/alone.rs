@@ -69,12 +69,15 @@ fn no_one_elses_word_puts_out_a_peer_that_is_only_late() {
 
 #[test]
 fn a_node_that_was_cut_off_from_all_waits_for_its_peer_though_its_leader_reaches_it_first() {
-    let (mut cluster, [a, b, c]) = three();
-    cluster.lose(move |sent| sent.touches(b));
-    assert_stays_with(&mut cluster, b, c, 8_000);
-    assert!(is_without(&cluster, c, b));
-    cluster.lose(move |sent| sent.touches(b) && !sent.touches(a));
-    assert_stays_with(&mut cluster, b, c, 3_000);
+    // After the longer cut it is out of touch as well.
+    for cut_ms in [1_500, 8_000] {
+        let (mut cluster, [a, b, c]) = three();
+        cluster.lose(move |sent| sent.touches(b));
+        assert_stays_with(&mut cluster, b, c, cut_ms);
+        assert!(is_without(&cluster, c, b));
+        cluster.lose(move |sent| sent.touches(b) && !sent.touches(a));
+        assert_stays_with(&mut cluster, b, c, 3_000);
+    }
 }
 
 #[test]
@@ -116,12 +119,15 @@ fn a_slow_node_sits_out_but_two_slow_nodes_never_go_on_without_each_other() {
     (0..30).for_each(|_| cluster.stall(&[c], 100, |_| {}));
     assert!(is_without(&cluster, a, c) && is_without(&cluster, b, c));
 
-    let (mut cluster, [a, b, c]) = three();
+    // Slowness is judged against the usual peer, so most must be quick.
+    let mut cluster = Cluster::new(8, 64);
+    let [a, b, c] = cluster.voters();
     for _ in 0..100 {
         cluster.stall(&[b, c], 100, |_| {});
         assert!(!(is_without(&cluster, b, c) && is_without(&cluster, c, b)));
     }
     assert!(!is_without(&cluster, b, c) && !is_without(&cluster, c, b) && !is_without(&cluster, b, a));
+    assert!(is_without(&cluster, a, b) && is_without(&cluster, a, c));
 }
 
 /// A lying leader can stall a follower's disk with its entries.
