@@ -153,6 +153,7 @@
 
 - [The baseline](measurements/baseline.md). The cluster before any work on its speed.
 - [Tests that changed with the code](measurements/changed-tests.md). Which changes to fault tests were looser, and what became of each.
+- [Checking encryption at rest, and the fixes that came with it](measurements/checking-encryption-and-the-fixes.md). Encryption held under kills, full disks and bad key files, with three gaps. Two of the fixes had holes, and two changed tests were looser.
 - [Checking time without service](measurements/checking-service.md). Trials of second losses, restarts and restores, judged from clients' records.
 - [What the fixes cost in speed](measurements/cost-of-the-fixes.md). Peaks and lone writes, before and after the fixes.
 - [Do the tests of 0.2.0's faults fail on 0.2.0?](measurements/faults-of-0.2.0.md). Each fault's test, run against the release that had it.
