@@ -14,6 +14,7 @@ use crate::executor::Executor;
 use crate::limits::*;
 use crate::range::state::State;
 use crate::replica::copy::Replica;
+use crate::replica::turn::Turn;
 use crate::replicas::Replicas;
 use crate::{merged, placement, unread};
 
@@ -26,23 +27,35 @@ pub fn handle_notes(
 ) -> Packed<Note> {
     executor.take_work();
     // The usual notes are read where they lie. A batch seldom has any other.
-    let rest = read(executor, batch.bytes(), room, |executor, note: Note<Usual>, encoded| {
-        if !deliver_usual(executor, from, &note) {
-            codec::decode(encoded).into_iter().for_each(|note| handle_note(executor, from, height, note));
-        }
-        1
-    });
-    let rest = read(executor, rest, room, |executor, note: Note, encoded| {
-        let work = unread::work(&note.body);
-        if unread::is_oversized(&note, encoded.len()) {
-            let detail = "it sent a longer list than any copy has".into();
-            let report = Report::observed(Kind::Malformed, from, Some(note.range), detail);
-            executor.env.chain.report(executor.env.clock, report);
-        } else {
-            handle_note(executor, from, height, note);
-        }
-        work
-    });
+    let rest = read(
+        executor,
+        batch.bytes(),
+        room,
+        |note| !is_promise(note),
+        |executor, note: Note<Usual>, encoded| {
+            if !deliver_usual(executor, from, &note) {
+                codec::decode(encoded).into_iter().for_each(|note| handle_note(executor, from, height, note));
+            }
+            1
+        },
+    );
+    let rest = read(
+        executor,
+        rest,
+        room,
+        |_| true,
+        |executor, note: Note, encoded| {
+            let work = unread::work(&note.body);
+            if unread::is_oversized(&note, encoded.len()) {
+                let detail = "it sent a longer list than any copy has".into();
+                let report = Report::observed(Kind::Malformed, from, Some(note.range), detail);
+                executor.env.chain.report(executor.env.clock, report);
+            } else {
+                handle_note(executor, from, height, note);
+            }
+            work
+        },
+    );
     let mut unread = Packed::default();
     if *room == 0 {
         unread.extend_encoded(rest);
@@ -56,6 +69,7 @@ fn read<'a, B: Deserialize<'a>>(
     executor: &mut Executor,
     mut bytes: &'a [u8],
     room: &mut usize,
+    writes: impl Fn(&Note<B>) -> bool,
     mut handle: impl FnMut(&mut Executor, Note<B>, &[u8]) -> usize,
 ) -> &'a [u8] {
     let mut notes =
@@ -64,7 +78,7 @@ fn read<'a, B: Deserialize<'a>>(
     while *room > 0 && !is_last {
         chunk.extend(notes.by_ref().take(PREFETCHED_ITEMS));
         is_last = chunk.len() < PREFETCHED_ITEMS;
-        executor.replicas.prefetch(chunk.iter().map(|(note, _)| (note.range, true)));
+        executor.replicas.prefetch(chunk.iter().map(|(note, _)| (note.range, writes(note))));
         for (note, encoded) in chunk.drain(..) {
             if *room > 0 {
                 let work = handle(executor, note, encoded) + encoded.len() / NOTE_BYTES_PER_WORK;
@@ -85,12 +99,18 @@ fn deliver_usual(executor: &mut Executor, node: ProcessId, note: &Note<Usual>) -
             && node != env.me
             && is_within_reach(note.term, copy, env)
             && services.outgoing.has_room_for(node, TURN_BYTES)
-            && (matches!(note.body, Usual::Raft(UsualRaft::Promise(_))) || is_admitted(env, copy, node))
+            && (is_promise(note) || is_admitted(env, copy, node))
     });
+    let handle =
+        |replica: &mut Replica, turn: &mut Turn| replica.handle_usual((sender, note.term), &note.body, turn);
     is_usual
-        && executor
-            .call(note.range, |replica, turn| replica.handle_usual((sender, note.term), &note.body, turn))
+        && if is_promise(note) { executor.ask(note.range, handle) } else { executor.call(note.range, handle) }
             .is_some()
+}
+
+/// It usually comes before the copy's own sync, and then changes nothing but a number.
+fn is_promise(note: &Note<Usual>) -> bool {
+    matches!(note.body, Usual::Raft(UsualRaft::Promise(_)))
 }
 
 fn is_member(copy: &State, sender: Seat) -> bool {

@@ -18,7 +18,6 @@ use crate::range::opening;
 use crate::range::state::State;
 use crate::replica::copy::Replica;
 use crate::replica::saved;
-use crate::replica::settle::ask_for_review;
 use crate::storage::age::DiskAge;
 use crate::storage::record::{
     MISSED_KEY, NODE_KEY, OBJECTIONS_KEY, Record, START_KEY, STARTS_KEY, SavedCopy, SavedNode, copy_key,
@@ -55,12 +54,12 @@ pub fn review_copies(executor: &mut Executor) {
     for _ in 0..executor.services.scheduler.waiting(Duty::Review) {
         let Some(range) = executor.next(Duty::Review) else { break };
         executor.ask(range, |replica, turn| {
-            let raft = &mut replica.state.raft;
-            if raft.review_at().is_some_and(|at| at <= turn.env.now()) {
-                raft.review(turn.env, &mut turn.out.raft);
-                turn.out.has_news = true;
-            }
-            ask_for_review(raft, turn);
+            replica.call_lightly(turn, |raft, turn| {
+                if raft.review_at().is_some_and(|at| at <= turn.env.now()) {
+                    raft.review(turn.env, &mut turn.out.raft);
+                    turn.out.has_news = true;
+                }
+            })
         });
     }
 }

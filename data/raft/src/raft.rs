@@ -455,7 +455,8 @@ impl<C: Change> Raft<C> {
         state.accounts.synced = state.accounts.synced.max(link.at.index);
         match &mut self.role {
             _ if term < state.term => {}
-            Role::Leader(leader) => leader.handle_synced(state, link.at.index, env, out),
+            // No follower has the new entries yet, so nothing can be committed.
+            Role::Leader(leader) => return leader.handle_synced(state, link.at.index, env, out),
             &mut Role::Follower { leader } => return self.follower_synced(leader, link, env, out.list()),
             Role::Candidate(_) => {}
         }

@@ -15,9 +15,8 @@ use serde::Serialize;
 use super::{Executor, Services, recount, retain};
 use crate::action::{Action, Actions};
 use crate::env::Env;
-use crate::range::state::{State, altered};
+use crate::range::state::altered;
 use crate::replica::copy::Replica;
-use crate::replica::settle::ask_for_review;
 use crate::storage::record::Record;
 use crate::storage::wal::Promise;
 use crate::work::scheduler::Duty;
@@ -50,7 +49,7 @@ impl Executor {
                     | Output::Send { message: RaftMessage::Appended(_) | RaftMessage::Promise(_), .. }
             )
         };
-        if actions.raft.iter().all(is_usual) {
+        if !actions.raft.is_empty() && actions.raft.iter().all(is_usual) {
             for output in actions.raft.drain(..) {
                 match (output, &mut matched) {
                     (Output::Sync(term, link), _) => services.wal.hold_written(range, me.copy, (term, link)),
@@ -69,7 +68,7 @@ impl Executor {
                 }
             }
         }
-        if !books.untold.is_empty() || state.raft.untold().next().is_some() {
+        if !state.raft.untold().eq(books.untold.iter().copied()) {
             let before = std::mem::replace(&mut books.untold, state.raft.untold().collect());
             env.local.untold.replace(range, &before, &books.untold);
         }
@@ -116,13 +115,10 @@ impl Executor {
                     self.services.outgoing.add_note(to, |notes| notes.extend_from_slice(note))
                 }
                 Promise::Written(range, copy, (term, link)) => {
-                    self.ask(range, |Replica { state: State { raft, .. }, .. }, turn| {
-                        let commit = raft.commit();
-                        if raft.me().copy == copy {
-                            raft.synced(term, link, turn.env, turn);
+                    self.ask(range, |replica, turn| {
+                        if replica.state.raft.me().copy == copy {
+                            replica.call_lightly(turn, |raft, turn| raft.synced(term, link, turn.env, turn));
                         }
-                        turn.out.has_news = raft.commit() != commit;
-                        ask_for_review(raft, turn);
                     });
                 }
             }

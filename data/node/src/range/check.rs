@@ -228,10 +228,12 @@ impl Checker {
     /// What it has yet to tell its leader of the entries that it has both worked out and passed.
     #[inline]
     pub fn news(&mut self, copy: &State) -> Option<(Seat, Matched<Confirmations>)> {
+        if copy.raft.leads() || copy.ahead.through.index <= self.told {
+            return None;
+        }
         // Only an entry of the present term shows that the log so far is this leader's.
         let through = copy.ahead.through.index.min(copy.raft.passed());
-        let is_news = !copy.raft.leads()
-            && through > self.told
+        let is_news = through > self.told
             && copy.raft.log().term_at(through) == Some(copy.raft.term())
             && copy.raft.may_answer();
         let leader = copy.raft.known_leader().filter(|_| is_news)?;

@@ -14,6 +14,6 @@ mod requests;
 mod rest;
 pub mod saved;
 mod scrubbing;
-pub mod settle;
+mod settle;
 pub mod turn;
 mod upkeep;

@@ -7,6 +7,7 @@ use countersign_types::wire::replica::{Body, Matched, Usual, UsualRaft};
 
 use super::copy::Replica;
 use super::rest::Rest;
+use super::settle::ask_for_review;
 use super::turn::Turn;
 use crate::limits::*;
 use crate::membership::verify::{EntryCheck, Sender};
@@ -28,11 +29,22 @@ impl Replica {
             Usual::Raft(UsualRaft::Appended(appended)) => {
                 self.state.raft.appended(sender, appended, turn.env, &mut turn.out.raft)
             }
-            Usual::Raft(UsualRaft::Promise(promise)) => {
-                self.state.raft.promised(sender, promise, turn.env, &mut turn.out.raft)
-            }
+            Usual::Raft(UsualRaft::Promise(promise)) => self.call_lightly(turn, |raft, turn| {
+                raft.promised(sender, promise, turn.env, &mut turn.out.raft)
+            }),
             Usual::Matched(ref matched) => self.handle_matched(sender, matched, turn),
         }
+    }
+
+    /// For an input that often only makes Raft wait for something else. The copy is settled only if more has come of it.
+    #[inline]
+    pub fn call_lightly(&mut self, turn: &mut Turn, call: impl FnOnce(&mut Raft<Verified>, &mut Turn)) {
+        let raft = &mut self.state.raft;
+        let standing = |raft: &Raft<Verified>| (raft.term(), raft.commit().index, raft.passed());
+        let before = standing(raft);
+        call(raft, turn);
+        turn.out.has_news |= standing(raft) != before;
+        ask_for_review(raft, turn);
     }
 
     #[inline]

@@ -174,7 +174,7 @@ impl Replica {
 
 /// For a copy whose Raft waits for other copies.
 #[inline]
-pub fn ask_for_review(raft: &Raft<Verified>, turn: &mut Turn) {
+pub(super) fn ask_for_review(raft: &Raft<Verified>, turn: &mut Turn) {
     if let Some(at) = raft.review_at() {
         turn.out.need(if at < turn.env.now() + LATER_MS { Duty::Review } else { Duty::TickLater });
     }
