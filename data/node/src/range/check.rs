@@ -220,7 +220,7 @@ impl Checker {
         (1..=copy.applied()).contains(&self.waits_for) && std::mem::take(&mut self.waits_for) > 0
     }
 
-    /// The leader has sent entries again, perhaps because the last word on them was lost.
+    /// The leader has sent nothing new, perhaps because the last word on them was lost.
     pub fn repeat(&mut self) {
         self.told = 0;
     }

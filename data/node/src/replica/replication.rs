@@ -103,7 +103,6 @@ impl Replica {
             return;
         }
         let (env, copy) = (turn.env, &self.state);
-        self.checker.repeat();
         if !slice.entries.is_empty() {
             self.consents.note_request(env);
         }
@@ -127,6 +126,9 @@ impl Replica {
         };
         let is_stuck = self.take_entries(sender, slice, offered, turn, append);
         self.rest = rest;
+        if self.state.raft.log().last() == last {
+            self.checker.repeat();
+        }
         // The deletes that it waits for may lie behind an entry that it has no room for.
         let is_left_behind = sits_out
             && !slice.entries.is_empty()

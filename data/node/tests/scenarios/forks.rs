@@ -6,7 +6,7 @@ use countersign_types::report::Kind;
 use countersign_types::wire::client::{ClientMessage, Response};
 use countersign_types::wire::raft::{Entry, Position, RaftMessage};
 use countersign_types::wire::replica::{Body, Note, ReplicaMessage};
-use countersign_types::{Failure, Message, ProcessId, Standing};
+use countersign_types::{Failure, Message, ProcessId, Role, Standing};
 
 use crate::altered::bodies;
 use crate::cluster::{Cluster, DEAD_AFTER_MS, FIRST, Sent, bytes, found};
@@ -190,4 +190,36 @@ fn a_follower_that_lags_costs_a_round_trip_and_is_not_left_out() {
     cluster.write("k");
     assert!(cluster.history.iter().any(|sent| is_between_copies(sent, slow, leader) && is_note(sent)));
     assert!(!cluster.history.iter().any(|sent| sent.touches(other) && is_note(sent)));
+}
+
+/// Here a disk is faster than a message, so the first follower acknowledges before it can confirm. Otherwise it is six.
+#[test]
+fn a_write_takes_seven_notes_at_most() {
+    let mut cluster = Cluster::new(3, 1);
+    cluster.write("k");
+    cluster.history.clear();
+    cluster.submit(0, Op::Set { key: bytes("k"), value: bytes("again") });
+    cluster.deliver_all();
+    let notes: usize = cluster.history.iter().map(|sent| bodies(sent).len()).sum();
+    assert_eq!((cluster.poll_result(0), notes), (Some(Ok(Reply::One(Value::Ok))), 7));
+}
+
+#[test]
+fn any_one_failure_holds_writes_up_for_under_a_second() {
+    for (place, is_killed) in [(0, false), (0, true), (1, false), (1, true)] {
+        let mut cluster = Cluster::new(3, 1);
+        cluster.run(10_000);
+        cluster.write("k");
+        let (failed, began_ms) = (cluster.voters()[place], cluster.now_ms());
+        cluster.crash(failed);
+        cluster.submit(0, Op::Set { key: bytes("k"), value: bytes("again") });
+        while cluster.poll_result(0).map(Result::unwrap).is_none() {
+            // A machine that runs refuses each new link to the process.
+            let peers = [cluster.voters().to_vec(), cluster.with_role(Role::Router)].concat();
+            peers.into_iter().filter(|_| is_killed).for_each(|peer| cluster.close_link(peer, failed));
+            cluster.run(20);
+        }
+        println!("voter {place}, killed: {is_killed}: {} ms", cluster.now_ms() - began_ms);
+        assert!(cluster.now_ms() - began_ms < 1_000);
+    }
 }
