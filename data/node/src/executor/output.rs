@@ -3,7 +3,7 @@
 
 use std::collections::VecDeque;
 
-use countersign_raft::{Environment, Output, RaftMessage};
+use countersign_raft::{Appended, Environment, Output, RaftMessage};
 use countersign_types::disk::DiskError;
 use countersign_types::dispute::{GivenUp, Kept, Series};
 use countersign_types::order::Seat;
@@ -49,23 +49,42 @@ impl Executor {
                     | Output::Send { message: RaftMessage::Appended(_) | RaftMessage::Promise(_), .. }
             )
         };
+        let note = |to: Seat, term, message| Note {
+            range,
+            from: me.copy,
+            to: to.copy,
+            term,
+            body: Body::Raft(message),
+        };
+        // One that is overtaken by the next waits no longer.
+        let has_waited = books.unsent.is_some();
+        let mut is_overtaken = false;
         if !actions.raft.is_empty() && actions.raft.iter().all(is_usual) {
             for output in actions.raft.drain(..) {
-                match (output, &mut matched) {
-                    (Output::Sync(term, link), _) => services.wal.hold_written(range, me.copy, (term, link)),
-                    (
-                        Output::Send {
-                            to, message: RaftMessage::Appended(appended), after_sync: false, ..
-                        },
-                        Some((leader, matched)),
-                    ) if to == *leader => matched.appended = Some(appended),
-                    (Output::Send { to, term, message, after_sync }, _) => {
-                        let note =
-                            Note { range, from: me.copy, to: to.copy, term, body: Body::Raft(message) };
-                        services.send(to.node, &note, after_sync && !is_synced)
+                match output {
+                    Output::Sync(term, link) => services.wal.hold_written(range, me.copy, (term, link)),
+                    Output::Send {
+                        to,
+                        term,
+                        message: RaftMessage::Appended(appended),
+                        after_sync: false,
+                    } => (books.unsent, is_overtaken) = (Some((to, term, appended)), has_waited),
+                    Output::Send { to, term, message, after_sync } => {
+                        services.send(to.node, &note(to, term, message), after_sync && !is_synced)
                     }
                     _ => unreachable!("it is not usual"),
                 }
+            }
+        }
+        let is_due = |(.., appended): &mut (_, _, Appended)| {
+            is_overtaken || !state.raft.expects_promise(appended.index, &*env)
+        };
+        if let Some((to, term, appended)) = books.unsent.take_if(is_due) {
+            match &mut matched {
+                Some((leader, matched)) if (*leader, state.raft.term()) == (to, term) => {
+                    matched.appended = Some(appended)
+                }
+                _ => services.outgoing.note(to.node, &note(to, term, RaftMessage::Appended(appended))),
             }
         }
         if !state.raft.untold().eq(books.untold.iter().copied()) {

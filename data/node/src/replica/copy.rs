@@ -1,8 +1,8 @@
 //! A copy's jobs, its life, and its state as its node sees it.
 
-use countersign_raft::Index;
+use countersign_raft::{Appended, Index, Term};
 use countersign_types::disk::Lsn;
-use countersign_types::order::{Shape, Statement};
+use countersign_types::order::{Seat, Shape, Statement};
 use countersign_types::{ProcessId, Version, prefetch};
 
 use super::images::Images;
@@ -67,6 +67,8 @@ pub struct Books {
     pub pinged: Option<Version>,
     /// Its part of the node's list of those that have yet to be told what passed without them.
     pub untold: Vec<ProcessId>,
+    /// An acknowledgment that waits for the confirmations, so that the two share a note.
+    pub unsent: Option<(Seat, Term, Appended)>,
 }
 
 impl Replica {

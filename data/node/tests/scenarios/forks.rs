@@ -192,16 +192,16 @@ fn a_follower_that_lags_costs_a_round_trip_and_is_not_left_out() {
     assert!(!cluster.history.iter().any(|sent| sent.touches(other) && is_note(sent)));
 }
 
-/// Here a disk is faster than a message, so the first follower acknowledges before it can confirm. Otherwise it is six.
+/// The entry and a reply for each follower, and a promise each way between them.
 #[test]
-fn a_write_takes_seven_notes_at_most() {
+fn a_write_takes_six_notes() {
     let mut cluster = Cluster::new(3, 1);
     cluster.write("k");
     cluster.history.clear();
     cluster.submit(0, Op::Set { key: bytes("k"), value: bytes("again") });
     cluster.deliver_all();
     let notes: usize = cluster.history.iter().map(|sent| bodies(sent).len()).sum();
-    assert_eq!((cluster.poll_result(0), notes), (Some(Ok(Reply::One(Value::Ok))), 7));
+    assert_eq!((cluster.poll_result(0), notes), (Some(Ok(Reply::One(Value::Ok))), 6));
 }
 
 #[test]

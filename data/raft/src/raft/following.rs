@@ -107,6 +107,18 @@ impl<C: Change> Raft<C> {
         }
     }
 
+    /// Whether it is about to pass this entry, since the other follower's promise should come at any moment. The leader
+    /// can answer nothing before that, so the owner may keep the acknowledgment to send it with its confirmations.
+    #[inline]
+    pub fn expects_promise(&self, index: Index, env: &dyn Environment) -> bool {
+        let State { accounts, heard_commit, .. } = &self.state;
+        index > accounts.passed.at.index.max(*heard_commit)
+            && accounts.awaited.is_some_and(|(_, until)| env.now() < until)
+            && accounts.is_voter
+            && self.promises_early()
+            && accounts.voters().all(|account| !account.is_late && account.is_met && account.debt.is_none())
+    }
+
     /// Its owner had room for the slice after `after` only through `through`, and has more now. The leader cannot tell
     /// that from an acknowledgement of a part, and would wait for its timer.
     pub fn ask_for_rest(&self, leader: Seat, (after, through): (Index, Index), out: &mut Vec<Output>) {
