@@ -6,7 +6,7 @@ use countersign_types::report::{Kind, Report};
 use countersign_types::wire::image::Piece;
 use countersign_types::wire::replica::{Body, Note, Usual, UsualRaft};
 use countersign_types::wire::{MAX_BATCH_ITEMS, MAX_BATCH_MEMORY_BYTES, Packed};
-use countersign_types::{Height, ProcessId, codec};
+use countersign_types::{CopyId, Height, ProcessId, codec};
 use serde::Deserialize;
 
 use crate::env::Env;
@@ -97,7 +97,7 @@ fn deliver_usual(executor: &mut Executor, node: ProcessId, note: &Note<Usual>) -
         copy.raft.me().copy == note.to
             && is_member(copy, sender)
             && node != env.me
-            && is_within_reach(note.term, copy, env)
+            && is_within_reach(note.term, copy.raft.term(), env)
             && services.outgoing.has_room_for(node, TURN_BYTES)
             && (is_promise(note) || is_admitted(env, copy, node))
     });
@@ -120,10 +120,10 @@ fn is_member(copy: &State, sender: Seat) -> bool {
 /// A liar must not use up a range's terms, nor take one copy where the others cannot follow. So a term may leap only
 /// to a bound that the log's time raises for all, and far faster than small steps could add up to.
 #[inline]
-fn is_within_reach(term: Term, copy: &State, env: &Env) -> bool {
+fn is_within_reach(term: Term, own: Term, env: &Env) -> bool {
     const STEP: Term = 64;
     const TERMS_PER_MS: Term = 1 << 20;
-    term <= copy.raft.term().saturating_add(STEP)
+    term <= own.saturating_add(STEP)
         || term <= env.chain.map().time_ms().saturating_mul(TERMS_PER_MS).clamp(1 << 40, Term::MAX / 2)
 }
 
@@ -163,7 +163,7 @@ fn is_admitted(env: &mut Env, copy: &State, node: ProcessId) -> bool {
     unaware.is_empty()
 }
 
-fn handle_note(executor: &mut Executor, node: ProcessId, height: Height, note: Note) {
+fn handle_note(executor: &mut Executor, node: ProcessId, height: Height, mut note: Note) {
     let is_fetch = matches!(note.body, Body::Raft(RaftMessage::Fetch { .. }));
     let most_bytes = if is_fetch { TURN_FETCHED_BYTES } else { TURN_BYTES };
     if node == executor.env.me || !executor.services.outgoing.has_room_for(node, most_bytes) {
@@ -180,15 +180,24 @@ fn handle_note(executor: &mut Executor, node: ProcessId, height: Height, note: N
     if executor.replicas.get(range).is_none() {
         placement::create_if_seated(executor, range, note.to);
     }
-    let Some(copy) = executor.replicas.state(range).filter(|copy| copy.raft.me().copy == note.to) else {
+    let copy = executor.replicas.state(range).filter(|copy| copy.raft.me().copy == note.to);
+    if !is_within_reach(note.term, copy.map_or(0, |copy| copy.raft.term()), &executor.env) {
+        // A liar may have taken the sender there. If its question or its answer were dropped, one of the two honest nodes
+        // would go on without the other. So those count as if they were of an earlier term.
+        match note.body {
+            Body::Raft(RaftMessage::Ask(_) | RaftMessage::Answer(_)) => note.term = 0,
+            _ if copy.is_some() => return,
+            _ => {}
+        }
+    }
+    let Some(copy) = copy else {
         return match note.body {
             Body::Raft(RaftMessage::Ask(_)) => answer_question(executor, sender, note),
             _ => answer_for_the_gone(executor, sender, &note),
         };
     };
     let env = &mut executor.env;
-    if !is_within_reach(note.term, copy, env)
-        || (can_bind(&note.body) && !is_admitted(env, copy, node))
+    if (can_bind(&note.body) && !is_admitted(env, copy, node))
         || (env.local.partners.is_namesake(range, env.chain.map()) && !is_member(copy, sender))
     {
         return;
@@ -231,7 +240,10 @@ fn answer_question(Executor { env, replicas, services, unborn, .. }: &mut Execut
         Some(parent) => is_member(parent, asker) || env.map_seats(parent.range(), asker),
         None => is_seated && env.map_seats(range, asker),
     };
-    let is_known = map.version(range).is_some() || map.is_merged(range) || map.is_replaced(range);
+    // A map from before the copy was added does not show that it was removed. An emptied node starts from the first map.
+    let is_known = map.version(range).is_some_and(|version| CopyId::added_at(version) > me.copy)
+        || map.is_merged(range)
+        || map.is_replaced(range);
     let answer = match note.body {
         Body::Raft(question) if is_to_come && !is_buried => {
             unborn.answer((range, me), (asker, note.term), question, env)

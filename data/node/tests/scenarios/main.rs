@@ -20,6 +20,7 @@ mod known_issues;
 mod merges;
 mod moves;
 mod outages;
+mod parting;
 mod proofs;
 mod reads;
 mod rebuilds;

@@ -1,0 +1,217 @@
+//! What parts the copies of a range, or stops them, with fewer failures than the protocol allows for.
+
+use countersign_rules::OperatorSplit;
+use countersign_types::command::{Op, Reply, Value};
+use countersign_types::disk::RunPage;
+use countersign_types::machine::TICK_MS;
+use countersign_types::report::Kind;
+use countersign_types::wire::history::{Ask, Claim};
+use countersign_types::wire::raft::{Entry, Link, Position, RaftMessage, Slice, Term, opening};
+use countersign_types::wire::replica::{Body, Note, ReplicaMessage};
+use countersign_types::{Failure, Message, ProcessId, RangeId};
+
+use crate::altered::bodies;
+use crate::cluster::{Cluster, DEAD_AFTER_MS, FIRST, Sent, bytes};
+use crate::moves::has_entries;
+
+/// The liar sends a note that its program would not. A split's child has its parent's seats.
+fn forge(cluster: &mut Cluster, [liar, to]: [ProcessId; 2], range: RangeId, term: Term, lie: RaftMessage) {
+    let is_like = |sent: &&Sent| (sent.from.id, sent.to) == (liar, to) && !bodies(sent).is_empty();
+    let mut sent = cluster.history.iter().rfind(is_like).unwrap().clone();
+    let [from, to] = [liar, to].map(|node| cluster.copy(node, FIRST).unwrap().copy);
+    let Message::Replica(ReplicaMessage::Notes { notes, .. }) = &mut sent.message else { unreachable!() };
+    *notes = [Note { range, from, to, term, body: Body::Raft(lie) }].into_iter().collect();
+    cluster.deliver_again(&[sent]);
+}
+
+fn read(cluster: &mut Cluster, key: &str) -> Result<Reply, Failure> {
+    cluster.submit(0, Op::Get { key: bytes(key) });
+    cluster.await_result(0)
+}
+
+/// The liar acknowledges a write to `a`, and then comes back with a disk that lacks it and a proof that it does not.
+fn deny_a_write(cluster: &mut Cluster, liar: ProcessId, meanwhile: impl FnOnce(&mut Cluster)) {
+    let (backup, progress) = (cluster.disk(liar).image(), cluster.disk(liar).page().read().unwrap());
+    cluster.write("a");
+    cluster.lose_power(liar);
+    meanwhile(cluster);
+    cluster.disk(liar).restore(&backup);
+    cluster.disk(liar).page().write(progress).unwrap();
+    cluster.start(liar);
+    cluster.run(3 * DEAD_AFTER_MS);
+}
+
+fn is_about(sent: &Sent, range: RangeId) -> bool {
+    let Message::Replica(ReplicaMessage::Notes { notes, .. }) = &sent.message else { return false };
+    notes.iter().any(|note| note.range == range)
+}
+
+fn last_promise(cluster: &Cluster, range: RangeId) -> Link {
+    let notes = cluster.history.iter().flat_map(|it| match &it.message {
+        Message::Replica(ReplicaMessage::Notes { notes, .. }) => notes.iter().collect(),
+        _ => Vec::new(),
+    });
+    let link = |note: Note| match note.body {
+        Body::Raft(RaftMessage::Promise(promise)) if note.range == range => Some(promise.link),
+        _ => None,
+    };
+    notes.filter_map(link).next_back().unwrap()
+}
+
+/// In another range, the liar takes one follower to a term that is beyond the other's reach. No link is cut.
+#[test]
+fn a_liar_cannot_make_one_honest_node_ignore_the_others_questions() {
+    let mut cluster = Cluster::new(3, 1);
+    let [liar, second, third] = cluster.voters();
+    let other = cluster.split("m");
+    cluster.run(5_000);
+    cluster.write("z");
+    let logged_ms = cluster.map().time_ms();
+    cluster.run_until("a block came", |it| it.map().time_ms() > logged_ms);
+    cluster.run(600);
+    let held = last_promise(&cluster, other);
+    let after = cluster.copy(second, other).unwrap().last;
+    assert_eq!(held.at, after);
+
+    cluster.lose(move |sent| sent.touches(liar) && is_about(sent, other));
+    let reach = cluster.map().time_ms() << 20;
+    let term = reach + 64;
+    forge(&mut cluster, [liar, second], other, reach, RaftMessage::StaleTerm);
+    let entry = Entry::new(Position { term, index: after.index + 1 }, opening(&held.hash).to_vec().into());
+    let slice = Slice { after, entries: vec![entry].into(), commit: after.index, held: 0, oldest: false };
+    forge(&mut cluster, [liar, second], other, term, RaftMessage::Append(slice));
+    cluster.run(1_200);
+    let was_left_out = cluster.node(second).unwrap().is_without(third);
+
+    // The one failure comes only now.
+    cluster.lose(move |it| (it.touches(liar) && is_about(it, other)) || (it.to == third && has_entries(it)));
+    deny_a_write(&mut cluster, liar, |cluster| {
+        cluster.crash(second);
+        cluster.heal();
+    });
+    assert_ne!(read(&mut cluster, "a"), Ok(Reply::One(Value::Nil)), "an acknowledged write is gone");
+    assert!(!was_left_out, "one honest node went on without the other");
+}
+
+/// It asks both of the others in the last term that there is, after the split is ordered and before they have made it.
+#[test]
+fn a_liar_cannot_use_up_the_terms_of_a_range_that_is_yet_to_be_split_off() {
+    let mut cluster = Cluster::new(3, 1);
+    let [leader, follower, liar] = cluster.voters();
+    cluster.write("z");
+    let (child, version) = (cluster.map().next_range_id(), cluster.map().version(FIRST).unwrap());
+    cluster.lose(|sent| matches!(sent.message, Message::Replica(_)));
+    let split = cluster.keys.endorse(OperatorSplit { range: FIRST, version, at: bytes("m") });
+    cluster.decide(&countersign_rules::Entry::Split(split));
+    for honest in [leader, follower] {
+        cluster.run_until("it knew", |it| it.node(honest).unwrap().chain().map().order(FIRST).is_some());
+        forge(&mut cluster, [liar, honest], child, Term::MAX, ask(Claim::default()));
+    }
+    cluster.heal();
+    cluster
+        .run_until("it split", |it| it.copy(leader, child).is_some() && it.copy(follower, child).is_some());
+    cluster.crash(liar);
+    cluster.run(DEAD_AFTER_MS);
+    cluster.write("z");
+}
+
+/// The third copy has only noted the write. No honest disk has it any more, but the third copy knows of it.
+#[test]
+#[should_panic(expected = "an acknowledged write is gone")]
+fn known_issue_a_range_does_not_go_on_without_a_write_that_a_liar_denies_and_an_emptied_disk_had() {
+    let mut cluster = Cluster::new(3, 1);
+    let [liar, second, third] = cluster.voters();
+    cluster.write("b");
+    cluster.lose(move |sent| sent.to == third && has_entries(sent));
+    deny_a_write(&mut cluster, liar, |cluster| {
+        assert!(!cluster.node(second).unwrap().is_without(third));
+        cluster.lose_power(second);
+        cluster.disk(second).wipe();
+        cluster.start(second);
+        cluster.heal();
+    });
+    assert_ne!(read(&mut cluster, "a"), Ok(Reply::One(Value::Nil)), "an acknowledged write is gone");
+}
+
+/// A follower tells one lie, and from then on answers only pings.
+fn stop_with_one_note(to_leader: bool, lie: impl FnOnce(Position) -> RaftMessage) {
+    let mut cluster = Cluster::new(3, 1);
+    let [leader, honest, liar] = cluster.voters();
+    cluster.write("a");
+    let (last, victim) = (cluster.copy(honest, FIRST).unwrap().last, if to_leader { leader } else { honest });
+    cluster.lose(move |sent| sent.from.id == liar && matches!(sent.message, Message::Replica(_)));
+    forge(&mut cluster, [liar, victim], FIRST, last.term, lie(last));
+    cluster.run(10_000);
+    cluster.submit(0, Op::Set { key: bytes("b"), value: bytes("b") });
+    let result = cluster.await_result(0);
+    cluster.run(20_000);
+    assert!(
+        result.is_ok() || cluster.reported.contains(&Kind::ForkedRange),
+        "the range stopped, and no one said why"
+    );
+}
+
+fn far_claim(last: Position) -> RaftMessage {
+    let passed = Link { at: Position { index: last.index + 1_000_000, ..last }, ..Link::default() };
+    ask(Claim { passed, ..Claim::default() })
+}
+
+fn ask(claim: Claim) -> RaftMessage {
+    RaftMessage::Ask(Box::new(Ask { nonce: 1, claim, has_forgotten: false, would_drop: None, to_witness: 0 }))
+}
+
+#[test]
+fn a_follower_that_stops_its_range_by_a_false_claim_to_the_leader_is_reported() {
+    stop_with_one_note(true, far_claim);
+}
+
+#[test]
+#[should_panic(expected = "no one said why")]
+fn known_issue_a_follower_that_stops_its_range_by_a_false_claim_to_the_other_follower_is_reported() {
+    stop_with_one_note(false, far_claim);
+}
+
+#[test]
+#[should_panic(expected = "no one said why")]
+fn known_issue_a_follower_that_stops_its_range_by_saying_that_it_was_removed_is_reported() {
+    stop_with_one_note(false, |_| RaftMessage::Gone);
+}
+
+/// The voter that a move added starts on an empty disk, and gets no blocks.
+fn emptied_joiner() -> (Cluster, ProcessId) {
+    let mut cluster = Cluster::new(4, 1);
+    let ([.., leaver], joiner) = (cluster.voters(), cluster.spare());
+    cluster.write("a");
+    cluster.move_off(leaver);
+    cluster.settle();
+    cluster.lose_power(joiner);
+    cluster.disk(joiner).wipe();
+    cluster.lose(move |sent| sent.to == joiner && matches!(sent.message, Message::Chain(_)));
+    cluster.start(joiner);
+    (cluster, joiner)
+}
+
+/// Its map is the first one, in which it has no copy of the range.
+#[test]
+fn an_emptied_voter_that_has_yet_to_read_the_command_log_stops_no_range() {
+    let (mut cluster, _) = emptied_joiner();
+    for _ in 0..20 {
+        let began_ms = cluster.now_ms();
+        cluster.write("b");
+        assert!(cluster.now_ms() - began_ms < 2_000);
+        cluster.run(10 * TICK_MS);
+    }
+}
+
+#[test]
+fn an_emptied_voter_that_dies_before_it_has_read_the_command_log_stops_no_range() {
+    let (mut cluster, joiner) = emptied_joiner();
+    cluster.run(300);
+    cluster.submit(0, Op::Set { key: bytes("b"), value: bytes("b") });
+    cluster.run(300);
+    cluster.crash(joiner);
+    cluster.heal();
+    _ = cluster.await_result(0);
+    cluster.run(10 * DEAD_AFTER_MS);
+    cluster.write("c");
+}
