@@ -1,4 +1,4 @@
-"""Issue 35, paragraph 3: when a write fails, so do its tag's later writes that reached the router before
+"""When a write fails, so do its tag's later writes that reached the router before
 that reply left.
 
 Trigger: a router with --log-writes logs to a pipe whose reader pauses for over 2 s. A client sends `SET

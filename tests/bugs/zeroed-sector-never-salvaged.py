@@ -1,6 +1,6 @@
 """A bad sector comes back as zeros. The node sees its checksum fail at each try and each start, but never salvages it.
 
-Promise: D7 and D12, a damaged disk is refilled unaided.
+Promise: a damaged disk is refilled unaided.
 Trigger: three nodes. A sector of one's table gives EIO, and then reads as zeros. It holds filters (WHERE=row: a row).
 Every key is listed, and the node is started again.
 Got: `can-stop` refuses every other node for as long as no read meets that sector. A listing or a comparison reads no filter.
