@@ -11,6 +11,7 @@
 - [Checking answers from two copies](decisions/checking-two-copies.md). Alterations without exemptions, and why kin wait for a third copy. **Later reversed in part.** Kin are gone.
 - [The time that every check takes](decisions/ci-time.md). Steps side by side. **Later reversed in part.** Test programs now run side by side too.
 - [Drills, and what they found](decisions/drills.md). How a drill knows what it achieved.
+- [Fine points that the manual leaves out](decisions/fine-points.md). Why the manual was cut, and the exact bounds, special cases and past runs that it no longer states.
 - [Injecting faults into real processes](decisions/injecting-faults.md). A preloaded library, which needs no privileges.
 - [A second adversary](decisions/second-adversary.md). Attacks that were written without sight of the drills.
 - [Simulated outages, new keys, and what "whole" means](decisions/simulated-outages.md). Timed probes the moment that a range is called whole, and one definition of that. **Not met:** 121 of 100,000 seeds fail.
