@@ -1,7 +1,22 @@
 #!/usr/bin/env python3
 """Measurements of a large test cluster that `countersign dev` or `countersign host` is running.
 
-Each command acts only on the processes listed in DIR/cluster.json. docs/operate/performance.md combines them.
+Each command acts only on the processes listed in DIR/cluster.json.
+
+To repeat the runs of docs/operate/performance.md, make a `countersign testbed` with
+`--nodes 450 --racks 30 --ranges 180000 --routers 30 --dead-after 10s`. Put at most 15 nodes on a machine,
+and start the control machines 10 to 20 s after the others. Then:
+
+    load="countersign bench --dir bed --keys 20000000 --skew 0.775"  # on each routers' machine
+    $load --preload --part 1 --parts 10 --duration 0s
+    $load --loaded --rate 5000 --connections 500 --pipeline 16 --start-at UNIX --duration 35s --json > r1.json
+    scripts/read_back.py write acknowledged --dir bed --rate 640
+    scripts/scale.py watch --dir bed --seconds 35 > repair.jsonl  # meanwhile, pause a rack with kill -STOP
+
+    countersign bench --merge r*.json --json > load.json
+    scripts/plot_rack_loss.py load.json repair.jsonl LOST_AT_MS rack-loss.svg
+    scripts/scale.py repaired --dir bed > status.json
+    scripts/read_back.py read acknowledged --dir bed --status status.json
 """
 
 import argparse

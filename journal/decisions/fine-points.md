@@ -472,3 +472,41 @@ If a write is among them, it goes on refusing that connection until those replie
 
 No clock is trusted, so the router makes the moment itself. Every node pauses writes, and replies with one hash over the last changes of its copies. The router hashes those replies and a secret into the snapshot's token, and has the nodes resume with the secret. That is the moment.
 Before a range's next write, its leader logs an entry that opens the snapshot. Each copy works the token out from that entry and its own last change. So a leader cannot open the snapshot early, nor after one more write. If any range lacks it, the router drops the snapshot and tries again. After a refusal it goes on dropping until every range has answered, for up to four snapshots of a thread at once; `SNAPSHOT LIST` shows any that a router has left.
+
+## From [internals/testing.md](../../docs/internals/testing.md)
+
+### Fault tests
+
+A preloaded library cuts links, fails system calls and shifts the date, so the tests need no privileges. Each fault below strikes the leader of the hottest key twice: once in a quiet cluster, and once amid moves and splits.
+
+| Kind | Faults |
+|---|---|
+| Process | SIGKILL; SIGSTOP; the date jumps by 100 hours |
+| Network | It hears nothing; is not heard; is cut off with a router; is cut off from one peer |
+| Disk, across a restart | Empty; an older copy; flipped bits |
+| Disk, while running | A torn write; one failed sync; hung; no space |
+
+## From [trust/command-log.md](../../docs/trust/command-log.md)
+
+### Blocks
+
+A block's header names the cluster, the height, the parent, the time and the charter. It also holds a Merkle root of the entries, one of the orders that they gave rise to, and a digest of the resulting map.
+Three approvers' signatures on the header *certify* the block. So a copy can check a single order from the header, those signatures and a Merkle path, which together are the order's *warrant*.
+
+## From [operate/performance.md](../../docs/operate/performance.md)
+
+### Single parts
+
+The journal has these commands' [past runs](../measurements/past-runs.md), and their machines.
+
+| What | Command | Result |
+|---|---|---|
+| Postings to one account | `cargo bench -p countersign-gateway --bench ledger` | 11,000 a second with 16 in flight, and 36,000 to 77,000 with 256 |
+| Moves through the command log | `scripts/sustained-moves DIR` | 102,000 to 169,000 a minute |
+| Five years of the log, which is 16 GB | `cargo test --release -p countersign --test monitoring five_years -- --ignored --nocapture` | A whole audit takes 39 minutes |
+| Backup and restore | `time countersign backup create`, and `restore`, in four shares | 20 to 34 MB/s for each node, and 16 to 18 |
+| A snapshot of 450 nodes | `scripts/snapshot_pause.py` | On 45 machines it took 3 s, and the slowest write 81 to 211 ms. One in six was refused |
+| An open snapshot | `scripts/snapshot-cost` | The peak falls by 7 to 18% |
+| A store of 20 times its memory | `cargo run --release -p countersign-disk --example store_age` | One disk read for a cold row, and 65 to 90 MB/s of writes |
+
+`scripts/overload`, `scripts/large-data`, `scripts/efficiency` and `scripts/growth` measure overload, data larger than memory, CPU at low rates, and a year of appends and purges.

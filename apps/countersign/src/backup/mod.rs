@@ -8,6 +8,14 @@
 //! | Work that is under way | `claim`, `plan`, `agreement`, `closure`, `share`, `selection`, `progress`, `overview` |
 //! | What a backup is | `chain`, `manifest`, `first_format`, `origin`, `fingerprints`, `frames`, `cipher` |
 //! | The two ends | `cluster`, `vault` |
+//!
+//! | Object in a backup's place | Holds |
+//! |---|---|
+//! | `manifest`, `signature` | The format's version, the base, the recipients, and each part's span, size and BLAKE3 hash |
+//! | `parts/NUMBER-RUN` | One range's keys and ids, or those that the base lacks. If encrypted, each piece of about 512 KiB is an age file |
+//! | `fingerprints/NUMBER-RUN` | 16 bytes for each item, by which the next backup finds what changed, and a restore checks the item |
+//! | `spares/DIGEST` | A copy of the manifest and its signature, which a restore reads if the manifest is another backup's |
+//! | `claim-RANDOM`, `plan`, `receipts/NUMBER`, `drafts/` | The progress of an unfinished backup, and how its runs agree on one manifest |
 
 mod agreement;
 mod chain;
