@@ -29,6 +29,8 @@ pub enum Timer {
     Unanswered,
     /// A copy whose log contradicts another's for this long reports that, and has the range begin a new term.
     Odds,
+    /// A follower that another has kept from passing for this long reports that. It asks its leader a few times first.
+    HeldUp,
 }
 
 impl Timer {
@@ -42,6 +44,7 @@ impl Timer {
             Self::Unanswered => 600,
             Self::Notice | Self::Odds => 1000,
             Self::CatchUp => 2000,
+            Self::HeldUp => 4000,
         }
     }
 }

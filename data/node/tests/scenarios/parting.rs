@@ -166,14 +166,12 @@ fn a_follower_that_stops_its_range_by_a_false_claim_to_the_leader_is_reported() 
 }
 
 #[test]
-#[should_panic(expected = "no one said why")]
-fn known_issue_a_follower_that_stops_its_range_by_a_false_claim_to_the_other_follower_is_reported() {
+fn a_follower_that_stops_its_range_by_a_false_claim_to_the_other_follower_is_reported() {
     stop_with_one_note(false, far_claim);
 }
 
 #[test]
-#[should_panic(expected = "no one said why")]
-fn known_issue_a_follower_that_stops_its_range_by_saying_that_it_was_removed_is_reported() {
+fn a_follower_that_stops_its_range_by_saying_that_it_was_removed_is_reported() {
     stop_with_one_note(false, |_| RaftMessage::Gone);
 }
 

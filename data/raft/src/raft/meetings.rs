@@ -13,7 +13,7 @@ enum Reason {
     Note(Index),
     /// It needs to know how far the other has passed, perhaps to apply this entry, or has something to tell it.
     News(Index),
-    /// Its log lacks the other's debt, which may be a mistake that the other no longer makes.
+    /// Its log lacks a debt. That may be a mistake which its creditor no longer makes, or one which its leader shares.
     Debt,
 }
 
@@ -43,6 +43,7 @@ impl<C: Change> Raft<C> {
             && accounts.due_at.is_none_or(|at| env.now() < at)
             && accounts.would_drop.is_none()
             && accounts.odds.is_none()
+            && accounts.held_up_until.is_none()
         {
             return;
         }
@@ -63,6 +64,38 @@ impl<C: Change> Raft<C> {
             accounts.due_at = accounts.due_at.into_iter().chain(due_at).min();
         }
         self.settle_odds(env, out);
+        self.report_hold_up(env, out);
+    }
+
+    /// A voter that keeps this copy from passing, by a word that neither its leader nor its map bears out. An honest one
+    /// claims nothing for long that the leader does not, and is gone only once the map has removed it.
+    fn holder_up(&self, env: &dyn Environment) -> Option<Seat> {
+        let State { accounts, log, members, me, .. } = &self.state;
+        let lacks = |it: &Account| it.debt.as_ref().is_some_and(|debt| !log.includes(&debt.link));
+        let leader = self.following(env).and_then(|seat| accounts.voters().find(|it| it.seat == seat));
+        let is_led = leader.is_some_and(|it| !lacks(it) && !env.is_out(it.seat.node));
+        let is_seated = |seat| env.is_seated(members.latest().range, seat);
+        let is_falsely_gone =
+            |it: &Account| it.is_gone && !it.is_leaving && is_seated(it.seat) && is_seated(*me);
+        let holds_up =
+            |it: &&Account| (is_led && lacks(it)) || ((is_led || self.leads()) && is_falsely_gone(it));
+        accounts.others.iter().find(holds_up).map(|it| it.seat)
+    }
+
+    /// Operators must know whom to revoke. A new term would not help, so it only reports.
+    fn report_hold_up(&mut self, env: &dyn Environment, out: &mut Vec<Output>) {
+        let holder = self.holder_up(env);
+        let Accounts { held_up_until, others, leader, .. } = &mut self.state.accounts;
+        // A leader that does not answer may have passed the same.
+        let is_overdue = |since| env.now() >= since + env.timeout(Timer::Resend);
+        let is_mute =
+            |it: &Account| it.question.as_ref().is_some_and(|it| it.unanswered_since.is_some_and(is_overdue));
+        let holder = holder.filter(|_| !others.iter().any(|it| Some(it.seat) == *leader && is_mute(it)));
+        let Some(holder) = holder else { return *held_up_until = None };
+        if env.now() >= *held_up_until.get_or_insert(env.deadline(Timer::HeldUp)) {
+            *held_up_until = None;
+            out.push(Output::AtOdds(holder.node));
+        }
     }
 
     fn reason(
@@ -125,6 +158,8 @@ impl<C: Change> Raft<C> {
             Some(Reason::News(wanted))
         } else if !account.is_met || account.untold > 0 || is_lock || accounts.odds.is_some() {
             Some(Reason::News(0))
+        } else if is_leader && self.holder_up(env).is_some() {
+            Some(Reason::Debt)
         } else {
             account.debt.as_ref().filter(|debt| !log.includes(&debt.link)).map(|_| Reason::Debt)
         }

@@ -65,6 +65,8 @@ impl<C: Change> Raft<C> {
             for account in &mut accounts.others {
                 account.catch_up(accounts.passed.at, commit.index, log);
                 account.is_excused = !account.is_met && env.is_out(account.seat.node);
+                // A node that said so by mistake and then failed could never take it back.
+                account.is_gone = account.is_gone && !env.is_out(account.seat.node);
                 // A copy passes, or asks for a note of, only what a quorum has synced. Two copies must not keep each other
                 // asking for what a liar told them in an earlier term.
                 let links = account.debt.iter().filter(|_| account.is_voter).flat_map(|debt| {
