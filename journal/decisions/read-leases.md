@@ -37,7 +37,16 @@ Comparing versions instead would have sent reads through the log after every spl
 
 ## Cost
 
-Counted by `countersign-costs` under Valgrind in a debug build, which overstates small functions: a warm read went from 22,700 to 25,400 instructions, and a mix of reads and writes from 56,300 to 57,600.
-A read's messages grew from 479 to 515 bytes.
+**The aim of a warm read as cheap as before is missed, by about a tenth.** These are from `scripts/costs`, with 16,000 commands, in a router and three nodes together.
+
+| | Instructions for a warm read | Its messages, bytes | Instructions in a mix with writes |
+|---|---|---|---|
+| Before | 14,000 | 479 | 34,700 |
+| Owed writes and leases, before copies kept accounts | 15,440 | 515 | 35,300 |
+| With the accounts, which also make writes dearer | 15,950 | 515 | 40,000 |
+| Voters as an array in place of a 128-bit number and two lists, and `owes` as a whole word | 15,710 | 529 | 38,400, with other changes to writes |
+
+We had guessed at 250 instructions. No part is large: 300 for checking voters in the router, 300 for copying larger answers, 250 for encoding them, 230 for asking the accounts, and 120 for renewing leases.
+Leases add no message that shows here. What has not been tried is to keep each range's verdict in the router until a lease changes, and to leave the voters out of an answer whose version the router's map has.
 
 A router that cannot reach the third copy, while the other two can, reads through the log.

@@ -9,6 +9,7 @@
 
 use std::ops::RangeInclusive;
 
+use countersign_types::wire::client::Crew;
 use countersign_types::wire::health::{HealthMessage, LEASE_MEMORY_MS, LEASE_MS, Lease, Listing};
 use countersign_types::{Millis, Outbox, ProcessId};
 
@@ -118,18 +119,23 @@ impl Leases {
 
     /// Judges one voter, for a read that first left the router at `begun_ms`.
     #[inline]
-    pub fn cover(&self, voter: ProcessId, answerers: &[ProcessId], begun_ms: Millis) -> Cover {
+    pub fn cover(&self, voter: ProcessId, answerers: &Crew, begun_ms: Millis) -> Cover {
         let Some(held) = self.held.get(usize::from(voter.0)) else { return Cover::Doubtful };
         if held.listed.is_empty() && held.covers(begun_ms) {
             return Cover::Clear;
         }
+        self.cover_by_lists((voter, held), answerers, begun_ms)
+    }
+
+    #[inline(never)]
+    fn cover_by_lists(&self, (voter, held): (ProcessId, &Held), answerers: &Crew, begun_ms: Millis) -> Cover {
         // If each of the two has gone on without the other, both have failed, which no read can make up for.
         let is_without = |node: ProcessId| {
             let own = &self.held[usize::from(node.0)];
             own.covers(begun_ms) && own.listing(voter, begun_ms) == Some(Listing::Out)
         };
         let is_told = |node| held.covers(begun_ms) && held.listing(node, begun_ms).is_none();
-        if answerers.iter().all(|&node| is_told(node) || is_without(node)) {
+        if answerers.nodes().all(|node| is_told(node) || is_without(node)) {
             Cover::Clear
         } else if held.span.as_ref().is_none_or(|span| *span.end() < begun_ms) {
             Cover::Awaited

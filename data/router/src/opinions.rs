@@ -15,7 +15,7 @@ use crate::Router;
 use crate::leases::Cover;
 use crate::limits::{LARGE_BYTES, MAX_OPINION_MS, OPINION_MS, PASS_OVER_TICKS, READ_TRIES};
 use crate::table::Stage;
-use crate::tally::Count;
+use crate::tally::{Agreement, Count};
 
 impl Router {
     /// Acts on a read's tally, after a copy has spoken.
@@ -29,24 +29,28 @@ impl Router {
             Some(self.keys.with(node, identity, charter)?.fingerprint_encoded(reply))
         };
         let (mapped, voters) = self.leaders.members(self.chain.map(), pending.range);
-        let agreement = match pending.tally.count(voters, fingerprint) {
+        let Agreement { nodes, named } = match pending.tally.count(voters, fingerprint) {
             Count::Agreed(agreement) => agreement,
             Count::Open => return self.await_opinions(now, number),
             Count::Failed => return self.handle_disagreement(now, number),
         };
-        // The map may be behind the copies, or ahead of them, and the charter too.
-        let named = agreement.crews.iter().flat_map(Crew::nodes).filter(|node| !mapped.contains(node));
         let begun_ms = pending.tally.begun_ms.unwrap_or(now.steady_ms);
-        for voter in mapped.iter().copied().chain(named).filter(|node| !agreement.nodes.contains(node)) {
+        let is_unsettled = |&voter: &ProcessId| {
             let is_retired = || charter.member(voter).is_some() && charter.role(voter).is_none();
-            match self.leases.cover(voter, &agreement.nodes, begun_ms) {
-                Cover::Clear => {}
-                _ if is_retired() => {}
-                cover => return self.account_for(now, number, (voter, cover), &agreement.nodes),
-            }
+            !nodes.has(voter) && self.leases.cover(voter, &nodes, begun_ms) != Cover::Clear && !is_retired()
+        };
+        // The map may be behind the copies, or ahead of them.
+        let only_mapped = || mapped.iter().copied().filter(|&voter| !named.has(voter));
+        if let Some(voter) = named.nodes().find(is_unsettled).or_else(|| only_mapped().find(is_unsettled)) {
+            return self.account_for(
+                now,
+                number,
+                (voter, self.leases.cover(voter, &nodes, begun_ms)),
+                &nodes,
+            );
         }
         if let Some(reply) = pending.tally.take_claimed() {
-            self.succeed(now, number, agreement.nodes[0], reply);
+            self.succeed(now, number, nodes.leader(), reply);
         }
     }
 
@@ -57,19 +61,14 @@ impl Router {
     }
 
     /// Enough copies have agreed, but another voter may know of a later write.
-    fn account_for(
-        &mut self,
-        now: Now,
-        number: u64,
-        (voter, cover): (ProcessId, Cover),
-        agreed: &[ProcessId],
-    ) {
+    #[inline(never)]
+    fn account_for(&mut self, now: Now, number: u64, (voter, cover): (ProcessId, Cover), agreed: &Crew) {
         let is_up = self.is_node(voter) && !self.links[voter].down;
         let Some(pending) = self.table.get_mut(number) else { return };
         let (tally, now_ms) = (&mut pending.tally, now.steady_ms);
         // Those who agreed may be going on without it.
         let begun_ms = tally.begun_ms.unwrap_or(now_ms);
-        let coming = agreed.iter().copied().find(|&node| self.leases.is_coming(node, begun_ms));
+        let coming = agreed.nodes().find(|&node| self.leases.is_coming(node, begun_ms));
         if cover == Cover::Awaited && (is_up || self.leases.is_giving(voter, now_ms)) {
             self.leases.need(voter, now_ms);
             [voter].into_iter().chain(coming).for_each(|node| self.leases.wait(node, number));

@@ -38,11 +38,20 @@ struct Debt {
     index: Index,
 }
 
-/// Who has agreed on a reply, the leader first, and which voters each of them has named.
-#[derive(Default)]
+#[derive(Clone, Copy)]
 pub struct Agreement {
-    pub nodes: SmallVec<[ProcessId; 4]>,
-    pub crews: SmallVec<[Crew; 2]>,
+    /// Who has agreed on the reply.
+    pub nodes: Crew,
+    /// The voters that any of them has named.
+    pub named: Crew,
+}
+
+impl Agreement {
+    #[inline]
+    fn with(self, node: ProcessId, crew: Crew) -> Option<Self> {
+        let named = if crew == self.named { crew } else { crew.nodes().try_fold(self.named, Crew::with)? };
+        Some(Self { nodes: self.nodes.with(node)?, named })
+    }
 }
 
 pub enum Count {
@@ -94,6 +103,9 @@ impl Tally {
     /// The entry that copies should wait for before they answer: one that is owed, or that the leader's claim rests on.
     #[inline]
     pub fn awaited_index(&self, range: RangeId) -> Index {
+        if self.claim.is_none() && self.debts.is_empty() {
+            return 0;
+        }
         let claimed = self.claim.as_ref().map(|(.., basis)| (basis.range, basis.index));
         let owed = self.debts.iter().map(|debt| (debt.whose.1, debt.index));
         owed.chain(claimed).filter(|(of, _)| *of == range).map(|(_, index)| index).max().unwrap_or(0)
@@ -173,21 +185,19 @@ impl Tally {
         mut expected: impl FnMut(ProcessId, &EncodedReply) -> Option<Fingerprint>,
     ) -> Count {
         let Some((leader, reply, claim)) = &self.claim else { return Count::Open };
-        let (mut votes, mut agreement) = (0_u8, Agreement::default());
-        agreement.nodes.push(*leader);
-        agreement.crews.push(claim.crew);
+        let (mut votes, mut followers) = (0_u8, 0);
+        let mut agreement = Agreement { nodes: Crew::of(*leader), named: claim.crew };
         for (node, said) in self.others() {
             if let Some((fingerprint, basis)) = said.and_then(|it| it.iter().find(|it| covers(&it.1, claim)))
                 && self.is_paid(node, basis)
                 && Some(*fingerprint) == expected(node, reply)
+                && let Some(joined) = agreement.with(node, basis.crew)
             {
-                votes = votes.saturating_add(basis.votes);
-                agreement.nodes.push(node);
-                agreement.crews.extend((basis.crew != claim.crew).then_some(basis.crew));
+                (votes, followers, agreement) = (votes.saturating_add(basis.votes), followers + 1, joined);
             }
         }
         // Any of them may lie about its votes.
-        let is_enough = votes >= claim.votes.max(1) && agreement.nodes.len() > least_followers(voters);
+        let is_enough = votes >= claim.votes.max(1) && followers >= least_followers(voters);
         if is_enough && claim.crew.leader() == *leader && self.is_paid(*leader, claim) {
             Count::Agreed(agreement)
         } else if self.silent().next().is_some() {

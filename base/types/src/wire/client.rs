@@ -109,36 +109,53 @@ struct Words(
     u8,
     #[serde(with = "codec::fixed")] u64,
     #[serde(with = "codec::raw")] [u8; 16],
-    Index,
+    #[serde(with = "codec::fixed")] Index,
 );
 
-/// The leader that a copy follows, and then the other nodes that it accounts for as voters.
+/// A leader, and then other nodes of its range. In a [`Basis`], those are the ones that the copy accounts for as voters.
+///
+/// Each place holds one more than an id, so that 0 is free. A range has six voters at most, and a copy that is behind may
+/// count a few more.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Crew(u128);
+pub struct Crew([u16; 8]);
 
 impl Crew {
-    /// A range has six voters at most, and a copy that is behind may count a few more.
-    const PLACES: u32 = u128::BITS / u16::BITS;
+    #[inline]
+    pub fn of(leader: ProcessId) -> Self {
+        Self([leader.0.wrapping_add(1), 0, 0, 0, 0, 0, 0, 0])
+    }
 
-    /// `None` if they are too many. Each place holds one more than an id, so that 0 is free.
+    /// `None` if they are too many.
     #[inline]
     pub fn new(leader: ProcessId, others: impl Iterator<Item = ProcessId>) -> Option<Self> {
-        let (mut places, mut count) = (0, 1);
-        for node in others.filter(|&node| node != leader) {
-            (places, count) = ((places | u128::from(node.0.wrapping_add(1))) << u16::BITS, count + 1);
+        let mut crew = Self::of(leader);
+        for (at, node) in others.filter(|&node| node != leader).enumerate() {
+            *crew.0.get_mut(at + 1)? = node.0.wrapping_add(1);
         }
-        (count <= Self::PLACES).then_some(Self(places | u128::from(leader.0.wrapping_add(1))))
+        Some(crew)
+    }
+
+    /// `None` if there is no room for it.
+    #[inline]
+    pub fn with(mut self, node: ProcessId) -> Option<Self> {
+        let id = node.0.wrapping_add(1);
+        *self.0.iter_mut().find(|place| **place == 0 || **place == id)? = id;
+        Some(self)
     }
 
     #[inline]
     pub fn leader(&self) -> ProcessId {
-        ProcessId((self.0 as u16).wrapping_sub(1))
+        ProcessId(self.0[0].wrapping_sub(1))
     }
 
     #[inline]
-    pub fn nodes(&self) -> impl Iterator<Item = ProcessId> + use<> {
-        let rests = std::iter::successors(Some(self.0), |rest| Some(rest >> u16::BITS));
-        rests.take_while(|&rest| rest != 0).map(|rest| Self(rest).leader())
+    pub fn has(&self, node: ProcessId) -> bool {
+        self.0.contains(&node.0.wrapping_add(1))
+    }
+
+    #[inline]
+    pub fn nodes(&self) -> impl Iterator<Item = ProcessId> {
+        self.0.iter().map_while(|place| place.checked_sub(1).map(ProcessId))
     }
 }
 
@@ -146,7 +163,8 @@ impl From<Basis> for Words {
     #[inline]
     fn from(Basis { range, term, version, index, rests_on, owes, crew, votes, pairs }: Basis) -> Self {
         let both = u64::from(range.0) << 32 | u64::from(version);
-        Self(both, term, index, rests_on, votes, pairs.0, crew.0.to_le_bytes(), owes)
+        let crew = std::array::from_fn(|at| crew.0[at / 2].to_le_bytes()[at % 2]);
+        Self(both, term, index, rests_on, votes, pairs.0, crew, owes)
     }
 }
 
@@ -161,7 +179,7 @@ impl From<Words> for Basis {
             index,
             rests_on,
             owes,
-            crew: Crew(u128::from_le_bytes(crew)),
+            crew: Crew(std::array::from_fn(|at| u16::from_le_bytes([crew[2 * at], crew[2 * at + 1]]))),
             votes,
             pairs,
         }

@@ -26,20 +26,15 @@ pub fn is_awaited(copy: &State, after: Index) -> bool {
 }
 
 #[inline]
-fn owed(copy: &State) -> Index {
-    copy.raft.owed().max(copy.raft.passed())
-}
-
-#[inline]
 pub fn owes_unapplied(copy: &State) -> bool {
-    owed(copy) > copy.applied()
+    copy.raft.owed() > copy.applied()
 }
 
 /// The last owed entry that may change a read's reply, or 0 if the copy has applied all such. `changes` are the unapplied ones
 /// that do, oldest first, as far as `searched`.
 #[inline]
 pub fn last_owed<T>(copy: &State, changes: &[(Index, T)], searched: Index) -> Index {
-    let owed = owed(copy);
+    let owed = copy.raft.owed();
     if owed > searched {
         return owed;
     }

@@ -96,10 +96,7 @@ fn any_other_opinion_has_the_copies_asked_again_and_at_last_through_the_log() {
         Some(("100", Basis { votes: 1, ..*BASIS })),
         Some(("100", Basis { pairs: Pairs(0b111), ..*BASIS })),
         Some(("100", Basis { pairs: Pairs(0), ..*BASIS })),
-        Some((
-            "100",
-            Basis { crew: Crew::new(Rig::new().voters("a")[2], std::iter::empty()).unwrap(), ..*BASIS },
-        )),
+        Some(("100", Basis { crew: Crew::of(Rig::new().voters("a")[2]), ..*BASIS })),
         Some(("100", Basis { owes: 71, ..*BASIS })),
         None,
     ] {
@@ -235,7 +232,7 @@ fn reads_of_one_key_share_a_request_only_until_it_first_leaves() {
 fn a_claim_cannot_borrow_the_opinion_that_a_follower_gives_for_another_leader() {
     let mut rig = Rig::new();
     let (number, second) = read(&mut rig);
-    let basis = Basis { crew: Crew::new(rig.voters("a")[2], std::iter::empty()).unwrap(), ..*BASIS };
+    let basis = Basis { crew: Crew::of(rig.voters("a")[2]), ..*BASIS };
     claim(&mut rig, number, basis);
     opine(&mut rig, second, number, Some(("100", basis)));
     assert_eq!(rig.results(), []);

@@ -337,7 +337,7 @@ impl<const N: usize> State<N> {
         let claimed = said.iter().flatten().find(|it| it.is_claim).and_then(|it| it.versions[0]);
         let claimed = claimed.map(|(value, ..)| Reply::One(Value::Integer(value.into())));
         let leader = (0..N).rfind(|&copy| said[copy].is_some_and(|it| it.is_claim)).unwrap_or(0);
-        let crew = countersign_types::wire::client::Crew::new(seat(leader).node, std::iter::empty()).unwrap();
+        let crew = countersign_types::wire::client::Crew::of(seat(leader).node);
         for (copy, it) in (0..N).filter_map(|copy| Some((copy, said[copy]?))) {
             let is_blind = |guard| !it.is_claim && !bounds.has(guard);
             let version = |(value, rests_on, index): (u8, u8, u8)| {
