@@ -65,13 +65,53 @@ Each entry keeps its 32-byte hash in memory. One for each bundle would save a te
 | Scenarios | A learner that needed two witnesses could not become the second source beside two lagging voters | It asks for notes like a voter, up to its promotion |
 | Simulator | Catching up judged progress by the commit index, which now trails by a round trip. It gave up and took a second image, in 9 of 120 seeds | It goes by what it has heard is committed |
 | Simulator | A joining copy was elected, and waited for two voters that waited for its commit | Its request for a note tells them of the quorum |
+| A liar beside the real Raft | After each of two copies restarted in turn, a note was forgotten | The restarted copy hands the note back for as long as it doubts |
+| The same | A copy that was behind applied another history, because its witness was merely ahead | The witness confirms the very hash, unless it has trimmed the entry |
+| Scenarios | A liar took one copy's term out of the other's reach, so its questions were dropped and it went on alone | Every question is answered |
+| Scenarios | An emptied node said that its copy was gone, by a map that it had yet to read, and stopped the range | It says so only on a map as new as the asker's |
 | Simulator | A liar's word alone raised `writes-dropped` | One node's word raises `forked-range`, and it takes two, or an agreed image |
 
 Raft's exhaustive model grew past 2 GB with the accounts in its states. It now forgets them after each step, and checks Raft beneath them as before.
 
 A follower that answers pings and no question is left out after 600 ms. Otherwise a liar could stop ranges that it does not lead, merely by saying nothing.
-It can still stop them by claiming to have passed what no one has. No copy can tell that from a leader that hides a write, so that is reported, and operators revoke it.
+It can still stop them by claiming to have passed what no one has, and at first that was reported only if it told the leader. No copy can tell that from a leader that hides a write, so it is reported, and operators revoke it.
+
+## What is still open
+
+- With five voters, or during a move, a range can stay stopped after its liar is revoked. It loses nothing.
+- While two honest copies are apart, a liar can have one of them apply genuine writes in another order. That copy backs no answer, and needs an image.
+- A liar beside a lost disk is two failed copies. The writes that only those two had are gone, and the range goes on without them, although the third copy may have noted them.
 
 ## Cost
 
-A write takes six messages between nodes where it took four, and an idle range still takes none.
+`scripts/costs --ranges 1200` counts instructions in a router and three nodes, outside the kernel. The first column is from the notary's trial. The others include everything else that changed meanwhile, such as leases for reads and the locks of transactions.
+
+| Instructions | Before | First version | Now |
+|---|---|---|---|
+| Write | 60,481 | 88,276 | 81,713 |
+| Mixed, a fifth of it writes | 32,455 | 41,242 | 38,697 |
+| Read | 14,093 | 17,275 | 15,928 |
+
+**That is 19% more for mixed traffic, against the tenth that the peak may fall.** The kernel's share of a real cluster is not in it. Of a write's 21,000 more, 8,400 are the hash on three copies, and about 4,300 are the accounts. Most of the rest is two more notes and a follower's call at its sync.
+A read only looks at the accounts. What it costs more is mostly [its lease](read-leases.md).
+
+Three changes were measured together, and not each by itself:
+
+- A promise no longer settles the copy or prefetches its rows, unless it lets the copy pass something.
+- Every append made a follower repeat its last results, which was a whole extra note once results waited for a promise.
+- Where a disk is faster than a message, a follower acknowledged first and confirmed later, which made eight notes. The node now keeps the acknowledgment until the confirmations can go with it.
+  I first put that wait into Raft, where it upset ten scripts that deliver messages one at a time. It is only about packing, so it is the owner's.
+
+| Hash of one entry, ns, on an AMD EPYC with SHA instructions | 120 bytes | 350 | 1,200 | 65,536 |
+|---|---|---|---|---|
+| BLAKE3, keyed with the hash before | 224 | 634 | 2,000 | 8,190 |
+| SHA-256 | 170 | 342 | 801 | 38,528 |
+
+SHA-256 would save 0.9 µs of a usual write there. But it is five times slower for large entries, slower on processors without those instructions, and Valgrind would count its software form. BLAKE3 stays, narrowly.
+Hashing only a sealed write's ticket and tags would be one block, but a liar could mix the tags of a write and of its cancellation.
+
+**Packets.** A write takes six notes between nodes where it took four, which `a_write_takes_six_notes` checks. A turn's notes for one node share a packet, so the two more are packets only where links are cold. An idle range takes none.
+A restart takes two more notes for each pair of copies.
+
+**Time.** A write now waits for two syncs in a row, and for the slower follower or a note. In simulated time, a write is answered 220 ms after any voter is killed, and 500 ms after one falls silent.
+[On real processes](going-on-alone.md) that is 288 ms for 89, and 557 for 387, and it now holds for every range of the node, not only those that it led.
