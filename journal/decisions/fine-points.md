@@ -34,6 +34,11 @@ A leader also hands its range to a better voter: one with disk space, that fewer
 A node is on *probation* from when requests have lately waited there for 10 ms on average, for its loop or its disk, and four times as long as at its peers, until that has halved. It then hands over all its ranges at once, and routers ask others first.
 When the trouble has passed, leadership returns, which keeps leaders evenly spread. Load moves no leader.
 
+### A move
+
+The learner pulls [an image on which two voters agree](../../docs/trust/second-opinions.md#the-agreed-image), while the range goes on serving. A node takes the most
+endangered ranges first. It keeps to the charter's repair rate, and slows down while requests wait for its event loop.
+
 ## From [internals/processes.md](../../docs/internals/processes.md)
 
 ### Inside a process
@@ -63,6 +68,10 @@ One stolen key must not be able to keep a process busy. So each key may use only
 Once it has used that, its links are not read for a while, and if that lasts it is reported as a `flood`. Nodes and routers carry the data, and so may use all of each other's time, though only 10 ms at a stretch, or 2.5 ms between nodes. Delays that a peer may have caused never make a node ask to be left out.
 
 One router's key may open 1,024 links to a process, an observer's or a reader's 256, and any other 16. Connections that have proved no key are few and short-lived, and cannot take the file descriptors that the process needs.
+
+### Short turns
+
+A wake-up, a system call and a sync each cost more than the request that they serve. So a busy loop waits up to 1 ms between turns, and serves more requests in each. An idle process, or one with a lone client, does not wait.
 
 ## From [internals/storage.md](../../docs/internals/storage.md)
 
@@ -121,145 +130,16 @@ Recent log entries and remembered replies go to the store when their share is fu
 When you fix a bug, add a script or a scenario that stages just its events. Then add a planted bug that brings it back, and name your test in its `caught_by`.
 [The journal](../measurements/past-runs.md#failures-known-from-other-stores) lists the tests that stage other stores' known failures.
 
-## From [trust/command-log.md](../../docs/trust/command-log.md)
+### Fault tests
 
-### Ordering
+A preloaded library cuts links, fails system calls and shifts the date, so the tests need no privileges. Each fault below strikes the leader of the hottest key twice: once in a quiet cluster, and once amid moves and splits.
 
-An approver syncs each vote before it sends it. One whose disk is old or empty fetches the log, and learns from the others how it has voted. Until then it counts as the one faulty approver. After a start it also waits up to 3 s to hear how far the others and the nodes are, and signs nothing while it has proof of a block that it lacks.
-
-Block time never goes back, and a block that is dated over 3 s ahead of two approvers' clocks is refused. If all their dates jump ahead together, budgets and rest times end early.
-Once the dates are corrected, block time runs at half speed until they catch up. Deaths and maintenance holds go by steady clocks, and are not affected. A hold does not run down at an approver while that is stopped.
-
-### The coordinator's turn
-
-**By neglect.** Three approvers testify that it has left due work undone for 5 s. Repairs are timed apart from other moves, so keeping busy does not help it. Nor does going slowly:
-it loses the turn if a death's last repair is not proposed within 12 s. For each full batch it is excused twice the time that the log took over it, since a standby would be no faster.
-
-### Floods of moves
-
-When a rack is lost, all its repairs are approved at once, and the nodes set the pace. A cluster of more than 64 members starts at most 1,500 moves a second, so as not to swamp its network.
-Each move in a flood is checked exactly as a lone one is, so a harmful one cannot hide among them.
-
-### Following
-
-- If its source of blocks is slow, it asks a second one as well.
-- It takes blocks that only replaced keys have signed once two of today's approvers say that their logs hold them.
-- It takes no charter or epoch that contradicts its charter file, unless the operators of that file's newest charter signed it. A router or a coordinator drops a saved map that does, and a node or an approver refuses to start on one, unless the file has a later epoch.
-- Its head is not fresh until the log has reached the charter of its file. Until then an approver does not vote. Nor does one with no block, once two nodes have named one. So approvers that have lost their disks wait for the log, and never begin another.
-
-### Checkpoints
-
-Replaying years of blocks would make a start slow. So a new router, an empty node or approver, the console and `audit --since` begin from a *checkpoint*: the map at one block, with that block's three signatures.
-A checkpoint rests on those signatures alone, and not on the rules, so three stolen approvers' keys [could forge one](../../docs/trust/threat-model.md#two-or-more-approvers). For that reason a running process never takes one, except after an epoch.
-A router or a reader that starts also asks the nodes about the checkpoint's block, and replays the log meanwhile. It takes the map as soon as most nodes confirm it.
-After 2 s it takes it anyway, unless two or more have answered that they do not know the block, and no more have confirmed it. A node that has not caught up with the approvers since its start answers only if it can tell.
-
-Each process saves its own map from time to time. Approvers also keep every block, and a checkpoint for each day or so of the log, or every few days in a large cluster. They check their old blocks in the background, and fetch damaged ones from each other.
-
-### Records
-
-A record holds no value. Each copy makes its own, so one node can invent a record but cannot hide one. A node that is killed can forget its last second of reads.
-A node logs about 350 purges at once, or 40 on a disk that has just been emptied, and after that one in 2 s. Past 1,024 that wait, further ones are only counted, as `unlisted`.
-
-### Forks and epochs
-
-The way out, and the way to replace two lost approvers, is an *epoch*. Operators sign the last block that counts, and a new charter. The new approvers go on from that block, and processes on another branch take a checkpoint. Approvers keep the discarded blocks in the list `void-log`.
-
-- The new approvers need the old log, so one old approver must stay. If all four keys are stolen, keep one, and `draft replace` it once the other three run. If only one is left, and the last block bears a replaced key, `--branch NAME` takes its log on your word.
-- For an hour after it was drafted, or for the time of `--lapses-after`, whoever holds a signed epoch can announce it. Then it *lapses*. A process that has missed it takes it only from its charter file, in a certified block, or from two approvers or two nodes. If one approver announces it, the process asks the nodes. A coordinator cannot, and then needs the new charter file.
-
-### After an epoch
-
-Ranges may have split, merged, moved or been rebuilt on the discarded blocks. None of that is undone, and none of their ids is given out again: an epoch skips 4,096 ids for each number by which it raises the charter's.
-
-1. Each node keeps what its discarded map knew. From that and from its own copies, it *outlines* in the log each range that the new map lacks: its id, keys, version and voters.
-2. The map takes a row of outlines once they fit exactly over a row of its own ranges, and most voters of each of those stand behind them. If too many of those voters are lost, the word of most live nodes will do.
-3. A range that was partway through a move or a merge gets its order again, and ends it.
-
-That usually takes a few seconds, and has no deadline. `audit --list` shows each range that is adopted. A boundary that operators chose on the discarded blocks comes back as one that a merge may remove.
-
-Nodes do not rely on any of this. They believe the map about a copy only if it has the same first key as well as the same id. They refuse a split whose child has the id of a copy that they hold, and a merge whose keys are not just those of the two copies.
-
-## From [trust/placement.md](../../docs/trust/placement.md)
-
-### Windows and caps
-
-A move that only balances load never passes a cap, and may take a pair of nodes only to 1.05 times chance, plus 1. Any other move may pass a cap if every node that it could use is at it too.
-
-### The patient attacker
-
-It runs 450 nodes in 30 racks, with 180,000 ranges, for 30 days. A node fails every day, and on two days a whole rack.
-The attacker holds every coordinator and some nodes picked at random, and wants a majority in as many ranges as it can get. Its nodes play dead, stall
-the copies that they do not want, and come back empty so that moves toward them look like balance. The table gives the ranges in which it has a majority at the end, as the mean of ten seeds.
-
-### What this does not stop
-
-The model's commands `gambits`, `aging` and `scale` try splits and merges, a year of a ledger's growth, and the map's cost. [The journal](../measurements/past-runs.md#the-patient-attacker) has their tables.
-
-## From [trust/rules.md](../../docs/trust/rules.md)
-
-### Steps
-
-A move from C to D adds D as a learner, makes it a voter, and removes C. While both are voters the membership is *joint*: a write needs a
-majority of the old voters and also of the new. So even if C and D share a rack, losing that rack does not stop the range. If another voter
-dies meanwhile, or its fellows find it stalled, it takes C's place as the one that leaves. They do so if they cannot hear it, or if it says itself that it is long full, is cut off from two of them, or applies its entries more than `dead_after` late.
-
-### Consent
-
-An order stays open until a majority of the resulting voters sign the same receipt. Only then does the map change.
-Receipts and whatever else nodes put in the log are *statements*. Each is numbered and dated, so a lying approver cannot have one counted twice or late.
-
-### Skips
-
-A destination that accepts a copy and never fetches it must not block a repair. So the range *skips* that node for the rest time, and tries another. A repair that has no other destination tries it again after `dead_after`.
-
-### Splits
-
-An attacker who leads a range could split it again and again until a window suits it. So a key has a budget of 8 draws in a row, and one more a week.
-Past that budget, a split by load keeps its parent's window, since followers cannot check the load. A split by size still draws, so that keys which grow at one end go on spreading.
-But it draws only once its copies have moved to the last window, so a lying leader that loses one draw has lost its copy before the next.
-
-### Merges
-
-The lower range's log alone decides the outcome. If it has not absorbed the upper one within a second, it gives up, and only then does the upper one serve again.
-Each voter has both orders on its disk before the freeze, so no restart makes that wait for approvers.
-
-### Versions
-
-| Version | Since | Adds |
-|---|---|---|
-| 2 | 0.3.0 | Joint membership during a move; limits on skips and on pairs of nodes; merges; the reader role |
-| 3 | Format 4 | Dated statements; records of purges, reads and settlements; routers' right to purge; merges that operators order; `draft vouch` |
-| 4 | Format 5 | Epochs skip range ids, and the map [catches up](../../docs/trust/command-log.md#after-an-epoch) with all that ranges did on the discarded blocks. A range with no copy left can be rebuilt empty. An amendment names the charter that it was drafted on, and counts on no other, and a rebuild likewise. An epoch names a date at which it lapses. A repair with nowhere else to go tries a skipped node again |
-
-## From [trust/promises.md](../../docs/trust/promises.md)
-
-### Promises, and how each is checked
-
-`tests/promises` records every command and reply while processes fail under load, and then judges the record. It was written from the
-requirements and this manual, without sight of the code, apart from its check of snapshots. It needs Python 3.11 on Linux. CI makes the usual run. [The last recorded runs](../measurements/checking-service.md) of the trials and strains are from before this release's fixes.
-
-## From [trust/threat-model.md](../../docs/trust/threat-model.md)
-
-### A coordinator
-
-- Send copies to a node in the first 2 s after that node fails, which delays those moves by a few seconds.
-- Send a command that was legal up to 10 s earlier and no longer is. That has no effect. Within 2 s it raises no alert either, since honest coordinators lose such races too.
-
-### Two or more approvers
-
-- **With three keys, give a false map to a process that starts with none.** Such a process [believes a map with three signatures](../../docs/trust/command-log.md#checkpoints).
-  The thief also needs a host that the process dials. A router refuses the map while it hears two honest nodes that have caught up since their start, and no more that confirm it. After an epoch that has discarded its own map, it asks no node. If it takes the map, and the false map names the thief's node, that router's clients
-  can get wrong answers, and acknowledgments of writes that were never saved. Stored data and running routers are not affected.
-
-### A storage node
-
-- While it stops one, it can have a follower that is too far behind go on with [the log alone](../../docs/trust/second-opinions.md#the-agreed-image). The third copy keeps its data.
-
-### Keys that have been replaced
-
-- A running node counts an old key in its leaders' entries for 10 s after it has learned of the change, which `submit` waits out for a router's. In that time a lying leader can use a router's old key to seal writes, or a voter's to consent to a step of an open order.
-  The same holds for a right to purge that has been withdrawn, and for an order that an epoch has made void. After a power cut, a copy that cannot recover without that leader goes on counting the routers' keys that it knew when it stopped, until it has recovered. For an hour after an epoch, it also takes a void order's first step, if voters had consented to that. Otherwise a copy takes such an entry only if [two voters hold it](../../docs/trust/second-opinions.md#entries-that-a-copy-cannot-check).
+| Kind | Faults |
+|---|---|
+| Process | SIGKILL; SIGSTOP; the date jumps by 100 hours |
+| Network | It hears nothing; is not heard; is cut off with a router; is cut off from one peer |
+| Disk, across a restart | Empty; an older copy; flipped bits |
+| Disk, while running | A torn write; one failed sync; hung; no space |
 
 ## From [operate/alerts.md](../../docs/operate/alerts.md)
 
@@ -287,6 +167,52 @@ A range keeps the ids of the backup's moment until the backup has read it, howev
 | `fingerprints/NUMBER-RUN` | 16 bytes for each item, by which the next backup finds what changed, and a restore checks the item before it loads it |
 | `spares/DIGEST` | A copy of the manifest and its signature. A restore reads it only if the manifest is another backup's, and this digest is asked for |
 | `claim-RANDOM`, `plan`, `receipts/NUMBER`, `drafts/` | The progress of an unfinished backup. `receipts` lists its finished parts, and has nothing to do with orders. By `drafts`, its runs agree on one manifest |
+
+## From [operate/cli.md](../../docs/operate/cli.md)
+
+### The `countersign` command
+
+Times are written like `500ms` or `2h`, and sizes like `256MiB`. Commands that report something take `--json`. A command that fails prints the cause on standard error and exits with 1,
+or with 2 for an option that it cannot parse. It also fails if it cannot write its result, unless the reader has only closed a pipe. An export never replaces a file that holds anything. Every file that the program makes is for its owner only, and it refuses a key file that others can read.
+
+### Asking the cluster
+
+`status`, `alerts`, `locate` and `audit` need the charter file and an observer's or a reader's key. They ask all four approvers, and work with every coordinator down.
+`draft`, `submit`, `disputes`, `kept` and `charter --fetch` fail unless two approvers confirm the charter. Only an epoch goes on with one. `submit` still tries, and `disputes` and `kept` still print what the nodes say. `disputes` also fails unless every node answers.
+
+## From [operate/monitoring.md](../../docs/operate/monitoring.md)
+
+### The console
+
+The page opens with four answers: whether data is safe, whether clients are served, who is accused, and when repair ends. That last is the time that the busiest destination needs at the recent pace, and appears only once it is steady.
+
+Press `/` to search the command log for a key (`key account:17`), a range (`range 17`), a member (`n3`), a rack (`r3`), an operator (`ada`) or a block (`#17`). Write a key's other bytes as `\xNN`.
+The console checks the log's older blocks in the background, and until it has, each result says where its history begins. It keeps their records in a temporary file under `TMPDIR`.
+
+## From [operate/operating.md](../../docs/operate/operating.md)
+
+### Retire a rack
+
+A drained node erases its data when it finds itself retired, so start it once if it was not running; the old or the new charter file will do. A node that was retired with no drain erases nothing, since it may
+hold the last copy of some writes. Nor does one that still has a copy which its range has not gone on without, or a version of a disputed row, or one whose key is only rotated. Deleting files does not overwrite a drive's blocks, so still wipe a drive that leaves your hands.
+
+### Restart or upgrade every process
+
+A range is *whole* if it has all its copies, and each is reachable, has disk space and no known bad sector, and is up to date. A whole range serves within 2 s of losing any one copy.
+`can-stop` succeeds only if every range would keep a majority of such copies, and three approvers, a coordinator and a router would be left. A router that reports most of some range's nodes unreachable stands in for no other.
+
+### Rebuild from the surviving copies
+
+`draft` asks every other node of those ranges what it holds, a move's destination too, and chooses the whole copy with the latest log. Once the cluster has had an epoch, it asks every node. `submit` asks again. The signatures hold only until the next amendment or epoch. Either command stops in these cases, until you confirm with `--allow NAME`:
+
+| Name | Why it stops | If you allow it |
+|---|---|---|
+| `outdated` | The survivor is only a move's destination, and its copy is from before it was repaired around. Stop it, and name it as lost too once it is dead, unless the slip says that another range needs it. Then allow this, and delete and restore those keys. `DELRANGE` needs an end, so for the last range give one above every key | The keys begin with that copy's old values |
+
+A range that has lost *all* its copies is left out, and refuses its clients. No backup can be made meanwhile. When you are ready to restore its keys, draft the same rebuild again with `--allow empty`. It begins on a node that answers and has no earlier copy of those keys. Its review prints the span: give that to `restore --escaped`, as `--start` and `--end`.
+
+**Power the lost racks off before you sign.** A retired node stops serving once two approvers have refused its key, and one that wakes from a pause of `dead_after` asks them first, for up to 5 s.
+One that is [cut off](../../docs/operate/outages.md#a-node-that-is-cut-off) stops within 30 s, and `submit` waits that out if `dead_after` has not. But if more than half of the nodes are cut off from the approvers together, they go on serving any router that is with them, and those clients' writes are lost too.
 
 ## From [operate/outages.md](../../docs/operate/outages.md)
 
@@ -399,51 +325,233 @@ Those figures are from before copies waited to [leave a node out](../../docs/ope
 `scripts/overload`, `scripts/large-data`, `scripts/efficiency` and `scripts/growth` measure overload, data larger than memory, CPU at low rates, and a year of appends and purges.
 The examples `log_speed`, `link_cost` and `throughput` time the log, a link and the embedded client. The ignored tests in `verify/faults/tests/upkeep.rs` time catching up and large commands.
 
-## From [operate/operating.md](../../docs/operate/operating.md)
+### Single parts
 
-### Retire a rack
+The journal has these commands' [past runs](../measurements/past-runs.md), and their machines.
 
-A drained node erases its data when it finds itself retired, so start it once if it was not running; the old or the new charter file will do. A node that was retired with no drain erases nothing, since it may
-hold the last copy of some writes. Nor does one that still has a copy which its range has not gone on without, or a version of a disputed row, or one whose key is only rotated. Deleting files does not overwrite a drive's blocks, so still wipe a drive that leaves your hands.
-
-### Restart or upgrade every process
-
-A range is *whole* if it has all its copies, and each is reachable, has disk space and no known bad sector, and is up to date. A whole range serves within 2 s of losing any one copy.
-`can-stop` succeeds only if every range would keep a majority of such copies, and three approvers, a coordinator and a router would be left. A router that reports most of some range's nodes unreachable stands in for no other.
-
-### Rebuild from the surviving copies
-
-`draft` asks every other node of those ranges what it holds, a move's destination too, and chooses the whole copy with the latest log. Once the cluster has had an epoch, it asks every node. `submit` asks again. The signatures hold only until the next amendment or epoch. Either command stops in these cases, until you confirm with `--allow NAME`:
-
-| Name | Why it stops | If you allow it |
+| What | Command | Result |
 |---|---|---|
-| `outdated` | The survivor is only a move's destination, and its copy is from before it was repaired around. Stop it, and name it as lost too once it is dead, unless the slip says that another range needs it. Then allow this, and delete and restore those keys. `DELRANGE` needs an end, so for the last range give one above every key | The keys begin with that copy's old values |
+| Postings to one account | `cargo bench -p countersign-gateway --bench ledger` | 11,000 a second with 16 in flight, and 36,000 to 77,000 with 256 |
+| Moves through the command log | `scripts/sustained-moves DIR` | 102,000 to 169,000 a minute |
+| Five years of the log, which is 16 GB | `cargo test --release -p countersign --test monitoring five_years -- --ignored --nocapture` | A whole audit takes 39 minutes |
+| Backup and restore | `time countersign backup create`, and `restore`, in four shares | 20 to 34 MB/s for each node, and 16 to 18 |
+| A snapshot of 450 nodes | `scripts/snapshot_pause.py` | On 45 machines it took 3 s, and the slowest write 81 to 211 ms. One in six was refused |
+| An open snapshot | `scripts/snapshot-cost` | The peak falls by 7 to 18% |
+| A store of 20 times its memory | `cargo run --release -p countersign-disk --example store_age` | One disk read for a cold row, and 65 to 90 MB/s of writes |
 
-A range that has lost *all* its copies is left out, and refuses its clients. No backup can be made meanwhile. When you are ready to restore its keys, draft the same rebuild again with `--allow empty`. It begins on a node that answers and has no earlier copy of those keys. Its review prints the span: give that to `restore --escaped`, as `--start` and `--end`.
+`scripts/overload`, `scripts/large-data`, `scripts/efficiency` and `scripts/growth` measure overload, data larger than memory, CPU at low rates, and a year of appends and purges.
 
-**Power the lost racks off before you sign.** A retired node stops serving once two approvers have refused its key, and one that wakes from a pause of `dead_after` asks them first, for up to 5 s.
-One that is [cut off](../../docs/operate/outages.md#a-node-that-is-cut-off) stops within 30 s, and `submit` waits that out if `dead_after` has not. But if more than half of the nodes are cut off from the approvers together, they go on serving any router that is with them, and those clients' writes are lost too.
+## From [trust/command-log.md](../../docs/trust/command-log.md)
 
-## From [operate/cli.md](../../docs/operate/cli.md)
+### Ordering
 
-### The `countersign` command
+An approver syncs each vote before it sends it. One whose disk is old or empty fetches the log, and learns from the others how it has voted. Until then it counts as the one faulty approver. After a start it also waits up to 3 s to hear how far the others and the nodes are, and signs nothing while it has proof of a block that it lacks.
 
-Times are written like `500ms` or `2h`, and sizes like `256MiB`. Commands that report something take `--json`. A command that fails prints the cause on standard error and exits with 1,
-or with 2 for an option that it cannot parse. It also fails if it cannot write its result, unless the reader has only closed a pipe. An export never replaces a file that holds anything. Every file that the program makes is for its owner only, and it refuses a key file that others can read.
+Block time never goes back, and a block that is dated over 3 s ahead of two approvers' clocks is refused. If all their dates jump ahead together, budgets and rest times end early.
+Once the dates are corrected, block time runs at half speed until they catch up. Deaths and maintenance holds go by steady clocks, and are not affected. A hold does not run down at an approver while that is stopped.
 
-### Asking the cluster
+### The coordinator's turn
 
-`status`, `alerts`, `locate` and `audit` need the charter file and an observer's or a reader's key. They ask all four approvers, and work with every coordinator down.
-`draft`, `submit`, `disputes`, `kept` and `charter --fetch` fail unless two approvers confirm the charter. Only an epoch goes on with one. `submit` still tries, and `disputes` and `kept` still print what the nodes say. `disputes` also fails unless every node answers.
+**By neglect.** Three approvers testify that it has left due work undone for 5 s. Repairs are timed apart from other moves, so keeping busy does not help it. Nor does going slowly:
+it loses the turn if a death's last repair is not proposed within 12 s. For each full batch it is excused twice the time that the log took over it, since a standby would be no faster.
 
-## From [operate/monitoring.md](../../docs/operate/monitoring.md)
+### Floods of moves
 
-### The console
+When a rack is lost, all its repairs are approved at once, and the nodes set the pace. A cluster of more than 64 members starts at most 1,500 moves a second, so as not to swamp its network.
+Each move in a flood is checked exactly as a lone one is, so a harmful one cannot hide among them.
 
-The page opens with four answers: whether data is safe, whether clients are served, who is accused, and when repair ends. That last is the time that the busiest destination needs at the recent pace, and appears only once it is steady.
+### Following
 
-Press `/` to search the command log for a key (`key account:17`), a range (`range 17`), a member (`n3`), a rack (`r3`), an operator (`ada`) or a block (`#17`). Write a key's other bytes as `\xNN`.
-The console checks the log's older blocks in the background, and until it has, each result says where its history begins. It keeps their records in a temporary file under `TMPDIR`.
+- If its source of blocks is slow, it asks a second one as well.
+- It takes blocks that only replaced keys have signed once two of today's approvers say that their logs hold them.
+- It takes no charter or epoch that contradicts its charter file, unless the operators of that file's newest charter signed it. A router or a coordinator drops a saved map that does, and a node or an approver refuses to start on one, unless the file has a later epoch.
+- Its head is not fresh until the log has reached the charter of its file. Until then an approver does not vote. Nor does one with no block, once two nodes have named one. So approvers that have lost their disks wait for the log, and never begin another.
+
+### Checkpoints
+
+Replaying years of blocks would make a start slow. So a new router, an empty node or approver, the console and `audit --since` begin from a *checkpoint*: the map at one block, with that block's three signatures.
+A checkpoint rests on those signatures alone, and not on the rules, so three stolen approvers' keys [could forge one](../../docs/trust/threat-model.md#two-or-more-approvers). For that reason a running process never takes one, except after an epoch.
+A router or a reader that starts also asks the nodes about the checkpoint's block, and replays the log meanwhile. It takes the map as soon as most nodes confirm it.
+After 2 s it takes it anyway, unless two or more have answered that they do not know the block, and no more have confirmed it. A node that has not caught up with the approvers since its start answers only if it can tell.
+
+Each process saves its own map from time to time. Approvers also keep every block, and a checkpoint for each day or so of the log, or every few days in a large cluster. They check their old blocks in the background, and fetch damaged ones from each other.
+
+### Records
+
+A record holds no value. Each copy makes its own, so one node can invent a record but cannot hide one. A node that is killed can forget its last second of reads.
+A node logs about 350 purges at once, or 40 on a disk that has just been emptied, and after that one in 2 s. Past 1,024 that wait, further ones are only counted, as `unlisted`.
+
+### Forks and epochs
+
+The way out, and the way to replace two lost approvers, is an *epoch*. Operators sign the last block that counts, and a new charter. The new approvers go on from that block, and processes on another branch take a checkpoint. Approvers keep the discarded blocks in the list `void-log`.
+
+- The new approvers need the old log, so one old approver must stay. If all four keys are stolen, keep one, and `draft replace` it once the other three run. If only one is left, and the last block bears a replaced key, `--branch NAME` takes its log on your word.
+- For an hour after it was drafted, or for the time of `--lapses-after`, whoever holds a signed epoch can announce it. Then it *lapses*. A process that has missed it takes it only from its charter file, in a certified block, or from two approvers or two nodes. If one approver announces it, the process asks the nodes. A coordinator cannot, and then needs the new charter file.
+
+### After an epoch
+
+Ranges may have split, merged, moved or been rebuilt on the discarded blocks. None of that is undone, and none of their ids is given out again: an epoch skips 4,096 ids for each number by which it raises the charter's.
+
+1. Each node keeps what its discarded map knew. From that and from its own copies, it *outlines* in the log each range that the new map lacks: its id, keys, version and voters.
+2. The map takes a row of outlines once they fit exactly over a row of its own ranges, and most voters of each of those stand behind them. If too many of those voters are lost, the word of most live nodes will do.
+3. A range that was partway through a move or a merge gets its order again, and ends it.
+
+That usually takes a few seconds, and has no deadline. `audit --list` shows each range that is adopted. A boundary that operators chose on the discarded blocks comes back as one that a merge may remove.
+
+Nodes do not rely on any of this. They believe the map about a copy only if it has the same first key as well as the same id. They refuse a split whose child has the id of a copy that they hold, and a merge whose keys are not just those of the two copies.
+
+### Blocks
+
+A block's header names the cluster, the height, the parent, the time and the charter. It also holds a Merkle root of the entries, one of the orders that they gave rise to, and a digest of the resulting map.
+Three approvers' signatures on the header *certify* the block. So a copy can check a single order from the header, those signatures and a Merkle path, which together are the order's *warrant*.
+
+### The coordinator's turn
+
+**By an illegal command.** Each batch names the head that it was planned on, which may be at most 10 s old. Its legal commands take effect whatever the others are.
+A refused command is *stale* if it was legal at that head and lost a race, and nothing follows. It is *guilty* if it was illegal even then. That raises an accusation, and the coordinator gets the turn again
+only if no clean one is left, or operators change its key.
+
+## From [trust/placement.md](../../docs/trust/placement.md)
+
+### Windows and caps
+
+A move that only balances load never passes a cap, and may take a pair of nodes only to 1.05 times chance, plus 1. Any other move may pass a cap if every node that it could use is at it too.
+
+### The patient attacker
+
+It runs 450 nodes in 30 racks, with 180,000 ranges, for 30 days. A node fails every day, and on two days a whole rack.
+The attacker holds every coordinator and some nodes picked at random, and wants a majority in as many ranges as it can get. Its nodes play dead, stall
+the copies that they do not want, and come back empty so that moves toward them look like balance. The table gives the ranges in which it has a majority at the end, as the mean of ten seeds.
+
+### What this does not stop
+
+The model's commands `gambits`, `aging` and `scale` try splits and merges, a year of a ledger's growth, and the map's cost. [The journal](../measurements/past-runs.md#the-patient-attacker) has their tables.
+
+## From [trust/promises.md](../../docs/trust/promises.md)
+
+### Promises, and how each is checked
+
+`tests/promises` records every command and reply while processes fail under load, and then judges the record. It was written from the
+requirements and this manual, without sight of the code, apart from its check of snapshots. It needs Python 3.11 on Linux. CI makes the usual run. [The last recorded runs](../measurements/checking-service.md) of the trials and strains are from before this release's fixes.
+
+## From [trust/rules.md](../../docs/trust/rules.md)
+
+### Steps
+
+A move from C to D adds D as a learner, makes it a voter, and removes C. While both are voters the membership is *joint*: a write needs a
+majority of the old voters and also of the new. So even if C and D share a rack, losing that rack does not stop the range. If another voter
+dies meanwhile, or its fellows find it stalled, it takes C's place as the one that leaves. They do so if they cannot hear it, or if it says itself that it is long full, is cut off from two of them, or applies its entries more than `dead_after` late.
+
+### Consent
+
+An order stays open until a majority of the resulting voters sign the same receipt. Only then does the map change.
+Receipts and whatever else nodes put in the log are *statements*. Each is numbered and dated, so a lying approver cannot have one counted twice or late.
+
+### Skips
+
+A destination that accepts a copy and never fetches it must not block a repair. So the range *skips* that node for the rest time, and tries another. A repair that has no other destination tries it again after `dead_after`.
+
+### Splits
+
+An attacker who leads a range could split it again and again until a window suits it. So a key has a budget of 8 draws in a row, and one more a week.
+Past that budget, a split by load keeps its parent's window, since followers cannot check the load. A split by size still draws, so that keys which grow at one end go on spreading.
+But it draws only once its copies have moved to the last window, so a lying leader that loses one draw has lost its copy before the next.
+
+### Merges
+
+The lower range's log alone decides the outcome. If it has not absorbed the upper one within a second, it gives up, and only then does the upper one serve again.
+Each voter has both orders on its disk before the freeze, so no restart makes that wait for approvers.
+
+### Versions
+
+| Version | Since | Adds |
+|---|---|---|
+| 2 | 0.3.0 | Joint membership during a move; limits on skips and on pairs of nodes; merges; the reader role |
+| 3 | Format 4 | Dated statements; records of purges, reads and settlements; routers' right to purge; merges that operators order; `draft vouch` |
+| 4 | Format 5 | Epochs skip range ids, and the map [catches up](../../docs/trust/command-log.md#after-an-epoch) with all that ranges did on the discarded blocks. A range with no copy left can be rebuilt empty. An amendment names the charter that it was drafted on, and counts on no other, and a rebuild likewise. An epoch names a date at which it lapses. A repair with nowhere else to go tries a skipped node again |
+
+### Splits
+
+The new range begins on its parent's nodes, and then *draws* a seed for a window of its own. No one may choose that seed, so it comes from three approvers' outputs
+of a verifiable random function, which they reveal only after the split. The approver that proposes the block can choose which three, and so among four outcomes.
+
+## From [trust/second-opinions.md](../../docs/trust/second-opinions.md)
+
+### How an answer is checked
+
+After a disagreement the leader has every copy hash all of the range at one log index, as for [an image](../../docs/trust/second-opinions.md#the-agreed-image). If both followers differ from it, it hands over to one of them, and they serve the key meanwhile.
+The copies that differed also drop the range's cached rows, which mends a value that was altered only there.
+
+### Entries that a copy cannot check
+
+An honest leader may hold a write that was sealed with a router's old key, or for a node's, or that an earlier release logged without a seal. A copy cannot tell those from forgeries, so it takes them only if two other voters hold the same entry.
+The same goes for consents, ticks and settlements by keys that have been replaced, and for the times that 0.3.0 logged. In its first start after that release, a copy takes up to a 64th of `keep_once` from one holder.
+
+If only the leader holds it, the others elect one of themselves, and the entry is dropped like any that was never committed. If the third voter is down, the copy waits for it, or [for operators](../../docs/trust/second-opinions.md#when-only-one-source-is-left).
+It also waits for operators if all three machines lost power, and two come back with new keys. A `repair-held` alert names the holder.
+So replace a node's key while the other nodes are up.
+
+### A range's clock
+
+A tick is at most a 64th of `keep_once`, or a second if that is more. The first after a snapshot is opened or renewed is at most 4 s, and the time that it leaves out is made up once no snapshot is open.
+Something that is made just before a tick looks older by that whole tick, so everything is kept for one tick more. After `keep_once` is cut, that is the largest tick of any charter, until a whole new period has passed.
+Time in which a range has no majority counts for one tick at most. A node ticks about fifty ranges a second for their snapshots, so one that leads thousands ends them minutes late.
+
+A leader deletes ids only with a second voter's signature that they are old enough by that voter's own charter.
+
+### The agreed image
+
+A dispute needs a log entry. So if the two cannot commit without a voter that needs an image, as two among five cannot, that voter goes on with the log alone after ten seconds or more.
+It votes and stores entries, but holds no rows and confirms nothing until it has an agreed image.
+
+### When only one source is left
+
+A voter that is only cut off from the copy is still a second source, so mend that link. Once approvers have not heard it for `dead_after` and it has no hold, or it needs an image too, `status` shows the copy's node as `WAITING`, `health` says `one-source-left`, and a `repair-held` alert names the range and its source.
+
+**With it, operators declare that those sources are right.** If one is not, its wrong value is served until a third copy differs. So sign for no source that you suspect of lying, and check the ranges against a backup.
+The decision covers only the copies that were waiting when it was drafted, each for the source that it had then, and only until their node restarts or that source falls silent. A copy that begins to wait later takes another. A [rebuild](../../docs/operate/operating.md#two-racks-are-lost) says the same of its survivor, for the new range's second copy only.
+So a new voter that cannot tell whether a silent one has had the range waits too. It can tell if the other is declared dead without ever having asked it for an image, and it has itself run since before the rebuild.
+
+Operators are not asked merely because running followers seem to be behind, since a lying leader could arrange that, nor to choose between two holders that differ. [`choose`](../../data/node/src/transfer/agreement.rs) has the exact rule.
+While one voter alone holds a range, it gives up none of the entries that the others have missed, so that a laggard can still become the second source.
+
+### Settling a dispute
+
+- Each node holds on to its version, even after it has lost its copy of the range. A copy that is made later has none. The holders also keep each other's versions, so `kept NODE --versions` still shows that of a node that is lost, and `--set` can put it back. The range's moves wait, apart from repairs, so that no drain takes a version away.
+
+### What a node keeps
+
+This lists the writes in a node's logs that their ranges went on without. With `--rows` it lists what rows held until an image or a settlement replaced them.
+Both are kept for `delete_after`, ten minutes by default, so save the output of `--json` if you need longer. For five minutes after a node's disk was full, its sound copies keep no rows that an image replaces.
+With `--versions` it lists other nodes' versions of disputed rows, which stay for as long as the node has a dispute. `--json` names the holder in `version_of`.
+
+### Limits
+
+- An image needs two other voters. If one voter needs an image and a second fails, the range waits for that one or [for operators](../../docs/trust/second-opinions.md#when-only-one-source-is-left). `status` says `no image`, and does not call such a range whole.
+- A copy that was away for more than 32 terms cannot tell whether its last entries were dropped. If operators vouched for a disk meanwhile, it reports them all the same, and says so. Check each before you apply it again.
+- Kept rows take disk space: at most what the copy held, for each image.
+
+## From [trust/threat-model.md](../../docs/trust/threat-model.md)
+
+### A coordinator
+
+- Send copies to a node in the first 2 s after that node fails, which delays those moves by a few seconds.
+- Send a command that was legal up to 10 s earlier and no longer is. That has no effect. Within 2 s it raises no alert either, since honest coordinators lose such races too.
+
+### Two or more approvers
+
+- **With three keys, give a false map to a process that starts with none.** Such a process [believes a map with three signatures](../../docs/trust/command-log.md#checkpoints).
+  The thief also needs a host that the process dials. A router refuses the map while it hears two honest nodes that have caught up since their start, and no more that confirm it. After an epoch that has discarded its own map, it asks no node. If it takes the map, and the false map names the thief's node, that router's clients
+  can get wrong answers, and acknowledgments of writes that were never saved. Stored data and running routers are not affected.
+
+### A storage node
+
+- While it stops one, it can have a follower that is too far behind go on with [the log alone](../../docs/trust/second-opinions.md#the-agreed-image). The third copy keeps its data.
+
+### Keys that have been replaced
+
+- A running node counts an old key in its leaders' entries for 10 s after it has learned of the change, which `submit` waits out for a router's. In that time a lying leader can use a router's old key to seal writes, or a voter's to consent to a step of an open order.
+  The same holds for a right to purge that has been withdrawn, and for an order that an epoch has made void. After a power cut, a copy that cannot recover without that leader goes on counting the routers' keys that it knew when it stopped, until it has recovered. For an hour after an epoch, it also takes a void order's first step, if voters had consented to that. Otherwise a copy takes such an entry only if [two voters hold it](../../docs/trust/second-opinions.md#entries-that-a-copy-cannot-check).
 
 ## From [use/clients.md](../../docs/use/clients.md)
 
@@ -472,41 +580,3 @@ If a write is among them, it goes on refusing that connection until those replie
 
 No clock is trusted, so the router makes the moment itself. Every node pauses writes, and replies with one hash over the last changes of its copies. The router hashes those replies and a secret into the snapshot's token, and has the nodes resume with the secret. That is the moment.
 Before a range's next write, its leader logs an entry that opens the snapshot. Each copy works the token out from that entry and its own last change. So a leader cannot open the snapshot early, nor after one more write. If any range lacks it, the router drops the snapshot and tries again. After a refusal it goes on dropping until every range has answered, for up to four snapshots of a thread at once; `SNAPSHOT LIST` shows any that a router has left.
-
-## From [internals/testing.md](../../docs/internals/testing.md)
-
-### Fault tests
-
-A preloaded library cuts links, fails system calls and shifts the date, so the tests need no privileges. Each fault below strikes the leader of the hottest key twice: once in a quiet cluster, and once amid moves and splits.
-
-| Kind | Faults |
-|---|---|
-| Process | SIGKILL; SIGSTOP; the date jumps by 100 hours |
-| Network | It hears nothing; is not heard; is cut off with a router; is cut off from one peer |
-| Disk, across a restart | Empty; an older copy; flipped bits |
-| Disk, while running | A torn write; one failed sync; hung; no space |
-
-## From [trust/command-log.md](../../docs/trust/command-log.md)
-
-### Blocks
-
-A block's header names the cluster, the height, the parent, the time and the charter. It also holds a Merkle root of the entries, one of the orders that they gave rise to, and a digest of the resulting map.
-Three approvers' signatures on the header *certify* the block. So a copy can check a single order from the header, those signatures and a Merkle path, which together are the order's *warrant*.
-
-## From [operate/performance.md](../../docs/operate/performance.md)
-
-### Single parts
-
-The journal has these commands' [past runs](../measurements/past-runs.md), and their machines.
-
-| What | Command | Result |
-|---|---|---|
-| Postings to one account | `cargo bench -p countersign-gateway --bench ledger` | 11,000 a second with 16 in flight, and 36,000 to 77,000 with 256 |
-| Moves through the command log | `scripts/sustained-moves DIR` | 102,000 to 169,000 a minute |
-| Five years of the log, which is 16 GB | `cargo test --release -p countersign --test monitoring five_years -- --ignored --nocapture` | A whole audit takes 39 minutes |
-| Backup and restore | `time countersign backup create`, and `restore`, in four shares | 20 to 34 MB/s for each node, and 16 to 18 |
-| A snapshot of 450 nodes | `scripts/snapshot_pause.py` | On 45 machines it took 3 s, and the slowest write 81 to 211 ms. One in six was refused |
-| An open snapshot | `scripts/snapshot-cost` | The peak falls by 7 to 18% |
-| A store of 20 times its memory | `cargo run --release -p countersign-disk --example store_age` | One disk read for a cold row, and 65 to 90 MB/s of writes |
-
-`scripts/overload`, `scripts/large-data`, `scripts/efficiency` and `scripts/growth` measure overload, data larger than memory, CPU at low rates, and a year of appends and purges.
