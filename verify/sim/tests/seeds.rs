@@ -53,7 +53,6 @@ fn a_lying_node_forges_nothing_and_gets_no_sound_one_blamed() {
 }
 
 #[test]
-#[ignore = "copies do not yet account for the third, so a node that forks loses writes"]
 fn a_node_that_forks_and_lies_in_votes_loses_no_write_while_another_fails() {
     let total = run_all(Mode::Forks, 0..30);
     let lies = [
