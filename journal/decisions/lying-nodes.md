@@ -1,6 +1,6 @@
 # A leader that lies
 
-> **The data path.** Seals, receipts and followers that ask each other, and why no second is fixed. **Later reversed in part.** Followers [no longer ask each other](agreed-image.md).
+> **The data path.** Seals, receipts and followers that ask each other, and why no second is fixed. **Later reversed in part.** Followers [no longer ask each other](agreed-image.md), and a range keeps [one history](one-history.md).
 
 **Problem.** With [two copies on every answer](two-copies.md), a copy with wrong data is caught. A hostile leader was not: it could log a write that no router
 had sent, give a router any reply to a write, move the range's clock on, and make both followers take its snapshot. [The guards](../../docs/trust/second-opinions.md) close those four.

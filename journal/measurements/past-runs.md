@@ -541,6 +541,14 @@ In it a disk was emptied, a second copy was behind, and the third was altered an
 
 [The journal](../decisions/simulated-outages.md#what-is-open) has the known causes.
 
+### The run of 22,800 seeds
+
+The last long run before one history had 22,800 new seeds: 7,550 of `promises`, 5,700 of `liar`, 3,800 of `disks`, 1,900 each of `outages` and `proofs`, and 1,950 of `fuzz`. 16,000 ran on `5873f61e`, and 6,800 on `72b18dc6`.
+**One failed, and it neither lost data nor gave a wrong answer:** in `disks` 10060400, [an approver never caught up](../bugs/command-log/empty-approver-misses-new-keys.md). Another 19 ended, as they may, with a range that waits because its only source may have been altered.
+Three seeds of earlier runs have open bugs too: [a late message stops a range](../bugs/replication/late-witness-fences-again.md) in `promises` 10005149, and [a copy takes a second image](../bugs/command-log/image-after-a-replaced-approver.md) in `disks` 1233 and 4724.
+
+A run of this size can miss what is rare. [An earlier one](../decisions/stalls.md#the-last-run), of 100,000 seeds, had ten failures, and just one of those was a wrong answer.
+
 ### The run before the last fixes
 
 It had 20,800 new seeds: 6,900 of `promises`, 4,700 of `liar`, 3,450 of `disks`, 2,350 of `outages`, 1,850 of `proofs`, 1,550 of `fuzz`. It followed the code from `fbbc755e` to `f25a5df5`, and the last 5,850 ran on `767055c1` or later.

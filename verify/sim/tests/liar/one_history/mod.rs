@@ -8,7 +8,7 @@
 //! | That honest copies are never stuck | `raft` |
 //! | The bounds and the search | `world` |
 //!
-//! It leaves out merges, five copies, images, trimmed logs, old disks, timers, seals and results. A meeting is one step,
+//! These are the rules and not the code, which `data/raft/tests/raft/liar` runs. It leaves out merges, five copies, images, trimmed logs, old disks, timers, seals and results. A meeting is one step,
 //! a lease is a flag, and hashes are perfect.
 
 mod liar;
@@ -195,7 +195,7 @@ fn a_liar_wins_if_both_honest_copies_fail_before_they_meet() {
 #[ignore = "it takes minutes and gigabytes"]
 fn larger_searches_of_three_voters() {
     holds(LIAR);
-    holds(Bounds { terms: 2, writes: 1, ..LIAR });
+    holds(Bounds { terms: 2, ..PLAIN });
     holds(HONEST);
     holds(Bounds { writes: 2, ..SPLIT });
 }
@@ -203,10 +203,14 @@ fn larger_searches_of_three_voters() {
 #[test]
 #[ignore = "it takes minutes and gigabytes"]
 fn larger_searches_of_a_move() {
-    holds(MOVE);
+    // With every guard in place, the search of both steps together is too large.
     needs(MOVE, ONE_HISTORY, &[NewVotersAreAccountedFor, TheRemovedAnswerWithTheirRemoval]);
     breaks(Bounds { failures: Failures::OneBesideTheRemoved, ..MOVE }, ONE_HISTORY);
-    holds(Bounds { setting: Setting::Move(STAYER, &[Promote]), failures: Failures::OneRestarts, ..MOVE });
+    for steps in [&[Promote], &[Remove]] {
+        for failures in [Failures::OneSilent, Failures::OneRestarts] {
+            holds(Bounds { setting: Setting::Move(STAYER, steps), failures, ..MOVE });
+        }
+    }
     for liar in [LEAVER, JOINER] {
         holds(Bounds { setting: Setting::Move(liar, &[Promote]), failures: Failures::AtMost(1), ..MOVE });
     }
