@@ -62,4 +62,5 @@ One cure was built and taken out again. A follower passes entries without its ho
 
 - **A liar can spoil the data of a copy that does not hear its honest peer,** or that is so far behind that the peer has trimmed the entries. Such a copy must apply entries on one voter's word, or it could never catch up while the third is down. The liar can give it genuine writes in another order.
   The copy backs no answer from them, since it finds out when it reaches its debt. But it needs an image, and so the liar's help or operators' word. It counts as failed until then. A learner can be misled likewise. Hashes in the stored missed entries would close the case of trimming.
-- **A range can stay stuck after the liar is revoked.** That was so in 16 of 4,000 runs with five voters, and in 142 of 4,000 with a move. Nothing was lost in any. Those that were read end with two honest copies that are each locked to a fork which neither has passed, mostly after restarts. They are not all traced.
+- **A range can stay stuck after the liar is revoked.** That was so in 16 of 4,000 runs with five voters, and in 142 of 4,000 with a move. Nothing was lost in any. Those that were read end with two honest copies that are each locked to a fork which neither has passed, mostly after restarts. They are not all traced. Two causes are known. A copy that takes a request for a note as word of a commit keeps that past the term, asks for the note in every term, and is locked by its own request. And a revoked learner does not count toward a release.
+- **A liar beside a lost disk.** A write that the third copy has only noted is then on no honest disk. The emptied copy's blank claim lowers the debt, so the range goes on without the write and does not wait. Neither check empties a disk beside the liar.
