@@ -4,6 +4,7 @@
 
 ## Decisions: checking
 
+- [A liar in the simulator, in Raft's tests and in the drills](decisions/a-liar-in-every-check.md). Twins of the real node lie in any protocol, and a liar with no program finds what twins do not. What each found, and what is still open.
 - [What the code assumes of others](decisions/assumptions.md). What the code assumes of its libraries.
 - [Checking a hundred million operations](decisions/checking-histories.md). Unique values in place of a search.
 - [Checking the promises from outside](decisions/checking-promises.md). A record of clients' traffic, judged from outside.
@@ -13,6 +14,7 @@
 - [Drills, and what they found](decisions/drills.md). How a drill knows what it achieved.
 - [Fine points that the manual leaves out](decisions/fine-points.md). Why the manual was cut, and the exact bounds, special cases and past runs that it no longer states.
 - [Injecting faults into real processes](decisions/injecting-faults.md). A preloaded library, which needs no privileges.
+- [What the model of one history found](decisions/modelling-one-history.md). An exhaustive search beside a liar, through moves and splits. It found why honest copies could stall, and four ways to fork with one failure.
 - [A second adversary](decisions/second-adversary.md). Attacks that were written without sight of the drills.
 - [Simulated outages, new keys, and what "whole" means](decisions/simulated-outages.md). Timed probes the moment that a range is called whole, and one definition of that. **Not met:** 121 of 100,000 seeds fail.
 - [What the simulator found](decisions/simulator.md). Storms with calms between them, and the bugs that they found. **Later reversed in part.** Its hand-written models and kept seeds are gone.
@@ -100,7 +102,7 @@
 - [The floor and the claim](decisions/floor-and-claim.md). Writes wait behind an unknown one, and a read is dated by the keys that writes name.
 - [When a node may go on without a peer](decisions/going-on-alone.md). Decided once for each pair of nodes, on the node's own evidence. Also a flooding liar, and a slow voter beside a lost one.
 - [One rack holds both ends of a move](decisions/joint-moves.md). Both ends of a move share one vote.
-- [A leader that lies](decisions/lying-nodes.md). Seals, receipts and followers that ask each other, and why no second is fixed. **Later reversed in part.** Followers no longer ask each other.
+- [A leader that lies](decisions/lying-nodes.md). Seals, receipts and followers that ask each other, and why no second is fixed. **Later reversed in part.** Followers no longer ask each other, and a range keeps one history.
 - [The main job, and what we took from others](decisions/main-job.md). What the store is for, and what it took from others.
 - [Every copy works out a WATCH](decisions/marks-for-watch.md). A `WATCH` is a logged read that gives its key a mark, and a write takes the mark away.
 - [Keeping what a voter has missed](decisions/missed-entries.md). Every copy stores what a voter lacks, and the voter pulls it.
