@@ -1,5 +1,8 @@
 #!/usr/bin/env python3
-"""Prints the figures of one `scripts/rack-loss` run that journal/measurements/past-performance.md has targets for."""
+"""Prints the figures of one `scripts/rack-loss` run.
+
+journal/measurements/past-performance.md has their targets.
+"""
 
 import argparse
 import json

@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
-"""Measures how long clients wait while snapshots are made. journal/measurements/past-runs.md combines the steps.
+"""Measures how long clients wait while snapshots are made.
 
+journal/measurements/past-runs.md combines the steps.
 `make` takes and drops snapshots beside a running `countersign bench`, and prints a line for each.
 `judge` looks those times up in the JSON of one bench that only writes and one that only reads.
 `send` sends one command.

@@ -1,4 +1,7 @@
-"""Hot keys, second losses, restarts and restores, each on a cluster of its own. See docs/trust/promises.md."""
+"""Hot keys, second losses, restarts and restores, each on a cluster of its own.
+
+See docs/trust/promises.md.
+"""
 
 import argparse
 import contextlib
