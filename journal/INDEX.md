@@ -5,6 +5,7 @@
 ## Decisions: checking
 
 - [A liar in the simulator, in Raft's tests and in the drills](decisions/a-liar-in-every-check.md). Twins of the real node lie in any protocol, and a liar with no program finds what twins do not. What each found, and what is still open.
+- [A quick check, and tests on builds that are fast to make](decisions/a-quick-check.md). Two tiers, cargo-nextest in place of our own runner, and no fat link-time optimisation in any check.
 - [What the code assumes of others](decisions/assumptions.md). What the code assumes of its libraries.
 - [Checking a hundred million operations](decisions/checking-histories.md). Unique values in place of a search.
 - [Checking the promises from outside](decisions/checking-promises.md). A record of clients' traffic, judged from outside.
