@@ -149,7 +149,8 @@ impl History {
         Ok(true)
     }
 
-    /// Returns whether the copy has just become leader. A liar's votes can elect any copy, and two in one term.
+    /// Returns whether the copy has just become leader. In a range that has seated a liar, its votes can elect any copy, and
+    /// two in one term.
     fn check_raft(&mut self, view: &CopyView<'_>, life: u32, are_votes_false: bool) -> Verdict<bool> {
         let CopyView { applied, term, last, .. } = *view;
         let known = *self.committed.entry(applied.index).or_insert(applied.term);
@@ -232,7 +233,10 @@ impl World<'_> {
                 ));
                 shapes.push(view.shape.clone());
             }
-            if history.check_raft(&view, process.life, self.mode == Mode::Forks)? {
+            let liar = self.scenario.lying_node.filter(|_| self.mode == Mode::Forks);
+            let has_seated = |liar| history.shapes.values().any(|shape| shape.seat_of(liar).is_some());
+            let are_votes_false = liar.is_some_and(has_seated);
+            if history.check_raft(&view, process.life, are_votes_false)? {
                 news.push(("elections won", format!("node {} {glance:?}", id.0)));
             }
             if view.ready && before.is_some_and(|before| before.range == glance.range && !before.ready) {
