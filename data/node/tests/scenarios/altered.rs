@@ -71,7 +71,7 @@ fn a_copy_that_has_restarted_does_not_vouch_for_what_it_dissented_from() {
     // These bring about a checkpoint.
     for _ in 0..3 {
         cluster.submit(1, Op::Set { key: bytes("bulk"), value: vec![0; 64 << 10].into() });
-        cluster.deliver_all();
+        cluster.run(20);
     }
     cluster.restart(restarted);
     cluster.history.clear();
@@ -225,7 +225,8 @@ fn no_voter_is_removed_on_the_consent_of_a_copy_that_has_since_been_found_wrong(
 
     cluster.lose(move |sent| sent.from.id == altered);
     cluster.deliver_again(&consents);
-    cluster.run(100);
+    // A step would commit only once the others have gone on without the altered copy.
+    cluster.run(1_000);
     assert!(cluster.copy(leader, FIRST).unwrap().shape.has_voter(drained));
     cluster.heal();
     cluster.settle();

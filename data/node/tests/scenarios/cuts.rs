@@ -1,6 +1,6 @@
 //! What can happen to a range between the moment of a snapshot and the entry that opens it.
 
-use std::cell::OnceCell;
+use std::cell::RefCell;
 use std::rc::Rc;
 
 use countersign_node::Options;
@@ -270,11 +270,12 @@ fn a_leader_opens_no_snapshot_on_a_list_that_a_settlement_is_about_to_replace() 
 fn a_large_cluster_pauses_again_after_a_late_hold_without_asking_its_ranges_in_vain() {
     let mut cluster = Cluster::new(3, 6_000);
     cluster.set("a", "before");
-    let (slow, first) = (cluster.with_role(Role::Node)[0], Rc::new(OnceCell::new()));
-    let noted = first.clone();
+    let (slow, holds) = (cluster.with_role(Role::Node)[0], Rc::new(RefCell::new(Vec::new())));
+    let noted = holds.clone();
     cluster.lose(move |sent| match sent.message {
         Message::Client(ClientMessage::CutReply(id, CutReply::Held { .. })) => {
-            sent.from.id == slow && id == *noted.get_or_init(|| id)
+            noted.borrow_mut().push(id);
+            sent.from.id == slow && id == noted.borrow()[0]
         }
         _ => false,
     });
@@ -282,7 +283,8 @@ fn a_large_cluster_pauses_again_after_a_late_hold_without_asking_its_ranges_in_v
     let reply = cluster
         .ask(0, Command::Snapshots(Box::new(Manage::Create { life_ms: 60_000, owner: Default::default() })));
     let Ok(Reply::Snapshots(managed)) = reply else { panic!("{reply:?}") };
-    assert!(matches!(*managed, Managed::Created(..)) && first.get().is_some(), "{managed:?}");
+    assert!(matches!(*managed, Managed::Created(..)), "{managed:?}");
+    assert!(holds.borrow().iter().any(|id| *id != holds.borrow()[0]), "it paused only once");
     assert_eq!(cluster.router(0).counters().submitted - submitted, 6_000);
 }
 

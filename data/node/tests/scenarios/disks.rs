@@ -233,6 +233,8 @@ fn a_write_is_not_answered_until_a_follower_has_it_on_its_disk() {
     let [_, slow, away] = cluster.voters();
     cluster.write("a");
     cluster.lose(move |sent| sent.touches(away));
+    // Otherwise the wait for the third voter would hold the answer back too.
+    cluster.write("the two go on without it");
     cluster.slow_logs.insert(slow);
     cluster.submit(0, Op::Set { key: bytes("k"), value: bytes("k") });
     cluster.run(200);

@@ -208,7 +208,9 @@ fn transactions_that_each_need_a_sync_are_slowed_in_a_deep_pipeline_and_never_bl
             world.run_commands();
         }
         // A `WATCH` that fails takes its transaction with it, and a watched `EXEC` gives its cause after `EXECABORT`.
-        let replies = world.take_output().replace("-EXECABORT", "").replace("of: ", "-").replace("-an ", "");
+        let replies = world.take_output();
+        assert!(errors > 0 || !replies.contains("-EXECABORT"), "{count} at {sync_ms} ms");
+        let replies = replies.replace("-EXECABORT", "").replace("of: ", "-").replace("-an ", "");
         let mut seen: Vec<_> = replies.split(' ').filter(|word| word.starts_with('-')).collect();
         seen.dedup();
         assert_eq!(seen, ["-TRYAGAINLATER"][..errors], "{count} at {sync_ms} ms");

@@ -1,20 +1,36 @@
 //! Processes that run on while another has, or has had, their node's place.
 
 use countersign_types::command::Op;
+use countersign_types::machine::TICK_MS;
 use countersign_types::report::Kind;
+use countersign_types::wire::health::{HealthMessage, Lease};
 use countersign_types::{Message, ProcessId, Role};
 
 use super::assert_awaits;
-use crate::cluster::{Cluster, Host, bytes, found};
+use crate::cluster::{Cluster, Host, Sent, bytes, found};
 
 /// The `other` host comes back, and reaches only the second router. So does one more voter, and not the `third`.
+/// The router is handed leases in the third's name that list no one, since it would believe no read without them.
 #[track_caller]
 fn assert_no_old_read(cluster: &mut Cluster, (node, other): (ProcessId, &mut Host), third: ProcessId) {
     let stale = cluster.with_role(Role::Router)[1];
     cluster.swap_host(node, other);
     cluster.lose(move |sent| !sent.touches(stale) || sent.touches(third));
     cluster.submit(1, Op::Get { key: bytes("a") });
-    assert!(cluster.await_result(1) != found("a"), "an old value was read");
+    let result = loop {
+        for sent in std::mem::take(&mut cluster.lost).into_iter().filter(|sent| sent.to == third) {
+            if let Message::Health(HealthMessage::AskLease { session, asked_ms }) = sent.message {
+                let lease = Lease { asked_ms, listed: Vec::new() };
+                let message = HealthMessage::Lease { session, lease }.into();
+                cluster.deliver_again(&[Sent { from: third.into(), to: stale, message }]);
+            }
+        }
+        match cluster.poll_result(1) {
+            Some(result) => break result,
+            None => cluster.run(TICK_MS),
+        }
+    };
+    assert!(result != found("a"), "an old value was read");
 }
 
 #[test]

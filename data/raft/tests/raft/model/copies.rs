@@ -117,7 +117,8 @@ impl Environment for View {
         !self.is_deaf && !self.silent.has(node.0)
     }
 
-    /// The guards against a liar only ever hold a step of Raft back. `verify/sim/tests/liar` has their model.
+    /// This model leaves out the guards against a liar, and so the commits and terms that a copy learns from their
+    /// messages. `verify/sim/tests/liar` searches their rules, and `liar` runs their code at random.
     fn is_out(&self, _: ProcessId) -> bool {
         true
     }
