@@ -10,10 +10,9 @@ pub mod marks;
 
 use std::io;
 
+use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
+use aws_lc_rs::hkdf;
 use countersign_types::encryption::{DiskKeyId, DiskKeys};
-use ring::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
-use ring::hkdf;
-use ring::rand::{SecureRandom, SystemRandom};
 use serde::{Deserialize, Serialize};
 
 pub const TAG_BYTES: usize = 16;
@@ -32,7 +31,7 @@ impl Keying {
     /// Under the newest key, if there is one.
     pub fn fresh(keys: &DiskKeys) -> Option<Self> {
         let mut keying = Self { key: keys.newest_id()?, salt: [0; _] };
-        SystemRandom::new().fill(&mut keying.salt).expect("the operating system provides randomness");
+        getrandom::fill(&mut keying.salt).expect("the operating system provides randomness");
         Some(keying)
     }
 
@@ -47,7 +46,7 @@ impl Keying {
     }
 }
 
-/// AES-256-GCM under one file's key.
+/// AES-256-GCM under one file's key. `ring`, which TLS uses, takes nearly twice as long for a block.
 pub struct Cipher(LessSafeKey);
 
 impl Cipher {
@@ -72,7 +71,7 @@ impl Cipher {
     /// Returns false if anything differs from what was encrypted. The key is known to be right, so that is damage.
     #[must_use]
     pub fn decrypt(&self, offset: u64, header: &[u8], tag: Tag, bytes: &mut [u8]) -> bool {
-        self.0.open_in_place_separate_tag(nonce(offset), Aad::from(header), tag.into(), bytes, 0..).is_ok()
+        self.0.open_in_place_separate_tag(nonce(offset), Aad::from(header), &tag, bytes).is_ok()
     }
 }
 
@@ -80,4 +79,19 @@ fn nonce(offset: u64) -> Nonce {
     let mut bytes = [0; _];
     bytes[..8].copy_from_slice(&offset.to_le_bytes());
     Nonce::assume_unique_for_key(bytes)
+}
+
+/// Python's `cryptography` worked these out. Stored data depends on them, whichever library is used.
+#[test]
+fn the_derivation_and_the_nonce_never_change() {
+    let key = countersign_types::encryption::DiskKey::new([1; 32]);
+    let keying = Keying { key: key.id(), salt: [2; 16] };
+    let cipher = Cipher::new(keying, &DiskKeys { keys: vec![key], source: String::new() }).unwrap();
+    let mut bytes = *b"balance";
+    let tag = cipher.encrypt(300, b"header", &mut bytes);
+    assert_eq!(keying.key.to_string(), "57c824f89d07cdde");
+    assert_eq!(
+        [hex::encode(bytes), hex::encode(tag)],
+        ["ed4bb99015a33c", "0bb62e99587241dda0f4b331b83f01fa"]
+    );
 }
