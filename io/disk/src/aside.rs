@@ -98,7 +98,7 @@ pub fn read_set_aside(keys: &DiskKeys, name: &str, bytes: Vec<u8>) -> io::Result
         return wal::sound_records(keys, &format!("{segment}.log"), bytes);
     }
     if name.contains(".table") {
-        return Ok(store::sound_blocks(keys, bytes));
+        return store::sound_blocks(keys, key_of(name), bytes);
     }
     Ok(opened()?.unwrap_or(bytes))
 }

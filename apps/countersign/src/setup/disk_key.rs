@@ -14,7 +14,7 @@ use serde_json::json;
 
 use crate::folder::create_private;
 use crate::limits::*;
-use crate::output::{say, say_json};
+use crate::output::{note, say, say_json};
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -39,7 +39,7 @@ enum Action {
         #[arg(long, value_name = "TIME", value_parser = parse_time)]
         wait: Option<Duration>,
     },
-    /// Remove the older keys from the file, once the folder no longer needs them
+    /// Move the older keys to FILE.pruned, once the folder no longer needs them
     Prune(KeyedFolder),
     /// Decrypt what is sound in a file from a node's folder `damaged`, to standard output
     Read { file: PathBuf, damaged_file: PathBuf },
@@ -126,8 +126,19 @@ pub fn run(Args { json, action }: Args) -> Result<()> {
         Action::Prune(of) => {
             let standing = of.standing()?;
             standing.check_done().context("no key was removed")?;
-            replace_disk_keys(&of.file, standing.keys.newest().cloned().as_slice())?;
-            report(standing.keys.newest_id(), "the file now holds only disk key");
+            let (newest, older) = standing.keys.keys.split_last().expect("a file has a key");
+            // Another folder may share the file, or a copy of this one may be put back.
+            let pruned = of.file.with_added_extension("pruned");
+            if !older.is_empty() {
+                let earlier = pruned.exists().then(|| load_disk_keys(&pruned)).transpose()?;
+                replace_disk_keys(&pruned, &[&earlier.unwrap_or_default().keys, older].concat())?;
+                replace_disk_keys(&of.file, std::slice::from_ref(newest))?;
+                note(format_args!(
+                    "the older keys are in {}; delete that once nothing else needs them",
+                    pruned.display()
+                ));
+            }
+            report(Some(newest.id()), "the file now holds only disk key");
         }
     }
     Ok(())

@@ -79,8 +79,11 @@ fn a_new_cluster_shows_no_account_and_rotates_its_keys_under_load() {
     }
     wait_until_converted(&cluster);
     for name in cluster.names(|_| true) {
+        let (file, read) = (cluster.disk_key(&name), |path: &Path| fs::read_to_string(path).unwrap());
+        let before = read(&file);
         disk_key(&cluster, "prune", &name).unwrap();
-        assert_eq!(fs::read_to_string(cluster.disk_key(&name)).unwrap().lines().count(), 1);
+        assert_eq!(read(&file).lines().count(), 1);
+        assert_eq!(read(&file.with_added_extension("pruned")) + &read(&file), before);
     }
     load.finish();
 

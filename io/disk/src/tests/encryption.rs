@@ -275,3 +275,16 @@ fn an_operator_can_read_what_is_sound_in_files_that_were_set_aside() {
         assert!(whole > 100 && left < whole && left > whole / 2, "{left} of {whole} in {file:?}");
     }
 }
+
+#[test]
+fn a_table_whose_end_is_damaged_is_read_or_refused_but_never_given_encrypted() {
+    let files = used_machine(&[1]).sectors.files();
+    let (file, bytes) = files.iter().find(|(file, _)| file.starts_with(path("damaged"))).unwrap();
+    let read = |flipped_from_end: usize| {
+        let mut bytes = bytes.clone();
+        *bytes.iter_mut().nth_back(flipped_from_end).unwrap() ^= 1;
+        read_set_aside(&disk_keys(&[1]), file.file_name().unwrap().to_str().unwrap(), bytes)
+    };
+    assert!(memchr::memmem::find(&read(20).unwrap(), SECRET.as_bytes()).is_some());
+    assert!(read(3).unwrap_err().to_string().contains("salt"));
+}

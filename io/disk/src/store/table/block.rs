@@ -9,7 +9,7 @@
 use std::io;
 
 use byteview::ByteView;
-use countersign_types::encryption::DiskKeys;
+use countersign_types::encryption::{DiskKeyId, DiskKeys};
 
 use crate::encryption::{Cipher, Keying, TAG_BYTES};
 use crate::folder::damaged;
@@ -86,12 +86,12 @@ pub fn unpack(bytes: ByteView, address: Address) -> io::Result<(ByteView, usize)
     Ok((unpacked.freeze(), end))
 }
 
-/// The contents of the blocks that can still be decrypted in a table's file, wherever it is damaged. A file that
-/// does not end in the keying of one of these keys is given as it is.
-pub fn sound_blocks(keys: &DiskKeys, file: Vec<u8>) -> Vec<u8> {
-    let Some(Ok(cipher)) = file.last_chunk().map(|it| Cipher::new(Keying::from_bytes(it), keys)) else {
-        return file;
-    };
+/// The contents of the blocks that can still be decrypted in a table's file, wherever it is damaged. Unless its `key`
+/// is known, a file that does not end in the keying of one of these keys is given as it is.
+pub fn sound_blocks(keys: &DiskKeys, key: Option<DiskKeyId>, file: Vec<u8>) -> io::Result<Vec<u8>> {
+    let keying =
+        file.last_chunk().map(Keying::from_bytes).map(|it| Keying { key: key.unwrap_or(it.key), ..it });
+    let Some(Ok(cipher)) = keying.map(|keying| Cipher::new(keying, keys)) else { return Ok(file) };
     let (file, mut at, mut contents) = (ByteView::from(file), 0, Vec::new());
     while at < file.len() {
         let found = unpack(file.slice(at..), Address { table: 0, offset: at as u32, cipher: Some(&cipher) });
@@ -100,7 +100,12 @@ pub fn sound_blocks(keys: &DiskKeys, file: Vec<u8>) -> Vec<u8> {
             taken
         });
     }
-    contents
+    if contents.is_empty() {
+        return Err(damaged(
+            "none of it can be decrypted, so the salt in its last 16 bytes is damaged or cut off",
+        ));
+    }
+    Ok(contents)
 }
 
 pub fn shared_bytes(one: &[u8], other: &[u8]) -> usize {
