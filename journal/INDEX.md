@@ -13,6 +13,7 @@
 - [Checking answers from two copies](decisions/checking-two-copies.md). Alterations without exemptions, and why kin wait for a third copy. **Later reversed in part.** Kin are gone.
 - [The time that every check takes](decisions/ci-time.md). Steps side by side. **Later reversed in part.** Test programs now run side by side too.
 - [Drills, and what they found](decisions/drills.md). How a drill knows what it achieved.
+- [The real log and store on faked sectors](decisions/faked-sectors.md). One file interface, a file system in memory, and a scheduler that runs one thread at a time. The cluster's simulator does not use them yet.
 - [Fine points that the manual leaves out](decisions/fine-points.md). Why the manual was cut, and the exact bounds, special cases and past runs that it no longer states.
 - [Injecting faults into real processes](decisions/injecting-faults.md). A preloaded library, which needs no privileges.
 - [What the model of one history found](decisions/modelling-one-history.md). An exhaustive search beside a liar, through moves and splits. It found why honest copies could stall, and four ways to fork with one failure.
@@ -82,6 +83,7 @@
 
 - [The store's share of a turn](decisions/a-lighter-store.md). A buffer that is sorted only for a scan, and cold lookups in batches. **Not met:** a read's budget, and the rate of cold data.
 - [Data larger than memory: the allocator, and reads from the disk](decisions/cold-reads.md). Memory that was not counted, and reads from the disk. **Later reversed in part.** Short turns replaced its way of leaving the loop.
+- [Encryption at rest](decisions/encryption-at-rest.md). AES-256-GCM under a key of each file's own, converted in place, with no keyring. **Not shown:** that it costs at most 3%.
 - [Erasing a retired node](decisions/erasing-a-retired-node.md). It deletes its folders once the approvers refuse its key after a drain.
 - [An even hour, and memory within its setting](decisions/even-store.md). Cold rows come from threads, memory goes back early, and deleted stretches are cut out.
 - [Getting out of a full disk](decisions/full-disks.md). Room that is kept for deleting.

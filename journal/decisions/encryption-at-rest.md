@@ -35,6 +35,10 @@ A running virtual machine that is cloned with its memory would repeat nonces. No
 The file is named after the member, and not after its key file, since the guide's rotation replaces that by `next-key`. It is read only at the start. A restart is routine, and reading it again would have the log change keys amid a stream.
 Empty files `key-ID` say what a folder needs. They refuse a wrong key before anything is opened, show progress without any key, and let `disk-key prune` refuse to remove a key too early.
 
+[An independent check](../measurements/checking-encryption-and-the-fixes.md) lost a folder by pruning a key file that two processes shared, so `prune` now keeps the old keys in a file beside it.
+It also had a process start plain after `enrol --disk-key ELSEWHERE`, which now leaves a link in the usual place. **One gap remains:** an empty folder with no disk key at all starts plain, with a warning, since nothing tells that from a member of an earlier release whose disk was replaced.
+The cure is to record in the member's key file or the charter that it has a disk key. Making a key unasked was rejected: in a container it would vanish at the next start, and the data with it.
+
 ## Converting
 
 No progress is recorded. Compaction already rewrote tables of old formats one at a time, and now takes those of old keys too. These places would have kept plain bytes:

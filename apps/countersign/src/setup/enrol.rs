@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use countersign_credentials::{generate_key, load_disk_keys, load_key, save_key, usual_disk_key};
 use countersign_rules::check_name;
 use countersign_types::{PublicKey, Role};
@@ -119,8 +119,14 @@ pub fn run(Args { role, name, key, disk_key, rack, address, weight, may_purge, j
     let disk_key = stores_data.then(|| disk_key.unwrap_or_else(|| usual_disk_key(&key, &name)));
     ensure!(disk_key.as_ref() != Some(&key), "--key and --disk-key name the same file; give each its own");
     let kept = disk_key.as_deref().filter(|path| path.exists()).map(load_disk_keys).transpose()?;
+    let usual = usual_disk_key(&key, &name);
     let key = if key.exists() { load_key(&key)?.public() } else { make_key(&key)? };
     disk_key.as_deref().filter(|_| kept.is_none()).map(super::disk_key::make).transpose()?;
+    // A process that is started without --disk-key must find a key that is kept elsewhere, or stop for want of it.
+    if let Some(elsewhere) = disk_key.filter(|_| usual.symlink_metadata().is_err()) {
+        let linked = std::path::absolute(elsewhere).and_then(|it| std::os::unix::fs::symlink(it, &usual));
+        linked.with_context(|| format!("cannot make the link {}", usual.display()))?;
+    }
     let mut entries = Entries::default();
     match role {
         Some(role) => entries.members.push(MemberEntry { name, role, rack, address, weight, may_purge, key }),

@@ -137,3 +137,13 @@ fn a_wrong_missing_or_malformed_disk_key_stops_each_role_and_changes_nothing() {
     cluster.start_dev();
     assert_eq!(cluster.client().insist(&["GET", ACCOUNT]), Reply::bulk("100"));
 }
+
+#[test]
+fn a_disk_key_that_was_enrolled_elsewhere_is_found_or_missed_without_the_option() {
+    let scratch = tempfile::tempdir().unwrap();
+    run(scratch.path(), "enrol coordinator c9 --key host/key --disk-key vault/c9");
+    let find = || countersign_credentials::find_disk_keys(&scratch.path().join("host/key"), "c9", None);
+    assert_eq!(find().unwrap().keys.len(), 1);
+    fs::remove_file(scratch.path().join("vault/c9")).unwrap();
+    assert!(find().unwrap_err().reason.contains("missing"));
+}
