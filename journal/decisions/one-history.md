@@ -69,6 +69,7 @@ Each entry keeps its 32-byte hash in memory. One for each bundle would save a te
 | The same | A copy that was behind applied another history, because its witness was merely ahead | The witness confirms the very hash, unless it has trimmed the entry |
 | Scenarios | A liar took one copy's term out of the other's reach, so its questions were dropped and it went on alone | Every question is answered |
 | Scenarios | An emptied node said that its copy was gone, by a map that it had yet to read, and stopped the range | It says so only on a map as new as the asker's |
+| Simulator | A copy replaced entries by others of the same terms, and applied the results that it had worked out for the first. Its hash was right and its rows were not | Every cut of the log discards what was worked out |
 | Simulator | A liar's word alone raised `writes-dropped` | One node's word raises `forked-range`, and it takes two, or an agreed image |
 
 Raft's exhaustive model grew past 2 GB with the accounts in its states. It now forgets them after each step, and checks Raft beneath them as before.

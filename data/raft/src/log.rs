@@ -55,6 +55,7 @@ pub struct Log {
     /// Whether the last bundle may take more entries.
     open: bool,
     weight: usize,
+    cuts: u32,
 }
 
 /// Logs with the same entries are equal, however those were bundled.
@@ -73,6 +74,13 @@ impl std::hash::Hash for Log {
 impl Log {
     pub(crate) fn after(Link { at, hash }: Link) -> Self {
         Self { base: at, last: at, last_hash: hash, ..Self::default() }
+    }
+
+    /// Changes whenever entries are dropped from the end. A leader that lies can replace them with others of the same
+    /// terms, so positions alone do not show that.
+    #[inline]
+    pub fn cuts(&self) -> u32 {
+        self.cuts
     }
 
     pub fn base(&self) -> Position {
@@ -280,6 +288,7 @@ impl Log {
             self.weight -= bundle.bytes.drain(bundle.offset_after(index)..).len();
             bundle.last.index = index;
         }
+        self.cuts = self.cuts.wrapping_add(1);
         self.last_hash = self.hashes[(index - self.base.index) as usize];
         self.hashes.truncate((index - self.base.index) as usize);
         self.last = self.bundles.back().map_or(self.base, |bundle| bundle.last);

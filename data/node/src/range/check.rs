@@ -41,6 +41,8 @@ pub struct Checker {
     /// And their pages of remembered replies, through this row.
     fetched_page: u64,
     is_fetching: bool,
+    /// The log's count of cuts when it last worked out entries.
+    cuts: u32,
     /// The keys for the purge that it is about to work out.
     listed: Option<Box<Listed>>,
     /// It works out nothing more until this entry is applied.
@@ -65,7 +67,8 @@ impl Checker {
         env: &Env,
         out: &mut Actions,
     ) -> Result<Option<Task<Fetched>>, DiskError> {
-        if !copy.is_whole() || !copy.raft.log().holds(copy.ahead.through) {
+        if !copy.is_whole() || self.has_missed_a_cut(copy) || !copy.raft.log().holds(copy.ahead.through) {
+            self.cuts = copy.raft.log().cuts();
             copy.ahead = Ahead::after(&copy.summary);
             (self.waits_for, self.listed, self.confirmations) = (0, None, SmallVec::new());
             (self.matched_after, self.told) = (copy.applied(), copy.applied());
@@ -209,6 +212,12 @@ impl Checker {
             self.fetched_page = copy.summary.sessions.pages.iter().fold(0, |row, page| page.row.max(row));
         }
         Ok(fetch.map(|index| fetch_rows(copy, index)))
+    }
+
+    /// Whether what it has worked out may be of entries that the log has dropped since.
+    #[inline]
+    pub fn has_missed_a_cut(&self, copy: &State) -> bool {
+        self.cuts != copy.raft.log().cuts()
     }
 
     pub fn handle_fetched(&mut self, (through, listed): Fetched) {

@@ -111,7 +111,9 @@ impl Replica {
     #[inline]
     pub(super) fn check(&mut self, turn: &mut Turn) {
         let copy = &mut self.state;
-        if copy.ahead.through == copy.raft.log().last() && copy.is_whole() && !turn.env.local.is_replaying {
+        let is_worked_out =
+            copy.ahead.through == copy.raft.log().last() && !self.checker.has_missed_a_cut(copy);
+        if is_worked_out && copy.is_whole() && !turn.env.local.is_replaying {
             return;
         }
         match self.checker.check(copy, turn.store, turn.env, turn.out) {

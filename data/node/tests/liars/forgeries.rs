@@ -248,3 +248,32 @@ fn a_write_does_not_run_after_an_unapplied_one_that_has_settled_it() {
     assert_eq!(rig.copy().applied.index, 3);
     assert_eq!(rig.disk.contents(Space::Data)[&b"n"[..]][..], *b"1");
 }
+
+/// The second log ends at the same term and index as the first, whose results the copy has already worked out.
+#[test]
+fn a_copy_applies_the_entries_that_it_holds_and_not_those_that_they_replaced() {
+    let mut rig = Rig::with_data();
+    let after = rig.copy().applied;
+    let set = |rig: &Rig, number, value: &'static str| {
+        let ticket = Ticket { session: 1, number, floor: 0 };
+        let run = rig.run(Job::Set, &Subject::set(ticket, None, b"k", value.as_bytes()), None);
+        let effects = vec![Effect { space: Space::Data, key: "k".into(), value: Some(value.into()) }];
+        Action::Run(Written { client: Some((ticket, Reply::One(Value::Ok))), clock_ms: 0, effects }, run)
+            .to_payload()
+    };
+    let (replaced, kept) = (set(&rig, 1, "replaced"), set(&rig, 2, "kept"));
+    let first = vec![(1, Vec::new()), (2, replaced)];
+    let second = vec![(2, Vec::new()), (2, kept)];
+    let opened = [second.clone(), vec![(3, Vec::new())]].concat();
+    for (log, commit) in [(first, 1), (second, 1), (opened, 4)] {
+        let entry = |(index, (term, payload)): (_, (_, Vec<u8>))| {
+            Entry::new(Position { term, index }, payload.into())
+        };
+        let slice =
+            Slice { after, entries: (2..).zip(log).map(entry).collect(), commit, held: 0, oldest: true };
+        rig.tell(rig.shape.voters[1], 3, [Body::Raft(RaftMessage::Append(slice))]);
+        rig.turn(|_, _, _| {});
+    }
+    assert_eq!(rig.copy().applied.index, 4);
+    assert_eq!(rig.disk.contents(Space::Data)[&b"k"[..]], b"kept"[..]);
+}
