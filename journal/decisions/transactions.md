@@ -82,6 +82,8 @@ A shared `ADD` needs nothing of `Decide`. Its lock returns the stored balance, o
 
 Waiting commands are filed by the keys of locks, and not by range. So elections, splits and merges need not know of them. A freed lock wakes its waiters in the turn in which `Finish` is logged, and stops at the first that it still blocks.
 
+No new lock passes an older command, and an older transaction has the younger ones in its way resolved. At first it did so only after 10 ms at each lock. With 600 commands on four accounts, whose homes made them lock each other, the deadlocks were then broken one tick at a time, and the crowd took 2,500 ms of simulated time. Counting the 10 ms from the command's start made that 160 ms, with as many restarts (284 against 293).
+
 A command waits for 300 ms at most before its router is told to send it again. A router that hears nothing for 500 ms looks for another leader, and would hold up the range's other commands.
 
 ### The owner is asked first
@@ -99,7 +101,7 @@ At first they were not, since a lock names its home and so a false hint cannot t
 | `data/transactions/tests/one_order` | The real driver and `kv` code, 20,000 random runs in 6 s, with a search for one real-time order |
 | The node's scenarios | A router that dies at each step, and then splits, merges, moves, restarts and images. Waiting, deadlock, full disks and snapshots |
 | The simulator, with `--payments` | Three payers and an auditor, under all its faults |
-| `verify/mutations/transactions.toml` | 42 planted bugs |
+| `verify/mutations/transactions.toml` | 43 planted bugs |
 
 What they found:
 
@@ -125,5 +127,5 @@ No rate or latency has been measured.
 ## Left open
 
 - A node cannot dial a router. One that no router has a link to keeps a dead router's locks until one connects, and its outcomes hold up snapshots. `Dispatcher::is_on_call` cures that with a message to each node every second. It is off until clients can reach transactions, and the simulator turns it on.
-- `MGET` across tags takes read locks, so a reader's key cannot send it. Reading the other tags before and after the home would do, if each reply had its range's last change, which every copy knows.
+- `MGET` across tags takes read locks, so a reader's key cannot send it. Reading the other tags before and after the home needs two copies' word that those keys have not changed between. Equal values are not enough, since a balance can come back. A range's last change is too coarse, since a busy range always has a new one. `WATCH` marks would do, but cost two entries for each tag, as locks do.
 - Locks are written through to the store. Writing them only at a checkpoint or a walk would spare it most of them.

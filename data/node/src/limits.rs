@@ -464,8 +464,8 @@ pub const SHOWN_ENTRIES: usize = 1024;
 /// A command waits at most this long for a lock before its router is told to send it again. A router that hears nothing
 /// for 500 ms looks for another leader, and holds up the range's other commands meanwhile.
 pub const LOCK_WAIT_MS: Millis = 300;
-/// Two transactions may be waiting for each other, and the older then has the younger start again. A holder that is only
-/// slow has mostly finished within this time.
+/// Two transactions may be waiting for each other, and the older then has the younger start again. It first reaches this
+/// age, by which a holder that is only slow has mostly finished.
 pub const PATIENCE_FOR_YOUNGER_MS: Millis = 10;
 /// How often a node looks for old locks and outcomes, and how many messages of them one router then gets at most.
 pub const REMIND_EVERY_MS: Millis = 100;

@@ -71,8 +71,8 @@ fn respond(executor: &mut Executor, call: &Call, outcome: Outcome) {
 }
 
 /// After an error the node stops without sending anything.
-fn unless_failed<T>(calls: Result<Vec<T>, DiskError>, executor: &mut Executor) -> Vec<T> {
-    calls.map_err(|error| _ = executor.fault.get_or_insert(error)).unwrap_or_default()
+fn unless_failed<T: Default>(result: Result<T, DiskError>, executor: &mut Executor) -> T {
+    result.map_err(|error| _ = executor.fault.get_or_insert(error)).unwrap_or_default()
 }
 
 fn is_unproved(Executor { env, replicas, .. }: &Executor, call: &Call) -> bool {
@@ -241,7 +241,7 @@ impl Server {
     #[cold]
     fn wait(&mut self, executor: &mut Executor, range: RangeId, call: Call, stopped_by: Option<Bytes>) {
         if self.waiting.bytes < executor.env.options.backlog_bytes() {
-            self.waiting.add(executor, range, call, stopped_by);
+            unless_failed(self.waiting.add(executor, range, call, stopped_by), executor);
         } else {
             respond(executor, &call, Outcome::Overloaded);
         }

@@ -77,6 +77,10 @@ pub fn subject(key: &[u8]) -> Option<Subject> {
     }
 }
 
+pub fn is_holder(key: &[u8]) -> bool {
+    once::after_group(key).starts_with(&HOLDER)
+}
+
 pub fn is_outcome(key: &[u8]) -> bool {
     once::after_group(key).starts_with(&OUTCOME)
 }

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use countersign_kv::locks::rows::{Holder, Subject, subject};
+use countersign_kv::locks::rows::{Holder, Subject, is_holder, is_outcome, subject};
 use countersign_types::command::{Command, Route};
 use countersign_types::disk::{DiskError, Space};
 use countersign_types::wire::transactions::{Hint, MAX_HINTS, TransactionMessage};
@@ -89,22 +89,15 @@ impl Reminders {
     ) -> Result<Vec<(Bytes, Hint)>, DiskError> {
         let (before, now_ms, mut old) = (std::mem::take(&mut self.seen), env.clock.steady_ms, Vec::new());
         services.store.scan(Space::Locks, &Span::default(), false, &mut |key, value| {
-            let hint = match (subject(key), value) {
-                (Some(Subject::Outcome(home, name)), Some(_)) => Hint { name, home, tag: None },
-                (Some(Subject::Holder(tag, name)), Some(value))
-                    if let Ok(Holder { home, .. }) = codec::decode(value) =>
-                {
-                    Hint { name, home, tag: Some(tag) }
-                }
-                _ => return true,
-            };
+            let Some(value) = value.filter(|_| is_holder(key) || is_outcome(key)) else { return true };
             let earlier = before.get(key).copied();
             self.seen.insert(key.into(), earlier.unwrap_or(Seen { since_ms: now_ms, named_ms: 0 }));
-            let route = Route::At(hint.tag.as_ref().unwrap_or(&hint.home));
-            let copy = || replicas.state(replicas.route(env.chain.map().route(route), route)?);
-            if earlier.is_some() && copy().is_some_and(|copy| copy.serves()) {
-                old.push((key.into(), hint));
-            }
+            let is_led = |hint: &Hint| {
+                let route = Route::At(hint.tag.as_ref().unwrap_or(&hint.home));
+                let range = replicas.route(env.chain.map().route(route), route);
+                range.and_then(|range| replicas.state(range)).is_some_and(|copy| copy.serves())
+            };
+            old.extend(earlier.and_then(|_| hint(key, value)).filter(is_led).map(|hint| (key.into(), hint)));
             true
         })?;
         Ok(old)
@@ -130,5 +123,15 @@ impl Reminders {
         let routers = self.routers.iter().filter(|(_, heard_ms)| !is_any_recent || is_recent(**heard_ms));
         let routers = Vec::from_iter(routers.map(|(peer, _)| *peer));
         routers.get(self.sweeps.checked_rem(routers.len())?).copied()
+    }
+}
+
+fn hint(key: &[u8], value: &[u8]) -> Option<Hint> {
+    match subject(key)? {
+        Subject::Outcome(home, name) => Some(Hint { name, home, tag: None }),
+        Subject::Holder(tag, name) => {
+            Some(Hint { name, home: codec::decode::<Holder>(value).ok()?.home, tag: Some(tag) })
+        }
+        Subject::Lock(..) => None,
     }
 }

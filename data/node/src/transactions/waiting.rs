@@ -3,7 +3,7 @@
 //! Two rules keep transactions from starving and from waiting for each other for ever:
 //!
 //! - No new lock passes an older command that waits for the same row.
-//! - A transaction that has waited [`PATIENCE_FOR_YOUNGER_MS`] has its router resolve the younger ones in its way.
+//! - A transaction that is [`PATIENCE_FOR_YOUNGER_MS`] old has its router resolve the younger ones in its way.
 //!
 //! A command of one tag holds no locks, so it goes before all transactions, and has none resolved.
 
@@ -77,7 +77,13 @@ impl Waiting {
     }
 
     /// A call that has waited before gets its old place back.
-    pub fn add(&mut self, executor: &Executor, range: RangeId, mut call: Call, stopped_by: Option<Bytes>) {
+    pub fn add(
+        &mut self,
+        executor: &mut Executor,
+        range: RangeId,
+        mut call: Call,
+        stopped_by: Option<Bytes>,
+    ) -> Result<(), DiskError> {
         let (command, now) = (&call.command, executor.env.clock);
         let span = match command {
             Command::Page { .. } => {
@@ -100,6 +106,9 @@ impl Waiting {
         call.is_fetched = false;
         self.bytes += call.weight();
         self.waiters.insert(place, Waiter { range, call: call.kept(), locks, stopped_by });
+        // In a crowd, a wait at each step would add up.
+        let has_waited = since / 1_000 + PATIENCE_FOR_YOUNGER_MS <= now.unix_ms;
+        if has_waited { self.clear_way(place, executor) } else { Ok(()) }
     }
 
     /// The lock has been freed, or has lost a holder.
@@ -153,7 +162,7 @@ impl Waiting {
             return Ok(Vec::new());
         }
         self.reviewed_ms = now_ms;
-        for (&place, waiter @ Waiter { range, call, .. }) in &self.waiters {
+        for (&place, Waiter { range, call, .. }) in &self.waiters {
             let waited_ms = now_ms - place.arrived_ms;
             let is_led = executor
                 .replicas
@@ -161,10 +170,8 @@ impl Waiting {
                 .is_some_and(|it| it.serves() && it.holds(call.command.route()));
             if !is_led || waited_ms >= LOCK_WAIT_MS {
                 leaving.push((place, is_led));
-            } else if waited_ms >= PATIENCE_FOR_YOUNGER_MS && self.is_foremost(place, waiter) {
-                let hints = in_the_way(&call.command, &mut *executor.services.store)?;
-                let message = (!hints.is_empty()).then_some(TransactionMessage::InTheWay(hints));
-                executor.services.outgoing.out.send_any(call.from, message);
+            } else if waited_ms >= PATIENCE_FOR_YOUNGER_MS {
+                self.clear_way(place, executor)?;
             }
         }
         let leave = |(place, is_late)| {
@@ -173,6 +180,17 @@ impl Waiting {
             (range, call, is_late)
         };
         Ok(leaving.into_iter().map(leave).collect())
+    }
+
+    /// Has the waiter's router resolve the younger transactions that it waits for.
+    fn clear_way(&self, place: Place, Executor { services, .. }: &mut Executor) -> Result<(), DiskError> {
+        let waiter = &self.waiters[&place];
+        if self.is_foremost(place, waiter) {
+            let hints = in_the_way(&waiter.call.command, &mut *services.store)?;
+            let message = (!hints.is_empty()).then_some(TransactionMessage::InTheWay(hints));
+            services.outgoing.out.send_any(waiter.call.from, message);
+        }
+        Ok(())
     }
 
     /// Whether it is the oldest transaction that waits for one of its rows. Those behind it need not ask too.

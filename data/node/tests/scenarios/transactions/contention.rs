@@ -142,3 +142,38 @@ fn a_watch_is_not_stopped_by_a_payment_that_had_committed_before_it() {
         Ok(Reply::Each(vec![Value::Balances(vec![69, 131])]))
     );
 }
+
+#[test]
+fn a_crowd_of_every_kind_on_few_keys_all_gets_through_and_loses_no_money() {
+    const ACCOUNTS: [&str; 4] = [ALICE, OTHER_BANK, "{nadir}balance", BANK];
+    const EACH: usize = 300;
+    let mut cluster = two_ranges(3);
+    ACCOUNTS.into_iter().for_each(|account| cluster.set(account, "100"));
+    let began_ms = cluster.now_ms();
+    let audit = || Command::One(Op::GetMany { keys: ACCOUNTS.map(bytes).into() });
+    for at in 0..2 * EACH {
+        let (from, to) = (ACCOUNTS[at % 4], ACCOUNTS[(at + 1 + at / 4 % 3) % 4]);
+        let add = |key, delta| Step { key: bytes(key), kind: StepKind::Add { delta, floor: Some(0) } };
+        // The keys that it only reads make its home the one that it debits, so that transactions lock each other's homes.
+        let exists = Step { key: bytes(to), kind: StepKind::Exists };
+        let command = match at % 7 {
+            0 => audit(),
+            1 => get(from),
+            2 => atomic([exists, adjust(from, 0)]),
+            3 | 4 => atomic([add(from, -30), add(to, 30)]),
+            _ => atomic([adjust(from, -30), adjust(to, 30)]),
+        };
+        cluster.submit_command(at / 3 % 2, command);
+    }
+    let mut all = [0, 1].map(|router| results(&mut cluster, router, EACH)).concat();
+    all.push(cluster.ask(0, audit()));
+    for result in all {
+        if let Reply::One(Value::List(balances)) = result.unwrap() {
+            let balances = balances.iter().flatten().map(|it| countersign_kv::parse_integer(it).unwrap());
+            assert_eq!(balances.inspect(|&balance| assert!(balance >= 0)).sum::<i64>(), 400);
+        }
+    }
+    assert!(cluster.now_ms() - began_ms <= 500, "each deadlock has waited for a timer");
+    assert!(retries(&mut cluster).iter().sum::<u64>() > 50);
+    await_no_locks(&mut cluster);
+}

@@ -4,6 +4,7 @@ use countersign_types::transaction::Name;
 use countersign_types::wire::transactions::{Hint, TransactionMessage};
 
 use super::*;
+use crate::disputes;
 
 /// What can happen to ranges that hold locks and outcomes.
 const UPHEAVALS: [fn(&mut Cluster); 6] = [
@@ -151,4 +152,21 @@ fn a_range_that_is_down_holds_up_only_the_transactions_that_need_it() {
     assert_eq!(cluster.await_result(0), Err(Failure::Unavailable));
     cluster.heal();
     assert_eq!(cluster.ask(0, pay("1", 30)), balances([69, 130]));
+}
+
+#[test]
+fn a_payment_to_a_disputed_balance_is_finished_once_operators_have_settled_it() {
+    let mut cluster = two_ranges(3);
+    let add = |key, delta| Step { key: bytes(key), kind: StepKind::Add { delta, floor: None } };
+    stop_at(&mut cluster, atomic([add(ALICE, -30), add(BANK, 30)]), is_finish);
+    assert_eq!(cluster.await_result(0), balances([]));
+    let dispute = disputes::dispute(&mut cluster, Space::Data, ALICE.as_bytes());
+    cluster.heal();
+    cluster.run(10_000);
+    assert!(matches!(cluster.ask(1, get(ALICE)), Err(Failure::Disputed(_))));
+    assert!(lock_rows(&cluster) > 0);
+    let settlement = disputes::ruling(&cluster, &dispute, Some("100"));
+    disputes::settle(&mut cluster, settlement);
+    await_no_locks(&mut cluster);
+    assert_balances(&mut cluster, [70, 130]);
 }
