@@ -162,6 +162,7 @@
 - [Checking encryption at rest, and the fixes that came with it](measurements/checking-encryption-and-the-fixes.md). Encryption held under kills, full disks and bad key files, with three gaps. Two of the fixes had holes, and two changed tests were looser.
 - [Checking time without service](measurements/checking-service.md). Trials of second losses, restarts and restores, judged from clients' records.
 - [Checking the tests that changed with one history](measurements/checking-the-tests-of-one-history.md). Few edits made a test looser. Unchanged tests lost more: 14 planted bugs that the last release caught had come to pass. A forking liar's seed also showed a real bug.
+- [What one history costs in speed](measurements/cost-of-one-history.md). The realistic peak fell by 28%, with encryption and read leases included. The target was a tenth at most.
 - [What the fixes cost in speed](measurements/cost-of-the-fixes.md). Peaks and lone writes, before and after the fixes.
 - [Do the tests of 0.2.0's faults fail on 0.2.0?](measurements/faults-of-0.2.0.md). Each fault's test, run against the release that had it.
 - [Past performance](measurements/past-performance.md). Every run of 0.3.0 and earlier that the page on performance once held.
