@@ -125,8 +125,8 @@ pub(crate) struct Accounts {
     pub dropped_to: Option<Index>,
     /// Until when it waits, since another copy has shown a log that cannot be the same as its own.
     pub odds: Option<(ProcessId, Millis)>,
-    /// When it reports that another follower holds it up, unless that ends first.
-    pub held_up_until: Option<Millis>,
+    /// While another follower holds it up: how many answers have borne that out, and from when the next counts.
+    pub held_up: Option<(u8, Millis)>,
     /// When it next has a question to ask, or a wait to end.
     pub due_at: Option<Millis>,
 }

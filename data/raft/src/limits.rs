@@ -29,8 +29,6 @@ pub enum Timer {
     Unanswered,
     /// A copy whose log contradicts another's for this long reports that, and has the range begin a new term.
     Odds,
-    /// A follower that another has kept from passing for this long reports that. It asks its leader a few times first.
-    HeldUp,
 }
 
 impl Timer {
@@ -44,13 +42,15 @@ impl Timer {
             Self::Unanswered => 600,
             Self::Notice | Self::Odds => 1000,
             Self::CatchUp => 2000,
-            Self::HeldUp => 4000,
         }
     }
 }
 
 /// A follower that lags by no more than this can catch up within a transfer's time.
 pub const KEEPS_UP_ENTRIES: Index = 1000;
+
+/// A copy reports that another holds it up once this many answers, a [`Timer::Odds`] apart, have not explained it.
+pub const HELD_UP_ANSWERS: u8 = 4;
 
 /// An honest status names two memberships of six voters at most, and recovery meets only a few. These bound a liar.
 pub const MAX_STATUS_VOTERS: usize = 12;

@@ -5,6 +5,7 @@ use countersign_types::wire::history::{Answer, Ask, Claim, Witness};
 
 use super::*;
 use crate::accounts::{Account, Accounts, Question};
+use crate::limits::HELD_UP_ANSWERS;
 
 /// Why a copy has a question for another.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -43,7 +44,7 @@ impl<C: Change> Raft<C> {
             && accounts.due_at.is_none_or(|at| env.now() < at)
             && accounts.would_drop.is_none()
             && accounts.odds.is_none()
-            && accounts.held_up_until.is_none()
+            && accounts.held_up.is_none()
         {
             return;
         }
@@ -83,17 +84,18 @@ impl<C: Change> Raft<C> {
     }
 
     /// Operators must know whom to revoke. A new term would not help, so it only reports.
+    ///
+    /// It goes by answers and not by time. A copy that was paused or cut off has only old word from its leader.
     fn report_hold_up(&mut self, env: &dyn Environment, out: &mut Vec<Output>) {
-        let holder = self.holder_up(env);
-        let Accounts { held_up_until, others, leader, .. } = &mut self.state.accounts;
-        // A leader that does not answer may have passed the same.
-        let is_overdue = |since| env.now() >= since + env.timeout(Timer::Resend);
-        let is_mute =
-            |it: &Account| it.question.as_ref().is_some_and(|it| it.unanswered_since.is_some_and(is_overdue));
-        let holder = holder.filter(|_| !others.iter().any(|it| Some(it.seat) == *leader && is_mute(it)));
-        let Some(holder) = holder else { return *held_up_until = None };
-        if env.now() >= *held_up_until.get_or_insert(env.deadline(Timer::HeldUp)) {
-            *held_up_until = None;
+        let Some(holder) = self.holder_up(env) else { return self.state.accounts.held_up = None };
+        let (asked, accounts) = (self.following(env).unwrap_or(holder), &mut self.state.accounts);
+        let question = accounts.of(asked).and_then(|it| it.question.as_deref());
+        let answered = question.filter(|it| it.unanswered_since.is_none()).map(|it| it.asked_at);
+        let (answers, from) = accounts.held_up.get_or_insert((0, env.now()));
+        if answered >= Some(*from) {
+            (*answers, *from) = (*answers + 1, env.deadline(Timer::Odds));
+        }
+        if accounts.held_up.take_if(|(answers, _)| *answers >= HELD_UP_ANSWERS).is_some() {
             out.push(Output::AtOdds(holder.node));
         }
     }
