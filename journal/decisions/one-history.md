@@ -70,6 +70,7 @@ Each entry keeps its 32-byte hash in memory. One for each bundle would save a te
 | Scenarios | A liar took one copy's term out of the other's reach, so its questions were dropped and it went on alone | Every question is answered |
 | Scenarios | An emptied node said that its copy was gone, by a map that it had yet to read, and stopped the range | It says so only on a map as new as the asker's |
 | Simulator | A copy replaced entries by others of the same terms, and applied the results that it had worked out for the first. Its hash was right and its rows were not | Every cut of the log discards what was worked out |
+| Simulator | The report of a follower that holds up another went by a timer, which ran out in pauses: a false alert in 3% of seeds | It goes by four fresh answers |
 | Simulator | A liar's word alone raised `writes-dropped` | One node's word raises `forked-range`, and it takes two, or an agreed image |
 
 Raft's exhaustive model grew past 2 GB with the accounts in its states. It now forgets them after each step, and checks Raft beneath them as before.
@@ -93,7 +94,7 @@ It can still stop them by claiming to have passed what no one has, and at first 
 | Mixed, a fifth of it writes | 32,455 | 41,242 | 38,697 |
 | Read | 14,093 | 17,275 | 15,928 |
 
-**That is 19% more for mixed traffic, against the tenth that the peak may fall.** The kernel's share of a real cluster is not in it. Of a write's 21,000 more, 8,400 are the hash on three copies, and about 4,300 are the accounts. Most of the rest is two more notes and a follower's call at its sync.
+That is 19% more for mixed traffic. Of a write's 21,000 more, 8,400 are the hash on three copies, and about 4,300 are the accounts. Most of the rest is two more notes and a follower's call at its sync.
 A read only looks at the accounts. What it costs more is mostly [its lease](read-leases.md).
 
 Three changes were measured together, and not each by itself:
@@ -110,6 +111,19 @@ Three changes were measured together, and not each by itself:
 
 SHA-256 would save 0.9 µs of a usual write there. But it is five times slower for large entries, slower on processors without those instructions, and Valgrind would count its software form. BLAKE3 stays, narrowly.
 Hashing only a sealed write's ticket and tags would be one block, but a liar could mix the tags of a write and of its cancellation.
+
+**The peak misses its target,** which was a fall of a tenth at most. Real processes on one machine ran the last release and this one alternately, three times each, and no ranges overlapped.
+These are medians, and they include leases, encryption and the other changes of the time. No run has this protocol by itself.
+
+| | Before | After |
+|---|---|---|
+| Realistic mix, a second | 429,000 | 308,000 (28% fewer) |
+| Writes | 301,000 | 232,000 (23% fewer) |
+| Payments | 85,000 | 69,000 (19% fewer) |
+| One client's writes, p99 | 1.6 ms | 2.7 ms |
+| CPU for a realistic operation, user and kernel | 8.3 and 3.0 µs | 10.9 and 4.2 µs |
+
+Untried, in the order of what each should give: the leader's word that it has synced, so that the syncs overlap again; SHA-256 for short entries; and a shorter way through `review` when nothing is unusual.
 
 **Packets.** A write takes six notes between nodes where it took four, which `a_write_takes_six_notes` checks. A turn's notes for one node share a packet, so the two more are packets only where links are cold. An idle range takes none.
 A restart takes two more notes for each pair of copies.
