@@ -311,8 +311,10 @@ impl Accounts {
     /// A voter whose debt the log can never hold, short of dropping entries. No honest range has one.
     pub fn contradicted_by(&self, log: &Log) -> Option<Seat> {
         let contradicts = |it: &&Account| {
+            // A witness names any entry that it has passed. An honest log may hold a later term's entry in that place.
+            let witness = it.witness.as_ref().map(|witness| witness.link).filter(|link| log.holds(link.at));
             let links = it.debt.iter().flat_map(|debt| [debt.link, debt.passed]);
-            links.chain(it.witness.as_ref().map(|witness| witness.link)).any(|link| log.contradicts(&link))
+            links.chain(witness).any(|link| log.contradicts(&link))
         };
         self.others.iter().filter(|it| it.debt.is_some()).find(contradicts).map(|it| it.seat)
     }

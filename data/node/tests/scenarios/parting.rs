@@ -213,3 +213,26 @@ fn an_emptied_voter_that_dies_before_it_has_read_the_command_log_stops_no_range(
     cluster.run(10 * DEAD_AFTER_MS);
     cluster.write("c");
 }
+
+/// A copy holds the opening of a term that came to nothing, where the others have since committed an older entry.
+#[test]
+fn an_overruled_leader_that_is_slow_to_get_entries_reports_no_fork() {
+    let mut cluster = Cluster::new(3, 1);
+    let [first, followers @ ..] = cluster.voters();
+    cluster.write("a");
+    cluster.lose(has_entries);
+    cluster.submit(0, Op::Set { key: bytes("b"), value: bytes("b") });
+    cluster.deliver_all();
+    cluster.lose(move |sent| sent.touches(first) || has_entries(sent));
+    let successor = |it: &Cluster| followers.into_iter().find(|&node| it.copy(node, FIRST).unwrap().leads);
+    cluster.run_until("another led", |it| successor(it).is_some());
+    let overruled = successor(&cluster).unwrap();
+    cluster.lose(move |sent| sent.touches(overruled) || (has_entries(sent) && sent.from.id == overruled));
+    _ = cluster.await_result(0);
+    cluster.write("c");
+    cluster.lose(move |sent| sent.touches(overruled) && has_entries(sent));
+    cluster.run(5_000);
+    assert!(!cluster.reported.contains(&Kind::ForkedRange), "honest copies were said to have forked");
+    cluster.heal();
+    cluster.settle();
+}
