@@ -74,7 +74,8 @@ impl<C: Change> Raft<C> {
         let State { accounts, log, members, me, .. } = &self.state;
         let lacks = |it: &Account| it.debt.as_ref().is_some_and(|debt| !log.includes(&debt.link));
         let leader = self.following(env).and_then(|seat| accounts.voters().find(|it| it.seat == seat));
-        let is_led = leader.is_some_and(|it| !lacks(it) && !env.is_out(it.seat.node));
+        // A copy that has taken no entry of this term may follow one that has long ceased to lead.
+        let is_led = accounts.matched > 0 && leader.is_some_and(|it| !lacks(it) && !env.is_out(it.seat.node));
         let is_seated = |seat| env.is_seated(members.latest().range, seat);
         let is_falsely_gone =
             |it: &Account| it.is_gone && !it.is_leaving && is_seated(it.seat) && is_seated(*me);
