@@ -33,6 +33,8 @@ Before one history, both took effect at the first try: an old read and a count t
 
 The first run after the protocol showed no effect for the wrong reason. The first twin left the other side out, took a new start id to let it back, and so stopped the second twin before it had lied. Only the missing alert gave that away.
 The drill now answers each twin's questions to the other side itself, and checks that the second twin still leads.
+`denied-write` then failed to stage its lie in most runs. I blamed a race and unanswered pings. The cause was that approvers told the second twin how long the first one's log was, so it took its own disk for old.
+With the two guards `pass-without-the-third` and `ignore-debts` taken out, both drills take effect again.
 
 ## A liar with no program
 

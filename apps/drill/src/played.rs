@@ -154,10 +154,30 @@ impl Twins {
                 !notes.bytes().is_empty()
             }
             Message::Replica(ReplicaMessage::Piece(piece)) => passes(piece.range),
+            // Approvers remember how long the first one's log is, and the second would take its own disk for old.
+            Message::Health(HealthMessage::HeartbeatAck { your_mark, .. }) if twin == Twin::Second => {
+                *your_mark = None;
+                true
+            }
+            // The second must not learn of a later start of the first.
+            Message::Health(HealthMessage::Witnessed(_)) => twin == Twin::First,
             _ if self.charter().role(peer) == Some(Role::Router) => twin == *routers,
             _ => is_usual,
         };
         passes.then_some(message)
+    }
+
+    /// No one hears the second twin's pings. Left unanswered, it would shut its peers out, and then take a new start id
+    /// that no one records.
+    fn answer_ping(&mut self, now: Now, twin: Twin, peer: Peer, message: &Message) {
+        let is_unheard = (twin == Twin::Second && self.fork.is_some()) || self.covers_for == Some(peer.id);
+        if let Some(pong) = self.pongs.get(&peer.id)
+            && is_unheard
+            && matches!(message, Message::Health(HealthMessage::Ping { .. }))
+        {
+            let (node, _, out) = &mut self.nodes[twin as usize];
+            node.handle_message(now, peer, pong.clone(), out);
+        }
     }
 
     /// Gives a twin the notes that it asks of a voter on the other side, so that it takes that voter for a laggard.
@@ -207,10 +227,7 @@ impl Machine for Twins {
         self.nodes.iter_mut().for_each(|(node, _, out)| node.handle_link_down(now, peer, out));
     }
 
-    fn handle_tick(&mut self, now: Now, out: &mut Outbox) {
-        if let Some((&from, pong)) = self.covers_for.and_then(|node| self.pongs.get_key_value(&node)) {
-            self.handle_message(now, from.into(), pong.clone(), out);
-        }
+    fn handle_tick(&mut self, now: Now, _: &mut Outbox) {
         self.nodes.iter_mut().for_each(|(node, _, out)| node.handle_tick(now, out));
     }
 
@@ -228,6 +245,7 @@ impl Machine for Twins {
                     self.starts.insert(to.id, *starts);
                 }
                 self.answer_for_the_other_side(now, twin, to, &message);
+                self.answer_ping(now, twin, to, &message);
                 let message = self.part(twin, to.id, message, false);
                 out.send_any(to, message.and_then(|message| (self.rewrite)(to, message)));
             }

@@ -160,7 +160,6 @@ fn neither_a_slow_source_nor_replaced_keys_mislead_a_router_or_halt_the_log() {
 }
 
 #[test]
-#[ignore = "copies do not yet account for the third, so both drills take effect"]
 fn neither_a_leader_nor_a_follower_can_give_a_range_two_histories() {
     let cluster = Stopping(default_cluster());
     for name in GROUPS[12] {

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use countersign_credentials::random;
 use countersign_types::command::{Command, Op, Reply, Value, Write};
 use countersign_types::order::{Seat, Shape};
@@ -22,6 +22,8 @@ use crate::rig::Rig;
 
 /// How long a lie is given to take effect. That covers every wait before a copy goes on without another.
 const TRY_FOR: Duration = Duration::from_secs(3);
+/// How often the drill tries to have a stale copy elected. That is a race with the honest leader.
+const ELECTIONS: usize = 6;
 /// Long enough for a leader to find a paused follower silent, and to send it nothing more.
 const UNTIL_SILENT: Duration = Duration::from_secs(1);
 
@@ -109,7 +111,8 @@ pub(super) fn with_a_range(
     let (node, mut counter) = (rig.some_rack()[0], None);
     rig.play(node, |rig| {
         let shape = rig.until("the played node has its place in some range", |rig| {
-            let twin = rig.played.as_ref().context("the drill plays no node")?.twins.node(Twin::First);
+            let twins = &rig.played.as_ref().context("the drill plays no node")?.twins;
+            let twin = twins.node(Twin::First);
             // Leadership settles on the first of the succession.
             let mut settled =
                 twin.copies().filter(|copy| copy.ready && rig.map().order(copy.shape.range).is_none());
@@ -155,13 +158,27 @@ pub fn forked_range(rig: &mut Rig) -> Result<()> {
 }
 
 pub fn denied_write(rig: &mut Rig) -> Result<()> {
+    for _ in 0..ELECTIONS {
+        if deny_a_write(rig)? {
+            return Ok(());
+        }
+        rig.settle()?;
+    }
+    bail!("the copy that lacks the write lost {ELECTIONS} elections")
+}
+
+/// Returns false if the copy that has the write won the race to lead, so that there was nothing to deny.
+fn deny_a_write(rig: &mut Rig) -> Result<bool> {
+    let mut is_elected = false;
     with_a_range(rig, false, |rig, shape, others, counter| {
         let (&laggard, rest) = others.split_last().context("the range has no other voter")?;
         fork(rig, shape, &[(rest, Twin::First), (&[laggard], Twin::Second)], Twin::First)?;
         rig.played()?.twins.covers_for = Some(laggard.node);
         let outage = rig.stop(&[laggard.node])?;
         rig.idle(UNTIL_SILENT)?;
-        counter.increment_surely(rig)?;
+        // The laggard may have been the leader, which the twins then go on following.
+        let Some(count) = counter.ask(rig, &counter.increment(), TRY_FOR)? else { return Ok(()) };
+        counter.count = count;
 
         // The second twin has never seen that write, and will vote for the laggard, which is made to stand as it wakes.
         let watch = rig.watch(Kind::ForkedRange, None)?;
@@ -178,15 +195,21 @@ pub fn denied_write(rig: &mut Rig) -> Result<()> {
         });
         let note =
             |message| Note { range: shape.range, from, to: laggard.copy, term, body: Body::Raft(message) };
-        played.say(laggard.node, vec![note(claim), note(RaftMessage::TimeoutNow)])?;
+        let vote = Note { term: term + 1, ..note(RaftMessage::Vote { pre_vote: false }) };
+        played.say(laggard.node, vec![note(claim), note(RaftMessage::TimeoutNow), vote])?;
         rig.turn()?;
         drop(outage);
-        rig.until("the laggard is elected", |rig| {
+        let opening = rig.within(TRY_FOR, |rig| {
             Ok((rig.played()?.twins.copy(Twin::Second, shape.range)?.last.term > term).then_some(()))
         })?;
+        is_elected = opening.is_some();
+        if !is_elected {
+            return Ok(());
+        }
 
         let is_lost = counter.reads_too_little(rig)? || counter.counts_again(rig)?;
         let what = "as a follower, acknowledge a write, and then deny it and elect a copy that lacks it";
         rig.judge(what, &watch, |_| Ok(is_lost))
-    })
+    })?;
+    Ok(is_elected)
 }
