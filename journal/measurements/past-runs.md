@@ -541,6 +541,29 @@ In it a disk was emptied, a second copy was behind, and the third was altered an
 
 [The journal](../decisions/simulated-outages.md#what-is-open) has the known causes.
 
+### The first run with one history
+
+4,100 new seeds ran on `29f00c78`, of the 20,000 that were wanted, and 31 failed. No failure was a client's wrong answer, but a seed stops at its first failed check. Each mode's seeds count up from the first.
+
+| Mode | First seed | Seeds | Failed |
+|---|---|---|---|
+| `forks` | 94000000 | 900 | 15 |
+| `promises` | 94100000 | 750 | 3 |
+| `liar` | 94200000 | 550 | 0 |
+| `outages` | 94300000 | 200 | 3 |
+| `disks` | 94400000 | 400 | 8 |
+| `proofs` | 94500000 | 400 | 2 |
+| `fuzz` | 94600000 | 900 | 0 |
+
+| Failure | Seeds | Such as | What is known |
+|---|---|---|---|
+| A report of `forked-range` with no liar | 14 | 94400035, 94300058 | Two causes of that were found elsewhere at the same time. These seeds were not traced |
+| Two honest copies differ | 5 | 94000182, 94000333 | Not traced. It may be [a copy that the liar misleads](../decisions/a-liar-in-every-check.md#what-is-open), or a replay that keeps the outcome of a dropped entry, which another seed showed |
+| A report of `writes-dropped` beside a liar | 4 | 94000269 | In that seed the liar elects a stale copy. That copy and the liar then count as two that have gone on without a committed entry, so its holder makes the report |
+| A repair does not end | 4 | 94000789, 94400238 | Not traced |
+| A copy accuses an honest one of `forged-membership` | 2 | 94000177 | Not traced. A copy on a fork would see a true step as one for another membership |
+| The event loop waits for its disk | 2 | 94000234 | Not traced. Both are in `forks` |
+
 ### The run of 22,800 seeds
 
 The last long run before one history had 22,800 new seeds: 7,550 of `promises`, 5,700 of `liar`, 3,800 of `disks`, 1,900 each of `outages` and `proofs`, and 1,950 of `fuzz`. 16,000 ran on `5873f61e`, and 6,800 on `72b18dc6`.
