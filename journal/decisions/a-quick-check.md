@@ -38,3 +38,4 @@ Raising the rules' version changed the hash of the tests' genesis, and so every 
 
 CI still runs only the scripts of open bugs. On `5afc9e75`, at a load of 50 to 85, 285 of the 286 scripts of fixed bugs held. They took 9,100 s in all, and two of them 630 s and 1,284 s. So the rest would add about six minutes at 20 at a time.
 But one failure in each run would stop every landing, so each must first be shown to be steady, or give way to a test in Rust. The one that failed was `full-follower-blocks-renumbering`.
+On `eb2862a2`, with one history and encryption, 284 of 285 held, without the two longest. `zeroed-sector-never-salvaged` failed its set-up at a load of over 100, and held twice afterwards. Neither failure is traced.
