@@ -526,6 +526,7 @@
 - [Nodes that restarted often never compared their large ranges](bugs/replication/restarts-starve-comparison.md)
 - [Two of three nodes stopped serving while the approvers were down](bugs/replication/returned-node-not-counted.md)
 - [A leader committed before its own sync](bugs/replication/shut-out-proof.md)
+- [A lying leader can hide a write behind a split](bugs/replication/split-hides-a-write.md)
 - [A range never served again behind a long uncommitted log](bugs/replication/tails-deadlock.md)
 - [A copy ran entries that it could not check](bugs/replication/unchecked-entries.md)
 - [A restart stopped a split's upper half while the log was stopped](bugs/replication/unmapped-child-lacks-copy.md)

@@ -67,3 +67,14 @@ Nothing was profiled, so the causes here are guesses.
 - **The new build leaves more of its cores idle.** Rate times CPU gives 4.2 busy cores of six under `writes`, where there were 4.8, and 4.6 under `realistic`, where there were 5.0. So about half of the loss for writes is waiting and not work. The generator keeps a fixed number of requests in flight, so a second sync in a write's path would have that effect. It would also explain the lone write's extra millisecond. More requests in flight would test this.
 - **Realistic traffic lost more than writes did**, though four fifths of it are reads, and its CPU rose by 32% where the instructions rose by 19%.
 - **The slowest reads of `payments` take 2.6 times as long**, while its writes changed little. A count of the reads that wait for a write, or go through the log, would show whether those are the cause.
+
+## Release builds
+
+The same method, with `cargo build --release` and 15 s for each load, compared `5afc9e75` with `95bdb3f6`, which encrypts with `aws-lc-rs`. These runs vary too much to show whether that library gains anything.
+
+| Load, thousands a second | Before | After | Change of the median |
+|---|---|---|---|
+| `realistic` | 366; 386; 494 | 264; 348; 300 | -22% |
+| `payments` | 90; 71; 95 | 64; 64; 77 | -29% |
+
+The median p99 of the payments' reads went from 78 to 204 ms.
