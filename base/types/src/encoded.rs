@@ -133,6 +133,8 @@ pub enum Form {
     /// Without watches.
     Transaction,
     Guarded,
+    /// Any of those with keys of several tags. No one range can run it.
+    Across,
     Watch,
     Snapshots,
     /// One range's part in those.
@@ -208,6 +210,11 @@ impl EncodedCommand {
             form: Form::Transaction,
             writes,
         }
+    }
+
+    /// The same, for a command whose keys have several tags.
+    pub fn across(self) -> Self {
+        Self { form: Form::Across, ..self }
     }
 
     /// The key that it is routed by.

@@ -27,7 +27,9 @@ pub enum Failure {
         "these keys are being restored, and are refused until that has ended or been given up; nothing was done"
     )]
     Restoring,
-    /// The command breaks a limit or spans groups.
+    #[error("other transactions kept one of its keys locked until its time ran out; nothing was written")]
+    Contended,
+    /// The command breaks a limit.
     #[error("{0}")]
     Invalid(String),
 }
@@ -35,6 +37,6 @@ pub enum Failure {
 impl Failure {
     /// Whether it is both safe and useful to send the same command again soon.
     pub fn is_transient(&self) -> bool {
-        matches!(self, Failure::Unavailable | Failure::Unproved | Failure::Overloaded)
+        matches!(self, Failure::Unavailable | Failure::Unproved | Failure::Overloaded | Failure::Contended)
     }
 }

@@ -24,7 +24,7 @@ pub struct Dispatcher {
     pub router: Router,
     /// It tells every node each second that it is there. A node cannot dial a router, so one that no router has a link to
     /// could have nobody clear away a dead router's transaction, and that would hold up snapshots. It is off because it
-    /// costs a link to every node. Turn it on in one thread of each router once clients can reach transactions. See
+    /// costs a link to every node. Each router turns it on in one thread. See
     /// `journal/decisions/transactions.md`.
     pub is_on_call: bool,
     called_ms: Millis,
@@ -41,7 +41,7 @@ impl Dispatcher {
         Self { router, is_on_call: false, called_ms: 0, snapshots, transactions, done: VecDeque::new() }
     }
 
-    /// As [`Router::submit`], for a command of one tag or a [`Command::Snapshots`].
+    /// As [`Router::submit`], for a command of one tag, one that is marked [`Form::Across`], or a [`Command::Snapshots`].
     #[inline]
     pub fn submit(&mut self, now: Now, tag: u64, command: impl Into<EncodedCommand>) {
         debug_assert!(tag < FIRST_OWN_TAG, "the tag is one of the drivers' own");
@@ -49,6 +49,7 @@ impl Dispatcher {
             command if command.form == Form::Snapshots => {
                 self.snapshots.submit(&mut self.router, now, tag, command.decode())
             }
+            command if command.form == Form::Across => self.submit_across(now, tag, command.decode()),
             command => self.router.submit(now, tag, command),
         }
     }

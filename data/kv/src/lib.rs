@@ -28,8 +28,8 @@ pub use evaluate::{read, write};
 pub use execute::{execute, execute_all, parse_integer};
 pub use limits::{
     MAX_COMMAND_BYTES, MAX_COMMAND_KEYS, MAX_EFFECTS, MAX_ID_BYTES, MAX_READ_BYTES, MAX_REPLY_BYTES,
-    are_one_group, check, check_item, check_key_count, check_op, command_bytes, command_keys, item_bytes,
-    op_bytes, reply_bytes, value_bytes,
+    are_one_group, check, check_item, check_key_count, check_op, check_tag_count, command_bytes,
+    command_keys, item_bytes, op_bytes, reply_bytes, value_bytes,
 };
 pub use page::page;
 pub use rows::{depends_on, describe_row};

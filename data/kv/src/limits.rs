@@ -195,7 +195,18 @@ pub fn command_keys(command: &Command) -> usize {
 pub fn check_key_count(keys: usize) -> Result<(), String> {
     if keys > MAX_COMMAND_KEYS {
         return Err(format!(
-            "too many keys of one tag: a command or transaction may name {MAX_COMMAND_KEYS}; send several smaller ones"
+            "too many keys: a command or transaction may name {MAX_COMMAND_KEYS}; send several smaller ones"
+        ));
+    }
+    Ok(())
+}
+
+pub fn check_tag_count(tags: usize) -> Result<(), String> {
+    if tags > locks::MAX_TAGS {
+        return Err(format!(
+            "too many tags: {tags}, and a command or transaction may name {}. A key that does not begin with a {{tag}} \
+             counts as one. Send several smaller ones",
+            locks::MAX_TAGS
         ));
     }
     Ok(())

@@ -79,7 +79,9 @@ impl Frame {
         match failure {
             Failure::Unknown if writes => Frame::error("UNKNOWN", failure),
             Failure::Unknown => Frame::error(TRY_AGAIN, "the read got no answer in time"),
-            Failure::Unavailable | Failure::Restoring | Failure::Unproved => Frame::error(TRY_AGAIN, failure),
+            Failure::Unavailable | Failure::Restoring | Failure::Unproved | Failure::Contended => {
+                Frame::error(TRY_AGAIN, failure)
+            }
             Failure::Overloaded => Frame::Overloaded(1),
             Failure::DiskFull => Frame::error("DISKFULL", failure),
             Failure::TagFull => Frame::error("TAGFULL", failure),

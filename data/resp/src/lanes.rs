@@ -54,7 +54,11 @@ fn passed_on(failure: &Failure) -> Option<Failure> {
     match failure {
         Failure::Unavailable | Failure::Unknown => Some(Failure::Unavailable),
         Failure::Overloaded | Failure::Restoring | Failure::Unproved => Some(failure.clone()),
-        Failure::DiskFull | Failure::TagFull | Failure::Disputed(_) | Failure::Invalid(_) => None,
+        Failure::DiskFull
+        | Failure::TagFull
+        | Failure::Disputed(_)
+        | Failure::Contended
+        | Failure::Invalid(_) => None,
     }
 }
 

@@ -74,7 +74,9 @@ impl Router {
         let leader = self.leaders.guess(range);
         match failure {
             // Nodes report disputes and restores themselves.
-            Failure::Invalid(_) | Failure::Disputed(_) | Failure::Restoring => return None,
+            Failure::Invalid(_) | Failure::Disputed(_) | Failure::Restoring | Failure::Contended => {
+                return None;
+            }
             Failure::Overloaded => return Some((Cause::Overloaded, leader)),
             Failure::DiskFull => return Some((Cause::DiskFull, leader)),
             Failure::Unproved => return Some((Cause::Unproved, None)),

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use countersign_kv::locks::{self, MAX_TAGS, tag_of};
+use countersign_kv::locks::{self, tag_of};
 use countersign_kv::{self as kv, Change};
 use countersign_types::command::{Command, Effect, Op, Reply, Value};
 use countersign_types::disk::Space;
@@ -54,9 +54,7 @@ impl Plan {
             lock.adds_nothing &= want.space != Space::Once;
             lock.wants.push(want);
         }
-        if locks.len() > MAX_TAGS {
-            return Err(format!("too many tags: a command or transaction may name {MAX_TAGS}"));
-        }
+        kv::check_tag_count(locks.len())?;
         for (key, change) in ops.iter().flat_map(kv::changes) {
             let lock = locks.get_mut(keys::group(key)).expect("each key is wanted");
             lock.adds_nothing &= matches!(change, None | Some(Change::Delete));

@@ -60,6 +60,7 @@ impl Thread {
             started: Instant::now(),
             next_sweep_ms: 0,
         };
+        thread.dispatcher.is_on_call = number == 0;
         std::thread::Builder::new().name("clients".into()).spawn(move || while thread.turn(&inbox) {})?;
         Ok(Handle { inputs, waker })
     }
