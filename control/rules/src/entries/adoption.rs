@@ -18,7 +18,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use countersign_types::command::Route;
 use countersign_types::order::{Order, Outline, Partner, Seat, Statement, Task};
-use countersign_types::{Bytes, ProcessId, RangeId, Role};
+use countersign_types::{Bytes, ProcessId, RangeId, Role, RulesVersion};
 
 use super::{merges, splits};
 use crate::bounds::{MAX_IDS_SKIPPED, MAX_VOTERS, MIN_VOTERS, VOTE_LIFETIME_MS};
@@ -250,6 +250,10 @@ fn adopt(edit: &mut Edit<'_>, old: RangeId, row: &[Outline]) {
     // The others have the first one's window until they draw, and pay for that as a split's child does.
     for Outline { range, span, .. } in &row[1..] {
         splits::create_child(edit, first.range, &span.start, *range, SplitReason::Wish);
+        // An outline does not say who chose the boundary, and one that operators chose must stay.
+        if edit.map.charter.rules >= RulesVersion::V5 {
+            edit.change(*range, |range| range.is_loose = false);
+        }
     }
     if let Some((source, survivor)) = origin {
         edit.change(first.range, |range| range.activity_mut().tie = Tie::RebuiltFrom(source, survivor));

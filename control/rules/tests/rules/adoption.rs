@@ -80,6 +80,20 @@ fn splits_are_adopted_only_all_together_and_however_late() {
 }
 
 #[test]
+fn no_merge_removes_an_adopted_boundary_since_operators_may_have_chosen_it() {
+    for (rules, stays) in [(RulesVersion::V4, false), (RulesVersion::V5, true)] {
+        let mut log = under(rules, 24, 8, 240);
+        let mut branch = log.clone();
+        let upper = split(&mut branch, RANGE, "d");
+        let (nodes, known) = (voters(&log, RANGE), Vec::from_iter(log.map.lacks(&branch.map).map(knows)));
+        begin_epoch(&mut log);
+        say(&mut log, &nodes, &known);
+        assert_eq!(shapes(&log), shapes(&branch));
+        assert_eq!(log.map.is_pinned(upper), stays, "{rules:?}");
+    }
+}
+
+#[test]
 fn one_voter_and_some_strangers_cannot_claim_a_range_or_swallow_its_neighbour() {
     let mut log = cluster();
     begin_epoch(&mut log);
