@@ -216,6 +216,7 @@
 
 - [Three drills depended on the pace of the log](bugs/checks/drills-on-a-slow-log.md)
 - [Two checks of the simulator failed a correct cluster](bugs/checks/isolation-beside-a-slow-disk.md)
+- [The drill `redirect` blamed a router for asking a new copy](bugs/checks/redirect-to-a-new-copy.md)
 
 ## Bugs: clients
 
@@ -294,6 +295,7 @@
 - [An epoch was drafted on an empty log, beside an approver that had all of it](bugs/command-log/epoch-draft-drops-whole-log.md)
 - [An epoch was drafted although no node had answered](bugs/command-log/epoch-drafted-unheard.md)
 - [After an epoch, the map lacked ranges for good](bugs/command-log/epoch-forgets-split-ranges.md)
+- [An epoch let a merge remove a boundary that operators chose](bugs/command-log/epoch-frees-operators-boundary.md)
 - [An epoch on a log with no block could not be signed](bugs/command-log/epoch-from-the-genesis.md)
 - [An epoch that replaced all four approvers stopped the log for good](bugs/command-log/epoch-of-four-dead-end.md)
 - [An epoch gave out range ids again, and nodes erased saved keys](bugs/command-log/epoch-reuses-range-ids.md)

@@ -91,10 +91,14 @@ pub fn spares(map: &Map, range: RangeId) -> Vec<ProcessId> {
 
 /// A live node that neither holds a copy of the range nor may be given one.
 pub fn outsider(map: &Map, range: RangeId) -> Option<ProcessId> {
+    outsiders(map, range).next()
+}
+
+pub fn outsiders(map: &Map, range: RangeId) -> impl Iterator<Item = ProcessId> {
     let (voters, window) = (voters(map, range), map.window(range));
     map.charter()
         .with_role(Role::Node)
-        .find(|node| !map.is_dead(*node) && !voters.contains(node) && !window.contains(node))
+        .filter(move |node| !map.is_dead(*node) && !voters.contains(node) && !window.contains(node))
 }
 
 /// What a removal with no replacement meets.

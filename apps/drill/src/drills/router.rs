@@ -10,7 +10,7 @@ use countersign_types::wire::chain::ChainMessage;
 use countersign_types::{Bytes, RangeId};
 
 use crate::attempt::WAIT_FOR_ALERT;
-use crate::coordinator::{idle_ranges, outsider};
+use crate::coordinator::{idle_ranges, outsiders};
 use crate::decoy::{Decoy, FALSE_REPLY, Lie};
 use crate::forge;
 use crate::rig::Rig;
@@ -29,12 +29,18 @@ fn warm_up(rig: &mut Rig) -> Result<(Decoy, RangeId, Bytes)> {
 
 pub fn redirect(rig: &mut Rig) -> Result<()> {
     let (mut decoy, range, key) = warm_up(rig)?;
-    let stranger = outsider(rig.map(), range).context("this cluster is too small to redirect a router")?;
-    decoy.victim.lie = Lie::Redirect(stranger);
+    let mut named = None;
     decoy.victim.asked.clear();
     let followed = rig.within(WAIT_FOR_ALERT / 10, |_| {
+        let map = decoy.victim.router.chain().map();
+        let unasked = || outsiders(map, range).find(|node| !decoy.victim.asked.contains(node));
+        let stranger = named.or_else(unasked).context("this cluster is too small to redirect a router")?;
+        decoy.victim.lie = Lie::Redirect(stranger);
         decoy.read(&key)?;
-        Ok(decoy.victim.asked.contains(&stranger).then_some(()))
+        // A death may bring the stranger into the range. The router is then right to ask it, and the lie needs another.
+        let has_joined = decoy.victim.router.chain().map().ranges_on(stranger).contains(&range);
+        named = (!has_joined).then_some(stranger);
+        Ok(named.filter(|stranger| decoy.victim.asked.contains(stranger)))
     })?;
     // A router whose map lags hears the same from honest nodes.
     rig.record_unreported("tell a router that a node outside the range leads it", followed.is_some());
