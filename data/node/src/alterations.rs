@@ -1,11 +1,12 @@
 //! Ways into a node's memory, for the checks that alter a copy. No program is built with these.
 
 use countersign_raft::Index;
-use countersign_types::RangeId;
-use countersign_types::disk::Rows;
+use countersign_types::disk::{DiskError, Rows, Space, Store};
 use countersign_types::sessions::Sessions;
+use countersign_types::{RangeId, codec};
 
 use crate::node::Node;
+use crate::storage::record::{SavedCopy, copy_key};
 use crate::work::scheduler::Duty;
 
 impl Node {
@@ -28,4 +29,18 @@ impl Node {
     pub fn entry_mut(&mut self, range: RangeId, index: Index) -> Option<&mut [u8]> {
         self.executor.replicas.get_mut(range)?.state.raft.entry_mut(index)
     }
+}
+
+/// Tells the saved copies of a stopped node how large they are. It must have a copy of every range since the first.
+pub fn pretend_sizes(store: &mut dyn Store, bytes: u64) -> Result<(), DiskError> {
+    for key in (1..).map(|range| copy_key(RangeId(range))) {
+        let Some(row) = store.get(Space::Meta, &key)? else { break };
+        let mut saved: SavedCopy =
+            codec::decode(&row).map_err(|error| DiskError::Damaged(error.to_string()))?;
+        if let SavedCopy::Live(live, ..) = &mut saved {
+            live.summary.to_mut().surveyed_bytes = bytes;
+        }
+        store.write(Space::Meta, &key, Some(&codec::encode(&saved)));
+    }
+    Ok(())
 }

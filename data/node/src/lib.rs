@@ -60,6 +60,8 @@ mod unread;
 mod upkeep;
 mod work;
 
+#[cfg(feature = "alterations")]
+pub use alterations::pretend_sizes;
 pub use boot::{Disks, OpenError};
 pub use limits::{Options, PINNED_LOG_FACTOR};
 pub use node::Node;

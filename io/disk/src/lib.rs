@@ -46,6 +46,8 @@ pub use encryption::marks::{KeysInUse, keys_in_use};
 pub use files::DirFiles;
 pub use page::FilePage;
 pub use store::DirStore;
+#[cfg(feature = "grafts")]
+pub use store::grafts;
 pub use threads::use_scheduler;
 pub use wal::DirWal;
 

@@ -18,6 +18,8 @@ mod convert;
 mod dead;
 mod deferred;
 mod erased;
+#[cfg(feature = "grafts")]
+pub mod grafts;
 mod hollow;
 mod key;
 mod layers;

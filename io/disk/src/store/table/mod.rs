@@ -161,7 +161,7 @@ pub struct Tables {
     released: Arc<released::Caches>,
     next_id: Arc<AtomicU64>,
     /// Of all tables' entries.
-    stored_bytes: Arc<AtomicU64>,
+    pub stored_bytes: Arc<AtomicU64>,
     stored_rows: Arc<AtomicU64>,
     fills_cache: bool,
     pub may_wait: bool,
