@@ -298,6 +298,7 @@
 - [An epoch let a merge remove a boundary that operators chose](bugs/command-log/epoch-frees-operators-boundary.md)
 - [An epoch on a log with no block could not be signed](bugs/command-log/epoch-from-the-genesis.md)
 - [An epoch that replaced all four approvers stopped the log for good](bugs/command-log/epoch-of-four-dead-end.md)
+- [An epoch retired a node that was still serving](bugs/command-log/epoch-retires-a-serving-node.md)
 - [An epoch gave out range ids again, and nodes erased saved keys](bugs/command-log/epoch-reuses-range-ids.md)
 - [After an epoch, a range waited for `draft vouch` with every voter up](bugs/command-log/epoch-strands-lone-step.md)
 - [After an epoch, a merge took the keys of a range that the map had forgotten](bugs/command-log/epoch-voids-splits-wrong-answers.md)

@@ -169,6 +169,7 @@ impl Beyond {
             "a charter {highest} has come into force since this epoch was drafted as charter {}; draft it again",
             next.number
         );
+        self.check_keeps_nodes(next)?;
         let mut slips = Vec::from_iter(self.rivals.iter().filter_map(|rival| undone(rival, next)));
         slips.extend(self.unchecked.clone());
         let changes = |ledger: &Ledger| {
@@ -195,6 +196,22 @@ impl Beyond {
             slips.push(Slip::new("range-ids", reason));
         }
         Ok(slips)
+    }
+
+    /// A retired node that is only cut off goes on serving for a while, beside any range that operators rebuild without
+    /// it. An amendment therefore retires a node only once it is dead or empty, and `submit` waits out the rest. An epoch
+    /// can know neither, since its block may be old, and no wait would help: the node may be cut off at the last moment.
+    fn check_keeps_nodes(&self, next: &Charter) -> Result<()> {
+        let was = self.charters.newest();
+        for node in was.with_role(Role::Node).filter(|&node| next.role(node).is_none()) {
+            ensure!(
+                self.rivals.iter().any(|rival| rival.member(node) == next.member(node)),
+                "an epoch cannot retire the node {}, which may still be serving; draft it without that, and use `draft \
+                 retire` or `draft rebuild` once the new approvers run",
+                was.name(node)
+            );
+        }
+        Ok(())
     }
 
     /// Has approvers take the epoch together with the amendments that they lack, whose operators have signed it, and which

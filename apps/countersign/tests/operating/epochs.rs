@@ -114,3 +114,14 @@ fn an_epoch_must_keep_an_approver_that_has_the_log() {
     reader.run(&format!("{NEW_APPROVERS}; enrol_approver 9 >>approvers.toml"));
     reader.is_refused("countersign draft epoch --retire a1 a2 a3 a4 --add approvers.toml", "keep one");
 }
+
+/// A rebuild could follow at once, while those nodes went on serving a router that is cut off with them.
+#[test]
+fn an_epoch_retires_no_node() {
+    let reader = Reader::new();
+    reader.set_up();
+    reader.run(NEW_APPROVERS);
+    let draft = format!("{DRAFT} --out epoch --allow undo --allow discard");
+    reader.is_refused(&format!("{draft} --retire n1"), "cannot retire the node n1");
+    reader.run(&draft);
+}
