@@ -104,8 +104,7 @@ fn too_many_keys_of_one_tag_are_refused_at_once_and_a_pipeline_of_as_many_is_not
     let words = |count, word: fn(usize) -> String| (0..count).map(word).collect::<Vec<_>>().join(" ");
     let most = words(MAX_COMMAND_KEYS, |number| format!("{{a}}{number}"));
     let half = words(MAX_COMMAND_KEYS / 2 + 1, |number| format!("{{a}}{number}"));
-    let refusal =
-        "-ERR too many keys of one tag: a command or transaction may name 5000; send several smaller ones";
+    let refusal = "-ERR too many keys: a command or transaction may name 5000; send several smaller ones";
     World::new().script(&format!(
         "MSET {pairs} => +OK
          DEL {most} {{a}}x => {refusal}
