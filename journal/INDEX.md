@@ -37,6 +37,7 @@
 - [Messages that can change under a running cluster](decisions/rolling-upgrades.md). Each link agrees on a protocol.
 - [One round of signatures for every key](decisions/rotating-every-key.md). One round of signatures.
 - [When will the repair be over?](decisions/time-left.md). Forecasting a repair.
+- [Asking before a transaction is torn](decisions/torn-transactions.md). A rebuild, or a restore of some keys, stops for `--allow torn`, but only in a cluster that has run a transaction across tags.
 - [`submit` waits out what a decision ends](decisions/waiting-out.md). A rebuild or a vouched start waits until a cut-off node has stopped serving, and costs nothing when it has already.
 - [What one key may cost a process](decisions/what-a-key-may-cost.md). Kind and size first, and a share for each key.
 

@@ -105,6 +105,10 @@ impl Machine for Node {
                 let page = holdings::page(&self.executor.replicas, below);
                 self.executor.services.outgoing.out.send(from, page);
             }
+            (Role::Observer | Role::Reader, Message::Health(HealthMessage::AskTransacted)) => {
+                let has_transacted = self.executor.replicas.all().any(|it| it.state.summary.has_transacted);
+                self.executor.services.outgoing.out.send(from, HealthMessage::Transacted(has_transacted));
+            }
             (Role::Node, Message::Health(HealthMessage::AskOrigin(range))) => {
                 origins::tell(&mut self.executor, from, range)
             }

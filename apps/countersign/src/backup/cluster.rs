@@ -18,8 +18,9 @@ use tempfile::TempDir;
 
 use super::limits::*;
 use crate::folder::Folder;
-use crate::inspect::{Access, Overview, Panel};
+use crate::inspect::{Access, Overview, Panel, tearing};
 use crate::output::{SpanText, note, plain};
+use crate::setup::slips::Slip;
 
 #[derive(Debug, clap::Args)]
 pub struct DataAccess {
@@ -72,6 +73,14 @@ impl DataAccess {
         let mut ranges = client.ranges().await;
         ranges.sort_unstable_by(|one, other| one.start.cmp(&other.start));
         Ok(Cluster { id, key, client, ranges, _state: state })
+    }
+
+    /// A slip with this reason, if the cluster runs transactions across tags.
+    pub fn tearing(&self, reason: &str) -> Result<Option<Slip>> {
+        let mut panel = self.access.connect()?;
+        let overview = Overview::ask(&mut panel)?;
+        let live = overview.running().filter_map(|node| panel.charter().by_name(&node.name));
+        tearing::slip(&self.access, &panel, live, reason)
     }
 
     pub fn key_path(&self, panel: &Panel, roles: &[Role]) -> Result<PathBuf> {

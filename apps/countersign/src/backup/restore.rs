@@ -21,6 +21,11 @@ use super::share::Sharing;
 use super::vault::Vault;
 use super::{Common, give_up};
 use crate::output::{SpanText, note};
+use crate::setup::slips::Allowed;
+
+const MAY_TEAR: &str = "restoring only some keys may tear transactions across tags: one that came after the backup is \
+                        undone in these keys and stays in the others, so money can be made or lost, and sending it \
+                        again under its ONCE id does not mend that";
 
 /// Up to 0.3.0, a restore kept this key while it wrote. Any client may write it too, so it is restored like any other.
 fn is_old_claim(Item { key, value, .. }: &Item) -> bool {
@@ -47,6 +52,8 @@ pub struct Args {
     #[command(flatten)]
     selection: SelectionArgs,
     #[command(flatten)]
+    allowed: Allowed,
+    #[command(flatten)]
     access: DataAccess,
 }
 
@@ -55,7 +62,7 @@ pub fn run(args: Args) -> Result<()> {
 }
 
 async fn restore(args: Args) -> Result<()> {
-    let Args { from, give_up, origin, identities, sharing, common, selection, access } = args;
+    let Args { from, give_up, origin, identities, sharing, common, selection, allowed, access } = args;
     let selection = selection.parse()?;
     let Some(from) = from.filter(|_| !give_up) else {
         return give_up::run(&access.connect(&[Role::Router]).await?, &selection, common.json).await;
@@ -70,6 +77,10 @@ async fn restore(args: Args) -> Result<()> {
     let chain = Chain::load(vault, newest, identities).await?;
     chain.check_identities()?;
     let cluster = access.connect(&[Role::Router]).await?;
+    if selection.is_part_in_place() && sharing.begins() {
+        allowed.check(access.tearing(MAY_TEAR)?.as_slice()).context("nothing was restored")?;
+        note(format_args!("warning: {MAY_TEAR}"));
+    }
     let job = Job { chain, selection, sharing, cluster, parallel: common.parallel.into() };
 
     if !job.sharing.is_first() && job.sharing.own(job.parts().collect()).is_empty() {

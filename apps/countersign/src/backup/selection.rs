@@ -74,6 +74,11 @@ impl Selection {
         *self == Self::default()
     }
 
+    /// Whether some keys go back to the backup's moment, while the others stay as they are.
+    pub fn is_part_in_place(&self) -> bool {
+        self.under.is_empty() && !self.is_everything()
+    }
+
     /// Where in the cluster the keys go.
     pub fn target(&self) -> Span {
         let end = self.span.end.as_ref().map(|end| self.moved(end)).or(Span::prefixed(&self.under).end);

@@ -18,7 +18,7 @@ use countersign_types::{Charter, Message, ProcessId, RangeId, Role, RulesVersion
 use super::amend::set_standing;
 use super::proposal::{charter_in, unsigned};
 use crate::disputes::nodes::Nodes;
-use crate::inspect::{Access, Panel};
+use crate::inspect::{Access, Panel, tearing};
 use crate::limits::*;
 use crate::output::{SpanText, note};
 use crate::setup::slips::{Allowed, Assessment, Slip};
@@ -72,6 +72,7 @@ pub fn draft(
          copies wait for one, sign `draft vouch` where `countersign status` offers that, and otherwise {GIVE_UP}"
     );
     *findings = survey.assess(&ranges);
+    findings.slips.extend(torn(access, panel, (map, &next))?);
     let retirement = (next.members != map.charter().members).then(|| Entry::Amendment(unsigned(next)));
     Ok(retirement.into_iter().chain([Entry::Rebuild(unsigned(Rebuild { ranges }))]).collect())
 }
@@ -88,7 +89,15 @@ pub fn recheck(access: &Access, panel: &Panel, map: &Map, decisions: &[Entry]) -
         return Ok(Vec::new());
     }
     let ranges: Vec<_> = named.iter().map(|&(range, _)| range).collect();
-    Ok(Survey::take(access, panel, (map, next), &ranges)?.assess(&named).slips)
+    let mut slips = Survey::take(access, panel, (map, next), &ranges)?.assess(&named).slips;
+    slips.extend(torn(access, panel, (map, next))?);
+    Ok(slips)
+}
+
+fn torn(access: &Access, panel: &Panel, (map, next): (&Map, &Charter)) -> Result<Option<Slip>> {
+    let reason = "this cluster runs transactions across tags, and the rebuild may TEAR the latest ones: money can be \
+                  made or lost, and sending them again under their ONCE ids does not mend that";
+    tearing::slip(access, panel, next.with_role(Role::Node).filter(|&node| !map.is_dead(node)), reason)
 }
 
 /// The one slip that a map shows, and so signers too.

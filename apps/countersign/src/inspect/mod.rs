@@ -15,6 +15,7 @@ mod overview;
 mod panel;
 mod sources;
 pub mod status;
+pub mod tearing;
 
 use std::path::PathBuf;
 

@@ -109,6 +109,9 @@ pub enum HealthMessage {
         session: u64,
         lease: Lease,
     },
+    /// From an operator's program to a node: has a transaction across tags ever stored a value in any of its copies?
+    AskTransacted,
+    Transacted(bool),
 }
 
 /// What a node tells a peer, so that each can judge whether to go on without the other.

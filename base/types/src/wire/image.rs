@@ -104,6 +104,8 @@ impl Piece {
             // Copies that came from formats 1 and 2 began to record these at different entries.
             history: History { starts: Vec::new(), ..summary.history.clone() },
             absorbed: Vec::new(),
+            // A copy with an altered row may have stored a value where the others stored none.
+            has_transacted: false,
             // It repeats a row, which may be in dispute.
             keeping: summary
                 .keeping

@@ -154,6 +154,8 @@ kinds! {
     Health::NewWord:      NODE        => NODE,        SMALL;
     Health::AskLease:     CLIENTS     => NODE,        SMALL;
     Health::Lease:        NODE        => CLIENTS,     MEDIUM;
+    Health::AskTransacted: OBSERVERS  => NODE,        SMALL;
+    Health::Transacted:   NODE        => OBSERVERS,   SMALL;
 
     Transaction::Old:     NODE        => &[Router],   LONG;
     Transaction::InTheWay: NODE       => &[Router],   LONG;

@@ -220,6 +220,8 @@ pub struct Summary {
     pub changed: Hash,
     /// The transactions across tags that it will never decide.
     pub resolved: Resolved,
+    /// Whether such a transaction has ever stored a value in it. Operators are then asked before they risk tearing one.
+    pub has_transacted: bool,
 }
 
 impl Summary {

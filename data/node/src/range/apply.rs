@@ -104,12 +104,15 @@ impl State {
             summary.written_bytes.saturating_add(bytes as u64 + u64::from(purged.is_some()));
         self.has_deleted |=
             purged.is_some() || effects.iter().any(|it| it.space == Space::Data && it.value.is_none());
+        if let Some((_, reply @ Reply::Across(_))) = &client {
+            summary.has_transacted |= effects.iter().any(|it| it.space == Space::Data && it.value.is_some());
+            if let Some(name) = kv::locks::resolved_by(reply) {
+                summary.resolved.insert(name);
+                self.ahead.pop_resolved(summary.applied.index);
+            }
+        }
         out.spare.give(effects);
         summary.clock.follow(clock_ms);
-        if let Some(name) = client.as_ref().and_then(|(_, reply)| kv::locks::resolved_by(reply)) {
-            summary.resolved.insert(name);
-            self.ahead.pop_resolved(summary.applied.index);
-        }
         match client.map(|client| remember(client, summary, &mut self.shed, store, env)) {
             Some(Err(error)) => Some(Applied::Failed(error)),
             _ => purged.map(|_| Applied::Purge),

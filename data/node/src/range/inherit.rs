@@ -58,6 +58,7 @@ pub fn split(parent: &mut State, shape: Shape, store: &mut dyn Store, env: &Env,
         closed,
         // A name does not say which half is its home.
         resolved: own.resolved.clone(),
+        has_transacted: own.has_transacted,
         absorbed: own.absorbed.clone(),
         chain: own.chain,
         marks: own.marks.clone(),
@@ -119,6 +120,7 @@ pub fn merge(
         history: history @ History { doubted, forgot_below, starts: _ },
         closed,
         resolved,
+        has_transacted,
         absorbed,
         marks,
         // These are about the upper range's log, which ends.
@@ -142,6 +144,7 @@ pub fn merge(
     summary.absorbed.extend(absorbed.iter().cloned().chain(doubted));
     summary.absorbed.drain(..summary.absorbed.len().saturating_sub(REMEMBERED_MERGES));
     summary.resolved.absorb(resolved);
+    summary.has_transacted |= has_transacted;
     summary.disputes.extend_from_slice(disputes);
     past::pass_on_dispute(upper, summary, warrant, env, out);
     summary.closed = restore::within(&summary.shape.span, summary.closed.iter().chain(closed));
@@ -195,6 +198,7 @@ pub fn rebuild(
         keeping: None,
         closed: Vec::new(),
         resolved: Resolved::default(),
+        has_transacted: old.iter().any(|it| it.summary.has_transacted),
         absorbed: Vec::new(),
         chain: CHAIN_START,
         changed,

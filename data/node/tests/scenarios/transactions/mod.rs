@@ -2,6 +2,7 @@
 
 mod contention;
 mod locked_keys;
+mod rebuilds;
 mod recovery;
 mod snapshots;
 
