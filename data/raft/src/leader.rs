@@ -98,16 +98,13 @@ pub(crate) struct Leader {
     /// Followers are sent entries only through this one. Of its own term, those are the ones on its disk: a follower must
     /// not promise an entry that a crash could take from its leader, or no later leader might have it.
     shown: Index,
-    /// The last index on its own disk.
-    durable: Index,
     transfer: Option<Transfer>,
 }
 
 impl Leader {
     pub fn new<C: Change>(state: &State<C>, now: Millis) -> Self {
         let flushed = state.log.last().index;
-        let mut leader =
-            Self { followers: SmallVec::new(), flushed, shown: flushed, durable: 0, transfer: None };
+        let mut leader = Self { followers: SmallVec::new(), flushed, shown: flushed, transfer: None };
         leader.track_members(state, now);
         leader
     }
@@ -170,7 +167,7 @@ impl Leader {
         env: &dyn Environment,
         out: &mut impl Outputs,
     ) {
-        (self.durable, self.shown) = (self.durable.max(index), self.shown.max(index));
+        self.shown = self.shown.max(index);
         self.followers.iter_mut().for_each(|progress| progress.stream(state, self.shown, env, out));
     }
 
@@ -237,12 +234,12 @@ impl Leader {
 
     /// The last index that may be committed by counting its copies, if that is not committed yet.
     ///
-    /// The leader's own copy is always one of them. A follower that has forgotten an acknowledgement looks for the
-    /// entry on the leader's disk, and may go on without the other followers. See `recovery`.
+    /// The leader's own copy is always one of them, since it counts no acknowledgement beyond `shown`. A follower that has
+    /// forgotten one looks for the entry on the leader's disk, and may go on without the other followers. See `recovery`.
     pub fn committable<C: Change>(&self, state: &State<C>) -> Option<Index> {
         let shape = state.members.latest();
-        let held = |node| if node == state.me.node { self.durable } else { self.matched(node) };
-        let indexes = shape.voters.iter().map(|seat| held(seat.node).min(self.durable));
+        let held = |node| if node == state.me.node { self.shown } else { self.matched(node) };
+        let indexes = shape.voters.iter().map(|seat| held(seat.node));
         let is_new = |&index: &Index| index > state.commit.index;
         let index =
             indexes.filter(is_new).filter(|&index| shape.is_quorum(|node| held(node) >= index)).max()?;
@@ -253,7 +250,7 @@ impl Leader {
     /// The last index that every voter is known to have on its disk.
     pub fn held_by_all<C: Change>(&self, state: &State<C>) -> Index {
         let voters = self.followers.iter().filter(|it| state.members.latest().learner != Some(it.seat));
-        voters.map(|it| it.matched).fold(state.commit.index.min(self.durable), Index::min)
+        voters.map(|it| it.matched).fold(state.commit.index, Index::min)
     }
 
     /// Tells the followers the commit index now, rather than with the next entry. One whose disk has hung would answer,

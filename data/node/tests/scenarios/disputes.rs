@@ -290,8 +290,13 @@ fn nor_if_its_leader_only_stood_still() {
 #[test]
 fn nor_if_the_range_had_gone_on_without_it_before_that_restart() {
     let (mut cluster, voters) = strand_a_write(3, 0);
+    // Approvers would soon hold a proof for the followers' disks, and those would then have nothing to doubt.
+    let unheard = [cluster.with_role(Role::Approver), vec![cluster.with_role(Role::Router)[1]]].concat();
+    let router = cluster.with_role(Role::Router)[1];
+    cluster.lose(move |sent| unheard.iter().any(|&id| sent.touches(id)));
     cluster.write("k");
     cluster.write("k");
+    cluster.lose(move |sent| sent.touches(router));
     assert!(!is_reported(cluster, voters));
 }
 

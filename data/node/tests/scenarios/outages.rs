@@ -9,6 +9,7 @@ use rand::{RngExt, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
 use crate::cluster::{Cluster, DEAD_AFTER_MS, FIRST, LOG_BYTES, Sent, bytes};
+use crate::moves::has_entries;
 
 const VALUE_BYTES: usize = LOG_BYTES / 2;
 
@@ -192,6 +193,22 @@ fn a_copy_that_recovered_from_one_voter_turns_to_the_other_when_that_one_is_lost
     cluster.run(2 * DEAD_AFTER_MS);
     cluster.sign_for_single_sources(&[behind]);
     cluster.run_until("it had its data", |cluster| cluster.copy(behind, FIRST).unwrap().ready);
+}
+
+/// It falls behind again before its leader's regular look at what it keeps.
+#[test]
+fn entries_that_a_trailing_voter_has_just_taken_no_longer_count_against_the_bound() {
+    let mut cluster = Cluster::storing_missed(3, 1, 60 * VALUE_BYTES as u64);
+    let [leader, _, laggard] = cluster.voters();
+    for prefix in ["a", "b", "c", "d", "e"] {
+        cluster.lose(move |sent| sent.to == laggard && has_entries(sent));
+        fill(&mut cluster, prefix);
+        cluster.heal();
+        let last = cluster.copy(leader, FIRST).unwrap().last;
+        cluster.run_until("it caught up", |it| it.copy(laggard, FIRST).unwrap().last >= last);
+        cluster.write("k");
+    }
+    assert!(!cluster.history.iter().any(is_piece));
 }
 
 #[test]

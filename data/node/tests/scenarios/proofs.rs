@@ -96,10 +96,13 @@ fn a_process_whose_place_another_has_taken_makes_no_majority() {
         if is_cloned {
             other.disk.restore(&cluster.disk(node).image());
         }
+        // Approvers would hand the other's marks to this process, which would then recover anew on that account.
+        let is_mark = move |sent: &Sent| !do_approvers_tell && carries_mark(sent);
+        cluster.lose(is_mark);
         cluster.swap_host(node, &mut other);
         cluster.start(node);
         cluster.settle();
-        cluster.lose(move |sent| sent.touches(behind));
+        cluster.lose(move |sent| sent.touches(behind) || is_mark(sent));
         cluster.write("a");
 
         cluster.crash(leader);

@@ -39,6 +39,8 @@ enum Command {
     Status,
     /// From here on, prints promises, and the questions and answers that take their place.
     Accounts,
+    /// Loses those messages from here on, or with `false` no longer. Copies learn of commits from them too.
+    LoseAccounts(bool),
     /// Shows how far the copy may back answers.
     Account(Node),
     Log(Node),
@@ -103,6 +105,7 @@ struct Cluster {
     /// Nodes that have found their disks old, until their copies have recovered.
     fenced: BTreeSet<Node>,
     shows_accounts: bool,
+    loses_accounts: bool,
     printed: String,
 }
 
@@ -218,7 +221,11 @@ impl Cluster {
         let (from, to) = (envelope.from.node.0, envelope.to.node.0);
         let arrow = if self.reaches(from, to) { "→" } else { "⇥" };
         use RaftMessage::{Answer, Ask, Promise};
-        if self.shows_accounts || !matches!(envelope.message, Promise(_) | Ask(_) | Answer(_)) {
+        let is_account = matches!(envelope.message, Promise(_) | Ask(_) | Answer(_));
+        if is_account && self.loses_accounts {
+            return;
+        }
+        if self.shows_accounts || !is_account {
             self.say(format!(
                 "n{from}@{} {arrow} n{to} {}",
                 envelope.term,
@@ -414,6 +421,7 @@ impl Cluster {
                 }
             }
             Command::Accounts => self.shows_accounts = true,
+            Command::LoseAccounts(loses) => self.loses_accounts = loses,
             Command::Account(node) => {
                 self.say(format!("n{node} {}", describe::account(&self.members[&node].raft)))
             }
