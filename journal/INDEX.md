@@ -16,6 +16,7 @@
 - [The real log and store on faked sectors](decisions/faked-sectors.md). One file interface, a file system in memory, and a scheduler that runs one thread at a time. The cluster's simulator does not use them yet.
 - [Fine points that the manual leaves out](decisions/fine-points.md). Why the manual was cut, and the exact bounds, special cases and past runs that it no longer states.
 - [Injecting faults into real processes](decisions/injecting-faults.md). A preloaded library, which needs no privileges.
+- [A model check that keeps the accounts](decisions/model-with-accounts.md). Raft's exhaustive model forgets what guards against a liar. A second, small one runs three whole copies through every order of a few writes and faults.
 - [What the model of one history found](decisions/modelling-one-history.md). An exhaustive search beside a liar, through moves and splits. It found why honest copies could stall, and four ways to fork with one failure.
 - [A second adversary](decisions/second-adversary.md). Attacks that were written without sight of the drills.
 - [Simulated outages, new keys, and what "whole" means](decisions/simulated-outages.md). Timed probes the moment that a range is called whole, and one definition of that. **Not met:** 121 of 100,000 seeds fail.

@@ -73,7 +73,7 @@ Each entry keeps its 32-byte hash in memory. One for each bundle would save a te
 | Simulator | The report of a follower that holds up another went by a timer, which ran out in pauses: a false alert in 3% of seeds | It goes by four fresh answers |
 | Simulator | A liar's word alone raised `writes-dropped` | One node's word raises `forked-range`, and it takes two, or an agreed image |
 
-Raft's exhaustive model grew past 2 GB with the accounts in its states. It now forgets them after each step, and checks Raft beneath them as before.
+Raft's exhaustive model grew past 2 GB with the accounts in its states. It now forgets them after each step, and checks Raft beneath them as before. [A second model](model-with-accounts.md) keeps them.
 
 A follower that answers pings and no question is left out after 600 ms. Otherwise a liar could stop ranges that it does not lead, merely by saying nothing.
 It can still stop them by claiming to have passed what no one has, and at first that was reported only if it told the leader. No copy can tell that from a leader that hides a write, so it is reported, and operators revoke it.

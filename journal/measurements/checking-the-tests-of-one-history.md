@@ -18,11 +18,12 @@ Both hold an answer back, so a test that expects no answer passes with its guard
 | `keep-void-consent` | The test looked for 100 ms, within the pause | Caught. It looks for a second |
 | `vouch-after-restart` | The copy applied nothing after its dissent, and so made no checkpoint | Caught. Time passes between the writes |
 | `send-before-sync` (new) | The script ended before the leader's next message | Caught. It runs for 500 ms |
-| `learner-needs-commit` | The script's learner now learns of the commit from the other copies | **Missed by the script.** The larger model `a_plain_promotion_and_a_lost_disk` catches it, but CI does not run that |
-| `displaced-goes-on` | The displaced process stays unready with the bug too. What holds it back was not traced | **Missed** |
-| `held-but-by-the-leader`, `commit-before-own-sync` | By reading, a leader now syncs before it sends, so these guards may be needless | **Missed** |
-| `one-source-at-once` | By reading, the approvers' word is now a second guard | **Missed** |
-| `stand-by-the-ends`, `doubt-every-term`, `count-taken-entries` | Not traced | **Missed** |
+| `learner-needs-commit`, `stand-by-the-ends` | The script's new copy now learns of the commit from the others' questions and answers | Caught, by new scripts that lose those messages |
+| `displaced-goes-on` | The pause gave the other process time to leave a mark of its disk with the approvers, which is a second guard | Caught. The test loses the marks too |
+| `doubt-every-term` | The pause gave the followers time to get a proof for their disks, so they doubted nothing | Caught. The approvers are cut off meanwhile |
+| `count-taken-entries` | The leader's regular review now ran during the pause, and deleted the entries | Caught, by a new test whose voter trails and is never silent |
+| `one-source-at-once` | The approvers' word is now a second guard | Caught. The bug removes both |
+| `held-but-by-the-leader`, `commit-before-own-sync` | A leader counts no acknowledgment beyond what it has sent, and now sends only what it has synced | The guards and these bugs are deleted. `send-before-sync` alone now loses a commit in the model that caught the second |
 
 CI only compiles the planted bugs, so it sees none of this. Run them after any change to the protocol's timing.
 
@@ -34,7 +35,7 @@ CI only compiles the planted bugs, so it sees none of this. Run them after any c
 | It judges neither the liar's copies nor its reports | Sound, and other modes are as before. Honest copies are still compared row by row |
 | `forked-range` counts as true whenever a node lies | The report is new. Mode `liar` accepts it too, and no mode can tell a needless one |
 | No lock may be left; the model of reads is given `owes: 0` | Stricter; as strict. That model has no leases or debts |
-| Raft's model forgets the accounts, and has every peer out | **Looser.** It no longer searches the code as it runs. Its comment said that accounts only hold steps back, but copies also learn commits and terms from them. The comment is mended. Only random runs cover that code |
+| Raft's model forgets the accounts, and has every peer out | **Looser.** It no longer searches the code as it runs. Its comment said that accounts only hold steps back, but copies also learn commits and terms from them. The comment is mended, and [a second model](../decisions/model-with-accounts.md) searches that code |
 
 Seed 7 of `forks` failed at `aad783e8`, and passed a few commits later only because its course had changed. An honest copy dropped an entry for another history's, of the same term and index.
 After a restart it applied the dropped entry's outcome, since the replay compared only positions. Of seeds 30 to 149 at `f22df442`, 104 failed because an event loop waited for its disk,

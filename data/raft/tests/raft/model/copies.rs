@@ -118,7 +118,7 @@ impl Environment for View {
     }
 
     /// This model leaves out the guards against a liar, and so the commits and terms that a copy learns from their
-    /// messages. `verify/sim/tests/liar` searches their rules, and `liar` runs their code at random.
+    /// messages. `whole` searches their code, `verify/sim/tests/liar` their rules, and `liar` runs them at random.
     fn is_out(&self, _: ProcessId) -> bool {
         true
     }

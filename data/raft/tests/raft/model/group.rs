@@ -7,6 +7,7 @@ use foldhash::fast::RandomState;
 use foldhash::{HashMap, HashSet};
 use indexmap::IndexSet;
 
+use super::Model;
 use super::copies::{Copies, CopyId, DESTINATION, Facts, Input, MessageId, Node, Nodes, SOURCE, Terms};
 
 pub const ONE_LEADER: &str = "a term has one leader";
@@ -273,42 +274,6 @@ impl Group {
         (1..=others.0).filter(move |set| set & !others.0 == 0).map(Nodes)
     }
 
-    pub fn successors(&mut self, state: &State, next: &mut Vec<State>) {
-        // With a move, nothing else happens while a copy that has just started asks the others.
-        let is_asking = |&node: &Node| {
-            let has_restarted = self.bounds.restarts > 0 && self.copies.raft(state.copy(node)).is_asking();
-            self.bounds.moves != Move::None && (has_restarted || self.facts(state, node).is_unknown)
-        };
-        let asker = self.nodes().find(is_asking);
-        if let Some(node) = asker {
-            self.catch_up(state, node, next);
-        }
-        for node in self.nodes().filter(|_| asker.is_none()) {
-            self.receive(state, node, next);
-            self.lead(state, node, next);
-            self.catch_up(state, node, next);
-            self.fail(state, node, next);
-        }
-        if self.bounds.restored_stop {
-            self.stop_and_restore(state, next);
-        }
-        if self.bounds.whole_stop {
-            self.stop_all(state, next);
-        }
-        if self.bounds.shut_out {
-            self.shut_out_and_forget(state, next);
-        }
-        next.retain(|next| self.all(next).all(|facts| facts.term <= self.bounds.terms));
-        if !self.bounds.late_messages {
-            next.iter_mut().for_each(|state| state.network = self.prune(state));
-        }
-        next.retain(|next| next != state);
-        // A state that has only gained a message can do all that this one can, and so stands in for it.
-        if let Some(&richer) = next.iter().find(|next| State { network: state.network, ..**next } == *state) {
-            *next = vec![richer];
-        }
-    }
-
     fn receive(&mut self, state: &State, node: Node, next: &mut Vec<State>) {
         for &id in self.networks[state.network as usize].clone().iter() {
             let sent = self.copies.message(id);
@@ -493,12 +458,55 @@ impl Group {
             });
         }
     }
+
+    fn can_elect(&mut self, state: &State, down: Nodes) -> bool {
+        let mut candidates = self.nodes().filter(|&node| !down.has(node));
+        candidates.any(|node| {
+            self.electorates(node, down).any(|voters| self.elect(*state, node, voters, Term::MAX).is_some())
+        })
+    }
 }
 
-/// What must hold.
-impl Group {
-    /// The first property that the state breaks.
-    pub fn check(&mut self, state: &State) -> Result<(), &'static str> {
+impl Model for Group {
+    type State = State;
+
+    fn successors(&mut self, state: &State, next: &mut Vec<State>) {
+        // With a move, nothing else happens while a copy that has just started asks the others.
+        let is_asking = |&node: &Node| {
+            let has_restarted = self.bounds.restarts > 0 && self.copies.raft(state.copy(node)).is_asking();
+            self.bounds.moves != Move::None && (has_restarted || self.facts(state, node).is_unknown)
+        };
+        let asker = self.nodes().find(is_asking);
+        if let Some(node) = asker {
+            self.catch_up(state, node, next);
+        }
+        for node in self.nodes().filter(|_| asker.is_none()) {
+            self.receive(state, node, next);
+            self.lead(state, node, next);
+            self.catch_up(state, node, next);
+            self.fail(state, node, next);
+        }
+        if self.bounds.restored_stop {
+            self.stop_and_restore(state, next);
+        }
+        if self.bounds.whole_stop {
+            self.stop_all(state, next);
+        }
+        if self.bounds.shut_out {
+            self.shut_out_and_forget(state, next);
+        }
+        next.retain(|next| self.all(next).all(|facts| facts.term <= self.bounds.terms));
+        if !self.bounds.late_messages {
+            next.iter_mut().for_each(|state| state.network = self.prune(state));
+        }
+        next.retain(|next| next != state);
+        // A state that has only gained a message can do all that this one can, and so stands in for it.
+        if let Some(&richer) = next.iter().find(|next| State { network: state.network, ..**next } == *state) {
+            *next = vec![richer];
+        }
+    }
+
+    fn check(&mut self, state: &State) -> Result<(), &'static str> {
         let require = |holds: bool, property| if holds { Ok(()) } else { Err(property) };
         let committed = state.committed.iter().take_while(|&&term| term != 0).count();
         let term = state.committed.iter().copied().max().unwrap_or(0).into();
@@ -527,14 +535,7 @@ impl Group {
         require(!is_required || self.can_elect(state, Nodes::from_iter([SOURCE, DESTINATION])), OUTLASTS_RACK)
     }
 
-    fn can_elect(&mut self, state: &State, down: Nodes) -> bool {
-        let mut candidates = self.nodes().filter(|&node| !down.has(node));
-        candidates.any(|node| {
-            self.electorates(node, down).any(|voters| self.elect(*state, node, voters, Term::MAX).is_some())
-        })
-    }
-
-    pub fn describe(&self, state: &State) -> String {
+    fn describe(&self, state: &State) -> String {
         let describe = |node| {
             let (raft, terms) = (self.copies.raft(state.copy(node)), self.facts(state, node).terms);
             format!("    n{node}@{} {} {terms:?}\n", raft.term(), crate::describe::copy(raft, None))

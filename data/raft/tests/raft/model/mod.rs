@@ -1,32 +1,45 @@
 //! Explores every state that real copies can reach within small bounds.
 //!
+//! `group` has long histories, with the copies' accounts left out. `whole` has short ones, with nothing left out.
 //! Each guard of the protocol is taken out in turn by `verify/mutations`, and a check here must then fail.
 
 mod copies;
 mod group;
+mod whole;
 
 use std::collections::VecDeque;
-use std::hash::BuildHasher;
+use std::hash::{BuildHasher, Hash};
 use std::rc::Rc;
 
 use foldhash::HashSet;
 use foldhash::quality::FixedState;
 
-use group::{Bounds, Group, Move, OUTLASTS_RACK, State};
+use group::{Bounds, Group, Move, OUTLASTS_RACK};
+use whole::{Events, Whole};
 
 /// A table that grows needs three times its room for a moment, so the states are spread over many.
 const TABLES: usize = 251;
 
+trait Model {
+    type State: Hash;
+
+    fn successors(&mut self, state: &Self::State, next: &mut Vec<Self::State>);
+
+    /// The first property that the state breaks.
+    fn check(&mut self, state: &Self::State) -> Result<(), &'static str>;
+
+    fn describe(&self, state: &Self::State) -> String;
+}
+
 /// A state, and the way to it. It lasts only while a state that follows from it has yet to be explored.
-struct Trail(State, Option<Rc<Trail>>);
+struct Trail<S>(S, Option<Rc<Self>>);
 
 /// Returns the number of states, or a broken property and a shortest way to break it.
 ///
 /// A state that has been seen is known by a hash of 64 bits. Among a hundred million, two share one in 1 search of 3,700.
-fn explore(bounds: Bounds) -> Result<usize, String> {
-    let (mut group, first) = Group::new(bounds);
+fn explore<M: Model>((mut group, first): (M, M::State)) -> Result<usize, String> {
     let mut seen = vec![HashSet::<u64>::default(); TABLES];
-    let mut is_new = |state: &State| {
+    let mut is_new = |state: &M::State| {
         let hash = FixedState::default().hash_one(state);
         seen[hash as usize % TABLES].insert(hash)
     };
@@ -48,7 +61,17 @@ fn explore(bounds: Bounds) -> Result<usize, String> {
 }
 
 fn check(bounds: Bounds) {
-    println!("{bounds:?}: {} states", explore(bounds).unwrap_or_else(|broken| panic!("{broken}")));
+    println!(
+        "{bounds:?}: {} states",
+        explore(Group::new(bounds)).unwrap_or_else(|broken| panic!("{broken}"))
+    );
+}
+
+fn check_with_accounts(events: Events) {
+    println!(
+        "{events:?}: {} states",
+        explore(Whole::new(events)).unwrap_or_else(|broken| panic!("{broken}"))
+    );
 }
 
 const NOTHING: Bounds = Bounds {
@@ -100,13 +123,39 @@ fn a_move_loses_nothing_and_can_always_elect() {
 #[test]
 fn a_plain_promotion_is_as_safe_but_needs_the_rack_of_its_two_ends() {
     check(PLAIN_MOVE);
-    let broken = explore(Bounds { outlasts_rack: true, ..PLAIN_MOVE });
+    let broken = explore(Group::new(Bounds { outlasts_rack: true, ..PLAIN_MOVE }));
     assert!(broken.is_err_and(|broken| broken.contains(OUTLASTS_RACK)));
+}
+
+#[test]
+fn accounts_hold_while_writes_overlap() {
+    check_with_accounts(Events { puts: 3, restarts: 0, troubles: 0 });
+}
+
+#[test]
+fn accounts_hold_through_a_restart_at_any_moment_of_a_write() {
+    check_with_accounts(Events { puts: 1, restarts: 1, troubles: 0 });
+}
+
+#[test]
+fn accounts_hold_through_a_cut_or_a_slow_link_at_any_moment_of_two_writes() {
+    check_with_accounts(Events { puts: 2, restarts: 0, troubles: 1 });
+}
+
+#[test]
+fn accounts_hold_through_a_restart_beside_a_cut_or_a_slow_link() {
+    check_with_accounts(Events { puts: 0, restarts: 1, troubles: 1 });
 }
 
 /// Each of these takes minutes and gigabytes.
 mod larger {
     use super::*;
+
+    #[test]
+    #[ignore]
+    fn accounts_with_a_write_a_restart_and_a_cut() {
+        check_with_accounts(Events { puts: 1, restarts: 1, troubles: 1 });
+    }
 
     #[test]
     #[ignore]
