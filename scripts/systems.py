@@ -139,7 +139,7 @@ class Countersign(System):
 
     def start(self) -> None:
         port = self.options.base_port
-        shape = [f"--nodes={self.nodes}", f"--racks={self.nodes}", f"--ranges={self.ranges}"]
+        shape = [f"--nodes={self.nodes}", f"--racks={self.nodes}", self.division()]
         shape.append(f"--routers={self.options.routers}")
         self.spawn(
             [self.program, "dev", *self.target(), *shape, f"--base-port={port}", f"--port={port + 50}"]
@@ -147,6 +147,14 @@ class Countersign(System):
         self.wait_until(
             lambda: any(line.startswith("ready") for line in (self.folder / "log").read_text().splitlines())
         )
+
+    def division(self) -> str:
+        """The flag that spreads the load's keys over the ranges. Those of transfers have tags."""
+        if self.options.workload != "transfers":
+            return f"--ranges={self.ranges}"
+        starts = (f"{{id:{(part << 32) // self.ranges:08x}:0}}\n" for part in range(1, self.ranges))
+        (self.folder / "splits").write_text("".join(starts))
+        return f"--split-keys={self.folder / 'splits'}"
 
     def target(self) -> list[str]:
         return [f"--dir={self.folder / 'cluster'}"]

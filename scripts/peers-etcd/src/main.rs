@@ -101,6 +101,7 @@ impl Call {
         let swap = |request| Step::put(Request { previous: true, ..request });
         let (compare, success, failure) = match op.kind {
             Kind::Hold | Kind::List => unreachable!("only the payments workload has these"),
+            Kind::Transfer | Kind::Audit => unreachable!("etcd is sent no transfers"),
             Kind::Get => return Self::Single(RANGE, Request::new(key, vec![])),
             Kind::Set => return Self::Single(PUT, put(session, op)),
             Kind::GetMany => (None, session.keys(op).map(|(key, _)| Step::get(key.to_vec())).collect(), None),

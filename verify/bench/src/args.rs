@@ -53,7 +53,7 @@ pub struct Args {
     #[arg(long, default_value = "5s", value_parser = parse_time, help_heading = "Workload")]
     pub move_every: Duration,
     /// The percentage of operations that read
-    #[arg(long, default_value_t = 80, value_parser = value_parser!(u8).range(..=100), help_heading = "Workload")]
+    #[arg(long, default_value_t = 80, default_value_if("workload", "transfers", "0"), value_parser = value_parser!(u8).range(..=100), help_heading = "Workload")]
     pub reads: u8,
     /// The size of each value, unless the workload is realistic
     #[arg(long, default_value_t = 256, help_heading = "Workload")]
@@ -73,6 +73,18 @@ pub struct Args {
     /// An earlier run wrote every key, so a missing one is a wrong answer
     #[arg(long, help_heading = "Workload")]
     pub loaded: bool,
+
+    /// The percentage of the realistic workload's writes that are transfers
+    #[arg(long, value_name = "PERCENT", default_value_t = 0, value_parser = value_parser!(u8).range(..=100), help_heading = "Transfers")]
+    pub transfers: u8,
+    /// How many banks there are. They are drawn with --skew, and customers as keys are
+    #[arg(long, default_value_t = 32, value_parser = value_parser!(u16).range(1..), help_heading = "Transfers")]
+    pub banks: u16,
+    /// Pay from one customer to another, and ADD to a bank of each [default: between a customer and a bank]
+    #[arg(long, help_heading = "Transfers")]
+    pub interbank: bool,
+    #[arg(long, default_value = "atomic", help_heading = "Transfers")]
+    pub recipe: Recipe,
 
     /// Operations to start each second, whether or not earlier ones have ended [default: a closed loop]
     #[arg(long, value_parser = value_parser!(u64).range(1..), help_heading = "Load")]
@@ -136,6 +148,18 @@ pub enum Workload {
     Payments,
     /// Accounts with text keys and mixed sizes: GET, MGET, SET, conditional SET and postings. Hot neighbours move
     Realistic,
+    /// Payments under ONCE between customers and banks, each with a record. Every balance is read back at the end
+    Transfers,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Recipe {
+    /// One ATOMIC across the accounts' tags
+    Atomic,
+    /// The same, with all accounts under one tag
+    OneTag,
+    /// One command for each account in turn. The first leaves a note, and one more deletes it
+    Outbox,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
@@ -160,6 +184,10 @@ pub enum WaitAof {
 }
 
 impl Args {
+    pub(crate) fn has_transfers(&self) -> bool {
+        self.workload == Workload::Transfers || self.transfers > 0
+    }
+
     pub(crate) fn validate(&self) -> Result<()> {
         const MAX_VALUE_BYTES: usize = 512 << 20;
         ensure!(
@@ -179,6 +207,10 @@ impl Args {
             self.workload != Workload::Realistic || u64::from(self.keys) >= KEYS_PER_ACCOUNT,
             "--keys is {}, but one account of --workload realistic has {KEYS_PER_ACCOUNT}",
             self.keys
+        );
+        ensure!(
+            self.transfers == 0 || self.workload == Workload::Realistic,
+            "--transfers goes only with --workload realistic"
         );
         ensure!((1..=self.parts).contains(&self.part), "--part must be from 1 to --parts");
         ensure!(self.parts == 1 || self.duration.is_zero(), "--parts goes only with --duration 0s");

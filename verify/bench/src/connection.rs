@@ -154,6 +154,8 @@ impl Connection {
                 let (new, expected) = value.split_at(new_bytes);
                 resp::command(out, &[b"SET", &key, new, b"IFEQ", expected, b"GET"]);
             }
+            Kind::Transfer => op.transfer.iter().for_each(|it| session.books().encode(it, value, out)),
+            Kind::Audit => op.transfer.iter().for_each(|it| session.books().encode_audit(it, out)),
             Kind::Increment => resp::command(out, &[b"INCR", &key]),
             Kind::List => {
                 let [start, end] = [b":", b";"].map(|bound| [&key[..], bound].concat());
@@ -208,13 +210,19 @@ impl Connection {
     }
 
     fn complete(&mut self, op: Op, reply: &Reply<'_>, session: &mut Session<'_>) {
-        self.open_ops -= 1;
-        match reply {
-            Reply::Error(text) => session.complete(op, Answer::Failed(&text.escape_ascii().to_string())),
+        let unfinished = match reply {
+            Reply::Error(text) => session.advance(op, Answer::Failed(&text.escape_ascii().to_string())),
             Reply::Array(items) => {
-                session.complete(op, Answer::Many(&items.iter().map(answer).collect::<Vec<_>>()));
+                session.advance(op, Answer::Many(&items.iter().map(answer).collect::<Vec<_>>()))
             }
-            _ => session.complete(op, answer(reply)),
+            _ => session.advance(op, answer(reply)),
+        };
+        match unfinished {
+            Some(op) => {
+                self.encode(&op, session, &mut Vec::new());
+                self.awaited.push_back(Awaited::Op(op));
+            }
+            None => self.open_ops -= 1,
         }
     }
 }

@@ -71,10 +71,25 @@ impl Keys {
         }
     }
 
+    pub fn drawn_count(&self) -> u64 {
+        self.drawn.count
+    }
+
+    /// The tag of an account that was drawn.
+    pub fn tag(&self, account: u64) -> Key {
+        let mut key = self.name(if self.workload == Workload::Realistic {
+            account * accounts::KEYS_PER_ACCOUNT
+        } else {
+            account
+        });
+        key.truncate(key.iter().position(|&byte| byte == b'}').map_or(0, |end| end + 1));
+        key
+    }
+
     pub fn is_counter(&self, index: u64) -> bool {
         match self.workload {
             Workload::Values | Workload::Appends => false,
-            Workload::Counters | Workload::Postings | Workload::Payments => true,
+            Workload::Counters | Workload::Postings | Workload::Payments | Workload::Transfers => true,
             Workload::Realistic => accounts::is_balance(index),
         }
     }
@@ -86,7 +101,9 @@ impl Keys {
             Workload::Values => (*b"key:########:0000000000000000000", 32),
             Workload::Counters => (*b"key:########+0000000000000000000", 32),
             Workload::Appends => (*b"key:ffffffff>0000000000000000000", 32),
-            Workload::Postings | Workload::Payments => (*b"{id:########:0000000000}:balance", 23),
+            Workload::Postings | Workload::Payments | Workload::Transfers => {
+                (*b"{id:########:0000000000}:balance", 23)
+            }
             Workload::Realistic => return accounts::name(index),
         };
         if self.workload != Workload::Appends {

@@ -17,6 +17,7 @@ mod resp;
 mod session;
 mod stream;
 mod target;
+mod transfers;
 mod trial;
 mod values;
 mod worker;
@@ -60,7 +61,10 @@ pub fn run_with(args: &Args, server_pids: &[u32], driver: Driver<'_>) -> Result<
     if args.duration.is_zero() {
         return Ok(());
     }
-    let report = if args.search { search(args, &trials)? } else { trials.measure(args.rate)? };
+    let mut report = if args.search { search(args, &trials)? } else { trials.measure(args.rate)? };
+    if args.has_transfers() {
+        trials.audit(&mut report)?;
+    }
     finish(args, &report)
 }
 

@@ -3,6 +3,7 @@
 use smallvec::SmallVec;
 
 use crate::Micros;
+use crate::transfers::Transfer;
 use crate::values::Stamp;
 
 /// The most records that [`Kind::List`] asks for.
@@ -24,11 +25,15 @@ pub enum Kind {
     Hold,
     /// Lists some of a counter's records, and is answered with their keys and values in turn.
     List,
+    /// Moves money between accounts, and is answered with a list of their balances. It may take several commands.
+    Transfer,
+    /// Reads the balance of such an account.
+    Audit,
 }
 
 impl Kind {
     pub fn writes(self) -> bool {
-        !matches!(self, Self::Get | Self::GetMany | Self::List)
+        !matches!(self, Self::Get | Self::GetMany | Self::List | Self::Audit)
     }
 }
 
@@ -45,6 +50,8 @@ pub struct Op {
     pub(crate) next_floor: u32,
     /// The value that `SetIfEqual` expects.
     pub(crate) expected: Stamp,
+    /// For a `Transfer` or an `Audit`.
+    pub(crate) transfer: Option<Box<Transfer>>,
 }
 
 impl Op {

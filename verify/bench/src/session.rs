@@ -13,6 +13,7 @@ use crate::args::Workload;
 use crate::judge::Judge;
 use crate::keys::Key;
 use crate::report::{Recorder, Report};
+use crate::transfers::Books;
 use crate::trial::{Phase, Run};
 use crate::values::Stamp;
 use crate::{Answer, Args, Kind, Op, accounts};
@@ -36,7 +37,7 @@ pub struct Session<'a> {
     open_writes: VecDeque<u32>,
     oldest_ms: u32,
     settled_ms: u32,
-    /// Preloaded keys that must be sent again.
+    /// The keys of a preload, or the accounts of an audit, that must be sent again.
     retries: Vec<u64>,
     last_success: Micros,
     last_append: Option<u64>,
@@ -45,7 +46,7 @@ pub struct Session<'a> {
 
 impl<'a> Session<'a> {
     pub(crate) fn new(run: &'a Run<'a>, phase: &'a Phase, thread: usize) -> Result<Self> {
-        let now = run.now();
+        let (now, audited) = (run.now(), (thread as u64..run.books.count()).step_by(run.threads));
         Ok(Self {
             run,
             phase,
@@ -56,7 +57,9 @@ impl<'a> Session<'a> {
             open_writes: VecDeque::new(),
             oldest_ms: milliseconds(now),
             settled_ms: 0,
-            retries: Vec::new(),
+            retries: audited
+                .filter(|&account| matches!(phase, Phase::Audit) && run.books.is_touched(account))
+                .collect(),
             last_success: now,
             last_append: None,
             recorder: Recorder::new(run.unix_us_at_zero, run.args.interval, phase.window()),
@@ -87,20 +90,22 @@ impl<'a> Session<'a> {
         let stuck = self.is_preloading() && self.now - self.last_success > PRELOAD_PATIENCE_US;
         ensure!(
             !stuck,
-            "the preload makes no progress; the last error was: {}",
+            "the preload or the audit makes no progress; the last error was: {}",
             self.recorder.report.last_error
         );
         Ok(self.now)
     }
 
+    /// Also true while balances are read back. Neither is measured.
     pub fn is_preloading(&self) -> bool {
-        matches!(self.phase, Phase::Preload)
+        matches!(self.phase, Phase::Preload | Phase::Audit)
     }
 
     /// Whether nothing is left to start. A failure during a preload undoes that.
     pub fn is_over(&self) -> bool {
         match self.phase {
             Phase::Preload => self.retries.is_empty() && self.next_to_preload().is_none(),
+            Phase::Audit => self.retries.is_empty(),
             Phase::Measure { .. } => self.now >= self.phase.window().end,
         }
     }
@@ -122,15 +127,25 @@ impl<'a> Session<'a> {
         }
         let intended_us = self.due().unwrap_or(self.now);
         let (kind, keys) = match self.retries.pop() {
+            Some(account) if matches!(self.phase, Phase::Audit) => (Kind::Audit, smallvec![account]),
             Some(key) => (Kind::Set, smallvec![key]),
             None => {
                 let fresh = match self.phase {
                     Phase::Preload => (Kind::Set, smallvec![self.next_to_preload()?]),
+                    Phase::Audit => return None,
                     Phase::Measure { .. } => self.choose(),
                 };
                 self.started += 1;
                 fresh
             }
+        };
+        let Run { books, unix_us_at_zero, .. } = self.run;
+        let transfer = match kind {
+            Kind::Transfer => {
+                Some(books.draw(&mut self.random, |it| self.run.keys.draw(it, unix_us_at_zero + self.now)))
+            }
+            Kind::Audit => Some(books.audit(keys[0])),
+            _ => None,
         };
         let sent_ms = milliseconds(self.now);
         if kind.writes() {
@@ -146,6 +161,7 @@ impl<'a> Session<'a> {
             sent_ms,
             next_floor: self.settled_ms.max(1),
             expected: if kind == Kind::SetIfEqual { oracle.last_seen(keys[0]) } else { Stamp::PRELOAD },
+            transfer,
         })
     }
 
@@ -178,7 +194,32 @@ impl<'a> Session<'a> {
         (id, record)
     }
 
+    pub(crate) fn books(&self) -> &'a Books {
+        &self.run.books
+    }
+
     pub fn complete(&mut self, op: Op, answer: Answer<'_>) {
+        assert!(self.advance(op, answer).is_none(), "only the RESP driver sends transfers");
+    }
+
+    /// Returns the operation if it has another command to send.
+    pub(crate) fn advance(&mut self, mut op: Op, answer: Answer<'_>) -> Option<Op> {
+        let (books, stamp) = (self.books(), self.stamp(&op));
+        let verdict = match (&mut op.transfer, answer) {
+            (_, Answer::Failed(_)) => Ok(()),
+            (Some(audit), _) if op.kind == Kind::Audit => books.judge_audit(audit, answer),
+            (Some(transfer), _) => match books.judge(transfer, answer) {
+                Ok(true) => return Some(op),
+                last => last.map(drop),
+            },
+            (None, _) => Judge { run: self.run, recorder: &mut self.recorder, now: self.now }
+                .answer(&op, stamp, answer),
+        };
+        self.record(op, answer, verdict);
+        None
+    }
+
+    fn record(&mut self, op: Op, answer: Answer<'_>, verdict: Result<(), String>) {
         let (writes, stamp, now) = (op.kind.writes(), self.stamp(&op), self.now);
         if writes {
             self.open_writes[(op.sent_ms - self.oldest_ms) as usize] -= 1;
@@ -186,12 +227,11 @@ impl<'a> Session<'a> {
         if let Answer::Failed(error) = answer {
             if writes {
                 self.run.oracle.doubt(stamp.sent_ms);
-                self.retries.extend(matches!(self.phase, Phase::Preload).then_some(op.key()));
             }
+            self.retries.extend(self.is_preloading().then_some(op.key()));
             return self.recorder.failed(now, error);
         }
-        let mut judge = Judge { run: self.run, recorder: &mut self.recorder, now };
-        if let Err(fault) = judge.answer(&op, stamp, answer) {
+        if let Err(fault) = verdict {
             return self.recorder.wrong(fault);
         }
         self.last_success = now;
@@ -255,6 +295,13 @@ impl<'a> Session<'a> {
         let (run, now) = (self.run, self.now);
         let draw = |random: &mut _| run.keys.draw(random, run.unix_us_at_zero + now);
         let (kind, key) = match (self.args().workload, self.last_append) {
+            (Workload::Realistic, _)
+                if writes && self.random.random_range(..100u8) < self.args().transfers =>
+            {
+                (Kind::Transfer, 0)
+            }
+            (Workload::Transfers, _) if writes => (Kind::Transfer, 0),
+            (Workload::Transfers, _) => (Kind::Audit, draw(&mut self.random)),
             (Workload::Realistic, _) => return accounts::choose(writes, &mut self.random, draw),
             (Workload::Appends, Some(key)) if !writes => (Kind::Get, key),
             (Workload::Appends, _) => (Kind::Set, run.next_append()),
@@ -281,7 +328,7 @@ impl<'a> Session<'a> {
 
     fn stamp(&self, op: &Op) -> Stamp {
         match self.phase {
-            Phase::Preload => Stamp::PRELOAD,
+            Phase::Preload | Phase::Audit => Stamp::PRELOAD,
             Phase::Measure { .. } => Stamp { writer: self.run.oracle.writer, sent_ms: op.sent_ms },
         }
     }

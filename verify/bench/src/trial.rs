@@ -11,6 +11,7 @@ use anyhow::{Context, Result, ensure};
 use crate::keys::Keys;
 use crate::oracle::Oracle;
 use crate::report::Report;
+use crate::transfers::Books;
 use crate::{Args, Micros, Session, cpu};
 
 /// Carries one thread's operations until its session is over and all of them are complete.
@@ -18,6 +19,8 @@ pub type Driver<'a> = &'a (dyn Fn(&mut Session<'_>) -> Result<()> + Sync);
 
 pub(crate) enum Phase {
     Preload,
+    /// Reads back every balance that a transfer has named.
+    Audit,
     Measure {
         load_from: Micros,
         window: Range<Micros>,
@@ -52,7 +55,7 @@ impl Phase {
     /// When answers count toward the figures.
     pub fn window(&self) -> Range<Micros> {
         match self {
-            Self::Preload => 0..Micros::MAX,
+            Self::Preload | Self::Audit => 0..Micros::MAX,
             Self::Measure { window, allowance: None, .. } => window.clone(),
             Self::Measure { window, allowance: Some(allowance), .. } => {
                 window.start..allowance.spent_at.get().map_or(window.end, |&spent| spent.min(window.end))
@@ -67,6 +70,7 @@ pub(crate) struct Run<'a> {
     pub threads: usize,
     pub keys: Keys,
     pub oracle: Oracle,
+    pub books: Books,
     pub unix_us_at_zero: u64,
     zero: Instant,
     next_append: AtomicU64,
@@ -98,10 +102,12 @@ impl<'a> Trials<'a> {
         let threads = args.threads.min(args.connections);
         let oracle = Oracle::new(getrandom::u32()?.max(1), args, threads);
         let unix_time = UNIX_EPOCH.elapsed()?;
+        let keys = Keys::new(args)?;
         let run = Run {
             args,
             threads: threads as usize,
-            keys: Keys::new(args)?,
+            books: Books::new(args, &keys, oracle.writer)?,
+            keys,
             oracle,
             unix_us_at_zero: unix_time.as_micros() as u64,
             zero: Instant::now(),
@@ -116,6 +122,15 @@ impl<'a> Trials<'a> {
         let (report, ()) = self.run_threads(&Phase::Preload, |_| ())?;
         ensure!(!report.is_wrong(), "the preload got wrong answers:\n{}", report.examples.join("\n"));
         eprintln!("preloaded {} keys in {:.1} s", report.served, began.elapsed().as_secs_f64());
+        Ok(())
+    }
+
+    /// Adds the balances that are wrong to the report.
+    pub fn audit(&self, report: &mut Report) -> Result<()> {
+        let (audit, ()) = self.run_threads(&Phase::Audit, |_| ())?;
+        eprintln!("read back {} balances", audit.served + audit.wrong);
+        report.wrong += audit.wrong;
+        report.examples.extend(audit.examples);
         Ok(())
     }
 

@@ -22,12 +22,14 @@ enum Fault {
     ReversesMget,
     DropsConditionalWrites,
     DropsPostings,
+    DropsOneAdd,
 }
 
 #[derive(Default)]
 struct Data {
     values: HashMap<Vec<u8>, Vec<u8>>,
     commands: u64,
+    has_dropped: bool,
     late_write: Option<(Vec<u8>, Vec<u8>)>,
 }
 
@@ -58,6 +60,22 @@ fn add(data: &mut Data, key: Vec<u8>, adds: bool) -> Vec<u8> {
     format!(":{next}\r\n").into_bytes()
 }
 
+/// Runs the steps of a transfer.
+fn transfer(data: &mut Data, words: &[Vec<u8>], fault: Fault) -> Vec<u8> {
+    let number = |text: &[u8]| str::from_utf8(text).unwrap().parse::<i64>().unwrap();
+    let mut balances = Vec::new();
+    for step in words.windows(3).filter(|it| it[0] == b"ADJUST" || it[0] == b"ADD") {
+        if step[0] == b"ADD" && fault == Fault::DropsOneAdd && !std::mem::replace(&mut data.has_dropped, true)
+        {
+            continue;
+        }
+        let balance = data.values.get(&step[1]).map_or(0, |it| number(it)) + number(&step[2]);
+        data.values.insert(step[1].clone(), balance.to_string().into());
+        balances.extend((step[0] == b"ADJUST").then(|| format!(":{balance}\r\n")));
+    }
+    format!("*{}\r\n{}", balances.len(), balances.concat()).into()
+}
+
 fn answer(data: &mut Data, words: &[Vec<u8>], fault: Fault) -> Option<Vec<u8>> {
     data.commands += 1;
     let commands = data.commands;
@@ -83,6 +101,8 @@ fn answer(data: &mut Data, words: &[Vec<u8>], fault: Fault) -> Option<Vec<u8>> {
             b"+OK\r\n".to_vec()
         }
         (b"INCR", _) => add(data, key, !keeps_first),
+        (b"ONCE", _) if words[2] == b"ATOMIC" => transfer(data, words, fault),
+        (b"DEL", _) => b":1\r\n".to_vec(),
         (b"ONCE", _) => add(data, words[3].clone(), fault != Fault::DropsPostings),
         (b"MGET", _) => {
             let mut items: Vec<_> = words[1..].iter().map(|key| bulk(data.values.get(key))).collect();
@@ -142,6 +162,9 @@ fn a_correct_server_is_never_blamed() {
         "--workload counters",
         "--workload appends",
         REALISTIC,
+        "--workload realistic --transfers 50",
+        "--workload transfers --interbank --reads 20",
+        "--workload transfers --recipe outbox",
     ] {
         assert_eq!(bench(Fault::None, flags), Ok(()), "{flags}");
     }
@@ -164,6 +187,7 @@ fn each_fault_is_named() {
         (Fault::RefusesPassword, "", "NOAUTH"),
         (Fault::ReversesMget, REALISTIC, "not a number"),
         (Fault::DropsConditionalWrites, REALISTIC, "stale"),
+        (Fault::DropsOneAdd, "--workload transfers --interbank", "its transfers give"),
         (Fault::DropsPostings, REALISTIC, "had reached"),
     ] {
         let error = bench(fault, flags).expect_err(complaint);
