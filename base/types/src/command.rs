@@ -175,6 +175,21 @@ pub enum Command {
     },
     /// A step of a transaction across tags. Replies with [`Reply::Across`], or as `Atomic` does if a watch stops it.
     Across(Box<TagStep>),
+    /// Replies with a [`Reply::Mark`] that names a committed entry of its range's log. It first waits for any lock on these
+    /// keys, which share a group. Unlike `Watch`, it leaves nothing behind.
+    Point {
+        keys: Vec<Bytes>,
+    },
+    /// Replies as `Atomic` does.
+    Unchanged(Box<Unchanged>),
+}
+
+/// Reads of one group, which give [`Reply::Aborted`] if any of their keys may have been written since a
+/// [point](Command::Point).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Unchanged {
+    pub since: Mark,
+    pub ops: Vec<Op>,
 }
 
 /// A request for the next piece of the part of `span` that lies in the range at its start.
@@ -387,7 +402,9 @@ impl Command {
                 let watched = watches.first().map(|(key, _)| &key[..]);
                 Route::At(ops.first().map(Op::key).or(watched).unwrap_or_default())
             }
-            Command::Watch { keys } => Route::At(keys.first().map_or(&[], |key| key)),
+            Command::Watch { keys } | Command::Point { keys } => {
+                Route::At(keys.first().map_or(&[], |key| key))
+            }
             Command::Cancel { key } => Route::At(key),
             Command::Page { span, reverse: false, .. } => Route::At(&span.start),
             Command::Page { span, reverse: true, .. } => Route::Below(span.end.as_deref()),
@@ -404,6 +421,7 @@ impl Command {
             Command::Purge { span } => Route::At(&span.start),
             Command::Restore(step) => Route::At(step.key()),
             Command::Across(step) => Route::At(&step.tag),
+            Command::Unchanged(read) => Route::At(read.ops.first().map_or(&[], Op::key)),
         }
     }
 
@@ -426,7 +444,12 @@ impl Command {
             | Command::Restore(_)
             | Command::Cancel { .. }
             | Command::Across(_) => true,
-            Command::Watch { .. } | Command::Page { .. } | Command::Export(_) | Command::At(_) => false,
+            Command::Watch { .. }
+            | Command::Page { .. }
+            | Command::Export(_)
+            | Command::At(_)
+            | Command::Point { .. }
+            | Command::Unchanged(_) => false,
         }
     }
 

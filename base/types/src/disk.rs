@@ -287,6 +287,11 @@ pub trait Store: Rows {
 
     fn pressure(&self) -> Pressure;
 
+    /// The memory that the rows of [`Space::Locks`] take, if it keeps them all there.
+    fn lock_bytes(&self) -> usize {
+        0
+    }
+
     /// Whether so little space is left that only deletes should be accepted.
     fn nearly_full(&self) -> bool;
 

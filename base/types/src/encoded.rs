@@ -136,6 +136,8 @@ pub enum Form {
     /// Any of those with keys of several tags. No one range can run it.
     Across,
     Watch,
+    Point,
+    Unchanged,
     Snapshots,
     /// One range's part in those.
     SnapshotStep,
@@ -276,6 +278,8 @@ impl From<Command> for EncodedCommand {
             Command::Atomic { ops, .. } => (Form::Guarded, &ops[..]),
             Command::At(at) if let Read::One(op) = &at.read => (aim, std::slice::from_ref(op)),
             Command::Watch { .. } => (Form::Watch, &[][..]),
+            Command::Point { .. } => (Form::Point, &[][..]),
+            Command::Unchanged(read) => (Form::Unchanged, &read.ops[..]),
             Command::Snapshots(_) => (Form::Snapshots, &[][..]),
             Command::Snapshot(_) => (Form::SnapshotStep, &[][..]),
             _ => (aim, &[][..]),

@@ -77,9 +77,10 @@ pub struct Want {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Mode {
     Read,
-    /// For an `ADD` that is the command's only use of its key.
+    /// For a key that the command only uses in `ADD` steps, with the sums of their deltas and their highest floor.
     Add {
-        delta: i64,
+        debits: i64,
+        credits: i64,
         floor: Option<i64>,
     },
     Write,
@@ -104,6 +105,8 @@ pub struct Decide {
     pub watches: Vec<(Bytes, Mark)>,
     /// What the locks have returned, in the order of the rows. Any other row outside the home is absent.
     pub given: Vec<Effect>,
+    /// One of its tags is full, so it may only repeat what has run before. Otherwise it gets [`Told::NoRepeat`].
+    pub only_repeats: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -145,6 +148,8 @@ pub enum Told {
         shares: Vec<Share>,
     },
     Done,
+    /// The step has had no effect.
+    NoRepeat,
 }
 
 /// A range remembers this many resolved names one by one. Beyond that it also stops attempts that began before them.

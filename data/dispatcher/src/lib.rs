@@ -141,6 +141,10 @@ impl Ranges for Steps<'_> {
     fn is_doubted(&self, key: &[u8]) -> bool {
         self.0.lacks_leader(key)
     }
+
+    fn may_lock(&self) -> bool {
+        self.0.charter().role(self.0.log().identity().id) == Some(Role::Router)
+    }
 }
 
 impl Machine for Dispatcher {

@@ -43,10 +43,14 @@ pub fn adds_nothing(op: &Op) -> bool {
     op.once_id().is_none() && changes(op).all(|(_, change)| matches!(change, None | Some(Change::Delete)))
 }
 
+pub fn adds_only_under_id(op: &Op) -> bool {
+    op.once_id().is_some() || adds_nothing(op)
+}
+
 /// Whether the command adds data only under ids, and so none if they are all known.
 pub fn may_be_repeat(command: &Command) -> bool {
     let ops = command.ops();
-    !ops.is_empty() && ops.iter().all(|op| op.once_id().is_some() || adds_nothing(op))
+    !ops.is_empty() && ops.iter().all(adds_only_under_id)
 }
 
 /// Whether the command cannot add data, and so may run on a full disk or a full tag.
@@ -61,10 +65,15 @@ pub fn only_deletes(command: &Command) -> bool {
         // Locks and outcomes last only moments, and a transaction that has committed must be finished.
         Command::Across(step) => match &step.ask {
             Ask::Lock(lock) => lock.adds_nothing,
-            Ask::Decide(decide) => decide.ops.iter().all(adds_nothing),
+            Ask::Decide(decide) => decide.only_repeats || decide.ops.iter().all(adds_nothing),
             Ask::Finish(_) | Ask::Find { .. } | Ask::Resolve(_) | Ask::Forget(_) => true,
         },
         Command::Import { .. } | Command::Snapshots(_) => false,
-        Command::Watch { .. } | Command::Page { .. } | Command::Export(_) | Command::At(_) => true,
+        Command::Watch { .. }
+        | Command::Page { .. }
+        | Command::Export(_)
+        | Command::At(_)
+        | Command::Point { .. }
+        | Command::Unchanged(_) => true,
     }
 }

@@ -84,6 +84,8 @@ pub fn read(
             Some(mut view) => read(&at.command(), bounds, tombstones_max, &mut view),
             None => Ok(Reply::One(Value::Fault(Fault::NoSnapshot))),
         },
+        // These need the log. Copies keep different parts of that, so this is the one reply on which all agree.
+        Command::Point { .. } | Command::Unchanged(_) => Ok(Reply::Aborted),
         _ => unreachable!("no other command reads rows"),
     }
 }

@@ -23,12 +23,12 @@ use countersign_types::command::Effect;
 use countersign_types::disk::Space;
 use countersign_types::{Bytes, Millis, Span};
 
-pub use changes::{Change, adds_nothing, changes, may_be_repeat, only_deletes};
+pub use changes::{Change, adds_nothing, adds_only_under_id, changes, may_be_repeat, only_deletes};
 pub use evaluate::{read, write};
 pub use execute::{execute, execute_all, parse_integer};
 pub use limits::{
     MAX_COMMAND_BYTES, MAX_COMMAND_KEYS, MAX_EFFECTS, MAX_ID_BYTES, MAX_READ_BYTES, MAX_REPLY_BYTES,
-    are_one_group, check, check_item, check_key_count, check_op, check_tag_count, command_bytes,
+    are_one_group, check, check_item, check_key_count, check_op, check_tag_count, check_total, command_bytes,
     command_keys, item_bytes, op_bytes, reply_bytes, value_bytes,
 };
 pub use page::page;

@@ -159,7 +159,8 @@ fn any_command_bytes(command: &Command) -> usize {
         Command::Atomic { watches, ops } => {
             watches.iter().map(|(key, _)| item_bytes(key)).chain(ops.iter().map(op_bytes)).sum()
         }
-        Command::Watch { keys } => keys.iter().map(|key| item_bytes(key)).sum(),
+        Command::Unchanged(read) => read.ops.iter().map(op_bytes).sum(),
+        Command::Watch { keys } | Command::Point { keys } => keys.iter().map(|key| item_bytes(key)).sum(),
         Command::Cancel { key } => item_bytes(key),
         Command::Page { span, .. } | Command::Purge { span } => {
             span.end.iter().chain([&span.start]).map(|key| item_bytes(key)).sum()
@@ -183,7 +184,8 @@ pub fn command_keys(command: &Command) -> usize {
     match command {
         Command::One(op) => op.key_count(),
         Command::Atomic { watches, ops } => watches.len() + ops.iter().map(Op::key_count).sum::<usize>(),
-        Command::Watch { keys } => keys.len(),
+        Command::Watch { keys } | Command::Point { keys } => keys.len(),
+        Command::Unchanged(read) => read.ops.iter().map(Op::key_count).sum(),
         Command::Import { items } => items.len(),
         Command::Restore(step) => step.items().len().max(1),
         Command::Across(step) => locks::step_keys(step),
@@ -256,7 +258,14 @@ fn check_any(command: &Command) -> Result<(), String> {
             check_one_group(watched.chain(ops.iter().flat_map(Op::keys)))
         }
         Command::Watch { keys } if keys.is_empty() => Err("WATCH names no key".into()),
-        Command::Watch { keys } => {
+        Command::Unchanged(read) if read.ops.iter().any(Op::writes) => {
+            Err("only reads can ask for unchanged keys".into())
+        }
+        Command::Unchanged(read) => {
+            check_total(read.ops.iter().map(check_op).sum::<Result<_, _>>()?)?;
+            check_one_group(read.ops.iter().flat_map(Op::keys))
+        }
+        Command::Watch { keys } | Command::Point { keys } => {
             keys.iter().try_for_each(|key| check_key(key))?;
             check_total(command_bytes(command)).and_then(|()| check_one_group(keys.iter()))
         }
@@ -322,7 +331,7 @@ pub(crate) fn check_key(key: &[u8]) -> Result<(), String> {
 }
 
 #[inline]
-pub(crate) fn check_total(bytes: usize) -> Result<(), String> {
+pub fn check_total(bytes: usize) -> Result<(), String> {
     check_size("command", bytes, MAX_COMMAND_BYTES)
 }
 

@@ -37,7 +37,14 @@ fn lock(op: &Op) -> Command {
 fn decide(op: &Op, given: Vec<Effect>) -> Command {
     step(
         "{z}",
-        Ask::Decide(Decide { name: NAME, since: 0, ops: vec![op.clone()], watches: Vec::new(), given }),
+        Ask::Decide(Decide {
+            name: NAME,
+            since: 0,
+            ops: vec![op.clone()],
+            watches: Vec::new(),
+            given,
+            only_repeats: false,
+        }),
     )
 }
 

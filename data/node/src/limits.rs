@@ -44,6 +44,12 @@ impl Options {
         self.log_bytes / 2
     }
 
+    /// Past this much memory in locks and outcomes, a leader takes no new lock. By default that is some 60,000 payments under
+    /// way. It takes a `Decide` up to twice as much, since that is what frees locks.
+    pub(crate) fn lock_bytes(&self) -> usize {
+        self.pending_bytes / 4
+    }
+
     /// Past this much unsynced log, a leader refuses writes and a follower drops entries.
     pub(crate) fn unsynced_bytes(&self) -> Lsn {
         self.pending_bytes as Lsn / 4

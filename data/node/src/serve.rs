@@ -30,6 +30,7 @@ use crate::replica::turn::Done;
 use crate::transactions::drain::Drain;
 use crate::transactions::reminders::Reminders;
 use crate::transactions::waiting::Waiting;
+use crate::transactions::{reads, room};
 use crate::work::background::Task;
 use crate::work::budget::{Blocked, Class};
 
@@ -61,6 +62,8 @@ fn respond(executor: &mut Executor, call: &Call, outcome: Outcome) {
         | Outcome::NotLeader(_)
         | Outcome::NeedsTag(_)
         | Outcome::NeedsSeal
+        | Outcome::Changed
+        | Outcome::Locked
         | Outcome::NotHere => outcome,
         refusal => {
             executor.stats().refused += 1;
@@ -222,7 +225,7 @@ impl Server {
         for (range, call, is_late) in unless_failed(self.waiting.review(executor), executor) {
             // Its router sends it again. One that heard nothing would take this node for stuck.
             if is_late {
-                respond(executor, &call, Outcome::Overloaded)
+                respond(executor, &call, Outcome::Locked)
             } else {
                 self.submit(executor, range, call)
             }
@@ -243,7 +246,7 @@ impl Server {
         if self.waiting.bytes < executor.env.options.backlog_bytes() {
             unless_failed(self.waiting.add(executor, range, call, stopped_by), executor);
         } else {
-            respond(executor, &call, Outcome::Overloaded);
+            respond(executor, &call, Outcome::Locked);
         }
     }
 
@@ -295,10 +298,19 @@ impl Server {
             let key = executor.env.key_with(call.from.id).unwrap_or_default();
             let left = answer(executor, range, (call.from, call.ticket.number), &call.as_read(&key));
             match left.and_then(|left| self.read_later(executor, range, call, left)) {
+                Some(unfit)
+                    if matches!(unfit.command, Command::Unchanged(_))
+                        && executor.replicas.state(range).is_some_and(|copy| copy.raft.leads()) =>
+                {
+                    return respond(executor, &unfit, Outcome::Changed);
+                }
                 Some(unfit) if unfit.wanted == Wanted::Claim => call = unfit,
                 Some(unfit) => return respond(executor, &unfit, Outcome::NotHere),
                 None => return,
             }
+        }
+        if room::is_lacking(&call.command, executor) {
+            return respond(executor, &call, Outcome::Overloaded);
         }
         if self.drain.pauses(&call, executor.env.clock.steady_ms) {
             if self.reserve(executor, &call, None) {
@@ -399,7 +411,7 @@ fn answer(executor: &mut Executor, range: RangeId, (to, number): (Peer, u64), re
     let Some(replica) = replicas.get_mut(range).filter(|it| it.state.holds(read.command.route())) else {
         return Some(Query::Unfit);
     };
-    let query = replica.read(read, &mut *services.store, env, actions);
+    let query = reads::answer(replica, read, &mut *services.store, env, actions);
     let duties = std::mem::take(&mut actions.duties);
     services.scheduler.request(range, duties, &mut replica.books.queued, env.now());
     match query {

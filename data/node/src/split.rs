@@ -204,12 +204,13 @@ impl Splits {
         keys::group(key) == tag && *bytes > env.limits().range_bytes.saturating_mul(TAG_LIMIT_RANGES)
     }
 
-    /// The sampled group that divides the load most evenly, if any takes a fair part off the rest.
+    /// The sampled group that divides the load most evenly. A tag that has most of the load cannot be divided, so its range
+    /// sheds the others, on one side at a time. They then no longer queue behind it in one log.
     fn median_sample(&self, shape: &Shape) -> Option<Bytes> {
         let mut samples = Vec::from_iter(&self.samples);
         samples.sort_unstable();
         let count = samples.len();
-        let boundaries = (count / 4..=count * 3 / 4).filter(|&at| at > 0 && samples[at - 1] != samples[at]);
+        let boundaries = (1..count).filter(|&at| samples[at - 1] != samples[at]);
         // A listing's bound may lie outside the range, or be no key at all.
         let boundaries = boundaries.filter(|&at| divides(shape, samples[at]));
         boundaries.min_by_key(|at| at.abs_diff(count / 2)).map(|at| samples[at].clone())

@@ -82,7 +82,10 @@ impl Router {
         let Some(Cancellation { failure, .. }) = trouble.cancellation.take() else { return };
         trouble.renewed_ms = now.steady_ms;
         (pending.is_sealed, pending.size) = (false, Size::of(pending.bytes));
-        if failure.is_transient() && !self.links[leader].sheds(pending, now.steady_ms) {
+        if failure.is_transient()
+            && failure != Failure::Contended
+            && !self.links[leader].sheds(pending, now.steady_ms)
+        {
             self.leaders.set_welcome(pending.range, Welcome::Refused);
             self.renumber(now, number);
         } else {

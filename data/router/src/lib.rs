@@ -24,6 +24,7 @@
 //! No node's word shows that a write was not done. The router reports that only if it never sealed the write (`offers`),
 //! or the range has confirmed that it is cancelled (`cancel`).
 
+mod across;
 mod batches;
 mod cancel;
 mod cuts;

@@ -6,7 +6,7 @@
 //!
 //! Each voter that has not agreed must also be accounted for by a [lease](crate::leases), or else be asked too.
 
-use countersign_types::encoded::EncodedReply;
+use countersign_types::encoded::{EncodedReply, Form};
 use countersign_types::wire::client::{Crew, Wanted};
 use countersign_types::wire::health::Lease;
 use countersign_types::{Millis, Now, ProcessId};
@@ -49,7 +49,10 @@ impl Router {
                 &nodes,
             );
         }
-        if let Some(reply) = pending.tally.take_claimed() {
+        let is_point = pending.command.form == Form::Point;
+        if let Some(reply) =
+            if is_point { pending.tally.claimed_point() } else { pending.tally.take_claimed() }
+        {
             self.succeed(now, number, nodes.leader(), reply);
         }
     }

@@ -105,6 +105,8 @@ impl Router {
                 }
                 self.found_leader(now, range, from);
             }
+            Outcome::Changed => self.handle_changed(now, from, number),
+            Outcome::Locked => self.handle_locked(now, from, number),
             Outcome::DiskFull => self.fail(now, from, number, range, Failure::DiskFull),
             Outcome::TagFull => self.fail(now, from, number, range, Failure::TagFull),
             Outcome::Disputed(row) => self.fail(now, from, number, range, Failure::Disputed(row)),

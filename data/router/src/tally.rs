@@ -7,6 +7,7 @@
 //! write to the read's keys that it *owes*: one that another copy may have backed. The reply must be at least that new.
 //! What a copy first said it owed holds for the whole read, so that later writes to a hot key cannot starve it.
 
+use countersign_types::command::{Mark, Reply};
 use countersign_types::encoded::EncodedReply;
 use countersign_types::wire::client::{Basis, Crew, Fingerprint, Opinion};
 use countersign_types::wire::raft::{Index, Term};
@@ -144,6 +145,13 @@ impl Tally {
 
     pub fn take_claimed(&mut self) -> Option<EncodedReply> {
         self.claim.take().map(|(_, reply, _)| reply)
+    }
+
+    /// The reply to a [point](countersign_types::command::Command::Point): the entry as of which the leader has answered.
+    pub fn claimed_point(&self) -> Option<EncodedReply> {
+        self.claim
+            .as_ref()
+            .map(|(.., basis)| Reply::Mark(Mark { range: basis.range, index: basis.index }).into())
     }
 
     pub fn claimant(&self) -> Option<ProcessId> {

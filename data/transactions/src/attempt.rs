@@ -8,25 +8,20 @@
 //! ```
 //!
 //! One rule keeps transactions whole: once `Decide` may have been sent, locks go only on the home's confirmed word.
+//! That is its reply to `Decide` or to `Resolve`, or its cancellation of the `Decide`.
 
 use std::iter;
 
-use countersign_kv::locks::MAX_TAGS;
-use countersign_types::command::{Command, Effect, Op, Reply, Value};
+use countersign_kv::MAX_COMMAND_BYTES;
+use countersign_kv::locks::{MAX_TAGS, rows_bytes};
+use countersign_types::command::{Command, Effect, Fault, Op, Reply, Value};
 use countersign_types::transaction::{Ask, Finish, Name, Share, Told};
 use countersign_types::wire::transactions::Hint;
 use countersign_types::{Bytes, Failure, Millis};
 
-use crate::limits::{CLEARING_PATIENCE_MS, LAST_PARTS};
-use crate::plan::{Plan, step};
-
-/// A client's command, which outlasts its attempts.
-pub struct Call {
-    pub tag: u64,
-    pub plan: Plan,
-    pub deadline_ms: Millis,
-    pub patience_ms: Millis,
-}
+use crate::call::{Call, Client};
+use crate::limits::{CLEARING_PATIENCE_MS, SLOW_LOCKING_MS};
+use crate::plan::step;
 
 /// What a request is for.
 pub enum Purpose {
@@ -45,11 +40,13 @@ pub enum Next {
     Answer(u64, Result<Reply, Failure>),
     /// The command has had no effect. Its next attempt needs a number of at least this.
     Retry(Box<Call>, u64),
+    /// The same for commands that ran together. Those that are marked go on apart from the others.
+    Divide(Box<Call>, Vec<bool>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Stage {
-    /// The home seems to be down. Keys that were locked for it would stay so until it is back.
+    /// One of its ranges seems to be down. Keys that it locked elsewhere would stay so until that is back.
     Probing,
     /// In this one of its plan's rounds.
     Locking(usize),
@@ -68,7 +65,13 @@ pub struct Attempt {
     stage: Stage,
     /// The tags that may hold its locks, and have not been sent `Finish`.
     locked: Vec<Bytes>,
+    /// The tags of its round of locks, in order, each with whether it has answered.
+    asked: Vec<(Bytes, bool)>,
+    began_ms: Millis,
+    /// The line at whose head it is.
+    pub line: Option<u64>,
     given: Vec<Effect>,
+    given_bytes: usize,
     awaited: usize,
     /// The home has its outcome, and every `Finish` so far has been confirmed.
     may_forget: bool,
@@ -90,20 +93,32 @@ impl Attempt {
             call,
             stage,
             locked: Vec::new(),
+            asked: Vec::new(),
+            began_ms: 0,
+            line: None,
             given: Vec::new(),
+            given_bytes: 0,
             awaited: 0,
             may_forget: false,
             has_failed: false,
         }
     }
 
-    pub fn begin(name: Name, call: Box<Call>, is_home_doubted: bool, agenda: &mut Agenda) -> Self {
+    pub fn begin(
+        name: Name,
+        call: Box<Call>,
+        is_doubted: impl Fn(&[u8]) -> bool,
+        agenda: &mut Agenda,
+    ) -> Self {
+        let doubted = Vec::from_iter(call.plan.tags().filter(|tag| is_doubted(tag)).cloned());
         let mut attempt = Self::new(name, call.plan.home.clone(), Some(call), Stage::Probing);
-        if is_home_doubted {
-            attempt.send(Purpose::Probe, Command::One(Op::Type { key: attempt.home.clone() }), agenda);
-        } else {
+        attempt.began_ms = agenda.now_ms;
+        if doubted.is_empty() {
             attempt.lock(0, agenda);
         }
+        doubted
+            .into_iter()
+            .for_each(|key| attempt.send(Purpose::Probe, Command::One(Op::Type { key }), agenda));
         attempt
     }
 
@@ -132,6 +147,34 @@ impl Attempt {
         self.stage != Stage::Deciding && !self.has_failed
     }
 
+    pub fn has_call(&self) -> bool {
+        self.call.is_some()
+    }
+
+    pub fn is_slow(&self, now_ms: Millis) -> bool {
+        self.has_call() && now_ms >= self.began_ms + SLOW_LOCKING_MS
+    }
+
+    /// Keeps a lock that is slow to come from holding up keys and commands that do not need it.
+    pub fn review(&mut self, is_doubted: impl Fn(&[u8]) -> bool, agenda: &mut Agenda) {
+        let Some(call) = &self.call else {
+            return;
+        };
+        let slow: Vec<_> = match self.stage {
+            Stage::Probing => call.plan.tags().filter(|tag| is_doubted(tag)).cloned().collect(),
+            Stage::Locking(_) => {
+                self.asked.iter().filter(|(_, has_answered)| !has_answered).map(|it| it.0.clone()).collect()
+            }
+            _ => return,
+        };
+        let laggards = call.needs_alone(&slow);
+        if laggards.contains(&true) && laggards.contains(&false) {
+            self.divide(laggards, agenda);
+        } else if slow.iter().any(|tag| is_doubted(tag)) && !self.locked.is_empty() {
+            self.retry(0, agenda);
+        }
+    }
+
     /// `Some` once it has nothing more to do, with whether its home is to forget its outcome.
     pub fn ending(&self) -> Option<bool> {
         (self.awaited == 0).then_some(self.may_forget)
@@ -141,8 +184,11 @@ impl Attempt {
         self.awaited -= 1;
         self.has_failed |= result.is_err();
         match (purpose, result) {
-            (Purpose::Probe, Ok(_)) => self.lock(0, agenda),
-            (Purpose::Probe, Err(failure)) => self.give_up(Err(failure), agenda),
+            (Purpose::Probe, Ok(_)) if self.stage == Stage::Probing && self.awaited == 0 => {
+                self.lock(0, agenda)
+            }
+            (Purpose::Probe, Ok(_)) => {}
+            (Purpose::Probe, Err(failure)) => self.fail(failure, agenda),
             (Purpose::Lock(tag), result) => self.absorb_lock(tag, result, agenda),
             (Purpose::Decide, result) => self.absorb_decision(result, agenda),
             (Purpose::Find, Ok(Reply::Across(told))) if *told == Told::Found(true) => self.resolve(agenda),
@@ -159,7 +205,9 @@ impl Attempt {
 
     fn send(&mut self, purpose: Purpose, command: Command, agenda: &mut Agenda) {
         let deadline_ms = match (&purpose, &self.call) {
-            (Purpose::Probe | Purpose::Lock(_) | Purpose::Decide, Some(call)) => call.deadline_ms,
+            (Purpose::Probe | Purpose::Lock(_) | Purpose::Decide, Some(call)) => {
+                call.most_urgent().deadline_ms
+            }
             _ => agenda.now_ms + CLEARING_PATIENCE_MS,
         };
         self.awaited += 1;
@@ -169,12 +217,13 @@ impl Attempt {
     /// Goes on to the first round from this one that has any locks, or else to the home.
     fn lock(&mut self, from: usize, agenda: &mut Agenda) {
         let call = self.call.as_deref().expect("only its owner takes its locks");
-        if call.deadline_ms.saturating_sub(agenda.now_ms) <= call.patience_ms / LAST_PARTS {
-            return self.give_up(Err(Failure::Overloaded), agenda);
+        if !self.has_time(agenda) {
+            return self.fail(Failure::Overloaded, agenda);
         }
         if let Some(round) = (from..call.plan.rounds.len()).find(|&it| !call.plan.rounds[it].is_empty()) {
             self.stage = Stage::Locking(round);
             let locks = Vec::from_iter(call.plan.locks(self.name, round).map(|(tag, it)| (tag.clone(), it)));
+            self.asked = locks.iter().map(|(tag, _)| (tag.clone(), false)).collect();
             return locks.into_iter().for_each(|(tag, lock)| self.send(Purpose::Lock(tag), lock, agenda));
         }
         match call.plan.decide(self.name, std::mem::take(&mut self.given)) {
@@ -182,7 +231,7 @@ impl Attempt {
                 self.stage = Stage::Deciding;
                 self.send(Purpose::Decide, decide, agenda);
             }
-            Err(reason) => self.give_up(Err(Failure::Invalid(reason)), agenda),
+            Err(reason) => self.fail(Failure::Invalid(reason), agenda),
         }
     }
 
@@ -192,69 +241,114 @@ impl Attempt {
             Ok(Reply::Across(told)) => Ok(*told),
             other => Err(other),
         };
+        if let Ok(at) = self.asked.binary_search_by(|(asked, _)| asked.cmp(&tag)) {
+            self.asked[at].1 = true;
+        }
         if matches!(told, Ok(Told::Granted(_)) | Err(Err(Failure::Unknown))) {
             self.locked.push(tag);
         }
         let Stage::Locking(round) = self.stage else { return self.finish(Vec::new(), agenda) };
         match told {
             Ok(Told::Granted(given)) => {
+                self.given_bytes += rows_bytes(&given);
                 self.given.extend(given);
-                if self.awaited == 0 {
+                if self.given_bytes > MAX_COMMAND_BYTES {
+                    self.refuse(Fault::ReadsTooMuch, agenda);
+                } else if self.awaited == 0 {
                     self.lock(round + 1, agenda);
                 }
             }
-            Ok(Told::Refused(fault)) => self.give_up(self.reply(iter::repeat(Value::Fault(fault))), agenda),
+            Ok(Told::Refused(fault)) => self.refuse(fault, agenda),
             Err(Ok(Reply::Aborted)) => self.give_up(Ok(Reply::Aborted), agenda),
             // Only the lock is in doubt. The command has certainly had no effect.
             Err(Err(Failure::Unknown)) | Err(Ok(_)) | Ok(_) if self.has_time(agenda) => self.retry(0, agenda),
-            Err(Err(Failure::Unknown)) | Err(Ok(_)) | Ok(_) => {
-                self.give_up(Err(Failure::Unavailable), agenda)
-            }
-            Err(Err(failure)) => self.give_up(Err(failure), agenda),
+            Err(Err(Failure::Unknown)) | Err(Ok(_)) | Ok(_) => self.fail(Failure::Unavailable, agenda),
+            Err(Err(failure)) => self.fail(failure, agenda),
         }
     }
 
     fn has_time(&self, agenda: &Agenda) -> bool {
-        self.call.as_ref().is_some_and(|it| agenda.now_ms + it.patience_ms / LAST_PARTS < it.deadline_ms)
+        self.call.as_ref().is_some_and(|it| it.most_urgent().has_time(agenda.now_ms))
     }
 
     fn absorb_decision(&mut self, result: Result<Reply, Failure>, agenda: &mut Agenda) {
-        let answer = match result {
+        match result {
             Ok(Reply::Aborted) => return self.give_up(Ok(Reply::Aborted), agenda),
             Ok(Reply::Across(told)) => match *told {
                 Told::TooLate { floor } => return self.retry(floor, agenda),
-                Told::Refused(fault) => {
-                    return self.give_up(self.reply(iter::repeat(Value::Fault(fault))), agenda);
+                Told::NoRepeat => return self.fail(Failure::TagFull, agenda),
+                Told::Refused(_) => {
+                    let reason = format!(
+                        "the transaction would write more than {MAX_COMMAND_BYTES} bytes, so nothing was done"
+                    );
+                    return self.fail(Failure::Invalid(reason), agenda);
                 }
-                Told::Decided { values, shares: Some(shares) } => {
-                    self.answer(self.reply(values.into_iter()), agenda);
-                    return self.finish(shares, agenda);
+                // Such a fault has undone all its operations.
+                Told::Decided { values, .. }
+                    if let Some(fault) = values.first().and_then(Value::aborts_command) =>
+                {
+                    return self.refuse(fault, agenda);
                 }
-                Told::Decided { values, shares: None } => self.reply(values.into_iter()),
-                _ => Err(Failure::Unknown),
+                Told::Decided { values, shares } => {
+                    let mut values = values.into_iter();
+                    self.answer(|client| client.reply(&mut values), agenda);
+                    if let Some(shares) = shares {
+                        return self.finish(shares, agenda);
+                    }
+                }
+                _ => self.answer(|_| Err(Failure::Unknown), agenda),
             },
-            Ok(_) => Err(Failure::Unknown),
-            Err(failure) => Err(failure),
-        };
-        self.answer(answer, agenda);
+            Ok(_) | Err(Failure::Unknown) => self.answer(|_| Err(Failure::Unknown), agenda),
+            // A router says so only of a write that it never sealed, or that the range has cancelled.
+            Err(failure) => return self.fail(failure, agenda),
+        }
         self.resolve(agenda);
     }
 
-    fn reply(&self, values: impl Iterator<Item = Value>) -> Result<Reply, Failure> {
-        self.call.as_ref().and_then(|call| call.plan.reply(values)).ok_or(Failure::Unknown)
+    fn answer(&mut self, mut result: impl FnMut(&Client) -> Result<Reply, Failure>, agenda: &mut Agenda) {
+        if let Some(call) = self.call.take() {
+            agenda.next.extend(call.clients.iter().map(|client| Next::Answer(client.tag, result(client))));
+        }
     }
 
-    fn answer(&mut self, result: Result<Reply, Failure>, agenda: &mut Agenda) {
-        agenda.next.extend(self.call.take().map(|call| Next::Answer(call.tag, result)));
-    }
-
-    /// For an attempt that has not committed, and never will.
+    /// For an attempt that has not committed, and never will. So are the next four.
     fn give_up(&mut self, result: Result<Reply, Failure>, agenda: &mut Agenda) {
-        self.answer(result, agenda);
+        self.answer(|_| result.clone(), agenda);
         self.finish(Vec::new(), agenda);
     }
 
-    /// The same, but the command starts again.
+    fn fail(&mut self, failure: Failure, agenda: &mut Agenda) {
+        if failure != Failure::Overloaded && self.has_time(agenda) && self.halve(agenda) {
+            return;
+        }
+        if failure == Failure::TagFull && self.call.as_mut().is_some_and(|call| call.plan.only_repeat()) {
+            return self.retry(0, agenda);
+        }
+        self.give_up(Err(failure), agenda);
+    }
+
+    fn refuse(&mut self, fault: Fault, agenda: &mut Agenda) {
+        if !self.halve(agenda) {
+            self.answer(|client| client.reply(&mut iter::repeat(Value::Fault(fault))), agenda);
+            self.finish(Vec::new(), agenda);
+        }
+    }
+
+    /// What has stopped several commands together may concern only one of them. Returns false if it has only one.
+    fn halve(&mut self, agenda: &mut Agenda) -> bool {
+        let count = self.call.as_ref().map_or(0, |call| call.clients.len());
+        if count > 1 {
+            self.divide((0..count).map(|at| at >= count / 2).collect(), agenda);
+        }
+        count > 1
+    }
+
+    fn divide(&mut self, apart: Vec<bool>, agenda: &mut Agenda) {
+        self.finish(Vec::new(), agenda);
+        agenda.next.extend(self.call.take().map(|call| Next::Divide(call, apart)));
+    }
+
+    /// The attempt has not committed and never will, and its command starts again.
     fn retry(&mut self, floor: u64, agenda: &mut Agenda) {
         self.finish(Vec::new(), agenda);
         agenda.next.extend(self.call.take().map(|call| Next::Retry(call, floor)));

@@ -8,7 +8,7 @@ use foldhash::fast::FixedState;
 
 use crate::limits::*;
 
-/// About how often this driver's transactions have lately written each key.
+/// About how often each key has lately been written, by this driver's transactions or under its reads.
 #[derive(Default)]
 pub struct Heat {
     counts: Vec<u16>,
@@ -25,21 +25,31 @@ fn is_written(want: &&Want) -> bool {
 
 impl Heat {
     pub fn note(&mut self, wants: &[Want]) {
+        wants.iter().filter(is_written).for_each(|want| self.add(want, 1));
+    }
+
+    /// One of these keys has changed during a read. Few but hot ones do.
+    pub fn note_changed(&mut self, wants: &[Want]) {
+        wants.iter().for_each(|want| self.add(want, HOT_COUNT));
+    }
+
+    fn add(&mut self, want: &Want, writes: u16) {
         self.counts.resize(HEAT_COUNTERS, 0);
-        for want in wants.iter().filter(is_written) {
-            self.counts[slot(&want.key)] += 1;
-            self.writes += 1;
-            if self.writes == HEAT_PERIOD {
-                self.writes = 0;
-                self.counts.iter_mut().for_each(|count| *count /= 2);
-            }
+        self.counts[slot(&want.key)] += writes;
+        self.writes += u32::from(writes);
+        if self.writes >= HEAT_PERIOD {
+            self.writes = 0;
+            self.counts.iter_mut().for_each(|count| *count /= 2);
         }
     }
 
-    /// 0 unless the row is a hot key that is written.
+    pub fn count(&self, want: &Want) -> u16 {
+        self.counts.get(slot(&want.key)).filter(|_| want.space == Space::Data).copied().unwrap_or(0)
+    }
+
+    /// 0 unless the row is a hot key.
     pub fn of(&self, want: &Want) -> u16 {
-        let count = self.counts.get(slot(&want.key)).filter(|_| is_written(&want));
-        count.copied().filter(|&count| count >= HOT_COUNT).unwrap_or(0)
+        Some(self.count(want)).filter(|&count| count >= HOT_COUNT).unwrap_or(0)
     }
 
     /// The key whose tag is to be the home: the last of the hottest written ones. A hot key that needs a lock to itself
@@ -51,7 +61,9 @@ impl Heat {
             || wants.iter().filter(is_written).filter(move |it| !has_exclusive || is_exclusive(it));
         let least = candidates().map(|want| self.of(want)).max().unwrap_or(0).div_ceil(HEAT_TOLERANCE);
         let written = candidates().rfind(|want| self.of(want) >= least);
-        written.or_else(|| wants.iter().rfind(|want| want.space == Space::Data))
+        written.or_else(|| {
+            wants.iter().filter(|want| want.space == Space::Data).max_by_key(|want| self.of(want))
+        })
     }
 }
 
@@ -61,7 +73,7 @@ mod tests {
 
     use super::*;
 
-    const ADD: Mode = Mode::Add { delta: 1, floor: None };
+    const ADD: Mode = Mode::Add { debits: 0, credits: 1, floor: None };
 
     fn wants(rows: &[(&str, Mode)]) -> Vec<Want> {
         let want = |&(key, mode): &(&str, Mode)| Want {

@@ -13,13 +13,17 @@
 //! driver, which asks the home to `Resolve` it.
 //!
 //! - `plan` divides a command into steps, and `heat` chooses its home.
-//! - `attempt` takes the steps.
+//! - `attempt` takes the steps of a `call`, which is one command, or several that have met in `lines`.
+//! - `reading` answers a command that only reads, without any of those.
 //! - The `locks` module of the `kv` crate says what each step does in its range.
 
 mod attempt;
+mod call;
 mod heat;
 mod limits;
+mod lines;
 mod plan;
+mod reading;
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -29,11 +33,13 @@ use countersign_types::wire::transactions::Hint;
 use countersign_types::{Bytes, Failure, Millis, Now};
 use slab::Slab;
 
-use attempt::{Agenda, Attempt, Call, Next, Purpose};
+use attempt::{Agenda, Attempt, Next, Purpose};
+use call::{Call, Client};
 use heat::Heat;
 use limits::*;
-use plan::Plan;
+use lines::Lines;
 pub use plan::is_across;
+use reading::{Progress, Reading};
 
 /// What a driver needs of its router.
 pub trait Ranges {
@@ -42,6 +48,9 @@ pub trait Ranges {
 
     /// Whether the range that holds this key seems to have no leader.
     fn is_doubted(&self, key: &[u8]) -> bool;
+
+    /// A reader's key may not.
+    fn may_lock(&self) -> bool;
 }
 
 /// Totals since the driver began.
@@ -52,6 +61,22 @@ pub struct Counters {
     pub retries: u64,
     /// The times that it has resolved a transaction on a leader's hint.
     pub recoveries: u64,
+    /// Reads that took locks, since their keys kept changing.
+    pub locked_reads: u64,
+}
+
+/// What waits for a request's result.
+enum Request {
+    Step {
+        attempt: usize,
+        purpose: Purpose,
+    },
+    Read {
+        reading: usize,
+        part: usize,
+    },
+    /// Nothing does. An outcome that is not forgotten grows old, and its leader names it again.
+    Forget,
 }
 
 #[derive(Default)]
@@ -64,8 +89,14 @@ pub struct Driver {
     /// Its own attempts, and those that it is clearing away. A hint may name a false home, so those go by both.
     driven: BTreeMap<Name, usize>,
     recovering: BTreeMap<(Name, Bytes), usize>,
-    /// Each with its attempt. A `Forget` has none.
-    requests: Slab<Option<(usize, Purpose)>>,
+    lines: Lines,
+    /// The calls whose next attempts are about to begin, each with the line at whose head it is.
+    due: VecDeque<(Box<Call>, Option<u64>)>,
+    readings: Slab<Reading>,
+    /// The readings that try again at the next review, and when the last one was.
+    resting: Vec<usize>,
+    reviewed_ms: Millis,
+    requests: Slab<Request>,
     /// The outcomes that each home is to forget, and since when the first has waited.
     finished: (BTreeMap<Bytes, Vec<Name>>, Millis),
     next: Vec<Next>,
@@ -88,16 +119,22 @@ impl Driver {
         command: Command,
     ) {
         self.counters.commands += 1;
-        if self.driven.len() >= MAX_TRANSACTIONS {
+        if self.driven.len() + self.lines.waiting + self.readings.len() >= MAX_TRANSACTIONS {
             return self.done.push_back((tag, Err(Failure::Overloaded)));
         }
         // A range's word can push numbers far ahead. An age that followed would lose every conflict.
         self.last_since = (self.last_since + 1).max(now.unix_ms.saturating_mul(1_000));
-        match Plan::new(command, self.last_since, &mut self.heat) {
-            Ok(plan) => {
-                let call =
-                    Call { tag, plan, deadline_ms: now.steady_ms.saturating_add(patience_ms), patience_ms };
-                self.begin(ranges, now, call.into(), 0);
+        let ops = if let Command::Atomic { ops, .. } = &command { Some(ops.len()) } else { None };
+        let deadline_ms = now.steady_ms.saturating_add(patience_ms);
+        let client = Client { tag, ops, since: self.last_since, deadline_ms, patience_ms };
+        if command.writes() || command.ops().is_empty() {
+            return self.submit_locking(ranges, now, client, command);
+        }
+        match Reading::new(client, command) {
+            Ok(mut reading) => {
+                let progress = reading.begin(&self.heat);
+                let place = self.readings.insert(reading);
+                self.read_on(ranges, now, place, Some(progress));
             }
             Err(reason) => self.done.push_back((tag, Err(Failure::Invalid(reason)))),
         }
@@ -111,14 +148,18 @@ impl Driver {
         request: u32,
         result: Result<Reply, Failure>,
     ) {
-        // An outcome that is not forgotten grows old, and its leader names it again.
-        let Some((place, purpose)) = self.requests.remove(request as usize) else { return };
-        self.attempts[place].absorb(
-            purpose,
-            result,
-            &mut Agenda { next: &mut self.next, now_ms: now.steady_ms },
-        );
-        self.carry_out(ranges, now, place);
+        match self.requests.remove(request as usize) {
+            Request::Step { attempt, purpose } => {
+                let agenda = &mut Agenda { next: &mut self.next, now_ms: now.steady_ms };
+                self.attempts[attempt].absorb(purpose, result, agenda);
+                self.carry_out(ranges, now, attempt);
+            }
+            Request::Read { reading, part } => {
+                let progress = self.readings[reading].absorb(part, result, &mut self.heat);
+                self.read_on(ranges, now, reading, progress);
+            }
+            Request::Forget => {}
+        }
     }
 
     /// For a transaction that a leader has had for long.
@@ -140,13 +181,16 @@ impl Driver {
 
     /// Sends what is due. Call it at least once a tick.
     pub fn advance(&mut self, ranges: &mut impl Ranges, now: Now) {
+        if now.steady_ms >= self.reviewed_ms + REVIEW_MS {
+            self.review(ranges, now);
+        }
         if now.steady_ms < self.finished.1 + FORGET_AFTER_MS {
             return;
         }
         for (home, names) in std::mem::take(&mut self.finished.0) {
             for names in names.chunks(FORGOTTEN_AT_ONCE) {
                 let (request, forget) =
-                    (self.requests.insert(None), plan::step(&home, Ask::Forget(names.to_vec())));
+                    (self.requests.insert(Request::Forget), plan::step(&home, Ask::Forget(names.to_vec())));
                 ranges.submit(now, request as u32, forget, CLEARING_PATIENCE_MS);
             }
         }
@@ -160,22 +204,90 @@ impl Driver {
     /// Whether it has nothing to wait for, to send or to hand out.
     #[inline]
     pub fn is_idle(&self) -> bool {
-        self.requests.is_empty() && self.finished.0.is_empty() && self.done.is_empty()
+        self.requests.is_empty()
+            && self.resting.is_empty()
+            && self.finished.0.is_empty()
+            && self.done.is_empty()
     }
 
     pub fn counters(&self) -> &Counters {
         &self.counters
     }
 
-    fn begin(&mut self, ranges: &mut impl Ranges, now: Now, call: Box<Call>, floor: u64) {
-        self.last_number =
-            self.last_number.saturating_add(1).max(now.unix_ms.saturating_mul(1_000)).max(floor);
-        let (name, is_doubted) =
-            (Name { number: self.last_number, driver: self.id }, ranges.is_doubted(&call.plan.home));
-        let agenda = &mut Agenda { next: &mut self.next, now_ms: now.steady_ms };
-        let place = self.attempts.insert(Attempt::begin(name, call, is_doubted, agenda));
-        self.driven.insert(name, place);
-        self.carry_out(ranges, now, place);
+    fn submit_locking(&mut self, ranges: &mut impl Ranges, now: Now, client: Client, command: Command) {
+        let call = match Call::new(client, command, &mut self.heat) {
+            Ok(call) => call,
+            Err(reason) => return self.done.push_back((client.tag, Err(Failure::Invalid(reason)))),
+        };
+        // One that needs a range which is down would hold up the others.
+        let line = call.line().filter(|_| !call.plan.tags().any(|tag| ranges.is_doubted(tag)));
+        let first = if let Some(line) = line { self.lines.join(line, call) } else { Some(call) };
+        self.due.extend(first.map(|call| (call, line)));
+        self.begin(ranges, now);
+    }
+
+    fn read_on(&mut self, ranges: &mut impl Ranges, now: Now, place: usize, progress: Option<Progress>) {
+        let reading = &mut self.readings[place];
+        match progress {
+            Some(Progress::Send(requests)) => {
+                for (part, command) in requests {
+                    let request = self.requests.insert(Request::Read { reading: place, part }) as u32;
+                    ranges.submit(
+                        now,
+                        request,
+                        command,
+                        reading.client.deadline_ms.saturating_sub(now.steady_ms),
+                    );
+                }
+            }
+            Some(Progress::Answer(result)) => self.done.push_back((reading.client.tag, result)),
+            Some(Progress::Missed) => {
+                let progress = if !reading.client.has_time(now.steady_ms) {
+                    reading.answer(Err(Failure::Contended))
+                } else if reading.tries < READ_TRIES {
+                    reading.begin(&self.heat)
+                } else if ranges.may_lock() {
+                    let Reading { client, command, .. } = self.readings.remove(place);
+                    self.counters.locked_reads += 1;
+                    return self.submit_locking(ranges, now, client, command);
+                } else {
+                    return self.resting.push(place);
+                };
+                return self.read_on(ranges, now, place, Some(progress));
+            }
+            None => {}
+        }
+        if reading.has_ended() {
+            self.readings.remove(place);
+        }
+    }
+
+    fn review(&mut self, ranges: &mut impl Ranges, now: Now) {
+        self.reviewed_ms = now.steady_ms;
+        for place in std::mem::take(&mut self.resting) {
+            let progress = self.readings[place].begin(&self.heat);
+            self.read_on(ranges, now, place, Some(progress));
+        }
+        let slow = self.attempts.iter().filter(|(_, attempt)| attempt.is_slow(now.steady_ms));
+        for place in Vec::from_iter(slow.map(|(place, _)| place)) {
+            let agenda = &mut Agenda { next: &mut self.next, now_ms: now.steady_ms };
+            self.attempts[place].review(|tag| ranges.is_doubted(tag), agenda);
+            self.carry_out(ranges, now, place);
+        }
+    }
+
+    /// Begins the attempts that are due. One that ends at once may make others due.
+    fn begin(&mut self, ranges: &mut impl Ranges, now: Now) {
+        while let Some((call, line)) = self.due.pop_front() {
+            self.last_number = self.last_number.saturating_add(1).max(now.unix_ms.saturating_mul(1_000));
+            let name = Name { number: self.last_number, driver: self.id };
+            let agenda = &mut Agenda { next: &mut self.next, now_ms: now.steady_ms };
+            let place =
+                self.attempts.insert(Attempt::begin(name, call, |tag| ranges.is_doubted(tag), agenda));
+            self.attempts[place].line = line;
+            self.driven.insert(name, place);
+            self.follow(ranges, now, place);
+        }
     }
 
     fn recover(&mut self, ranges: &mut impl Ranges, now: Now, hint: Hint) {
@@ -191,19 +303,34 @@ impl Driver {
         }
     }
 
-    /// Does what an attempt has just asked for, and drops the attempt if it has ended.
     fn carry_out(&mut self, ranges: &mut impl Ranges, now: Now, place: usize) {
-        let mut retry = None;
+        self.follow(ranges, now, place);
+        self.begin(ranges, now);
+    }
+
+    /// Does what an attempt has just asked for, and drops the attempt if it has ended.
+    fn follow(&mut self, ranges: &mut impl Ranges, now: Now, place: usize) {
+        let (mut retry, mut apart) = (None, None);
         for next in self.next.drain(..) {
             match next {
                 Next::Send(purpose, command, deadline_ms) => {
-                    let request = self.requests.insert(Some((place, purpose))) as u32;
+                    let request = self.requests.insert(Request::Step { attempt: place, purpose }) as u32;
                     ranges.submit(now, request, command, deadline_ms.saturating_sub(now.steady_ms));
                 }
                 Next::Answer(tag, result) => self.done.push_back((tag, result)),
                 Next::Retry(call, floor) => retry = Some((call, floor)),
+                Next::Divide(call, marks) => {
+                    let (home, mut marks) = (call.plan.home.clone(), marks.into_iter());
+                    let (marked, others) = call.into_members().partition(|_| marks.next() == Some(true));
+                    apart = Some(Call::of(marked, &home, &self.heat));
+                    retry = Some((Call::of(others, &home, &self.heat), 0));
+                }
             }
         }
+        // Others wait behind it only while it needs its locks, and not for long.
+        let attempt = &mut self.attempts[place];
+        let is_leaving = !attempt.has_call() || attempt.is_slow(now.steady_ms);
+        let line = attempt.line.take_if(|_| is_leaving);
         if let Some(may_forget) = self.attempts[place].ending() {
             let Attempt { name, home, .. } = self.attempts.remove(place);
             if self.driven.get(&name) == Some(&place) {
@@ -219,7 +346,11 @@ impl Driver {
         }
         if let Some((call, floor)) = retry {
             self.counters.retries += 1;
-            self.begin(ranges, now, call, floor);
+            self.last_number = self.last_number.max(floor.saturating_sub(1));
+            self.due.push_back((call, line));
+        } else if let Some(call) = line.and_then(|line| self.lines.advance(line, &self.heat)) {
+            self.due.push_back((call, line));
         }
+        self.due.extend(apart.map(|call| (call, None)));
     }
 }

@@ -10,7 +10,21 @@ pub const MAX_RECOVERIES: usize = 1 << 12;
 pub const CLEARING_PATIENCE_MS: Millis = 3_500;
 /// A `Decide` that has less than one of this many parts of its command's time left is not sent. Its client then learns
 /// that nothing was written, which is more use than an unknown outcome.
-pub const LAST_PARTS: Millis = 16;
+/// By default that is longer than one wait for a lock.
+pub const LAST_PARTS: Millis = 8;
+/// An attempt that has been locking for this long gives up the head of its line, and sheds the commands that hold it up. If
+/// it waits for a range that is down, it lets go of its other locks.
+pub const SLOW_LOCKING_MS: Millis = 100;
+/// How often the driver looks for those.
+pub const REVIEW_MS: Millis = 20;
+/// The most that commands which run together may name and hold. The first keeps them within the limit on tags, and the
+/// second keeps their steps among the router's small requests.
+pub const TOGETHER_KEYS: usize = countersign_kv::locks::MAX_TAGS;
+pub const TOGETHER_BYTES: usize = 48 << 10;
+
+/// A read that has found its keys changed this many times takes locks. Two of its tags are then busy at once. A reader's
+/// key cannot lock, and goes on trying once in each review.
+pub const READ_TRIES: u32 = 4;
 
 /// Finished transactions are gathered for this long, so that a busy home logs one `Forget` for many. A snapshot waits
 /// for them, so it is short.

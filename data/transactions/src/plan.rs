@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 
 use countersign_kv::locks::{self, tag_of};
 use countersign_kv::{self as kv, Change};
-use countersign_types::command::{Command, Effect, Op, Reply, Value};
+use countersign_types::command::{Command, Effect, Op};
 use countersign_types::disk::Space;
-use countersign_types::transaction::{Ask, Decide, Lock, Name, Since, TagStep};
+use countersign_types::transaction::{Ask, Decide, Lock, Mode, Name, Since, TagStep, Want};
 use countersign_types::{Bytes, keys};
 
 use crate::heat::Heat;
@@ -30,46 +30,93 @@ pub struct Plan {
     /// The tags with cold keys, and then those with hot ones. A hot key is locked last, so that it is held for least time
     /// and never while a cold range is awaited.
     pub rounds: [Vec<(Bytes, Lock)>; 2],
+    /// The tag of the busiest key that it locks for itself alone. A command with watches has none, since it cannot run
+    /// together with others.
+    pub contended: Option<Bytes>,
     decide: Decide,
-    is_one_op: bool,
 }
 
 impl Plan {
     /// Refuses a command that breaks a limit, as far as can be told without its rows.
     pub fn new(command: Command, since: Since, heat: &mut Heat) -> Result<Self, String> {
         kv::check_key_count(kv::command_keys(&command))?;
-        let (is_one_op, ops, watches) = match command {
-            Command::One(op) => (true, vec![op], Vec::new()),
-            Command::Atomic { watches, ops } => (false, ops, watches),
+        let (ops, watches) = match command {
+            Command::One(op) => (vec![op], Vec::new()),
+            Command::Atomic { watches, ops } => (ops, watches),
             _ => return Err("only commands that name their keys can span tags".into()),
         };
         let (name, wants) = (Name::default(), locks::wants(&ops, &watches));
         heat.note(&wants);
         let home = Bytes::from(keys::group(&heat.home(&wants).ok_or("the command names no key")?.key));
-        let mut locks = BTreeMap::<Bytes, Lock>::new();
-        for want in wants {
-            let (wants, watches) = Default::default();
-            let empty = || Lock { name, since, home: home.clone(), wants, watches, adds_nothing: true };
-            let lock = locks.entry(tag_of(want.space, &want.key)[..].into()).or_insert_with(empty);
-            lock.adds_nothing &= want.space != Space::Once;
-            lock.wants.push(want);
-        }
-        kv::check_tag_count(locks.len())?;
-        for (key, change) in ops.iter().flat_map(kv::changes) {
-            let lock = locks.get_mut(keys::group(key)).expect("each key is wanted");
-            lock.adds_nothing &= matches!(change, None | Some(Change::Delete));
-        }
-        for watch in watches {
-            locks.get_mut(keys::group(&watch.0)).expect("each watched key is wanted").watches.push(watch);
-        }
-        let watches = locks.remove(&home).expect("it is the tag of a wanted key").watches;
-        let (cold, hot) =
-            locks.into_iter().partition(|(_, lock)| lock.wants.iter().all(|it| heat.of(it) == 0));
-        let decide = Decide { name, since, ops, watches, given: Vec::new() };
-        let plan = Self { home, rounds: [cold, hot], decide, is_one_op };
+        let plan = Self::divide(
+            home,
+            Decide { name, since, ops, watches, given: Vec::new(), only_repeats: false },
+            wants,
+            heat,
+        );
+        kv::check_tag_count(plan.tags().count())?;
         plan.decide(name, Vec::new())?;
         (0..2).flat_map(|round| plan.locks(name, round)).try_for_each(|(_, lock)| kv::check(&lock))?;
         Ok(plan)
+    }
+
+    /// For operations that are known to be within the limits.
+    pub fn at(home: Bytes, ops: Vec<Op>, since: Since, heat: &Heat) -> Self {
+        let (wants, (name, watches, given)) = (locks::wants(&ops, &[]), Default::default());
+        Self::divide(home, Decide { name, since, ops, watches, given, only_repeats: false }, wants, heat)
+    }
+
+    fn divide(home: Bytes, mut decide: Decide, wants: Vec<Want>, heat: &Heat) -> Self {
+        let (mut locks, name, since) = (BTreeMap::<Bytes, Lock>::new(), decide.name, decide.since);
+        for want in wants {
+            let tag = tag_of(want.space, &want.key);
+            if *tag != *home {
+                let (wants, watches) = Default::default();
+                let empty = || Lock { name, since, home: home.clone(), wants, watches, adds_nothing: true };
+                let lock = locks.entry(tag[..].into()).or_insert_with(empty);
+                lock.adds_nothing &= want.space != Space::Once;
+                lock.wants.push(want);
+            }
+        }
+        let changes = decide.ops.iter().flat_map(kv::changes);
+        for (key, _) in changes.filter(|(_, change)| !matches!(change, None | Some(Change::Delete))) {
+            locks.get_mut(keys::group(key)).into_iter().for_each(|lock| lock.adds_nothing = false);
+        }
+        let may_share = decide.watches.is_empty();
+        for watch in decide.watches.extract_if(.., |(key, _)| *keys::group(key) != *home) {
+            locks.get_mut(keys::group(&watch.0)).expect("each watched key is wanted").watches.push(watch);
+        }
+        let exclusive = locks.values().flat_map(|lock| &lock.wants).filter(|it| it.mode == Mode::Write);
+        let busiest =
+            exclusive.filter(|it| may_share && it.space == Space::Data).max_by_key(|it| heat.count(it));
+        let contended = busiest.map(|want| keys::group(&want.key).into());
+        let (cold, hot) =
+            locks.into_iter().partition(|(_, lock)| lock.wants.iter().all(|it| heat.of(it) == 0));
+        Self { home, rounds: [cold, hot], contended, decide }
+    }
+
+    /// Changes it so that it can pass a full tag, and give a repeat its first reply. Returns false if it cannot be a repeat, or
+    /// has been changed already.
+    pub fn only_repeat(&mut self) -> bool {
+        let may = !self.decide.only_repeats && self.decide.ops.iter().all(kv::adds_only_under_id);
+        if may {
+            self.decide.only_repeats = true;
+            self.rounds.iter_mut().flatten().for_each(|(_, lock)| lock.adds_nothing = true);
+        }
+        may
+    }
+
+    /// The home, and all that it locks.
+    pub fn tags(&self) -> impl Iterator<Item = &Bytes> {
+        [&self.home].into_iter().chain(self.rounds.iter().flatten().map(|(tag, _)| tag))
+    }
+
+    pub fn ops(&self) -> &[Op] {
+        &self.decide.ops
+    }
+
+    pub fn into_ops(self) -> Vec<Op> {
+        self.decide.ops
     }
 
     pub fn locks(&self, name: Name, round: usize) -> impl Iterator<Item = (&Bytes, Command)> {
@@ -83,15 +130,5 @@ impl Plan {
         given.sort_unstable_by(|one, other| (one.space, &one.key).cmp(&(other.space, &other.key)));
         let command = step(&self.home, Ask::Decide(Decide { name, given, ..self.decide.clone() }));
         kv::check(&command).map(|()| command)
-    }
-
-    /// The client's reply, with one value for each operation.
-    pub fn reply(&self, mut values: impl Iterator<Item = Value>) -> Option<Reply> {
-        let count = self.decide.ops.len();
-        if self.is_one_op {
-            values.next().map(Reply::One)
-        } else {
-            Some(Reply::Each(values.take(count).collect()))
-        }
     }
 }

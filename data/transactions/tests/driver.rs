@@ -1,7 +1,7 @@
 //! What the driver asks of its router, step by step.
 
 use countersign_transactions::{Driver, Ranges};
-use countersign_types::command::{Command, Effect, Op, Reply, Value, Write};
+use countersign_types::command::{Command, Effect, Fault, Op, Reply, Value, Write};
 use countersign_types::disk::Space;
 use countersign_types::keys::MAX_VALUE_BYTES;
 use countersign_types::transaction::{Ask, TagStep, Told};
@@ -21,6 +21,10 @@ impl Ranges for Asked {
 
     fn is_doubted(&self, _: &[u8]) -> bool {
         false
+    }
+
+    fn may_lock(&self) -> bool {
+        true
     }
 }
 
@@ -82,7 +86,7 @@ fn a_command_keeps_its_age_and_no_range_can_make_later_ones_younger() {
 fn hot_keys_are_locked_last_and_the_hottest_not_at_all() {
     let mut rig = Rig::default();
     (0..100).for_each(|at| rig.set(&["bank1", if at % 10 == 0 { "bank2" } else { "bank0" }]));
-    rig.asked.0.clear();
+    while !rig.answer(NOW, Told::Refused(Fault::ReadsTooMuch)).is_empty() {}
     rig.set(&["alice", "bank1", "bank2", "zoe"]);
     assert_eq!(rig.grant(), ["alice", "zoe"]);
     assert_eq!(rig.grant(), ["bank2"]);
@@ -102,11 +106,13 @@ fn a_command_whose_time_is_nearly_up_is_refused_rather_than_left_in_doubt() {
 fn a_command_whose_rows_make_it_too_large_is_refused_and_lets_go() {
     let (mut rig, keys) = (Rig::default(), Vec::from_iter((0..8).map(|at| format!("{{a}}{at}").into())));
     let read = Op::GetMany { keys: [&keys[..], &["{z}".into()]].concat() };
-    rig.driver.submit(&mut rig.asked, NOW, (0, PATIENCE_MS), Command::One(read));
+    let ops = vec![read, Op::Set { key: "{z}".into(), value: "1".into() }];
+    rig.driver.submit(&mut rig.asked, NOW, (0, PATIENCE_MS), Command::Atomic { watches: Vec::new(), ops });
     let row = |key| Effect { space: Space::Data, key, value: Some(vec![0; MAX_VALUE_BYTES].into()) };
     rig.answer(NOW, Told::Granted(keys.into_iter().map(row).collect()));
-    assert!(
-        matches!(rig.driver.poll_done(), Some((0, Err(Failure::Invalid(why)))) if why.contains("too large"))
+    assert_eq!(
+        rig.driver.poll_done(),
+        Some((0, Ok(Reply::Each(vec![Value::Fault(Fault::ReadsTooMuch); 2]))))
     );
     assert!(rig.only_unlocks());
 }

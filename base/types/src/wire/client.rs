@@ -246,4 +246,8 @@ pub enum Outcome {
     Disclaimed(u64, Confirmations),
     /// The write came with no tags, as an offer, and the leader would take it.
     NeedsSeal,
+    /// The leader cannot show that the keys are [unchanged](Command::Unchanged).
+    Changed,
+    /// The command has waited for a transaction's lock for as long as one attempt may. The range itself is well.
+    Locked,
 }

@@ -15,7 +15,7 @@ pub const MAX_TAGS: usize = 1_000;
 /// A range remembers every reply until its router has it, in a bounded room. Larger shares are asked for apart.
 pub(super) const REMEMBERED_SHARES_BYTES: usize = 16 << 10;
 
-pub(super) fn rows_bytes(rows: &[Effect]) -> usize {
+pub fn rows_bytes(rows: &[Effect]) -> usize {
     rows.iter().map(|row| item_bytes(&row.key) + row.value.as_deref().map_or(0, item_bytes)).sum()
 }
 
@@ -61,7 +61,7 @@ pub(crate) fn told_bytes(told: &Told) -> usize {
             values.iter().map(value_bytes).sum::<usize>() + shares.as_deref().map_or(0, shares_bytes)
         }
         Told::Resolved { shares, .. } => shares_bytes(shares),
-        Told::TooLate { .. } | Told::Refused(_) | Told::Found(_) | Told::Done => 0,
+        Told::TooLate { .. } | Told::Refused(_) | Told::Found(_) | Told::Done | Told::NoRepeat => 0,
     };
     item_bytes(&[]) + rest
 }

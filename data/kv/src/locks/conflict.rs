@@ -57,9 +57,9 @@ fn names_a_locked_row(command: &Command, rows: &mut dyn Rows) -> Result<bool, Di
 
 /// How a row would be locked with one more holder, unless that one cannot share it.
 pub(super) fn share(held: Option<Held>, want: &Want, rows: &mut dyn Rows) -> Result<Option<Held>, DiskError> {
-    let mut add = |open: Additions, delta, floor| {
+    let mut add = |open: Additions, sums, floor| {
         let balance = rows.get(want.space, &want.key)?.map_or(Some(0), |text| parse_integer(&text));
-        Ok::<_, DiskError>(balance.and_then(|balance| open.admit(delta, floor, balance)).map(Held::Add))
+        Ok::<_, DiskError>(balance.and_then(|balance| open.admit(sums, floor, balance)).map(Held::Add))
     };
     Ok(match (held, want.mode) {
         (None, Mode::Read) => Some(Held::Read { holders: 1 }),
@@ -67,8 +67,10 @@ pub(super) fn share(held: Option<Held>, want: &Want, rows: &mut dyn Rows) -> Res
             holders.checked_add(1).map(|holders| Held::Read { holders })
         }
         // Alone, an addition that may fail runs as an `ADJUST`. So its refusal is never a guess.
-        (None, Mode::Add { delta, floor }) => add(Additions::default(), delta, floor)?.or(Some(Held::Write)),
-        (Some(Held::Add(open)), Mode::Add { delta, floor }) => add(open, delta, floor)?,
+        (None, Mode::Add { debits, credits, floor }) => {
+            add(Additions::default(), (debits, credits), floor)?.or(Some(Held::Write))
+        }
+        (Some(Held::Add(open)), Mode::Add { debits, credits, floor }) => add(open, (debits, credits), floor)?,
         (None, Mode::Write) => Some(Held::Write),
         _ => None,
     })

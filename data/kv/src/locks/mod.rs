@@ -15,7 +15,7 @@ pub mod rows;
 mod steps;
 mod wants;
 
-pub use bounds::MAX_TAGS;
+pub use bounds::{MAX_TAGS, rows_bytes};
 pub(crate) use bounds::{check, step_bytes, step_keys, told_bytes};
 pub(crate) use conflict::{Listable, listable};
 pub use conflict::{awaited_span, conflict};

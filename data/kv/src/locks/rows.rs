@@ -92,6 +92,8 @@ pub struct Holder {
     pub home: Bytes,
     /// An `ADD` that was not sure to pass holds a write lock.
     pub locks: Vec<(Space, Bytes, Mode)>,
+    /// For each add lock, the balance that the home was given.
+    pub balances: Vec<i64>,
 }
 
 /// How a row is locked.
@@ -114,9 +116,8 @@ pub(super) struct Additions {
 
 impl Additions {
     /// These with one more, if each of them is then sure to pass on `balance`, however the others end.
-    pub(super) fn admit(self, delta: i64, floor: Option<i64>, balance: i64) -> Option<Self> {
-        let (debits, credits) =
-            (self.debits.checked_add(delta.min(0))?, self.credits.checked_add(delta.max(0))?);
+    pub(super) fn admit(self, (less, more): (i64, i64), floor: Option<i64>, balance: i64) -> Option<Self> {
+        let (debits, credits) = (self.debits.checked_add(less)?, self.credits.checked_add(more)?);
         let (lowest, floor) = (balance.checked_add(debits)?, self.floor.max(floor));
         let is_sure = balance.checked_add(credits).is_some() && floor.is_none_or(|floor| lowest >= floor);
         is_sure.then_some(Self { holders: self.holders.checked_add(1)?, debits, credits, floor })
@@ -133,11 +134,11 @@ impl Held {
     pub(super) fn without(self, mode: Mode) -> Option<Self> {
         match (self, mode) {
             (Self::Read { holders: holders @ 2.. }, _) => Some(Self::Read { holders: holders - 1 }),
-            (Self::Add(open @ Additions { holders: 2.., .. }), Mode::Add { delta, .. }) => {
+            (Self::Add(open @ Additions { holders: 2.., .. }), Mode::Add { debits, credits, .. }) => {
                 Some(Self::Add(Additions {
                     holders: open.holders - 1,
-                    debits: open.debits.saturating_sub(delta.min(0)),
-                    credits: open.credits.saturating_sub(delta.max(0)),
+                    debits: open.debits.saturating_sub(debits),
+                    credits: open.credits.saturating_sub(credits),
                     floor: open.floor,
                 }))
             }

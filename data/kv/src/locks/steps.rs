@@ -16,7 +16,7 @@ use crate::draft::Draft;
 use crate::execute::adjust;
 use crate::limits::{MAX_COMMAND_BYTES, MAX_REPLY_BYTES};
 use crate::once::{self, Kept};
-use crate::{Clock, execute_all};
+use crate::{Clock, execute_all, parse_integer};
 
 pub(crate) fn run(
     TagStep { tag, ask }: &TagStep,
@@ -72,12 +72,17 @@ fn stored(value: &impl Serialize) -> Bytes {
     codec::with_encoding(value, Bytes::copy_from_slice)
 }
 
+/// For a row under an add lock, which is absent or holds a number.
+fn balance(value: Option<&Bytes>) -> i64 {
+    value.and_then(|text| parse_integer(text)).unwrap_or(0)
+}
+
 fn lock(
     tag: &[u8],
     Lock { name, since, home, wants, .. }: &Lock,
     draft: &mut Draft,
 ) -> Result<Told, DiskError> {
-    let (mut given, mut locks) = (Vec::new(), Vec::with_capacity(wants.len()));
+    let (mut given, mut locks, mut balances) = (Vec::new(), Vec::with_capacity(wants.len()), Vec::new());
     for want in wants {
         let (space, key, lock) = (want.space, &want.key, lock_key(want.space, &want.key));
         let held = draft.get(Space::Locks, &lock)?.map(|held| Held::decode(&held));
@@ -90,9 +95,10 @@ fn lock(
             Need::Presence => draft.get(space, key)?.map(|_| Bytes::new()),
             Need::Value => draft.get(space, key)?,
         };
+        balances.extend(matches!(held, Held::Add(_)).then(|| balance(value.as_ref())));
         given.extend(value.is_some().then(|| Effect { space, key: key.clone(), value }));
     }
-    let holder = Holder { since: *since, home: home.clone(), locks };
+    let holder = Holder { since: *since, home: home.clone(), locks, balances };
     draft.put(Space::Locks, holder_key(tag, *name)[..].into(), Some(stored(&holder)));
     Ok(if rows_bytes(&given) > MAX_REPLY_BYTES {
         Told::Refused(Fault::ReplyTooLarge)
@@ -105,12 +111,16 @@ fn lock(
 /// saw, on which it is sure to pass.
 fn decide(
     home: &[u8],
-    Decide { name, ops, given, .. }: &Decide,
+    Decide { name, ops, given, only_repeats, .. }: &Decide,
     clock: Clock,
     own: &mut dyn Rows,
     effects: &mut Vec<Effect>,
 ) -> Result<Told, DiskError> {
     let values = execute_all(ops, clock, &mut AllTags { home, own, given }, effects)?;
+    if *only_repeats && !effects.is_empty() {
+        effects.clear();
+        return Ok(Told::NoRepeat);
+    }
     let mut elsewhere = BTreeMap::<Bytes, Vec<Effect>>::new();
     for change in effects.extract_if(.., |it| *tag_of(it.space, &it.key) != *home) {
         elsewhere.entry(tag_of(change.space, &change.key)[..].into()).or_default().push(change);
@@ -168,16 +178,20 @@ fn finish(
     clock: Clock,
     draft: &mut Draft,
 ) -> Result<(), DiskError> {
-    let Some(Holder { locks, .. }) = holder(tag, *name, home, draft)? else { return Ok(()) };
+    let Some(Holder { locks, balances, .. }) = holder(tag, *name, home, draft)? else { return Ok(()) };
     draft.put(Space::Locks, holder_key(tag, *name)[..].into(), None);
+    let mut balances = balances.into_iter();
     for (space, key, mode) in locks {
+        let given = matches!(mode, Mode::Add { .. }).then(|| balances.next()).flatten().unwrap_or(0);
         let lock = lock_key(space, &key);
         let left = draft.get(Space::Locks, &lock)?.and_then(|held| Held::decode(&held).without(mode));
         draft.put(Space::Locks, lock[..].into(), left.as_ref().map(stored));
         match (mode, find(changes, space, &key).map(|change| change.value.clone())) {
             (Mode::Read, _) | (_, None) => {}
             // Others may have changed the balance since the home saw it. The lock has made sure that this passes.
-            (Mode::Add { delta, .. }, Some(_)) => _ = adjust(&key, delta, None, draft)?,
+            (Mode::Add { .. }, Some(value)) => {
+                _ = adjust(&key, balance(value.as_ref()).wrapping_sub(given), None, draft)?
+            }
             // The home's clock means nothing here.
             (Mode::Write, Some(value)) if space == Space::Once => {
                 let kept = value.as_deref().and_then(Kept::decode);

@@ -21,7 +21,7 @@ pub fn wants(ops: &[Op], watches: &[(Bytes, Mark)]) -> Vec<Want> {
                     if let StepKind::Add { delta, floor } = steps[position].kind
                         && !is_write_once =>
                 {
-                    Mode::Add { delta, floor }
+                    Mode::Add { debits: delta.min(0), credits: delta.max(0), floor }
                 }
                 _ if change.is_some() => Mode::Write,
                 _ => Mode::Read,
@@ -41,13 +41,24 @@ pub fn wants(ops: &[Op], watches: &[(Bytes, Mark)]) -> Vec<Want> {
     wants.dedup_by(|later, first| {
         let is_same = (later.space, &later.key) == (first.space, &first.key);
         if is_same {
-            let only_reads = (first.mode, later.mode) == (Mode::Read, Mode::Read);
             (first.mode, first.need) =
-                (if only_reads { Mode::Read } else { Mode::Write }, first.need.max(later.need));
+                (shared(first.mode, later.mode).unwrap_or(Mode::Write), first.need.max(later.need));
         }
         is_same
     });
     wants
+}
+
+/// The mode for two uses of one key, unless they need it to themselves.
+fn shared(first: Mode, later: Mode) -> Option<Mode> {
+    match (first, later) {
+        (Mode::Read, Mode::Read) => Some(Mode::Read),
+        (Mode::Add { debits, credits, floor }, Mode::Add { debits: less, credits: more, floor: other }) => {
+            let (debits, credits) = (debits.checked_add(less)?, credits.checked_add(more)?);
+            Some(Mode::Add { debits, credits, floor: floor.max(other) })
+        }
+        _ => None,
+    }
 }
 
 fn watched(key: &Bytes) -> Want {
@@ -84,7 +95,9 @@ pub fn wanted_by(command: &Command) -> Cow<'_, [Want]> {
     match command {
         Command::One(_) => wants(command.ops(), &[]).into(),
         Command::Atomic { watches, ops } => wants(ops, watches).into(),
-        Command::Watch { keys } => BTreeSet::from_iter(keys).into_iter().map(watched).collect(),
+        Command::Watch { keys } | Command::Point { keys } => {
+            BTreeSet::from_iter(keys).into_iter().map(watched).collect()
+        }
         Command::Across(step) if let Ask::Lock(lock) = &step.ask => lock.wants[..].into(),
         Command::Across(step) if let Ask::Decide(decide) = &step.ask => {
             let mut wants = wants(&decide.ops, &decide.watches);

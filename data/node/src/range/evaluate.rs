@@ -31,6 +31,8 @@ pub fn command(
     } else if let Command::Watch { keys } = command {
         // Its mark would fall with the `Finish` of a transaction that its client may already have seen commit.
         unless_locked(Reply::Mark(rows.0.marks.next(keys)), rows)
+    } else if let Command::Point { .. } = command {
+        unless_locked(Reply::Mark(Mark { range: summary.shape.range, index: rows.0.through.index }), rows)
     } else if command.watches().iter().any(|(key, mark)| is_judged(*mark) && !rows.0.marks.holds(key, *mark))
     {
         Ok(Reply::Aborted)
@@ -48,7 +50,10 @@ pub fn command(
 
 /// Whether [`command`] can evaluate this read.
 pub fn reads_single_keys(command: &Command) -> bool {
-    matches!(command, Command::One(_) | Command::Atomic { .. } | Command::Watch { .. })
+    matches!(
+        command,
+        Command::One(_) | Command::Atomic { .. } | Command::Watch { .. } | Command::Point { .. }
+    )
 }
 
 /// Runs `read` against the newest state, on the event loop, unless it would have to wait or do more than `work_max`.

@@ -22,5 +22,5 @@ pub mod query;
 pub mod shed;
 pub mod state;
 pub mod tail;
-mod watch;
+pub mod watch;
 pub mod writes;

@@ -61,7 +61,7 @@ pub enum Query {
 }
 
 impl Read<'_> {
-    fn testify(&self, reply: Reply, basis: Basis) -> Outcome {
+    pub fn testify(&self, reply: Reply, basis: Basis) -> Outcome {
         match self.wanted {
             // The leader will refuse such a reply too, and the router will ask both again.
             Wanted::Opinion => {

@@ -3,7 +3,7 @@
 
 use countersign_raft::Index;
 use countersign_types::Bytes;
-use countersign_types::command::Mark;
+use countersign_types::command::{Command, Mark};
 use countersign_types::disk::Space;
 use countersign_types::order::Step;
 use countersign_types::wire::replica::{Action, Job};
@@ -23,10 +23,12 @@ pub enum Watched {
     Unfinished,
 }
 
+/// Searches the entries through `last`.
+///
 /// An entry's claim is only its leader's word. Unless the entry `is_agreed`, all the keys that it names count.
 pub fn check(
     copy: &State,
-    watches: &mut [(Bytes, Mark)],
+    (watches, last): (&mut [(Bytes, Mark)], Index),
     is_agreed: impl Fn(Index) -> bool,
     budgets: &Budgets,
     class: Class,
@@ -38,9 +40,11 @@ pub fn check(
     // One pass, since there may be a thousand keys and a hundred thousand entries.
     let mut marks: SmallVec<[_; 4]> = watches.iter().map(|(key, mark)| (key, mark.index)).collect();
     marks.sort_unstable();
-    let Some(oldest) = marks.iter().map(|&(_, index)| index).min() else { return Watched::Unchanged };
+    let Some(oldest) = marks.iter().map(|&(_, index)| index).min().filter(|&oldest| oldest < last) else {
+        return Watched::Unchanged;
+    };
     let (mut items, mut through, mut result) = (0, oldest, Watched::Unchanged);
-    for payload in copy.payloads_after(oldest) {
+    for payload in copy.payloads_after(oldest).take(last.saturating_sub(oldest) as usize) {
         // An entry that is not committed may be replaced, so no mark is moved past one.
         if items >= ITEMS_PER_WORK * budgets.step_work(class) && through <= copy.applied() {
             result = Watched::Unfinished;
@@ -55,6 +59,9 @@ pub fn check(
         let may_have_changed = match &payload {
             Some(Payload::Work(Work { job: Job::Purge(purge), .. })) => {
                 marks.iter().any(|&(key, index)| purge.span.contains(key) && index < through)
+            }
+            Some(Payload::Work(Work { job: Job::Write(Command::Across(step)), .. })) => {
+                countersign_kv::locks::named_keys(step).into_iter().any(|key| is_watched(key))
             }
             Some(Payload::Work(Work { job: Job::Write(command), claim, .. })) => {
                 let unchanged = if is_agreed(through) { claim.unchanged } else { 0 };

@@ -156,8 +156,13 @@ impl Writes {
         if let Command::Atomic { watches, .. } = &mut call.command
             && watches.iter().any(|(_, mark)| !mark.is_kept())
         {
-            match watch::check(copy, watches, |index| self.answers.is_agreed(index), &env.budgets, call.class)
-            {
+            match watch::check(
+                copy,
+                (watches, Index::MAX),
+                |index| self.answers.is_agreed(index),
+                &env.budgets,
+                call.class,
+            ) {
                 Watched::Unchanged => {}
                 Watched::Unfinished => return Ok(Attempt::Blocked(Blocked::Costly)),
                 Watched::MayHaveChanged => {

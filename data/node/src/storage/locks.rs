@@ -18,6 +18,12 @@ use countersign_types::{Bytes, Span};
 pub struct WithLocks {
     store: Box<dyn Store>,
     rows: BTreeMap<Bytes, Bytes>,
+    bytes: usize,
+}
+
+/// About the memory that a row takes.
+fn weight(key: &[u8], value: &[u8]) -> usize {
+    3 * size_of::<Bytes>() + key.len() + value.len()
 }
 
 impl WithLocks {
@@ -27,7 +33,13 @@ impl WithLocks {
             rows.extend(value.map(|value| (key.into(), value.into())));
             true
         })?;
-        Ok(Self { store, rows })
+        let mut opened = Self { store, rows, bytes: 0 };
+        opened.weigh();
+        Ok(opened)
+    }
+
+    fn weigh(&mut self) {
+        self.bytes = self.rows.iter().map(|(key, value)| weight(key, value)).sum();
     }
 
     fn visit(&self, span: &Span, reverse: bool, visit: Visit<'_>) {
@@ -44,10 +56,12 @@ impl WithLocks {
 
     #[inline(never)]
     fn write_lock_row(&mut self, key: &[u8], value: Option<&[u8]>) {
-        match value {
+        let old = match value {
             Some(value) => self.rows.insert(key.into(), value.into()),
             None => self.rows.remove(key),
         };
+        self.bytes += value.map_or(0, |value| weight(key, value));
+        self.bytes -= old.map_or(0, |old| weight(key, &old));
         self.store.write(Space::Locks, key, value);
     }
 }
@@ -136,6 +150,7 @@ impl Store for WithLocks {
     fn write_sorted(&mut self, space: Space, span: &Span, rows: &[(Bytes, Bytes)]) {
         if space == Space::Locks {
             self.rows.extend(rows.iter().map(|(key, value)| (key.kept(), value.kept())));
+            self.weigh();
         }
         self.store.write_sorted(space, span, rows);
     }
@@ -143,6 +158,7 @@ impl Store for WithLocks {
     fn delete_span(&mut self, space: Space, span: &Span) {
         if space == Space::Locks {
             self.rows.retain(|key, _| !span.contains(key));
+            self.weigh();
         }
         self.store.delete_span(space, span);
     }
@@ -202,6 +218,10 @@ impl Store for WithLocks {
 
     fn pressure(&self) -> Pressure {
         self.store.pressure()
+    }
+
+    fn lock_bytes(&self) -> usize {
+        self.bytes
     }
 
     fn nearly_full(&self) -> bool {

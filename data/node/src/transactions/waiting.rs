@@ -214,7 +214,7 @@ fn in_the_way(command: &Command, store: &mut dyn Rows) -> Result<Vec<Hint>, Disk
         false,
         &mut |key, value| {
             if let Some(Subject::Holder(tag, name)) = rows::subject(key)
-                && let Some(Ok(Holder { since, home, locks })) = value.map(codec::decode)
+                && let Some(Ok(Holder { since, home, locks, .. })) = value.map(codec::decode)
                 && (since, name.driver) > own
                 && locks.iter().any(|(space, key, _)| is_wanted(*space, key))
             {

@@ -1,6 +1,6 @@
 //! Load that lies on a few neighbouring keys.
 
-use countersign_types::command::{Command, Op};
+use countersign_types::command::{Command, Op, Route};
 use countersign_types::machine::TICK_MS;
 use countersign_types::{Millis, Span};
 
@@ -59,4 +59,20 @@ fn listings_that_start_at_a_ranges_end_do_not_keep_it_from_splitting_by_size() {
     });
     (0..100).for_each(|number| cluster.set(&format!("b{number:03}"), &"x".repeat(20_000)));
     cluster.run_until("the range split", |cluster| cluster.map().range_count() > 2);
+}
+
+#[test]
+fn a_range_that_one_tag_keeps_busy_sheds_the_keys_on_both_sides_of_it() {
+    let mut cluster = cluster();
+    let key = |number| match number % 40 {
+        0 => "{alice}",
+        1 => "{bank8}",
+        _ => "{bank7}balance",
+    };
+    load(&mut cluster, (2 * RANGE_OPS_PER_S, 20_000), |number| {
+        Command::One(Op::Get { key: bytes(key(number)) })
+    });
+    let range = |number| cluster.map().route(Route::At(key(number).as_bytes()));
+    assert!(range(0) != range(2) && range(1) != range(2));
+    assert_eq!(cluster.map().range_count(), 3);
 }

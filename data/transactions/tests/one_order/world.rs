@@ -5,12 +5,12 @@ use std::collections::BTreeMap;
 use countersign_kv::locks::rows::{Holder, Subject, subject};
 use countersign_kv::{self as kv, locks};
 use countersign_transactions::{Driver, Ranges, is_across};
-use countersign_types::command::{Command, Reply, Route};
+use countersign_types::command::{Command, Mark, Op, Reply, Route};
 use countersign_types::disk::Space;
 use countersign_types::snapshot::SnapshotId;
 use countersign_types::transaction::{Ask, Mode, Resolved, Since, Told};
 use countersign_types::wire::transactions::Hint;
-use countersign_types::{Bytes, Failure, Millis, Now, Span, codec, keys};
+use countersign_types::{Bytes, Failure, Millis, Now, RangeId, Span, codec, keys};
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{RngExt, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus as Random;
@@ -51,6 +51,10 @@ impl Ranges for Mail<'_> {
 
     fn is_doubted(&self, _: &[u8]) -> bool {
         self.is_doubting
+    }
+
+    fn may_lock(&self) -> bool {
+        self.driver != 1
     }
 }
 
@@ -268,6 +272,27 @@ impl<'a> World<'a> {
         if command.watches().iter().any(|(key, mark)| self.written.get(key) > Some(&mark.index)) {
             return Some(Reply::Aborted);
         }
+        match command {
+            Command::Point { .. } => {
+                let is_free = locks::conflict(command, &Span::default(), &mut self.table).unwrap().is_none();
+                // A point may be an old one, and then the read seems to miss.
+                let index = if self.random.random_ratio(1, 4) { 0 } else { self.time };
+                return is_free.then_some(Reply::Mark(Mark { range: RangeId(0), index }));
+            }
+            Command::Unchanged(read) => {
+                let is_written = |key| self.written.get(key) > Some(&read.since.index);
+                let has_changed = read.since.index == 0 || read.ops.iter().flat_map(Op::keys).any(is_written);
+                let (reply, _) =
+                    self.table.run(&Command::Atomic { watches: Vec::new(), ops: read.ops.clone() });
+                self.note("a key that changed under a read", has_changed);
+                return Some(if has_changed || matches!(reply, Reply::Locked(_)) {
+                    Reply::Aborted
+                } else {
+                    reply
+                });
+            }
+            _ => {}
+        }
         let tag = if let Route::At(key) = command.route() { keys::group(key) } else { &[] };
         let range = TAGS.iter().position(|it| it.as_bytes() == tag).map_or(0, |tag| self.range_of[tag]);
         let ask = if let Command::Across(step) = command { Some(&step.ask) } else { None };
@@ -295,6 +320,11 @@ impl<'a> World<'a> {
         let told = if let Reply::Across(told) = &reply { Some(&**told) } else { None };
         self.note("a commit", matches!(told, Some(Told::Decided { .. })));
         self.note("shares too large to remember", matches!(told, Some(Told::Decided { shares: None, .. })));
+        self.note("commands that run together", matches!(ask, Some(Ask::Decide(it)) if it.ops.len() > 2));
+        self.note(
+            "a read that takes locks",
+            matches!(ask, Some(Ask::Decide(it)) if matches!(it.ops[..], [Op::GetMany { .. }])),
+        );
         self.note("a false hint", told == Some(&Told::Found(false)));
         self.written.extend(written.into_iter().map(|key| (key, self.time)));
         Some(reply)

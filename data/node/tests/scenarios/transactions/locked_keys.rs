@@ -133,9 +133,24 @@ fn a_copy_that_has_lost_a_lock_gets_it_back_from_a_comparison() {
 fn commands_that_wait_in_vain_are_refused_with_nothing_written() {
     for command in [get(ALICE), atomic([adjust(ALICE, 1)]), pay("2", 5)] {
         let mut cluster = unfinished();
-        assert!(cluster.ask(1, command).is_err_and(|failure| failure.is_transient()));
+        assert_eq!(cluster.ask(1, command), Err(Failure::Contended));
         cluster.heal();
         await_no_locks(&mut cluster);
         assert_balances(&mut cluster, [70, 130]);
     }
+}
+
+#[test]
+fn a_write_that_waits_in_vain_neither_slows_its_range_nor_is_left_in_doubt_by_it() {
+    let mut cluster = unfinished();
+    let set = || Command::One(Op::Set { key: bytes("{bob}"), value: bytes("1") });
+    cluster.ask(1, set()).unwrap();
+    let offers = cluster.router(1).counters().offers;
+    cluster.submit_command(1, atomic([adjust(ALICE, 1)]));
+    let mut results = std::iter::repeat_with(|| {
+        cluster.run(20);
+        cluster.ask(1, set())
+    });
+    assert_eq!(results.find(|it| *it != Ok(Reply::One(Value::Ok))), Some(Err(Failure::Contended)));
+    assert_eq!(cluster.router(1).counters().offers, offers);
 }

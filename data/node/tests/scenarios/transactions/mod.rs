@@ -2,9 +2,12 @@
 
 mod contention;
 mod locked_keys;
+mod reads;
 mod rebuilds;
 mod recovery;
+mod room;
 mod snapshots;
+mod together;
 
 use countersign_types::command::{Command, Fault, Op, Reply, Step, StepKind, Value, Write};
 use countersign_types::disk::Space;

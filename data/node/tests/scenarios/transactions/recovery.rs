@@ -1,5 +1,6 @@
 //! A router dies in the middle of a payment, and the ranges change before another clears it away.
 
+use countersign_types::command::Route;
 use countersign_types::transaction::Name;
 use countersign_types::wire::transactions::{Hint, TransactionMessage};
 
@@ -169,4 +170,26 @@ fn a_payment_to_a_disputed_balance_is_finished_once_operators_have_settled_it() 
     disputes::settle(&mut cluster, settlement);
     await_no_locks(&mut cluster);
     assert_balances(&mut cluster, [70, 130]);
+}
+
+#[test]
+fn a_transaction_that_waits_for_a_range_that_is_down_lets_go_of_its_other_keys() {
+    let mut cluster = two_ranges(3);
+    let is_down = |command: Command| command.route() == Route::At(b"{bob}");
+    // A hot key is locked after the others, and so in a message of its own.
+    (0..10).for_each(|_| _ = cluster.ask(0, atomic([adjust("{bob}", 1), adjust(BANK, 0)])).unwrap());
+    await_no_locks(&mut cluster);
+    cluster.lose(move |sent| match &sent.message {
+        Message::Client(ClientMessage::Writes { writes, .. }) => {
+            writes.iter().any(|it| is_down(it.write.open().unwrap().command))
+        }
+        Message::Client(ClientMessage::Requests { requests, .. }) => {
+            requests.iter().any(|it| is_down(it.command))
+        }
+        _ => false,
+    });
+    cluster.submit_command(0, atomic([adjust(ALICE, -2), adjust("{bob}", 1), adjust(BANK, 1)]));
+    cluster.run_until("it locked the first key", |cluster| lock_rows(cluster) > 0);
+    assert!(await_no_locks(&mut cluster) < 1_000);
+    assert_balances(&mut cluster, [100, 100]);
 }

@@ -1,0 +1,44 @@
+//! Transactions that meet a full tag, or a node that holds all the locks that it may.
+
+use super::*;
+
+#[test]
+fn a_full_tag_gives_a_repeated_payment_its_first_reply_and_takes_no_new_one() {
+    // The tag that keeps the id, another that is locked, and the home.
+    for full in ["{alice}", "{bob}", "{zenith}"] {
+        let pay = |id: &str| {
+            let write =
+                Write::Steps { steps: vec![adjust(ALICE, -2), adjust("{bob}", 1), adjust(BANK, 1)] }.into();
+            Command::One(Op::Once { id: bytes(id), write })
+        };
+        let mut cluster = two_ranges(3);
+        cluster.amend(|charter| charter.limits.range_bytes = 1 << 20);
+        assert_eq!(cluster.ask(0, pay("made")), balances([98, 1, 101]));
+        let is_refused = |number: &usize| {
+            cluster.run(100);
+            let set = Op::Set { key: bytes(&format!("{full}{number:04}")), value: vec![0; 16 << 10].into() };
+            cluster.ask(0, Command::One(set)) == Err(Failure::TagFull)
+        };
+        (0..1000).find(is_refused).expect("the tag fills");
+        assert_eq!(cluster.ask(0, pay("made")), balances([98, 1, 101]), "{full}");
+        assert_eq!(cluster.ask(0, pay("new")), Err(Failure::TagFull), "{full}");
+        await_no_locks(&mut cluster);
+        assert_balances(&mut cluster, [98, 101]);
+    }
+}
+
+#[test]
+fn a_node_takes_no_more_locks_than_it_has_room_for_and_still_frees_them() {
+    let mut cluster = two_ranges(3);
+    cluster.lose(|sent| carries(sent, is_finish));
+    let large = |number: usize| {
+        let keys = (0..100).map(|at| bytes(&format!("{{a{number}}}{at:01000}"))).chain([bytes(BANK)]);
+        Command::One(Write::Delete { keys: keys.collect() }.into())
+    };
+    let refused = (0..400).find(|&number| cluster.ask(0, large(number)) == Err(Failure::Overloaded));
+    let refused = refused.expect("80 MB of locks were taken");
+    cluster.write("plain writes go on");
+    cluster.heal();
+    await_no_locks(&mut cluster);
+    assert_eq!(cluster.ask(0, large(refused)), Ok(Reply::One(Value::Integer(0))));
+}

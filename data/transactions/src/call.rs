@@ -1,0 +1,100 @@
+//! Clients' commands, which outlast their attempts. Several may run as one transaction.
+
+use std::hash::BuildHasher;
+
+use countersign_kv as kv;
+use countersign_types::command::{Command, Op, Reply, Value};
+use countersign_types::transaction::Since;
+use countersign_types::{Bytes, Failure, Millis, keys};
+use foldhash::fast::FixedState;
+use smallvec::{SmallVec, smallvec};
+
+use crate::heat::Heat;
+use crate::limits::LAST_PARTS;
+use crate::plan::Plan;
+
+/// What is needed to answer one command.
+#[derive(Clone, Copy)]
+pub struct Client {
+    pub tag: u64,
+    /// How many operations it has, if it is a [`Command::Atomic`].
+    pub ops: Option<usize>,
+    pub since: Since,
+    pub deadline_ms: Millis,
+    pub patience_ms: Millis,
+}
+
+impl Client {
+    /// Takes one value for each of its operations.
+    pub fn reply(&self, values: &mut impl Iterator<Item = Value>) -> Result<Reply, Failure> {
+        match self.ops {
+            None => values.next().map(Reply::One).ok_or(Failure::Unknown),
+            Some(count) => Ok(Reply::Each(values.take(count).collect())),
+        }
+    }
+
+    /// Whether another round is likely to end before its deadline.
+    pub fn has_time(&self, now_ms: Millis) -> bool {
+        now_ms + self.patience_ms / LAST_PARTS < self.deadline_ms
+    }
+}
+
+/// One command of a call, with its operations.
+pub type Member = (Client, Vec<Op>);
+
+/// One transaction. Its commands run in order, as the operations of an `EXEC` do, so one that is refused stops no other.
+pub struct Call {
+    pub clients: SmallVec<[Client; 1]>,
+    pub plan: Plan,
+}
+
+impl Call {
+    /// Refuses a command that breaks a limit, as far as can be told without its rows.
+    pub fn new(client: Client, command: Command, heat: &mut Heat) -> Result<Box<Self>, String> {
+        Ok(Self { plan: Plan::new(command, client.since, heat)?, clients: smallvec![client] }.into())
+    }
+
+    /// One transaction of commands that have no watches, and that fit in one together. It is as old as the oldest.
+    pub fn of(members: Vec<Member>, home: &Bytes, heat: &Heat) -> Box<Self> {
+        let (clients, ops): (SmallVec<_>, Vec<_>) = members.into_iter().unzip();
+        let since = clients.iter().map(|it: &Client| it.since).min().expect("it has a member");
+        let ops = ops.into_iter().flatten().collect();
+        Self { plan: Plan::at(home.clone(), ops, since, heat), clients }.into()
+    }
+
+    pub fn into_members(self) -> impl Iterator<Item = Member> {
+        let mut ops = self.plan.into_ops().into_iter();
+        self.clients.into_iter().map(move |it| (it, ops.by_ref().take(it.ops.unwrap_or(1)).collect()))
+    }
+
+    /// The client whose deadline comes first.
+    pub fn most_urgent(&self) -> &Client {
+        self.clients.iter().min_by_key(|it| it.deadline_ms).expect("it has a member")
+    }
+
+    /// For each of its commands, whether that names one of these tags which not all of the others name too.
+    pub fn needs_alone(&self, tags: &[Bytes]) -> Vec<bool> {
+        let naming = |tag: &Bytes| {
+            let mut ops = self.plan.ops();
+            Vec::from_iter(self.clients.iter().map(|client| {
+                let own = ops.split_off(..client.ops.unwrap_or(1)).unwrap_or_default();
+                own.iter().flat_map(Op::keys).any(|key| keys::group(key) == tag)
+            }))
+        };
+        let uncommon = Vec::from_iter(tags.iter().map(naming).filter(|names| names.contains(&false)));
+        (0..self.clients.len()).map(|at| uncommon.iter().any(|names| names[at])).collect()
+    }
+
+    /// Names the [line](crate::lines) in which it may wait.
+    pub fn line(&self) -> Option<u64> {
+        self.plan.contended.as_ref().map(|tag| FixedState::default().hash_one((&self.plan.home, tag)))
+    }
+
+    /// How many keys its commands name, and what they count for against the limit on bytes.
+    pub fn size(&self) -> (usize, usize) {
+        self.plan
+            .ops()
+            .iter()
+            .fold((0, 0), |(keys, bytes), op| (keys + op.key_count(), bytes + kv::op_bytes(op)))
+    }
+}
