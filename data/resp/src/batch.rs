@@ -46,15 +46,17 @@ pub(crate) fn of<'a>(
         let source = match (earlier.map(|at| (at, members[at].form)), command.form) {
             (Some((at, Form::Get | Form::Set)), Form::Get) => Source::Earlier(at as u16),
             // A transaction stays atomic inside a batch, but its watches would abort its neighbours too.
-            (_, Form::Get | Form::Set | Form::Op | Form::Transaction) if command.writes == first.writes => {
-                Source::Node
-            }
+            _ if command.can_join() && command.writes == first.writes => Source::Node,
             _ => break,
         };
         let echoed_bytes = earlier.filter(|_| first.writes).map_or(0, |at| members[at].len());
         bytes += command.weight() + if command.writes { 0 } else { reply_bytes.max(echoed_bytes) };
         keys += usize::from(command.keys);
-        if bytes > MAX_BATCH_BYTES || keys > MAX_COMMAND_KEYS || group(command.key()) != group(first.key()) {
+        let is_elsewhere = || command.form == Form::Across || group(command.key()) != group(first.key());
+        if bytes > MAX_BATCH_BYTES
+            || keys > MAX_COMMAND_KEYS
+            || (first.form != Form::Across && is_elsewhere())
+        {
             break;
         }
         if let Some(at) = earlier.filter(|&at| (members[at].form, command.form) == (Form::Set, Form::Set)) {
@@ -67,6 +69,7 @@ pub(crate) fn of<'a>(
     let command = match sent.clone().nth(1) {
         _ if sources.len() < 2 => return None,
         None => sent.clone().next()?.clone(),
+        Some(_) if members[0].form == Form::Across => EncodedCommand::together(sent).across(),
         Some(_) => EncodedCommand::together(sent),
     };
     Some((sources, command))
@@ -84,10 +87,8 @@ pub(crate) fn rides_with_writes(first: &EncodedCommand, first_rides: bool, secon
 pub(crate) fn needs_own_trip(first: &EncodedCommand, first_rides: bool, second: &EncodedCommand) -> bool {
     match second.form {
         _ if rides_with_writes(first, first_rides, second) => false,
-        Form::Get | Form::Set | Form::Op | Form::Transaction => {
-            (first.writes || first_rides) != second.writes
-        }
-        _ => true,
+        Form::Across if first.form != Form::Across => true,
+        _ => !second.can_join() || (first.writes || first_rides) != second.writes,
     }
 }
 

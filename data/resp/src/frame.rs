@@ -16,6 +16,8 @@ pub(crate) const TRY_AGAIN: &str = "TRYAGAINLATER";
 pub(crate) const OVERLOADED: &[u8] = b"-TRYAGAINLATER the cluster is overloaded; nothing was written\r\n";
 const STOPPED: &[u8] =
     b"-TRYAGAINLATER it came behind a write of this connection that failed; nothing was written\r\n";
+const BEHIND_FULL_TAG: &str = "TRYAGAINLATER it came behind a write of this connection that found no room in one of its \
+                               tags; nothing was written";
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) enum Protocol {
@@ -105,6 +107,7 @@ impl Frame {
         let text = "it came behind a write of this connection that found no room; nothing was written";
         match cause {
             Cause::Other => Frame::Stopped,
+            Cause::SomeTagFull => Frame::Error(BEHIND_FULL_TAG.into()),
             Cause::DiskFull => Frame::error("DISKFULL", text),
             Cause::TagFull => Frame::error("TAGFULL", text),
         }
@@ -115,6 +118,7 @@ impl Frame {
     pub(crate) fn cause(&self) -> Option<Cause> {
         let word = match self {
             Frame::Overloaded(_) | Frame::Stopped => TRY_AGAIN,
+            Frame::Error(text) if text == BEHIND_FULL_TAG => return Some(Cause::SomeTagFull),
             Frame::Error(text) => text.split(' ').next()?,
             _ => return None,
         };

@@ -12,7 +12,6 @@ use crate::lanes::Outcome;
 use crate::limits::{ANSWER_WITHIN_MS, INFO_WITHIN_MS};
 use crate::listing::{FIRST_FOUND_BYTES, Range, Scan};
 use crate::purge::Purge;
-use crate::transaction::Transaction;
 
 #[derive(Debug)]
 pub(crate) struct Job {
@@ -26,7 +25,6 @@ pub(crate) struct Job {
 #[derive(Debug)]
 pub(crate) enum Task {
     One,
-    Watch,
     /// `None` stands for the result of the next operation.
     Exec {
         replies: Vec<Option<Frame>>,
@@ -51,7 +49,6 @@ impl Task {
         &mut self,
         result: Outcome,
         age_ms: Millis,
-        transaction: &mut Transaction,
         cursors: &Cursors,
     ) -> Result<Step, Failure> {
         match (&mut *self, result.as_ref().ok().and_then(|reply| reply.page())) {
@@ -65,10 +62,6 @@ impl Task {
             (Task::One, Ok(Reply::One(value))) => value.into(),
             (_, Ok(Reply::One(Value::Fault(fault @ Fault::NoSnapshot)))) => fault.into(),
             (Task::Snapshots { .. }, Ok(Reply::Snapshots(managed))) => (*managed).into(),
-            (Task::Watch, Ok(Reply::Mark(mark))) => {
-                transaction.mark(mark);
-                Frame::OK
-            }
             (Task::Exec { .. }, Ok(Reply::Aborted)) => Frame::NullArray,
             (Task::Exec { replies }, Ok(Reply::Each(values))) => {
                 interleave(std::mem::take(replies), values).ok_or(Failure::Unknown)?
@@ -87,7 +80,7 @@ impl Task {
             }
             Task::Range(_) | Task::Scan(_) => request_bytes + FIRST_FOUND_BYTES,
             Task::Count(_) | Task::Purge(_) => request_bytes,
-            Task::One | Task::Watch | Task::Snapshots { .. } => 0,
+            Task::One | Task::Snapshots { .. } => 0,
         }
     }
 

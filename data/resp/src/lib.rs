@@ -8,7 +8,8 @@
 //!   `library` what its client would resend.
 //! - `lanes` has an entry for each request, and decides which commands may be in flight together. `batch` joins those
 //!   that had to wait. `dependencies` keeps later requests from overtaking a write that has failed.
-//! - `scatter` divides a request for many groups. `job` makes a reply that is more than a command's result, and
+//! - `tags` bounds what one command may name, and `scatter` divides a request that runs in parts.
+//!   `job` makes a reply that is more than a command's result, and
 //!   `listing`, `key_count` and `purge` do so for requests that go from range to range.
 //! - `user` says what a user may do, and [`access`] records who did what.
 //!
@@ -35,6 +36,7 @@ mod request;
 mod scatter;
 mod service;
 mod session;
+mod tags;
 mod transaction;
 mod user;
 

@@ -85,6 +85,13 @@ pub(crate) const MAX_COPIED_BYTES: usize = 1 << 10;
 /// A batch is one log entry, and holds up its node's other ranges while it runs. Its usual replies count too.
 pub(crate) const MAX_BATCH_COMMANDS: usize = 1024;
 pub(crate) const MAX_BATCH_BYTES: usize = 1 << 20;
+/// A batch across tags waits for the slowest of their ranges, and its locks keep others waiting meanwhile. This counts a
+/// tag once for each command that names it.
+pub(crate) const MAX_BATCH_TAGS: usize = 512;
+/// Fewer reads across tags take turns. The more tags that a read has, the likelier it is to need locks.
+pub(crate) const MIN_JOINED_READS: usize = 8;
+/// An `MGET`, `EXISTS` or `DEL` across tags runs in parts if its keys add up to more. A transaction's steps name each key twice.
+pub(crate) const MAX_UNDIVIDED_KEY_BYTES: usize = 3 << 20;
 
 /// How far back in a batch a `GET` or `SET` looks for the last operation on its key.
 pub(crate) const FOLDED_WITHIN_COMMANDS: usize = 16;

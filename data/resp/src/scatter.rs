@@ -1,25 +1,39 @@
-//! `MGET`, `EXISTS` and `DEL` across groups, which promise no atomicity and run in parts.
+//! The requests that run in parts, each of which goes to one tag:
+//!
+//! - `WATCH`, since each tag gives its own mark.
+//! - `MGET` and `EXISTS` of a snapshot, which is one moment however it is read.
+//! - An `MGET`, `EXISTS` or `DEL` that names too much for one transaction. It is not atomic.
 //!
 //! Each part has its own entry, and their results are joined in order. Only so many parts exist at a time, so one
 //! command with a great many keys takes many short turns.
 
 use std::vec;
 
-use countersign_kv::{MAX_REPLY_BYTES, item_bytes};
-use countersign_types::command::{Command, Fault, Op, Reply, Value, Write};
+use countersign_kv::{MAX_REPLY_BYTES, are_one_group, item_bytes};
+use countersign_types::command::{Command, Fault, Mark, Op, Reply, Value, Write};
 use countersign_types::encoded::Buffer;
 use countersign_types::keys::group;
 use countersign_types::{Bytes, Failure};
 
 use crate::frame::{self, Frame, Protocol};
 use crate::lanes::Outcome;
-use crate::limits::{LARGE_REPLY_BYTES, MAX_BATCH_COMMANDS};
+use crate::limits::{LARGE_REPLY_BYTES, MAX_BATCH_COMMANDS, MAX_WATCHED_KEYS};
 
-type OnKey = fn(Bytes) -> Op;
+#[derive(Clone, Copy, Debug)]
+enum Kind {
+    /// These two have a part for each run of keys that share a tag.
+    Get,
+    Watch,
+    /// With a part for each key.
+    Count(fn(Bytes) -> Op),
+}
+
+// All that is watched in one tag takes one mark.
+const _: () = assert!(MAX_WATCHED_KEYS <= MAX_BATCH_COMMANDS);
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Part {
-    /// How many values it reads. With none, its result is a number to add.
+    /// How many values it reads. With none, its result is a mark, or a number to add.
     pub(crate) values: u16,
     pub(crate) is_last: bool,
 }
@@ -28,26 +42,34 @@ pub(crate) struct Part {
 #[derive(Debug)]
 pub(crate) struct Scatter {
     keys: vec::IntoIter<Bytes>,
-    /// `MGET` has a part for each run of keys that share a group, and the others one for each key.
-    on_one_key: Option<OnKey>,
+    kind: Kind,
 }
 
 impl Scatter {
+    /// Whether the operation can be divided, and has keys of several tags.
     pub(crate) fn suits(op: &Op) -> bool {
-        matches!(op, Op::GetMany { .. } | Op::Exists { .. })
-            || matches!(op, Op::Write(write) if matches!(**write, Write::Delete { .. }))
+        let is_delete = matches!(op, Op::Write(write) if matches!(**write, Write::Delete { .. }));
+        (is_delete || matches!(op, Op::GetMany { .. } | Op::Exists { .. }))
+            && !are_one_group(op.keys().map(|key| &key[..]))
     }
 
     pub(crate) fn new(op: Op) -> Self {
-        let (keys, on_one_key): (_, Option<OnKey>) = match op {
-            Op::GetMany { keys } => (keys, None),
-            Op::Exists { keys } => (keys, Some(|key| Op::Exists { keys: vec![key] })),
+        let (keys, kind) = match op {
+            Op::GetMany { keys } => (keys, Kind::Get),
+            Op::Exists { keys } => (keys, Kind::Count(|key| Op::Exists { keys: vec![key] })),
             op => match op.into_write() {
-                Some(Write::Delete { keys }) => (keys, Some(|key| Write::Delete { keys: vec![key] }.into())),
+                Some(Write::Delete { keys }) => {
+                    (keys, Kind::Count(|key| Write::Delete { keys: vec![key] }.into()))
+                }
                 _ => unreachable!("nothing else suits"),
             },
         };
-        Self { keys: keys.into_iter(), on_one_key }
+        Self { keys: keys.into_iter(), kind }
+    }
+
+    /// The keys are in order.
+    pub(crate) fn watch(keys: Vec<Bytes>) -> Self {
+        Self { keys: keys.into_iter(), kind: Kind::Watch }
     }
 
     pub(crate) fn keys(&self) -> &[Bytes] {
@@ -55,12 +77,21 @@ impl Scatter {
     }
 
     pub(crate) fn next_part(&mut self) -> Option<(Part, Command)> {
-        let (values, op) = match (self.on_one_key, run(self.keys.as_slice().iter().map(|key| &key[..]))) {
-            (Some(op), _) => (0, op(self.keys.next()?)),
-            (None, ..=1) => (1, Op::Get { key: self.keys.next()? }),
-            (None, run) => (run as u16, Op::GetMany { keys: self.keys.by_ref().take(run).collect() }),
+        let (values, command) = match self.kind {
+            Kind::Count(op) => (0, Command::One(op(self.keys.next()?))),
+            _ if self.keys.len() == 0 => return None,
+            Kind::Watch => (0, Command::Watch { keys: self.take_run() }),
+            Kind::Get => match <[Bytes; 1]>::try_from(self.take_run()) {
+                Ok([key]) => (1, Command::One(Op::Get { key })),
+                Err(keys) => (keys.len(), Command::One(Op::GetMany { keys })),
+            },
         };
-        Some((Part { values, is_last: self.keys.len() == 0 }, Command::One(op)))
+        Some((Part { values: values as u16, is_last: self.keys.len() == 0 }, command))
+    }
+
+    fn take_run(&mut self) -> Vec<Bytes> {
+        let run = run(self.keys().iter().map(|key| &key[..]));
+        self.keys.by_ref().take(run).collect()
     }
 }
 
@@ -79,7 +110,8 @@ pub(crate) struct Joined {
     /// Their number, or the sum.
     total: i64,
     bytes: usize,
-    pub(crate) failure: Option<Failure>,
+    pub(crate) marks: Vec<Mark>,
+    failure: Option<Failure>,
     /// As in an entry, for any of those parts.
     pub(crate) has_left: bool,
     pub(crate) is_advancing: bool,
@@ -119,7 +151,8 @@ impl Joined {
             Ok(reply) if let Some(Reply::One(Value::Integer(count))) = reply.decode() => {
                 self.total = self.total.saturating_add(count)
             }
-            Err(failure) if part.values > 0 => return Some(Frame::failure(failure, false)),
+            Ok(reply) if let Some(Reply::Mark(mark)) = reply.decode() => self.marks.push(mark),
+            Err(failure) if !writes => return Some(Frame::failure(failure, false)),
             // It still waits for the parts that have begun, so as to tell whether anything was deleted.
             _ => {
                 let new = result.clone().err().unwrap_or(Failure::Unknown);
@@ -127,7 +160,8 @@ impl Joined {
             }
         }
         part.is_last.then(|| match &self.failure {
-            None => Frame::Integer(self.total),
+            None if self.marks.is_empty() => Frame::Integer(self.total),
+            None => Frame::OK,
             Some(failure) => {
                 Frame::failure(if self.total == 0 { failure } else { &Failure::Unknown }, writes)
             }

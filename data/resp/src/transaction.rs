@@ -1,6 +1,6 @@
 //! `WATCH`, `MULTI` and `EXEC`.
 //!
-//! Nodes keep nothing for a connection. `WATCH` fetches a [`Mark`], the router queues the commands, and `EXEC`
+//! Nodes keep nothing for a connection. `WATCH` fetches a [`Mark`] for each tag, the router queues the commands, and `EXEC`
 //! sends marks and commands as one [`Command::Atomic`]. So every copy can judge it, and a client that vanishes
 //! holds nothing up.
 //!
@@ -67,13 +67,13 @@ impl Transaction {
         self.bytes
     }
 
-    /// Notes the keys, and returns those that need a mark. They share a tag, so one mark serves all.
+    /// Notes the keys, and returns those that need a mark, in order.
     pub(crate) fn watch(&mut self, keys: Vec<Bytes>) -> Result<Vec<Bytes>, Frame> {
         keys.into_iter().try_for_each(|key| self.add_watch(key))?;
         Ok(self.unmarked.iter().cloned().collect())
     }
 
-    /// The keys go too. If a pool's earlier borrower left them, they would refuse every later `WATCH` on another tag.
+    /// The keys go too, so a key is watched only if a `WATCH` has succeeded since.
     pub(crate) fn lose_watches(&mut self) {
         let keys = std::mem::take(&mut self.watches).into_keys().chain(std::mem::take(&mut self.unmarked));
         self.bytes -= keys.map(|key| item_bytes(&key)).sum::<usize>();
@@ -95,8 +95,14 @@ impl Transaction {
         frame
     }
 
-    pub(crate) fn mark(&mut self, mark: Mark) {
-        self.watches.extend(std::mem::take(&mut self.unmarked).into_iter().map(|key| (key, mark)));
+    /// Takes a mark for each tag of the last `WATCH`, in order. A key that is left without one loses the watches.
+    pub(crate) fn mark(&mut self, marks: &[Mark]) {
+        let keys = Vec::from_iter(std::mem::take(&mut self.unmarked));
+        let mut tags = keys.chunk_by(|one, other| group(one) == group(other));
+        for (&mark, keys) in marks.iter().zip(&mut tags) {
+            self.watches.extend(keys.iter().map(|key| (key.clone(), mark)));
+        }
+        self.unmarked.extend(tags.flatten().cloned());
     }
 
     pub(crate) fn begin(&mut self) {
@@ -115,7 +121,6 @@ impl Transaction {
     }
 
     pub(crate) fn queue_op(&mut self, op: Op) -> Result<Frame, Frame> {
-        op.keys().try_for_each(|key| check_same_group(self.first_key().unwrap_or(op.key()), key))?;
         let queue = self.queue.get_or_insert_default();
         queue.keys += op.keys().count();
         check_key_count(self.watches.len() + queue.keys).map_err(|broken| Frame::error("ERR", broken))?;
@@ -171,7 +176,6 @@ impl Transaction {
     }
 
     fn add_watch(&mut self, key: Bytes) -> Result<(), Frame> {
-        check_same_group(self.first_key().unwrap_or(&key), &key)?;
         if self.watches.contains_key(&key) || self.unmarked.contains(&key) {
             return Ok(());
         }
@@ -188,11 +192,6 @@ impl Transaction {
         queue.ops.extend(op);
         queue.replies.push(reply);
         Frame::Status("QUEUED")
-    }
-
-    fn first_key(&self) -> Option<&[u8]> {
-        let watched = self.watches.keys().next().or(self.unmarked.first()).map(|key| &key[..]);
-        watched.or_else(|| self.queue.as_ref()?.ops.first().map(Op::key))
     }
 
     fn reserve(&mut self, bytes: usize) -> Result<(), Frame> {
@@ -218,18 +217,5 @@ fn unguarded() -> Frame {
     discarded_for(
         "an earlier error, from WATCH or while keys were watched; nothing was written. Begin again at WATCH, or at \
          MULTI if it needs none",
-    )
-}
-
-fn check_same_group(first: &[u8], other: &[u8]) -> Result<(), Frame> {
-    if group(first) == group(other) { Ok(()) } else { Err(cross_slot()) }
-}
-
-pub(crate) fn cross_slot() -> Frame {
-    Frame::error(
-        "CROSSSLOT",
-        "keys in one atomic command or transaction must begin with the same {tag}, as {alice}:balance and \
-         {alice}:record:1 do. To change several tags, send one command for each under ONCE; to batch \
-         commands, pipeline them without MULTI (in redis-py, pipeline(transaction=False))",
     )
 }

@@ -184,12 +184,13 @@ fn step(name: &[u8], arguments: &mut Arguments) -> Result<Step, &'static str> {
         b"del" => StepKind::Delete,
         b"equals" => StepKind::Equals(arguments.bytes().or(Err("needs a key and a value"))?),
         b"set" => StepKind::Set(arguments.bytes().or(Err("needs a key and a value"))?),
-        b"adjust" => {
+        b"adjust" | b"add" => {
             let delta = arguments.integer().or(Err("needs a key and an integer"))?;
             let floor = arguments.take_keyword(b"min").then(|| arguments.integer()).transpose();
-            StepKind::Adjust { delta, floor: floor.or(Err("needs an integer after MIN"))? }
+            let floor = floor.or(Err("needs an integer after MIN"))?;
+            if name == b"add" { StepKind::Add { delta, floor } } else { StepKind::Adjust { delta, floor } }
         }
-        _ => return Err("is none of EXISTS, ABSENT, EQUALS, ADJUST, SET and DEL"),
+        _ => return Err("is none of EXISTS, ABSENT, EQUALS, ADJUST, ADD, SET and DEL"),
     };
     Ok(Step { key: key.or(Err("needs a key"))?, kind })
 }

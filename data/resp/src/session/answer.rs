@@ -4,6 +4,7 @@ use countersign_types::command::Reply;
 use countersign_types::{Failure, Millis, encoded, prefetch};
 
 use super::Session;
+use crate::dependencies::{Cause, Tags};
 use crate::frame::{Frame, TRY_AGAIN};
 use crate::lanes::{Entry, State};
 use crate::limits::ANSWER_WITHIN_MS;
@@ -110,12 +111,12 @@ impl Session {
             (State::Settled(result), Some(part)) => {
                 self.parts.joined.has_left |= entry.has_left;
                 self.parts.joined.is_advancing |= entry.is_advancing;
-                if entry.writes() && self.order.dependencies.has_oldest_failed() {
-                    self.parts.joined.failure.get_or_insert(Failure::Unavailable);
-                }
                 let Some(frame) = self.parts.joined.add(part, &result, entry.protocol, entry.writes()) else {
                     return self.pass();
                 };
+                if frame == Frame::OK {
+                    self.transaction.mark(&self.parts.joined.marks);
+                }
                 frame
             }
             (State::Settled(Ok(reply)), None)
@@ -147,6 +148,12 @@ impl Session {
                 self.fail_with_dependents(number, cause);
             }
         }
+        if writes && !is_whole {
+            let lanes = std::mem::take(&mut self.parts.written_lanes);
+            if frame.cause().is_some() {
+                self.order.dependencies.fail(number, Tags::Lanes(&lanes), Cause::Other);
+            }
+        }
         let frame = self.transaction.note_reply(number, frame);
         self.output.open(&mut service.spare_buffers).push(frame, protocol);
         if is_whole {
@@ -158,9 +165,6 @@ impl Session {
             self.parts.joined = Joined::default();
             (0..self.oldest_entries()).for_each(|_| self.pass());
         }
-        if writes && !is_whole {
-            self.order.dependencies.pop();
-        }
     }
 
     #[inline]
@@ -169,7 +173,7 @@ impl Session {
         self.pace.unwritten_ms.get_or_insert(entry.arrived_ms);
         self.held.pending_bytes -= entry.bytes as usize;
         self.held.writing_bytes -= entry.writing_bytes as usize;
-        self.lanes.answered += 1;
+        self.lanes.answered += 1 + usize::from(entry.seats);
     }
 
     /// How many unanswered entries the oldest request has. It is one too many while it has parts without one.

@@ -5,19 +5,20 @@
 //! But plain reads and writes are nearly all of a flood. Of those only the name is read, and a run of them is only a
 //! count. So the tag of a refused write is not known, and [all tags fail with it](crate::dependencies).
 
-use countersign_kv::MAX_COMMAND_BYTES;
+use countersign_kv::locks::MAX_TAGS;
+use countersign_kv::{MAX_COMMAND_BYTES, are_one_group};
 use countersign_types::Millis;
 use countersign_types::encoded::EncodedCommand;
 use countersign_types::keys::MAX_KEY_BYTES;
 
-use super::{Session, Waiting};
+use super::{Session, Waiting, lanes_of};
 use crate::dependencies::{Cause, Tags};
 use crate::frame::{Frame, OVERLOADED};
 use crate::lanes::{Entry, State};
-use crate::limits::{MAX_PARTS, MAX_UNAUTHENTICATED_BYTES};
+use crate::limits::{MAX_UNAUTHENTICATED_BYTES, MAX_UNDIVIDED_KEY_BYTES};
 use crate::parser::{Arguments, ParseError};
 use crate::request::{CommandId, Request};
-use crate::scatter::{self, Part};
+use crate::scatter::Part;
 use crate::service::Service;
 
 /// Whether requests may go to the cluster.
@@ -137,20 +138,23 @@ impl Session {
         match (name, words.next().map(|_| words.len())) {
             (Some(CommandId::GET), Some(1)) | (Some(CommandId::SET), Some(2))
                 if let (Some(key), value) = (words.next(), words.next())
-                    && allows(key, value.is_some())
-                    && self.order.dependencies.is_empty() =>
+                    && allows(key, value.is_some()) =>
             {
                 self.push_command(service, entry(None), EncodedCommand::plain(key, value), value.is_some());
             }
-            (Some(CommandId::MGET), Some(1..=MAX_PARTS)) if words.clone().all(|key| allows(key, false)) => {
-                while let run @ 1.. = scatter::run(words.clone()) {
-                    let command = match words.clone().next() {
-                        Some(key) if run == 1 => EncodedCommand::plain(key, None),
-                        _ => EncodedCommand::get_many(words.clone().take(run)),
-                    };
-                    words.nth(run - 1);
-                    let part = Part { values: run as u16, is_last: words.len() == 0 };
-                    self.push_command(service, entry(Some(part)), command, false);
+            (Some(CommandId::MGET), Some(count @ 1..=MAX_TAGS))
+                if words.size_bytes() <= MAX_UNDIVIDED_KEY_BYTES
+                    && words.clone().all(|key| allows(key, false)) =>
+            {
+                let command = match words.clone().next() {
+                    Some(key) if count == 1 => EncodedCommand::plain(key, None),
+                    _ => EncodedCommand::get_many(words.clone()),
+                };
+                // As the only part of its request, it has its values written out without being decoded.
+                let entry = entry(Some(Part { values: count as u16, is_last: true }));
+                match are_one_group(words.clone()) {
+                    true => self.push_command(service, entry, command, false),
+                    false => self.push_in_lanes(entry, &lanes_of(service, words), command.across(), false),
                 }
             }
             _ => return false,

@@ -10,7 +10,7 @@
 //! |---|---|
 //! | `input` | Parses requests, or refuses them unread |
 //! | `start`, `rights` | Checks a request, and makes its first command |
-//! | `parts` | Divides a request that spans tags |
+//! | `parts` | Divides a request that runs in parts |
 //! | `order` | Keeps later requests from overtaking a write that has failed |
 //! | `logging` | Holds a write until the access log has its lines |
 //! | `pace` | Decides how much to read and to send |
@@ -30,10 +30,11 @@ use std::collections::VecDeque;
 use std::hash::BuildHasher;
 use std::net::SocketAddr;
 
-use countersign_types::command::{Command, Reply, Value};
+use countersign_types::command::Command;
 use countersign_types::encoded::EncodedCommand;
 use countersign_types::snapshot::SnapshotId;
 use countersign_types::{Failure, Millis, keys};
+use smallvec::{SmallVec, smallvec};
 
 use crate::access::{Awaited, Record, changes_write_once_key};
 use crate::dependencies::{Cause, Tags};
@@ -45,6 +46,7 @@ use crate::login::Login;
 use crate::parser::Parser;
 use crate::request::{CommandId, Request};
 use crate::service::Service;
+use crate::tags::named_keys;
 use crate::transaction::Transaction;
 pub use input::Admission;
 use logging::Logging;
@@ -173,18 +175,10 @@ impl Session {
             return flight;
         }
         let clock_ms = self.deadline_clock(service.now_ms);
-        let (mut failed, mut released) = (Vec::new(), Vec::new());
+        let mut failed = Vec::new();
         let flight = self.lanes.settle(ticket, result, &mut |number, entry, result| {
-            match &result {
-                _ if !entry.writes() => {}
-                Err(failure) => failed.extend(Cause::of(failure).map(|cause| (number, cause))),
-                Ok(reply)
-                    if entry.part.is_some()
-                        && matches!(reply.decode(), Some(Reply::One(Value::Integer(_)))) =>
-                {
-                    released.append(&mut self.order.dependencies.succeed(number));
-                }
-                _ => {}
+            if let (Err(failure), true) = (&result, entry.writes()) {
+                failed.extend(Cause::of(failure).map(|cause| (number, cause)));
             }
             // A count drops each page as it comes.
             let is_kept = !entry.job.as_ref().is_some_and(|job| matches!(job.task, Task::Count(_)));
@@ -194,7 +188,7 @@ impl Session {
             let before = entry.bytes;
             entry.bytes = before.saturating_add(bytes as u32);
             self.held.pending_bytes += (entry.bytes - before) as usize;
-            absorb(service, &mut self.transaction, entry, result, clock_ms);
+            absorb(service, entry, result, clock_ms);
             // A listing's pages do not excuse its own lateness.
             if bytes >= LARGE_REPLY_BYTES && !entry.is_open() {
                 self.pace.note_large_reply();
@@ -202,7 +196,6 @@ impl Session {
         });
         self.lanes.usual_reply_bytes = usual_bytes;
         failed.into_iter().for_each(|(number, cause)| self.fail_with_dependents(number, cause));
-        released.into_iter().for_each(|number| self.lanes.release(number));
         flight
     }
 
@@ -328,26 +321,26 @@ impl Session {
         job: Job,
         writes: bool,
     ) {
-        let (lane, command) = encode(service, command, job.snapshot);
+        let mut lanes = lanes_across(service, &command);
+        let (lane, mut command) = encode(service, command, job.snapshot);
+        match lanes.is_empty() {
+            true => lanes.push(lane),
+            false => command = command.across(),
+        }
         let admission = self.starting.admission;
-        let stopped = self.stops(&job.task, lane, writes);
+        let stopped = self.stops(&job.task, &lanes, writes);
         if !matches!(job.task, Task::One) || job.denial.is_some() {
             entry.job = Some(Box::new(job));
         }
         match (admission, stopped) {
-            (Admission::Admit, None) if writes => {
-                return self.push_write(Entry { lane, ..entry }, command, self.starting.unlogged);
-            }
-            (Admission::Admit, None) => return self.push_in_lane(Entry { lane, ..entry }, command, false),
+            (Admission::Admit, None) => return self.push_in_lanes(entry, &lanes, command, writes),
             (Admission::Admit, Some(cause)) => entry.state = State::Done(Frame::stopped(cause)),
-            (Admission::Refuse, _) => {
-                absorb(service, &mut self.transaction, &mut entry, Err(Failure::Overloaded), 0)
-            }
+            (Admission::Refuse, _) => absorb(service, &mut entry, Err(Failure::Overloaded), 0),
         }
-        let tags = if entry.is_purge() { Tags::All } else { Tags::Lanes(&[lane]) };
+        let tags = if entry.is_purge() { Tags::All } else { Tags::Lanes(&lanes) };
         self.push(entry, 0);
         if writes {
-            self.fail_at_start(admission, tags, stopped.unwrap_or(Cause::Other));
+            self.fail_at_start(admission, tags, stopped.unwrap_or(Cause::Other).among(lanes.len()));
         }
     }
 
@@ -356,13 +349,27 @@ impl Session {
         self.push_in_lane(Entry { lane: lane_of(service, command.key()), ..entry }, command, writes);
     }
 
-    /// It is held for an earlier write to several tags, and for its lines if they are `unlogged`.
+    fn push_in_lanes(&mut self, entry: Entry, lanes: &[u32], command: EncodedCommand, writes: bool) {
+        let (lane, seats) = (lanes[0], lanes.len() as u16 - 1);
+        let bytes = entry.bytes + u32::from(seats) * ENTRY_BYTES as u32;
+        let entry = Entry { lane, seats, holds: seats, bytes, ..entry };
+        match writes {
+            true => self.push_write(entry, command, self.starting.unlogged),
+            false => self.push_in_lane(entry, command, false),
+        }
+        if seats > 0 {
+            self.lanes.push_seats(&lanes[1..]);
+        }
+    }
+
+    /// It is held for its lines if they are `unlogged`.
     fn push_write(&mut self, entry: Entry, command: EncodedCommand, unlogged: Option<Awaited>) {
-        let number = self.lanes.next_number();
-        let trips = entry.part.is_none().then(|| self.order.dependencies.hold(number, entry.lane)).flatten();
-        self.logging.hold(number, unlogged);
-        let holds = u8::from(trips.is_some()) + u8::from(unlogged.is_some());
-        self.push_in_lane(Entry { holds, trips: trips.unwrap_or(0), ..entry }, command, true);
+        self.logging.hold(self.lanes.next_number(), unlogged);
+        self.push_in_lane(
+            Entry { holds: entry.holds + u16::from(unlogged.is_some()), ..entry },
+            command,
+            true,
+        );
     }
 
     #[inline(always)]
@@ -389,20 +396,14 @@ impl Session {
 }
 
 #[inline]
-fn absorb(
-    service: &mut Service,
-    transaction: &mut Transaction,
-    entry: &mut Entry,
-    result: Outcome,
-    now_ms: Millis,
-) {
+fn absorb(service: &mut Service, entry: &mut Entry, result: Outcome, now_ms: Millis) {
     let writes = entry.writes();
     let Some(job) = &mut entry.job else { return entry.state = State::Settled(result) };
     if let Some(denial) = job.denial.take_if(|_| changes_write_once_key(&result)) {
         service.log(*denial);
     }
     let age_ms = now_ms.saturating_sub(entry.arrived_ms);
-    entry.state = match job.task.absorb(result, age_ms, transaction, &service.cursors) {
+    entry.state = match job.task.absorb(result, age_ms, &service.cursors) {
         Ok(Step::Send(command)) => {
             let (lane, command) = encode(service, command, job.snapshot);
             entry.lane = lane;
@@ -419,6 +420,22 @@ fn encode(service: &Service, command: Command, snapshot: Option<SnapshotId>) -> 
         if let Command::Page { span, .. } = &command { Some(lane_of(service, &span.start)) } else { None };
     let command = EncodedCommand::from(command.at(snapshot));
     (listed.unwrap_or_else(|| lane_of(service, command.key())), command)
+}
+
+/// The lanes of a command across tags, each once, and none for any other command.
+fn lanes_across(service: &Service, command: &Command) -> SmallVec<[u32; 16]> {
+    if named_keys(command).nth(1).is_none() || countersign_kv::are_one_group(named_keys(command)) {
+        return smallvec![];
+    }
+    lanes_of(service, named_keys(command))
+}
+
+#[inline]
+fn lanes_of<'a>(service: &Service, keys: impl Iterator<Item = &'a [u8]>) -> SmallVec<[u32; 16]> {
+    let mut lanes = SmallVec::from_iter(keys.map(|key| lane_of(service, key)));
+    lanes.sort_unstable();
+    lanes.dedup();
+    lanes
 }
 
 #[inline]

@@ -45,12 +45,12 @@ impl Session {
         if refuses { Admission::Refuse } else { offered }
     }
 
-    /// Why a new request whose first command is for `lane` must not run, if it must not.
-    pub(super) fn stops(&self, task: &Task, lane: u32, writes: bool) -> Option<Cause> {
+    /// Why a new request whose first command is for these `lanes` must not run, if it must not.
+    pub(super) fn stops(&self, task: &Task, lanes: &[u32], writes: bool) -> Option<Cause> {
         let tags = match task {
             Task::Purge(_) => Tags::All,
-            Task::One | Task::Watch | Task::Exec { .. } => Tags::Lanes(&[lane]),
-            Task::Range(_) if !self.order.running_alone => Tags::Lanes(&[lane]),
+            Task::One | Task::Exec { .. } => Tags::Lanes(lanes),
+            Task::Range(_) if !self.order.running_alone => Tags::Lanes(lanes),
             Task::Count(count) if count.is_for_info() => return None,
             _ => Tags::Lanes(&[]),
         };
@@ -69,29 +69,29 @@ impl Session {
     /// The write with this entry has failed, and so does all that depends on it.
     #[cold]
     pub(super) fn fail_with_dependents(&mut self, number: u32, cause: Cause) {
-        let mut failed = vec![(number, cause)];
-        while let Some((number, cause)) = failed.pop() {
-            let place = self.lanes.place(number);
-            let entry = &mut self.lanes[place];
-            // A want of room in one tag says nothing about the others.
-            let cause = if entry.part.is_some() || entry.is_purge() { Cause::Other } else { cause };
-            if entry.stopped >= Some(cause) {
+        let mut failed = vec![(self.lanes.place(number), cause)];
+        while let Some((place, cause)) = failed.pop() {
+            let owner = self.lanes.owner(place);
+            let (number, writes) = (self.lanes.number(owner), self.lanes[owner].writes());
+            // A write fails in all its lanes. A read only passes the failure on in the lane where it has met it.
+            let places = if writes { self.lanes.with_seats(owner) } else { place..=place };
+            let is_purge = self.lanes[owner].is_purge();
+            let cause = if is_purge { Cause::Other } else { cause };
+            if self.lanes[place].stopped >= Some(cause) {
                 continue;
             }
-            entry.stopped = Some(cause);
-            let dependencies = &mut self.order.dependencies;
-            if entry.is_purge() {
-                dependencies.fail(number, Tags::All, cause);
-            } else if entry.writes() && entry.part.is_none() {
-                dependencies.fail(number, Tags::Lanes(&[entry.lane]), cause);
-            } else if entry.writes() {
-                for held in dependencies.fail_wide(number) {
-                    self.lanes.release(held);
-                    failed.push((held, cause));
+            let passed_on = cause.among(places.clone().count());
+            for place in places {
+                self.lanes[place].stopped = Some(cause);
+                if writes {
+                    let tags = if is_purge { Tags::All } else { Tags::Lanes(&[self.lanes[place].lane]) };
+                    self.order.dependencies.fail(number, tags, passed_on);
                 }
+                let is_stopped =
+                    |&later: &usize| passed_on.stops(self.lanes[self.lanes.owner(later)].writes());
+                failed
+                    .extend(self.lanes.lane(place).skip(1).find(is_stopped).map(|later| (later, passed_on)));
             }
-            let next = self.lanes.lane(place).skip(1).find(|&later| cause.stops(self.lanes[later].writes()));
-            failed.extend(next.map(|later| (self.lanes.number(later), cause)));
         }
     }
 }

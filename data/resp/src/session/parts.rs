@@ -1,4 +1,4 @@
-//! Gives a request that [spans tags](crate::scatter) an entry for each of its parts, as there is room for them.
+//! Gives a request that [runs in parts](crate::scatter) an entry for each, as there is room for them.
 
 use countersign_types::Millis;
 use countersign_types::snapshot::SnapshotId;
@@ -17,6 +17,8 @@ use crate::service::Service;
 pub(super) struct Parts {
     pub(super) scattering: Option<Box<Scattering>>,
     pub(super) joined: Joined,
+    /// The lanes of the delete that is under way, which fails in all of them if it fails in one.
+    pub(super) written_lanes: Vec<u32>,
 }
 
 /// The last request, while some of its parts have no entry yet.
@@ -48,7 +50,7 @@ impl Session {
             return;
         }
         if writes {
-            self.order.dependencies.begin(self.lanes.next_number(), lanes);
+            self.parts.written_lanes = lanes;
         }
         self.held.pending_bytes += scattering.bytes;
         self.parts.scattering = Some(Box::new(scattering));
@@ -69,7 +71,6 @@ impl Session {
             let entry = Entry { name, arrived_ms, protocol, lane, part: Some(part), ..Entry::default() };
             if writes {
                 self.push_write(entry, command, unlogged);
-                self.order.dependencies.note_trips(self.lanes[self.lanes.len() - 1].trips);
             } else {
                 self.push_in_lane(entry, command, false);
             }

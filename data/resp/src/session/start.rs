@@ -3,7 +3,6 @@
 use std::slice;
 
 use countersign_types::command::{Command, Op};
-use countersign_types::keys::group;
 use countersign_types::{Bytes, Span};
 
 use super::Session;
@@ -18,7 +17,8 @@ use crate::purge::Purge;
 use crate::request::{CommandId, Request};
 use crate::scatter::Scatter;
 use crate::service::Service;
-use crate::transaction::{Execution, cross_slot, discarded_for};
+use crate::tags::{check_counts, check_op_counts, named_keys};
+use crate::transaction::{Execution, discarded_for};
 
 /// Each that goes to the cluster says whether it writes.
 pub(super) enum Start {
@@ -32,7 +32,7 @@ impl Session {
         self.check_login(service);
         let would_cache = std::mem::take(&mut self.login.would_cache);
         let start = match request {
-            Request::Op(_) | Request::At(..) if would_cache => Err(no_caching()),
+            Request::Op(_) | Request::InParts(_) | Request::At(..) if would_cache => Err(no_caching()),
             request => self.try_start(service, request),
         };
         if would_cache {
@@ -83,7 +83,10 @@ impl Session {
             }
             Request::Login(_) => Err(not_in_transaction()),
             request if self.transaction.is_open() => self.start_in_transaction(service, request),
-            Request::Op(op) => self.start_op(service, op),
+            Request::Op(op) if self.starting.snapshot.is_none() || !Scatter::suits(&op) => {
+                self.start_op(service, op)
+            }
+            Request::Op(op) | Request::InParts(op) => self.start_in_parts(service, op),
             Request::Range { span, limit, reverse } => self.start_range(service, span, limit, reverse),
             Request::At(id, read) => {
                 self.starting.snapshot = Some(id);
@@ -124,7 +127,7 @@ impl Session {
     fn start_in_transaction(&mut self, service: &mut Service, request: Request) -> Result<Start, Frame> {
         self.login.user()?;
         match request {
-            Request::Op(op) => {
+            Request::Op(op) | Request::InParts(op) => {
                 let op = self.allow(service, |user| user.authorize(op))?;
                 self.transaction.queue_op(op).map(Start::Done)
             }
@@ -144,6 +147,8 @@ impl Session {
         Ok(match self.transaction.execute(self.lanes.next_number()) {
             Execution::Reply(frame) => Start::Done(frame),
             Execution::Send { command, replies } => {
+                check_counts(countersign_kv::command_keys(&command), named_keys(&command))
+                    .map_err(past_limit)?;
                 let writes = command.ops().iter().any(Op::writes);
                 self.note_writes(service, command.ops())?;
                 Start::Send(command, Task::Exec { replies }, writes)
@@ -153,19 +158,17 @@ impl Session {
 
     fn start_op(&mut self, service: &mut Service, op: Op) -> Result<Start, Frame> {
         let op = self.allow(service, |user| user.authorize(op))?;
-        let writes = op.writes();
-        let is_one_group = op.keys().skip(1).all(|key| group(key) == group(op.key()));
-        if is_one_group {
-            countersign_kv::check_key_count(op.keys().count())
-                .map_err(|broken| Frame::error("ERR", broken))?;
-        } else if !Scatter::suits(&op) {
-            return Err(cross_slot());
-        }
+        check_op_counts(&op).map_err(past_limit)?;
         self.note_writes(service, slice::from_ref(&op))?;
-        Ok(match is_one_group {
-            true => Start::Send(Command::One(op), Task::One, writes),
-            false => Start::Scatter(Scatter::new(op), writes),
-        })
+        let writes = op.writes();
+        Ok(Start::Send(Command::One(op), Task::One, writes))
+    }
+
+    fn start_in_parts(&mut self, service: &mut Service, op: Op) -> Result<Start, Frame> {
+        let op = self.allow(service, |user| user.authorize(op))?;
+        self.note_writes(service, slice::from_ref(&op))?;
+        let writes = op.writes();
+        Ok(Start::Scatter(Scatter::new(op), writes))
     }
 
     fn start_watch(&mut self, service: &mut Service, keys: Vec<Bytes>) -> Result<Start, Frame> {
@@ -174,11 +177,8 @@ impl Session {
             check_limits(&Command::Watch { keys: vec![key.clone()] })?;
         }
         let keys = self.transaction.watch(keys)?;
-        Ok(if keys.is_empty() {
-            Start::Done(Frame::OK)
-        } else {
-            Start::Send(Command::Watch { keys }, Task::Watch, false)
-        })
+        check_counts(keys.len(), keys.iter().map(|key| &key[..])).map_err(past_limit)?;
+        Ok(if keys.is_empty() { Start::Done(Frame::OK) } else { Start::Scatter(Scatter::watch(keys), false) })
     }
 
     fn start_range(
@@ -239,5 +239,9 @@ fn not_in_transaction() -> Frame {
 }
 
 fn check_limits(command: &Command) -> Result<(), Frame> {
-    countersign_kv::check(command).map_err(|broken| Frame::error("ERR", broken))
+    countersign_kv::check(command).map_err(past_limit)
+}
+
+fn past_limit(broken: String) -> Frame {
+    Frame::error("ERR", broken)
 }

@@ -55,6 +55,8 @@ fn on_request_each_written_key_is_logged_under_the_user_who_sent_it() {
             "teller LoggedIn -",
             "teller Write(Delete) a",
             "teller Write(Delete) b",
+            "teller Write(Set) a",
+            "teller Write(Set) b",
             "teller Write(Adjust) {a}n",
             "default LoggedIn -",
             "default Write(Set) d"

@@ -38,14 +38,16 @@ fn counters_neither_wrap_nor_guess() {
 }
 
 #[test]
-fn only_commands_that_promise_no_atomicity_may_cross_tags() {
+fn commands_mean_the_same_across_tags() {
     World::new().script(
         "MSET {a}1 x {a}2 y => +OK
          MSETNX {a}2 z {a}3 z => :0
-         MSET {a}1 z {b}1 z => -CROSSSLOT...
-         MSETNX a z b z => -CROSSSLOT...
-         ADJUST {a}n 1 SET {b}1 z => -CROSSSLOT...
-         ONCE id DEL {a}1 {b}1 => -CROSSSLOT...
+         MSET {c}1 z {b}1 z => +OK
+         MSETNX a z {b}1 y; MGET a {b}1 => :0 *2 $-1 $1 z
+         ADJUST {a}n 1 SET {b}2 z => :1
+         ATOMIC ADD {a}n -1 MIN 0 ADJUST {b}n 1 ADD {c}n 2; MGET {a}n {c}n => *1 :1 *2 $1 0 $1 2
+         ATOMIC ADD {b}n 1 ADD {a}n -1 MIN 0 => -BELOWFLOOR step 2 (ADD {a}n) failed: the balance is 0...
+         ONCE id DEL {c}1 {b}1 {b}2; ONCE id DEL {c}1 {b}1 {b}2 => :3 :3
          SET b z => +OK
          MGET {a}2 c b {a}1 => *4 $1 y $-1 $1 z $1 x
          EXISTS b b c {a}1 => :3
@@ -183,7 +185,7 @@ fn once_keeps_what_atomic_replied_even_a_refusal() {
 fn a_mistake_in_atomic_is_named_and_nothing_runs() {
     let mut world = World::new();
     world.script(
-        "ATOMIC SET {a}1 x SET {b}1 x => -CROSSSLOT...
+        "ATOMIC SET {a}1 x ADD {b}1 x => -ERR step 2 ('ADD') of ATOMIC needs a key and an integer
          ATOMIC SET a x ABSENT => -ERR step 2 ('ABSENT') of ATOMIC needs a key
          ATOMIC SET a => -ERR step 1 ('SET') of ATOMIC needs a key and a value
          ATOMIC ADJUST a 1.5 => -ERR step 1 ('ADJUST') of ATOMIC needs a key and an integer

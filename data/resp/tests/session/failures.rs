@@ -4,7 +4,7 @@ use countersign_resp::{ANSWER_WITHIN_MS, Admission};
 use countersign_types::Failure;
 use countersign_types::keys::MAX_VALUE_BYTES;
 
-use crate::world::World;
+use crate::world::{World, most_tags};
 
 fn purger() -> World {
     let mut world = World::new();
@@ -156,24 +156,24 @@ fn writes_behind_an_unfinished_purge_fail() {
 
 #[test]
 fn a_delete_across_tags_that_fails_in_one_is_overtaken_in_none() {
-    let mut world = World::new();
-    world.send("DEL a b; SET a x; INCR c");
-    let mut commands = world.take_commands();
-    let b = commands.remove(commands.iter().position(|(_, it)| it.ops()[0].key() == b"b").unwrap());
-    commands.into_iter().for_each(|command| world.complete(command));
-    world.run_commands();
-    world.fail(b, Failure::Unavailable);
-    assert_replies(&mut world, "-TRYAGAINLATER -TRYAGAINLATER :1");
-    world.script("GET a; DEL a b; SET a x => $-1 :0 +OK");
+    for more in [String::new(), most_tags()] {
+        let mut world = World::new();
+        world.send(&format!("DEL b a{more}; SET a x; INCR c"));
+        let b = world.run_all_but("b");
+        world.fail(b, Failure::Unavailable);
+        assert_replies(&mut world, "-TRYAGAINLATER -TRYAGAINLATER :1");
+        world.script("GET a; DEL a b; SET a x => $-1 :0 +OK");
+    }
 }
 
 #[test]
-fn such_a_delete_stops_later_writes_until_its_own_reply_has_left() {
+fn a_delete_in_parts_stops_later_writes_until_its_own_reply_has_left() {
     let mut world = World::new();
-    world.send("INCR c; DEL a b");
-    let [other, a, b] = world.take_commands().try_into().unwrap();
-    world.fail(a, Failure::Unavailable);
+    world.send(&format!("INCR c; DEL a b{}", most_tags()));
+    let other = world.take_only_command();
     world.complete(other);
+    let (a, b) = (world.poll_command().unwrap(), world.run_all_but("b"));
+    world.fail(a, Failure::Unavailable);
     assert_replies(&mut world, ":1");
     world.send("SET a x");
     world.run_commands();

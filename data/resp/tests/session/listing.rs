@@ -129,7 +129,7 @@ fn every_long_command_names_the_true_cause() {
     assert_eq!(keys, ["a"]);
     world.script(&format!("SCAN {cursor} => *2 $1 0 *1 $1 z"));
     for (command, kind) in [("MGET", "-TRYAGAINLATER"), ("EXISTS", "-TRYAGAINLATER"), ("DEL", "-UNKNOWN")] {
-        let reply = world.call_slowly(&format!("{command} 1 2 3 4 5"), 1_000);
+        let reply = world.call_slowly(&format!("{command} 1 {}", crate::world::most_tags()), 1_000);
         assert!(reply.starts_with(kind) && reply.ends_with("name fewer at once"), "{reply}");
     }
     let replies = world.call_slowly("RANGE a ~; GET a", 1_000);

@@ -1,6 +1,7 @@
 //! Sessions against an imitation cluster that runs the real commands, and delays or fails them at will.
 
 mod access;
+mod across;
 mod commands;
 mod connecting;
 mod failures;

@@ -30,8 +30,9 @@ fn a_pipeline_of_many_round_trips_is_slowed_and_not_refused() {
     for requests in [
         "INCR {a}1; GET {a}1",
         "WATCH a; MULTI; INCR a; EXEC",
-        "DEL a b; SET a 1",
-        "DEL a b; DEL b c; SET c 1; DEL c a",
+        "DEL a b; SET a 1; EXISTS b",
+        "DEL a b; EXISTS b c; SET c 1; DEL c a",
+        "WATCH a b; MULTI; INCR c; EXEC",
         "RANGE {a} {a}z",
     ] {
         let mut world = World::new();

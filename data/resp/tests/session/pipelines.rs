@@ -8,7 +8,7 @@ use countersign_types::keys::MAX_VALUE_BYTES;
 use proptest::collection::vec;
 use proptest::prelude::*;
 
-use crate::world::World;
+use crate::world::{World, most_tags};
 
 #[test]
 fn groups_run_side_by_side_and_replies_keep_their_order() {
@@ -80,7 +80,11 @@ fn transactions_join_a_batch_unless_they_watch() {
 
 #[test]
 fn small_requests_count_for_the_memory_that_they_take() {
-    for request in ["COMMAND".into(), ["SCAN 0 MATCH ?"; 4].join(";"), format!("DEL{}", " a b".repeat(50))] {
+    for request in [
+        "COMMAND".into(),
+        ["SCAN 0 MATCH ?"; 4].join(";"),
+        (0..100).fold("DEL".into(), |it, at| format!("{it} {at}")),
+    ] {
         let mut world = World::new();
         world.send(&format!("GET stuck; {request}"));
         assert!(world.session.buffered_bytes() > 15_000, "{request}");
@@ -199,17 +203,13 @@ fn only_writes_that_were_sent_are_unknown() {
 }
 
 #[test]
-fn a_delete_across_groups_that_half_happened_is_unknown() {
+fn a_delete_in_parts_that_half_happened_is_unknown() {
     for (setup, expected) in [("SET a 1", "-UNKNOWN"), ("DEL a", "-TRYAGAINLATER")] {
         let mut world = World::new();
         world.call(setup);
-        world.send("DEL a b");
-        for command in world.take_commands() {
-            match &command.1 {
-                Command::One(op) if op.key() == b"a" => world.complete(command),
-                _ => world.fail(command, Failure::Unavailable),
-            }
-        }
+        world.send(&format!("DEL a b{}", most_tags()));
+        let b = world.run_all_but("b");
+        world.fail(b, Failure::Unavailable);
         assert_eq!(world.take_first_words(), [expected]);
     }
 }
@@ -332,7 +332,7 @@ fn reads_allocate_nothing_once_a_thread_has_its_buffers() {
         .concat();
     world.send_bytes(input.as_bytes());
     let mut replies = Vec::new();
-    for (ticket, command) in world.take_commands() {
+    while let Some((ticket, command)) = world.poll_command() {
         let reply = world.cluster.run(&command);
         replies.push(EncodedReply::from(reply.clone()));
         world.answer(ticket, Ok(reply));
@@ -356,7 +356,7 @@ fn reads_allocate_nothing_once_a_thread_has_its_buffers() {
 #[test]
 fn a_command_of_many_parts_gives_one_reply_when_one_fails_or_time_runs_out() {
     for (request, count, late) in
-        [("MGET", 3, "-TRYAGAINLATER"), ("MGET", 3_000, "-TRYAGAINLATER"), ("DEL", 3_000, "-UNKNOWN")]
+        [("MGET", 1_001, "-TRYAGAINLATER"), ("MGET", 3_000, "-TRYAGAINLATER"), ("DEL", 3_000, "-UNKNOWN")]
     {
         let keys: String = (0..count).map(|at| format!(" k{at}")).collect();
         for is_late in [false, true] {

@@ -6,7 +6,7 @@ use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::{Index, select};
 
-use crate::world::World;
+use crate::world::{World, most_tags};
 
 /// Runs the commands as a range does that has no room.
 fn run_without_room(world: &mut World, failure: &Failure) {
@@ -51,7 +51,8 @@ fn no_write_overtakes_one_that_found_no_room_or_a_dispute() {
             ("DEL {a}1", word),
             ("DEL {a}9", word),
             ("ONCE id DEL {a}9", word),
-            ("DEL b {a}1", "-TRYAGAINLATER"),
+            ("DEL b {a}1", word),
+            (&format!("DEL {{a}}1{}", most_tags()), "-TRYAGAINLATER"),
             ("DELRANGE {a}1 {a}2", "-TRYAGAINLATER"),
             ("INCR b", ":1"),
         ] {
@@ -90,11 +91,9 @@ fn stream(world: &mut World, requests: impl IntoIterator<Item = String>) -> Vec<
 
 #[test]
 fn a_delete_stays_behind_a_refused_write_however_many_come_between_them() {
-    for (delete, refusal) in [
-        ("DEL {a}hold", "-TAGFULL"),
-        ("DEL b {a}hold", "-TRYAGAINLATER"),
-        ("DELRANGE {a}h {a}i", "-TRYAGAINLATER"),
-    ] {
+    for (delete, refusal) in
+        [("DEL {a}hold", "-TAGFULL"), ("DEL b {a}hold", "-TAGFULL"), ("DELRANGE {a}h {a}i", "-TRYAGAINLATER")]
+    {
         let mut world = World::new();
         world.script("AUTH purger secret => +OK");
         let between = (0..5_000).map(|at| format!("SET {{a}}new{at:04000} 1"));
@@ -140,7 +139,7 @@ fn a_delete_across_tags_holds_up_only_writes_to_its_own() {
 }
 
 #[test]
-fn a_delete_that_has_run_fails_with_an_earlier_one_whose_tag_it_shares_and_so_do_writes_behind_it() {
+fn a_delete_fails_with_an_earlier_one_whose_tag_it_shares_and_so_do_writes_behind_it() {
     let mut world = World::new();
     world.call("MSET {index}1 1 {index}2 1");
     world.send("DEL {index}1 lost; DEL {index}2 b; DEL b c; SET c 1; SET d 1");
@@ -153,12 +152,22 @@ fn a_delete_that_has_run_fails_with_an_earlier_one_whose_tag_it_shares_and_so_do
     }
     world.fail(lost.unwrap(), Failure::Unavailable);
     world.run_commands();
-    assert_eq!(world.take_first_words(), ["-UNKNOWN", "-UNKNOWN", "-TRYAGAINLATER", "-TRYAGAINLATER", "+OK"]);
+    assert_eq!(world.take_first_words(), [&["-TRYAGAINLATER"; 4][..], &["+OK"]].concat());
+    world.script("EXISTS {index}1 {index}2 => :2");
 }
 
 fn write() -> impl Strategy<Value = String> {
-    let forms =
-        ["SET K N", "INCRBY K N", "DEL K", "DEL K L", "DEL K L", "MSET {a}1 N {a}2 N", "DELRANGE K {c}"];
+    let forms = [
+        "SET K N",
+        "INCRBY K N",
+        "DEL K",
+        "DEL K L",
+        "ADJUST {a}1 N SET {b}1 N",
+        "ADJUST c N SET {b}2 N",
+        "MSET K N L N",
+        "MSET {a}1 N {a}2 N",
+        "DELRANGE K {c}",
+    ];
     let key = || select(&["a", "c", "{a}1", "{a}2", "{b}1", "{b}2"][..]);
     (select(forms.to_vec()), key(), key(), 1..99u8).prop_map(|(form, key, other, number)| {
         form.replace(" K", &format!(" {key}"))

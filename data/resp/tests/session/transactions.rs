@@ -4,7 +4,7 @@ use countersign_resp::User;
 use countersign_types::Failure;
 use countersign_types::keys::MAX_VALUE_BYTES;
 
-use crate::world::{World, user};
+use crate::world::{World, most_tags, user};
 
 #[test]
 fn a_transaction_is_one_command() {
@@ -24,8 +24,7 @@ fn any_error_while_queueing_aborts_everything() {
     for mistake in [
         "NONSENSE",
         "GET",
-        "SET {b}1 x",
-        "MGET {a}1 b",
+        &format!("MGET{}", most_tags()),
         "SET {a}1 x EX 1",
         "ADJUST {a}n 1.5",
         "ONCE id INCRBY {a}n x",
@@ -51,7 +50,7 @@ fn a_write_to_any_watched_key_aborts() {
          WATCH {a}1; MULTI; SET {a}1 mine; EXEC => +OK +OK +QUEUED *1 +OK
          WATCH {a}1; DEL {a}1; MULTI; EXEC => +OK :1 +OK *-1
          WATCH {a}1; SET {a}1 x; UNWATCH; MULTI; SET b x; EXEC => +OK +OK +OK +OK +QUEUED *1 +OK
-         WATCH {a}1; MULTI; SET b y => +OK +OK -CROSSSLOT...",
+         WATCH {a}1; MULTI; SET b y; EXEC => +OK +OK +QUEUED *1 +OK",
     );
 }
 
@@ -75,7 +74,9 @@ fn a_pipelined_exec_never_runs_unguarded_after_a_failed_watch() {
     assert_eq!(world.take_first_words(), ["-TRYAGAINLATER", "+OK", "+QUEUED", "-EXECABORT"]);
 
     world.send("WATCH a b; MULTI; SET a 1; EXEC");
-    assert_eq!(world.take_first_words(), ["-CROSSSLOT", "+OK", "+QUEUED", "-EXECABORT"]);
+    let b = world.run_all_but("b");
+    world.fail(b, Failure::Unavailable);
+    assert_eq!(world.take_first_words(), ["-TRYAGAINLATER", "+OK", "+QUEUED", "-EXECABORT"]);
     world.script("GET a => $-1");
 }
 
@@ -165,8 +166,7 @@ fn a_mistyped_exec_ends_its_transaction() {
 fn a_refused_watch_aborts_the_next_transaction_and_no_later_one() {
     let too_long = format!("WATCH {{a}}{}", "k".repeat(5_000));
     for (user, refused) in [
-        ("default", "WATCH {a}1 {b}1"),
-        ("default", "WATCH {b}1 {a}1"),
+        ("default", &format!("WATCH {{a}}1{}", most_tags())[..]),
         ("default", &too_long),
         ("tenant", "WATCH {b}1 {a}1"),
     ] {
@@ -195,8 +195,7 @@ fn a_refused_watch_aborts_the_next_transaction_and_no_later_one() {
 fn a_watch_that_was_left_behind_does_not_spoil_a_pooled_connection_for_good() {
     let mut world = World::new();
     world.script(
-        "WATCH left => +OK
-        WATCH a => -CROSSSLOT...
+        "WATCH left; SET left 1 => +OK +OK
         WATCH b; MULTI; INCR b; EXEC => +OK +OK +QUEUED *-1
         WATCH b; MULTI; INCR b; EXEC => +OK +OK +QUEUED *1 :1",
     );

@@ -5,12 +5,15 @@ use std::iter;
 use std::sync::{Arc, Mutex};
 
 use countersign_kv::Clock;
+use countersign_kv::locks::{MAX_TAGS, tag_of};
 use countersign_kv::snapshot::List;
 use countersign_memory::{MemoryDisk, MemoryStore};
 use countersign_resp::access::{AccessLog, Position, Record, Sink};
 use countersign_resp::{Admission, Service, Session, Ticket, User};
+use countersign_transactions::is_across;
 use countersign_types::command::{Command, Mark, Reply, Route};
 use countersign_types::disk::{DiskError, Rows, Space, Store, Visit};
+use countersign_types::encoded::Form;
 use countersign_types::marks::Marks;
 use countersign_types::snapshot::{Managed, SnapshotId};
 use countersign_types::{Bytes, Failure, Hash, Millis, Span};
@@ -43,7 +46,9 @@ impl Cluster {
         if let Command::Snapshots(_) = command {
             return self.create_snapshot();
         }
-        assert_eq!(countersign_kv::check(command), Ok(()), "a node would refuse this command");
+        if !is_across(command) {
+            assert_eq!(countersign_kv::check(command), Ok(()), "a node would refuse this command");
+        }
         self.commands_run += 1;
         let clock = Clock { now_ms: 0, once_ms: 1, slack_ms: 0 };
         let mut effects = Vec::new();
@@ -65,8 +70,13 @@ impl Cluster {
             deleted.iter().for_each(|span| self.store.delete_span(Space::Data, span));
         }
         self.marks.note_effects(&effects);
-        let mut keeping = List::load(&bounds(command), self).unwrap().keeping();
-        countersign_kv::store(&effects, (&bounds(command), &mut keeping), &mut self.store);
+        // A transaction across tags is one step here. Each of its changes goes to its own range.
+        for effects in effects.chunks(if is_across(command) { 1 } else { usize::MAX }) {
+            let own = Command::Cancel { key: tag_of(effects[0].space, &effects[0].key)[..].into() };
+            let bounds = bounds(if is_across(command) { &own } else { command });
+            let mut keeping = List::load(&bounds, self).unwrap().keeping();
+            countersign_kv::store(effects, (&bounds, &mut keeping), &mut self.store);
+        }
         reply.unwrap()
     }
 
@@ -95,6 +105,11 @@ fn bounds(command: &Command) -> Span {
         Route::Below(key) => key.is_none_or(|key| *range.start < *key),
     };
     ranges.filter(has_begun).last().unwrap()
+}
+
+/// As many keys as a transaction may have tags, each after a space.
+pub fn most_tags() -> String {
+    (0..MAX_TAGS).map(|at| format!(" t{at}")).collect()
 }
 
 pub fn user(name: &str) -> User {
@@ -197,7 +212,10 @@ impl World {
         // A stopped command fails in its turn to leave, and that may let others go.
         while self.session.has_command() {
             match self.session.poll_command(0) {
-                Some((ticket, command)) => return Some((ticket, command.decode())),
+                Some((ticket, command)) => {
+                    assert_eq!(command.form == Form::Across, is_across(&command.decode()), "{command:?}");
+                    return Some((ticket, command.decode()));
+                }
                 None => self.session.advance(&mut self.service),
             }
         }
@@ -263,6 +281,18 @@ impl World {
     /// The first word of each reply so far. None may span lines.
     pub fn take_first_words(&mut self) -> Vec<String> {
         self.take_lines().lines().map(|line| line.split(' ').next().unwrap().into()).collect()
+    }
+
+    /// Runs all that can run but the command that begins with this key, which it returns.
+    pub fn run_all_but(&mut self, key: &str) -> (Ticket, Command) {
+        let mut kept = None;
+        while let Some(command) = self.poll_command() {
+            match command.1.route() == Route::At(key.as_bytes()) {
+                true => kept = Some(command),
+                false => self.complete(command),
+            }
+        }
+        kept.expect("it has not left")
     }
 
     pub fn run_commands(&mut self) {

@@ -10,8 +10,11 @@
 //! A write may still be in flight after its client has been told that time ran out, and its lane waits for it. A purge
 //! has keys in every lane, so it is never in flight beside another write.
 //!
-//! An entry can be *held*: for a [write to several tags](crate::dependencies), or until the access log has its lines. Only its own
-//! lane waits with it.
+//! An entry can be *held*: until the access log has its lines, or, if its command spans tags, until it is at the front of
+//! [all their lanes](across). Only its own lanes wait with it.
+
+mod across;
+mod entry;
 
 use std::collections::VecDeque;
 use std::iter::successors;
@@ -21,19 +24,16 @@ use countersign_kv::MAX_REPLY_BYTES;
 use countersign_types::command::Value;
 use countersign_types::encoded::{EncodedCommand, EncodedReply};
 use countersign_types::keys::MAX_VALUE_BYTES;
-use countersign_types::{Failure, Millis, prefetch};
+use countersign_types::{Failure, prefetch};
 
 use crate::access::Record;
-use crate::batch::{self, Source, Split};
-use crate::dependencies::Cause;
-use crate::frame::{Frame, Protocol};
-use crate::job::{Job, Task};
+use crate::batch::{self, Split};
+use crate::frame::Frame;
 use crate::limits::{
-    FIRST_VALUES_IN_FLIGHT, IN_FLIGHT_BYTES, MAX_BATCH_COMMANDS, MAX_COPIED_BYTES, MAX_IN_FLIGHT,
-    MAX_QUEUED_TRIPS,
+    FIRST_VALUES_IN_FLIGHT, IN_FLIGHT_BYTES, MAX_BATCH_COMMANDS, MAX_IN_FLIGHT, MAX_QUEUED_TRIPS,
 };
-use crate::request::CommandId;
-use crate::scatter::Part;
+pub use entry::Flight;
+pub(crate) use entry::{Entry, State};
 
 /// So many marks fill a line of the processor's cache, and are compared in a few instructions.
 const MARKS: usize = 32;
@@ -62,109 +62,6 @@ fn passed_on(failure: &Failure) -> Option<Failure> {
     }
 }
 
-#[derive(Debug, Default)]
-pub(crate) enum State {
-    /// It stays while it is in flight: a batch may have to be divided, or a read repeated.
-    Command(EncodedCommand),
-    /// A large write that travels alone does not stay.
-    Sent,
-    Settled(Outcome),
-    Done(Frame),
-    #[default]
-    Answered,
-}
-
-/// All that is kept of a request, or of one [part](Part) of it, from its parsing to its reply.
-#[derive(Debug, Default)]
-#[repr(align(64))]
-pub(crate) struct Entry {
-    pub(crate) state: State,
-    /// Without one, the result of its command is its reply.
-    pub(crate) job: Option<Box<Job>>,
-    pub(crate) part: Option<Part>,
-    pub(crate) name: Option<CommandId>,
-    pub(crate) arrived_ms: Millis,
-    /// The memory that it holds, and how much of that is for writing.
-    pub(crate) bytes: u32,
-    pub(crate) writing_bytes: u32,
-    /// A later `HELLO` must not change how this reply is written.
-    pub(crate) protocol: Protocol,
-    /// Whether a command has left, so that it may have taken effect.
-    pub(crate) has_left: bool,
-    /// Whether one was answered in the second half of its time, which shows that no one range has used that up.
-    pub(crate) is_advancing: bool,
-    /// Set if it or a write on which it depends has failed, so that its command must not leave.
-    pub(crate) stopped: Option<Cause>,
-    /// How many things hold it, and whether only they keep it from being ready.
-    pub(crate) holds: u8,
-    pub(crate) is_parked: bool,
-    /// The hash of its group. Groups that collide merely take turns.
-    pub(crate) lane: u32,
-    /// How far on the next entry of its lane lies, or 0.
-    pub(crate) next: u32,
-    /// How many round trips lie before its own, since its lane was empty or [deep](Lanes::is_deep).
-    pub(crate) trips: u8,
-    /// Whether it is a read that is expected to [leave with writes](batch::rides_with_writes).
-    pub(crate) rides: bool,
-    pub(crate) source: Source,
-    pub(crate) flight: Flight,
-}
-
-const _: () = assert!(size_of::<Entry>() == 128);
-
-/// It matters only at the front of a lane.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Flight {
-    /// When it left, by the caller's clock.
-    pub since_us: u32,
-    written_bytes: u32,
-    /// How many of the largest values the reply could hold.
-    values: u8,
-    commands: u16,
-    /// Set once a batch has had to be divided. It doubles with each that runs, even if a command declines.
-    max_commands: u16,
-    is_repeat: bool,
-}
-
-impl Flight {
-    pub fn writes(&self) -> bool {
-        self.written_bytes > 0
-    }
-}
-
-impl Entry {
-    /// Whether it is in a lane.
-    #[inline]
-    pub(crate) fn is_open(&self) -> bool {
-        matches!(self.state, State::Command(_) | State::Sent)
-    }
-
-    pub(crate) fn writes(&self) -> bool {
-        self.writing_bytes > 0
-    }
-
-    #[inline]
-    pub(crate) fn is_purge(&self) -> bool {
-        self.job.as_ref().is_some_and(|job| matches!(job.task, Task::Purge(_)))
-    }
-
-    #[inline]
-    fn send_alone(&mut self) -> Option<EncodedCommand> {
-        if !self.writes() || self.command()?.len() <= MAX_COPIED_BYTES {
-            return self.command().cloned();
-        }
-        if let State::Command(command) = std::mem::replace(&mut self.state, State::Sent) {
-            Some(command)
-        } else {
-            None
-        }
-    }
-
-    pub(crate) fn command(&self) -> Option<&EncodedCommand> {
-        if let State::Command(command) = &self.state { Some(command) } else { None }
-    }
-}
-
 /// An entry's *place* counts from the oldest that is kept.
 #[derive(Debug, Default)]
 pub(crate) struct Lanes {
@@ -180,6 +77,8 @@ pub(crate) struct Lanes {
     ready: VecDeque<u32>,
     /// The number of an unanswered entry that has many round trips ahead of it in its lane.
     deep: Option<u32>,
+    /// As a flight's `max_commands`, for all batches across tags.
+    max_joined: Option<u16>,
     /// Whether a purge is in flight.
     is_purging: bool,
     /// Over all flights: their values, the same with at least 1 for each, and the size of their writes.
@@ -309,11 +208,12 @@ impl Lanes {
         let (number, front) = loop {
             let number = self.is_ready(|| reach).then(|| self.ready.pop_front())??;
             let front = self.place(number);
-            if front >= self.answered && self[front].stopped.is_none() {
+            let stopped = self.stopped(front);
+            if front >= self.answered && stopped.is_none() {
                 break (number, front);
             }
             let fail = &mut |_, entry: &mut Entry, result| {
-                entry.state = match entry.stopped.filter(|_| entry.part.is_none()) {
+                entry.state = match stopped.filter(|_| entry.part.is_none()) {
                     Some(cause) => State::Done(Frame::stopped(cause)),
                     None => State::Settled(result),
                 }
@@ -322,7 +222,11 @@ impl Lanes {
             self.list(next);
             self.trim();
         };
-        let batch = if self[front].next == 0 { None } else { self.batch(front, self.answered + reach) };
+        let batch = match &self[front] {
+            Entry { seats: 1.., .. } => self.batch_across(front, self.answered + reach),
+            Entry { next: 0, .. } => None,
+            _ => self.batch(front, self.answered + reach),
+        };
         let entry = &mut self.entries[front];
         let (commands, command) = batch.or_else(|| Some((1, entry.send_alone()?)))?;
         let values = usize::from(command.values).min(MAX_REPLY_BYTES / MAX_VALUE_BYTES) as u8;
@@ -348,6 +252,10 @@ impl Lanes {
         let front = self.place(number);
         let flight = self.land(front);
         self.read = MAX_IN_FLIGHT.min(self.read + usize::from(flight.values));
+        if self[front].seats > 0 {
+            self.settle_across(front, result, absorb);
+            return flight;
+        }
         let has_run =
             |reply: &EncodedReply| reply.fault().is_none_or(|it| Value::Fault(it).aborts_command().is_none());
         let was_cut_short = flight.max_commands > 0 && result.as_ref().is_ok_and(has_run);
@@ -408,6 +316,8 @@ impl Lanes {
         *self.mark(place) = 0;
         if is_open {
             self.join(place);
+        } else if self[place].seats > 0 {
+            self.vacate_seats(place);
         }
         next
     }
@@ -430,7 +340,8 @@ impl Lanes {
         };
         let mut next = Some(front);
         let mut answer = |result| {
-            next = self.settle_one(next?, result, absorb);
+            // A command across tags is in other lanes too, so it has its own try.
+            next = self.settle_one(next.filter(|&next| !self[next].is_across())?, result, absorb);
             next
         };
         match split {
@@ -473,18 +384,19 @@ impl Lanes {
             places.find(|&other| other < place && self[other].lane == lane)
         });
         *self.mark(place) = mark;
-        let mut trips = self[place].trips;
+        let mut trips = 0;
         match last {
             Some(last) => {
                 (self[last].next, *self.mark(last)) = ((place - last) as u32, 0);
-                let (commands, rides) = (self[last].command().zip(self[place].command()), self[last].rides);
+                let (earlier, own) = (&self[self.owner(last)], &self[self.owner(place)]);
+                let (commands, rides) = (earlier.command().zip(own.command()), earlier.rides);
                 // Each write that turns out to change a write-once key has to be found, and refused alone.
-                let may_be_denied = self[place].job.as_ref().is_some_and(|job| job.denial.is_some());
+                let may_be_denied = own.job.as_ref().is_some_and(|job| job.denial.is_some());
                 let needs_trip = may_be_denied
                     || commands.is_some_and(|(first, second)| batch::needs_own_trip(first, rides, second));
                 self[place].rides =
                     commands.is_some_and(|(first, second)| batch::rides_with_writes(first, rides, second));
-                trips = trips.max(self[last].trips + u8::from(needs_trip));
+                trips = self[last].trips + u8::from(needs_trip);
             }
             None => self.list(Some(place)),
         }
@@ -500,6 +412,9 @@ impl Lanes {
         if self[front].holds > 0 {
             return self[front].is_parked = true;
         }
+        if let State::Seat(distance) = self[front].state {
+            return self.release(self.number(front - usize::from(distance)));
+        }
         let number = self.number(front);
         if self.ready.back().is_none_or(|&last| self.place(last) < front) {
             self.ready.push_back(number);
@@ -511,8 +426,8 @@ impl Lanes {
     /// For each flight with write-once keys, what the access log gets if it turns out to change one.
     pub(crate) fn denials(&self) -> impl Iterator<Item = (Ticket, Record)> {
         (0..self.len()).filter(|&front| self[front].has_left && self[front].is_open()).filter_map(|front| {
-            let members = self.lane(front).take(self[front].flight.commands.into());
-            let mut denials = members.filter_map(|place| self[place].job.as_ref()?.denial.as_deref());
+            let mut denials =
+                self.members(front).filter_map(|place| self[place].job.as_ref()?.denial.as_deref());
             let first = denials.next()?.clone();
             // The reply does not say which of several it was.
             let key = first.key.clone().filter(|_| denials.next().is_none());
