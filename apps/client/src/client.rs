@@ -11,6 +11,7 @@ use countersign_disk::{DataDir, DirFiles, Disk};
 use countersign_dispatcher::Dispatcher;
 use countersign_net::Network;
 use countersign_router::Router;
+use countersign_transactions::is_across;
 use countersign_types::command::{Command, Reply};
 use countersign_types::{Failure, Height, Millis, Role, Span};
 
@@ -92,6 +93,10 @@ impl Client {
         let checked = match command {
             Command::Snapshots(_) => Ok(()),
             Command::Across(_) => Err("only a router's own driver takes the steps of a transaction".into()),
+            // The driver of transactions checks its other limits.
+            _ if is_across(&command) => {
+                command.ops().iter().try_for_each(|op| countersign_kv::check_op(op).map(drop))
+            }
             _ => countersign_kv::check(&command),
         };
         match checked {

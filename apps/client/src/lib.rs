@@ -1,13 +1,13 @@
 //! The embeddable Countersign client: a router inside your process, one network hop from the data.
 //!
 //! ```no_run
-//! use countersign_client::{Client, Options, Posting, Writer};
+//! use countersign_client::{Client, Options, Steps, Writer};
 //!
 //! # fn main() -> Result<(), Box<dyn std::error::Error>> {
 //! let client = Client::connect(Options::new("charter", "ledger.key", "ledger-state"))?;
 //! client.set("{alice}balance", "100").wait()?;
-//! let debit = Posting::new("{alice}balance", -30).floor(0).record("{alice}tx:17", "coffee");
-//! assert_eq!(client.once("tx:17").adjust(debit).wait()?, 70);
+//! let payment = Steps::new().adjust("{alice}balance", -30, Some(0)).add("{bob}balance", 30, None);
+//! assert_eq!(client.once("tx:17").atomic(payment.set("{alice}tx:17", "coffee")).wait()?, [70]);
 //! # Ok(()) }
 //! ```
 //!

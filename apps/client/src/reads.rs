@@ -34,7 +34,7 @@ impl Client {
         Snapshot::new(self, None).get(key)
     }
 
-    /// Reads keys of one tag at one moment. For keys of several tags, start one [`get`](Self::get) each.
+    /// Reads the keys of up to 1,000 tags at one moment.
     pub fn get_many(&self, keys: impl IntoIterator<Item: AsRef<[u8]>>) -> Call<Vec<Option<Bytes>>> {
         Snapshot::new(self, None).get_many(keys)
     }
@@ -66,7 +66,7 @@ impl Client {
         })
     }
 
-    /// Runs operations on one tag atomically, and gives each one's result. If a watched key may have been
+    /// Runs operations on up to 1,000 tags atomically, and gives each one's result. If a watched key may have been
     /// written since it was watched, it does nothing and gives `None`.
     pub fn transact(&self, watches: &[(&[u8], Watch)], ops: Vec<Op>) -> Call<Option<Vec<Value>>> {
         let watches = watches.iter().map(|&(key, Watch(mark))| (own(key), mark)).collect();
@@ -98,6 +98,7 @@ impl<'a> Snapshot<'a> {
         self.call(Command::One(Op::Get { key: own(key) }), call::bytes)
     }
 
+    /// The keys must share a tag. Start one call for each tag, since all see the same moment.
     pub fn get_many(&self, keys: impl IntoIterator<Item: AsRef<[u8]>>) -> Call<Vec<Option<Bytes>>> {
         let keys = keys.into_iter().map(own).collect();
         self.call(Command::One(Op::GetMany { keys }), |reply| match call::value(reply)? {

@@ -98,7 +98,12 @@ impl Worker {
         loop {
             let mut contents = self.mailbox.lock();
             contents.asleep = contents.submissions.is_empty();
-            if contents.closed && contents.asleep && self.calls.is_empty() {
+            // A transaction's caller has its result before the locks are freed.
+            if contents.closed
+                && contents.asleep
+                && self.calls.is_empty()
+                && self.dispatcher.transactions().is_idle()
+            {
                 drop(contents);
                 return self.dispatcher.router.save();
             }
@@ -119,7 +124,7 @@ impl Worker {
             for _ in 0..TRIES_PER_TURN {
                 let Some((tag, command, patience_ms)) = self.calls.poll_due(now.steady_ms) else { break };
                 self.dispatcher.router.set_patience(patience_ms);
-                self.dispatcher.submit(now, tag, command);
+                self.dispatcher.submit_across(now, tag, command);
             }
             self.dispatcher.router.set_patience(self.calls.patience_ms);
             self.hand_out_results(now);

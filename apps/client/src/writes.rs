@@ -25,14 +25,13 @@ impl Posting {
         Self { floor: Some(floor), ..self }
     }
 
-    /// The key must have the balance's tag.
     pub fn record(mut self, key: impl AsRef<[u8]>, value: impl AsRef<[u8]>) -> Self {
         self.records.push((own(key), own(value)));
         self
     }
 }
 
-/// Conditions and changes within one tag, for [`Writer::atomic`]. Each step sees those before it.
+/// Conditions and changes in up to 1,000 tags, for [`Writer::atomic`]. Each step sees those before it.
 #[derive(Clone, Debug, Default)]
 #[must_use = "nothing happens until the steps are given to `atomic`"]
 pub struct Steps(Vec<Step>);
@@ -59,6 +58,12 @@ impl Steps {
         self.then(key, StepKind::Adjust { delta, floor })
     }
 
+    /// As [`adjust`](Self::adjust), with no balance in the result. Transactions that only add to a key need not take
+    /// turns, so use it for busy accounts.
+    pub fn add(self, key: impl AsRef<[u8]>, delta: i64, floor: Option<i64>) -> Self {
+        self.then(key, StepKind::Add { delta, floor })
+    }
+
     pub fn set(self, key: impl AsRef<[u8]>, value: impl AsRef<[u8]>) -> Self {
         self.then(key, StepKind::Set(own(value)))
     }
@@ -74,7 +79,7 @@ impl Steps {
 }
 
 /// The write commands, on a [`Client`] or under an id from [`Client::once`]. Those that name several keys
-/// are atomic, and the keys must share a tag.
+/// are atomic, across up to 1,000 tags.
 pub trait Writer: Sized {
     #[doc(hidden)]
     fn write<T>(self, write: Write, decode: Decode<T>) -> Call<T>;
@@ -173,7 +178,8 @@ impl Writer for Once<'_> {
 
 impl Client {
     /// Makes one write that runs at most once for its tag (or key) and `id`, whoever repeats it. A repeat
-    /// gets the first result.
+    /// gets the first result. The id is kept in the tag of the first key, or of the least one for `set_many`,
+    /// `create_many` and `delete_many`.
     pub fn once(&self, id: impl AsRef<[u8]>) -> Once<'_> {
         Once { client: self, id: own(id) }
     }

@@ -197,7 +197,7 @@ impl EncodedCommand {
         codec::push_number(ops.into(), &mut bytes);
         for command in commands.clone() {
             let count_bytes = 1 + usize::from(command.ops >= 1 << 7) + usize::from(command.ops >= 1 << 14);
-            let head_bytes = if command.form == Form::Transaction { ATOMIC.len() + count_bytes } else { 1 };
+            let head_bytes = if command.starts_with(&ATOMIC) { ATOMIC.len() + count_bytes } else { 1 };
             bytes.extend_from_slice(&command[head_bytes..]);
         }
         let (length, writes) = (bytes.len() as u32, commands.clone().any(|it| it.writes));
@@ -217,6 +217,16 @@ impl EncodedCommand {
     /// The same, for a command whose keys have several tags.
     pub fn across(self) -> Self {
         Self { form: Form::Across, ..self }
+    }
+
+    /// Whether it has operations and no watches, and so can go [together](Self::together) with others.
+    #[inline]
+    pub fn can_join(&self) -> bool {
+        match self.form {
+            Form::Get | Form::Set | Form::Op | Form::Transaction => true,
+            Form::Across => self[0] == ONE || self.starts_with(&ATOMIC),
+            _ => false,
+        }
     }
 
     /// The key that it is routed by.
@@ -411,7 +421,7 @@ impl EncodedReply {
     /// The reply to `command` that has these encoded values.
     #[inline]
     pub fn to(command: &EncodedCommand, values: &[u8]) -> Self {
-        if command.form != Form::Transaction {
+        if !command.starts_with(&ATOMIC) {
             return Self(Buffer::of(&[&[ONE], values]));
         }
         let mut bytes = Buffer::with_capacity(1 + NUMBER_BYTES + values.len());

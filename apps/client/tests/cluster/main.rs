@@ -1,5 +1,7 @@
 //! The embedded client against real processes.
 
+mod across;
+
 use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::SeqCst};
 use std::thread;
 use std::time::Duration;
@@ -85,9 +87,6 @@ fn payments(client: &Client) {
         Ok(vec![some("70"), some("30"), None])
     );
     assert_eq!(client.delete_many(["{a}tx", "{a}owner", "{a}none"]).wait(), Ok(2));
-
-    let across_tags = client.set_many([("{a}x", "1"), ("{b}x", "1")]).wait();
-    assert!(matches!(across_tags, Err(Error::Failed(Failure::Invalid(_)))));
 }
 
 fn holds(client: &Client) {
