@@ -1,4 +1,4 @@
-"""Redis-py 8 works unchanged. Only keys of different tags get CROSSSLOT.
+"""Redis-py 8 works unchanged.
 
 Trigger: a program uses redis-py's own transaction() method. Once, its WATCH of {alice}:balance gets TRYAGAIN,
 since the cluster is out of reach for four seconds. The cluster returns.

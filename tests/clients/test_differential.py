@@ -1,7 +1,7 @@
 """Seeded random pipelines of the shared commands must get the same replies from Countersign and Valkey.
 
-Each sequence uses two connections, so that one can disturb what the other watches. Atomic commands stay
-within one tag, since crossing tags is where the two are meant to differ.
+Each sequence uses two connections, so that one can disturb what the other watches. Half of the keys
+share a tag, and each of the others is a tag of its own, in another range.
 """
 
 import contextlib
@@ -69,14 +69,15 @@ class Workload:
         for _ in range(self._random.choice([1, 1, 3, 12])):
             requests += self._transaction() if self._random.random() < 0.2 else [self._command(self._all)]
         if self._random.random() < 0.3:
-            requests.append([b"WATCH", *self._some(self._tagged)])
+            requests.append([b"WATCH", *self._some(self._one_tag_or_all())])
         return requests
 
     def pattern(self) -> bytes:
         return self._random.choice(self.prefixes) + b"".join(self._some(PATTERN_PARTS))
 
     def _transaction(self) -> list[Request]:
-        queued = [self._command(self._tagged) for _ in range(self._random.randint(0, 4))]
+        keys = self._one_tag_or_all()
+        queued = [self._command(keys) for _ in range(self._random.randint(0, 4))]
         if self._random.random() < 0.1:
             queued.append(self._random.choice([[b"MULTI"], [b"WATCH", self._tagged[0]]]))
         ending = self._random.choices([[b"EXEC"], [b"DISCARD"], [b"EXEC", b"now"]], [18, 2, 1])
@@ -86,7 +87,7 @@ class Workload:
         draw = self._random
         key, value = draw.choice(keys), draw.choice(VALUES)
         options = [[b"NX"], [b"xx"], [b"GET"], [b"get"], [b"IFEQ", draw.choice(VALUES)], [b"BOGUS"]]
-        pairs = [word for paired in self._some(self._tagged) for word in (paired, draw.choice(VALUES))]
+        pairs = [word for paired in self._some(keys) for word in (paired, draw.choice(VALUES))]
         request = draw.choice(
             [
                 [draw.choice([b"GET", b"get", b"INCR", b"DECR"]), key],
@@ -102,6 +103,9 @@ class Workload:
             ]
         )
         return draw.choices([request, request[:-1] or request, [*request, key]], [30, 1, 1])[0]
+
+    def _one_tag_or_all(self) -> list[bytes]:
+        return self._random.choice([self._tagged, self._all])
 
     def _some(self, choices: list[T]) -> list[T]:
         return self._random.choices(choices, k=self._random.randint(1, 3))

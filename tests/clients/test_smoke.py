@@ -36,8 +36,6 @@ def test_redis_py(cluster: Cluster) -> None:
         client.execute_command(*hold)
 
     assert client.pipeline().incr("{py}:balance").get("{py}:record:1").execute() == [101, b"opened"]
-    with pytest.raises(redis.ResponseError, match="transaction=False"):
-        client.pipeline().set("py:a", 1).set("py:b", 1).execute()
     with client.pipeline() as watching:
         watching.watch("{py}:balance")
         client.decr("{py}:balance")
@@ -52,6 +50,32 @@ def test_redis_py(cluster: Cluster) -> None:
     assert pipeline.execute()[1::2] == [key * 20 for key in keys]
     assert list(client.scan_iter("py:many:*", count=500)) == keys
     assert client.delete(*keys) == len(keys)
+
+
+def test_redis_py_across_ranges(cluster: Cluster) -> None:
+    client: Any = redis.Redis("127.0.0.1", cluster.port, password=cluster.password)
+    payer, payee = b"\0payer", b"{payee}\xff"
+    assert client.msetnx({payer: 100, payee: 0})
+    payment = ("ONCE", "p1", "ATOMIC", "ADJUST", payer, -60, "MIN", 0, "ADD", payee, 60)
+    assert [client.execute_command(*payment) for _ in range(2)] == [[40], [40]]
+    with pytest.raises(redis.ResponseError, match="BELOWFLOOR step 1"):
+        client.execute_command(*payment[2:])
+    assert client.pipeline().decr(payer).incr(payee).execute() == [39, 61]
+    for disturbed in (payer, payee):
+        with client.pipeline() as watching:
+            watching.watch(payer, payee)
+            client.incr(disturbed)
+            watching.multi()
+            with pytest.raises(redis.WatchError):
+                watching.set(payer, 0).set(payee, 0).execute()
+    assert client.mget(payer, payee) == [b"40", b"62"]
+
+    keys = [b"key:%03x:wide" % (4 * number) for number in range(1_001)]
+    with pytest.raises(redis.ResponseError, match="too many tags"):
+        client.mset(dict.fromkeys(keys, 1))
+    assert client.mset(dict.fromkeys(keys[1:], 1))
+    assert client.mget(keys) == [None, *[b"1"] * 1_000]
+    assert (client.exists(*keys[1:]), client.delete(*keys[1:]), client.exists(*keys)) == (1_000, 1_000, 0)
 
 
 def test_redis_py_asyncio(cluster: Cluster) -> None:

@@ -28,6 +28,12 @@ await client.watch("{node}:balance");
 await client.decr("{node}:balance");
 await assert.rejects(client.multi().set("{node}:balance", "0").exec(), WatchError);
 
+// All these payments share the bank's tag.
+const payments = counts.map((count) => ["ATOMIC", "ADD", `{node${count}}`, "-1", "ADJUST", "{node}:bank", "1"]);
+const balances = await Promise.all(payments.map((payment) => client.sendCommand(payment)));
+assert.deepEqual(balances.flat(), counts);
+assert.deepEqual(await client.multi().incr("{node1}").decr("{node}:bank").exec(), [0, 499]);
+
 /** @type {string[]} */
 const scanned = [];
 for await (const keys of client.scanIterator({ MATCH: "node:*", COUNT: 1 })) {
