@@ -62,6 +62,7 @@
 - [What a request costs its router](decisions/router-path.md). Workers read in rounds; no shards, and no `io_uring`. **Later reversed in part.** Shards, after all.
 - [How the router retries](decisions/router-retries.md). Trouble is learnt once for each node and range.
 - [A router's threads](decisions/router-threads.md). Workers for sockets, and one thread for the cluster. **Later reversed.** Identical threads.
+- [What clients' timers measure, and sharing a router's memory](decisions/timers-of-clients.md). A router closes no working client for memory, dates input from when it can have arrived, and ends a pipeline before its client's timer does.
 - [Transactions across tags](decisions/transactions.md). Lock the cold keys, and commit in the hottest key's range as one ordinary write.
 - [Cancel a refused write, and offer it while its range is in trouble](decisions/true-refusals.md). No node's word shows that a write was not done.
 - [Giving stock clients no cause to resend a write that succeeded](decisions/what-clients-resend.md). New error words, logins that outlast a change of rights, and deadlines and stops that suit the two libraries that resend whole pipelines.

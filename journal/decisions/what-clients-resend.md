@@ -83,6 +83,8 @@ The router knows go-redis by its `CLIENT SETINFO`. We disliked going by a name, 
 
 ## What is left
 
+[These were mended later](timers-of-clients.md).
+
 - A deep pipeline of another client may take over 4 s as a whole, though its replies keep coming. None of those above resends for that.
 - go-redis with its identity turned off, or before it sent one, is treated as any client. Version 8 is such a one.
 - Clients whose buffers together pass 512 MiB are closed, as above.

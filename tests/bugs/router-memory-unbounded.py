@@ -1,5 +1,4 @@
-"""A router stops reading a connection at 64 MiB buffered, and closes the largest connection past 512 MiB in
-all.
+"""A router stops reading a connection at 64 MiB buffered, and keeps all of them within 512 MiB.
 
 Trigger: in a healthy cluster, a user who may only read one prefix opens 40 connections. Each sends 20 KB:
 nine transactions of one GET and 250 COMMANDs.

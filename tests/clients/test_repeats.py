@@ -1,5 +1,6 @@
 """Stock clients, at their default settings, repeat no write that has succeeded."""
 
+import asyncio
 import contextlib
 import signal
 import subprocess
@@ -12,6 +13,7 @@ from typing import Any
 import glide_sync
 import pytest
 import redis
+import redis.asyncio
 import valkey
 
 from cluster import PROGRAM, Cluster, wait_until
@@ -120,6 +122,53 @@ def test_a_pipeline_with_more_replies_than_a_router_holds_is_not_sent_again(clus
         pipeline.get("large" + padding)
     assert pipeline.execute(raise_on_error=False)[0] == 1
     assert client.get("before") == b"1"
+
+
+def test_pipelines_that_together_fill_a_routers_memory_are_not_sent_again(cluster: Cluster) -> None:
+    onlooker, key = connect(cluster, 1), "filling" + "p" * 3000
+    onlooker.set(key, "v" * 16_000)
+
+    def send(number: int) -> None:
+        pipeline = connect(cluster).pipeline(transaction=False).incr(f"filling:{number}")
+        for _ in range(10_000):
+            pipeline.get(key)
+        pipeline.execute(raise_on_error=False)
+
+    with ThreadPoolExecutor(12) as pool:
+        list(pool.map(send, range(12)))
+    assert {onlooker.get(f"filling:{number}") for number in range(12)} <= {None, b"1"}
+    assert connect(cluster).info()["evicted_clients"] == 0
+
+
+def test_a_slow_pipeline_that_overfills_its_socket_is_not_sent_again(cluster: Cluster) -> None:
+    """Each read has a round trip of its own. With asyncio, one timeout covers all the writing."""
+    key = "slow" + "p" * 4000
+
+    async def send() -> Any:
+        async with redis.asyncio.Redis(
+            host="127.0.0.1", port=cluster.port, password=cluster.password
+        ) as client:
+            pipeline = client.pipeline(transaction=False)
+            for _ in range(5_000):
+                pipeline.incr(key)
+                pipeline.strlen(key)
+            return await pipeline.execute(raise_on_error=False)
+
+    assert asyncio.run(send())[0] == 1
+
+
+def test_a_router_that_wakes_runs_no_write_that_its_client_has_given_up(cluster: Cluster) -> None:
+    client = connect(cluster)
+    client.ping()
+    cluster.send_signal("router1", signal.SIGSTOP)
+    with ThreadPoolExecutor(1) as pool:
+        time.sleep(1)
+        sending = pool.submit(client.incr, "woken")
+        time.sleep(6)
+        cluster.send_signal("router1", signal.SIGCONT)
+        with contextlib.suppress(redis.ResponseError):
+            sending.result()
+    assert connect(cluster, 1).get("woken") in (None, b"1")
 
 
 def debit_with_python(library: Any) -> Callable[[Cluster, str, str], str]:

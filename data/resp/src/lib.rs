@@ -44,7 +44,7 @@ pub use counts::CommandCount;
 pub use dependencies::Replied;
 pub use info::Info;
 pub use lanes::{Flight, Outcome, Ticket};
-pub use limits::ANSWER_WITHIN_MS;
+pub use limits::{ANSWER_WITHIN_MS, SMALL_RESULT_BYTES};
 pub use service::Service;
 pub use session::{Admission, Session};
 pub use user::{ANY_TAG, DEFAULT_USER, User};

@@ -6,6 +6,8 @@ use countersign_types::rate::Rate;
 /// A request is answered at the first tick this long after it arrived, whatever the cluster does. That keeps
 /// within the promised 4 s, and ahead of the 5 s after which stock clients resend.
 pub const ANSWER_WITHIN_MS: Millis = 3_750;
+/// A router whose ticks come late ends requests earlier by as much, up to this.
+pub(crate) const MAX_LAG_MS: Millis = 500;
 /// go-redis up to 9.21 resends after 3 s, so its requests have this much less time.
 pub(crate) const EARLIER_FOR_OLD_GO_REDIS_MS: Millis = 1_250;
 /// A client that has all its replies and sends nothing for this long is not in the middle of a pipeline.
@@ -17,7 +19,14 @@ pub(crate) const PURGE_WITHIN_MS: Millis = 3_000;
 /// Reading and sending stop with this much held in requests and unwritten replies. It is generous because
 /// some clients write a whole pipeline before they read any of it.
 pub(crate) const MAX_HELD_BYTES: usize = 64 << 20;
-/// Room beyond that for the refusals of a client that still has not read any. Millions fit, since they are compressed.
+/// All of a router's connections [share](crate::session::room) this much.
+pub(crate) const MAX_BUFFERED_BYTES: usize = 512 << 20;
+/// The last of it is for refusals and small requests.
+pub(crate) const RESERVED_BYTES: usize = MAX_BUFFERED_BYTES / 8;
+/// However short memory is, a connection may hold a few small requests, and their results are kept.
+pub(crate) const LEAST_ROOM_BYTES: usize = 4 << 10;
+pub const SMALL_RESULT_BYTES: usize = 1 << 10;
+/// Room beyond a connection's bound for the refusals of a client that still has not read any. Millions fit, since they are compressed.
 pub(crate) const JAMMED_REFUSAL_BYTES: usize = MAX_HELD_BYTES / 4;
 /// A full pipeline of replies this large is all that a connection may hold, so it cannot all be sent at once.
 pub(crate) const LARGE_REPLY_BYTES: usize = MAX_HELD_BYTES / MAX_REQUESTS;

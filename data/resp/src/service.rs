@@ -11,6 +11,7 @@ use crate::access::{AccessLog, Record};
 use crate::counts::{CommandCount, CommandCounts};
 use crate::cursors::Cursors;
 use crate::info::Info;
+use crate::session::room::Room;
 use crate::user::User;
 
 /// Each thread that serves clients has a clone. Clones share their cursors, their published counts and their
@@ -22,6 +23,9 @@ pub struct Service {
     pub(crate) users_edition: u64,
     /// The time of the caller's present turn.
     pub now_ms: Millis,
+    /// How late its ticks have recently been.
+    pub lag_ms: Millis,
+    pub(crate) room: Room,
     pub info: Arc<Info>,
     pub access: AccessLog,
     pub(crate) counts: CommandCounts,
@@ -40,6 +44,8 @@ impl Service {
             users: users.into_iter().map(Arc::new).collect(),
             users_edition: 0,
             now_ms: 0,
+            lag_ms: 0,
+            room: Room::default(),
             info: Arc::default(),
             access: AccessLog::default(),
             counts: CommandCounts::new(),
@@ -55,6 +61,16 @@ impl Service {
     pub fn set_users(&mut self, users: Vec<User>) {
         self.users = users.into_iter().map(Arc::new).collect();
         self.users_edition += 1;
+    }
+
+    /// Says what the connections of all threads hold together.
+    pub fn set_buffered_bytes(&mut self, bytes: usize) {
+        self.room = Room::beside(bytes);
+    }
+
+    /// Whether a connection may hold less than usual.
+    pub fn is_short_of_memory(&self) -> bool {
+        self.room.is_short()
     }
 
     /// How many requests have been refused without reaching the router.

@@ -50,6 +50,12 @@ impl AdmissionQueue {
         self.waiters.pop_front()
     }
 
+    /// The first that has time left to be served. Any before it are waiting for a router that is behind with its refusals.
+    pub fn pop_timely(&mut self, now_ms: Millis) -> Option<Waiter> {
+        self.waiters
+            .remove(self.waiters.partition_point(|waiter| waiter.since_ms + MAX_QUEUE_WAIT_MS < now_ms))
+    }
+
     /// How long the first has waited.
     pub fn wait_ms(&self, now_ms: Millis) -> Millis {
         self.waiters.front().map_or(0, |waiter| now_ms - waiter.since_ms)

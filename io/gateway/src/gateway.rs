@@ -53,6 +53,8 @@ pub struct Gateway {
     gauges: Arc<Gauges>,
     stats: Stats,
     next_sweep_ms: Millis,
+    /// The clients that wait to be accepted have connected since then.
+    accepting_ms: Millis,
 }
 
 impl Gateway {
@@ -91,6 +93,7 @@ impl Gateway {
             tls,
             stats: Stats::new(address),
             next_sweep_ms: 0,
+            accepting_ms: 0,
         })
     }
 
@@ -146,6 +149,9 @@ impl Gateway {
         let now = self.network.receive(&mut self.router, max_wait, &mut |_, _| {
             self.listener.iter_mut().for_each(|listener| listener.ready = true);
         });
+        if !is_ready {
+            self.accepting_ms = self.network.events_since_ms();
+        }
         self.accept();
         if now.steady_ms >= self.next_sweep_ms {
             self.next_sweep_ms = now.steady_ms + SWEEP_EVERY_MS;
@@ -217,7 +223,7 @@ impl Gateway {
             (0..loads.len()).min_by_key(|&shard| loads[shard].clients).expect("there is a thread")
         };
         self.assigned[shard] += 1;
-        self.threads[shard].send(Input::Client { stream, displaces: is_full });
+        self.threads[shard].send(Input::Client { stream, displaces: is_full, since_ms: self.accepting_ms });
         true
     }
 

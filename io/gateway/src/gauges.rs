@@ -1,5 +1,6 @@
 //! The little that all of a gateway's threads must see.
 
+use std::sync::atomic::AtomicUsize;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use countersign_router::{Counters, Router};
@@ -41,6 +42,8 @@ pub struct Routing {
 pub struct Gauges {
     /// As of the end of each thread's last turn.
     counts: Vec<Mutex<Counts>>,
+    /// What all connections hold, as closely as their threads must know it.
+    pub buffered_bytes: AtomicUsize,
     /// As of each thread's last sweep.
     pub routing: Mutex<(Vec<Routing>, Latencies)>,
 }
@@ -52,7 +55,11 @@ pub fn lock<T>(shared: &Mutex<T>) -> MutexGuard<'_, T> {
 impl Gauges {
     pub fn new(shards: usize) -> Self {
         let routing = Mutex::new((vec![Routing::default(); shards], Latencies::default()));
-        Self { counts: (0..shards).map(|_| Mutex::default()).collect(), routing }
+        Self {
+            counts: (0..shards).map(|_| Mutex::default()).collect(),
+            buffered_bytes: AtomicUsize::new(0),
+            routing,
+        }
     }
 
     pub fn shards(&self) -> usize {

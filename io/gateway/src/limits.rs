@@ -32,8 +32,15 @@ pub(crate) const PROMPT_MS: Millis = 4;
 /// Small replies leave in one write. A large value takes three, with what comes before and after it.
 pub(crate) const WRITES_PER_VISIT: usize = 3;
 
-/// Past this in all shards together, the connection that holds the most is closed: one that does not read.
-pub(crate) const MAX_BUFFERED_BYTES: usize = 512 << 20;
+/// While memory is short, a connection that holds at least this much is closed once its client has hung for this long.
+/// That is twice the time after which stock clients give up.
+pub(crate) const EVICTED_BYTES: usize = 8 << 10;
+pub(crate) const HUNG_CLIENT_MS: Millis = 10_000;
+/// A shard tells the others what it holds whenever that has changed by this much.
+pub(crate) const POSTED_BYTES: usize = 256 << 10;
+/// Most pipelines are read within this time, and need not be copied. A visit then reads this often.
+pub(crate) const READ_AHEAD_AFTER_MS: Millis = 200;
+pub(crate) const READS_AHEAD_PER_VISIT: usize = 32;
 pub(crate) const READ_BYTES: usize = 256 << 10;
 /// Enough for a command or a small transaction, and too little to add up to a flood.
 pub(crate) const FAST_PATH_BYTES: usize = 1 << 10;
@@ -46,8 +53,6 @@ pub(crate) const REFUSED_BYTES_PER_TURN: usize = 6 << 20;
 pub(crate) const READING_TIME_PER_TURN: Duration = Duration::from_millis(50);
 /// What commands with many keys get of each turn to give the access log their lines.
 pub(crate) const LOGGING_TIME_PER_TURN: Duration = Duration::from_millis(5);
-/// Memory is counted at once after a result this large, and otherwise at the end of the turn.
-pub(crate) const COUNTED_RESULT_BYTES: usize = 1 << 10;
 pub(crate) const SWEEP_EVERY_MS: Millis = 100;
 /// A client that stops for this long within a request may be waiting for replies. It outlasts a lost packet.
 pub(crate) const STALLED_INPUT_MS: Millis = 500;

@@ -8,10 +8,11 @@
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
 use countersign_net::{FOREIGN_TOKENS, Stream};
-use countersign_resp::{Admission, Info, Outcome, Service, Session, Ticket, User};
+use countersign_resp::{Admission, Info, Outcome, SMALL_RESULT_BYTES, Service, Session, Ticket, User};
 use countersign_types::Millis;
 use countersign_types::encoded::EncodedCommand;
 use mio::event::Event;
@@ -22,19 +23,20 @@ use crate::connection::{Connection, say_full};
 use crate::gauges::{Counts, Gauges};
 use crate::hellos::Hellos;
 use crate::limits::{
-    ADMITTED_BYTES_PER_TURN, ANONYMOUS_TIME_PER_TURN, COUNTED_RESULT_BYTES, FAST_PATH_BYTES, HANDSHAKE_BYTES,
-    LOGGING_TIME_PER_TURN, MAX_ANONYMOUS_BYTES, MAX_BUFFERED_BYTES, MAX_CONNECTIONS, MAX_QUEUE_WAIT_MS,
-    READ_BYTES, READING_TIME_PER_TURN, REFUSED_BYTES_PER_TURN, VISITS_PER_TURN,
+    ADMITTED_BYTES_PER_TURN, ANONYMOUS_TIME_PER_TURN, EVICTED_BYTES, FAST_PATH_BYTES, HANDSHAKE_BYTES,
+    LOGGING_TIME_PER_TURN, MAX_ANONYMOUS_BYTES, MAX_CONNECTIONS, POSTED_BYTES, READ_BYTES,
+    READING_TIME_PER_TURN, REFUSED_BYTES_PER_TURN, VISITS_PER_TURN,
 };
 use crate::slots::{Slot, Slots};
 use crate::stats::Latencies;
 
 /// What the gateway tells a shard.
 pub enum Input {
-    /// In a full router it `displaces` a client without a login, or is turned away.
+    /// In a full router it `displaces` a client without a login, or is turned away. It has connected after `since_ms`.
     Client {
         stream: Stream,
         displaces: bool,
+        since_ms: Millis,
     },
     /// There are too few descriptors for more connections than this.
     KeepAtMost(usize),
@@ -56,6 +58,12 @@ pub struct Shard {
     /// The slots whose writes wait for the access log, and from which on they have their next turn to give it lines.
     unlogged: BTreeSet<usize>,
     next_to_log: usize,
+    /// The slots that have had an event in this turn.
+    stirred: Vec<usize>,
+    /// The slots whose clients are about to time out.
+    urgent: VecDeque<usize>,
+    /// What the other shards take this one to hold.
+    posted_bytes: usize,
     /// How many of the slots to visit have had the first half of their visit.
     visits: usize,
     /// The reads of clients that would have sent as much had they been answered later, so that waiting slows none of them.
@@ -78,6 +86,9 @@ impl Shard {
             logins,
             unlogged: BTreeSet::new(),
             next_to_log: 0,
+            stirred: Vec::new(),
+            urgent: VecDeque::new(),
+            posted_bytes: 0,
             visits: 0,
             unprompted_reads: 0,
             counts,
@@ -88,8 +99,8 @@ impl Shard {
 
     pub fn handle_input(&mut self, input: Input, registry: &Registry, now_ms: Millis) {
         match input {
-            Input::Client { stream, displaces } => {
-                self.open(stream, displaces, registry, now_ms);
+            Input::Client { stream, displaces, since_ms } => {
+                self.open(stream, displaces, registry, since_ms);
                 self.post(now_ms);
             }
             Input::KeepAtMost(count) => {
@@ -101,7 +112,7 @@ impl Shard {
         }
     }
 
-    fn open(&mut self, mut stream: Stream, displaces: bool, registry: &Registry, now_ms: Millis) {
+    fn open(&mut self, mut stream: Stream, displaces: bool, registry: &Registry, since_ms: Millis) {
         self.counts.received += 1;
         let (index, displaced) =
             (self.slots.all.vacant_key(), self.slots.least_wanted().filter(|_| displaces));
@@ -112,12 +123,15 @@ impl Shard {
         displaced.into_iter().for_each(|index| self.reject(index));
         match stream
             .register(registry, Token(FOREIGN_TOKENS.start + index))
-            .and_then(|()| stream.socket.peer_addr())
+            .and_then(|()| stream.arrived_bytes())
+            .and_then(|_| stream.socket.peer_addr())
         {
             Ok(address) => {
                 let mut session = Session::new(&mut self.service);
                 session.set_address(address);
-                self.slots.insert(Connection::new(stream, session, now_ms));
+                let mut connection = Connection::new(stream, session, self.service.now_ms);
+                connection.note_input(since_ms);
+                self.slots.insert(connection);
             }
             Err(error) => tracing::debug!(%error, "could not watch a client's socket"),
         }
@@ -125,6 +139,12 @@ impl Shard {
 
     /// Closes a connection for want of room.
     fn reject(&mut self, index: usize) {
+        let is_busy_user = |c: &&mut Connection| c.session.is_authenticated() && !c.is_at_rest();
+        if let Some(connection) = self.slots.all[index].connection.as_mut().filter(is_busy_user)
+            && !connection.may_be_evicted(self.service.now_ms)
+        {
+            return connection.stop(self.service.now_ms);
+        }
         // An error would pass for the reply to a command that is in flight, and may yet take effect.
         if let Some(connection) = self.slots.all[index].connection.as_mut().filter(|c| c.session.is_idle()) {
             say_full(&mut connection.stream);
@@ -134,18 +154,28 @@ impl Shard {
     }
 
     pub fn handle_event(&mut self, event: &Event) {
-        if let Some(Slot { connection: Some(connection), .. }) =
-            self.slots.wake(event.token().0 - FOREIGN_TOKENS.start)
-        {
+        let index = event.token().0 - FOREIGN_TOKENS.start;
+        if let Some(Slot { connection: Some(connection), .. }) = self.slots.wake(index) {
             connection.stream.note(event);
+            self.stirred.push(index);
         }
+    }
+
+    /// Call it once the turn's events are in. The input that they announce has come after `since_ms`, and its time runs
+    /// from then, whichever queue it waits in.
+    pub fn begin_turn(&mut self, now_ms: Millis, since_ms: Millis) {
+        self.service.now_ms = now_ms;
+        for index in self.stirred.drain(..) {
+            self.slots.all[index].connection.iter_mut().for_each(|c| c.note_input(since_ms));
+        }
+        self.share_memory();
     }
 
     /// A command's tag is its slot, and then its ticket.
     #[inline]
     pub fn handle_result(&mut self, tag: u64, result: Outcome) {
         let index = (tag >> u32::BITS) as usize;
-        let is_large = result.as_ref().is_ok_and(|reply| reply.len() >= COUNTED_RESULT_BYTES);
+        let is_large = result.as_ref().is_ok_and(|reply| reply.len() >= SMALL_RESULT_BYTES);
         let slot = self.slots.wake(index).expect("a slot is kept while it has commands in flight");
         slot.in_flight -= 1;
         if let Some(connection) = &mut slot.connection {
@@ -155,7 +185,7 @@ impl Shard {
             slot.denials.handle_result(&mut self.service, Ticket(tag as u32), &result);
         }
         if is_large {
-            self.keep_within_memory(index);
+            self.count_memory(index);
         }
     }
 
@@ -182,6 +212,7 @@ impl Shard {
     pub fn has_work(&self, is_saturated: bool) -> bool {
         let queue_moves = || !is_saturated || self.admission.is_overdue(countersign_net::now().steady_ms);
         !self.slots.to_visit.is_empty()
+            || !self.urgent.is_empty()
             || !self.hellos.is_empty()
             || !self.logins.is_empty()
             || (!self.admission.is_empty() && queue_moves())
@@ -230,6 +261,7 @@ impl Shard {
         is_saturated: bool,
         submit: &mut impl FnMut(u64, EncodedCommand),
     ) {
+        self.hurry(now_ms);
         self.log_more();
         self.release_logged();
         let is_contended = is_saturated || !self.admission.is_empty();
@@ -239,11 +271,28 @@ impl Shard {
             self.begin_visit(self.slots.to_visit[visit], until, now_ms, submit);
         }
         self.visits = visits;
-        self.read_anonymous(|shard| shard.logins.pop_front(), now_ms, submit);
-        self.read_anonymous(|shard| shard.hellos.pop(now_ms), now_ms, submit);
+        self.read_anonymous(|shard| shard.logins.pop_front(), submit);
+        self.read_anonymous(|shard| shard.hellos.pop(now_ms), submit);
         self.refuse_overdue(now_ms);
-        if !is_saturated {
+        if !is_saturated && self.urgent.is_empty() {
             self.admit_waiting(now_ms, submit);
+        }
+    }
+
+    /// Ends the pipelines whose clients are about to time out, ahead of every queue. No new ones begin until that is done.
+    fn hurry(&mut self, now_ms: Millis) {
+        let mut until = None;
+        while !self.urgent.is_empty() && !is_over(&mut until) {
+            let Some(index) = self.urgent.pop_front().filter(|&index| self.slots.wake(index).is_some())
+            else {
+                continue;
+            };
+            if self.slots.all[index].connection.as_ref().is_some_and(|c| c.must_read_on(now_ms)) {
+                self.read(index, Admission::Refuse, READ_BYTES);
+                self.urgent.push_back(index);
+            } else if let Some(connection) = &mut self.slots.all[index].connection {
+                connection.write(&mut self.service, &mut self.counts, now_ms);
+            }
         }
     }
 
@@ -251,22 +300,28 @@ impl Shard {
         let mut until = None;
         for _ in 0..std::mem::take(&mut self.visits) {
             if let Some(index) = self.slots.to_visit.pop_front() {
-                self.drain(index, &mut until, now_ms);
+                self.drain(index, &mut until);
                 self.write(index, now_ms);
             }
         }
         self.post(now_ms);
-        self.evict(now_ms);
+        self.evict_anonymous();
     }
 
     pub fn sweep(&mut self, now_ms: Millis) {
+        self.urgent.clear();
         for (index, slot) in &mut self.slots.all {
             let due =
                 slot.connection.as_mut().is_some_and(|c| c.tick(&mut self.service, &mut self.counts, now_ms));
             if due && !std::mem::replace(&mut slot.listed, true) {
                 self.slots.to_visit.push_back(index);
             }
+            let is_urgent = |c: &Connection| {
+                c.must_read_on(now_ms) || (c.session.is_output_due(now_ms) && c.stream.is_writable())
+            };
+            self.urgent.extend(slot.connection.as_ref().is_some_and(is_urgent).then_some(index));
         }
+        self.evict_hung(now_ms);
         // A backlog's oldest may never have their turn, so those that have been closed give up their slots here.
         self.hellos.retain(|index| {
             let is_open = self.slots.all[index].connection.is_some();
@@ -301,7 +356,10 @@ impl Shard {
             && slot.connection.as_ref().is_some_and(is_idle_user)
             && Instant::now() < until
         {
-            self.read(index, Admission::Admit, now_ms, FAST_PATH_BYTES);
+            self.read(index, Admission::Admit, FAST_PATH_BYTES);
+        }
+        if self.slots.all[index].connection.as_mut().is_some_and(|c| c.read_ahead(now_ms) > 0) {
+            self.count_memory(index);
         }
         let slot = &mut self.slots.all[index];
         if let Some(connection) = slot.connection.as_ref().filter(|c| !slot.queued && c.can_read()) {
@@ -321,7 +379,6 @@ impl Shard {
     fn read_anonymous(
         &mut self,
         next: impl Fn(&mut Self) -> Option<usize>,
-        now_ms: Millis,
         submit: &mut impl FnMut(u64, EncodedCommand),
     ) {
         let mut began = None;
@@ -330,12 +387,7 @@ impl Shard {
             self.slots.unqueue(index);
             // A hello with a post-quantum key is longer than a command.
             let owes_hello = self.slots.all[index].connection.as_ref().is_some_and(|c| c.stream.owes_hello());
-            self.read(
-                index,
-                Admission::Admit,
-                now_ms,
-                if owes_hello { HANDSHAKE_BYTES } else { FAST_PATH_BYTES },
-            );
+            self.read(index, Admission::Admit, if owes_hello { HANDSHAKE_BYTES } else { FAST_PATH_BYTES });
             self.gather(index, submit);
             if began.elapsed() >= ANONYMOUS_TIME_PER_TURN {
                 return;
@@ -350,35 +402,30 @@ impl Shard {
             if bytes >= REFUSED_BYTES_PER_TURN || !self.admission.is_overdue(now_ms) || is_over(&mut until) {
                 return;
             }
-            let Some(Waiter { slot, .. }) = self.dequeue() else { return };
-            bytes += self.read_all(slot, Admission::Refuse, &mut until, now_ms);
+            let Some(Waiter { slot, .. }) = self.admission.pop() else { return };
+            self.slots.unqueue(slot);
+            bytes += self.read_all(slot, Admission::Refuse, &mut until);
         }
     }
 
     /// A connection that refuses everything does so until its replies leave with no write left in its socket. So that is
     /// emptied just before they do.
-    fn drain(&mut self, index: usize, until: &mut Option<Instant>, now_ms: Millis) {
+    fn drain(&mut self, index: usize, until: &mut Option<Instant>) {
         let refuses = |c: &&mut Connection| c.session.refuses_everything() && c.session.is_authenticated();
         if let Some(connection) = self.slots.all[index].connection.as_mut().filter(refuses)
             && !is_over(until)
             && connection.stream.arrived_bytes().is_ok()
         {
-            self.read_all(index, Admission::Admit, until, now_ms);
+            self.read_all(index, Admission::Admit, until);
         }
     }
 
     /// Reads a connection for as long as its input is refused, and returns how many bytes came.
-    fn read_all(
-        &mut self,
-        index: usize,
-        admission: Admission,
-        until: &mut Option<Instant>,
-        now_ms: Millis,
-    ) -> usize {
+    fn read_all(&mut self, index: usize, admission: Admission, until: &mut Option<Instant>) -> usize {
         let refuses = |c: &Connection| admission == Admission::Refuse || c.session.refuses_everything();
         let mut bytes = 0;
         while self.slots.all[index].connection.as_ref().is_some_and(refuses)
-            && let count @ 1.. = self.read(index, admission, now_ms, READ_BYTES)
+            && let count @ 1.. = self.read(index, admission, READ_BYTES)
         {
             bytes += count;
             if bytes >= REFUSED_BYTES_PER_TURN || is_over(until) {
@@ -394,44 +441,43 @@ impl Shard {
             if bytes >= ADMITTED_BYTES_PER_TURN || self.admission.is_empty() || is_over(&mut until) {
                 return;
             }
-            let Some(Waiter { slot, since_ms }) = self.dequeue() else { return };
-            // The wait counts toward a command's deadline, but must leave it time to run.
-            let sent_ms = since_ms.max(now_ms.saturating_sub(MAX_QUEUE_WAIT_MS));
-            bytes += self.read(slot, Admission::Admit, sent_ms, READ_BYTES);
+            let Some(Waiter { slot, .. }) = self.admission.pop_timely(now_ms) else { return };
+            self.slots.unqueue(slot);
+            bytes += self.read(slot, Admission::Admit, READ_BYTES);
             self.gather(slot, submit);
         }
     }
 
-    fn dequeue(&mut self) -> Option<Waiter> {
-        let waiter = self.admission.pop()?;
-        self.slots.unqueue(waiter.slot);
-        Some(waiter)
-    }
-
     /// Reads a connection once if it can be read, and returns how many bytes came.
-    fn read(&mut self, index: usize, admission: Admission, sent_ms: Millis, max_bytes: usize) -> usize {
+    fn read(&mut self, index: usize, admission: Admission, max_bytes: usize) -> usize {
         let Some(connection) = self.slots.all[index].connection.as_mut().filter(|c| c.can_read()) else {
             return 0;
         };
         self.unprompted_reads += u32::from(connection.sends_unprompted(self.service.now_ms));
         let outcome = connection.session.admission(admission);
-        let bytes = connection.read(&mut self.service, admission, sent_ms, max_bytes);
+        let bytes = connection.read(&mut self.service, admission, max_bytes);
         if connection.session.is_authenticated() {
             self.admission.note(outcome, bytes);
         }
         self.counts.socket_reads += 1;
         self.counts.input_bytes += bytes as u64;
-        self.keep_within_memory(index);
+        self.count_memory(index);
         bytes
     }
 
     /// One turn's reads or results can take far more memory than all connections may hold, so it is counted after each.
-    fn keep_within_memory(&mut self, index: usize) {
+    fn count_memory(&mut self, index: usize) {
         self.slots.recount(index);
-        if self.slots.buffered_bytes > MAX_BUFFERED_BYTES / self.gauges.shards() {
-            self.post(self.service.now_ms);
-            self.evict(self.service.now_ms);
+        self.share_memory();
+    }
+
+    fn share_memory(&mut self) {
+        let own = self.slots.buffered_bytes;
+        if own.abs_diff(self.posted_bytes) >= POSTED_BYTES {
+            let before = std::mem::replace(&mut self.posted_bytes, own);
+            self.gauges.buffered_bytes.fetch_add(own.wrapping_sub(before), Relaxed);
         }
+        self.service.set_buffered_bytes(self.gauges.buffered_bytes.load(Relaxed));
     }
 
     fn gather(&mut self, index: usize, submit: &mut impl FnMut(u64, EncodedCommand)) {
@@ -456,7 +502,7 @@ impl Shard {
         }
         self.slots.recount(index);
         let slot = &mut self.slots.all[index];
-        slot.listed = slot.has_work();
+        slot.listed = slot.has_work(now_ms);
         if slot.listed {
             self.slots.to_visit.push_back(index);
         } else if slot.is_spent() {
@@ -477,22 +523,30 @@ impl Shard {
         self.gauges.post(self.number, counts);
     }
 
-    /// Only a shard that holds more than its share gives up a user, and while the total is too much, one does.
-    fn evict(&mut self, now_ms: Millis) {
+    fn evict_anonymous(&mut self) {
         while self.slots.anonymous_bytes > MAX_ANONYMOUS_BYTES / self.gauges.shards()
             && let Some(index) = self.slots.oldest_anonymous()
         {
             self.counts.evicted += 1;
             self.slots.close(index);
         }
-        while self.slots.buffered_bytes > MAX_BUFFERED_BYTES / self.gauges.shards()
-            && self.gauges.total().buffered_bytes > MAX_BUFFERED_BYTES
-            && let Some((index, bytes)) = self.slots.largest()
-        {
-            tracing::warn!(bytes, "closing the client that holds the most memory");
-            self.counts.evicted += 1;
-            self.slots.close(index);
-            self.post(now_ms);
+    }
+
+    /// Connections keep within the router's memory by themselves. This only gives the others the room of those that hang.
+    fn evict_hung(&mut self, now_ms: Millis) {
+        for index in 0..self.slots.all.capacity() {
+            if !self.service.is_short_of_memory() {
+                return;
+            }
+            let connection = self.slots.all.get(index).and_then(|slot| slot.connection.as_ref());
+            if let Some(bytes @ EVICTED_BYTES..) =
+                connection.filter(|c| c.may_be_evicted(now_ms)).map(Connection::buffered_bytes)
+            {
+                tracing::warn!(bytes, "closing a client that hangs, since memory is short");
+                self.counts.evicted += 1;
+                self.slots.close(index);
+                self.share_memory();
+            }
         }
     }
 }

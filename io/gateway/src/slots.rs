@@ -3,6 +3,7 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use countersign_resp::access::Denials;
+use countersign_types::Millis;
 use slab::Slab;
 
 use crate::connection::Connection;
@@ -27,10 +28,13 @@ pub struct Slot {
 
 impl Slot {
     /// Whether another visit would achieve something without waiting for an event, a result or a queue.
-    pub fn has_work(&self) -> bool {
-        self.connection
-            .as_ref()
-            .is_some_and(|c| c.can_write() || c.session.has_command() || (c.can_read() && !self.queued))
+    pub fn has_work(&self, now_ms: Millis) -> bool {
+        self.connection.as_ref().is_some_and(|c| {
+            c.can_write()
+                || c.session.has_command()
+                || (c.can_read() && !self.queued)
+                || c.can_read_ahead(now_ms)
+        })
     }
 
     pub fn is_spent(&self) -> bool {
@@ -110,13 +114,6 @@ impl Slots {
         self.mute.first().filter(|_| is_crowd).map(|&(_, index)| index).or(self.oldest_anonymous())
     }
 
-    /// The slot that holds the most memory, and how much. Clients without a login go first.
-    pub fn largest(&self) -> Option<(usize, usize)> {
-        let holders = self.all.iter().filter(|(_, slot)| slot.buffered_bytes > 0);
-        let largest = holders.max_by_key(|(_, slot)| (slot.anonymous_bytes.is_some(), slot.buffered_bytes));
-        largest.map(|(index, slot)| (index, slot.buffered_bytes))
-    }
-
     /// The connections to close so that `keep` are left: those without a login, then the idle, then the newest.
     pub fn beyond(&self, keep: usize) -> Vec<usize> {
         let rank = |(index, slot): (usize, &Slot)| {
@@ -168,10 +165,7 @@ mod tests {
             slots.insert(Connection::new(stream, session, 0));
         }
         assert_eq!((slots.oldest_anonymous(), slots.beyond(1)), (Some(1), vec![3, 1, 2]));
-        for expected in [2, 0] {
-            assert_eq!(slots.largest().unwrap().0, expected);
-            slots.close(expected);
-        }
+        [2, 0].into_iter().for_each(|index| slots.close(index));
         assert_eq!((slots.connected, slots.anonymous()), (2, 1));
     }
 

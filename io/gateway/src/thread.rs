@@ -58,7 +58,7 @@ impl Thread {
             shard: Shard::new(number, gauges.clone(), service),
             gauges,
             started: Instant::now(),
-            next_sweep_ms: 0,
+            next_sweep_ms: countersign_net::now().steady_ms,
         };
         thread.dispatcher.is_on_call = number == 0;
         std::thread::Builder::new().name("clients".into()).spawn(move || while thread.turn(&inbox) {})?;
@@ -75,7 +75,7 @@ impl Thread {
         let now = self
             .network
             .receive(&mut self.dispatcher, max_wait, &mut |event, _| self.shard.handle_event(event));
-        self.shard.service.now_ms = now.steady_ms;
+        self.shard.begin_turn(now.steady_ms, self.network.events_since_ms());
         loop {
             match inbox.try_recv() {
                 Ok(input) => self.shard.handle_input(input, self.network.registry(), now.steady_ms),
@@ -84,6 +84,8 @@ impl Thread {
             }
         }
         if now.steady_ms >= self.next_sweep_ms {
+            self.shard.service.lag_ms =
+                (self.shard.service.lag_ms / 2).max(now.steady_ms - self.next_sweep_ms);
             self.next_sweep_ms = now.steady_ms + SWEEP_EVERY_MS;
             self.shard.sweep(now.steady_ms);
             self.gauges.post_routing(self.number, &self.dispatcher.router, &mut self.shard.latencies);

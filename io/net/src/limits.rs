@@ -8,6 +8,7 @@ use countersign_types::{Millis, Role};
 
 // One turn of the loop.
 
+/// It doubles whenever a turn has that many.
 pub const EVENTS_PER_TURN: usize = 1024;
 pub const ACCEPTS_PER_TURN: usize = 64;
 /// A step of a handshake costs up to about 150 µs, so a storm of them adds about 2 ms to a turn.

@@ -29,6 +29,7 @@ const WAKER: Token = Token(FOREIGN_TOKENS.start - 2);
 pub struct Network {
     poll: Poll,
     events: Events,
+    events_are_full: bool,
     waker: Arc<Waker>,
     listener: Option<TcpListener>,
     accepting: bool,
@@ -43,6 +44,8 @@ pub struct Network {
     began: Instant,
     reads: u32,
     gap: Duration,
+    /// When the last two waits began that left no event behind, the earlier first.
+    waited_ms: [Millis; 2],
     next_tick: Millis,
     next_sweep: Millis,
     /// Why each link was lost in the last turn.
@@ -61,6 +64,7 @@ impl Network {
         Ok(Self {
             poll,
             events: Events::with_capacity(EVENTS_PER_TURN),
+            events_are_full: false,
             waker,
             listener,
             accepting: false,
@@ -72,6 +76,7 @@ impl Network {
             began: Instant::now(),
             reads: 0,
             gap: Duration::ZERO,
+            waited_ms: [now().steady_ms; 2],
             next_tick: 0,
             next_sweep: 0,
             lost: Vec::new(),
@@ -106,6 +111,11 @@ impl Network {
     /// that waits for each answer, so they should be reads of clients that were still owed one.
     pub fn count_reads(&mut self, reads: u32) {
         self.reads += reads;
+    }
+
+    /// This turn's events happened after this time, however long the last turn was or the process was paused.
+    pub fn events_since_ms(&self) -> Millis {
+        self.waited_ms[0]
     }
 
     /// Messages put here leave with the next flush.
@@ -202,10 +212,18 @@ impl Network {
             std::thread::sleep(pause);
             wait -= pause;
         }
-        match self.poll.poll(&mut self.events, Some(wait)) {
-            Err(error) if error.kind() != ErrorKind::Interrupted => panic!("polling cannot fail: {error}"),
-            _ => self.began = Instant::now(),
+        // If events were always left behind, nobody could say how old they are.
+        if self.events_are_full {
+            self.events = Events::with_capacity(2 * self.events.capacity());
         }
+        while let Err(error) = self.poll.poll(&mut self.events, Some(wait)) {
+            assert!(error.kind() == ErrorKind::Interrupted, "polling cannot fail: {error}");
+            wait = Duration::ZERO;
+        }
+        self.began = Instant::now();
+        self.events_are_full = self.events.iter().count() == self.events.capacity();
+        self.waited_ms =
+            [self.waited_ms[1], if self.events_are_full { self.waited_ms[1] } else { steady_ms }];
     }
 
     fn accept(&mut self) {

@@ -7,7 +7,7 @@ use super::Session;
 use crate::dependencies::{Cause, Tags};
 use crate::frame::{Frame, TRY_AGAIN};
 use crate::lanes::{Entry, State};
-use crate::limits::ANSWER_WITHIN_MS;
+use crate::limits::{ANSWER_WITHIN_MS, MAX_LAG_MS};
 use crate::scatter::Joined;
 use crate::service::Service;
 
@@ -19,6 +19,7 @@ const BEHIND: &str = "it ran out of time behind this connection's earlier comman
 impl Session {
     /// Answers the requests that are out of time. Call it at least every 100 ms.
     pub fn handle_tick(&mut self, service: &mut Service, now_ms: Millis) {
+        (self.pace.room, self.pace.lag_ms) = (service.room, service.lag_ms.min(MAX_LAG_MS));
         self.check_login(service);
         if self.has_paused(now_ms) {
             self.login.end_recent_lapse();
@@ -61,7 +62,8 @@ impl Session {
     fn must_give_up(&self, now_ms: Millis) -> bool {
         let (is_flowing, now_ms) = (self.is_flowing(now_ms), self.deadline_clock(now_ms));
         let is_late = |entry: &Entry| {
-            entry.arrived_ms + entry.job.as_ref().map_or(ANSWER_WITHIN_MS, |job| job.task.patience_ms())
+            self.pace.began_ms(entry)
+                + entry.job.as_ref().map_or(ANSWER_WITHIN_MS, |job| job.task.patience_ms())
                 <= now_ms
         };
         let mut unstarted = self.waiting.front().map(|it| it.began_ms(self.pace.paced_ms)).into_iter();
@@ -171,6 +173,7 @@ impl Session {
     fn pass(&mut self) {
         let entry = &self.lanes[self.lanes.answered];
         self.pace.unwritten_ms.get_or_insert(entry.arrived_ms);
+        self.pace.has_written |= entry.writes();
         self.held.pending_bytes -= entry.bytes as usize;
         self.held.writing_bytes -= entry.writing_bytes as usize;
         self.lanes.answered += 1 + usize::from(entry.seats);

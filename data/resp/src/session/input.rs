@@ -42,11 +42,12 @@ impl Session {
         mut input: &'a [u8],
     ) -> &'a [u8] {
         let arrived_ms = self.input_began_ms(arrived_ms);
-        self.pace.read_ms = service.now_ms;
+        (self.pace.read_ms, self.pace.room) = (service.now_ms, service.room);
         let mut parser = std::mem::take(&mut self.parser);
         while !self.ending {
             let is_authenticated = self.is_authenticated();
-            let max_bytes = if is_authenticated { MAX_COMMAND_BYTES } else { MAX_UNAUTHENTICATED_BYTES };
+            let max_bytes =
+                if is_authenticated { service.room.request_bytes() } else { MAX_UNAUTHENTICATED_BYTES };
             // A waiting request may yet log in, or open a transaction.
             let is_settled =
                 self.waiting.is_empty() && self.parts.scattering.is_none() && !self.transaction.is_open();
@@ -74,6 +75,9 @@ impl Session {
                         continue;
                     }
                     let bytes = arguments.size_bytes();
+                    if !is_authenticated {
+                        self.login.library = self.login.library.logging_in_with(arguments.clone().next());
+                    }
                     // Parsing can be costly, so a client without a login gets none.
                     let is_refused =
                         is_settled && !is_authenticated && command.is_some_and(CommandId::needs_login);
@@ -84,6 +88,11 @@ impl Session {
                         bytes,
                     )
                 }
+                Err(ParseError::TooLarge { max_bytes: passed, ref command, .. })
+                    if is_authenticated && passed == max_bytes && passed < MAX_COMMAND_BYTES =>
+                {
+                    (CommandId::find(command), Request::Refused(Frame::Overloaded(1)), 0)
+                }
                 Err(ref error @ ParseError::TooLarge { ref command, .. }) => {
                     let refusal = self.login.user().err().unwrap_or(Frame::error("ERR", error));
                     (CommandId::find(command), Request::Refused(refusal), 0)
@@ -91,6 +100,14 @@ impl Session {
                 Err(error @ ParseError::Malformed(_)) => {
                     (None, Request::Fatal(Frame::error("ERR", error)), 0)
                 }
+            };
+            let request = match request {
+                Request::Op(_) | Request::Constant(_) | Request::Watch(_)
+                    if self.transaction.buffered_bytes() > service.room.request_bytes() =>
+                {
+                    Request::Refused(Frame::Overloaded(1))
+                }
+                request => request,
             };
             self.ending = matches!(request, Request::Quit | Request::Fatal(_));
             let bytes = size_of::<Waiting>() + bytes + request.extra_bytes();

@@ -13,7 +13,7 @@
 //! | `parts` | Divides a request that runs in parts |
 //! | `order` | Keeps later requests from overtaking a write that has failed |
 //! | `logging` | Holds a write until the access log has its lines |
-//! | `pace` | Decides how much to read and to send |
+//! | `pace`, `room` | Decides how much to read, to send and to keep |
 //! | `answer`, `output` | Gives the replies, in order and in time |
 
 mod answer;
@@ -24,6 +24,7 @@ mod output;
 mod pace;
 mod parts;
 mod rights;
+pub(crate) mod room;
 mod start;
 
 use std::collections::VecDeque;
@@ -167,6 +168,8 @@ impl Session {
         if result.is_ok() {
             self.pace.note_success();
         }
+        self.pace.room = service.room;
+        let result = self.keep_if_room(ticket, result);
         // Sizes are not known beforehand, so more large values may have been asked for than could come in their time.
         if self.is_flowing(service.now_ms)
             && result.as_ref().is_err_and(|failure| failure.is_transient() || *failure == Failure::Unknown)
@@ -202,6 +205,7 @@ impl Session {
     /// Moves requests along the queues as far as they can go. Afterwards the oldest unanswered entry, if
     /// any, is in a lane, and no request is waiting unless there is one.
     pub fn advance(&mut self, service: &mut Service) {
+        self.pace.room = service.room;
         loop {
             self.answer_settled(service);
             self.scatter(service);
@@ -294,6 +298,13 @@ impl Session {
         service.refused += u64::from(is_refused);
         self.held.pending_bytes -= bytes;
         match start {
+            // It found no room, so its tags were not even read.
+            Start::Done(frame @ Frame::Overloaded(_)) => {
+                self.push_done(service, entry, frame);
+                if name.is_some_and(CommandId::writes) || self.transaction.is_open() {
+                    self.fail_at_start(Admission::Refuse, Tags::All, Cause::Other);
+                }
+            }
             Start::Done(frame) => {
                 self.push_done(service, entry, frame);
                 if let Some(lanes) = self.starting.unloggable.take() {

@@ -7,12 +7,13 @@
 
 use countersign_types::Millis;
 
+use super::room::Room;
 use super::{Admission, Session};
 use crate::lanes::Entry;
 use crate::limits::{
-    ANSWER_WITHIN_MS, HELD_BACK_MS, JAMMED_REFUSAL_BYTES, LEAST_REQUEST_BYTES, MAX_HELD_BYTES,
-    MAX_KEPT_REQUESTS, MAX_QUEUED_TRIPS, MAX_REQUESTS, MAX_UNAUTHENTICATED_BYTES, MAX_WRITING_BYTES,
-    OVERDUE_MS, PAUSE_MS, SHARE_REQUESTS, SHORT_PIPELINE_BYTES, STALLED_MS,
+    ANSWER_WITHIN_MS, HELD_BACK_MS, LEAST_REQUEST_BYTES, MAX_KEPT_REQUESTS, MAX_QUEUED_TRIPS, MAX_REQUESTS,
+    MAX_UNAUTHENTICATED_BYTES, MAX_WRITING_BYTES, OVERDUE_MS, PAUSE_MS, SHARE_REQUESTS, SHORT_PIPELINE_BYTES,
+    STALLED_MS,
 };
 use crate::login::Lapse;
 
@@ -52,6 +53,15 @@ pub(super) struct Pace {
     late_ms: [Option<Millis>; 2],
     /// When the oldest request arrived whose reply has not been written.
     pub(super) unwritten_ms: Option<Millis>,
+    pub(super) has_written: bool,
+    /// Since when its client has been timing a pipeline that is not all read, and whether the rest is refused for that.
+    timer_ms: Option<Millis>,
+    is_cut_short: bool,
+    /// These two are the [`Service`](crate::Service)'s.
+    pub(super) room: Room,
+    pub(super) lag_ms: Millis,
+    /// What the session held when it began to refuse input that it had no room for.
+    jammed_bytes: usize,
 }
 
 impl Pace {
@@ -75,7 +85,18 @@ impl Pace {
 
     #[inline]
     pub(super) fn is_overdue(&self) -> bool {
-        matches!(self.progress, Progress::Overdue | Progress::Jammed)
+        self.progress == Progress::Overdue || self.must_read_on()
+    }
+
+    /// Whether its client would resend if the session waited for room.
+    #[inline]
+    fn must_read_on(&self) -> bool {
+        self.progress == Progress::Jammed || self.is_cut_short
+    }
+
+    /// When this request's time began.
+    pub(super) fn began_ms(&self, entry: &Entry) -> Millis {
+        self.timer_ms.map_or(entry.arrived_ms, |timer_ms| timer_ms.min(entry.arrived_ms))
     }
 
     #[inline]
@@ -112,7 +133,36 @@ impl Session {
 
     #[inline]
     pub(super) fn most_held_bytes(&self) -> usize {
-        MAX_HELD_BYTES + if self.pace.progress == Progress::Jammed { JAMMED_REFUSAL_BYTES } else { 0 }
+        let Pace { room, jammed_bytes, .. } = self.pace;
+        match self.pace.must_read_on() {
+            true => room.held_bytes().max(jammed_bytes) + room.refusal_bytes(),
+            false => room.held_bytes(),
+        }
+    }
+
+    /// Whether input whose time began at `since_ms` has too little of it left to be sent.
+    #[inline]
+    pub fn is_too_late(&self, since_ms: Millis, now_ms: Millis) -> bool {
+        self.deadline_clock(now_ms) >= since_ms + OVERDUE_MS
+    }
+
+    /// Says since when input has lain unread, and whether that keeps the client from writing more. Call it before each
+    /// tick, and when no input is left.
+    pub fn time_backlog(&mut self, since_ms: Option<Millis>, is_blocked: bool) {
+        let library = self.login.library;
+        let is_timed = library.times_whole_pipelines() || (library.times_only_writing() && is_blocked);
+        self.pace.timer_ms = since_ms.filter(|_| is_timed || self.pace.is_cut_short);
+        self.pace.is_cut_short &= since_ms.is_some();
+    }
+
+    /// Whether its client is about to resend a pipeline, unless the rest of that is read and refused at once.
+    pub fn must_read_on(&self) -> bool {
+        self.pace.must_read_on()
+    }
+
+    /// If its client has never sent a write: since when it has had replies to fetch.
+    pub fn reader_behind_since_ms(&self) -> Option<Millis> {
+        self.pace.unwritten_ms.filter(|_| !self.pace.has_written && self.held.writing_bytes == 0)
     }
 
     /// For input that may have lain unread since `since_ms`, with `bytes` of its pipeline come so far. If that wait counts
@@ -128,7 +178,7 @@ impl Session {
         let is_failing =
             self.pace.late_ms[0].is_some_and(|ms| ms >= since_ms && now_ms < ms + 2 * ANSWER_WITHIN_MS);
         let is_slow_log = || self.logging.has_held_up_input(since_ms) && bytes() <= SHORT_PIPELINE_BYTES;
-        let is_late = self.deadline_clock(now_ms) >= since_ms + OVERDUE_MS;
+        let is_late = self.is_too_late(since_ms, now_ms);
         (self.login.library.times_whole_pipelines() || is_failing || is_slow_log()).then_some(if is_late {
             Admission::Refuse
         } else {
@@ -139,7 +189,7 @@ impl Session {
     /// The time by which requests are judged to be late.
     #[inline]
     pub(super) fn deadline_clock(&self, now_ms: Millis) -> Millis {
-        now_ms + self.login.library.earlier_ms()
+        now_ms + self.login.library.earlier_ms() + self.pace.lag_ms
     }
 
     /// Whether its output has a reply that must not wait any longer.
@@ -152,11 +202,16 @@ impl Session {
         self.login.library.resends_pipelines()
     }
 
-    /// Whether large replies keep coming, so that a late read waits only for its turn.
+    /// Whether large replies keep coming, so that a late read waits only for its turn. That excuses no silence toward a
+    /// client that would resend for it.
     #[inline]
     pub(super) fn is_flowing(&self, now_ms: Millis) -> bool {
         (self.pace.had_large_reply || now_ms < self.pace.flowing_until_ms)
             && !self.login.library.times_whole_pipelines()
+            && !self.pace.is_cut_short
+            && (!self.resends_pipelines()
+                || self.output.len() > 0
+                || self.deadline_clock(now_ms) < self.pace.written_ms + ANSWER_WITHIN_MS)
     }
 
     pub(super) fn has_paused(&self, now_ms: Millis) -> bool {
@@ -184,11 +239,16 @@ impl Session {
         if had_result || self.lanes.unanswered().len() == 0 {
             pace.moved_ms = now_ms;
         }
-        let is_old = |oldest: &Entry| self.deadline_clock(now_ms) >= oldest.arrived_ms + OVERDUE_MS;
         let is_unread = self.output.len() > 0 && now_ms >= self.pace.written_ms + STALLED_MS;
+        if !self.pace.must_read_on() {
+            self.pace.jammed_bytes = self.held_bytes();
+        }
+        self.pace.is_cut_short |=
+            self.pace.timer_ms.is_some_and(|since_ms| self.is_too_late(since_ms, now_ms));
+        let is_old = |oldest: &Entry| self.deadline_clock(now_ms) >= oldest.arrived_ms + OVERDUE_MS;
         self.pace.progress = if is_unread
             && self.resends_pipelines()
-            && (self.pace.progress == Progress::Jammed || self.held_bytes() >= MAX_HELD_BYTES)
+            && (self.pace.progress == Progress::Jammed || self.held_bytes() >= self.pace.room.held_bytes())
         {
             Progress::Jammed
         } else if now_ms < self.pace.moved_ms + STALLED_MS {
@@ -208,11 +268,12 @@ impl Session {
     pub(super) fn reach(&self) -> usize {
         // Replies that wait for the oldest request can be freed only by finishing it.
         // And those that are on their way must fit too, so a pipeline runs less far ahead when they are large.
+        let most = self.pace.room.held_bytes();
         match self.held_bytes() {
             // What left now would have no time, and keep the session full after its reply.
             _ if self.pace.is_overdue() => 0,
-            MAX_HELD_BYTES.. => usize::from(self.output.len() < MAX_HELD_BYTES),
-            _ => 1 + (MAX_HELD_BYTES >> (1 + self.lanes.usual_reply_bytes).next_power_of_two().ilog2()),
+            held if held >= most => usize::from(self.output.len() < most),
+            _ => 1 + (most >> (1 + self.lanes.usual_reply_bytes).next_power_of_two().ilog2()),
         }
     }
 

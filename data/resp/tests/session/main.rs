@@ -13,6 +13,7 @@ mod pipelines;
 mod purges;
 mod refusing;
 mod resending;
+mod room;
 mod snapshots;
 mod stock_clients;
 mod transactions;

@@ -93,6 +93,45 @@ fn a_pipeline_whose_replies_fill_the_session_is_read_to_its_end_before_its_clien
     world.script(&format!("INCR b => :{}", made + 1));
 }
 
+#[test]
+fn large_replies_behind_a_stuck_read_do_not_leave_a_client_in_silence() {
+    let mut world = World::new();
+    world.call(&format!("CLIENT SETINFO LIB-NAME redis-py; SET large {}", "v".repeat(100_000)));
+    world.send("INCR a; GET down; GET large");
+    let [write, _, large] = world.take_commands().try_into().unwrap();
+    world.complete(write);
+    assert_eq!(world.take_output(), ":1");
+    world.wait_until(3_000);
+    world.complete(large);
+    [3_100, ANSWER_WITHIN_MS].into_iter().for_each(|now_ms| world.wait_until(now_ms));
+    assert!(world.take_output().starts_with("-TRYAGAINLATER"));
+}
+
+#[test]
+fn go_redis_is_answered_before_it_resends_though_it_gives_no_name() {
+    for (login, is_early) in [
+        ("auth secret", true),
+        ("hello 3 auth default secret", true),
+        ("auth secret; client SETINFO LIB-NAME ioredis", false),
+        ("AUTH secret", false),
+    ] {
+        let mut world = World::unauthenticated(1);
+        world.call(login);
+        world.send("GET down");
+        world.wait_until(2_600);
+        assert_eq!(world.take_output().starts_with("-TRYAGAINLATER"), is_early, "{login}");
+    }
+}
+
+#[test]
+fn a_router_whose_ticks_are_late_gives_up_earlier() {
+    let mut world = World::new();
+    world.send("GET down");
+    world.service.lag_ms = 400;
+    world.wait_until(3_500);
+    assert!(world.take_output().starts_with("-TRYAGAINLATER"), "the next tick would come at 4 s");
+}
+
 /// `countersign user` changes rights by adding the user again, with a new salt.
 fn added_again(prefixes: &[&str]) -> Vec<User> {
     let prefixes = prefixes.iter().map(|&prefix| prefix.into()).collect();

@@ -1,5 +1,7 @@
 //! One client's socket and RESP session, from the first byte to a clean close.
 
+mod waits;
+
 use std::collections::VecDeque;
 use std::io::Write;
 
@@ -9,9 +11,10 @@ use countersign_types::Millis;
 
 use crate::gauges::Counts;
 use crate::limits::{
-    HANDSHAKE_BYTES, LINGER_MS, LOGIN_WITHIN_MS, MOST_BYTES_OF_ONE_ANONYMOUS, PROMPT_MS,
-    SERVE_WHILE_STOPPING_MS, STALLED_INPUT_MS, WRITES_PER_VISIT,
+    HANDSHAKE_BYTES, HUNG_CLIENT_MS, LINGER_MS, LOGIN_WITHIN_MS, MOST_BYTES_OF_ONE_ANONYMOUS, PROMPT_MS,
+    STALLED_INPUT_MS, WRITES_PER_VISIT,
 };
+use waits::Waits;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Phase {
@@ -38,7 +41,7 @@ pub struct Connection {
     pub session: Session,
     phase: Phase,
     /// Input that the session had no room for, and whether the stream has ended.
-    left_over: Vec<u8>,
+    left_over: VecDeque<u8>,
     has_ended: bool,
     /// Replies that have left while failures stopped later requests, and how many bytes had come by then.
     horizons: VecDeque<(Replied, u64)>,
@@ -49,8 +52,7 @@ pub struct Connection {
     /// Since when the session has refused everything, and whether its replies were held back at the last visit.
     refusing_ms: Option<Millis>,
     holds_replies: bool,
-    /// Since when it has had input that the session has not taken, and how many bytes had been read by then.
-    backlog: Option<(Millis, u64)>,
+    waits: Waits,
     /// Since when the router has been stopping, while this connection is [kept open](Connection::stop).
     stopping_ms: Option<Millis>,
 }
@@ -70,7 +72,7 @@ impl Connection {
             read_ms: now_ms,
             refusing_ms: None,
             holds_replies: false,
-            backlog: None,
+            waits: Waits::default(),
             stopping_ms: None,
         }
     }
@@ -101,6 +103,18 @@ impl Connection {
         !self.session.is_idle() || now_ms >= self.written_ms + PROMPT_MS
     }
 
+    /// Whether closing it would make no stock client repeat a write. Either its client has long since timed out or hangs,
+    /// or it only reads, and is slow to fetch its replies.
+    pub fn may_be_evicted(&self, now_ms: Millis) -> bool {
+        let moved_ms = self.read_ms.max(self.written_ms);
+        now_ms >= self.session.reader_behind_since_ms().unwrap_or(moved_ms) + HUNG_CLIENT_MS
+    }
+
+    /// Whether it is between two pipelines.
+    pub fn is_at_rest(&self) -> bool {
+        self.session.is_idle() && !self.session.is_midway() && !self.has_input()
+    }
+
     pub fn is_closed(&self) -> bool {
         self.phase == Phase::Closed
     }
@@ -121,36 +135,34 @@ impl Connection {
 
     /// Reads once, and no more than its share, so that a busy client cannot keep the others waiting. Returns
     /// how many bytes came.
-    pub fn read(
-        &mut self,
-        service: &mut Service,
-        admission: Admission,
-        sent_ms: Millis,
-        most_bytes: usize,
-    ) -> usize {
+    pub fn read(&mut self, service: &mut Service, admission: Admission, most_bytes: usize) -> usize {
         // A refusal may have ended since the last visit, and one that this input begins is new.
         self.refusing_ms.take_if(|_| !self.session.refuses_everything());
-        let (admission, sent_ms) = self.date_input(admission, sent_ms, service.now_ms);
+        let (admission, sent_ms) = self.date_input(admission, service.now_ms);
         let open = self.phase == Phase::Open;
         let share = if open { self.session.wanted_bytes().min(most_bytes) } else { most_bytes };
         let mut count = 0;
         self.session.prefetch(None);
-        let earlier = std::mem::take(&mut self.left_over);
-        let mut deliver = |bytes: &[u8]| {
-            count += bytes.len();
-            if open {
-                let rest = match self.left_over.is_empty() {
-                    true => self.session.handle_bytes(service, admission, sent_ms, bytes),
-                    false => bytes,
+        let more = if self.left_over.is_empty() {
+            self.stream.read(share, |bytes| {
+                let rest = match open {
+                    true if self.left_over.is_empty() => {
+                        self.session.handle_bytes(service, admission, sent_ms, bytes)
+                    }
+                    true => bytes,
+                    false => &[],
                 };
-                count -= rest.len();
-                self.left_over.extend_from_slice(rest);
-            }
-        };
-        let more = if earlier.is_empty() {
-            self.stream.read(share, deliver)
+                count += bytes.len() - rest.len();
+                self.left_over.extend(rest);
+            })
         } else {
-            deliver(&earlier);
+            let (first, _) = self.left_over.as_slices();
+            let piece = &first[..first.len().min(share)];
+            count = piece.len() - self.session.handle_bytes(service, admission, sent_ms, piece).len();
+            self.left_over.drain(..count);
+            if self.left_over.len() <= self.left_over.capacity() / 4 {
+                self.left_over.shrink_to_fit();
+            }
             Ok(!self.has_ended)
         };
         self.has_ended |= matches!(more, Ok(false));
@@ -167,31 +179,8 @@ impl Connection {
             _ => {}
         }
         self.pass_horizons(service);
-        self.note_backlog(service.now_ms);
+        self.note_input(service.now_ms);
         count
-    }
-
-    /// What becomes of the next input, and when its time began.
-    fn date_input(&mut self, offered: Admission, sent_ms: Millis, now_ms: Millis) -> (Admission, Millis) {
-        let (since_ms, before) = *self.backlog.get_or_insert((sent_ms, self.stream.delivered_bytes()));
-        let bytes = || self.stream.arrived_bytes().map_or(u64::MAX, |arrived| arrived - before);
-        let dated = self.session.date_backlog(since_ms, now_ms, bytes);
-        let is_too_late = dated == Some(Admission::Refuse)
-            || self.stopping_ms.is_some_and(|since_ms| now_ms >= since_ms + SERVE_WHILE_STOPPING_MS);
-        (
-            if is_too_late { Admission::Refuse } else { offered },
-            dated.map_or(sent_ms, |_| since_ms.min(sent_ms)),
-        )
-    }
-
-    /// The socket may be empty while the rest of a pipeline still waits in the client. So a backlog lasts until the
-    /// session could take more, and has no part of a request.
-    fn note_backlog(&mut self, now_ms: Millis) {
-        if self.has_input() {
-            self.backlog.get_or_insert((now_ms, self.stream.delivered_bytes()));
-        } else {
-            self.backlog.take_if(|_| self.session.wanted_bytes() > 0 && !self.session.is_midway());
-        }
     }
 
     /// Tells the session once it has had all that came before the replies to its failures left.
@@ -220,7 +209,7 @@ impl Connection {
         {
             self.phase = Phase::Closed;
         }
-        self.note_backlog(now_ms);
+        self.note_input(now_ms);
     }
 
     /// A write that has begun to arrive when a refusal leaves is refused too, and on a full link there always is one. So
@@ -245,7 +234,7 @@ impl Connection {
     /// Takes no more commands, and closes once those already taken are answered.
     fn finish(&mut self) {
         if self.phase == Phase::Open {
-            self.phase = Phase::Finishing;
+            (self.phase, self.left_over) = (Phase::Finishing, VecDeque::new());
         }
     }
 
@@ -263,9 +252,14 @@ impl Connection {
             counts.login_timeouts += u64::from(self.phase == Phase::Open);
             self.phase = Phase::Closed;
         }
+        self.time_backlog();
         self.session.handle_tick(service, now_ms);
         self.session.shrink();
-        expired || busy || self.stopping_ms.is_some() || was_authenticated != self.session.is_authenticated()
+        expired
+            || busy
+            || self.can_read_ahead(now_ms)
+            || self.stopping_ms.is_some()
+            || was_authenticated != self.session.is_authenticated()
     }
 
     fn try_write(

@@ -40,7 +40,7 @@ impl Pair {
     }
 
     fn read(&mut self) {
-        self.connection.read(&mut self.service, Admission::Admit, 0, READ_BYTES);
+        self.connection.read(&mut self.service, Admission::Admit, READ_BYTES);
     }
 
     fn write(&mut self) {
@@ -70,8 +70,9 @@ impl Pair {
                 let piece = input.split_off(..end.map_or(input.len(), |(at, _)| at)).unwrap();
                 self.send(str::from_utf8(piece).unwrap());
             }
+            self.connection.read_ahead(now_ms);
             if self.connection.can_read() {
-                self.connection.read(&mut self.service, Admission::Admit, now_ms, READ_BYTES);
+                self.connection.read(&mut self.service, Admission::Admit, READ_BYTES);
             }
             in_flight.extend(
                 std::iter::from_fn(|| self.connection.session.poll_command(0)).map(|it| (now_ms, it)),
@@ -128,7 +129,7 @@ fn a_client_that_waits_for_replies_is_served_again_though_it_fills_its_link() {
     pair.client.read_exact(&mut [0; 5]).unwrap();
     pair.client.set_nonblocking(true).unwrap();
     pair.send("SET a 1\r\n");
-    pair.connection.read(&mut pair.service, Admission::Refuse, 0, READ_BYTES);
+    pair.connection.read(&mut pair.service, Admission::Refuse, READ_BYTES);
     // Each reply sets off another write, and the link has always just begun one if any is left to send.
     pair.send("SET a");
     let (mut sent, mut answered) = (1, 0);
@@ -160,7 +161,7 @@ fn longest_hold(pair: &mut Pair, since_ms: Millis, for_ms: Millis) -> Millis {
     for now_ms in (since_ms..since_ms + for_ms).step_by(100) {
         pair.send(" 1\r\nSET a");
         pair.service.now_ms = now_ms;
-        pair.connection.read(&mut pair.service, Admission::Refuse, now_ms, READ_BYTES);
+        pair.connection.read(&mut pair.service, Admission::Refuse, READ_BYTES);
         pair.connection.write(&mut pair.service, &mut Counts::default(), now_ms);
         longest_ms = longest_ms.max(now_ms - pair.connection.written_ms);
     }
@@ -171,7 +172,7 @@ fn longest_hold(pair: &mut Pair, since_ms: Millis, for_ms: Millis) -> Millis {
 fn a_refusal_that_ended_long_ago_does_not_hold_the_next_ones_replies() {
     let mut pair = Pair::new();
     pair.send("SET a 1\r\n");
-    pair.connection.read(&mut pair.service, Admission::Refuse, 0, READ_BYTES);
+    pair.connection.read(&mut pair.service, Admission::Refuse, READ_BYTES);
     pair.write();
     assert!(!pair.connection.session.refuses_everything());
     assert!(longest_hold(&mut pair, 3_600_000, 5_000) < 4_000);
@@ -282,7 +283,7 @@ fn a_stop_waits_for_the_end_of_a_pipeline_that_its_client_would_resend() {
         pair.send(&format!("SET k{now_ms} 1\r\n"));
         pair.connection.tick(&mut pair.service, &mut Counts::default(), now_ms);
         pair.service.now_ms = now_ms;
-        pair.connection.read(&mut pair.service, Admission::Admit, now_ms, READ_BYTES);
+        pair.connection.read(&mut pair.service, Admission::Admit, READ_BYTES);
         let command = pair.connection.session.poll_command(0);
         assert_eq!(command.is_some(), is_served, "at {now_ms} ms");
         if let Some((ticket, _)) = command {
@@ -299,4 +300,57 @@ fn a_stop_waits_for_the_end_of_a_pipeline_that_its_client_would_resend() {
     let mut replies = String::new();
     pair.client.read_to_string(&mut replies).unwrap();
     assert!(replies.starts_with("+OK\r\n+OK\r\n+OK\r\n-TRYAGAINLATER"), "{replies}");
+}
+
+#[test]
+fn input_that_has_waited_out_its_time_for_the_router_is_refused_to_its_end() {
+    let mut pair = Pair::of("any", "1");
+    pair.send(&format!("{}INCR a\r\n", "GET b\r\n".repeat(100)));
+    pair.connection.note_input(0);
+    pair.service.now_ms = 3_500;
+    while pair.connection.can_read() {
+        pair.connection.read(&mut pair.service, Admission::Admit, 70);
+    }
+    assert!(pair.take_keys().is_empty());
+    assert_eq!(pair.run("", 3_500..=3_500, None).len(), 101);
+}
+
+#[test]
+fn a_shorter_wait_for_the_router_comes_off_a_requests_time() {
+    let mut pair = Pair::of("any", "1");
+    pair.send("INCR a\r\n");
+    pair.connection.note_input(0);
+    assert!(pair.run("", 3_000..=4_000, None)[0].starts_with("-UNKNOWN"));
+}
+
+/// Each pair takes two round trips, so in 4 s the session takes only a few hundred.
+#[test]
+fn redis_py_can_finish_writing_a_slow_pipeline_in_time() {
+    const PAIRS: usize = 2_000;
+    let input = format!("INCR {0}\r\nSTRLEN {0}\r\n", "a".repeat(500)).repeat(PAIRS);
+    let mut pair = Pair::of("redis-py", "8.2.1");
+    let before = pair.connection.stream.delivered_bytes();
+    pair.run(&input, 0..=3_990, Some(10));
+    assert_eq!(pair.connection.stream.delivered_bytes() - before, input.len() as u64);
+    let replies = Pair::of("redis-py", "8.2.1").run(&input, 0..=60_000, Some(10));
+    assert_eq!((replies.len(), replies.iter().position(|reply| reply != "+OK")), (2 * PAIRS, None));
+
+    // With no room to keep the rest, that is refused.
+    let mut pair = Pair::of("redis-py", "8.2.1");
+    pair.service.set_buffered_bytes(450 << 20);
+    let replies = pair.run(&input, 0..=4_900, Some(10));
+    assert!(replies.len() == 2 * PAIRS && replies[0] == "+OK", "{}", replies.len());
+}
+
+#[test]
+fn a_client_that_has_written_is_never_evicted_while_it_takes_replies() {
+    for (first, is_evicted) in [("INCR a\r\n", false), ("GET a\r\n", true)] {
+        let mut pair = Pair::of("any", "1");
+        pair.run(first, 0..=100, Some(10));
+        pair.send("PING\r\n");
+        pair.read();
+        pair.connection.written_ms = HUNG_CLIENT_MS;
+        assert_eq!(pair.connection.may_be_evicted(2 * HUNG_CLIENT_MS - 1), is_evicted);
+        assert!(pair.connection.may_be_evicted(2 * HUNG_CLIENT_MS));
+    }
 }
