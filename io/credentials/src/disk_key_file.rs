@@ -73,14 +73,16 @@ fn parse(line: &str) -> Result<DiskKey, String> {
 }
 
 /// The keys in the file that was `given`, which must exist, or else in the [usual](usual_disk_key) one. A member
-/// from before there were disk keys has neither.
+/// from before there were disk keys has neither, and its key file does not [ask for one](crate::require_disk_key).
 pub fn find_disk_keys(key_path: &Path, member: &str, given: Option<&Path>) -> Result<DiskKeys, FileError> {
     let usual = usual_disk_key(key_path, member);
     // A link that leads nowhere is a key that is missing, and not one that was never made.
     let is_absent =
         fs::symlink_metadata(&usual).is_err_and(|error| error.kind() == std::io::ErrorKind::NotFound);
     match given {
-        None if is_absent => Ok(DiskKeys { keys: Vec::new(), source: usual.display().to_string() }),
+        None if is_absent && !crate::key_file::load(key_path)?.1 => {
+            Ok(DiskKeys { keys: Vec::new(), source: usual.display().to_string() })
+        }
         given => load_disk_keys(given.unwrap_or(&usual)),
     }
 }
@@ -143,6 +145,14 @@ mod tests {
     fn only_a_member_that_never_had_a_disk_key_goes_without() {
         let folder = tempfile::tempdir().unwrap();
         let key = folder.path().join("key");
+        let enrolled = folder.path().join("enrolled");
+        for path in [&key, &enrolled] {
+            crate::save_key(path, &crate::generate_key()).unwrap();
+        }
+        let public = crate::load_key(&enrolled).unwrap().public();
+        crate::require_disk_key(&enrolled).unwrap();
+        assert_eq!(crate::load_key(&enrolled).unwrap().public(), public);
+        assert!(find_disk_keys(&enrolled, "n1", None).unwrap_err().reason.contains("missing"));
         assert!(find_disk_keys(&key, "n1", None).unwrap().keys.is_empty());
         assert!(find_disk_keys(&key, "n1", Some(&usual_disk_key(&key, "n1"))).is_err());
         symlink("unmounted", usual_disk_key(&key, "n1")).unwrap();

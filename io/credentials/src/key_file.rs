@@ -1,4 +1,4 @@
-//! A secret key on disk: one line that only its owner may read.
+//! A secret key on disk: a file that only its owner may read.
 
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
@@ -7,10 +7,12 @@ use std::path::Path;
 use countersign_types::{Hash, SecretKey};
 
 use crate::FileError;
-use crate::publish::publish;
+use crate::publish::{publish, write_private};
 
 /// The label keeps a public key or a password from being mistaken for a secret key.
 pub(crate) const LABEL: &str = "countersign-secret-key-1:";
+/// A second line, if its member has a disk key.
+const NEEDS_DISK_KEY: &str = "needs-disk-key";
 
 pub fn generate_key() -> SecretKey {
     SecretKey::from_seed(crate::random())
@@ -22,8 +24,23 @@ pub fn save_key(path: &Path, key: &SecretKey) -> Result<(), FileError> {
     publish(path, line.as_bytes(), |draft, path| draft.persist_noclobber(path))
 }
 
+/// Notes in a member's key file that it has a disk key. Whoever copies the file copies the note, so a process that
+/// was given only that file does not take itself for one from before there were disk keys.
+pub fn require_disk_key(path: &Path) -> Result<(), FileError> {
+    let (key, is_required) = load(path)?;
+    let text = format!("{LABEL}{}\n{NEEDS_DISK_KEY}\n", Hash(key.seed()));
+    if is_required { Ok(()) } else { write_private(path, text.as_bytes()) }
+}
+
 pub fn load_key(path: &Path) -> Result<SecretKey, FileError> {
-    let text = crate::read_text(path)?;
+    load(path).map(|(key, _)| key)
+}
+
+/// Also returns whether its member [has a disk key](require_disk_key).
+pub(crate) fn load(path: &Path) -> Result<(SecretKey, bool), FileError> {
+    let whole = crate::read_text(path)?;
+    let noted = whole.trim_end().strip_suffix(NEEDS_DISK_KEY);
+    let text = noted.map_or(&whole[..], str::trim_end);
     if text.trim_start().starts_with(crate::disk_key_file::LABEL) {
         return Err(FileError::new(
             path,
@@ -33,7 +50,7 @@ pub fn load_key(path: &Path) -> Result<SecretKey, FileError> {
     let seed: Option<Hash> = text.trim_start().strip_prefix(LABEL).and_then(|digits| digits.parse().ok());
     let seed = seed.ok_or_else(|| FileError::new(path, "it is not a Countersign secret key file"))?;
     check_private(path)?;
-    Ok(SecretKey::from_seed(seed.0))
+    Ok((SecretKey::from_seed(seed.0), noted.is_some()))
 }
 
 /// Refuses a file with a secret key of any kind, if anyone but its owner has access to it.

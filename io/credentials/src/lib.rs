@@ -21,7 +21,7 @@ pub use charter_file::CharterFile;
 pub use disk_key_file::{
     add_disk_key, create_disk_key, find_disk_keys, load_disk_keys, replace_disk_keys, usual_disk_key,
 };
-pub use key_file::{check_private, generate_key, load_key, save_key};
+pub use key_file::{check_private, generate_key, load_key, require_disk_key, save_key};
 pub use manifest::{Manifest, Process};
 pub use publish::write_private;
 pub use redact::holds_secret_key;

@@ -8,7 +8,9 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use clap::{Parser, value_parser};
 use countersign_credentials::units::{parse_size, parse_time};
-use countersign_credentials::{CharterFile, create_disk_key, generate_key, random, save_key, write_private};
+use countersign_credentials::{
+    CharterFile, create_disk_key, generate_key, random, require_disk_key, save_key, write_private,
+};
 use countersign_gateway::users;
 use countersign_types::{Bytes, Charter, Genesis, Hash, Limits, Member, Role, SecretKey};
 use serde::{Deserialize, Serialize};
@@ -136,6 +138,7 @@ impl Blueprint {
         keys.iter().chain(&operators).try_for_each(|(name, key)| save_key(&folder.key(name), key))?;
         for member in charters.genesis.charter.members.iter().filter(|member| member.role != Role::Observer) {
             create_disk_key(&folder.disk_key(&member.name))?;
+            require_disk_key(&folder.key(&member.name))?;
         }
         let password = users::random_password();
         write_private(&folder.password(), password.as_bytes())?;

@@ -3,7 +3,9 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use countersign_credentials::{generate_key, load_disk_keys, load_key, save_key, usual_disk_key};
+use countersign_credentials::{
+    generate_key, load_disk_keys, load_key, require_disk_key, save_key, usual_disk_key,
+};
 use countersign_rules::check_name;
 use countersign_types::{PublicKey, Role};
 use serde_json::json;
@@ -32,7 +34,12 @@ enum KeyAction {
 
 pub fn run_key(KeyArgs { json, action }: KeyArgs) -> Result<()> {
     let key = match action {
-        KeyAction::New { file } => make_key(&file)?,
+        KeyAction::New { file } => {
+            let key = make_key(&file)?;
+            // It is to replace a member's key, and must ask for the disk key as that one did.
+            lies_beside_disk_key(&file).then(|| require_disk_key(&file)).transpose()?;
+            key
+        }
         KeyAction::Show { file } => load_key(&file)?.public(),
     };
     if json {
@@ -41,6 +48,11 @@ pub fn run_key(KeyArgs { json, action }: KeyArgs) -> Result<()> {
         say(key);
     }
     Ok(())
+}
+
+fn lies_beside_disk_key(file: &Path) -> bool {
+    let folder = std::path::absolute(file).and_then(|file| file.with_file_name("").read_dir());
+    folder.into_iter().flatten().flatten().any(|it| it.path().extension().is_some_and(|it| it == "disk-key"))
 }
 
 fn make_key(path: &Path) -> Result<PublicKey> {
@@ -120,8 +132,9 @@ pub fn run(Args { role, name, key, disk_key, rack, address, weight, may_purge, j
     ensure!(disk_key.as_ref() != Some(&key), "--key and --disk-key name the same file; give each its own");
     let kept = disk_key.as_deref().filter(|path| path.exists()).map(load_disk_keys).transpose()?;
     let usual = usual_disk_key(&key, &name);
-    let key = if key.exists() { load_key(&key)?.public() } else { make_key(&key)? };
+    let (key_file, key) = (&key, if key.exists() { load_key(&key)?.public() } else { make_key(&key)? });
     disk_key.as_deref().filter(|_| kept.is_none()).map(super::disk_key::make).transpose()?;
+    stores_data.then(|| require_disk_key(key_file)).transpose()?;
     // A process that is started without --disk-key must find a key that is kept elsewhere, or stop for want of it.
     if let Some(elsewhere) = disk_key.filter(|_| usual.symlink_metadata().is_err()) {
         let linked = std::path::absolute(elsewhere).and_then(|it| std::os::unix::fs::symlink(it, &usual));

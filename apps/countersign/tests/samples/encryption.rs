@@ -126,7 +126,14 @@ fn a_wrong_missing_or_malformed_disk_key_stops_each_role_and_changes_nothing() {
         let inside = data.join(name).join(path.file_name().unwrap());
         fs::rename(&path, &inside).unwrap();
         assert_refused(&argv, "is missing");
-        assert_refused(&[&argv[..at], &argv[at + 2..]].concat(), "is missing");
+        let mut without = [&argv[..at], &argv[at + 2..]].concat();
+        assert_refused(&without, "is missing");
+        // An empty folder cannot tell that the member has a disk key. Its key file does.
+        let (folder_at, empty) =
+            (without.iter().position(|it| it == "--data-dir").unwrap(), cluster.scratch().join("empty"));
+        without[folder_at + 1] = empty.display().to_string();
+        assert_refused(&without, "is missing");
+        assert!(!empty.exists());
         assert_refused(
             &[&argv[..=at], &[inside.display().to_string()], &argv[at + 2..]].concat(),
             "in the data folder",
@@ -146,4 +153,17 @@ fn a_disk_key_that_was_enrolled_elsewhere_is_found_or_missed_without_the_option(
     assert_eq!(find().unwrap().keys.len(), 1);
     fs::remove_file(scratch.path().join("vault/c9")).unwrap();
     assert!(find().unwrap_err().reason.contains("missing"));
+}
+
+#[test]
+fn a_key_that_was_enrolled_or_made_for_a_rotation_asks_for_the_disk_key_wherever_it_goes() {
+    let scratch = tempfile::tempdir().unwrap();
+    for command in ["enrol coordinator c9 --key host/key", "key new host/next-key", "key new plain/next-key"]
+    {
+        run(scratch.path(), command);
+    }
+    fs::remove_file(scratch.path().join("host/c9.disk-key")).unwrap();
+    let goes_without =
+        |key| countersign_credentials::find_disk_keys(&scratch.path().join(key), "c9", None).is_ok();
+    assert_eq!(["host/key", "host/next-key", "plain/next-key"].map(goes_without), [false, false, true]);
 }
