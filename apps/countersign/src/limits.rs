@@ -112,3 +112,6 @@ pub const NAMES_LISTED: usize = 6;
 pub const RANGES_NAMED: usize = 5;
 /// A table shows this much of a value, and JSON all of it.
 pub const SHOWN_CHARS: usize = 120;
+
+/// `dev` shares its machine with its user's other work, so its nodes take no more than this unless they are told to.
+pub const DEV_MEMORY_BYTES: usize = 1 << 30;

@@ -14,6 +14,7 @@ use super::probe::Probe;
 use super::supervisor::{Interrupted, Settings, Supervisor};
 use crate::folder::{DEFAULT_DIR, Folder, OBSERVER};
 use crate::inspect::{Overview, Panel};
+use crate::limits::DEV_MEMORY_BYTES;
 use crate::limits::*;
 use crate::output::{note, say};
 
@@ -64,9 +65,11 @@ fn run_in(folder: &Folder, args: &Args) -> Result<()> {
         args.blueprint.create(folder, drafts(&args.blueprint, args.port)?)?
     };
     let members = local_members(folder, charters.lineage.newest(), args.port)?;
-    let routers = members.iter().filter(|(member, _)| member.role == Role::Router).count();
+    let count = |role| members.iter().filter(|(member, _)| member.role == role).count();
+    let (routers, memory) =
+        (count(Role::Router), args.settings.memory_bytes(count(Role::Node), DEV_MEMORY_BYTES));
     for (member, listen) in members {
-        supervisor.add(member, listen, &args.settings, &Default::default(), routers)?;
+        supervisor.add(member, listen, memory, &Default::default(), routers)?;
     }
     super::adoption::adopt_young_nodes(folder, &charters)?;
     supervisor.start_all()?;

@@ -69,10 +69,9 @@ pub fn run(args: Args) -> Result<()> {
 
     let state = Folder::new(args.state_dir.as_ref().unwrap_or(&args.dir))?;
     let mut supervisor = Supervisor::claim(&folder, &state)?;
-    let routers = share
-        .iter()
-        .filter(|it| charter.by_name(&it.name).and_then(|id| charter.role(id)) == Some(Role::Router))
-        .count();
+    let role_of = |name: &str| charter.by_name(name).and_then(|id| charter.role(id));
+    let count = |role| share.iter().filter(|it| role_of(&it.name) == Some(role)).count();
+    let (routers, memory) = (count(Role::Router), args.settings.memory_bytes(count(Role::Node), usize::MAX));
     for Placement { name, listen, .. } in &share {
         let member = charter.by_name(name).and_then(|id| charter.member(id));
         let member = member
@@ -80,7 +79,7 @@ pub fn run(args: Args) -> Result<()> {
             .with_context(|| {
                 format!("{} names {name:?}, which is not a serving process of the charter", path.display())
             })?;
-        supervisor.add(member, *listen, &args.settings, &args.tls, routers)?;
+        supervisor.add(member, *listen, memory, &args.tls, routers)?;
     }
     supervisor.start_all()?;
     say(format_args!(

@@ -14,16 +14,26 @@ use rustix::process::{Pid, Signal, kill_process};
 use crate::folder::{self, Folder};
 use crate::limits::*;
 use crate::output::{note, plain, word};
-use crate::roles::node::{DEFAULT_MEMORY, parse_memory};
+use crate::roles::machine::default_memory;
+use crate::roles::node::{LEAST_MEMORY, Memory, parse_memory};
 use crate::roles::router::TlsArgs;
 use crate::roles::stop::{StopFile, StopWatcher};
 
 /// What may differ from one run of a cluster to the next.
 #[derive(Clone, Debug, clap::Args)]
 pub struct Settings {
-    /// The most memory for each node's caches and buffers
-    #[arg(long, alias = "memory-bytes", value_name = "SIZE", default_value = DEFAULT_MEMORY, value_parser = parse_memory)]
-    pub memory: usize,
+    /// The memory that each node keeps to. With `auto` they share half of the machine's, up to 1GiB each in `dev`
+    #[arg(long, alias = "memory-bytes", value_name = "SIZE", default_value = "auto", value_parser = parse_memory)]
+    pub memory: Memory,
+}
+
+impl Settings {
+    /// For each of this many nodes. By default they take no more than `most_bytes`.
+    pub fn memory_bytes(&self, nodes: usize, most_bytes: usize) -> usize {
+        // They will share this process's cgroup, even though it is alone there now.
+        let share = || default_memory(1) / nodes.max(1);
+        self.memory.0.unwrap_or_else(|| share().clamp(LEAST_MEMORY.as_u64() as usize, most_bytes))
+    }
 }
 
 /// Dropping it stops the processes.
@@ -72,7 +82,7 @@ impl Supervisor {
         &mut self,
         member: &Member,
         listen: Option<SocketAddr>,
-        settings: &Settings,
+        memory_bytes: usize,
         tls: &TlsArgs,
         routers: usize,
     ) -> Result<()> {
@@ -100,7 +110,7 @@ impl Supervisor {
         }
         argv.extend(listen.into_iter().flat_map(|address| ["--listen".to_owned(), address.to_string()]));
         if role == Role::Node {
-            argv.extend(["--memory".to_owned(), settings.memory.to_string()]);
+            argv.extend(["--memory".to_owned(), memory_bytes.to_string()]);
         } else if role == Role::Router {
             argv.extend([
                 "--threads".to_owned(),

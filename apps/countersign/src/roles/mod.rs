@@ -4,6 +4,7 @@
 mod access;
 mod cores;
 mod log;
+pub mod machine;
 mod memory;
 pub mod node;
 pub mod ownership;

@@ -15,41 +15,52 @@ use countersign_types::Role;
 use countersign_types::disk::{DiskError, RunPage};
 
 use super::ListenerArgs;
+use super::machine;
 use super::memory::{self, Shares};
 use super::retirement::{self, Gate};
 use super::stop::{Stop, StopWatcher};
 use crate::limits::*;
 
-pub const DEFAULT_MEMORY: &str = "1GiB";
 /// The program, its threads and the largest messages leave no room for caches in less.
-const LEAST_MEMORY: ByteSize = ByteSize::mib(128);
+pub const LEAST_MEMORY: ByteSize = ByteSize::mib(128);
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
     #[command(flatten)]
     pub listener: ListenerArgs,
-    /// The memory that the node keeps to, within a tenth. At least 128MiB
-    #[arg(long, value_name = "SIZE", default_value = DEFAULT_MEMORY, value_parser = parse_memory)]
-    pub memory: usize,
+    /// The memory that the node keeps to, within a tenth. At least 128MiB. With `auto`, the nodes on this machine
+    /// share half of its memory, or of their cgroup's limit
+    #[arg(long, value_name = "SIZE", default_value = "auto", value_parser = parse_memory)]
+    pub memory: Memory,
     /// A folder apart from the data, for the page that proves after a crash that the disk has lost nothing
     #[arg(long, value_name = "DIR", default_value = "/run/countersign")]
     pub run_dir: PathBuf,
 }
 
-pub fn parse_memory(text: &str) -> Result<usize> {
+/// Bytes, unless they are left to [the machine](super::machine).
+#[derive(Clone, Copy, Debug)]
+pub struct Memory(pub Option<usize>);
+
+pub fn parse_memory(text: &str) -> Result<Memory> {
+    if text == "auto" {
+        return Ok(Memory(None));
+    }
     let size: ByteSize = text.parse().map_err(anyhow::Error::msg)?;
     ensure!(size >= LEAST_MEMORY, "a node needs at least {LEAST_MEMORY}");
-    Ok(size.as_u64().try_into()?)
+    Ok(Memory(Some(size.as_u64().try_into()?)))
 }
 
 pub fn run(args: &Args) -> Result<()> {
     let mut stop = args.listener.process.watch_for_stop()?;
-    memory::tune_allocator(args.memory)?;
+    let memory_bytes =
+        args.memory.0.unwrap_or_else(|| machine::default_memory(nodes_here(args).unwrap_or(1)));
+    tracing::info!(memory = %ByteSize::b(memory_bytes as u64), "keeps to its memory");
+    memory::tune_allocator(memory_bytes)?;
     super::cores::watch()?;
     let mut salvages = 0;
     loop {
         let started = Instant::now();
-        let Err(error) = run_until_stopped(args, &mut stop) else { return Ok(()) };
+        let Err(error) = run_until_stopped(args, memory_bytes, &mut stop) else { return Ok(()) };
         salvages = if started.elapsed() < SALVAGE_HELD_AFTER { salvages + 1 } else { 1 };
         let damaged = matches!(error.downcast_ref(), Some(DiskError::Damaged(_)))
             || matches!(error.downcast_ref(), Some(OpenError::Disk(DiskError::Damaged(_))));
@@ -60,15 +71,23 @@ pub fn run(args: &Args) -> Result<()> {
     }
 }
 
+/// What is wrong with its key or its charter is reported when it starts.
+fn nodes_here(args: &Args) -> Option<usize> {
+    let folder = &args.listener.process.folder;
+    let start = Credentials::load(&folder.key, &folder.charter).ok()?.start();
+    Some(machine::nodes_beside(super::own_entry(&start), &start.charter))
+}
+
 /// One life of the node. Its links end with it, so that peers and routers see a salvage as a restart.
-fn run_until_stopped(args: &Args, stop: &mut StopWatcher) -> Result<()> {
+fn run_until_stopped(args: &Args, memory_bytes: usize, stop: &mut StopWatcher) -> Result<()> {
     let process = &args.listener.process;
     if let Some(credentials) = Credentials::of_retired(&process.folder.key, &process.folder.charter)? {
         // Claiming the folder makes its parts again.
         let is_erased = !countersign_disk::has_node_data(&process.folder.data_dir);
         let (start, disk) = process.start_with(&credentials, Role::Node)?;
         ensure!(
-            is_erased || retirement::is_drained(&open(args, start, &disk, Arc::new(|| {}), stop)?),
+            is_erased
+                || retirement::is_drained(&open(args, memory_bytes, start, &disk, Arc::new(|| {}), stop)?),
             "it has been retired, and erases nothing: its own disk does not show it drained, so it may hold the last \
              copy of some writes"
         );
@@ -76,10 +95,11 @@ fn run_until_stopped(args: &Args, stop: &mut StopWatcher) -> Result<()> {
     }
     let (start, disk) = process.start(Role::Node)?;
     let mut network = args.listener.network(&start, stop)?;
-    network.limit_memory(args.memory / memory::LINK_SHARE);
+    network.limit_memory(memory_bytes / memory::LINK_SHARE);
     let waker = network.waker();
     // If a wake-up is ever lost, the next tick does its work.
-    let mut gate = Gate::new(open(args, start, &disk, Arc::new(move || drop(waker.wake())), stop)?);
+    let mut gate =
+        Gate::new(open(args, memory_bytes, start, &disk, Arc::new(move || drop(waker.wake())), stop)?);
     tracing::info!("opened its disk");
     while stop.requested().is_none() && !retirement::may_erase(&gate.node, &network) {
         turn(&mut network, &mut gate)?;
@@ -123,8 +143,15 @@ fn turn(network: &mut Network, gate: &mut Gate) -> Result<(), DiskError> {
     network.turn(gate, wait, &mut |_, _| {})
 }
 
-fn open(args: &Args, start: Start, disk: &Disk, wake: Wake, stop: &StopWatcher) -> Result<Node> {
-    let Shares { store_bytes, node: node_options } = Shares::of(args.memory);
+fn open(
+    args: &Args,
+    memory_bytes: usize,
+    start: Start,
+    disk: &Disk,
+    wake: Wake,
+    stop: &StopWatcher,
+) -> Result<Node> {
+    let Shares { store_bytes, node: node_options } = Shares::of(memory_bytes);
     let options = countersign_disk::Options { memory_bytes: store_bytes };
     let (wal, store) = countersign_disk::open_node(disk, options, wake)?;
     let page = FilePage::open(&args.run_dir, &format!("{}-{}", start.identity.cluster, start.identity.id.0))
