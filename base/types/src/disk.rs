@@ -28,6 +28,8 @@ pub enum DiskError {
 /// A position in the write-ahead log. It grows with the bytes appended, across restarts too.
 pub type Lsn = u64;
 
+pub type Reread = Box<dyn FnOnce(&mut dyn FnMut(&[u8])) -> Result<(), DiskError>>;
+
 /// A node's write-ahead log. It is read only at start.
 pub trait Wal {
     /// Visits every whole record after position `from`, in order. Called once, before any append. Later
@@ -35,6 +37,10 @@ pub trait Wal {
     /// a torn tail is, but a gap or damage to synced records is not, and the visit ends there. Every start
     /// says so again, until a record appended after this call is durable.
     fn replay(&mut self, from: Lsn, visit: &mut dyn FnMut(&[u8])) -> Result<bool, DiskError>;
+
+    /// What visits the same records once more, so that the caller need not hold them all. It must be called before
+    /// any append or release.
+    fn reread(&mut self, from: Lsn) -> Reread;
 
     /// Buffers a record, and returns the position after it.
     fn append(&mut self, record: &[u8]) -> Lsn;
@@ -126,6 +132,8 @@ pub struct Usage {
     pub row_bytes: u64,
     /// Keys of [`Space::Data`]. Versions that were overwritten or deleted may count until they are compacted.
     pub keys: u64,
+    /// Its memory is too small for its data, or for what it has been asked to [cede](Store::cede_memory).
+    pub lacks_memory: bool,
 }
 
 /// What a row once held, or that it was absent.
@@ -281,6 +289,15 @@ pub trait Store: Rows {
     /// Starts to make the present state durable, and returns a number that grows with each call. Not
     /// called again until that one is durable.
     fn checkpoint(&mut self) -> u64;
+
+    /// For a replay, in which no checkpoint can be taken. If the buffer has outgrown its memory, this moves its rows to
+    /// the disk, and waits for that. A crash before the next checkpoint still loses them.
+    fn spill(&mut self) -> Result<(), DiskError> {
+        Ok(())
+    }
+
+    /// Says how much of the store's memory the node needs for itself. Its cache of rows gives that up.
+    fn cede_memory(&mut self, _bytes: usize) {}
 
     /// The newest durable checkpoint since the store was opened, or 0. Reports background failures.
     fn checkpointed(&mut self) -> Result<u64, DiskError>;

@@ -17,6 +17,8 @@ use crate::{Bytes, RangeId, Span, keys};
 /// A range keeps marks for this many keys, in about 300 KB. Past that, the eighth that was watched longest ago goes.
 /// The rest are still more than one transaction may watch.
 pub const MAX_MARKS: usize = 8192;
+/// A hash and two counts, in a tree whose nodes are about two thirds full.
+const BYTES_PER_MARK: usize = 40;
 /// Past this many purges, the marks from before the oldest go.
 const MAX_PURGES: usize = 8;
 /// A rebuilt range may have lost its last entries, but not so many.
@@ -98,6 +100,12 @@ impl Marks {
             self.keys.retain(|_, it| it.first > count);
         }
         if self.keys.is_empty() { self.purges.clear() } else { self.purges.push((self.count, span.clone())) }
+    }
+
+    /// About what it takes in memory.
+    #[inline]
+    pub fn bytes(&self) -> usize {
+        self.keys.len() * BYTES_PER_MARK
     }
 
     /// The same with every mark dropped.

@@ -33,7 +33,7 @@ impl Node {
 
 /// Tells the saved copies of a stopped node how large they are. It must have a copy of every range since the first.
 pub fn pretend_sizes(store: &mut dyn Store, bytes: u64) -> Result<(), DiskError> {
-    for key in (1..).map(|range| copy_key(RangeId(range))) {
+    for key in (0..).map(|range| copy_key(RangeId(range))) {
         let Some(row) = store.get(Space::Meta, &key)? else { break };
         let mut saved: SavedCopy =
             codec::decode(&row).map_err(|error| DiskError::Damaged(error.to_string()))?;

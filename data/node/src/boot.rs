@@ -12,7 +12,7 @@ use countersign_types::{Bytes, Now, RangeId, Span, codec};
 
 use crate::env::Env;
 use crate::executor::{Executor, Services};
-use crate::limits::Options;
+use crate::limits::{Options, PINNED_LOG_FACTOR};
 use crate::liveness::starts::SavedStarts;
 use crate::node::Node;
 use crate::placement;
@@ -69,9 +69,24 @@ impl Node {
         })?;
         let is_new = saved_node.is_none() && saved_copies.is_empty();
         let saved = saved_node.transpose()?.unwrap_or_default();
-        let mut records = Vec::new();
-        let is_intact =
-            wal.replay(saved.replay_from, &mut |bytes| records.push(codec::decode::<Record>(bytes)))?;
+        // What follows a checkpoint that the store lacks cannot be replayed. No copy takes entries before its first.
+        let shows_later_store = |record: &Result<Record, _>| match record {
+            Ok(Record::Checkpointed(replay_from)) => *replay_from > saved.replay_from,
+            Ok(Record::Log(LogRecord { entries, .. })) => is_new && !entries.is_empty(),
+            _ => false,
+        };
+        // The log may be larger than memory, so this first reading keeps only what says how the node starts.
+        let (mut records, mut last, mut count, mut store_ends_at) = (Vec::new(), None, 0, None);
+        let is_intact = wal.replay(saved.replay_from, &mut |bytes| {
+            let record = codec::decode::<Record>(bytes);
+            store_ends_at = store_ends_at.or(shows_later_store(&record).then_some(count));
+            count += 1;
+            records.extend(
+                last.replace(record).filter(|it| matches!(it, Ok(Record::Starts(_) | Record::Blocks(_)))),
+            );
+        })?;
+        records.extend(last);
+        let reread = wal.reread(saved.replay_from);
         let (damage, keep) = (store.take_damage(), Keep::open(&mut *store, now.steady_ms)?);
         let logged = records.iter().rev().find_map(|record| match record {
             Ok(Record::Starts(starts)) => Some(starts.clone()),
@@ -86,14 +101,6 @@ impl Node {
             _ if is_from_format_3 => SavedStarts::of_earlier_release(None),
             (starts, _) => starts.unwrap_or_else(SavedStarts::of_blank_disk),
         };
-
-        // What follows a checkpoint that the store lacks cannot be replayed. No copy takes entries before its first.
-        let shows_later_store = |record: &Result<Record, _>| match record {
-            Ok(Record::Checkpointed(replay_from)) => *replay_from > saved.replay_from,
-            Ok(Record::Log(LogRecord { entries, .. })) => is_new && !entries.is_empty(),
-            _ => false,
-        };
-        let store_ends_at = records.iter().position(shows_later_store);
 
         let (genesis_ranges, seed) = (start.genesis.splits.len() + 1, start.seed);
         let mut chain = ChainClient::open(start, files)?;
@@ -146,12 +153,17 @@ impl Node {
                 hit.push(replica.state.range());
             }
         });
-        for (at, record) in records.into_iter().enumerate() {
-            match record? {
-                Record::Log(_) | Record::Checked { .. } if store_ends_at.is_some_and(|end| at >= end) => {}
-                record => node.replay(record, &mut broken, &mut skipped)?,
+        let mut replay = |at: usize, bytes: &[u8]| match codec::decode(bytes)? {
+            Record::Log(_) | Record::Checked { .. } if store_ends_at.is_some_and(|end| at >= end) => Ok(()),
+            record => node.replay(record, &mut broken, &mut skipped),
+        };
+        let (mut at, mut replayed) = (0, Ok(()));
+        reread(&mut |bytes| {
+            if replayed.is_ok() {
+                (replayed, at) = (replay(at, bytes), at + 1);
             }
-        }
+        })?;
+        replayed?;
         let is_intact = is_intact && broken.is_empty();
 
         let Executor { env, replicas, services, .. } = &mut node.executor;
@@ -267,7 +279,11 @@ impl Node {
             None => replica.state.is_unchecked = false,
         }
         self.executor.call(range, |_, turn| turn.out.need(Duty::Save));
-        Ok(())
+        // The last run may have had more memory, and so a longer log.
+        if self.executor.env.local.memory.log > PINNED_LOG_FACTOR * self.executor.env.options.log_bytes {
+            self.executor.trim_logs();
+        }
+        Ok(self.executor.services.store.spill()?)
     }
 }
 

@@ -13,6 +13,8 @@ pub struct Footprint {
     pub log: usize,
     /// Remembered for retries.
     pub replies: usize,
+    /// Of watched keys. Every copy must keep the same ones, so the store gives way to them.
+    pub marks: usize,
     /// Requests, and entries of its own that it has yet to answer for.
     pub held: usize,
     /// Entries that it has from this node, and has yet to apply.
@@ -25,6 +27,7 @@ pub struct Footprint {
 pub struct Memory {
     pub log: usize,
     pub replies: usize,
+    pub marks: usize,
     /// All that is held or taken, and the same by the node that leads it.
     pending: usize,
     by_leader: Vec<usize>,
@@ -44,6 +47,7 @@ impl Memory {
         let before = std::mem::replace(counted, now);
         (self.log, self.replies) =
             (self.log + now.log - before.log, self.replies + now.replies - before.replies);
+        self.marks = self.marks + now.marks - before.marks;
         if before.held != now.held {
             self.count(me, now.held, before.held);
         }

@@ -85,6 +85,7 @@ pub fn admit_moves(executor: &mut Executor, at_least: usize) {
 }
 
 pub fn watch_space(Executor { env, services, .. }: &mut Executor) {
+    services.store.cede_memory(env.local.memory.marks);
     let has_bad_sector = services.store.has_bad_sector();
     if !std::mem::replace(&mut env.local.isolation.has_bad_sector, has_bad_sector) && has_bad_sector {
         let detail = "a table of its store cannot be read, so its ranges replace it".into();

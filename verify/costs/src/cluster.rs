@@ -38,6 +38,10 @@ impl Wal for Forgetful {
         Ok(true)
     }
 
+    fn reread(&mut self, _: Lsn) -> countersign_types::disk::Reread {
+        Box::new(|_| Ok(()))
+    }
+
     fn append(&mut self, record: &[u8]) -> Lsn {
         self.buffer.extend_from_slice(record);
         self.end()

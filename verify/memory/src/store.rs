@@ -345,6 +345,7 @@ impl Store for MemoryStore {
         let stored_bytes = Space::ALL.into_iter().flat_map(rows).sum::<usize>() as u64;
         let free_bytes = state.capacity_bytes.map_or(u32::MAX.into(), |it| it.saturating_sub(stored_bytes));
         Usage {
+            lacks_memory: false,
             stored_bytes,
             row_bytes: stored_bytes - rows(Space::Kept).sum::<usize>() as u64,
             free_bytes: if state.full { 0 } else { free_bytes },

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use countersign_types::Bytes;
-use countersign_types::disk::{DiskError, Lsn, Wal};
+use countersign_types::disk::{DiskError, Lsn, Reread, Wal};
 use rand::{Rng, RngExt};
 
 use super::MemoryDisk;
@@ -93,6 +93,14 @@ impl Wal for MemoryWal {
         log.end_at(end);
         log.cut_at = cut_at;
         Ok(cut_at.is_none())
+    }
+
+    fn reread(&mut self, from: Lsn) -> Reread {
+        let log = self.0.state().image.wal.clone();
+        Box::new(move |visit| {
+            log.records.range(log.count_through(from)..).for_each(|record| visit(&record.contents));
+            Ok(())
+        })
     }
 
     fn append(&mut self, record: &[u8]) -> Lsn {

@@ -87,6 +87,14 @@ pub const NO_PAGE: Meaning = Meaning {
     next: "Give each a `--run-dir` that it may write and that outlasts the process, and restart it.",
 };
 
+pub const MEMORY_SHORT: Meaning = Meaning {
+    severity: Warning,
+    code: "memory-short",
+    effect: "They read the disk for most requests, and serve a fraction of their usual rate.",
+    data: (Safe, "Memory holds only what the disk has too."),
+    next: "Restart each with a higher `--memory`, or add nodes.",
+};
+
 pub const SNAPSHOTS_LEFT: Meaning = Meaning {
     severity: Warning,
     code: "snapshots-left",

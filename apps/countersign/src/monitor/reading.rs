@@ -257,6 +257,11 @@ fn conditions(overview: &Overview, obstacles: &[&str]) -> Vec<Problem> {
             NO_PAGE,
             "Nodes that cannot keep their page",
         ),
+        named(
+            nodes(&|node| is_heard(node) && node.stats.lacks_memory),
+            MEMORY_SHORT,
+            "Nodes with too little memory for their data",
+        ),
         when(!obstacles.is_empty(), REPAIR_BLOCKED, "Repair is blocked.")
             .map(|problem| problem.with_detail(obstacles.join("\n"))),
         Some(overview.left_snapshots()).filter(|left| !left.is_empty()).map(|left| {
@@ -357,6 +362,7 @@ mod tests {
             ("restart-unproved", Critical, |it| it.merged.nodes[0].stats.unproved = Some((1, 1))),
             ("one-source-left", Critical, |it| it.merged.nodes[0].stats.single_source = Some((1, 1))),
             ("no-page", Warning, |it| it.merged.nodes[0].stats.lacks_page = true),
+            ("memory-short", Warning, |it| it.merged.nodes[0].stats.lacks_memory = true),
             ("router-full", Warning, |it| serving(it).clients = 9),
             ("routers-down", Warning, |it| it.merged.others[0].live = false),
             ("short-of-racks", Warning, |it| it.merged.short_of_racks = 1),

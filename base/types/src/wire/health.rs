@@ -221,6 +221,8 @@ pub struct NodeStats {
     pub snapshots: Vec<Listed>,
     /// It cannot keep its page, so a crash of its process counts as a loss of power.
     pub lacks_page: bool,
+    /// Its `--memory` is too small for what it holds.
+    pub lacks_memory: bool,
     /// Its start, and how many of its copies wait for a silent voter unless operators vouch for that start.
     pub unproved: Option<(StartId, u32)>,
     /// Its copies that need an image, and wait for a silent voter to be one of its two sources.

@@ -13,7 +13,7 @@ impl Node {
     pub(super) fn stats(&mut self) -> NodeStats {
         let mut counted = self.executor.stats().clone();
         let Executor { env, replicas, services, .. } = &self.executor;
-        let Usage { stored_bytes, free_bytes, row_bytes, keys } = services.store.usage();
+        let Usage { stored_bytes, free_bytes, row_bytes, keys, lacks_memory } = services.store.usage();
         let mut estimated_bytes = 0_u64;
         let last = std::mem::take(&mut self.survey);
         let mut waits = Vec::new();
@@ -51,6 +51,7 @@ impl Node {
             disputed_versions: env.local.versions.all().count() as u32,
             single_source: single_source::ticket(waits.into_iter(), env),
             lacks_page: services.wal.page.is_none(),
+            lacks_memory,
             stored_bytes,
             free_bytes,
             encryption: services.store.encryption(),

@@ -120,6 +120,7 @@ impl Replica {
         Footprint {
             log: self.state.raft.log().weight(),
             replies: self.state.summary.sessions.bytes_in_memory(),
+            marks: 2 * self.state.ahead.marks.bytes(),
             held: self.waiting_bytes + answers + self.readers.as_ref().map_or(0, |it| it.bytes),
             taken: self.hoard.taken(),
             is_overdrawn: self.hoard.is_overdrawn(),

@@ -212,6 +212,14 @@ impl Store for WithLocks {
         self.store.checkpoint()
     }
 
+    fn spill(&mut self) -> Result<(), DiskError> {
+        self.store.spill()
+    }
+
+    fn cede_memory(&mut self, bytes: usize) {
+        self.store.cede_memory(bytes)
+    }
+
     fn checkpointed(&mut self) -> Result<u64, DiskError> {
         self.store.checkpointed()
     }

@@ -113,13 +113,14 @@ impl RowCache {
         }
     }
 
-    /// Rows beyond this leave as others come.
+    /// The oldest rows leave if it has more.
     pub fn resize(&mut self, bytes: usize) {
         // Places run out after 64 TiB of rows.
         if self.start / UNIT_BYTES as u64 >= 7 << (PLACE_BITS - 3) {
             *self = Self::new(self.slots.len() * BYTES_PER_SLOT);
         }
         self.most_chunks = (bytes.saturating_sub(size_of_val(&self.slots[..])) >> self.chunk_shift).max(1);
+        self.evict_down_to(self.most_chunks);
     }
 
     /// Their rows are seldom read twice.
@@ -247,15 +248,19 @@ impl RowCache {
 
     #[cold]
     fn add_chunk(&mut self) {
-        let evicted = (self.chunks.len() + 1).saturating_sub(self.most_chunks);
-        let mut chunk = self.chunks.drain(..evicted).next().unwrap_or_default();
+        let mut chunk = self.evict_down_to(self.most_chunks - 1).unwrap_or_default();
         chunk.clear();
         chunk.reserve_exact(1 << self.chunk_shift);
         self.chunks.push_back(chunk);
-        if evicted > 0 {
-            self.start += (evicted as u64) << self.chunk_shift;
-            self.young = self.start + ((self.chunks.len() as u64 / OLD_PART) << self.chunk_shift);
-        }
+    }
+
+    /// Returns one of the chunks that have left.
+    fn evict_down_to(&mut self, chunks: usize) -> Option<Vec<u8>> {
+        let evicted = self.chunks.len().saturating_sub(chunks);
+        let chunk = self.chunks.drain(..evicted).next()?;
+        self.start += (evicted as u64) << self.chunk_shift;
+        self.young = self.young.max(self.start + ((self.most_chunks as u64 / OLD_PART) << self.chunk_shift));
+        Some(chunk)
     }
 
     /// The span must not be empty.

@@ -11,7 +11,7 @@ use super::manifest::SPACES;
 use super::merge::Merged;
 use super::rest::Rest;
 use super::run::{Run, RunWriter};
-use super::shared::{Frozen, Retired, Shared};
+use super::shared::{Commit, Frozen, Retired, Shared};
 use super::trim;
 use crate::limits::*;
 use crate::threads::{self, Thread, lock};
@@ -31,7 +31,7 @@ pub fn run(shared: &Shared, compactor: &Thread, stop: &Stop) -> io::Result<()> {
             continue;
         }
         if let Some(frozen) = frozen {
-            write(shared, &frozen, stop)?;
+            write(shared, &frozen, Commit::Checkpoint, stop)?;
             let runs = shared.version().spaces.iter().map(Vec::len).max().unwrap_or(0);
             let cuts = SPACES.map(|space| trim::tables_too_cut(shared, space));
             let owed_steps = runs.saturating_sub(RUNS_UNPACED) + cuts.into_iter().max().unwrap_or(0);
@@ -52,12 +52,12 @@ pub fn run(shared: &Shared, compactor: &Thread, stop: &Stop) -> io::Result<()> {
 }
 
 /// A crash before the commit leaves only orphans, and the store as it was at the checkpoint before.
-fn write(shared: &Shared, frozen: &Frozen, stop: &Stop) -> io::Result<()> {
+pub fn write(shared: &Shared, frozen: &Frozen, kind: Commit, stop: &Stop) -> io::Result<()> {
     let write_space = |space| shared.reserve.persist(stop, || write_run(shared, frozen, space));
     let runs = SPACES.into_iter().map(write_space).collect::<io::Result<Vec<_>>>()?;
     let erased = SPACES.map(|space| frozen.buffer.erased.within(space, &Span::default()));
     let _reshaping = erased.iter().any(|spans| !spans.is_empty()).then(|| shared.reshape());
-    shared.commit(stop, |version| {
+    shared.commit_as(kind, stop, |version| {
         // A run that is emptied keeps its place, since unfinished merges count on that.
         for (runs, spans) in version.spaces.iter_mut().zip(&erased) {
             runs.iter_mut().for_each(|run| spans.iter().for_each(|span| run.replace(span, Vec::new())));

@@ -26,9 +26,11 @@ pub fn spawn(shared: &Arc<Shared>) -> io::Result<Option<Worker>> {
             left.pop();
         }
         let key = folder.disk.keys.newest_id().expect("it has a key");
-        if !is_under(key, &folder.open_file(manifest::FILE, Access::Read)?, FILE_KEY_AT)? {
+        let is_converted = || is_under(key, &folder.open_file(manifest::FILE, Access::Read)?, FILE_KEY_AT);
+        if !is_converted()? {
+            // After a spill, this leaves the manifest to the next checkpoint.
             shared.commit(stop, |_| ())?;
         }
-        Ok(true)
+        is_converted()
     })
 }

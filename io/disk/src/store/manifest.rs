@@ -131,6 +131,8 @@ pub struct Version {
     pub keys: u64,
     /// Of the files that are plain or under an older key.
     pub bytes_to_convert: u64,
+    /// The filters of its `ONCE` ids do not fit in the cache, so each new id takes reads of the disk.
+    pub lacks_memory: bool,
 }
 
 impl Version {
@@ -160,6 +162,8 @@ impl Version {
 
     /// Brings the totals up to date.
     pub fn add_up(&mut self, tables: &Tables) {
+        let ids = self.spaces[Space::Once as usize].iter().flat_map(Run::tables).map(|it| it.facts.rows);
+        self.lacks_memory = !tables.can_cache_filters(ids.sum::<u64>() / 3);
         let facts = || self.tables().map(|table| &table.facts);
         tables.note_stored(facts());
         let keys = facts().filter(|facts| facts.space == Space::Data).map(|facts| facts.rows - facts.deletes);

@@ -57,7 +57,7 @@ use smallvec::SmallVec;
 
 use crate::folder::Folder;
 use crate::limits::*;
-use crate::reserve::Reserve;
+use crate::reserve::{Reserve, is_full};
 use crate::threads::{self, lock};
 use crate::worker::{Stop, Worker};
 use crate::{Disk, Options, Wake};
@@ -68,7 +68,7 @@ use layers::Layers;
 use manifest::Manifest;
 use moment::{Held, Moment};
 use readers::{Found, Readers, Subject};
-use shared::{Frozen, Retired, Shared, View};
+use shared::{Commit, Frozen, Retired, Shared, View};
 use table::Tables;
 pub use table::sound_blocks;
 
@@ -87,7 +87,7 @@ pub struct DirStore {
     _converter: Option<Worker>,
     readers: Readers,
     checkpointer: Worker,
-    _compactor: Worker,
+    compactor: Worker,
     unreadable: unreadable::Watch,
     unwaiting: Tables,
     shared: Arc<Shared>,
@@ -107,6 +107,8 @@ pub struct DirStore {
     checkpoints: u64,
     last_checkpoint: Option<Instant>,
     damage_taken: bool,
+    has_spilled: bool,
+    ceded_bytes: usize,
 }
 
 impl DirStore {
@@ -159,7 +161,7 @@ impl DirStore {
         Ok(Self {
             _converter: converter,
             checkpointer,
-            _compactor: compactor,
+            compactor,
             unreadable: unreadable::Watch::begin(&shared, unreadable_tables)?,
             readers: Readers::new(&shared),
             unwaiting: shared.tables.unwaiting(),
@@ -175,12 +177,19 @@ impl DirStore {
             checkpoints: 0,
             last_checkpoint: None,
             damage_taken: false,
+            has_spilled: false,
+            ceded_bytes: 0,
         })
     }
 
     #[cfg(test)]
     pub(crate) fn runs(&self, space: Space) -> usize {
         self.shared.version().spaces[space as usize].len()
+    }
+
+    #[cfg(test)]
+    pub(crate) fn buffered_bytes(&self) -> usize {
+        self.buffer.bytes()
     }
 
     #[cfg(test)]
@@ -197,6 +206,11 @@ impl DirStore {
         (self.frees_space && is_urgent() || is_overstated()) && has_waited(HURRY_EVERY)
             || (self.buffer.erased.now() > 0 || self.deletes >= MANY_DELETES) && has_waited(ERASED_WAITS)
             || self.written_at.is_some_and(|at| threads::since(at) >= WRITTEN_WAITS)
+    }
+
+    /// A small store has few indexes and filters, and rows get the room that those leave.
+    fn room_for_rows(&self) -> usize {
+        ROW_CACHE_SHARE * self.share_bytes + self.shared.tables.unused_cache_bytes()
     }
 
     /// A key that is too long for a table fails the store.
@@ -466,7 +480,7 @@ impl Store for DirStore {
         assert!(view.frozen.is_none(), "the last checkpoint is not durable yet");
         self.checkpoints += 1;
         self.last_moment = Weak::new();
-        (self.owed, self.written_at) = ((0, Pressure::Low), None);
+        (self.owed, self.written_at, self.has_spilled) = ((0, Pressure::Low), None, false);
         (self.frees_space, self.deletes, self.last_checkpoint) = (false, 0, Some(threads::now()));
         let buffer = mem::replace(&mut self.buffer, next);
         view.frozen =
@@ -479,10 +493,34 @@ impl Store for DirStore {
         self.checkpoints
     }
 
+    fn spill(&mut self) -> Result<(), DiskError> {
+        // With no checkpoint under way it has the room of both buffers, which is all that the same setting can have logged.
+        let most_bytes = (2 * BUFFER_SHARE * self.share_bytes).min(BUFFER_MAX_BYTES);
+        if self.buffer.bytes() < most_bytes || self.nearly_full() || self.shared.view().frozen.is_some() {
+            return Ok(());
+        }
+        self.file_puts();
+        let frozen = Frozen { number: 0, buffer: self.buffer.clone(), settles_damage: false };
+        // The writer takes no rests while it sees so much waiting.
+        self.shared.buffered_bytes.store(self.buffer.unsaved_bytes() as u64, Ordering::Relaxed);
+        match checkpoint::write(&self.shared, &frozen, Commit::Spill, &Stop::raised()) {
+            Err(error) if is_full(&error) => return Ok(()),
+            written => written.map_err(|error| self.unwaiting.folder.error(&error))?,
+        }
+        self.checkpoints += 1;
+        (self.buffer, self.last_moment) = (self.buffer.successor(), Weak::new());
+        (self.owed, self.has_spilled) = ((0, Pressure::Low), true);
+        self.compactor.thread().unpark();
+        Ok(())
+    }
+
+    fn cede_memory(&mut self, bytes: usize) {
+        self.ceded_bytes = bytes;
+    }
+
     fn checkpointed(&mut self) -> Result<u64, DiskError> {
         self.shared.buffered_bytes.store(self.buffer.unsaved_bytes() as u64, Ordering::Relaxed);
-        // A small store has few indexes and filters, and rows get the room that those leave.
-        self.cache.resize(ROW_CACHE_SHARE * self.share_bytes + self.shared.tables.unused_cache_bytes());
+        self.cache.resize(self.room_for_rows().saturating_sub(self.ceded_bytes));
         match self.shared.failure.get() {
             Some(failure) => Err(failure.clone()),
             None => Ok(self.shared.checkpointed.load(Ordering::Acquire)),
@@ -497,6 +535,7 @@ impl Store for DirStore {
             Pressure::Stalled
         } else if has(CHECKPOINT_SHARE, CHECKPOINT_ROOM_PART)
             || reserve.is_log_long.load(Ordering::Relaxed)
+            || self.has_spilled
             || self.should_hurry()
         {
             Pressure::WantsCheckpoint.max(self.owed.1)
@@ -523,6 +562,7 @@ impl Store for DirStore {
             row_bytes: view.version.row_bytes + buffered_bytes,
             free_bytes: self.shared.reserve.free_bytes(),
             keys,
+            lacks_memory: self.ceded_bytes > self.room_for_rows() || view.version.lacks_memory,
         }
     }
 

@@ -31,6 +31,15 @@ pub struct View {
     pub version: Arc<Version>,
 }
 
+#[derive(Clone, Copy, PartialEq)]
+pub enum Commit {
+    Checkpoint,
+    /// Rows that leave the buffer between two checkpoints, and so must not outlast a crash.
+    Spill,
+    /// The same rows in other tables.
+    Reshaping,
+}
+
 pub struct Shared {
     pub tables: Tables,
     pub table_bytes: u64,
@@ -41,8 +50,9 @@ pub struct Shared {
     pub reshaping: Mutex<()>,
     /// Held while waiting for `reshaping`, which lets a checkpoint in between two steps of a merge.
     pub next_to_reshape: Mutex<()>,
-    /// Held while a manifest is written.
-    pub committing: Mutex<()>,
+    /// Held while a manifest is written. From a spill until the next checkpoint none is, and this keeps the tables of
+    /// the last one from being deleted.
+    pub committing: Mutex<Option<Arc<Version>>>,
     pub retired_tables: Retired<Table>,
     pub checkpointed: AtomicU64,
     /// The steps that compaction must take, if it has any to take, before the next checkpoint is written.
@@ -93,13 +103,24 @@ impl Shared {
 
     /// Makes a change to the newest version durable, then visible, then deletes the tables that it dropped.
     pub fn commit(&self, stop: &Stop, change: impl FnOnce(&mut Version)) -> io::Result<()> {
-        let committing = lock(&self.committing);
+        self.commit_as(Commit::Reshaping, stop, change)
+    }
+
+    pub fn commit_as(&self, kind: Commit, stop: &Stop, change: impl FnOnce(&mut Version)) -> io::Result<()> {
+        let mut committing = lock(&self.committing);
         let old = self.version();
         let mut new = Version::clone(&old);
         change(&mut new);
         new.add_up(&self.tables);
         let manifest = new.manifest();
-        self.reserve.persist(stop, || manifest.write(&self.tables.folder))?;
+        match kind {
+            Commit::Spill => _ = committing.get_or_insert_with(|| old.clone()),
+            Commit::Reshaping if committing.is_some() => {}
+            Commit::Reshaping | Commit::Checkpoint => {
+                self.reserve.persist(stop, || manifest.write(&self.tables.folder))?;
+                *committing = None;
+            }
+        }
         lock(&self.view).version = Arc::new(new);
         drop(committing);
 

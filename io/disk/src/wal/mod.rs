@@ -14,7 +14,7 @@ use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 use std::{io, mem};
 
-use countersign_types::disk::{DiskError, Lsn, Wal};
+use countersign_types::disk::{DiskError, Lsn, Reread, Wal};
 use countersign_types::encryption::DiskKeys;
 use countersign_types::rate::Gathering;
 
@@ -119,6 +119,8 @@ pub struct DirWal {
     /// Started by `replay`, which finds where writing continues.
     syncer: Option<Worker>,
     shared: Arc<Shared>,
+    /// The segments that `replay` read, and the number of records that it found.
+    replayed: (Vec<Segment>, usize),
     unsubmitted: Vec<Vec<u8>>,
     end: Lsn,
     is_encrypted: bool,
@@ -136,7 +138,15 @@ impl DirWal {
             failure: OnceLock::new(),
         };
         let (shared, is_encrypted) = (Arc::new(shared), disk.keys.newest().is_some());
-        Ok(Self { converter: None, syncer: None, shared, unsubmitted: Vec::new(), end: 0, is_encrypted })
+        Ok(Self {
+            converter: None,
+            syncer: None,
+            shared,
+            replayed: Default::default(),
+            unsubmitted: Vec::new(),
+            end: 0,
+            is_encrypted,
+        })
     }
 
     fn recover(&mut self, from: Lsn, visit: &mut dyn FnMut(&[u8])) -> io::Result<bool> {
@@ -144,7 +154,11 @@ impl DirWal {
         let folder = &shared.folder;
         shared.released.store(from, Ordering::Relaxed);
         let mut segments = Segments::list(folder.clone(), shared.reserve.clone(), shared.released.clone())?;
-        let outcome = replay::replay(folder, segments.live(), from, visit)?;
+        let mut count = 0;
+        let outcome = replay::replay(folder, segments.live(), from, &mut |record| {
+            count += 1;
+            visit(record)
+        })?;
         if let Some(lost) = outcome.lost {
             tracing::warn!(position = outcome.end, "the log is damaged, and was cut short");
             shared.reserve.persist(&Stop::raised(), || {
@@ -154,7 +168,9 @@ impl DirWal {
             folder.sync_names()?;
         }
         let marked = folder.has(DAMAGE_MARK)?;
-        self.end = outcome.end;
+        // The sync thread is about to reuse any that begin later.
+        let read = segments.live().iter().copied().filter(|segment| segment.start < outcome.end);
+        (self.end, self.replayed) = (outcome.end, (read.collect(), count));
         shared.synced.store(outcome.end, Ordering::Release);
         // A log with no segment passes for a wiped one once there is a checkpoint. Any other segment is left
         // to the sync thread, which can wait for space.
@@ -182,6 +198,23 @@ impl Wal for DirWal {
     fn replay(&mut self, from: Lsn, visit: &mut dyn FnMut(&[u8])) -> Result<bool, DiskError> {
         assert!(self.syncer.is_none(), "the log is replayed only once");
         self.recover(from, visit).map_err(|error| self.shared.folder.error(&error))
+    }
+
+    fn reread(&mut self, from: Lsn) -> Reread {
+        let (folder, (segments, count)) = (self.shared.folder.clone(), mem::take(&mut self.replayed));
+        Box::new(move |visit| {
+            let mut seen = 0;
+            let mut visit = |record: &[u8]| {
+                seen += 1;
+                (seen <= count).then(|| visit(record));
+            };
+            replay::replay(&folder, &segments, from, &mut visit).map_err(|error| folder.error(&error))?;
+            if seen < count {
+                Err(DiskError::Failed("the log has changed since it was read".into()))
+            } else {
+                Ok(())
+            }
+        })
     }
 
     fn append(&mut self, record: &[u8]) -> Lsn {
