@@ -220,6 +220,7 @@
 - [Three drills depended on the pace of the log](bugs/checks/drills-on-a-slow-log.md)
 - [Two checks of the simulator failed a correct cluster](bugs/checks/isolation-beside-a-slow-disk.md)
 - [The drill `redirect` blamed a router for asking a new copy](bugs/checks/redirect-to-a-new-copy.md)
+- [Tests on real processes that raced their own set-up](bugs/checks/tests-that-raced.md)
 
 ## Bugs: clients
 

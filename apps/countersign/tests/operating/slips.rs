@@ -109,9 +109,10 @@ fn a_rotation_that_is_submitted_whole_waits_for_each_step_to_return() {
         countersign draft rotate --keys keys --out all; sign all",
     );
     reader.is_refused("countersign submit all --within 5s", "step 2 of 5 must wait");
+    // They have been cut off for `dead_after`, and no other rack may follow while the map has them dead.
     reader.run(
         "for name in n1 n2; do stop $name; mv $name.key hosts/$name/key; start_again $name; done
-        countersign draft acknowledge --out between; enact between",
+        countersign wait --within 2m; countersign draft acknowledge --out between; enact between",
     );
     reader.is_refused("countersign submit all", "draft it again");
     let steps = reader.run("countersign draft rotate --keys keys --out rest >&2; countersign review rest --charter desk/charter --steps");
