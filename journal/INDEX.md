@@ -112,6 +112,7 @@
 - [The main job, and what we took from others](decisions/main-job.md). What the store is for, and what it took from others.
 - [Every copy works out a WATCH](decisions/marks-for-watch.md). A `WATCH` is a logged read that gives its key a mark, and a write takes the mark away.
 - [Keeping what a voter has missed](decisions/missed-entries.md). Every copy stores what a voter lacks, and the voter pulls it.
+- [A copy that is behind applies nothing on trust](decisions/nothing-on-trust.md). A laggard applies only entries whose hash its creditors have shown. Missed entries carry hashes, and a preview stands in for a creditor that has died.
 - [Rebuilding an old disk's copies in place](decisions/old-disks.md). Every copy recovers at every start, and is rebuilt in place. **Later reversed in part.** Starts have ids, and a clean stop spares the wait.
 - [One way to compare copies, and the last second source](decisions/one-comparison.md). Manifests settle every doubt, and a sole holder keeps the entries that make a second source.
 - [One cost decides who leads](decisions/one-cost.md). A mean wait that fades, in place of three measures and handover for load. Giving way by lateness is not measured.
@@ -519,6 +520,7 @@
 - [A leader said that all held entries which its own disk lacked](bugs/replication/leader-tail-not-kept.md)
 - [What is still the leader's word](bugs/replication/leaders-word.md)
 - [A lying node could stop a range for good](bugs/replication/left-by-a-liar.md)
+- [A liar and a lost disk made a range forget a write that its third copy had noted](bugs/replication/liar-and-lost-disk.md)
 - [One tag with a long name let a neighbour's command stall every copy](bugs/replication/long-keys-stall.md)
 - [A loss went unreported after 64 merges](bugs/replication/loss-unreported-after-many-merges.md)
 - [A machine that is put back with its memory](bugs/replication/machine-put-back-with-memory.md)
@@ -533,7 +535,7 @@
 - [Nodes that restarted often never compared their large ranges](bugs/replication/restarts-starve-comparison.md)
 - [Two of three nodes stopped serving while the approvers were down](bugs/replication/returned-node-not-counted.md)
 - [A leader committed before its own sync](bugs/replication/shut-out-proof.md)
-- [A lying leader can hide a write behind a split](bugs/replication/split-hides-a-write.md)
+- [A lying leader could hide a write behind a split](bugs/replication/split-hides-a-write.md)
 - [A range never served again behind a long uncommitted log](bugs/replication/tails-deadlock.md)
 - [A copy ran entries that it could not check](bugs/replication/unchecked-entries.md)
 - [A restart stopped a split's upper half while the log was stopped](bugs/replication/unmapped-child-lacks-copy.md)

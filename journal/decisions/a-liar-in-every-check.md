@@ -60,7 +60,9 @@ A run is 400 events and takes a millisecond. A failing one is shrunk by leaving 
 
 One cure was built and taken out again. A follower passes entries without its honest leader's promise, and could apply them after that leader had gone on without them. Tracking which leader had been exempt removed six of seven such runs. The rest came by other ways, and all of them need a copy that is out, so they belong to the first item below.
 
-## What is open
+## What was open
+
+[A later decision](nothing-on-trust.md) closed most of the first, and [a fix](../bugs/replication/liar-and-lost-disk.md) the last.
 
 - **A liar can spoil the data of a copy that does not hear its honest peer,** or that is so far behind that the peer has trimmed the entries. Such a copy must apply entries on one voter's word, or it could never catch up while the third is down. The liar can give it genuine writes in another order.
   The copy backs no answer from them, since it finds out when it reaches its debt. But it needs an image, and so the liar's help or operators' word. It counts as failed until then. A learner can be misled likewise. Hashes in the stored missed entries would close the case of trimming.

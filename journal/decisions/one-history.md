@@ -66,7 +66,7 @@ Each entry keeps its 32-byte hash in memory. One for each bundle would save a te
 | Simulator | Catching up judged progress by the commit index, which now trails by a round trip. It gave up and took a second image, in 9 of 120 seeds | It goes by what it has heard is committed |
 | Simulator | A joining copy was elected, and waited for two voters that waited for its commit | Its request for a note tells them of the quorum |
 | A liar beside the real Raft | After each of two copies restarted in turn, a note was forgotten | The restarted copy hands the note back for as long as it doubts |
-| The same | A copy that was behind applied another history, because its witness was merely ahead | The witness confirms the very hash, unless it has trimmed the entry |
+| The same | A copy that was behind applied another history, because its witness was merely ahead | The witness confirms the very hash. At first a witness that had trimmed the entry was excused, which [was wrong](nothing-on-trust.md) |
 | Scenarios | A liar took one copy's term out of the other's reach, so its questions were dropped and it went on alone | Every question is answered |
 | Scenarios | An emptied node said that its copy was gone, by a map that it had yet to read, and stopped the range | It says so only on a map as new as the asker's |
 | Simulator | A copy replaced entries by others of the same terms, and applied the results that it had worked out for the first. Its hash was right and its rows were not | Every cut of the log discards what was worked out |
@@ -82,7 +82,7 @@ It can still stop them by claiming to have passed what no one has, and at first 
 
 - With five voters, or during a move, a range can stay stopped after its liar is revoked. It loses nothing.
 - While two honest copies are apart, a liar can have one of them apply genuine writes in another order. That copy backs no answer, and needs an image.
-- A liar beside a lost disk is two failed copies. The writes that only those two had are gone, and the range goes on without them, although the third copy may have noted them.
+- A liar beside a lost disk is two failed copies. The range [waits if the third copy has noted a write](../bugs/replication/liar-and-lost-disk.md) that only those two had.
 
 ## Cost
 

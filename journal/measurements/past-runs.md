@@ -539,7 +539,7 @@ In it a disk was emptied, a second copy was behind, and the third was altered an
 | `liar` | 15,000 | 0 | |
 | `outages` | 25,000 | 26 | 8 repairs did not end in time, 14 ranges served late, and 4 false reports |
 
-[The journal](../decisions/simulated-outages.md#what-is-open) has the known causes.
+[The journal](../decisions/simulated-outages.md#what-was-open) has the known causes.
 
 ### The first run with one history
 
@@ -558,7 +558,7 @@ In it a disk was emptied, a second copy was behind, and the third was altered an
 | Failure | Seeds | Such as | What is known |
 |---|---|---|---|
 | A report of `forked-range` with no liar | 14 | 94400035, 94300058 | Two causes of that were found elsewhere at the same time. These seeds were not traced |
-| Two honest copies differ | 5 | 94000182, 94000333 | Not traced. It may be [a copy that the liar misleads](../decisions/a-liar-in-every-check.md#what-is-open), or a replay that keeps the outcome of a dropped entry, which another seed showed |
+| Two honest copies differ | 5 | 94000182, 94000333 | Not traced. It may be [a copy that the liar misleads](../decisions/a-liar-in-every-check.md#what-was-open), or a replay that keeps the outcome of a dropped entry, which another seed showed |
 | A report of `writes-dropped` beside a liar | 4 | 94000269 | In that seed the liar elects a stale copy. That copy and the liar then count as two that have gone on without a committed entry, so its holder makes the report |
 | A repair does not end | 4 | 94000789, 94400238 | Not traced |
 | A copy accuses an honest one of `forged-membership` | 2 | 94000177 | Not traced. A copy on a fork would see a true step as one for another membership |

@@ -51,6 +51,7 @@ impl Survey {
         let done = applied.saturating_sub(applied_before).max(FETCHED_ENTRIES as Index);
         // A split that it has yet to apply may bring a child that must recover first.
         let is_slow = applied < due || applied + done < commit || !replica.state.is_settled();
+        let is_slow = is_slow || raft.is_contradicted();
         if raft.serves() {
             let voters = replica.state.latest().voters.iter().map(|seat| seat.node);
             voters

@@ -349,6 +349,12 @@ pub const COMPRESSION_COST: usize = 4;
 pub const KEEP_MISSED_MS: Millis = 250;
 /// A copy that catches up leaves most of what may be unsynced to clients' writes.
 pub const CATCH_UP_UNSYNCED_BYTES: Lsn = 4 << 20;
+/// A copy whose log contradicts a debt for this long asks for operators. By then a new term has had time to mend that.
+pub const OWING_MS: Millis = 5000;
+/// A preview keeps a link for each this many bytes of entries, all of which its copy must hold before it applies any.
+pub const PREVIEW_LINK_BYTES: usize = 16 << 10;
+/// So many take 6 MiB, and cover 2 GiB of entries. A liar could send more without end.
+pub const MAX_PREVIEW_LINKS: usize = 128 << 10;
 
 // Walks through a range
 

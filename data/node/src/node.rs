@@ -35,7 +35,7 @@ use crate::statements::Teller;
 use crate::storage::age::DiskAge;
 use crate::storage::blocks;
 use crate::strays::{self, Strays};
-use crate::trust::pardons::Pardons;
+use crate::trust::pardons::{Owing, Pardons};
 use crate::unread::Unread;
 use crate::work::budget::Class;
 use crate::work::scheduler::Duty;
@@ -52,6 +52,7 @@ pub struct Node {
     lags: Lags,
     strays: Strays,
     pardons: Pardons,
+    owing: Owing,
     teller: Teller,
     load_counted_at: Millis,
     copies_ticked_at: Millis,
@@ -257,6 +258,7 @@ impl Node {
             lags: Lags::default(),
             strays: Strays::default(),
             pardons,
+            owing: Owing::default(),
             teller,
             load_counted_at: 0,
             copies_ticked_at: 0,

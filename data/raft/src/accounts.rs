@@ -12,17 +12,19 @@
 //!
 //! A copy never drops what it has passed. It drops what it has promised only when the other releases it, by saying in a
 //! later term how far it has passed. What another copy has passed, or asked it to note, is a *debt*: while its log lacks
-//! one, it passes nothing and answers no read.
+//! one, it passes nothing and answers no read. It applies only entries that the creditor has *shown* to be its own, by
+//! their hash. What is applied cannot be taken back, and a split, a merge or a move would carry it out of the debt's reach.
 //!
 //! All of this is in memory. After a start a copy *meets* each other copy, by the same question that asks for a note.
-//! Until then it passes nothing without that copy, and drops none of its log, any of which it may have passed.
+//! Until then it passes nothing without that copy, and drops none of its log, any of which it may have passed. If the other has
+//! noted more for it than its disk still has, it *recalls* that as a debt of its own.
 //!
 //! So two honest copies back one history, unless both have restarted or been found silent since they last heard from each
 //! other. With no liar, none of this stops an election: a leader sends only what its disk has, and a copy passes or asks
 //! for only what a quorum has synced, so every debt is in every later leader's log.
 
 use countersign_types::order::Seat;
-use countersign_types::wire::history::{Claim, Witness};
+use countersign_types::wire::history::Claim;
 use countersign_types::wire::raft::{Index, Link, Position, Term};
 use countersign_types::{Millis, ProcessId};
 use smallvec::SmallVec;
@@ -88,8 +90,16 @@ pub(crate) struct Account {
     /// What it said that it had noted, when the two met. It keeps that only in memory, and the doubt raises no debt, so
     /// this copy hands it back for as long as the doubt lasts.
     pub entrusted: Option<Box<Link>>,
-    /// Its latest word on which entries it has passed, for a copy that is behind it.
-    pub witness: Option<Box<Witness>>,
+    /// The same, if this copy's disk had lost it. Each of the two then owes it to the other.
+    pub recalled: Option<Box<Link>>,
+    /// The index of that, even after the log has it again.
+    pub noted_before: Index,
+    /// The debt that operators have forgiven. Its node may return with a new key and an empty disk, and recall that.
+    pub waived: Option<Box<Link>>,
+    /// How far it has shown, by their hash, that it has passed this copy's very entries.
+    shown: Index,
+    /// An entry that it has passed, and that the log does not hold.
+    witness: Option<Box<Link>>,
     /// How far this copy has passed without it, unless it has learned of that since.
     pub untold: Index,
     /// It has said that it went on without the entry at this index, or 0.
@@ -117,6 +127,8 @@ pub(crate) struct Accounts {
     pub turning_point: Option<Index>,
     /// Its log is as it was at its start through here, which is the doubt of each new account.
     pub inherited: Index,
+    /// Operators have let the range go on without whatever this copy's disk has lost.
+    pub is_pardoned: bool,
     /// It waits to pass this entry, and takes the promises that it lacks for late from this time on.
     pub awaited: Option<(Index, Millis)>,
     /// It is to drop its log from this entry on, and may not yet.
@@ -149,6 +161,10 @@ impl Account {
             promised: 0,
             doubt,
             entrusted: None,
+            recalled: None,
+            noted_before: 0,
+            waived: None,
+            shown: 0,
             witness: None,
             untold: 0,
             overruled: 0,
@@ -188,13 +204,18 @@ impl Account {
         if let Some(early) = self.early.take_if(|early| early[0].0.at.index <= log.last().index) {
             early.into_iter().for_each(|(link, is_synced)| self.take_promise(link, is_synced, log));
         }
-        self.witness.take_if(|witness| witness.link.at.index <= commit);
+        if let Some(link) = self.witness.take_if(|link| link.at.index <= commit || log.holds_link(link)) {
+            self.shown = self.shown.max(link.at.index);
+        }
+        // If this copy has passed a later term without it, the range has gone on, and the other must give way.
+        let is_paid =
+            |link: &Link| link.at.term < passed.term || (link.at.index <= passed.index && log.includes(link));
+        self.recalled.take_if(|link| is_paid(link));
         let Some(Debt { passed: theirs, link, .. }) = self.debt.as_deref().cloned() else { return };
         if log.holds_link(&theirs) {
             self.raise_credit(theirs.at.index);
         }
-        // If this copy has passed a later term without it, the range has gone on, and the other must give way.
-        if link.at.term < passed.term || (link.at.index <= passed.index && log.includes(&link)) {
+        if is_paid(&link) {
             self.debt = None;
         }
     }
@@ -217,8 +238,7 @@ impl Account {
             return link;
         };
         // A copy that has restarted says all that it may have relied on only once the two have met.
-        let is_whole = claim.doubt.is_none() || claim.entrusted.is_some();
-        if is_whole && (term > old.said_in || (is_current && !is_refused)) {
+        if !claim.has_forgotten && (term > old.said_in || (is_current && !is_refused)) {
             *old = new;
         } else if link.at > old.link.at {
             let passed = if claim.passed.at > old.passed.at { claim.passed } else { old.passed };
@@ -246,22 +266,45 @@ impl Account {
         self.entrusted = link.filter(|_| self.doubt > 0).map(Box::new);
     }
 
-    /// How far it has passed this copy's own entries. If it has trimmed them, they are taken for those that it has passed
-    /// as far as others call them `committed`.
-    pub fn witnessed(&self, committed: Index, log: &Log) -> Index {
-        let held = |link: &Link| if log.holds_link(link) { link.at.index } else { 0 };
-        let by_witness = self.witness.as_deref().map_or(0, |Witness { link, is_trimmed }| {
-            if *is_trimmed && link.at > log.last() { link.at.index.min(committed) } else { held(link) }
-        });
-        by_witness.max(self.debt.as_ref().map_or(0, |debt| held(&debt.passed)))
+    /// It has passed the entries that lead to this link.
+    pub fn take_witness(&mut self, link: Link, log: &Log) {
+        if log.holds_link(&link) {
+            self.shown = self.shown.max(link.at.index);
+        } else if self.differing_witness(log).is_none() {
+            self.witness = Some(Box::new(link));
+        }
+    }
+
+    /// An honest log may hold another term's entry in a witness's place, but no other entry of the same term.
+    fn differing_witness(&self, log: &Log) -> Option<Link> {
+        self.witness.as_deref().copied().filter(|link| log.holds(link.at) && !log.holds_link(link))
+    }
+
+    /// How far it has passed this copy's own entries.
+    pub fn witnessed(&self, log: &Log) -> Index {
+        let passed = self.debt.as_ref().map(|debt| debt.passed).filter(|link| log.holds_link(link));
+        self.shown.max(passed.map_or(0, |link| link.at.index))
+    }
+
+    /// The first entry that this copy owes it and lacks, among those that it has named.
+    #[inline]
+    pub fn lacked(&self, log: &Log) -> Option<&Link> {
+        let debt = self.debt.as_deref().filter(|debt| !log.includes(&debt.link));
+        let first = debt.map(|debt| if log.includes(&debt.passed) { &debt.link } else { &debt.passed });
+        first.or_else(|| self.recalled.as_deref().filter(|link| !log.includes(link)))
+    }
+
+    /// All the entries that it has named and that this copy must keep.
+    fn claimed(&self) -> impl Iterator<Item = Link> {
+        self.debt.iter().flat_map(|debt| [debt.link, debt.passed]).chain(self.recalled.as_deref().copied())
     }
 
     /// The entries through this one may not be dropped on its account. No promise holds beyond `standing`, nor for an
     /// entry that the other itself has gone on without.
     fn lock(&self, standing: Index, log: &Log) -> Index {
         let standing = standing.min(self.overruled.wrapping_sub(1));
-        let held = |link: &Link| if log.holds_link(link) { link.at.index } else { 0 };
-        let debt = self.debt.as_ref().map_or(0, |debt| held(&debt.link).max(held(&debt.passed)));
+        let debt =
+            self.claimed().filter(|link| log.holds_link(link)).fold(0, |most, it| most.max(it.at.index));
         debt.max(self.promised.max(if self.is_excused { 0 } else { self.doubt }).min(standing))
     }
 }
@@ -293,9 +336,9 @@ impl Accounts {
         self.others.iter().filter(|account| account.is_voter)
     }
 
-    /// Those to copies that it does not know as voters count too, since it may be behind.
-    pub fn debts(&self) -> impl Iterator<Item = (Seat, &Debt)> {
-        self.others.iter().filter_map(|account| Some((account.seat, account.debt.as_deref()?)))
+    /// The debts that the log lacks. Those to copies that it does not know as voters count too, since it may be behind.
+    pub fn lacked<'a>(&'a self, log: &'a Log) -> impl Iterator<Item = (Seat, Link)> {
+        self.others.iter().filter_map(|account| Some((account.seat, *account.lacked(log)?)))
     }
 
     /// Whether it has met every voter that is not out, and its log holds every debt.
@@ -304,19 +347,17 @@ impl Accounts {
         self.others.iter().all(|account| {
             (!account.is_voter
                 || if account.is_gone { account.is_leaving } else { account.is_met || account.is_excused })
-                && account.debt.as_ref().is_none_or(|debt| log.includes(&debt.link))
+                && account.lacked(log).is_none()
         })
     }
 
     /// A voter whose debt the log can never hold, short of dropping entries. No honest range has one.
     pub fn contradicted_by(&self, log: &Log) -> Option<Seat> {
         let contradicts = |it: &&Account| {
-            // A witness names any entry that it has passed. An honest log may hold a later term's entry in that place.
-            let witness = it.witness.as_ref().map(|witness| witness.link).filter(|link| log.holds(link.at));
-            let links = it.debt.iter().flat_map(|debt| [debt.link, debt.passed]);
-            links.chain(witness).any(|link| log.contradicts(&link))
+            let witness = it.debt.as_ref().and(it.differing_witness(log));
+            it.claimed().chain(witness).any(|link| log.contradicts(&link))
         };
-        self.others.iter().filter(|it| it.debt.is_some()).find(contradicts).map(|it| it.seat)
+        self.others.iter().find(contradicts).map(|it| it.seat)
     }
 
     /// The entries through this one may not be dropped.
@@ -350,15 +391,20 @@ impl Accounts {
             .link_at(commit.min(account.best_credit))
             .filter(|link| account.is_met && link.at > self.passed.at);
         // A crash may have taken entries that it had had noted. If they were a liar's, no one will send them again.
-        let is_lost = |link: &Link| !log.includes(link) && self.voters().any(|it| it.is_forgiven);
+        let is_lost =
+            |link: &Link| !log.includes(link) && (self.is_pardoned || self.voters().any(|it| it.is_forgiven));
         let entrusted = doubt.and(account.entrusted.as_deref().copied());
         let entrusted =
             entrusted.and_then(|link| if is_lost(&link) { log.link_at(account.doubt) } else { Some(link) });
+        // A later link of its own log would not stand for one that the log lacks.
+        let recalled = account.recalled.as_deref().copied();
+        let relied_on = [applied, entrusted, recalled].into_iter().flatten().max_by_key(|link| link.at);
         Claim {
             passed: self.passed,
             asked: log.link_at(self.asked).filter(|_| self.asked > self.passed.at.index),
             doubt,
-            entrusted: applied.into_iter().chain(entrusted).max_by_key(|link| link.at),
+            entrusted: recalled.filter(|link| !log.includes(link)).or(relied_on),
+            has_forgotten: !account.is_met,
         }
     }
 
@@ -380,6 +426,7 @@ impl Accounts {
                 &mut it.promised,
                 &mut it.doubt,
                 &mut it.untold,
+                &mut it.shown,
             ]
         });
         [asked, synced, matched, foreign, inherited]

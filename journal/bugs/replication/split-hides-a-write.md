@@ -1,6 +1,6 @@
-# A lying leader can hide a write behind a split
+# A lying leader could hide a write behind a split
 
-**It is open.** It was found by tracing three seeds of the simulator's mode `forks`, and needs only one liar and one crash, which [one history](../../decisions/one-history.md) should withstand.
+**Found by** tracing three seeds of the simulator's mode `forks`. It needs only one liar and one crash, which [one history](../../decisions/one-history.md) should withstand.
 
 **How it shows.** A `GET` returns a value that is older than an acknowledged write, and no alert is raised.
 
@@ -19,13 +19,8 @@ By the code, the loss becomes permanent if the crashed copy later takes an image
 | 94001110 | A copy that has applied a forked entry fetches the next for ever, and never asks for an image | Ask for one when it is contradicted. The run diverges before the loop, so this is weak evidence |
 | 94001141 | A false `writes-dropped`: an honest, stale leader's uncommitted opening counts as a second teller. Nothing is dropped | Count a leader only as far as it has committed |
 
-## A fix that is not yet applied
+## The fix
 
-[The patch](split-hides-a-write.patch) has those three, and a scenario that shows the old read. It holds back a change of span until each creditor whose debt is lacking has shown the hash. A catch-up must then not wait for that entry, or seed 26 of `promises` hangs.
-With it, the 421 scenarios, the three seeds and 30 seeds each of `forks` and `promises` pass. The lints, the other modes and real processes have not been run.
+The first fix held back a change of span until each creditor had shown the hash. It left five ways round, so it was not applied. A copy now [applies nothing on trust](../../decisions/nothing-on-trust.md), which also ends the first two seeds' causes. The third's fix stands.
 
-These are read in the code, and remain with it:
-
-- `is_needed` in `replica/images` commits by terms alone when the log does not reach the image, and so could apply a forged split.
-- A forged log with a `Remove` may shed a debt in the same way. Holding back every change of members stalled seeds 9 and 18 of `forks`, but that was before the change to catch-ups.
-- `Tail::overruled_by` is never cleared.
+**Tests.** The scenarios in `laggards.rs`. The planted bugs are `apply-without-the-creditor`, `witness-any-entries` and `commit-by-an-images-terms`.

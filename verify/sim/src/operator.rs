@@ -20,6 +20,7 @@ use crate::{MS, Mode, SECOND, Verdict, workload};
 
 #[derive(Default)]
 pub struct Operator {
+    has_emptied_a_liar: bool,
     /// The decision that it repeats until it is settled, and the charter that it holds.
     pending: Option<(Bytes, Option<Charter>)>,
     decisions: u64,
@@ -150,7 +151,10 @@ impl World<'_> {
     /// It knows which copies may have been altered, and signs for any other source.
     fn sign_for_single_sources(&mut self) {
         let sound = self.single_sources().filter(|&(.., is_sound)| is_sound);
-        let tickets: BTreeMap<_, _> = sound.map(|(node, ticket, _)| (node, ticket)).collect();
+        // A liar that keeps its key looks like an honest node that has lost its disk, so its claims stand until this.
+        let owing = self.processes.iter().filter(|_| self.operator.has_emptied_a_liar);
+        let owing = owing.filter_map(|process| Some((process.id, process.node()?.owing()?.0)));
+        let tickets: BTreeMap<_, _> = owing.chain(sound.map(|(node, ticket, _)| (node, ticket))).collect();
         if tickets.iter().any(|(node, it)| self.log.map.charter().vouched_starts.get(node) != Some(it)) {
             self.note("operator: single sources", format_args!("{tickets:?}"));
             let mut charter = self.next_charter();
@@ -223,6 +227,7 @@ impl World<'_> {
             self.note("operator: new disk for a liar", format_args!("{}", node.0));
             self.harm.true_reports.insert((Kind::DiskOld, node));
             self.process(node).disk.wipe();
+            self.operator.has_emptied_a_liar = true;
             return self.start(node);
         }
         self.note("operator: liar retired", format_args!("{}", node.0));

@@ -45,7 +45,8 @@ pub fn between(was: &Charter, next: &Charter) -> Vec<String> {
         lines.push(if countersign_types::vouch::is_ticket(*start) {
             format!(
                 "+ {name} takes data from one source, for the copies that waited at its ticket {start:016x} only; \
-                 if a source is wrong or lies, clients are given its wrong data"
+                 if a source is wrong or lies, clients are given its wrong data. It also gives up writes that it knows \
+                 of and that no voter gives it"
             )
         } else {
             format!(

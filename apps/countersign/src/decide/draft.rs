@@ -163,7 +163,7 @@ impl Change {
 /// No start's id or ticket comes twice, so the decision says nothing of any later wait. A charter names one for each
 /// node. The start goes first, since a copy asks for no image before it has recovered.
 fn vouch(overview: &Overview, charter: &Charter) -> Result<Entry> {
-    let waiting = overview.single_sources().chain(overview.unproved());
+    let waiting = overview.owing().chain(overview.single_sources()).chain(overview.unproved());
     let waiting = waiting.filter_map(|(name, vouched, _)| Some((charter.by_name(name)?, vouched)));
     let next = Charter { number: charter.number + 1, vouched_starts: waiting.collect(), ..charter.clone() };
     ensure!(

@@ -73,6 +73,11 @@ impl Overview {
             .filter_map(|it| it.stats.single_source.map(|(ticket, copies)| (&it.name, ticket, copies)))
     }
 
+    /// The same for copies that wait for entries which no voter gives them.
+    pub fn owing(&self) -> impl Iterator<Item = (&String, Ticket, u32)> {
+        self.running().filter_map(|it| it.stats.owing.map(|(ticket, copies)| (&it.name, ticket, copies)))
+    }
+
     pub fn running(&self) -> impl Iterator<Item = &NodeStatus> {
         self.nodes.iter().filter(|node| matches!(node.state, NodeState::Live | NodeState::Draining))
     }

@@ -116,6 +116,13 @@ fn show(overview: &Overview) {
              of its copies wait for a silent node; bring that back, or sign `countersign draft vouch`"
         ));
     }
+    for (name, ticket, copies) in overview.owing() {
+        say(format_args!(
+            "WAITING      {name} knows of writes that {copies} of its copies lack and that no voter gives them (ticket \
+             {ticket:016x}); see `forked-range` in `countersign alerts`. Bring back silent nodes and revoke any that \
+             lies, or give those writes up with `countersign draft vouch`"
+        ));
+    }
     for (name, ticket, copies) in overview.single_sources() {
         say(format_args!(
             "WAITING      {name} can get the data of {copies} of its copies from only one other copy, which nothing \

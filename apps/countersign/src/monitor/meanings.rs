@@ -70,6 +70,15 @@ pub const RESTART_UNPROVED: Meaning = Meaning {
     next: "Bring the silent node back. If it cannot be, sign `countersign draft vouch`.",
 };
 
+pub const WRITES_MISSING: Meaning = Meaning {
+    severity: Critical,
+    code: "writes-missing",
+    effect: "Those ranges wait, since they could otherwise answer without an acknowledged write.",
+    data: (AtRisk, "A node lies, or two copies have lost those writes."),
+    next: "Bring back silent nodes, and revoke one that lies. If the wait goes on, give the writes up with \
+           `countersign draft vouch`.",
+};
+
 pub const ONE_SOURCE_LEFT: Meaning = Meaning {
     severity: Critical,
     code: "one-source-left",

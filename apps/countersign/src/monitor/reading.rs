@@ -248,6 +248,11 @@ fn conditions(overview: &Overview, obstacles: &[&str]) -> Vec<Problem> {
             "Nodes whose copies wait after a restart",
         ),
         named(
+            listed(overview.owing().map(|(name, ..)| name)),
+            WRITES_MISSING,
+            "Nodes whose copies lack writes that no voter gives them",
+        ),
+        named(
             listed(overview.single_sources().map(|(name, ..)| name)),
             ONE_SOURCE_LEFT,
             "Nodes whose copies can get their data from only one other",
@@ -360,6 +365,7 @@ mod tests {
             ("nodes-full", Critical, |it| it.merged.nodes[0].stats.disk_full = true),
             ("certificate-expired", Critical, |it| serving(it).certificate_expires_unix_ms = Some(NOW_MS)),
             ("restart-unproved", Critical, |it| it.merged.nodes[0].stats.unproved = Some((1, 1))),
+            ("writes-missing", Critical, |it| it.merged.nodes[0].stats.owing = Some((1, 1))),
             ("one-source-left", Critical, |it| it.merged.nodes[0].stats.single_source = Some((1, 1))),
             ("no-page", Warning, |it| it.merged.nodes[0].stats.lacks_page = true),
             ("memory-short", Warning, |it| it.merged.nodes[0].stats.lacks_memory = true),

@@ -161,7 +161,9 @@ fn offer_as_two_voters(rig: &mut Rig, target: &Target, third: Seat) -> Result<bo
                 };
                 for note in notes.iter().filter(|note| note.range == shape.range) {
                     let answer = match note.body {
-                        Body::AskMissed { nonce, .. } => Body::Missed { nonce, slice: gap.clone().into() },
+                        Body::AskMissed { nonce, .. } => {
+                            Body::Missed { nonce, slice: gap.clone().into(), hash: None }
+                        }
                         Body::Image(ImageNote::Hold(Hold { nonce, .. })) => {
                             let hash = Piece::link(piece(nonce).contents_hash(), piece(nonce).rest);
                             let offer = Offer::Manifest(Manifest {

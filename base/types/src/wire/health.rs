@@ -231,6 +231,8 @@ pub struct NodeStats {
     pub short_of_witnesses: u32,
     /// A [ticket](crate::vouch), and how many of its copies have only one source unless operators sign for that.
     pub single_source: Option<(u64, u32)>,
+    /// The same, for copies that wait for entries which another voter has claimed and none gives.
+    pub owing: Option<(u64, u32)>,
     /// The disputed rows of which it has a version.
     pub disputed_versions: u32,
     /// Whether it keeps writes that a range went on without, and that a client may have been told of.

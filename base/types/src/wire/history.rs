@@ -22,14 +22,14 @@ pub struct Claim {
     pub doubt: Option<Position>,
     /// What the receiver once noted for it, and it may have relied on: before it restarted, or to apply entries.
     pub entrusted: Option<Link>,
+    /// It has yet to meet the receiver. It may have forgotten its promises, its notes and its earlier claims.
+    pub has_forgotten: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Ask {
     pub nonce: u64,
     pub claim: Claim,
-    /// The sender may have forgotten its promises and notes, so the receiver must not rely on them.
-    pub has_forgotten: bool,
     /// The first entry that it has promised and that its leader would have it drop.
     pub would_drop: Option<Link>,
     /// It would like to know whether the receiver has passed the very entries that it holds through here.
@@ -48,13 +48,8 @@ pub struct Answer {
     pub owed: Position,
     /// The sender owes nothing that it lacks, and has another entry in the place of this one of the asker's.
     pub overruled: Option<Link>,
-    pub witness: Witness,
-}
-
-/// The entry nearest to [`Ask::to_witness`] among those that the sender has passed and still holds.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Witness {
-    pub link: Link,
-    /// The sender has trimmed the entry that was asked about, and so cannot tell.
-    pub is_trimmed: bool,
+    /// What it had noted for the asker when operators gave the asker's node or key up.
+    pub waived: Option<Link>,
+    /// The entry nearest to [`Ask::to_witness`] among those that the sender has passed and still holds.
+    pub witness: Link,
 }

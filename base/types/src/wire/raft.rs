@@ -104,6 +104,16 @@ impl<'a> SliceView<'a> {
         entries_in(self.entries).take(MAX_PACKED_ITEMS)
     }
 
+    /// The link before the entries, which has this hash, and then that of each.
+    pub fn links(&self, hash: Hash) -> impl Iterator<Item = Link> {
+        let mut entries = self.entries();
+        std::iter::successors(Some(Link { at: self.after, hash }), move |before| {
+            let (entry, encoded) = entries.next()?;
+            let at = Position { term: entry.term, index: before.at.index.checked_add(1)? };
+            Some(Link { at, hash: chain(&before.hash, entry.payload, encoded) })
+        })
+    }
+
     pub fn to_slice(&self) -> Slice {
         let mut entries = Packed::default();
         entries.extend_encoded(self.entries);

@@ -222,6 +222,8 @@ pub struct Summary {
     pub resolved: Resolved,
     /// Whether such a transaction has ever stored a value in it. Operators are then asked before they risk tearing one.
     pub has_transacted: bool,
+    /// Its latest splits, oldest first. They show a copy that takes this as an image which splits in its own log are true.
+    pub splits: Vec<Link>,
 }
 
 impl Summary {
@@ -416,10 +418,14 @@ pub enum Body {
         nonce: u64,
         commit: Index,
         last: Index,
+        /// The asker will only hash them, and wants those that are not committed too.
+        is_preview: bool,
     },
     Missed {
         nonce: u64,
         slice: super::CompressedSlice,
+        /// The hash of the sender's log before the slice, if it has itself committed all that it sends.
+        hash: Option<Hash>,
     },
 
     /// The leader has counted this much time. A voter answers with as much of it as it has counted too.

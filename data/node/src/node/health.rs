@@ -38,6 +38,7 @@ impl Node {
 
     pub(super) fn tick_health(&mut self) {
         let now = self.executor.env.now();
+        self.pardons.tick(&self.executor.env);
         let stats = self.heartbeats.is_due(now).then(|| self.stats());
         restart::note_recoveries(&mut self.executor, stats.is_some());
         restart::shut_out_the_silent(&mut self.executor, self.heartbeats.answered_at());

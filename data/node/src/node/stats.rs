@@ -15,7 +15,7 @@ impl Node {
         let Executor { env, replicas, services, .. } = &self.executor;
         let Usage { stored_bytes, free_bytes, row_bytes, keys, lacks_memory } = services.store.usage();
         let mut estimated_bytes = 0_u64;
-        let last = std::mem::take(&mut self.survey);
+        let (last, was_owing) = (std::mem::take(&mut self.survey), std::mem::take(&mut self.owing));
         let mut waits = Vec::new();
         // One pass, since each copy is a miss in the processor's cache.
         for replica in replicas.all() {
@@ -24,7 +24,8 @@ impl Node {
             if copy.raft.awaits_silent_voter(env) {
                 counted.unproved.get_or_insert((env.starts.saved.history.first_id(), 0)).1 += 1;
             }
-            waits.extend(replica.unsigned_wait(env));
+            waits.extend(replica.unsigned_wait(env).map(|wait| wait.since_ms));
+            self.owing.add(replica, &was_owing, env);
             counted.short_of_sources += u32::from(replica.lacks_a_source(env));
             counted.short_of_witnesses +=
                 u32::from(env.starts.awaits_witnesses(env.me, &copy.latest().voters));
@@ -50,6 +51,7 @@ impl Node {
             keeps_dropped_writes: services.keep.has_pinned(),
             disputed_versions: env.local.versions.all().count() as u32,
             single_source: single_source::ticket(waits.into_iter(), env),
+            owing: self.owing.ticket(env),
             lacks_page: services.wal.page.is_none(),
             lacks_memory,
             stored_bytes,

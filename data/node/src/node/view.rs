@@ -82,8 +82,13 @@ impl Node {
     pub fn single_sources(&self) -> Option<(u64, Vec<(RangeId, ProcessId)>)> {
         let Executor { env, replicas, .. } = &self.executor;
         let waits = || replicas.all().filter_map(|it| Some((it.state.range(), it.unsigned_wait(env)?)));
-        let (ticket, _) = single_source::ticket(waits().map(|(_, wait)| wait), env)?;
+        let (ticket, _) = single_source::ticket(waits().map(|(_, wait)| wait.since_ms), env)?;
         Some((ticket, waits().map(|(range, wait)| (range, wait.source.node)).collect()))
+    }
+
+    /// What operators name to let its copies go on without entries that no voter gives them, and how many those are.
+    pub fn owing(&self) -> Option<(u64, u32)> {
+        self.owing.ticket(&self.executor.env)
     }
 
     /// Whether it has a version of a disputed row, which may have outlasted its copy.

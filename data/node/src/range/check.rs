@@ -41,6 +41,8 @@ pub struct Checker {
     /// And their pages of remembered replies, through this row.
     fetched_page: u64,
     is_fetching: bool,
+    /// That is for entries which the log has dropped since. Others may have the same positions.
+    is_fetch_void: bool,
     /// The log's count of cuts when it last worked out entries.
     cuts: u32,
     /// The keys for the purge that it is about to work out.
@@ -69,6 +71,7 @@ impl Checker {
     ) -> Result<Option<Task<Fetched>>, DiskError> {
         if !copy.is_whole() || self.has_missed_a_cut(copy) || !copy.raft.log().holds(copy.ahead.through) {
             self.cuts = copy.raft.log().cuts();
+            (self.fetched_through, self.is_fetch_void) = (Position::default(), self.is_fetching);
             copy.ahead = Ahead::after(&copy.summary);
             (self.waits_for, self.listed, self.confirmations) = (0, None, SmallVec::new());
             (self.matched_after, self.told) = (copy.applied(), copy.applied());
@@ -221,7 +224,10 @@ impl Checker {
     }
 
     pub fn handle_fetched(&mut self, (through, listed): Fetched) {
-        (self.fetched_through, self.listed, self.is_fetching) = (through, listed, false);
+        self.is_fetching = false;
+        if !std::mem::take(&mut self.is_fetch_void) {
+            (self.fetched_through, self.listed) = (through, listed);
+        }
     }
 
     /// Whether the entry that it waited for has just been applied.

@@ -16,7 +16,7 @@ use countersign_types::marks::Marks;
 use countersign_types::order::{Seat, Shape};
 use countersign_types::sessions::Sessions;
 use countersign_types::transaction::Resolved;
-use countersign_types::wire::raft::CHAIN_START;
+use countersign_types::wire::raft::{CHAIN_START, UNCHAINED};
 use countersign_types::wire::replica::Summary;
 use countersign_types::{Hash, Millis, RulesVersion};
 
@@ -30,6 +30,8 @@ use crate::trust::clock;
 
 /// The most entries of [`Summary::absorbed`].
 pub const REMEMBERED_MERGES: usize = 64;
+/// The most of [`Summary::splits`]. A copy that has been away for more takes the first one's upper half as an image too.
+const REMEMBERED_SPLITS: usize = 8;
 
 /// Makes the upper half of the split that `parent` has just applied. It already has its rows in the store.
 pub fn split(parent: &mut State, shape: Shape, store: &mut dyn Store, env: &Env, out: &mut Actions) -> State {
@@ -38,6 +40,9 @@ pub fn split(parent: &mut State, shape: Shape, store: &mut dyn Store, env: &Env,
         out.push(Action::Halt(error));
     }
     let raft = parent.raft.split_off(own.link(), shape.clone(), env);
+    // An earlier release may have applied it on another copy.
+    own.splits.extend(Some(own.link()).filter(|link| link.hash != UNCHAINED));
+    own.splits.drain(..own.splits.len().saturating_sub(REMEMBERED_SPLITS));
     let disputes = disputed::within(&shape.span, &own.disputes);
     own.disputes.retain(|dispute| !disputes.contains(dispute));
     let closed = restore::within(&shape.span, &own.closed);
@@ -63,6 +68,7 @@ pub fn split(parent: &mut State, shape: Shape, store: &mut dyn Store, env: &Env,
         chain: own.chain,
         marks: own.marks.clone(),
         changed: own.changed,
+        splits: Vec::new(),
     };
     if let Some(step) = own.steps.last() {
         past::pass_on_dispute(own, &mut summary, &step.warrant, env, out);
@@ -127,6 +133,7 @@ pub fn merge(
         applied: _,
         chain: _,
         changed: _,
+        splits: _,
         steps: _,
         ending: _,
         // The joined list of snapshots says it anew.
@@ -202,6 +209,7 @@ pub fn rebuild(
         absorbed: Vec::new(),
         chain: CHAIN_START,
         changed,
+        splits: Vec::new(),
         marks: Marks::rebuilt(old.iter().map(|it| &it.summary.marks)),
     };
     for source in origin.iter().rev().filter_map(|whole| old.iter().find(|it| it.range() == whole.range)) {

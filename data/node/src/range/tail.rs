@@ -90,8 +90,11 @@ impl Tail {
         let Some(index) = Self::conflict(copy, term, slice) else { return Some(false) };
         self.keep(copy, |at| at.index >= index, out).then_some(())?;
         let is_overruled = index <= copy.raft.commit().index;
-        if is_overruled {
+        if is_overruled && slice.commit >= index {
             self.report_overruled(copy, Some(leader.node), out);
+        } else if is_overruled {
+            // A liar's vote can elect an honest copy that is behind. It commits nothing, so its word does not count.
+            Self::report_fork(copy, out);
         }
         // The logs may part before that entry.
         out.send(leader, Body::AskHistory);
@@ -193,12 +196,15 @@ impl Tail {
     fn report_overruled(&mut self, copy: &State, teller: Option<ProcessId>, out: &mut Actions) {
         match teller {
             Some(teller) if *self.overruled_by.get_or_insert(teller) == teller => {
-                let detail =
-                    "another copy has gone on without entries that its copy here has committed".into();
-                out.report(copy.report(Kind::ForkedRange, None, detail))
+                Self::report_fork(copy, out)
             }
             _ => self.report(copy, "had committed", out),
         }
+    }
+
+    fn report_fork(copy: &State, out: &mut Actions) {
+        let detail = "another copy has gone on without entries that its copy here has committed".into();
+        out.report(copy.report(Kind::ForkedRange, None, detail))
     }
 
     /// Committed entries may have left the log already. Then only their rows are left to keep.

@@ -11,6 +11,7 @@ use super::turn::{Finished, Turn};
 use crate::action::Action;
 use crate::range::tail::Tail;
 use crate::scrub::versions::{self};
+use crate::transfer::catch_up::Asked;
 use crate::transfer::pace::Pace;
 use crate::trust::{clock, lives};
 
@@ -25,11 +26,20 @@ impl Replica {
             Body::Raft(message) => return self.step(from, term, message, turn),
             Body::Matched(matched) => return self.handle_matched((from, term), &matched, turn),
             Body::Image(note) => return self.handle_image(from, note, turn),
-            Body::AskMissed { nonce, commit, last } => {
-                return self.images.give_missed(&self.state, from, nonce, (commit, last), turn);
+            Body::AskMissed { nonce, commit, last, is_preview } => {
+                return self.images.give_missed(
+                    &self.state,
+                    from,
+                    nonce,
+                    Asked { commit, last, is_preview },
+                    turn,
+                );
             }
-            Body::Missed { nonce, slice } if self.images.expects_missed(from, nonce) => {
-                return slice.expand().into_iter().for_each(|it| self.take_missed((from, term), &it, turn));
+            Body::Missed { nonce, slice, hash } if self.images.expects_missed(from, nonce) => {
+                return slice
+                    .expand()
+                    .into_iter()
+                    .for_each(|it| self.take_missed((from, term), &it, hash, turn));
             }
             Body::AskListing(nonce, place) => {
                 let task = self.images.source.list(from, nonce, *place, env);

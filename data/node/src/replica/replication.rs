@@ -1,6 +1,7 @@
 //! A copy's part in replication: it checks the entries that other copies send, and passes them and the answers to Raft.
 
 use countersign_raft::{Output, Position, Raft, RaftMessage, Slice, SliceView, Term, Verdict};
+use countersign_types::Hash;
 use countersign_types::dispute::History;
 use countersign_types::order::Seat;
 use countersign_types::wire::replica::{Body, Matched, Usual, UsualRaft};
@@ -140,15 +141,39 @@ impl Replica {
         turn.out.decoded.prefetch(turn.store);
     }
 
-    pub(super) fn take_missed(&mut self, sender: (Seat, Term), slice: &Slice, turn: &mut Turn) {
+    /// `hash` is that of the sender's log before the slice.
+    pub(super) fn take_missed(
+        &mut self,
+        sender: (Seat, Term),
+        slice: &Slice,
+        hash: Option<Hash>,
+        turn: &mut Turn,
+    ) {
+        let (env, before, view) = (turn.env, self.state.raft.heard_commit(), slice.view());
+        if self.images.is_previewing() {
+            return self.images.note_missed(&mut self.state, before, slice, turn);
+        }
         // A sender that has committed less may have a tail that was overruled itself.
-        if slice.after.index <= slice.commit && !self.may_take(sender, &slice.view(), turn) {
+        if slice.after.index <= slice.commit && !self.may_take(sender, &view, turn) {
             return;
         }
-        let (env, before) = (turn.env, self.state.raft.heard_commit());
-        self.take_entries(sender, &slice.view(), Offered::default(), turn, |raft, slice, check, out| {
-            raft.take_committed(sender, &slice.to_slice(), |shape, entry| check.check(shape, entry), env, out)
-        });
+        let link_at = |index| view.links(hash?).find(|link| link.at.index == index);
+        let log = self.state.raft.log();
+        // Otherwise the two logs have parted already, and the slice does not follow from this one.
+        if link_at(before).is_none_or(|link| log.holds_link(&link) || !log.holds(link.at)) {
+            self.take_entries(sender, &view, Offered::default(), turn, |raft, slice, check, out| {
+                raft.take_committed(
+                    sender,
+                    &slice.to_slice(),
+                    |shape, entry| check.check(shape, entry),
+                    env,
+                    out,
+                )
+            });
+        }
+        if let Some(link) = link_at(self.state.raft.heard_commit()) {
+            self.state.raft.witness(sender.0, link, env, &mut turn.out.raft);
+        }
         self.images.note_missed(&mut self.state, before, slice, turn);
     }
 
@@ -165,8 +190,9 @@ impl Replica {
         let seconded = self.seconds.seconded(&self.state, from, slice, env, out);
         let times = clock::StatedTimes::of(&self.state);
         let (leeway, raft) = (self.seconds.leeway(&self.state, env), &mut self.state.raft);
+        let last = raft.log().last();
         // Without a leader nothing is committed before the copy has the whole of the best log, and can vote.
-        let may_commit = raft.log().last().term == term && raft.following(*env).is_some();
+        let may_commit = last.term == term && raft.following(*env).is_some();
         let burden = self.hoard.burden((from.node, slice.commit), may_commit, *store, env);
         let mut check = EntryCheck {
             from: Sender { node: from.node, is_author, is_seconded: seconded.is_some() },
@@ -185,8 +211,12 @@ impl Replica {
         self.hoard.add(from.node, raft.log(), &check.burden);
         out.work += check.burden.work;
         check.decoded.end_at(raft.log().last().index);
-        let EntryCheck { is_stuck, needs_second, .. } = check;
-        is_stuck || (needs_second && self.seconds.note_refused(&mut self.state, from, slice, env, out))
+        let EntryCheck { is_stuck, needs_second, burden, .. } = check;
+        // It has no room to reach its debts, and can apply nothing to make some.
+        let is_full = burden.refused.is_some() && raft.log().last() == last && raft.awaits_witness();
+        is_stuck
+            || (is_full && self.state.is_whole() && !self.state.has_unapplied())
+            || (needs_second && self.seconds.note_refused(&mut self.state, from, slice, env, out))
     }
 
     /// Not before it has kept what the slice would replace, and not if it has committed any of that.

@@ -21,9 +21,11 @@ use crate::range::state::State;
 use crate::scrub::versions::Version;
 use crate::split::Surveyed;
 use crate::storage::aside;
+use crate::transfer::catch_up::Asked;
 use crate::transfer::receiver::Compared;
 use crate::transfer::source;
 use crate::work::background::{Background, Task};
+use countersign_types::Hash;
 
 pub struct Turn<'a> {
     pub env: &'a Env,
@@ -85,8 +87,8 @@ pub enum Finished {
     Missed {
         to: Seat,
         nonce: u64,
-        asked: (Index, Index),
-        stored: Option<Slice>,
+        asked: Asked,
+        stored: Option<(Slice, Hash)>,
     },
     Compared(Compared),
     Listed(Seat, Box<Listing>),

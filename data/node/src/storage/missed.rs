@@ -10,7 +10,8 @@ use std::collections::BTreeMap;
 
 use countersign_raft::{Index, Log, Slice};
 use countersign_types::disk::{Queue, Space, Store};
-use countersign_types::{Bytes, RangeId, Span, codec};
+use countersign_types::wire::raft::UNCHAINED;
+use countersign_types::{Bytes, Hash, RangeId, Span, codec};
 use serde::{Deserialize, Serialize};
 
 use crate::env::Env;
@@ -41,7 +42,7 @@ struct Stretch {
     is_one_row: bool,
 }
 
-/// A row is a [`Slice`], under the index of its last entry.
+/// A row is a [`Slice`] and the hash of the log before it, under the index of its last entry.
 fn key(range: RangeId, last: Index) -> Bytes {
     [&[SERIES][..], &range.0.to_be_bytes(), &last.to_be_bytes()].concat().into()
 }
@@ -110,7 +111,7 @@ impl MissedLogs {
             return false;
         }
         let (slice, last) = log.slice(after.max(stretch.through), applied, MISSED_ROW_BYTES, applied);
-        let row = codec::encode(&slice);
+        let row = codec::encode(&(&slice, log.hash_at(slice.after.index).expect("it lies in the log")));
         env.budgets.charge(Class::Upkeep, WRITE_WORK + bytes_work(row.len()));
         store.write(Space::Kept, &key(range, last), Some(&row));
         stretch.is_one_row = stretch.bytes == 0;
@@ -175,19 +176,24 @@ impl MissedLogs {
     }
 
     /// Reads about `max_bytes` of consecutive entries, beginning with the first row that has one after `index`.
-    pub fn read(range: RangeId, index: Index, max_bytes: usize) -> Task<Option<Slice>> {
+    /// The hash is that of the log before them.
+    pub fn read(range: RangeId, index: Index, max_bytes: usize) -> Task<Option<(Slice, Hash)>> {
         Task::new(Queue::Walk, move |rows| {
-            let (mut found, mut through) = (None::<Slice>, 0);
+            let (mut found, mut through) = (None::<(Slice, Hash)>, 0);
             rows.scan(Space::Kept, &rows_after(range, index), false, &mut |key, row| {
                 let Some(row) = row else { return true };
-                let Ok(next) = codec::decode::<Slice>(row) else { return false };
+                // Earlier releases stored no hash, and their entries have none.
+                let unchained = |_| codec::decode(row).map(|slice| (slice, UNCHAINED));
+                let Ok((next, hash)) = codec::decode::<(Slice, Hash)>(row).or_else(unchained) else {
+                    return false;
+                };
                 let slice = match &mut found {
                     Some(_) if next.after.index != through => return false,
-                    Some(slice) => {
+                    Some((slice, _)) => {
                         slice.entries.extend_encoded(next.entries.bytes());
                         slice
                     }
-                    none => none.insert(next),
+                    none => &mut none.insert((next, hash)).0,
                 };
                 through = key.last_chunk().copied().map_or(0, Index::from_be_bytes);
                 slice.entries.bytes().len() < max_bytes

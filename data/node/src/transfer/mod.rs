@@ -15,6 +15,7 @@ pub mod first_copy;
 mod install;
 pub mod intake;
 pub mod pace;
+mod preview;
 pub mod receiver;
 pub mod round;
 pub mod sidelined;

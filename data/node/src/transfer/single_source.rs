@@ -73,9 +73,8 @@ impl Wait {
     }
 }
 
-/// What operators sign for all these waits, and how many they are.
-pub fn ticket<'a>(waits: impl Iterator<Item = &'a Wait>, env: &Env) -> Option<(Ticket, u32)> {
-    let (latest, count) =
-        waits.fold((None, 0), |(latest, count), it| (latest.max(Some(it.since_ms)), count + 1));
+/// What operators sign for the waits that began at these running times, and how many they are.
+pub fn ticket(waits: impl Iterator<Item = Millis>, env: &Env) -> Option<(Ticket, u32)> {
+    let (latest, count) = waits.fold((None, 0), |(latest, count), it| (latest.max(Some(it)), count + 1));
     Some((vouch::ticket(env.starts.saved.history.first_id(), latest?), count))
 }

@@ -41,6 +41,8 @@ fn neither_an_altered_term_nor_a_followers_stale_tail_overrules_what_is_committe
     let nonce = |body| if let Body::AskMissed { nonce, .. } = body { Some(nonce) } else { None };
     let nonce = bodies(sent).into_iter().find_map(nonce).expect("it asks for what it has missed");
     let stale = slice(Position { term: 2, index: 1 }, Vec::new(), 0).into();
-    let sent = bodies([rig.tell(leader, 3, [Body::Missed { nonce, slice: stale }]), tick(&mut rig)].concat());
+    let sent = bodies(
+        [rig.tell(leader, 3, [Body::Missed { nonce, slice: stale, hash: None }]), tick(&mut rig)].concat(),
+    );
     assert!(rig.copy().applied == first && !sent.iter().any(|body| matches!(body, Body::Image(_))));
 }

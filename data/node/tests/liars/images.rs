@@ -36,7 +36,7 @@ impl Rig {
         for source in self.shape.voters.clone().into_iter().skip(1) {
             let nonce = |body| if let Body::AskMissed { nonce, .. } = body { Some(nonce) } else { None };
             let nonce = bodies(sent).into_iter().find_map(nonce).expect("it asks for the entries first");
-            sent = self.tell(source, 1, [Body::Missed { nonce, slice: gap.clone().into() }]);
+            sent = self.tell(source, 1, [Body::Missed { nonce, slice: gap.clone().into(), hash: None }]);
         }
         asked(sent).expect("it asks for manifests").nonce
     }
@@ -203,7 +203,7 @@ fn missed_entries_that_a_copy_cannot_take_lead_to_an_image_only_after_two_second
                 rig.tell(
                     rig.shape.voters[2 - answers % 2],
                     1,
-                    [Body::Missed { nonce, slice: missed.clone().into() }],
+                    [Body::Missed { nonce, slice: missed.clone().into(), hash: None }],
                 )
             }
             None => tick(&mut rig),

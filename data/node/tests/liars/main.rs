@@ -29,7 +29,7 @@ use countersign_types::starts::{Between, NewStart, StartNumber, Witnessed};
 use countersign_types::wire::Packed;
 use countersign_types::wire::chain::ChainMessage;
 use countersign_types::wire::health::HealthMessage;
-use countersign_types::wire::history::{Answer, Claim, Witness};
+use countersign_types::wire::history::{Answer, Claim};
 use countersign_types::wire::image::{Hold, ImageNote};
 use countersign_types::wire::raft::{Entry, Position, RaftMessage, Slice, Status, Term};
 use countersign_types::wire::replica::{Action, Body, Cursor, Job, Note, ReplicaMessage, Run, Written};
@@ -104,7 +104,8 @@ fn agree(message: &Message, promises: bool) -> Option<ReplicaMessage> {
                         noted,
                         claimed: noted.at.index,
                         owed,
-                        witness: Witness { link: passed, is_trimmed: false },
+                        waived: None,
+                        witness: passed,
                         overruled: None,
                     }
                     .into(),

@@ -23,6 +23,8 @@ use countersign_types::sessions::Sessions;
 use countersign_types::wire::chain::ChainMessage;
 use countersign_types::wire::client::ClientMessage;
 use countersign_types::wire::control::{ControlMessage, Question};
+use countersign_types::wire::raft::RaftMessage;
+use countersign_types::wire::replica::{Body, Note, ReplicaMessage};
 use countersign_types::{
     Bytes, Charter, Genesis, Machine, Message, Millis, Now, Outbox, Peer, ProcessId, RangeId, Role,
     RulesVersion, Standing, codec,
@@ -104,6 +106,8 @@ pub struct Cluster {
     pub pending_bytes: BTreeMap<ProcessId, usize>,
     /// The memory for logs that nodes get at their next start.
     pub log_bytes: usize,
+    /// Nodes that lie by taking no notice when they are told what was noted for them before they started.
+    pub deniers: BTreeSet<ProcessId>,
     /// The range whose receipts reach no approver.
     pub lost_receipts: Option<RangeId>,
     pub reported: BTreeSet<Kind>,
@@ -157,6 +161,7 @@ impl Cluster {
             behind_ms: BTreeMap::new(),
             pending_bytes: BTreeMap::new(),
             log_bytes: LOG_BYTES,
+            deniers: BTreeSet::new(),
             lost_receipts: None,
             reported: BTreeSet::new(),
             details: BTreeSet::new(),
@@ -330,7 +335,20 @@ impl Cluster {
         }
     }
 
-    fn deliver(&mut self, Sent { from, to, message }: Sent) {
+    fn deliver(&mut self, Sent { from, to, mut message }: Sent) {
+        if let Message::Replica(ReplicaMessage::Notes { notes, .. }) = &mut message
+            && self.deniers.contains(&to)
+        {
+            let deny = |mut note: Note| {
+                if let Body::Raft(RaftMessage::Answer(answer)) = &mut note.body
+                    && answer.noted.at.index > answer.claimed
+                {
+                    answer.noted = Default::default();
+                }
+                note
+            };
+            *notes = notes.iter().map(deny).collect();
+        }
         self.turn(to, |machine, now, out| machine.handle_message(now, from, message, out));
     }
 

@@ -103,6 +103,7 @@ fn acknowledge_and_deny(cluster: &mut Cluster, follower: ProcessId, meanwhile: i
     cluster.lose_power(follower);
     cluster.disk(follower).restore(&backup);
     cluster.disk(follower).page().write(progress).unwrap();
+    cluster.deniers.insert(follower);
     cluster.start(follower);
     cluster.run(3 * DEAD_AFTER_MS);
 }

@@ -17,6 +17,7 @@ mod images;
 mod imports;
 mod keys;
 mod known_issues;
+mod laggards;
 mod merges;
 mod moves;
 mod outages;

@@ -15,7 +15,13 @@ use crate::cluster::{Cluster, DEAD_AFTER_MS, FIRST, Sent, bytes};
 use crate::moves::has_entries;
 
 /// The liar sends a note that its program would not. A split's child has its parent's seats.
-fn forge(cluster: &mut Cluster, [liar, to]: [ProcessId; 2], range: RangeId, term: Term, lie: RaftMessage) {
+pub fn forge(
+    cluster: &mut Cluster,
+    [liar, to]: [ProcessId; 2],
+    range: RangeId,
+    term: Term,
+    lie: RaftMessage,
+) {
     let is_like = |sent: &&Sent| (sent.from.id, sent.to) == (liar, to) && !bodies(sent).is_empty();
     let mut sent = cluster.history.iter().rfind(is_like).unwrap().clone();
     let [from, to] = [liar, to].map(|node| cluster.copy(node, FIRST).unwrap().copy);
@@ -37,6 +43,7 @@ fn deny_a_write(cluster: &mut Cluster, liar: ProcessId, meanwhile: impl FnOnce(&
     meanwhile(cluster);
     cluster.disk(liar).restore(&backup);
     cluster.disk(liar).page().write(progress).unwrap();
+    cluster.deniers.insert(liar);
     cluster.start(liar);
     cluster.run(3 * DEAD_AFTER_MS);
 }
@@ -116,21 +123,48 @@ fn a_liar_cannot_use_up_the_terms_of_a_range_that_is_yet_to_be_split_off() {
 }
 
 /// The third copy has only noted the write. No honest disk has it any more, but the third copy knows of it.
-#[test]
-#[should_panic(expected = "an acknowledged write is gone")]
-fn known_issue_a_range_does_not_go_on_without_a_write_that_a_liar_denies_and_an_emptied_disk_had() {
+fn lose_a_disk_beside_a_liar(is_emptied: bool) -> Cluster {
     let mut cluster = Cluster::new(3, 1);
     let [liar, second, third] = cluster.voters();
     cluster.write("b");
+    let backup = cluster.disk(second).image();
     cluster.lose(move |sent| sent.to == third && has_entries(sent));
     deny_a_write(&mut cluster, liar, |cluster| {
         assert!(!cluster.node(second).unwrap().is_without(third));
         cluster.lose_power(second);
-        cluster.disk(second).wipe();
+        if is_emptied {
+            cluster.disk(second).wipe()
+        } else {
+            cluster.disk(second).restore(&backup)
+        }
         cluster.start(second);
         cluster.heal();
     });
-    assert_ne!(read(&mut cluster, "a"), Ok(Reply::One(Value::Nil)), "an acknowledged write is gone");
+    cluster
+}
+
+#[test]
+fn a_range_does_not_go_on_without_a_write_that_a_liar_denies_and_a_lost_disk_had() {
+    for is_emptied in [true, false] {
+        let mut cluster = lose_a_disk_beside_a_liar(is_emptied);
+        assert_ne!(read(&mut cluster, "a"), Ok(Reply::One(Value::Nil)), "an acknowledged write is gone");
+        // Each of the two honest copies reminds the other.
+        for node in &cluster.voters()[1..] {
+            cluster.restart(*node);
+            cluster.run(5_000);
+        }
+        assert_ne!(read(&mut cluster, "a"), Ok(Reply::One(Value::Nil)), "an acknowledged write is gone");
+    }
+}
+
+#[test]
+fn operators_can_let_a_range_go_on_without_a_write_that_no_disk_has() {
+    let mut cluster = lose_a_disk_beside_a_liar(true);
+    let tickets = cluster.voters().map(|node| Some((node, cluster.node(node)?.owing()?.0)));
+    cluster.amend(|charter| charter.vouched_starts = tickets.into_iter().flatten().collect());
+    cluster.run(5_000);
+    cluster.write("c");
+    cluster.assert_holds("b");
 }
 
 /// A follower tells one lie, and from then on answers only pings.
@@ -157,7 +191,7 @@ fn far_claim(last: Position) -> RaftMessage {
 }
 
 fn ask(claim: Claim) -> RaftMessage {
-    RaftMessage::Ask(Box::new(Ask { nonce: 1, claim, has_forgotten: false, would_drop: None, to_witness: 0 }))
+    RaftMessage::Ask(Box::new(Ask { nonce: 1, claim, would_drop: None, to_witness: 0 }))
 }
 
 #[test]

@@ -13,7 +13,7 @@ impl<C: Change> Raft<C> {
         }
     }
 
-    /// The same, on more than one copy's word: that of an image on which voters agree, or of operators.
+    /// The same, on more than one copy's word: that of operators, or of an agreed image whose hash the log holds.
     pub fn learn_commit(&mut self, position: Position, env: &dyn Environment, out: &mut Vec<Output>) {
         if self.may_learn_commit(position) {
             self.commit_through(position.index, env, out);

@@ -1,7 +1,7 @@
 //! The one question that copies ask each other. It is a request for a note, a meeting and a release, as the case may be.
 //! `accounts` has the rules.
 
-use countersign_types::wire::history::{Answer, Ask, Claim, Witness};
+use countersign_types::wire::history::{Answer, Ask, Claim};
 
 use super::*;
 use crate::accounts::{Account, Accounts, Question};
@@ -72,7 +72,7 @@ impl<C: Change> Raft<C> {
     /// claims nothing for long that the leader does not, and is gone only once the map has removed it.
     fn holder_up(&self, env: &dyn Environment) -> Option<Seat> {
         let State { accounts, log, members, me, .. } = &self.state;
-        let lacks = |it: &Account| it.debt.as_ref().is_some_and(|debt| !log.includes(&debt.link));
+        let lacks = |it: &Account| it.lacked(log).is_some();
         let leader = self.following(env).and_then(|seat| accounts.voters().find(|it| it.seat == seat));
         // A copy that has taken no entry of this term may follow one that has long ceased to lead.
         let is_led = accounts.matched > 0 && leader.is_some_and(|it| !lacks(it) && !env.is_out(it.seat.node));
@@ -117,7 +117,7 @@ impl<C: Change> Raft<C> {
         }
         if !account.is_voter {
             let is_learner = self.state.members.includes(account.seat) && env.hears(node);
-            let debt = account.debt.as_ref().filter(|debt| !log.includes(&debt.link));
+            let debt = account.lacked(log);
             return (is_learner && !account.is_met).then_some(Reason::News(0)).or(debt.map(|_| Reason::Debt));
         }
         // It is asked again in case its map was wrong.
@@ -126,20 +126,18 @@ impl<C: Change> Raft<C> {
         }
         let (passable, credit, is_sure) =
             (accounts.passable(wanted), self.credit(account), self.may_answer());
-        let has_passed = account.witnessed(*heard_commit, log);
-        let is_ahead = |index| account.debt.as_ref().is_some_and(|debt| debt.passed.at.index >= index);
+        let has_passed = account.witnessed(log);
+        // Only a creditor's own hash lets this copy apply anything, and not its note.
+        let is_ahead = |index| {
+            account.lacked(log).is_some()
+                || account.debt.as_ref().is_some_and(|debt| debt.passed.at.index >= index)
+        };
         // A promise that was sent at all has usually come by the time of the commit.
         let is_late = is_overdue || account.is_late || *heard_commit > credit || !env.hears(node);
         let to_note = match is_sure {
             true => passable,
             // The answer in a meeting must show only what the other had noted before.
-            false
-                if accounts
-                    .voters()
-                    .any(|it| !it.is_met && !it.is_excused && !it.is_gone && it.doubt > 0) =>
-            {
-                0
-            }
+            false if accounts.voters().any(|it| !it.is_met && !it.is_excused && !it.is_gone) => 0,
             false if *data != Data::Whole || accounts.contradicted_by(log).is_some() => 0,
             false => Some(passable.min(*heard_commit))
                 .filter(|&it| it > commit.index && !is_ahead(it))
@@ -149,7 +147,13 @@ impl<C: Change> Raft<C> {
         if self.leads() && is_sure && wanted > passable.max(accounts.asked) {
             return Some(Reason::Note(wanted));
         }
-        if to_note > credit.max(passed) && is_late {
+        // Its disk is about to have the term's opening. After a crash before that, a note would bind it to an older tail.
+        // With more than three voters a quorum need not wait for this disk, so neither does the note.
+        let is_opening = self.promises_early()
+            && to_note <= accounts.matched
+            && accounts.synced > passed
+            && log.term_at(accounts.synced).is_some_and(|term| term < self.state.term);
+        if to_note > credit.max(passed) && is_late && !is_opening {
             return Some(Reason::Note(to_note));
         }
         let is_leader = accounts.leader == Some(account.seat);
@@ -164,7 +168,7 @@ impl<C: Change> Raft<C> {
         } else if is_leader && self.holder_up(env).is_some() {
             Some(Reason::Debt)
         } else {
-            account.debt.as_ref().filter(|debt| !log.includes(&debt.link)).map(|_| Reason::Debt)
+            account.lacked(log).map(|_| Reason::Debt)
         }
     }
 
@@ -215,7 +219,7 @@ impl<C: Change> Raft<C> {
             }
             question.repeats = if about > question.about { 0 } else { question.repeats.saturating_add(1) };
             (question.about, question.to_drop, question.asked_at) = (about, to_drop, now);
-            ask = Some((question.nonce, !account.is_met));
+            ask = Some(question.nonce);
         }
         let mut due_at = question.asked_at + wait_ms(question);
         if let Some(since) = question.unanswered_since {
@@ -230,12 +234,11 @@ impl<C: Change> Raft<C> {
                 out.push(Output::Unanswered(seat.node));
             }
         }
-        if let Some((nonce, has_forgotten)) = ask {
+        if let Some(nonce) = ask {
             let claim = accounts.claim_to(&accounts.others[at], commit.index, log);
             let ask = Ask {
                 nonce,
                 claim,
-                has_forgotten,
                 would_drop: accounts.would_drop,
                 to_witness: if about > 0 { about } else { log.last().index },
             };
@@ -257,7 +260,7 @@ impl<C: Change> Raft<C> {
         if accounts.of(from).is_none() {
             accounts.others.push(Account::new(from, accounts.inherited));
         }
-        accounts.of(from).filter(|_| ask.has_forgotten).into_iter().for_each(Account::void_credit);
+        accounts.of(from).filter(|_| ask.claim.has_forgotten).into_iter().for_each(Account::void_credit);
         let noted = self.take_claim((from, term), &ask.claim, false, env);
         let State { accounts, log, .. } = &self.state;
         let account = accounts.others.iter().find(|it| it.seat == from).expect("it has an account");
@@ -266,10 +269,9 @@ impl<C: Change> Raft<C> {
             ask.would_drop.filter(|link| log.contradicts(link) && accounts.is_voter && self.may_answer());
         let (passed, base) = (accounts.passed.at.index, log.base().index);
         let witness = log.link_at(ask.to_witness.min(passed).max(base)).filter(|_| passed >= base);
-        let witness =
-            witness.map(|link| Witness { link, is_trimmed: ask.to_witness < base }).unwrap_or_default();
-        let claimed =
-            ask.claim.asked.filter(|_| term == self.state.term).unwrap_or(ask.claim.passed).at.index;
+        // It can no longer compare an entry that it has trimmed, so its note of one would prove nothing.
+        let asked = ask.claim.asked.filter(|it| term == self.state.term && it.at.index >= base);
+        let claimed = asked.unwrap_or(ask.claim.passed).at.index;
         let claim = accounts.claim_to(account, self.state.commit.index, log);
         let answer = RaftMessage::Answer(Box::new(Answer {
             nonce: ask.nonce,
@@ -278,10 +280,11 @@ impl<C: Change> Raft<C> {
             claimed,
             owed,
             overruled,
-            witness,
+            waived: account.waived.as_deref().copied(),
+            witness: witness.unwrap_or_default(),
         }));
         // From now on the asker counts on this copy to remember what it has promised and passed, even through a restart.
-        let relied_on = passed.max(if ask.has_forgotten { account.promised } else { 0 });
+        let relied_on = passed.max(if ask.claim.has_forgotten { account.promised } else { 0 });
         if ask.claim.doubt.is_some() && relied_on > accounts.synced {
             self.state.promise(from, answer, out);
         } else {
@@ -295,7 +298,8 @@ impl<C: Change> Raft<C> {
         answer: &Answer,
         env: &dyn Environment,
     ) {
-        let State { accounts, log, commit, term: own_term, .. } = &mut self.state;
+        let State { accounts, log, term: own_term, .. } = &mut self.state;
+        let is_lost = !accounts.is_pardoned && !log.includes(&answer.noted);
         let (passed, claimed) = (accounts.passed, accounts.passed.at.index.max(accounts.asked));
         let Some(account) = accounts.of(from) else { return };
         let mut is_current = false;
@@ -304,12 +308,15 @@ impl<C: Change> Raft<C> {
             && question.unanswered_since.take().is_some()
         {
             account.doubt = account.doubt.min(log.last_within(answer.owed));
-            account.witness = (answer.witness.link.at.index > commit.index).then(|| Box::new(answer.witness));
             (is_current, account.is_gone, account.is_forgiven) = (question.is_latest, false, false);
+            account.take_witness(answer.witness, log);
             if !std::mem::replace(&mut account.is_met, true) {
                 account.entrust(answer.noted, log);
+                account.noted_before = if is_lost { answer.noted.at.index } else { 0 };
+                account.recalled = is_lost.then(|| Box::new(answer.noted));
             }
         }
+        account.recalled.take_if(|link| answer.waived == Some(**link));
         if let Some(link) =
             answer.overruled.filter(|link| log.holds_link(link) && log.last().term < *own_term)
         {
@@ -364,8 +371,7 @@ impl<C: Change> Raft<C> {
     fn settle_odds(&mut self, env: &dyn Environment, out: &mut Vec<Output>) {
         let creditor = self.state.accounts.contradicted_by(&self.state.log);
         // A leader has every honest debt in its log, so it can never make up one that it lacks.
-        let lacked =
-            self.leads().then(|| self.state.accounts.debts().find(|it| !self.state.log.includes(&it.1.link)));
+        let lacked = self.leads().then(|| self.state.accounts.lacked(&self.state.log).next());
         // Nor does any honest copy overrule an entry of the present term.
         let State { accounts, log, term, .. } = &self.state;
         let overruler =
@@ -388,7 +394,8 @@ impl<C: Change> Raft<C> {
         self.state.other_voters().for_each(|seat| self.state.promise(seat, RaftMessage::StaleTerm, out));
         // Its log must not keep the creditor from being elected.
         let lock = self.state.lock();
-        if creditor.is_some() && !self.is_busy() && lock < self.state.log.last().index {
+        let may_drop = !self.recovery.is_asking() && !self.state.awaits_save && self.state.has_log();
+        if creditor.is_some() && may_drop && lock < self.state.log.last().index {
             self.state.drop_after(lock, out);
         }
         let State { accounts, log, commit, .. } = &mut self.state;
@@ -403,10 +410,18 @@ impl<C: Change> Raft<C> {
         self.state.heard_commit = 0;
         for account in self.state.accounts.others.iter_mut().filter(|it| it.seat.node == node) {
             let Account { seat, is_voter, untold, .. } = *account;
+            let waived = account.debt.as_ref().map(|debt| Box::new(debt.link));
             *account = Account::new(seat, last);
+            account.waived = waived;
             (account.is_voter, account.untold, account.is_forgiven) = (is_voter, untold, true);
         }
         self.review(env, out);
+    }
+
+    /// Operators let the range go on without the entries that this copy's disk has lost, if no other copy gives them.
+    pub fn pardon(&mut self) {
+        self.state.accounts.is_pardoned = true;
+        self.state.accounts.others.iter_mut().for_each(|account| account.recalled = None);
     }
 }
 
@@ -418,7 +433,7 @@ impl<C: Change> Raft<C> {
         let (split, is_sure) = (self.state.commit.index, parent.may_answer());
         let (is_new, leader) = (self.recovery.is_done(), self.known_leader());
         let accounts = &mut self.state.accounts;
-        accounts.leader = leader;
+        (accounts.leader, accounts.is_pardoned) = (leader, parent.state.accounts.is_pardoned);
         if !is_sure {
             accounts.passed = Link::default();
         }
@@ -426,7 +441,8 @@ impl<C: Change> Raft<C> {
             let Some(of_parent) = parent.state.accounts.voters().find(|it| it.seat == account.seat) else {
                 continue;
             };
-            account.is_met = of_parent.is_met;
+            // If it had the split noted before this start, its disk has lost a child that may have claimed more.
+            account.is_met = of_parent.is_met && of_parent.noted_before < split;
             // A voter that has only noted the split may yet be given another, and must find that out in the child too.
             if of_parent.is_late || parent.credit(of_parent) < split {
                 (account.untold, account.is_late) = (split, true);

@@ -19,7 +19,10 @@ impl<C: Change> Raft<C> {
     pub fn owed(&self) -> Index {
         let accounts = &self.state.accounts;
         let owed = |it: &Account| {
-            it.promised.max(it.doubt).max(it.debt.as_ref().map_or(0, |debt| debt.link.at.index))
+            it.promised
+                .max(it.doubt)
+                .max(it.recalled.as_ref().map_or(0, |link| link.at.index))
+                .max(it.debt.as_ref().map_or(0, |debt| debt.link.at.index))
         };
         accounts
             .others
@@ -29,11 +32,16 @@ impl<C: Change> Raft<C> {
             .fold(accounts.passed.at.index, Index::max)
     }
 
-    /// Whether its log holds all that another voter may have backed. If not, its data may be old, or even of another
-    /// history, so it must give neither answers nor images.
+    /// Whether its log holds all that another voter may have backed. If not, its data may be old.
     #[inline]
     pub fn may_answer(&self) -> bool {
         self.state.accounts.is_sure(&self.state.log)
+    }
+
+    /// Whether it owes entries that it cannot get by catching up. A node lies, or two copies have lost them.
+    pub fn is_contradicted(&self) -> bool {
+        let State { accounts, log, .. } = &self.state;
+        accounts.contradicted_by(log).is_some()
     }
 
     /// The nodes whose copies have yet to learn of entries that this one has passed without them.
@@ -44,8 +52,17 @@ impl<C: Change> Raft<C> {
 
     /// The voters that may have backed entries which its log lacks.
     pub fn creditors(&self) -> impl Iterator<Item = ProcessId> {
-        let lacking = self.state.accounts.debts().filter(|(_, debt)| !self.state.log.includes(&debt.link));
-        lacking.map(|(seat, _)| seat.node)
+        self.lacked().map(|(seat, _)| seat.node)
+    }
+
+    /// Each of those, with the nearest such entry that it has named.
+    pub fn lacked(&self) -> impl Iterator<Item = (Seat, Link)> {
+        self.state.accounts.lacked(&self.state.log)
+    }
+
+    /// Whether it holds entries that are said to be committed, and that a creditor has yet to show.
+    pub fn awaits_witness(&self) -> bool {
+        self.state.heard_commit > self.state.commit.index && self.lacked().next().is_some()
     }
 
     /// When it needs [`Raft::review`] or a tick, on account of the other copies.
@@ -179,24 +196,34 @@ impl<C: Change> Raft<C> {
     }
 
     /// How far a copy that cannot pass, because it is behind or is joining or leaving, may apply all the same. Either two
-    /// other voters have passed that far, or each that is not out has passed or noted it. If one has trimmed those entries, it
-    /// finds out that they are the same only when it reaches its debts. It answers nothing until then.
+    /// other voters have passed those very entries, or each creditor has, and each voter that is not out has at least noted them.
     #[cold]
     fn witnessed_through(&self, committed: Index, env: &dyn Environment) -> Index {
         let State { accounts, log, heard_commit, .. } = &self.state;
-        if accounts.contradicted_by(log).is_some() {
+        if self.is_contradicted() {
             return 0;
         }
         let passed = |account: &Account| {
-            let claimed = account.witnessed(*heard_commit, log);
             let is_leader = accounts.leader == Some(account.seat);
-            claimed.max(if is_leader { self.credit(account).min(*heard_commit) } else { 0 })
+            account.witnessed(log).max(if is_leader { self.credit(account).min(*heard_commit) } else { 0 })
         };
-        let present = accounts.voters().filter(|account| !account.is_gone && !env.is_out(account.seat.node));
-        // The only voter that is left may also take it past its turning point.
-        let noted = |account: &Account| accounts.passable(account.credit).max(passed(account));
-        let by_all = present.map(noted).min().unwrap_or(0);
+        let allows = |account: &Account| match account {
+            _ if account.lacked(log).is_some() => Some(passed(account)),
+            _ if !account.is_voter || account.is_gone || env.is_out(account.seat.node) => None,
+            // It may yet tell this copy of entries that its disk has lost.
+            Account { is_met: false, .. } => Some(passed(account)),
+            // The only voter that is left may also take it past its turning point.
+            _ => Some(accounts.passable(account.credit).max(passed(account))),
+        };
+        let by_all = accounts.others.iter().filter_map(allows).min().unwrap_or(0);
         second_highest(accounts.voters().map(passed)).max(by_all).min(committed)
+    }
+
+    /// The copy at this seat has passed the entries that lead to the link, or has claimed others that follow from them.
+    pub fn witness(&mut self, seat: Seat, link: Link, env: &dyn Environment, out: &mut Vec<Output>) {
+        let State { accounts, log, .. } = &mut self.state;
+        accounts.of(seat).into_iter().for_each(|account| account.take_witness(link, log));
+        self.review(env, out);
     }
 
     #[inline]

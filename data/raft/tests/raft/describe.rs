@@ -14,7 +14,7 @@ fn slice_of(Slice { after, entries, commit, .. }: &Slice) -> String {
     format!("{} [{}] commit={commit}", position(*after), entries.collect::<Vec<_>>().join(" "))
 }
 
-fn claim(Claim { passed, asked, doubt, entrusted }: &Claim) -> String {
+fn claim(Claim { passed, asked, doubt, entrusted, .. }: &Claim) -> String {
     let asked = asked.map(|link| format!(" asked={}", position(link.at))).unwrap_or_default();
     let doubt = doubt.map(|at| format!(" doubt={}", position(at))).unwrap_or_default();
     let entrusted = entrusted.map(|link| format!(" entrusted={}", position(link.at))).unwrap_or_default();
@@ -29,7 +29,7 @@ pub fn message(message: &RaftMessage) -> String {
         RaftMessage::Appended(Appended { index, .. }) => format!("Appended {index}, still recovering"),
         RaftMessage::Promise(promise) => format!("Promise {}", position(promise.link.at)),
         RaftMessage::Ask(ask) => {
-            format!("Ask {}{}", claim(&ask.claim), if ask.has_forgotten { ", to meet" } else { "" })
+            format!("Ask {}{}", claim(&ask.claim), if ask.claim.has_forgotten { ", to meet" } else { "" })
         }
         RaftMessage::Answer(answer) => {
             format!("Answer {} noted={}", claim(&answer.claim), position(answer.noted.at))

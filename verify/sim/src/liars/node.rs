@@ -351,9 +351,9 @@ impl World<'_> {
                     _ => vec![append],
                 }
             }
-            Body::Missed { nonce, slice } if usurps => {
+            Body::Missed { nonce, slice, hash } if usurps => {
                 let empty = slice.expand().map(|slice| Slice { entries: Default::default(), ..slice });
-                Vec::from_iter(empty.map(|slice| Body::Missed { nonce, slice: slice.into() }))
+                Vec::from_iter(empty.map(|slice| Body::Missed { nonce, slice: slice.into(), hash }))
             }
             Body::Diverged { .. } if usurps => Vec::new(),
             Body::Image(ImageNote::Offer { nonce, commit, .. })

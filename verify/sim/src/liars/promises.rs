@@ -41,8 +41,8 @@ impl World<'_> {
         match &mut message {
             Promise(promise) => (promise.link, promise.is_synced) = (shown, true),
             Ask(ask) => {
-                ask.has_forgotten = self.random.random();
                 self.falsify(&mut ask.claim, shown);
+                ask.claim.has_forgotten = self.random.random();
             }
             Answer(_) if self.random.random_ratio(1, 50) => return Some(Gone),
             Answer(answer) => {

@@ -1,6 +1,7 @@
 //! What a copy does for others that need an image, or the entries that they have missed.
 
 use countersign_raft::{Data, Environment, Index, Slice};
+use countersign_types::Hash;
 use countersign_types::disk::Queue;
 use countersign_types::order::Seat;
 use countersign_types::wire::image::{Hold, ImageNote, Offer};
@@ -12,6 +13,7 @@ use crate::limits::*;
 use crate::range::state::State;
 use crate::replica::turn::{Finished, Turn};
 use crate::storage::missed::MissedLogs;
+use crate::transfer::catch_up::Asked;
 use crate::transfer::source::{Hashed, Hashing};
 use crate::transfer::{catch_up, first_copy};
 use crate::work::budget::{Class, bytes_work};
@@ -72,7 +74,7 @@ impl Images {
 
     fn offer(copy: &State, (asker, nonce): (Seat, u64), offer: Offer, turn: &mut Turn) {
         // With a leader that lies, a copy of another history would outvote the one that has the acknowledged writes.
-        let offer = if matches!(offer, Offer::Manifest(_)) && !copy.raft.may_answer() {
+        let offer = if matches!(offer, Offer::Manifest(_)) && copy.raft.is_contradicted() {
             Offer::Hashing
         } else {
             offer
@@ -129,12 +131,12 @@ impl Images {
         }
     }
 
-    pub fn give_missed(&self, copy: &State, to: Seat, nonce: u64, asked: (Index, Index), turn: &mut Turn) {
-        if asked.0 >= copy.raft.log().base().index {
+    pub fn give_missed(&self, copy: &State, to: Seat, nonce: u64, asked: Asked, turn: &mut Turn) {
+        if asked.commit >= copy.raft.log().base().index {
             self.send_missed(copy, to, nonce, asked, None, turn);
         } else if turn.env.has_room_to_read(Queue::Walk) {
             let max_bytes = catch_up::slice_bytes(self.source.holds_for(to), turn.env);
-            let task = MissedLogs::read(copy.range(), asked.0, max_bytes);
+            let task = MissedLogs::read(copy.range(), asked.commit, max_bytes);
             turn.spawn(Some(task), move |stored| Finished::Missed { to, nonce, asked, stored });
         }
     }
@@ -144,13 +146,13 @@ impl Images {
         copy: &State,
         to: Seat,
         nonce: u64,
-        asked: (Index, Index),
-        stored: Option<Slice>,
+        asked: Asked,
+        stored: Option<(Slice, Hash)>,
         turn: &mut Turn,
     ) {
         let max_bytes = catch_up::slice_bytes(self.source.holds_for(to), turn.env);
-        let slice = catch_up::answer(copy, asked, stored, max_bytes);
+        let (slice, hash) = catch_up::answer(copy, asked, stored, max_bytes);
         turn.env.budgets.charge(Class::Upkeep, COMPRESSION_COST * bytes_work(slice.entries.bytes().len()));
-        turn.out.send(to, Body::Missed { nonce, slice: slice.into() });
+        turn.out.send(to, Body::Missed { nonce, slice: slice.into(), hash });
     }
 }

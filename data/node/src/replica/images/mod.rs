@@ -3,11 +3,12 @@
 mod full;
 mod holding;
 
-use countersign_raft::{Environment, Index, Position, Slice};
+use countersign_raft::{Environment, Index, Link, Position, Slice};
 use countersign_types::disk::Pressure;
 use countersign_types::order::Seat;
 use countersign_types::report::{Kind, Report};
 use countersign_types::wire::image::{ImageNote, Offer, Piece};
+use countersign_types::wire::raft::UNCHAINED;
 use countersign_types::wire::replica::{Body, Summary};
 use countersign_types::{Millis, ProcessId};
 
@@ -168,11 +169,16 @@ impl Images {
         self.catch_up.as_ref().is_some_and(|catch_up| catch_up.expects(from, nonce))
     }
 
-    /// Raft has been given a slice, when its commit index was `before`.
+    /// Whether the slice that it expects is only to be hashed.
+    pub fn is_previewing(&self) -> bool {
+        self.catch_up.as_ref().is_some_and(|catch_up| catch_up.is_previewing())
+    }
+
+    /// A slice has come when the copy knew its log to be committed through `before`. Raft has taken what it could.
     pub fn note_missed(&mut self, copy: &mut State, before: Index, slice: &Slice, turn: &mut Turn) {
         turn.out.push(Action::CaughtUp(slice.entries.bytes().len()));
-        let moved = (before, copy.raft.heard_commit());
-        let progress = self.catch_up.as_mut().map(|catch_up| catch_up.note_answer(moved, slice, turn.env));
+        let progress =
+            self.catch_up.as_mut().map(|it| it.note_answer(copy, before, slice, turn.env, turn.out));
         self.follow_catch_up(copy, progress, turn);
     }
 
@@ -429,10 +435,14 @@ fn is_needed(copy: &mut State, tail: &mut Tail, summary: &Summary, turn: &mut Tu
     let (at, log) = (summary.applied, copy.raft.log());
     // Its own log may have a split, whose upper half the image lacks. So it first applies all that it can.
     let own = (copy.raft.commit().index + 1..=log.last().index.min(at.index)).rev();
-    let mut own = own.filter_map(|index| Some(Position { term: log.term_at(index)?, index }));
-    let is_forked = log.holds(at) && !log.holds_link(&summary.link());
-    if let Some(committed) = own.find(|&it| !is_forked && (it == at || summary.history.has_committed(it))) {
-        copy.raft.learn_commit(committed, turn.env, &mut turn.out.raft);
+    // A leader that lies can give other entries under the same terms. Terms must do only for those of earlier releases.
+    let is_true = |it: &Link| {
+        *it == summary.link()
+            || summary.splits.contains(it)
+            || (it.hash == UNCHAINED && summary.history.has_committed(it.at))
+    };
+    if let Some(committed) = own.filter_map(|index| log.link_at(index)).find(is_true) {
+        copy.raft.learn_commit(committed.at, turn.env, &mut turn.out.raft);
     }
     let commit = copy.raft.commit();
     let is_overruled = at.term > commit.term && at.index <= commit.index;

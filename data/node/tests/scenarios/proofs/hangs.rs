@@ -25,7 +25,7 @@ fn a_voter_whose_log_hangs_stays_shut_out_although_it_answers_comparisons() {
 
 #[test]
 fn and_although_it_asks_for_the_entries_that_it_has_missed() {
-    stays_shut_out_although_it_sends(Body::AskMissed { nonce: 0, commit: 0, last: 0 });
+    stays_shut_out_although_it_sends(Body::AskMissed { nonce: 0, commit: 0, last: 0, is_preview: false });
 }
 
 fn stays_shut_out_although_it_sends(body: Body) {

@@ -2,7 +2,7 @@
 
 use countersign_raft::{Link, RaftMessage, Slice, Status, Term, Verdict};
 use countersign_types::order::{Seat, Shape};
-use countersign_types::wire::history::{Answer, Ask, Claim, Promise, Witness};
+use countersign_types::wire::history::{Answer, Ask, Claim, Promise};
 use countersign_types::wire::raft::{Appended, opening};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
@@ -49,6 +49,7 @@ impl Range {
             asked: self.random.random::<bool>().then_some(asked),
             entrusted: self.random.random_ratio(1, 4).then_some(doubt),
             doubt: self.random.random_ratio(1, 4).then_some(doubt.at),
+            has_forgotten: false,
         }
     }
 
@@ -105,8 +106,7 @@ impl Range {
                 let (claim, has_forgotten) = (self.some_claim(at), self.random.random());
                 M::Ask(Box::new(Ask {
                     nonce: 0,
-                    claim,
-                    has_forgotten,
+                    claim: Claim { has_forgotten, ..claim },
                     to_witness: link.at.index,
                     would_drop: self.random.random::<bool>().then_some(link),
                 }))
@@ -148,13 +148,15 @@ impl Range {
             M::Ask(ask) => {
                 let owed = if self.random.random() { self.some_link(at) } else { ROOT }.at;
                 let (claim, noted) = (self.some_claim(at), ask.claim.asked.unwrap_or(ask.claim.passed));
+                let (witness, has_forgotten) = (self.some_link(at), self.random.random());
                 M::Answer(Box::new(Answer {
                     nonce: ask.nonce,
-                    claim,
+                    claim: Claim { has_forgotten, ..claim },
                     noted,
                     claimed: noted.at.index,
                     owed,
-                    witness: Witness { link: self.some_link(at), is_trimmed: self.random.random() },
+                    waived: None,
+                    witness,
                     overruled: ask.would_drop.filter(|_| self.random.random()),
                 }))
             }

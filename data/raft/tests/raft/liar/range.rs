@@ -539,6 +539,7 @@ impl Range {
         for at in 0..self.copies.len() {
             (self.copies[at].view.out, self.copies[at].view.unheard) = (vec![liar], Vec::new());
             self.drive(at, |raft, env, out| {
+                raft.pardon();
                 raft.forgive(liar, env, out);
                 raft.ask_anew();
             });
