@@ -2,14 +2,16 @@
 
     python3 examples/ledger/ledger.py DIR      # DIR is the folder of a running `countersign dev`
 
-Each account is one tag, so its keys change together:
+Each account is a tag. Whatever a call changes, in however many accounts and banks, it changes in one step:
 
     {alice}:balance        the cents that can be spent, which are the sum of the records
     {alice}:held           the cents in open holds
     {alice}:record:NAME    one record for each posting, never changed or deleted
     {alice}:declined:NAME  a posting that was refused for want of funds
-    {alice}:outbox:ID      a transfer that has left this account and may not have arrived
-    account:alice          lists the account, and names its balance
+    account:alice          lists the account, and names its bank
+    due:TIME:{alice}:ID    lists an open hold under its deadline
+    reserve:north          the cents that a bank has for paying other banks
+    netting:ID             what each bank paid or received in one netting, or else netting-declined:ID
 
 Any call here may be repeated, by redis-py, by this module or by a restarted program, and money still moves
 once. Every posting is one ATOMIC command with two guards. ONCE gives a repeat the first reply, even a
@@ -24,7 +26,7 @@ import json
 import re
 import sys
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import asdict, dataclass
 from pathlib import Path
 from typing import Any, Self
@@ -36,6 +38,8 @@ RETRY_PAUSE_S = 0.05
 GIVE_UP_AFTER_S = 120.0
 SNAPSHOT_LIFE_S = 600
 MAX_ONCE_ID_BYTES = 256
+# Times in keys have this many digits, so that they sort in order.
+TIME_DIGITS = 10
 # With these, every key that a posting may come to need fits in 4 KiB, even that of a reversal's credit.
 MAX_ACCOUNT_BYTES = 512
 MAX_ID_BYTES = 2048
@@ -60,9 +64,11 @@ class Record:
     cents: int
     """Negative for a debit."""
     counterparty: str
+    deadline_s: int | None = None
+    """For a hold: the Unix time from which it may be released."""
 
     def encode(self) -> str:
-        return json.dumps(asdict(self))
+        return json.dumps({name: value for name, value in asdict(self).items() if value is not None})
 
     @classmethod
     def decode(cls, stored: bytes) -> Self:
@@ -119,9 +125,17 @@ class Ledger:
     def __init__(self, routers: Sequence[str], password: str) -> None:
         self._routers = Routers(routers, password)
 
-    def open_account(self, account: str, cents: int) -> None:
+    def open_bank(self, bank: str, cents: int) -> None:
         _check_positive(cents)
-        self._routers.call("SET", f"account:{account}", _key(account, "balance"))
+        self._routers.call("SET", f"reserve:{bank}", cents, "NX")
+
+    def open_account(self, account: str, cents: int, bank: str = "") -> None:
+        """Money can move between two accounts of one bank, or else if both banks have been opened."""
+        _check_positive(cents)
+        _check_account(account)
+        self._routers.call("SET", f"account:{account}", bank, "NX")
+        if self._banks(account) != [bank]:
+            raise IdReusedError(f"{account} is an account of another bank")
         self._post(account, "opening", Record(cents, "opening deposit"))
 
     def debit(self, posting_id: str, account: str, cents: int, payee: str) -> int:
@@ -134,12 +148,17 @@ class Ledger:
         debit = self._existing(account, f"debit:{posting_id}")
         return self._post(account, f"reversal:{posting_id}", Record(-debit.cents, debit.counterparty))
 
-    def hold(self, hold_id: str, account: str, cents: int, payee: str) -> int:
-        """Sets money aside for a payment whose amount is not final. Returns what is left to spend."""
+    def hold(self, hold_id: str, account: str, cents: int, payee: str, deadline_s: float) -> int:
+        """Sets money aside for a payment whose amount is not final. Returns what is left to spend.
+
+        The deadline comes with the hold, like its id, so that a repeat is the same command.
+        """
         _check_posting(hold_id, cents)
-        return self._post(
-            account, f"hold:{hold_id}", Record(-cents, payee), "ADJUST", _key(account, "held"), cents
-        )
+        if not 0 <= deadline_s < 10**TIME_DIGITS:
+            raise ValueError(f"a deadline is in Unix seconds, so it cannot be {deadline_s}")
+        hold = Record(-cents, payee, int(deadline_s))
+        steps = ("ADJUST", _key(account, "held"), cents, "SET", _due(account, hold_id, hold), "")
+        return self._post(account, f"hold:{hold_id}", hold, *steps)
 
     def settle(self, hold_id: str, account: str, cents: int) -> int:
         """Ends a hold: pays `cents` of it, which may be 0, and frees the rest. Returns the new balance.
@@ -150,49 +169,53 @@ class Ledger:
         if not 0 <= cents <= -hold.cents:
             raise ValueError(f"the hold is for {-hold.cents} cents, so it cannot pay {cents}")
         freed = Record(-hold.cents - cents, hold.counterparty)
-        return self._post(
-            account, f"settle:{hold_id}", freed, "ADJUST", _key(account, "held"), hold.cents, "MIN", 0
-        )
+        steps = ("ADJUST", _key(account, "held"), hold.cents, "MIN", 0, "DEL", _due(account, hold_id, hold))
+        return self._post(account, f"settle:{hold_id}", freed, *steps)
 
-    def transfer(self, transfer_id: str, source: str, target: str, cents: int) -> None:
-        """Moves money between accounts. The id must be unique among the payer's transfers."""
-        self.begin_transfer(transfer_id, source, target, cents)
-        self._deliver(transfer_id, source, Record(-cents, target))
+    def release_holds(self, now_s: float) -> int:
+        """Frees the holds whose deadline has come, and counts them. Any number of programs may run this.
 
-    def begin_transfer(self, transfer_id: str, source: str, target: str, cents: int) -> None:
-        """The first leg. Two accounts cannot change in one step, so the debit also notes what is owed."""
+        A hold that is refused, as by a full tag, stays for the next run. Its error is raised once all the
+        others have been tried.
+        """
+        released, refusals = 0, list[Exception]()
+        for due, _ in self._routers.pairs("due:"):
+            deadline_s, _, rest = due.partition(":{")
+            if int(deadline_s) > now_s:
+                break
+            account, _, hold_id = rest.partition("}:")
+            try:
+                self.settle(hold_id, account, 0)
+                released += 1
+            except IdReusedError:
+                continue  # It has been paid since it was listed.
+            except redis.ResponseError as error:
+                refusals.append(error)
+        if refusals:
+            raise refusals[0]
+        return released
+
+    def transfer(self, transfer_id: str, source: str, target: str, cents: int) -> int:
+        """Moves money between accounts, and between their banks. Returns the payer's new balance.
+
+        The id must be unique among the payer's transfers.
+        """
         _check_posting(transfer_id, cents)
         if transfer_id.startswith("{"):
             raise ValueError("ids that begin with a brace are kept for reversals")
-        _check_account(target)
-        if not self._routers.call("EXISTS", f"account:{target}"):
-            raise KeyError(f"there is no account {target!r}")
-        self._send(transfer_id, source, Record(-cents, target))
+        return self._move(transfer_id, source, target, cents)
 
     def reverse_transfer(self, transfer_id: str, source: str, attempt: int = 1) -> None:
         """Moves a transfer's money back, at most once. If the payee lacked the funds, try a new `attempt`."""
-        debit = self._existing(source, f"out:{transfer_id}")
-        self._deliver(transfer_id, source, debit)
-        reversal_id, payee, back = _key(source, transfer_id), debit.counterparty, Record(debit.cents, source)
-        self._send(reversal_id, payee, back, once_id=f"attempt {attempt}:{reversal_id}")
-        self._deliver(reversal_id, payee, back)
+        debit, reversal_id = self._existing(source, f"out:{transfer_id}"), _key(source, transfer_id)
+        self._move(reversal_id, debit.counterparty, source, -debit.cents, f"attempt {attempt}:{reversal_id}")
 
-    def recover(self) -> int:
-        """Finishes the transfers that a crash left between their legs, and returns how many there were.
-
-        It is safe beside live traffic, and however late it runs. A note that is refused, as by a payee whose
-        tag is full, stays for the next run. Its error is raised once all the others have been tried.
-        """
-        finished, refusals = 0, list[Exception]()
-        for account in self.accounts():
-            with _noting_refusal(refusals):
-                for transfer_id, stored in self._routers.pairs(_key(account, "outbox:")):
-                    with _noting_refusal(refusals):
-                        self._deliver(transfer_id, account, Record.decode(stored))
-                        finished += 1
-        if refusals:
-            raise refusals[0]
-        return finished
+    def net(self, netting_id: str, positions: Mapping[str, int]) -> None:
+        """Adds each bank's position to its reserve. If any bank cannot pay what it owes, none is settled."""
+        if sum(positions.values()) != 0:
+            raise ValueError("the positions of a netting must add up to 0")
+        keys = f"netting:{netting_id}", f"netting-declined:{netting_id}"
+        self._once(netting_id, *keys, json.dumps(positions, sort_keys=True), self._reserve_steps(positions))
 
     def accounts(self) -> list[str]:
         return [account for account, _ in self._routers.pairs("account:")]
@@ -203,26 +226,21 @@ class Ledger:
     def held(self, account: str) -> int:
         return int(self._routers.call("GET", _key(account, "held")) or 0)
 
+    def reserves(self, *banks: str) -> list[int]:
+        """All at one moment, for up to 1,000 banks."""
+        return [int(cents or 0) for cents in self._routers.call("MGET", *(f"reserve:{it}" for it in banks))]
+
     def records(self, account: str) -> dict[str, Record]:
         return {name: Record.decode(stored) for name, stored in self._routers.pairs(_key(account, "record:"))}
 
     def trial_balance(self) -> int:
-        """All the money at one moment: free, held, and between a transfer's legs. Posting goes on."""
-        total = 0
+        """All the accounts' money at one moment, free and held. Posting goes on."""
         with self._snapshot() as at:
-            for key, stored in self._routers.pairs("{", *at):
-                account, _, name = key.partition("}:")
-                if name in ("balance", "held"):
-                    total += int(stored)
-                elif name.startswith("outbox:"):
-                    debit = Record.decode(stored)
-                    if not self._has_arrived(name.removeprefix("outbox:"), account, debit, *at):
-                        total -= debit.cents
-        return total
+            pairs = self._routers.pairs("{", *at)
+            return sum(int(cents) for key, cents in pairs if key.partition("}:")[2] in ("balance", "held"))
 
     def reconcile(self) -> int:
         """Checks each account against its records and returns all their money. Run it while nothing posts."""
-        self.recover()
         total = 0
         for account in self.accounts():
             records = self.records(account)
@@ -251,54 +269,76 @@ class Ledger:
             with contextlib.suppress(redis.ResponseError):
                 self._routers.call("SNAPSHOT", "DROP", token)
 
-    def _has_arrived(self, transfer_id: str, source: str, debit: Record, *at: Word) -> bool:
-        """Looks for the credit under both of the names that `_deliver` may give it."""
-        names = (f"in:{transfer_id}", f"from:{_key(source, transfer_id)}")
-        stored = self._routers.call(
-            *at, "MGET", *(_key(debit.counterparty, f"record:{name}") for name in names)
-        )
-        return Record(-debit.cents, source) in [Record.decode(record) for record in stored if record]
+    def _move(self, transfer_id: str, source: str, target: str, cents: int, once_id: str = "") -> int:
+        if source == target:
+            raise ValueError(f"{source} cannot pay itself")
+        # The credit names its payer, since two payers may choose one id.
+        credit = _key(target, f"record:in:{_key(source, transfer_id)}")
+        steps: list[Word] = [
+            "ADD",
+            _key(target, "balance"),
+            cents,
+            "SET",
+            credit,
+            Record(cents, source).encode(),
+        ]
+        paying, receiving = self._banks(source, target)
+        if paying != receiving:
+            steps += self._reserve_steps({paying: -cents, receiving: cents})
+        return self._post(source, f"out:{transfer_id}", Record(-cents, target), *steps, once_id=once_id)
 
-    def _send(self, transfer_id: str, source: str, debit: Record, once_id: str | None = None) -> None:
-        note = ("SET", _key(source, f"outbox:{transfer_id}"), debit.encode())
-        self._post(source, f"out:{transfer_id}", debit, *note, once_id=once_id)
+    def _banks(self, *accounts: str) -> list[str]:
+        """An account never changes its bank, so a real program would cache these."""
+        banks = self._routers.call("MGET", *(f"account:{account}" for account in accounts))
+        if None in banks:
+            raise KeyError(f"there is no account {accounts[banks.index(None)]!r}")
+        return [bank.decode() for bank in banks]
 
-    def _deliver(self, transfer_id: str, source: str, debit: Record) -> None:
-        """The second leg. The note is removed last, so a crash anywhere here leaves it to be tried again."""
-        target, credit = debit.counterparty, Record(-debit.cents, source)
-        try:
-            self._post(target, f"in:{transfer_id}", credit)
-        except IdReusedError:
-            # Another payer chose the same id. Their record stays for good, so every repeat ends up here too.
-            self._post(target, f"from:{_key(source, transfer_id)}", credit)
-        self._routers.call("DEL", _key(source, f"outbox:{transfer_id}"))
+    def _reserve_steps(self, positions: Mapping[str, int]) -> list[Word]:
+        """With ADD, payments through one bank need not take turns, unless another step names its key."""
+        keys = [f"reserve:{bank}" for bank in positions]
+        if keys and self._routers.call("EXISTS", *keys) < len(keys):
+            raise KeyError(f"one of the banks {sorted(positions)} has not been opened")
+        ordered = sorted(positions.items())
+        return [word for bank, cents in ordered for word in ("ADD", f"reserve:{bank}", *_amount(cents))]
 
-    def _post(self, account: str, name: str, record: Record, *more: Word, once_id: str | None = None) -> int:
+    def _post(self, account: str, name: str, record: Record, *more: Word, once_id: str = "") -> int:
         """Writes a record, adds it to the balance and takes the `more` steps, unless that has been done."""
         once_id = once_id or name
-        key, declined = _key(account, f"record:{name}"), _key(account, f"declined:{once_id}")
+        keys = _key(account, f"record:{name}"), _key(account, f"declined:{once_id}")
+        steps = ("ADJUST", _key(account, "balance"), *_amount(record.cents), *more)
+        balances = self._once(once_id, *keys, record.encode(), steps)
+        return balances[0] if balances else self.balance(account)
+
+    def _once(self, once_id: str, key: str, declined: str, record: str, steps: Sequence[Word]) -> list[int]:
+        """Takes the steps and stores the record under `key`, or else stores it under `declined`.
+
+        Returns the adjusted balances, unless the cluster no longer has the first attempt's reply.
+        """
+        # The id is kept in the tag of the first key, so ids never pile up in a bank's.
         undecided = ("ATOMIC", "ABSENT", key, "ABSENT", declined)
-        changes = ("ADJUST", _key(account, "balance"), record.cents, "MIN", 0, "SET", key, record.encode())
-        failure: Exception = IdReusedError(f"{account} has another posting named {name!r}")
+        failure: Exception = IdReusedError(f"{key} is another posting")
         try:
             try:
-                return int(self._routers.call("ONCE", _short(once_id), *undecided, *changes, *more)[0])
+                return list(
+                    self._routers.call("ONCE", _short(once_id), *undecided, *steps, "SET", key, record)
+                )
             except redis.ResponseError as error:
                 if not str(error).startswith("BELOWFLOOR"):
                     raise
             # A refusal writes nothing, so no one is told of it until this note keeps it past the id's expiry.
-            self._routers.call(*undecided, "SET", declined, record.encode())
+            self._routers.call(*undecided, "SET", declined, record)
         except NoOutcomeError as error:
             # A full disk refuses even a repeat. But reads still work, and show what an earlier attempt did.
             failure = error
         except redis.ResponseError as error:
             if not str(error).startswith(("CONDITION", "IDREUSED")):
                 raise
-        posted, refused = (it and Record.decode(it) for it in self._routers.call("MGET", key, declined))
-        if posted == record:
-            return self.balance(account)
-        if refused == record:
-            raise InsufficientFundsError(f"{account} cannot pay {-record.cents} cents")
+        posted, refused = self._routers.call("MGET", key, declined)
+        if posted == record.encode():
+            return []
+        if refused == record.encode():
+            raise InsufficientFundsError(f"{key} was declined for want of funds")
         raise failure
 
     def _existing(self, account: str, name: str) -> Record:
@@ -314,12 +354,13 @@ def _is_passing(error: redis.RedisError) -> bool:
     return isinstance(error, passing) or str(error).startswith(("TRYAGAIN", "UNKNOWN", "NOLOG"))
 
 
-@contextlib.contextmanager
-def _noting_refusal(refusals: list[Exception]) -> Iterator[None]:
-    try:
-        yield
-    except (redis.ResponseError, IdReusedError, InsufficientFundsError, ValueError) as error:
-        refusals.append(error)
+def _amount(cents: int) -> tuple[Word, ...]:
+    """Only a debit has a floor. On a credit it would refuse a deposit to an overdrawn account."""
+    return (cents, "MIN", 0) if cents < 0 else (cents,)
+
+
+def _due(account: str, hold_id: str, hold: Record) -> str:
+    return f"due:{hold.deadline_s or 0:0{TIME_DIGITS}d}:{_key(account, hold_id)}"
 
 
 def _short(once_id: str) -> str:
@@ -355,8 +396,10 @@ def main(folder: Path) -> None:
     """Its ids are fixed, so a second run moves no more money."""
     cluster = json.loads((folder / "cluster.json").read_text())
     ledger = Ledger(cluster["routers"], cluster["password"])
-    ledger.open_account("alice", 10_000)
-    ledger.open_account("bob", 500)
+    for bank in ("north", "south"):
+        ledger.open_bank(bank, 1_000_000)
+    ledger.open_account("alice", 10_000, "north")
+    ledger.open_account("bob", 500, "south")
 
     for attempt in ("debit", "the same debit, resent"):
         print(f"{attempt}: alice is left with {ledger.debit('invoice-1', 'alice', 2_500, 'water board')}")
@@ -365,18 +408,27 @@ def main(folder: Path) -> None:
     except InsufficientFundsError as refusal:
         print(f"refused: {refusal}")
 
-    print(f"a hold leaves alice {ledger.hold('fuel-1', 'alice', 1_500, 'petrol station')}")
+    noon_s = 1_800_000_000
+    print(f"a hold leaves alice {ledger.hold('fuel-1', 'alice', 1_500, 'petrol station', noon_s)}")
     print(f"settling it for less leaves her {ledger.settle('fuel-1', 'alice', 1_200)}")
+    ledger.hold("room-1", "alice", 4_000, "hotel", noon_s)
+    print(f"holds released at their deadline: {ledger.release_holds(noon_s)}")
+
     ledger.transfer("gift-1", "alice", "bob", 700)
     ledger.reverse_transfer("gift-1", "alice")
+    print(f"paying bob at another bank leaves alice {ledger.transfer('rent-1', 'alice', 'bob', 4_000)}")
+    print(f"their banks now have {ledger.reserves('north', 'south')}")
 
-    ledger.transfer("rent-1", "alice", "bob", 3_000)
-    ledger.begin_transfer("rent-2", "alice", "bob", 1_000)  # As if the program had crashed between the legs.
-    print(f"trial balance, with that money on its way: {ledger.trial_balance()} cents")
-    print(f"transfers finished after the crash: {ledger.recover()}")
+    positions = {f"bank{number}": 100 * number - 4_950 for number in range(100)}
+    for bank in positions:
+        ledger.open_bank(bank, 5_000)
+    ledger.net("monday", positions)
+    reserves = ledger.reserves(*positions)
+    print(f"netting left 100 banks with {min(reserves)} to {max(reserves)} cents, {sum(reserves)} in all")
 
     for name, record in ledger.records("alice").items():
-        print(f"alice {name:<20} {record.cents:>7} {record.counterparty}")
+        print(f"alice {name:<26} {record.cents:>7} {record.counterparty}")
+    print(f"trial balance: {ledger.trial_balance()} cents")
     print(f"reconciled: the accounts hold {ledger.reconcile()} cents")
 
 

@@ -19,6 +19,10 @@ from lossy_proxy import LossyProxy
 
 OPENING_CENTS = 20_000
 ACCOUNTS = [f"customer{number}" for number in range(6)]
+BANKS = [f"clearer{number}" for number in range(100)]
+BANK_OF = dict(zip(ACCOUNTS, itertools.cycle(BANKS[:3])))
+RESERVE_CENTS = 10**9
+POSITIONS = {bank: 2 * number - 99 for number, bank in enumerate(BANKS)}
 TELLERS = 8
 POSTINGS_PER_PHASE = 300
 PAYEE = "shop"
@@ -46,9 +50,11 @@ def test_the_example_runs_and_a_second_run_moves_no_money(cluster: Cluster) -> N
     argv = [sys.executable, str(ROOT / "examples/ledger/ledger.py"), str(cluster.folder)]
     first, second = (subprocess.check_output(argv, text=True) for _ in range(2))
     assert "the same debit, resent: alice is left with 7500" in first
-    assert "after the crash: 1" in first
-    assert "on its way: 6800 cents" in first
-    assert second == first.replace("after the crash: 1", "after the crash: 0")
+    assert "at their deadline: 1" in first
+    assert "their banks now have [996000, 1004000]" in first
+    assert "100 banks with 50 to 9950 cents, 500000 in all" in first
+    assert "trial balance: 6800 cents" in first
+    assert second == first.replace("at their deadline: 1", "at their deadline: 0")
     ledger = Ledger(cluster.routers, cluster.password)
     assert (ledger.balance("alice"), ledger.balance("bob")) == (2_300, 4_500)
 
@@ -65,13 +71,16 @@ def test_lost_replies_charge_twice_unless_once_is_used(cluster: Cluster, proxies
 def test_each_posting_applies_once_under_faults(cluster: Cluster, proxies: list[LossyProxy]) -> None:
     ledger = Ledger(cluster.routers, cluster.password)
     others_cents = ledger.reconcile()
-    for account in ACCOUNTS:
-        ledger.open_account(account, OPENING_CENTS)
+    for bank in BANKS:
+        ledger.open_bank(bank, RESERVE_CENTS)
+    for account, bank in BANK_OF.items():
+        ledger.open_account(account, OPENING_CENTS, bank)
 
     postings: list[Posting] = []
     stop = threading.Event()
     lossy_routers = [f"127.0.0.1:{proxy.port}" for proxy in proxies]
-    with ThreadPoolExecutor(TELLERS) as pool:
+    with ThreadPoolExecutor(TELLERS + 1) as pool:
+        netter = pool.submit(net, Ledger(lossy_routers, cluster.password), stop)
         tellers = [
             pool.submit(tell, Ledger(lossy_routers, cluster.password), seed, postings, stop)
             for seed in range(TELLERS)
@@ -89,6 +98,14 @@ def test_each_posting_applies_once_under_faults(cluster: Cluster, proxies: list[
     for account in ACCOUNTS:
         assert ledger.records(account) == expected_records(account, postings)
         assert ledger.balance(account) >= 0
+
+    assert netter.result() > 0
+    reserves = {bank: RESERVE_CENTS + netter.result() * cents for bank, cents in POSITIONS.items()}
+    for posting in postings:
+        if posting.accepted and posting.target != PAYEE:
+            reserves[BANK_OF[posting.source]] -= posting.cents
+            reserves[BANK_OF[posting.target]] += posting.cents
+    assert ledger.reserves(*BANKS) == list(reserves.values())
 
     refused = sum(not posting.accepted for posting in postings)
     lost = sum(proxy.lost for proxy in proxies)
@@ -159,8 +176,18 @@ def wait_for_postings(postings: list[Posting], tellers: list[Future[None]]) -> N
     wait_until("postings go on", lambda: len(postings) >= goal or any(teller.done() for teller in tellers))
 
 
+def net(ledger: Ledger, stop: threading.Event) -> int:
+    """Nets all the banks until told to stop, and returns how often."""
+    count = 0
+    while not stop.wait(0.05):
+        ledger.net(f"under-faults-{count}", POSITIONS)
+        assert sum(ledger.reserves(*BANKS)) == len(BANKS) * RESERVE_CENTS
+        count += 1
+    return count
+
+
 def tell(ledger: Ledger, seed: int, postings: list[Posting], stop: threading.Event) -> None:
-    """Posts until told to stop. Some transfers are left between their legs, as a crash would leave them."""
+    """Posts until told to stop."""
     draw = random.Random(seed)
     for number in itertools.takewhile(lambda _: not stop.is_set(), itertools.count()):
         posting_id = f"{seed}-{number}"
@@ -168,19 +195,14 @@ def tell(ledger: Ledger, seed: int, postings: list[Posting], stop: threading.Eve
         cents = draw.randint(1, OPENING_CENTS // 2)
         accepted = True
         try:
-            match draw.choices(["debit", "transfer", "crash"], [3, 6, 1])[0]:
-                case "debit":
-                    target, cents = PAYEE, draw.randint(1, 5)
-                    assert ledger.debit(posting_id, source, cents, target) >= 0
-                case "transfer":
-                    ledger.transfer(posting_id, source, target, cents)
-                case _:
-                    ledger.begin_transfer(posting_id, source, target, cents)
+            if draw.random() < 0.3:
+                target, cents = PAYEE, draw.randint(1, 5)
+                assert ledger.debit(posting_id, source, cents, target) >= 0
+            else:
+                assert ledger.transfer(posting_id, source, target, cents) >= 0
         except InsufficientFundsError:
             accepted = False
         postings.append(Posting(posting_id, source, target, cents, accepted))
-        if number % 20 == 0:
-            ledger.recover()
 
 
 def expected_records(account: str, postings: list[Posting]) -> dict[str, Record]:
@@ -190,5 +212,5 @@ def expected_records(account: str, postings: list[Posting]) -> dict[str, Record]
             kind = "debit" if posting.target == PAYEE else "out"
             records[f"{kind}:{posting.id}"] = Record(-posting.cents, posting.target)
         if posting.accepted and posting.target == account:
-            records[f"in:{posting.id}"] = Record(posting.cents, posting.source)
+            records[f"in:{{{posting.source}}}:{posting.id}"] = Record(posting.cents, posting.source)
     return records

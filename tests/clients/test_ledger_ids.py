@@ -1,4 +1,4 @@
-"""The ledger example when ids collide or expire, and its holds and reversals."""
+"""The ledger example when ids collide or expire, and its holds, reversals and nettings."""
 
 import contextlib
 from collections.abc import Callable, Iterator
@@ -11,6 +11,8 @@ import redis
 import ledger as example
 from cluster import Cluster, wait_until
 from ledger import InsufficientFundsError, Ledger
+
+NEVER_S = 9_000_000_000
 
 
 @pytest.fixture(scope="module")
@@ -56,19 +58,14 @@ def test_two_payers_may_use_one_id(cluster: Cluster, second_cents: int) -> None:
 def test_nothing_is_posted_again_after_its_id_has_expired(cluster: Cluster) -> None:
     ledger = open_accounts(cluster, "cat", "dan")
     ledger.debit("bill", "cat", 5, "water board")
-    ledger.begin_transfer("late", "cat", "dan", 30)
-    note = connect(cluster).get("{cat}:outbox:late")
-    ledger.recover()
-    connect(cluster).set("{cat}:outbox:late", note)  # As if it had crashed just before removing the note.
+    ledger.transfer("late", "cat", "dan", 30)
 
     wait_until_ids_expire(cluster, "cat", "dan")
-    assert ledger.recover() == 1
-    assert ledger.balance("dan") == 130
     ledger.open_account("cat", 100)
     ledger.transfer("late", "cat", "dan", 30)
     assert (ledger.debit("bill", "cat", 5, "water board"), ledger.balance("dan")) == (65, 130)
     with pytest.raises(example.IdReusedError):
-        ledger.begin_transfer("late", "cat", "dan", 31)
+        ledger.transfer("late", "cat", "dan", 31)
     ledger.reconcile()
 
 
@@ -76,7 +73,7 @@ def test_a_declined_payment_stays_declined_after_its_id_has_expired(cluster: Clu
     ledger = open_accounts(cluster, "hal", "ida")
     payments: list[Callable[[], object]] = [
         lambda: ledger.debit("rent", "hal", 150, "landlord"),
-        lambda: ledger.hold("rent", "hal", 150, "landlord"),
+        lambda: ledger.hold("rent", "hal", 150, "landlord", NEVER_S),
         lambda: ledger.transfer("rent", "hal", "ida", 150),
     ]
 
@@ -102,7 +99,9 @@ def test_holds_never_overdraw_and_end_only_once(cluster: Cluster) -> None:
 
     def hold(number: int) -> bool:
         with contextlib.suppress(InsufficientFundsError):
-            return Ledger(cluster.routers, cluster.password).hold(str(number), "eve", 10, "hotel") >= 0
+            return (
+                Ledger(cluster.routers, cluster.password).hold(str(number), "eve", 10, "hotel", NEVER_S) >= 0
+            )
         return False
 
     with ThreadPoolExecutor(8) as pool:
@@ -122,8 +121,7 @@ def test_holds_never_overdraw_and_end_only_once(cluster: Cluster) -> None:
 
 def test_a_posting_is_reversed_at_most_once(cluster: Cluster) -> None:
     ledger = open_accounts(cluster, "fay", "gus")
-    ledger.begin_transfer("oops", "fay", "gus", 60)
-    ledger.recover()
+    ledger.transfer("oops", "fay", "gus", 60)
     ledger.debit("spree", "gus", 150, "casino")
     with pytest.raises(InsufficientFundsError):
         ledger.reverse_transfer("oops", "fay")
@@ -144,7 +142,7 @@ def test_whatever_a_long_id_begins_can_be_ended(cluster: Cluster, name_bytes: in
     ledger.transfer(long_id, jo, shop, 10)
     ledger.transfer(long_id, kit, shop, 20)
     ledger.reverse_transfer(long_id, kit)
-    ledger.hold(long_id, jo, 30, "hotel")
+    ledger.hold(long_id, jo, 30, "hotel", NEVER_S)
     ledger.settle(long_id, jo, 5)
     ledger.debit(long_id, jo, 7, "cafe")
     ledger.reverse_debit(long_id, jo)
@@ -154,20 +152,61 @@ def test_whatever_a_long_id_begins_can_be_ended(cluster: Cluster, name_bytes: in
     ledger.reconcile()
 
 
-def test_a_note_that_is_refused_holds_up_no_other(cluster: Cluster) -> None:
-    ledger = open_accounts(cluster, "lee", "max", "ned", "oz")
-    ledger.begin_transfer("1", "lee", "ned", 1)
-    ledger.begin_transfer("2", "lee", "oz", 2)
-    ledger.begin_transfer("3", "max", "oz", 3)
+def test_a_payment_that_any_party_refuses_moves_nothing(cluster: Cluster) -> None:
+    ledger = Ledger(cluster.routers, cluster.password)
+    for account, bank in [("lee", "east"), ("ned", "west")]:
+        ledger.open_bank(bank, 50)
+        ledger.open_account(account, 100, bank)
+    with pytest.raises(InsufficientFundsError):
+        ledger.transfer("more than the bank has", "lee", "ned", 51)
+    with pytest.raises(KeyError):
+        ledger.transfer("to no one", "lee", "nobody", 1)
     connect(cluster).set("{ned}:balance", 2**63 - 1)
     with pytest.raises(redis.ResponseError, match="overflow"):
-        ledger.recover()
-    assert ledger.balance("oz") == 105
-
+        ledger.transfer("more than the payee can hold", "lee", "ned", 1)
     connect(cluster).set("{ned}:balance", 100)
-    wait_until_ids_expire(cluster, "ned")
+
+    assert (ledger.transfer("fine", "lee", "ned", 50), ledger.balance("ned")) == (50, 150)
+    assert ledger.reserves("east", "west") == [0, 100]
     ledger.reconcile()
-    assert ledger.balance("ned") == 101
+
+
+def test_a_hold_is_released_at_its_deadline_unless_it_is_paid_first(cluster: Cluster) -> None:
+    ledger = open_accounts(cluster, "max", "oz")
+    ledger.hold("refused", "max", 1, "hotel", 5)
+    for hold_id, deadline_s in [("paid", 10), ("}:{odd", 20), ("later", 100)]:
+        ledger.hold(hold_id, "oz", 30, "hotel", deadline_s)
+    ledger.settle("paid", "oz", 30)
+    assert ledger.release_holds(4.9) == 0
+
+    connect(cluster).set("{max}:balance", 2**63 - 1)
+    with pytest.raises(redis.ResponseError, match="overflow"):
+        ledger.release_holds(20)
+    assert (ledger.balance("oz"), ledger.held("oz")) == (40, 30)
+    with pytest.raises(example.IdReusedError):
+        ledger.settle("}:{odd", "oz", 30)
+
+    connect(cluster).set("{max}:balance", 99)
+    wait_until_ids_expire(cluster, "max")
+    assert [ledger.release_holds(100) for _ in range(2)] == [2, 0]
+    assert (ledger.balance("max"), ledger.balance("oz"), ledger.held("oz")) == (100, 70, 0)
+    ledger.reconcile()
+
+
+def test_a_netting_settles_all_100_banks_once_or_none(cluster: Cluster) -> None:
+    ledger, banks = Ledger(cluster.routers, cluster.password), [f"member{number}" for number in range(100)]
+    for bank in banks:
+        ledger.open_bank(bank, 100)
+    positions = dict.fromkeys(banks, 1) | {banks[70]: -99}
+    ledger.net("monday", positions)
+    ledger.net("monday", dict(reversed(positions.items())))
+    with pytest.raises(InsufficientFundsError):
+        ledger.net("tuesday", positions)
+    with pytest.raises(example.IdReusedError):
+        ledger.net("monday", {banks[0]: 1, banks[1]: -1})
+    with pytest.raises(KeyError):
+        ledger.net("wednesday", {banks[0]: -1, "stranger": 1})
+    assert ledger.reserves(*banks) == [100 + cents for cents in positions.values()]
 
 
 def test_a_full_disk_is_no_outcome(cluster: Cluster, monkeypatch: pytest.MonkeyPatch) -> None:
