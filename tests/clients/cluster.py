@@ -48,6 +48,16 @@ class Cluster:
         argv = [str(PROGRAM), *command, "--dir", str(self.folder), "--json"]
         return json.loads(subprocess.run(argv, stdout=subprocess.PIPE, check=True).stdout)
 
+    def split(self, *keys: str) -> None:
+        """Has a range begin at each of these keys."""
+        for key in keys:
+            proposal = str(self.folder / f"split-{time.time_ns()}")
+            self.ask("draft", "split", key, "--out", proposal)
+            for operator in sorted(self.folder.glob("keys/op*"))[:2]:
+                signing = ("sign", proposal, f"--charter={self.folder}/charter", f"--key={operator}")
+                subprocess.run([PROGRAM, *signing], stdout=subprocess.DEVNULL, check=True)
+            self.ask("submit", proposal)
+
     def run_client(self, *argv: str, stdin: bytes = b"") -> str:
         """Runs a client, which finds the port and password in its environment. Returns what it printed."""
         environment = os.environ | {"PORT": str(self.port), "REDISCLI_AUTH": self.password}

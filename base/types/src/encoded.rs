@@ -135,6 +135,8 @@ pub enum Form {
     Guarded,
     /// Any of those with keys of several tags. No one range can run it.
     Across,
+    /// Several of a pipeline's commands, joined across tags. Their session can send them again apart.
+    Batch,
     Watch,
     Point,
     Unchanged,

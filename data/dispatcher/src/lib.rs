@@ -41,7 +41,8 @@ impl Dispatcher {
         Self { router, is_on_call: false, called_ms: 0, snapshots, transactions, done: VecDeque::new() }
     }
 
-    /// As [`Router::submit`], for a command of one tag, one that is marked [`Form::Across`], or a [`Command::Snapshots`].
+    /// As [`Router::submit`], for a command of one tag, one that is marked [`Form::Across`] or [`Form::Batch`], or a
+    /// [`Command::Snapshots`].
     #[inline]
     pub fn submit(&mut self, now: Now, tag: u64, command: impl Into<EncodedCommand>) {
         debug_assert!(tag < FIRST_OWN_TAG, "the tag is one of the drivers' own");
@@ -50,6 +51,10 @@ impl Dispatcher {
                 self.snapshots.submit(&mut self.router, now, tag, command.decode())
             }
             command if command.form == Form::Across => self.submit_across(now, tag, command.decode()),
+            command if command.form == Form::Batch => {
+                let caller = (tag, self.router.patience_ms());
+                self.transactions.submit_batch(&mut Steps(&mut self.router), now, caller, command.decode())
+            }
             command => self.router.submit(now, tag, command),
         }
     }

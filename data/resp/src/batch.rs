@@ -66,12 +66,14 @@ pub(crate) fn of<'a>(
         sources.push(source);
     }
     let sent = members.iter().zip(&sources).filter(|(_, source)| **source == Source::Node).map(|(it, _)| *it);
-    let command = match sent.clone().nth(1) {
+    let mut command = match sent.clone().nth(1) {
         _ if sources.len() < 2 => return None,
         None => sent.clone().next()?.clone(),
-        Some(_) if members[0].form == Form::Across => EncodedCommand::together(sent).across(),
         Some(_) => EncodedCommand::together(sent),
     };
+    if members[0].form == Form::Across {
+        command.form = Form::Batch;
+    }
     Some((sources, command))
 }
 

@@ -19,7 +19,7 @@ use countersign_types::transaction::{Ask, Finish, Name, Share, Told};
 use countersign_types::wire::transactions::Hint;
 use countersign_types::{Bytes, Failure, Millis};
 
-use crate::call::{Call, Client};
+use crate::call::{Call, Client, send_apart};
 use crate::limits::{CLEARING_PATIENCE_MS, SLOW_LOCKING_MS};
 use crate::plan::step;
 
@@ -167,10 +167,12 @@ impl Attempt {
             }
             _ => return,
         };
-        let laggards = call.needs_alone(&slow);
+        let (laggards, is_down) = (call.needs_alone(&slow), slow.iter().any(|tag| is_doubted(tag)));
         if laggards.contains(&true) && laggards.contains(&false) {
             self.divide(laggards, agenda);
-        } else if slow.iter().any(|tag| is_doubted(tag)) && !self.locked.is_empty() {
+        } else if is_down && call.clients.iter().any(|it| it.is_batch) && self.has_time(agenda) {
+            self.fail(send_apart(), agenda);
+        } else if is_down && !self.locked.is_empty() {
             self.retry(0, agenda);
         }
     }

@@ -22,6 +22,8 @@ pub struct Client {
     pub since: Since,
     pub deadline_ms: Millis,
     pub patience_ms: Millis,
+    /// Whether it is several commands that their sender can also run apart.
+    pub is_batch: bool,
 }
 
 impl Client {
@@ -37,6 +39,11 @@ impl Client {
     pub fn has_time(&self, now_ms: Millis) -> bool {
         now_ms + self.patience_ms / LAST_PARTS < self.deadline_ms
     }
+}
+
+/// What a batch gets at once if one of its ranges seems to be down, since some of its commands may not need that one.
+pub fn send_apart() -> Failure {
+    Failure::Invalid("one of the batch's ranges is down".into())
 }
 
 /// One command of a call, with its operations.

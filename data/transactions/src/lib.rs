@@ -111,12 +111,28 @@ impl Driver {
     }
 
     /// Takes on a [`Command::One`] or a [`Command::Atomic`]. One result follows under `tag`, within about `patience_ms`.
-    pub fn submit(
+    pub fn submit(&mut self, ranges: &mut impl Ranges, now: Now, caller: (u64, Millis), command: Command) {
+        self.take_on(ranges, now, caller, command, false);
+    }
+
+    /// The same for several commands that the caller has joined. After [`Failure::Invalid`] it should send them apart.
+    pub fn submit_batch(
+        &mut self,
+        ranges: &mut impl Ranges,
+        now: Now,
+        caller: (u64, Millis),
+        command: Command,
+    ) {
+        self.take_on(ranges, now, caller, command, true);
+    }
+
+    fn take_on(
         &mut self,
         ranges: &mut impl Ranges,
         now: Now,
         (tag, patience_ms): (u64, Millis),
         command: Command,
+        is_batch: bool,
     ) {
         self.counters.commands += 1;
         if self.driven.len() + self.lines.waiting + self.readings.len() >= MAX_TRANSACTIONS {
@@ -126,7 +142,7 @@ impl Driver {
         self.last_since = (self.last_since + 1).max(now.unix_ms.saturating_mul(1_000));
         let ops = if let Command::Atomic { ops, .. } = &command { Some(ops.len()) } else { None };
         let deadline_ms = now.steady_ms.saturating_add(patience_ms);
-        let client = Client { tag, ops, since: self.last_since, deadline_ms, patience_ms };
+        let client = Client { tag, ops, since: self.last_since, deadline_ms, patience_ms, is_batch };
         if command.writes() || command.ops().is_empty() {
             return self.submit_locking(ranges, now, client, command);
         }
@@ -267,6 +283,11 @@ impl Driver {
         for place in std::mem::take(&mut self.resting) {
             let progress = self.readings[place].begin(&self.heat);
             self.read_on(ranges, now, place, Some(progress));
+        }
+        let reviewed =
+            self.readings.iter_mut().map(|(place, it)| (place, it.review(|tag| ranges.is_doubted(tag))));
+        for (place, progress) in Vec::from_iter(reviewed.filter(|(_, progress)| progress.is_some())) {
+            self.read_on(ranges, now, place, progress);
         }
         let slow = self.attempts.iter().filter(|(_, attempt)| attempt.is_slow(now.steady_ms));
         for place in Vec::from_iter(slow.map(|(place, _)| place)) {

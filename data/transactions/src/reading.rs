@@ -18,7 +18,7 @@ use countersign_types::disk::{DiskError, Rows, Space, Visit};
 use countersign_types::transaction::{Need, Want};
 use countersign_types::{Bytes, Failure, Span, keys};
 
-use crate::call::Client;
+use crate::call::{Client, send_apart};
 use crate::heat::Heat;
 
 /// The keys of one tag.
@@ -94,6 +94,12 @@ impl Reading {
 
     pub fn has_ended(&self) -> bool {
         self.has_answered && self.awaited == 0
+    }
+
+    /// Gives up a batch that waits for a range which is down.
+    pub fn review(&mut self, is_doubted: impl Fn(&[u8]) -> bool) -> Option<Progress> {
+        let is_down = || self.parts.iter().any(|part| is_doubted(&part.wants[0].key));
+        (self.client.is_batch && !self.has_answered && is_down()).then(|| self.answer(Err(send_apart())))
     }
 
     pub fn absorb(

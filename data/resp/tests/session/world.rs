@@ -213,7 +213,11 @@ impl World {
         while self.session.has_command() {
             match self.session.poll_command(0) {
                 Some((ticket, command)) => {
-                    assert_eq!(command.form == Form::Across, is_across(&command.decode()), "{command:?}");
+                    assert_eq!(
+                        matches!(command.form, Form::Across | Form::Batch),
+                        is_across(&command.decode()),
+                        "{command:?}"
+                    );
                     return Some((ticket, command.decode()));
                 }
                 None => self.session.advance(&mut self.service),
