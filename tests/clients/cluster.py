@@ -51,6 +51,7 @@ class Cluster:
     def split(self, *keys: str) -> None:
         """Has a range begin at each of these keys."""
         for key in keys:
+            self.ask("wait", f"--within={PATIENCE_S:.0f}s")
             proposal = str(self.folder / f"split-{time.time_ns()}")
             self.ask("draft", "split", key, "--out", proposal)
             for operator in sorted(self.folder.glob("keys/op*"))[:2]:
