@@ -1,4 +1,4 @@
-//! The access log: who logged in, who was refused, and on request who wrote which key.
+//! The access log: who logged in, who was refused, and on request who wrote which key and what came of it.
 //!
 //! A change is in the log before its command leaves, whatever then becomes of its client or its router. If the log is
 //! slow, the command waits and its thread goes on. If the log does not take it in time, the command is refused.
@@ -29,6 +29,8 @@ pub enum Event {
     Denied(&'static str),
     /// The write is about to be sent. A condition or a failure may yet stop it.
     Write(Change),
+    /// What has come of a write: `OK`, `UNCHANGED`, or the first word of its error.
+    Outcome(&'static str),
     /// The two ends of a `DELRANGE` that is about to be sent. They are recorded whether or not writes are.
     PurgeFrom,
     PurgeUntil,
@@ -44,6 +46,10 @@ pub struct Record {
     pub address: Option<SocketAddr>,
     pub command: Option<&'static str>,
     pub key: Option<Bytes>,
+    /// Numbers the connection's logged writes, so that an outcome can be matched with its keys.
+    pub write: Option<u64>,
+    /// The write's `ONCE` id.
+    pub id: Option<Bytes>,
 }
 
 /// What is to be logged if a closed connection's commands turn out to change write-once keys.
@@ -74,11 +80,26 @@ pub(crate) enum Awaited {
     Written(Position),
 }
 
+/// What tells one of a command's lines from the others.
+#[derive(Debug)]
+pub(crate) struct Line {
+    pub(crate) event: Event,
+    pub(crate) key: Option<Bytes>,
+    pub(crate) write: u64,
+    pub(crate) id: Option<Bytes>,
+}
+
+impl Line {
+    fn text_bytes(&self) -> usize {
+        self.key.iter().chain(&self.id).map(Bytes::len).sum()
+    }
+}
+
 /// The lines of one command that the log has yet to be given.
 #[derive(Debug)]
 pub(crate) struct Lines {
     common: Record,
-    changes: vec::IntoIter<(Event, Option<Bytes>)>,
+    changes: vec::IntoIter<Line>,
     /// Whether the command has no more than a lot of them.
     is_short: bool,
     /// What the log had lost before the first.
@@ -86,8 +107,8 @@ pub(crate) struct Lines {
 }
 
 impl Lines {
-    pub(crate) fn new(log: &AccessLog, common: Record, changes: Vec<(Event, Option<Bytes>)>) -> Self {
-        let key_bytes = || changes.iter().flat_map(|(_, key)| key).map(Bytes::len).sum::<usize>();
+    pub(crate) fn new(log: &AccessLog, common: Record, changes: Vec<Line>) -> Self {
+        let key_bytes = || changes.iter().map(Line::text_bytes).sum::<usize>();
         let is_short = changes.len() <= LOT_LINES && key_bytes() <= LOT_KEY_BYTES;
         Self { common, is_short, changes: changes.into_iter(), lost: log.lost() }
     }
@@ -108,9 +129,10 @@ impl Lines {
             return false;
         }
         let mut key_bytes = 0;
-        for (event, key) in self.changes.by_ref().take(LOT_LINES) {
-            key_bytes += key.as_ref().map_or(0, |key| key.len());
-            service.log(Record { event, key, ..self.common.clone() });
+        for line in self.changes.by_ref().take(LOT_LINES) {
+            key_bytes += line.text_bytes();
+            let Line { event, key, write, id } = line;
+            service.log(Record { event, key, write: Some(write), id, ..self.common.clone() });
             if key_bytes >= LOT_KEY_BYTES {
                 break;
             }
@@ -167,9 +189,9 @@ pub trait Sink: Debug + Send + Sync {
 
 #[derive(Clone, Debug, Default)]
 pub struct AccessLog {
-    /// Whether to record [`Event::Write`].
+    /// Whether to record [`Event::Write`] and [`Event::Outcome`].
     pub(crate) with_writes: bool,
-    sink: Option<Arc<dyn Sink>>,
+    pub(crate) sink: Option<Arc<dyn Sink>>,
     /// Apart, so that no one without a password can crowd users' records out.
     anonymous: Bucket,
     users: Bucket,
@@ -190,7 +212,7 @@ impl AccessLog {
 
     pub(crate) fn push(&mut self, now_ms: Millis, record: Record) {
         let has_room = match record.event {
-            Event::Write(_) | Event::PurgeFrom | Event::PurgeUntil => true,
+            Event::Write(_) | Event::Outcome(_) | Event::PurgeFrom | Event::PurgeUntil => true,
             Event::WrongPassword | Event::NotLoggedIn => self.anonymous.take(now_ms, ANONYMOUS_RECORDS, 1),
             Event::LoggedIn | Event::LoggedOut | Event::Denied(_) => {
                 let key_bytes = record.key.as_ref().map_or(0, |key| key.len() as u64);

@@ -11,7 +11,7 @@
 //! - `tags` bounds what one command may name, and `scatter` divides a request that runs in parts.
 //!   `job` makes a reply that is more than a command's result, and
 //!   `listing`, `key_count` and `purge` do so for requests that go from range to range.
-//! - `user` says what a user may do, and [`access`] records who did what.
+//! - `user` says what a user may do, and [`access`] records who did what, with its `outcomes`.
 //!
 //! [`Command`]: countersign_types::command::Command
 
@@ -30,6 +30,7 @@ mod library;
 mod limits;
 mod listing;
 mod login;
+mod outcomes;
 mod parser;
 mod purge;
 mod request;

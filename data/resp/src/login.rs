@@ -94,7 +94,16 @@ impl Login {
     /// A record for the access log that names this client.
     pub(crate) fn record(&self, event: Event) -> Record {
         let user = self.user.as_ref().map(|user| user.name.clone().into());
-        Record { event, user, client: self.id, address: self.address, command: None, key: None }
+        Record {
+            event,
+            user,
+            client: self.id,
+            address: self.address,
+            command: None,
+            key: None,
+            write: None,
+            id: None,
+        }
     }
 
     /// redis-py takes `NOAUTH` for a broken connection. It logs in again, which another router may still allow, and

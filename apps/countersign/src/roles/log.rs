@@ -516,7 +516,8 @@ mod tests {
     fn the_lines_of_changes_are_not_handed_over_one_by_one_and_crowd_the_log_before_any_is_lost() {
         let (log, _, _unfinished_sync) = log_a_write();
         let (event, key) = (Event::Write(Change::Delete), Some("k".into()));
-        let record = Record { event, user: None, client: 1, address: None, command: None, key };
+        let record =
+            Record { event, user: None, client: 1, address: None, command: None, key, write: None, id: None };
         countersign_testkit::eventually("the sync begins", || {
             log.lock().is_syncing.then_some(()).ok_or("not yet".to_owned())
         });

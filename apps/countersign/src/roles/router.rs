@@ -29,7 +29,7 @@ pub struct Args {
     /// Threads that serve clients [default: a third of the cores, and at most 4]
     #[arg(long, value_parser = clap::value_parser!(u8).range(1..=MAX_THREADS as i64))]
     pub threads: Option<u8>,
-    /// Log each key that is written or deleted, with its user, and refuse writes that cannot be logged. Logins and refusals are always logged
+    /// Log each key that is written or deleted, with its user, ONCE id and outcome, and refuse writes that cannot be logged. Logins and refusals are always logged
     #[arg(long, env = "COUNTERSIGN_LOG_WRITES")]
     pub log_writes: bool,
     #[command(flatten)]

@@ -56,8 +56,13 @@ fn the_log_names_who_logged_in_and_who_was_refused_and_on_request_who_wrote() {
     let mut ann = reload_and_log_in(&cluster, "ann", &password);
     assert_eq!(replies(&mut ann, "ONCE 1 ADJUST {ann}n 5 SET {ann}r x; GETDEL {ann}r"), ":5 \"x\"");
     let mut writes = logged(&cluster, "ann").split_off(4);
+    writes.retain(|line| line != "ends null");
     writes.dedup();
     assert_eq!(writes[writes.len() - 3..], ["adjusts {ann}n", "sets {ann}r", "deletes {ann}r"]);
+    eventually("the log has the posting's outcome", || {
+        let is_it = |line: &serde_json::Value| line["id"] == "1" && line["outcome"] == "OK";
+        router_log(&cluster).iter().any(is_it).then_some(()).ok_or("not yet".into())
+    });
     let log = format!("{:?}", router_log(&cluster));
     assert!(!log.contains(&password) && !log.contains("a-wrong-password"));
 }

@@ -7,8 +7,10 @@ use countersign_testkit::{Cluster, eventually};
 
 use crate::{ROUTER, reload_and_log_in, replies, router_log, small_cluster, user, wait_for_health};
 
+/// Without outcomes, which may reach the log after their replies have left.
 fn messages_of(cluster: &Cluster, name: &str) -> Vec<String> {
-    let lines = router_log(cluster).into_iter().filter(|line| line["user"] == name);
+    let lines =
+        router_log(cluster).into_iter().filter(|line| line["user"] == name && line["message"] != "ends");
     let mut messages: Vec<_> = lines.map(|line| line["message"].as_str().unwrap().to_owned()).collect();
     messages.dedup();
     messages

@@ -122,7 +122,8 @@ impl Session {
                 frame
             }
             (State::Settled(Ok(reply)), None)
-                if let Some(length) = encoded::string(&reply).map(<[u8]>::len) =>
+                if let Some(length) =
+                    encoded::string(&reply).map(<[u8]>::len).filter(|_| !entry.writes()) =>
             {
                 service.counts.record(entry.name, None, service.now_ms.saturating_sub(entry.arrived_ms));
                 self.output.open(&mut service.spare_buffers).push_string(reply.0, length);
@@ -157,6 +158,7 @@ impl Session {
             }
         }
         let frame = self.transaction.note_reply(number, frame);
+        self.logging.outcomes.note_reply(number, &frame);
         self.output.open(&mut service.spare_buffers).push(frame, protocol);
         if is_whole {
             self.pass();

@@ -2,13 +2,14 @@
 
 use std::collections::VecDeque;
 
-use countersign_types::{Bytes, Millis};
+use countersign_types::Millis;
 
 use super::{Admission, Session};
-use crate::access::{Awaited, Event, Lines};
+use crate::access::{Awaited, Line, Lines};
 use crate::frame::Frame;
 use crate::lanes::is_before;
 use crate::limits::STALLED_MS;
+use crate::outcomes::Outcomes;
 use crate::service::Service;
 
 #[derive(Debug, Default)]
@@ -24,6 +25,7 @@ pub(super) struct Logging {
     pub(super) is_behind: bool,
     /// When that was last so.
     behind_ms: Option<Millis>,
+    pub(super) outcomes: Outcomes,
 }
 
 impl Logging {
@@ -63,11 +65,12 @@ impl Logging {
     }
 
     pub(super) fn bytes(&self) -> usize {
-        self.lines.as_deref().map_or(0, Lines::bytes)
+        self.lines.as_deref().map_or(0, Lines::bytes) + self.outcomes.bytes()
     }
 
     pub(super) fn shrink(&mut self) {
         self.held = VecDeque::new();
+        self.outcomes.shrink();
     }
 }
 
@@ -77,15 +80,17 @@ impl Session {
     pub(super) fn log_changes(
         &mut self,
         service: &mut Service,
-        changes: impl IntoIterator<Item = (Event, Option<Bytes>)>,
+        changes: impl FnOnce(&mut Self, &Service) -> Vec<Line>,
     ) -> Result<(), Frame> {
         if self.starting.admission == Admission::Refuse {
             return Ok(());
         }
         // Refused commands must not fill the memory in which unwritten lines wait.
         service.access.flush().map_err(|_| Frame::unlogged())?;
-        let changes: Vec<_> = changes.into_iter().collect();
-        let Some(&(first, _)) = changes.first() else { return Ok(()) };
+        // Outcomes go first, or a connection that never pauses could leave them no room.
+        self.logging.outcomes.give_lines();
+        let changes = changes(self, service);
+        let Some(&Line { event: first, .. }) = changes.first() else { return Ok(()) };
         let mut lines = Lines::new(&service.access, self.record(first, None), changes);
         lines.give_lot(service);
         if lines.is_empty() {
@@ -99,6 +104,7 @@ impl Session {
     /// Gives the access log the next lot of lines, if it holds writes for that. Returns whether anything has moved.
     pub fn log_more(&mut self, service: &mut Service) -> bool {
         let Some(lines) = &mut self.logging.lines else { return false };
+        self.logging.outcomes.give_lines();
         let has_given = lines.give_lot(service);
         self.logging.has_moved |= has_given;
         // If lines were lost the request stays held, and is refused when its time is up.
@@ -125,6 +131,7 @@ impl Session {
 
     /// Lets go of the writes whose lines have been written, and of those that have their replies and will never leave.
     pub(super) fn release_logged(&mut self, service: &Service) {
+        self.logging.outcomes.give_lines();
         let oldest = self.lanes.number(self.lanes.answered);
         let is_due =
             |&mut (number, end): &mut _| is_before(number, oldest) || service.access.has_written(end);

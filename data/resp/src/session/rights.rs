@@ -4,7 +4,7 @@ use countersign_types::Bytes;
 use countersign_types::command::Op;
 
 use super::{Session, lane_of};
-use crate::access::{Denials, Event, Record};
+use crate::access::{Denials, Event, Line, Record};
 use crate::frame::Frame;
 use crate::request::CommandId;
 use crate::service::Service;
@@ -37,14 +37,19 @@ impl Session {
         })
     }
 
-    pub(super) fn note_writes(&mut self, service: &mut Service, ops: &[Op]) -> Result<(), Frame> {
+    /// For an `EXEC`, `replies` has a `None` in the place of each operation's.
+    pub(super) fn note_writes(
+        &mut self,
+        service: &mut Service,
+        ops: &[Op],
+        replies: &[Option<Frame>],
+    ) -> Result<(), Frame> {
         if service.access.with_writes && ops.iter().any(Op::writes) {
-            let changes = ops.iter().flat_map(countersign_kv::changes);
-            let events = changes.filter_map(|(key, change)| Some((Event::Write(change?), Some(key.clone()))));
-            self.log_changes(service, events).inspect_err(|_| {
-                let keys = ops.iter().flat_map(Op::keys);
-                self.starting.unloggable = Some(keys.map(|key| lane_of(service, key)).collect());
-            })?;
+            self.log_changes(service, |session, service| session.lines_of(service, ops, replies))
+                .inspect_err(|_| {
+                    let keys = ops.iter().flat_map(Op::keys);
+                    self.starting.unloggable = Some(keys.map(|key| lane_of(service, key)).collect());
+                })?;
         }
         let mut write_once = ops.iter().flat_map(write_once_keys);
         if let Some(first) = write_once.next() {
@@ -54,6 +59,36 @@ impl Session {
             self.starting.denial = Some(Box::new(self.record(denied, key)));
         }
         Ok(())
+    }
+
+    fn lines_of(&mut self, service: &Service, ops: &[Op], replies: &[Option<Frame>]) -> Vec<Line> {
+        let mut positions = (0..replies.len()).filter(|&at| replies[at].is_none());
+        let mut lines = Vec::new();
+        for (op, position) in ops.iter().map(|op| (op, positions.next())).filter(|(op, _)| op.writes()) {
+            let write = self.expect_outcome(service, position, Some(op));
+            lines.extend(countersign_kv::changes(op).filter_map(|(key, change)| {
+                Some(Line {
+                    event: Event::Write(change?),
+                    key: Some(key.clone()),
+                    write,
+                    id: op.once_id().cloned(),
+                })
+            }));
+        }
+        lines
+    }
+
+    /// For a write of the request that is being started, which is a purge if it has no `op`. Returns its number.
+    pub(super) fn expect_outcome(
+        &mut self,
+        service: &Service,
+        position: Option<usize>,
+        op: Option<&Op>,
+    ) -> u64 {
+        let record =
+            Record { id: op.and_then(Op::once_id).cloned(), ..self.record(Event::Outcome(""), None) };
+        let place = (self.lanes.next_number(), position);
+        self.logging.outcomes.expect(&service.access, place, op.and_then(Op::write), record)
     }
 
     pub(super) fn record(&self, event: Event, key: Option<Bytes>) -> Record {

@@ -6,7 +6,7 @@ use countersign_types::command::{Command, Op};
 use countersign_types::{Bytes, Span};
 
 use super::Session;
-use crate::access::Event;
+use crate::access::{Event, Line};
 use crate::frame::Frame;
 use crate::glob::Glob;
 use crate::job::{Step, Task};
@@ -150,7 +150,7 @@ impl Session {
                 check_counts(countersign_kv::command_keys(&command), named_keys(&command))
                     .map_err(past_limit)?;
                 let writes = command.ops().iter().any(Op::writes);
-                self.note_writes(service, command.ops())?;
+                self.note_writes(service, command.ops(), &replies)?;
                 Start::Send(command, Task::Exec { replies }, writes)
             }
         })
@@ -159,14 +159,14 @@ impl Session {
     fn start_op(&mut self, service: &mut Service, op: Op) -> Result<Start, Frame> {
         let op = self.allow(service, |user| user.authorize(op))?;
         check_op_counts(&op).map_err(past_limit)?;
-        self.note_writes(service, slice::from_ref(&op))?;
+        self.note_writes(service, slice::from_ref(&op), &[])?;
         let writes = op.writes();
         Ok(Start::Send(Command::One(op), Task::One, writes))
     }
 
     fn start_in_parts(&mut self, service: &mut Service, op: Op) -> Result<Start, Frame> {
         let op = self.allow(service, |user| user.authorize(op))?;
-        self.note_writes(service, slice::from_ref(&op))?;
+        self.note_writes(service, slice::from_ref(&op), &[])?;
         let writes = op.writes();
         Ok(Start::Scatter(Scatter::new(op), writes))
     }
@@ -201,7 +201,11 @@ impl Session {
         let first = Command::Purge { span: span.clone() };
         check_limits(&first)?;
         let ends = [(Event::PurgeFrom, Some(span.start.clone())), (Event::PurgeUntil, span.end.clone())];
-        self.log_changes(service, ends).inspect_err(|_| self.starting.unloggable = Some(Vec::new()))?;
+        let lines = |session: &mut Self, service: &Service| {
+            let write = session.expect_outcome(service, None, None);
+            ends.map(|(event, key)| Line { event, key, write, id: None }).into()
+        };
+        self.log_changes(service, lines).inspect_err(|_| self.starting.unloggable = Some(Vec::new()))?;
         Ok(Start::Send(first, Task::Purge(Box::new(Purge::new(span))), true))
     }
 

@@ -1,9 +1,9 @@
 //! The access log, and the counts of commands.
 
-use countersign_resp::access::{AccessLog, Record};
+use countersign_resp::access::{AccessLog, Event, Record};
 use countersign_resp::{Admission, CommandCount};
-use countersign_types::Bytes;
 use countersign_types::keys::MAX_KEY_BYTES;
+use countersign_types::{Bytes, Failure};
 
 use crate::world::World;
 
@@ -13,7 +13,15 @@ fn logged(world: &mut World, requests: &str) -> Vec<String> {
     let line = |Record { event, user, key, .. }| {
         format!("{} {} {}", text(user), format!("{event:?}").split("(\"").next().unwrap(), text(key))
     };
-    world.records.0.lock().unwrap().drain(..).map(line).collect()
+    world
+        .records
+        .0
+        .lock()
+        .unwrap()
+        .drain(..)
+        .filter(|it| !matches!(it.event, Event::Outcome(_)))
+        .map(line)
+        .collect()
 }
 
 #[test]
@@ -62,6 +70,44 @@ fn on_request_each_written_key_is_logged_under_the_user_who_sent_it() {
             "default Write(Set) d"
         ]
     );
+}
+
+#[test]
+fn each_logged_write_has_its_id_and_then_its_outcome() {
+    let mut world = World::new();
+    world.service.access = AccessLog::new(world.records.clone(), true);
+    let records = world.records.clone();
+    let lines = || {
+        let line = |Record { event, write, id, key, .. }| {
+            let [id, key] = [id, key].map(|it| it.unwrap_or_default().escape_ascii().to_string());
+            Some(format!(
+                "{}{id} {}",
+                write?,
+                if let Event::Outcome(outcome) = event { outcome } else { &key }
+            ))
+        };
+        Vec::from_iter(records.0.lock().unwrap().drain(..).filter_map(line)).join(", ")
+    };
+    for (requests, expected) in [
+        (
+            "ONCE p ATOMIC ADJUST a -1 MIN 0 ADD b 1; GET a; ONCE q INCR a",
+            "1p a, 1p b, 2q a, 1p BELOWFLOOR, 2q OK",
+        ),
+        (
+            "MULTI; PING; GET a; ONCE q INCR a; SETNX a 1; ONCE q DECR a; EXEC",
+            "3q a, 4 a, 5q a, 3q OK, 4 UNCHANGED, 5q IDREUSED",
+        ),
+        ("SET a 2 NX GET; SET a 2 IFEQ 1 GET; GETSET c 1", "6 a, 7 a, 8 c, 6 UNCHANGED, 7 OK, 8 OK"),
+        ("WATCH a; DECRBY a 2; MULTI; INCR b; EXEC", "9 a, 9 OK, 10 b, 10 UNCHANGED"),
+    ] {
+        world.call(requests);
+        assert_eq!(lines(), expected);
+    }
+    world.send("INCR a; INCR b");
+    let [failed, _unanswered] = world.take_commands().try_into().unwrap();
+    world.fail(failed, Failure::DiskFull);
+    drop(world);
+    assert_eq!(lines(), "11 a, 12 b, 11 DISKFULL, 12 UNKNOWN");
 }
 
 #[test]

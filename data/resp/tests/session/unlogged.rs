@@ -113,7 +113,8 @@ fn a_bulk_load_is_slowed_to_the_pace_of_its_log() {
     let (mut world, log) = (World::new(), Arc::<Slow>::default());
     world.service.access = AccessLog::new(log.clone(), true);
     world.send(&(0..3_000).map(|at| format!("SET k{at} 1")).collect::<Vec<_>>().join(";"));
-    for tick in 0..=60 {
+    // Each write has a line for its key, and one for its outcome.
+    for tick in 0..=120 {
         log.written.store(50 * tick, Relaxed);
         world.wait_until(100 * tick);
         world.run_commands();
@@ -170,7 +171,7 @@ fn a_command_gives_its_lines_in_lots_that_the_log_has_room_for_and_leaves_only_a
             world.session.advance(&mut world.service);
             world.run_commands();
         }
-        assert_eq!((world.take_output(), log.given.load(Relaxed)), (":0 +OK".into(), count + 1));
+        assert_eq!((world.take_output(), log.given.load(Relaxed)), (":0 +OK".into(), count + 3));
         world.script(&format!("GET {start}0 => $5 later"));
     }
 }
@@ -227,7 +228,21 @@ fn a_delete_that_has_no_room_for_its_first_part_still_logs_every_key() {
         world.session.advance(&mut world.service);
         world.run_commands();
     }
-    assert_eq!((world.take_output(), log.given.load(Relaxed)), (":0 :0 :0".into(), 2_048));
+    assert_eq!((world.take_output(), log.given.load(Relaxed)), (":0 :0 :0".into(), 2_048 + 3));
+}
+
+#[test]
+fn an_outcome_waits_for_room_in_the_log_and_its_reply_does_not() {
+    let (mut world, log) = slowly_logged();
+    world.send("INCR a");
+    log.catch_up();
+    world.wait_until(100);
+    log.given.store(5_000, Relaxed);
+    world.run_commands();
+    assert_eq!((world.take_output(), log.given.load(Relaxed)), (":1".into(), 5_000));
+    log.catch_up();
+    world.wait_until(200);
+    assert_eq!(log.given.load(Relaxed), 5_001);
 }
 
 #[test]
