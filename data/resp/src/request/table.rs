@@ -132,7 +132,10 @@ impl CommandId {
 pub(super) fn parse(command: Option<CommandId>, mut arguments: Arguments) -> Parsed {
     let words = arguments.len() as i64;
     let name = arguments.word()?;
-    let unknown = || Mistake::refusal(format_args!("unknown command {}", quoted(name)));
+    let unknown = || {
+        let hint = if name.eq_ignore_ascii_case(b"add") { "; ADD is a step of ATOMIC" } else { "" };
+        Mistake::refusal(format_args!("unknown command {}{hint}", quoted(name)))
+    };
     let entry = command.ok_or_else(unknown)?.entry();
     if words != entry.arity && (entry.arity > 0 || words < -entry.arity) {
         return Err(Mistake::arity(entry.name));
