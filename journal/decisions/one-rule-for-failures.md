@@ -23,7 +23,7 @@ That was 735 lines in five files, and over 500 words of the manual. Three known 
 The cause of a failure decides only three things. For want of room, later writes get that same word, reads pass, and other tags are never dragged in. Without the last two a full tag would stop a busy connection for hours.
 
 **A write to several tags** has an entry in each of their lanes, and one record in the queue. Later writes to any of them wait for that record, and fail with it. So far only `DEL` is such a write.
-An atomic command across tags needs two things more: to be held for earlier records, as a write to one tag is, and to leave when all its entries are at the front of their lanes.
+That record went when commands across tags became atomic, and [took a seat in each lane](pipelines-across-tags.md).
 
 We considered three simpler forms, on paper:
 

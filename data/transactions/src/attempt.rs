@@ -20,7 +20,7 @@ use countersign_types::wire::transactions::Hint;
 use countersign_types::{Bytes, Failure, Millis};
 
 use crate::call::{Call, Client, send_apart};
-use crate::limits::{CLEARING_PATIENCE_MS, SLOW_LOCKING_MS};
+use crate::limits::{CLEARING_PATIENCE_MS, SLOW_BATCH_MS, SLOW_LOCKING_MS};
 use crate::plan::step;
 
 /// What a request is for.
@@ -168,9 +168,11 @@ impl Attempt {
             _ => return,
         };
         let (laggards, is_down) = (call.needs_alone(&slow), slow.iter().any(|tag| is_doubted(tag)));
+        let is_stuck =
+            is_down || (2 * slow.len() <= self.asked.len() && agenda.now_ms >= self.began_ms + SLOW_BATCH_MS);
         if laggards.contains(&true) && laggards.contains(&false) {
             self.divide(laggards, agenda);
-        } else if is_down && call.clients.iter().any(|it| it.is_batch) && self.has_time(agenda) {
+        } else if is_stuck && call.clients.iter().any(|it| it.is_batch) && self.has_time(agenda) {
             self.fail(send_apart(), agenda);
         } else if is_down && !self.locked.is_empty() {
             self.retry(0, agenda);

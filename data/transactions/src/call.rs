@@ -41,9 +41,9 @@ impl Client {
     }
 }
 
-/// What a batch gets at once if one of its ranges seems to be down, since some of its commands may not need that one.
+/// What a batch gets if one of its tags holds it up, since some of its commands may not need that one.
 pub fn send_apart() -> Failure {
-    Failure::Invalid("one of the batch's ranges is down".into())
+    Failure::Invalid("one of the batch's tags holds it up".into())
 }
 
 /// One command of a call, with its operations.

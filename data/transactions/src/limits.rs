@@ -15,6 +15,9 @@ pub const LAST_PARTS: Millis = 8;
 /// An attempt that has been locking for this long gives up the head of its line, and sheds the commands that hold it up. If
 /// it waits for a range that is down, it lets go of its other locks.
 pub const SLOW_LOCKING_MS: Millis = 100;
+/// A pipeline's batch that has waited this long for a few of its locks is handed back, since most of its commands need none
+/// of those.
+pub const SLOW_BATCH_MS: Millis = 300;
 /// How often the driver looks for those.
 pub const REVIEW_MS: Millis = 20;
 /// The most that commands which run together may name and hold. The first keeps them within the limit on tags, and the

@@ -18,7 +18,7 @@ use smallvec::{SmallVec, smallvec};
 use super::{Entry, Lanes, Outcome, State};
 use crate::batch::{self, Split};
 use crate::dependencies::Cause;
-use crate::limits::{MAX_BATCH_TAGS, MIN_JOINED_READS};
+use crate::limits::{DIVIDED_INTO, MAX_BATCH_TAGS, MIN_JOINED_READS};
 
 type Places = SmallVec<[usize; 8]>;
 
@@ -79,7 +79,16 @@ impl Lanes {
 
     /// As [`Lanes::batch`], for a command across tags.
     pub(super) fn batch_across(&mut self, front: usize, end: usize) -> Option<(u16, EncodedCommand)> {
-        let places = self.joinable(front, end.min(front + usize::from(u16::MAX)));
+        let end = end.min(front + usize::from(u16::MAX));
+        let (mut places, is_tied) = self.joinable(front, end, []);
+        // Payments among many banks form a web. If its loose ends left apart, each would soon be waiting for the others.
+        let takes_ready = is_tied && self[front].writes();
+        if takes_ready {
+            let ready = self.ready.iter().take(MAX_BATCH_TAGS).map(|&number| self.place(number));
+            let is_awaited =
+                |&place: &usize| self[place].seats > 0 && self.with_seats(place).any(|it| self[it].next > 0);
+            (places, _) = self.joinable(front, end, ready.filter(is_awaited));
+        }
         if !self[front].writes() && places.len() < MIN_JOINED_READS {
             return None;
         }
@@ -88,16 +97,43 @@ impl Lanes {
         for (&place, &source) in places.iter().zip(&sources) {
             (self[place].source, self[place].has_left, self[place].joined) = (source, true, 0);
         }
-        places[..sources.len()].windows(2).for_each(|pair| self[pair[0]].joined = (pair[1] - pair[0]) as u16);
+        places.truncate(sources.len());
+        if takes_ready {
+            self.park_ready(&places);
+        }
+        places.windows(2).for_each(|pair| self[pair[0]].joined = (pair[1] - pair[0]) as u16);
         Some((sources.len() as u16, command))
     }
 
-    /// The front, and then in order the entries before `end` that wait for nothing but earlier ones of these.
-    fn joinable(&self, front: usize, end: usize) -> Places {
+    /// Takes those of these entries that are ready off that list, since they leave in another's batch.
+    fn park_ready(&mut self, members: &[usize]) {
+        self.ready.retain(|number| {
+            let place = number.wrapping_sub(self.first) as usize;
+            let is_member = members.binary_search(&place).is_ok();
+            self.entries[place].is_parked |= is_member;
+            !is_member
+        });
+    }
+
+    /// Has the members of a batch that took no effect leave again, in smaller ones.
+    fn divide(&mut self, members: &[usize]) {
+        self.max_joined = Some((members.len() as u16 / DIVIDED_INTO).max(1));
+        for &place in members {
+            self[place].has_left = false;
+            if place == members[0] || std::mem::take(&mut self[place].is_parked) {
+                self.list(Some(place));
+            }
+        }
+    }
+
+    /// The front, and then in order the entries before `end` that are `ready`, or wait for nothing but earlier ones of
+    /// these. It also says whether a command waits both for one of these and for something else.
+    fn joinable(&self, front: usize, end: usize, ready: impl IntoIterator<Item = usize>) -> (Places, bool) {
         let writes = self[front].writes();
         let (mut places, mut tags): (Places, _) = (smallvec![], 0);
         // An entry is here once for each lane in which it comes right after one of `places`.
-        let mut followers = BinaryHeap::new();
+        let mut followers = BinaryHeap::from_iter(ready.into_iter().map(Reverse));
+        let mut is_tied = false;
         let mut next = Some((front, true));
         while let Some((place, is_free)) = next
             && self.max_joined.is_none_or(|most| places.len() < most.into())
@@ -112,6 +148,7 @@ impl Lanes {
                 let later = self.with_seats(place).filter_map(|place| self.after(place));
                 followers.extend(later.map(|later| Reverse(self.owner(later))));
             }
+            is_tied |= !is_free;
             next = followers.pop().filter(|&Reverse(place)| place < end).map(|follower @ Reverse(place)| {
                 let mut lanes = 1;
                 while followers.peek() == Some(&follower) {
@@ -120,7 +157,7 @@ impl Lanes {
                 (place, lanes == self[place].holds + u16::from(!self[place].is_parked))
             });
         }
-        places
+        (places, is_tied)
     }
 
     /// A failure goes no further than the members, since it may have come from any of their tags.
@@ -141,15 +178,12 @@ impl Lanes {
                 | Failure::Disputed(_)
                 | Failure::Restoring
                 | Failure::Invalid(_),
-            ) if members.len() > 1 => Split::Divide(2),
+            ) if members.len() > 1 => Split::Divide(DIVIDED_INTO),
             Err(failure) => Split::Failed(failure),
         };
         let results: SmallVec<[Outcome; 8]> = match split {
             Split::Replies(replies) => replies.into_iter().map(Ok).collect(),
-            Split::Divide(parts) => {
-                self.max_joined = Some((members.len() as u16 / parts).max(1));
-                return self.list(Some(front));
-            }
+            Split::Divide(_) => return self.divide(&members),
             Split::Failed(failure) => smallvec![Err(failure); members.len()],
         };
         self.max_joined = self.max_joined.map(|most| 2 * most).filter(|&it| usize::from(it) < MAX_BATCH_TAGS);

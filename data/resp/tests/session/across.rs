@@ -1,8 +1,16 @@
 //! Commands across tags: their limits, their turns among other commands, and what fails with them.
 
+use std::cmp::Reverse;
+use std::hash::BuildHasher;
+
 use countersign_resp::ANSWER_WITHIN_MS;
+use countersign_transactions::is_across;
 use countersign_types::Failure;
 use countersign_types::keys::MAX_KEY_BYTES;
+use foldhash::quality::FixedState;
+use proptest::collection::vec;
+use proptest::prelude::*;
+use proptest::sample::Index;
 
 use crate::world::{World, most_tags};
 
@@ -57,6 +65,32 @@ fn payments_through_one_bank_share_a_few_transactions() {
     let mut world = World::new();
     let balances = Vec::from_iter((1..=1_000).map(|balance| format!("*1 :{balance}"))).join(" ");
     assert_eq!(commands_for(&mut world, &format!("{} => {balances}", payments(1_000))), 4);
+}
+
+/// Each transaction takes 20 to 30 ms, as on slow disks.
+#[test]
+fn payments_among_many_banks_share_transactions_too() {
+    for (banks, legs) in [(4, 2), (8, 2), (32, 2), (32, 4), (256, 2), (4096, 2)] {
+        let (mut world, mut draws) = (World::new(), 0_u64..);
+        let mut below = |end| FixedState::default().hash_one(draws.next()) % end;
+        let mut payment = |_| {
+            (0..legs).fold("ATOMIC".to_owned(), |steps, leg| {
+                format!("{steps} ADD k{} 1", below(if leg < 2 { banks } else { 1 << 20 }))
+            })
+        };
+        world.send(&Vec::from_iter((0..2_000).map(&mut payment)).join(";"));
+        let mut in_flight = Vec::new();
+        loop {
+            let commands = world.take_commands();
+            in_flight.extend(commands.into_iter().map(|it| (world.now_ms + 20 + below(10), it)));
+            in_flight.sort_by_key(|(due_ms, _)| Reverse(*due_ms));
+            let Some((due_ms, command)) = in_flight.pop() else { break };
+            world.now_ms = due_ms;
+            world.complete(command);
+        }
+        assert_eq!(world.take_first_words(), ["*0"; 2_000]);
+        assert!(world.now_ms < 500, "among {banks} banks they took {} ms", world.now_ms);
+    }
 }
 
 #[test]
@@ -146,4 +180,36 @@ fn rights_and_write_once_keys_hold_in_every_tag() {
          DEL {a}1 {b}r => -NOPERM...
          MGET {a}1 {b}r k4 => *3 $1 x $1 1 $-1",
     );
+}
+
+fn request() -> impl Strategy<Value = String> {
+    (0..8, 0..6, 0..6).prop_map(|(kind, one, other)| match kind {
+        0 => format!("MGET k{one} k{other}"),
+        1 => format!("INCR k{one}"),
+        _ => format!("ATOMIC ADJUST k{one} -1 MIN -2 ADJUST k{other} 1"),
+    })
+}
+
+proptest! {
+    /// Each step sends some requests, and ends one of the commands in flight. If that is a batch, it may be handed back.
+    #[test]
+    fn batches_give_the_replies_of_one_request_at_a_time_however_they_are_divided(
+        steps in vec((vec(request(), 1..12), any::<Index>(), any::<bool>()), 1..12),
+    ) {
+        let ([mut patient, mut world], mut in_flight) = ([(); 2].map(|()| World::new()), Vec::new());
+        let expected = Vec::from_iter(steps.iter().flat_map(|step| &step.0).map(|it| patient.call(it)));
+        for (requests, choice, is_refused) in &steps {
+            world.send(&requests.join(";"));
+            in_flight.extend(world.take_commands());
+            match in_flight.remove(choice.index(in_flight.len())) {
+                batch if *is_refused && batch.1.ops().len() > 1 && is_across(&batch.1) => world.fail(batch, Failure::Invalid("apart".into())),
+                command => world.complete(command),
+            }
+        }
+        while let Some(newest) = world.poll_command().or_else(|| in_flight.pop()) {
+            world.complete(newest);
+        }
+        prop_assert_eq!(world.take_output(), expected.join(" "));
+        prop_assert_eq!(world.session.buffered_bytes(), 0);
+    }
 }
