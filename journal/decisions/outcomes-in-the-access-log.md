@@ -23,6 +23,8 @@ Each write of an `EXEC` has its own number, since each may have its own id and f
 
 A plain `SET` now takes two lines, so a slow log passes half as many. A posting with a record takes three in place of two.
 
+At first every key's line had the write's number. Those ten bytes made a crowd of 190 bulk loaders on a log of 1 MB a second miss their 4 s, for 8 of 771 commands (`tests/bugs/crowded-log-gets-nolog.py`). Only the first line has it now.
+
 ## Left open
 
 - A connection that closes early gets `UNKNOWN`, though the router soon learns the result.

@@ -46,7 +46,8 @@ pub struct Record {
     pub address: Option<SocketAddr>,
     pub command: Option<&'static str>,
     pub key: Option<Bytes>,
-    /// Numbers the connection's logged writes, so that an outcome can be matched with its keys.
+    /// Numbers the connection's logged writes, so that an outcome can be matched with its keys. Only a write's
+    /// first key has it, since a slow log passes fewer lines the longer they are.
     pub write: Option<u64>,
     /// The write's `ONCE` id.
     pub id: Option<Bytes>,
@@ -85,7 +86,7 @@ pub(crate) enum Awaited {
 pub(crate) struct Line {
     pub(crate) event: Event,
     pub(crate) key: Option<Bytes>,
-    pub(crate) write: u64,
+    pub(crate) write: Option<u64>,
     pub(crate) id: Option<Bytes>,
 }
 
@@ -132,7 +133,7 @@ impl Lines {
         for line in self.changes.by_ref().take(LOT_LINES) {
             key_bytes += line.text_bytes();
             let Line { event, key, write, id } = line;
-            service.log(Record { event, key, write: Some(write), id, ..self.common.clone() });
+            service.log(Record { event, key, write, id, ..self.common.clone() });
             if key_bytes >= LOT_KEY_BYTES {
                 break;
             }

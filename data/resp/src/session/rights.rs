@@ -65,12 +65,12 @@ impl Session {
         let mut positions = (0..replies.len()).filter(|&at| replies[at].is_none());
         let mut lines = Vec::new();
         for (op, position) in ops.iter().map(|op| (op, positions.next())).filter(|(op, _)| op.writes()) {
-            let write = self.expect_outcome(service, position, Some(op));
+            let mut write = Some(self.expect_outcome(service, position, Some(op)));
             lines.extend(countersign_kv::changes(op).filter_map(|(key, change)| {
                 Some(Line {
                     event: Event::Write(change?),
                     key: Some(key.clone()),
-                    write,
+                    write: write.take(),
                     id: op.once_id().cloned(),
                 })
             }));
@@ -85,8 +85,11 @@ impl Session {
         position: Option<usize>,
         op: Option<&Op>,
     ) -> u64 {
-        let record =
-            Record { id: op.and_then(Op::once_id).cloned(), ..self.record(Event::Outcome(""), None) };
+        let record = Record {
+            id: op.and_then(Op::once_id).cloned(),
+            command: None,
+            ..self.record(Event::Outcome(""), None)
+        };
         let place = (self.lanes.next_number(), position);
         self.logging.outcomes.expect(&service.access, place, op.and_then(Op::write), record)
     }

@@ -202,8 +202,8 @@ impl Session {
         check_limits(&first)?;
         let ends = [(Event::PurgeFrom, Some(span.start.clone())), (Event::PurgeUntil, span.end.clone())];
         let lines = |session: &mut Self, service: &Service| {
-            let write = session.expect_outcome(service, None, None);
-            ends.map(|(event, key)| Line { event, key, write, id: None }).into()
+            let mut write = Some(session.expect_outcome(service, None, None));
+            ends.map(|(event, key)| Line { event, key, write: write.take(), id: None }).into()
         };
         self.log_changes(service, lines).inspect_err(|_| self.starting.unloggable = Some(Vec::new()))?;
         Ok(Start::Send(first, Task::Purge(Box::new(Purge::new(span))), true))

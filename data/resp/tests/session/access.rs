@@ -80,18 +80,16 @@ fn each_logged_write_has_its_id_and_then_its_outcome() {
     let lines = || {
         let line = |Record { event, write, id, key, .. }| {
             let [id, key] = [id, key].map(|it| it.unwrap_or_default().escape_ascii().to_string());
-            Some(format!(
-                "{}{id} {}",
-                write?,
-                if let Event::Outcome(outcome) = event { outcome } else { &key }
-            ))
+            let what = if let Event::Outcome(outcome) = event { outcome } else { &key };
+            format!("{}{id} {what}", write.unwrap_or(0))
         };
-        Vec::from_iter(records.0.lock().unwrap().drain(..).filter_map(line)).join(", ")
+        Vec::from_iter(records.0.lock().unwrap().drain(..).filter(|it| it.event != Event::LoggedIn).map(line))
+            .join(", ")
     };
     for (requests, expected) in [
         (
             "ONCE p ATOMIC ADJUST a -1 MIN 0 ADD b 1; GET a; ONCE q INCR a",
-            "1p a, 1p b, 2q a, 1p BELOWFLOOR, 2q OK",
+            "1p a, 0p b, 2q a, 1p BELOWFLOOR, 2q OK",
         ),
         (
             "MULTI; PING; GET a; ONCE q INCR a; SETNX a 1; ONCE q DECR a; EXEC",
