@@ -2,7 +2,7 @@
 
 use std::future::IntoFuture;
 use std::pin::Pin;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 
 use countersign_types::command::{Reply, Value};
 use countersign_types::{Bytes, Failure};
@@ -10,19 +10,22 @@ use countersign_types::{Bytes, Failure};
 use crate::Error;
 
 pub(crate) type Outcome = Result<Reply, Failure>;
+type Received = Result<Outcome, oneshot::RecvError>;
 pub(crate) type Decode<T> = fn(Reply) -> Result<T, Error>;
 
 /// A command that is already on its way. Dropping it does not cancel the command.
 #[must_use = "only the result says whether the command took effect"]
 pub struct Call<T> {
     pub(crate) receiver: oneshot::Receiver<Outcome>,
+    /// For a read in several parts: the later ones, whose lists of values go on the end of the first's.
+    pub(crate) rest: Vec<oneshot::Receiver<Outcome>>,
     pub(crate) decode: Decode<T>,
 }
 
 impl<T> Call<T> {
     /// Blocks this thread until the result is known.
     pub fn wait(self) -> Result<T, Error> {
-        conclude(self.receiver.recv(), self.decode)
+        conclude(self.receiver.recv(), self.rest.into_iter().map(oneshot::Receiver::recv), self.decode)
     }
 }
 
@@ -31,13 +34,17 @@ impl<T> IntoFuture for Call<T> {
     type IntoFuture = CallFuture<T>;
 
     fn into_future(self) -> CallFuture<T> {
-        CallFuture { receiver: self.receiver.into_future(), decode: self.decode }
+        let rest = self.rest.into_iter().map(IntoFuture::into_future).collect();
+        CallFuture { receiver: self.receiver.into_future(), rest, received: Vec::new(), decode: self.decode }
     }
 }
 
 /// What a [`Call`] becomes when it is awaited.
 pub struct CallFuture<T> {
     receiver: oneshot::AsyncReceiver<Outcome>,
+    /// They move from one to the other, the last first.
+    rest: Vec<oneshot::AsyncReceiver<Outcome>>,
+    received: Vec<Received>,
     decode: Decode<T>,
 }
 
@@ -45,13 +52,28 @@ impl<T> Future for CallFuture<T> {
     type Output = Result<T, Error>;
 
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
-        Pin::new(&mut self.receiver).poll(context).map(|received| conclude(received, self.decode))
+        while let Some(last) = self.rest.last_mut() {
+            let received = ready!(Pin::new(last).poll(context));
+            self.rest.pop();
+            self.received.push(received);
+        }
+        let (first, decode) = (ready!(Pin::new(&mut self.receiver).poll(context)), self.decode);
+        Poll::Ready(conclude(first, self.received.drain(..).rev(), decode))
     }
 }
 
 /// The sender goes away only if the client's thread has died, perhaps after sending the command.
-fn conclude<T>(received: Result<Outcome, oneshot::RecvError>, decode: Decode<T>) -> Result<T, Error> {
-    decode(received.unwrap_or(Err(Failure::Unknown))?)
+fn conclude<T>(first: Received, rest: impl Iterator<Item = Received>, decode: Decode<T>) -> Result<T, Error> {
+    let outcome = |received: Received| received.unwrap_or(Err(Failure::Unknown));
+    let mut reply = outcome(first)?;
+    for part in rest {
+        match (&mut reply, outcome(part)?) {
+            (Reply::One(Value::List(values)), Reply::One(Value::List(more))) => values.extend(more),
+            (Reply::One(Value::List(_)), fault) => reply = fault,
+            _ => break,
+        }
+    }
+    decode(reply)
 }
 
 pub(crate) fn value(reply: Reply) -> Result<Value, Error> {

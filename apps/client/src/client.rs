@@ -103,7 +103,7 @@ impl Client {
             Ok(()) => self.0.mailbox.post(command, reply_to),
             Err(reason) => answer(reply_to, Err(Failure::Invalid(reason))),
         }
-        Call { receiver, decode }
+        Call { receiver, rest: Vec::new(), decode }
     }
 }
 

@@ -1,6 +1,7 @@
 //! Reads and transactions.
 
 use countersign_types::command::{Command, Mark, Op, Reply, Value};
+use countersign_types::keys::group;
 use countersign_types::snapshot::SnapshotId;
 use countersign_types::{Bytes, Span};
 
@@ -98,13 +99,18 @@ impl<'a> Snapshot<'a> {
         self.call(Command::One(Op::Get { key: own(key) }), call::bytes)
     }
 
-    /// The keys must share a tag. Start one call for each tag, since all see the same moment.
     pub fn get_many(&self, keys: impl IntoIterator<Item: AsRef<[u8]>>) -> Call<Vec<Option<Bytes>>> {
-        let keys = keys.into_iter().map(own).collect();
-        self.call(Command::One(Op::GetMany { keys }), |reply| match call::value(reply)? {
-            Value::List(values) => Ok(values),
-            _ => Err(Error::Unintelligible),
-        })
+        let read = |keys: &[Bytes]| {
+            self.call(Command::One(Op::GetMany { keys: keys.to_vec() }), |reply| match call::value(reply)? {
+                Value::List(values) => Ok(values),
+                _ => Err(Error::Unintelligible),
+            })
+        };
+        // A snapshot is one moment however it is read, so each tag's keys go by themselves.
+        let keys = Vec::from_iter(keys.into_iter().map(own));
+        let mut parts = keys.chunk_by(|one, next| self.id.is_none() || group(one) == group(next));
+        let first = read(parts.next().unwrap_or_default());
+        Call { rest: parts.map(|keys| read(keys).receiver).collect(), ..first }
     }
 
     pub fn exists(&self, key: impl AsRef<[u8]>) -> Call<bool> {

@@ -2,8 +2,8 @@
 
 use std::thread;
 
-use countersign_client::{Client, Error, Failure, Fault, Op, Steps, Value, Writer};
-use countersign_testkit::{Cluster, Spec, eventually, spread_key};
+use countersign_client::{Client, Error, Failure, Fault, Op, Options, Steps, Value, Writer};
+use countersign_testkit::{Cluster, PATIENCE, Spec, eventually, spread_key};
 
 use crate::connect;
 
@@ -42,6 +42,12 @@ fn every_method_is_atomic_across_ranges_up_to_the_limit() {
         guarded(client.watch(payee).wait().unwrap()).wait().unwrap().ok_or("aborted".into())
     });
     assert_eq!(values, [Value::Bytes("39".into())]);
+
+    let (charter, key) = cluster.credentials("backup");
+    let options = Options::new(charter, key, cluster.scratch().join("reader"));
+    let reader = Client::connect(Options { patience: PATIENCE, ..options }).unwrap();
+    assert!(matches!(reader.atomic(pay(1)).wait(), Err(Error::Failed(Failure::Invalid(_)))));
+    assert_eq!(balances(&reader, &[payer.clone(), payee.clone()]), [39, 161]);
     assert_eq!(client.delete_many(&all[1..]).wait(), Ok(999));
 }
 

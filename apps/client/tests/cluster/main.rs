@@ -152,6 +152,10 @@ fn snapshots(client: &Client) {
     client.set("then:b", "22").wait().unwrap();
     let then = client.at(id);
     assert_eq!((then.get("then:a").wait(), then.exists("then:b").wait()), (Ok(some("1")), Ok(false)));
+    let (several, values) =
+        (["then:a", "then:b", "a", "then:a", "z"], vec![some("1"), None, None, some("1"), None]);
+    assert_eq!(then.get_many(several).wait(), Ok(values.clone()));
+    assert_eq!(pollster::block_on(then.get_many(several).into_future()), Ok(values));
     let pairs: Result<Vec<_>, _> = then.scan(Span::prefixed(b"then:"), Order::Descending).collect();
     assert_eq!(pairs, Ok(vec![("then:a".into(), "1".into())]));
 
@@ -170,6 +174,7 @@ fn snapshots(client: &Client) {
     assert_eq!([(); 2].map(|()| client.drop_snapshot(id).wait()), [Ok(true), Ok(false)]);
     let page = then.page(Span::default(), Order::Ascending, 1).wait();
     assert_eq!(page, Err(Fault::NoSnapshot.into()));
+    assert_eq!(then.get_many(several).wait(), Err(Fault::NoSnapshot.into()));
 }
 
 #[test]
