@@ -14,6 +14,8 @@ pub struct Info {
     pub sections: String,
     /// About how many keys the cluster holds, if that is known.
     pub keys: Option<u64>,
+    /// Whether the router reaches no node. `PING` then fails, so that a load balancer sends clients elsewhere.
+    pub is_cut_off: bool,
     /// How much longer than other commands `SNAPSHOT` may take in a cluster of this size.
     pub snapshot_extra_ms: Millis,
 }

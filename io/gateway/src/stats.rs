@@ -9,7 +9,7 @@ use countersign_resp::{CommandCount, Info};
 use countersign_router::{Counters, Router};
 use countersign_types::rate::Bucket;
 use countersign_types::wire::routers::Serving;
-use countersign_types::{Millis, Now};
+use countersign_types::{Millis, Now, Role};
 use hdrhistogram::Histogram;
 use rustix::param::{clock_ticks_per_second, page_size};
 
@@ -148,6 +148,10 @@ impl Stats {
         let chain = router.chain();
         let sum = |part: fn(&Counters) -> u64| routing.iter().map(|it| part(&it.counters)).sum::<u64>();
         let down: BTreeSet<_> = routing.iter().flat_map(|it| &it.nodes_down).collect();
+        let is_cut_off = chain
+            .charter()
+            .with_role(Role::Node)
+            .all(|node| down.contains(&node) || chain.map().is_dead(node));
         let down: Vec<_> = down.into_iter().map(|&node| chain.charter().name(node)).collect();
         info.section("Router")
             .field("commands_routed", sum(|it| it.submitted))
@@ -182,6 +186,7 @@ impl Stats {
             server: server.0,
             sections: info.0,
             keys: router.cluster_keys(),
+            is_cut_off,
             snapshot_extra_ms: countersign_snapshots::extra_ms(router),
         }
     }

@@ -228,7 +228,7 @@ pub const COORDINATORS_DOWN: Meaning = Meaning {
 pub const ROUTERS_DOWN: Meaning = Meaning {
     severity: Warning,
     code: "routers-down",
-    effect: "They take no clients.",
+    effect: "They take no clients, or fail those that still reach them.",
     data: NO_COPIES_THERE,
     next: "Restart them, or retire their keys if nothing uses them.",
 };

@@ -117,3 +117,20 @@ fn info_has_what_a_redis_exporter_reads() {
     wait_for("total_commands_processed", "", KEYS / 100..i64::MAX);
     wait_for("used_memory", "", 1 << 20..1 << 30);
 }
+
+#[test]
+fn ping_fails_while_a_router_reaches_no_node_though_it_has_no_other_clients() {
+    let cluster = small_cluster();
+    let (nodes, mut client) = (cluster.with_role("node"), cluster.client());
+    let mut wait_for = |expected: &str| {
+        eventually(&format!("PING gets {expected}"), || {
+            let reply = format!("{:?}", client.call(&["PING"]));
+            if reply.contains(expected) { Ok(()) } else { Err(reply) }
+        })
+    };
+    wait_for("PONG");
+    cluster.pause(&nodes);
+    wait_for("reaches no node");
+    cluster.resume(&nodes);
+    wait_for("PONG");
+}

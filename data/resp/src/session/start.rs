@@ -7,7 +7,7 @@ use countersign_types::{Bytes, Span};
 
 use super::Session;
 use crate::access::{Event, Line};
-use crate::frame::Frame;
+use crate::frame::{Frame, TRY_AGAIN};
 use crate::glob::Glob;
 use crate::job::{Step, Task};
 use crate::key_count::KeyCount;
@@ -105,6 +105,13 @@ impl Session {
             Request::CountKeys => self.start_count(service, None),
             Request::Scan { cursor, pattern, count } => self.start_scan(service, cursor, pattern, count),
             Request::Watch(keys) => self.start_watch(service, keys),
+            Request::Constant(_)
+                if service.info.is_cut_off && self.starting.command.map(CommandId::name) == Some("ping") =>
+            {
+                self.login
+                    .user()
+                    .map(|_| Start::Done(Frame::error(TRY_AGAIN, "this router reaches no node; use another")))
+            }
             Request::Constant(frame) => self.login.user().map(|_| Start::Done(frame)),
             Request::Info(sections) => self.start_count(service, Some(sections)),
             Request::Unwatch => {
