@@ -55,6 +55,8 @@
 - [Commands that outlast their time](decisions/long-commands.md). An error that says where to go on, and no estimate in place of a count.
 - [One record for a request, in its encoding](decisions/one-record.md). Commands and replies stay encoded, and a tag keeps one command in flight. **Not met:** a router's budget, by a factor of two.
 - [One rule for what fails with a write, and two for `WATCH`](decisions/one-rule-for-failures.md). One queue of dependencies for each connection, in place of four mechanisms, and no more guessing at repeats.
+- [Outcomes in the access log](decisions/outcomes-in-the-access-log.md). Each logged write gets a number, its `ONCE` id, and a second line with its outcome, for which nothing waits.
+- [A pipeline's commands across tags](decisions/pipelines-across-tags.md). A command takes a seat in each tag's lane, and takes along the commands that wait only for it.
 - [Pipelines: one command in flight for each tag, and the rest in a batch](decisions/pipelines.md). One command in flight for each tag, and the rest in a batch.
 - [A request's path through its router, and its seal](decisions/request-table.md). SipHash stays, a request is encoded once, and why instructions misled. **Not met:** the budgets for a read and a `SET`.
 - [Replies of unknown size](decisions/room-for-replies.md). A window of its own for large values.

@@ -36,5 +36,5 @@ def test_a_range_that_is_down_stops_no_earlier_command_of_a_pipeline(cluster: Cl
 
     for name in victims:
         cluster.restart(name)
-    wait_until("the range is back", lambda: all(outcomes(payments([stranded]))))
+    wait_until("all ranges are back", lambda: all(outcomes(payments(CUSTOMERS))))
     assert sum(map(int, client.mget(CUSTOMERS))) == 0

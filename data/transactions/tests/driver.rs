@@ -128,3 +128,21 @@ fn a_busy_home_forgets_many_outcomes_in_one_entry() {
     rig.driver.advance(&mut rig.asked, Now { steady_ms: 20, ..NOW });
     assert!(matches!(&rig.asked.0[..], [(_, TagStep { ask: Ask::Forget(names), .. })] if names.len() == 3));
 }
+
+#[test]
+fn a_batch_that_one_lock_holds_up_is_handed_back_and_lets_go_of_the_others() {
+    let mut rig = Rig::default();
+    let ops = ["a", "b", "z"].map(|key| Op::Set { key: key.into(), value: "1".into() }).into();
+    rig.driver.submit_batch(
+        &mut rig.asked,
+        NOW,
+        (0, PATIENCE_MS),
+        Command::Atomic { watches: Vec::new(), ops },
+    );
+    rig.asked.0.pop();
+    assert_eq!(rig.grant(), ["a"]);
+    rig.driver.advance(&mut rig.asked, Now { steady_ms: 200, ..NOW });
+    assert_eq!(rig.driver.poll_done(), None);
+    rig.driver.advance(&mut rig.asked, Now { steady_ms: 400, ..NOW });
+    assert!(matches!(rig.driver.poll_done(), Some((0, Err(Failure::Invalid(_))))) && rig.only_unlocks());
+}
