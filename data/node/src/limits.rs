@@ -383,6 +383,8 @@ pub const DISPUTED_RECHECK_MS: Millis = 5000;
 
 /// A copy that has missed more terms than these cannot tell what became of its last entries.
 pub const REMEMBERED_TERMS: usize = 32;
+/// More elections than a range holds while one voter is down, and so than an old disk can have forgotten.
+pub const FORGOTTEN_TERMS: u64 = 1 << 12;
 /// What copies give up in one grace time is deleted in this many lots, and so may be kept for one lot longer.
 pub const KEPT_LOTS: u64 = 16;
 /// Deleting a lot calls for a checkpoint, and images wait for that.

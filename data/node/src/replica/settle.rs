@@ -72,6 +72,7 @@ impl Replica {
                 Output::FetchImage(source) => origin = Some(source),
                 Output::RecoveredAlone => {
                     self.tail.doubt(&self.state);
+                    pass_forgotten_terms(&mut self.state.raft, turn.env);
                     turn.out.duties.insert(Duty::TickLater);
                 }
                 Output::Progress => has_progressed = true,
@@ -171,6 +172,14 @@ impl Replica {
             self.leader.iter_mut().for_each(|leader| leader.splits.forget_wish(turn.out));
         }
         self.follow_map(turn);
+    }
+}
+
+/// For a copy that goes on without a voter on operators' word. Its disk may have forgotten electing that voter. If the range
+/// used such a term again, the voter would take other entries for its own, and drop its writes without keeping them.
+fn pass_forgotten_terms(raft: &mut Raft<Verified>, env: &Env) {
+    if raft.known_leader().is_none() {
+        raft.observe_term(raft.term().saturating_add(FORGOTTEN_TERMS), env);
     }
 }
 

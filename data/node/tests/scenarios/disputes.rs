@@ -259,6 +259,22 @@ fn also_by_a_replaced_copy_that_late_notes_have_told_the_term() {
     assert!(cluster.disk(leader).contents(Space::Kept).values().any(|kept| kept.ends_with(b"stranded")));
 }
 
+/// The two that go on know nothing of that term, and must not use its number again.
+#[test]
+fn also_if_the_old_disk_has_forgotten_its_leaders_election() {
+    let mut cluster = Cluster::new(3, 1);
+    let ([down, keeper, restored], approvers) = (cluster.voters(), cluster.with_role(Role::Approver));
+    cluster.write("k");
+    let backup = cluster.disk(restored).image();
+    cluster.lose(move |sent| approvers.iter().any(|&id| sent.touches(id)));
+    cluster.crash(down);
+    cluster.set("k", "stranded");
+    [keeper, restored].into_iter().for_each(|node| cluster.lose_power(node));
+    cluster.disk(restored).restore(&backup);
+    cluster.heal();
+    assert!(is_reported(cluster, [keeper, down, restored]));
+}
+
 #[test]
 fn but_not_if_its_leader_outlived_its_majority() {
     let (cluster, voters) = strand_a_write(3, 1_000);

@@ -355,7 +355,7 @@ impl Model for Whole {
                     // It has forgotten its promise, and its node's lease says that it goes on without this copy.
                     || (state.restarts > 0 && state.trouble.cuts(raft.me().node.0, other.me().node.0))
             };
-            require(rafts.iter().all(owes), ACCOUNTED)?;
+            require(!raft.may_answer() || rafts.iter().all(owes), ACCOUNTED)?;
         }
         require(state.now < state.disturbed_at + SETTLES_MS, GOES_ON)
     }
