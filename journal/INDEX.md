@@ -515,7 +515,9 @@
 - [After 1,024 starts, a vouch covered an old disk again](bugs/replication/crash-loop-ends-fencing.md)
 - [Nodes on a fork's discarded side refused to start, and advised emptying their disks](bugs/replication/discarded-branch-node-refuses-start.md)
 - [A displaced process confirmed an old value](bugs/replication/displaced-process-confirms-read.md)
+- [A dropped write was not reported if its copy came back quickly](bugs/replication/doubt-logged-after-the-drop.md)
 - [An emptied disk passed for a new one](bugs/replication/emptied-disk-passes-for-new.md)
+- [A forgotten term was used again, and a dropped write was not kept](bugs/replication/forgotten-term-used-again.md)
 - [A voter with a hung disk was let back in again and again](bugs/replication/hung-voter-let-back.md)
 - [A witness's late answer fenced a copy again](bugs/replication/late-witness-fences-again.md)
 - [A leader could end ids early](bugs/replication/leader-ends-ids-early.md)

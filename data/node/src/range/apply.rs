@@ -35,6 +35,7 @@ pub enum Applied {
         is_leap: bool,
     },
     Purge,
+    Doubt,
 }
 
 impl State {
@@ -75,7 +76,10 @@ impl State {
                 Outcome::Inspect(inspection) => summary.clock.follow(inspection.clock_ms),
                 Outcome::Query(query) => return Some(Applied::Query(query)),
                 Outcome::Dispute(step) => return Some(Applied::Dispute(step)),
-                Outcome::Doubt(since) => summary.history.doubt(since..position.term, REMEMBERED_TERMS),
+                Outcome::Doubt(since) => {
+                    summary.history.doubt(since..position.term, REMEMBERED_TERMS);
+                    return Some(Applied::Doubt);
+                }
                 Outcome::Tick { elapsed, is_leap } => return Some(Applied::Tick { elapsed, is_leap }),
                 Outcome::Step => return Some(self.apply_step()),
             }

@@ -236,6 +236,13 @@ impl Tail {
         self.answered = Position { term, index: answers.answered_through() };
     }
 
+    /// It has applied a doubt, which may have been logged only after it had set its writes aside.
+    pub fn follow_doubt(&mut self, copy: &State, out: &mut Actions) {
+        if self.is_doubted(&copy.summary.history) {
+            self.report(copy, "may have acknowledged", out);
+        }
+    }
+
     /// The copy has recovered without some voter.
     pub fn doubt(&mut self, copy: &State) {
         self.doubts_since.get_or_insert(copy.raft.commit().term);

@@ -140,6 +140,7 @@ impl Replica {
                 Some(Applied::Tick { elapsed, is_leap }) => {
                     clock::apply(&mut self.state, elapsed, is_leap, turn.env, turn.out)
                 }
+                Some(Applied::Doubt) => self.tail.follow_doubt(&self.state, turn.out),
                 Some(Applied::Purge) => turn.out.acts.extend(crate::acts::last_purge(&self.state)),
                 None if self.state.has_unapplied() && self.state.applied() < stop => return,
                 None => {}

@@ -7,7 +7,9 @@ use countersign_types::command::Op;
 use countersign_types::disk::{Space, Store};
 use countersign_types::dispute::{Dispute, Inquiry, Settlement};
 use countersign_types::report::Kind;
-use countersign_types::{Bytes, ProcessId, Role};
+use countersign_types::wire::raft::RaftMessage;
+use countersign_types::wire::replica::{Body, ReplicaMessage};
+use countersign_types::{Bytes, Message, ProcessId, Role};
 
 use crate::cluster::{Cluster, DEAD_AFTER_MS, DELETE_AFTER_MS, FIRST, bytes, found};
 use crate::proofs::deliver_from_start;
@@ -273,6 +275,29 @@ fn also_if_the_old_disk_has_forgotten_its_leaders_election() {
     cluster.disk(restored).restore(&backup);
     cluster.heal();
     assert!(is_reported(cluster, [keeper, down, restored]));
+}
+
+#[test]
+fn also_if_its_leader_is_back_before_the_doubt_is_logged() {
+    let (mut cluster, [leader, _, doubter]) = strand_a_write(3, 0);
+    let router = cluster.with_role(Role::Router)[1];
+    // As a leader it would tell itself.
+    let doubts_or_stands = |message: &Message| {
+        let Message::Replica(ReplicaMessage::Notes { notes, .. }) = message else { return false };
+        notes.iter().any(|it| matches!(it.body, Body::Doubt(_) | Body::Raft(RaftMessage::RequestVote { .. })))
+    };
+    cluster.lose(move |sent| {
+        sent.touches(router) || (sent.from.id == doubter && doubts_or_stands(&sent.message))
+    });
+    cluster.lose_power(doubter);
+    cluster.start_on_operators_word(doubter);
+    cluster.run(3 * DEAD_AFTER_MS);
+    cluster.start(leader);
+    cluster.settle();
+    cluster.run(1_000);
+    assert!(!cluster.reported.contains(&Kind::WritesDropped));
+    cluster.lose(move |sent| sent.touches(router));
+    cluster.run_until("it was reported", |it| it.reported.contains(&Kind::WritesDropped));
 }
 
 #[test]

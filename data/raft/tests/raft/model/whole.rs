@@ -6,7 +6,7 @@
 
 use std::rc::Rc;
 
-use countersign_raft::{Data, Environment, Index, Link, Output, Raft, Term, Trust};
+use countersign_raft::{Data, Environment, Index, Link, Output, Raft, Term, Timer, Trust};
 use countersign_types::machine::TICK_MS;
 use countersign_types::order::{Seat, Shape, Voters};
 use countersign_types::{Millis, ProcessId, RangeId, Version};
@@ -357,7 +357,10 @@ impl Model for Whole {
             };
             require(!raft.may_answer() || rafts.iter().all(owes), ACCOUNTED)?;
         }
-        require(state.now < state.disturbed_at + SETTLES_MS, GOES_ON)
+        // A copy that restarts waits this long for a write that only a voter which has since been cut off told it of.
+        let has_had_all = state.puts > 0 && state.restarts > 0 && state.troubles > 0;
+        let catching_up_ms = if has_had_all { Timer::CatchUp.usual_ms() } else { 0 };
+        require(state.now < state.disturbed_at + SETTLES_MS + catching_up_ms, GOES_ON)
     }
 
     fn describe(&self, state: &State) -> String {
