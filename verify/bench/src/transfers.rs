@@ -86,16 +86,23 @@ impl Books {
 
     /// It counts as begun from now on.
     pub fn draw(&self, random: &mut Random, customer: impl Fn(&mut Random) -> u64) -> Box<Transfer> {
-        let bank =
-            |random: &mut Random| (self.customers + random.sample(self.banks) as u64).min(self.count()) - 1;
+        // Each customer has one bank, and each bank has busy customers of its own.
+        let banks = self.count() - self.customers;
+        let mut party = || {
+            let (bank, drawn) = ((random.sample(self.banks) as u64).min(banks) - 1, customer(random));
+            ((drawn - drawn % banks + bank) % self.customers, self.customers + bank)
+        };
+        let ((first, first_bank), other) = (party(), self.is_interbank.then(&mut party));
         let amount = random.random_range(1..=MAX_AMOUNT);
         let delta = if self.is_interbank || random.random() { -amount } else { amount };
-        let mut legs = SmallVec::from_iter([self.leg(customer(random), delta, true)]);
-        if self.is_interbank {
-            legs.push(self.leg(customer(random), amount, true));
-            legs.extend([delta, amount].map(|delta| self.leg(bank(random), delta, false)));
-        } else {
-            legs.push(self.leg(bank(random), -delta, true));
+        let mut legs = SmallVec::from_iter([self.leg(first, delta, true)]);
+        match other {
+            Some((payee, bank)) => legs.extend([
+                self.leg(payee, amount, true),
+                self.leg(first_bank, delta, false),
+                self.leg(bank, amount, false),
+            ]),
+            None => legs.push(self.leg(first_bank, -delta, true)),
         }
         for Leg { account, delta, .. } in &legs {
             self.accounts[*account as usize].begun[usize::from(*delta > 0)].fetch_add(*delta, SeqCst);

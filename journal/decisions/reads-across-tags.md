@@ -1,0 +1,41 @@
+# Reads across tags
+
+> **Routers and commands.** Ask two copies whether the keys have changed since a point in their logs, and let the busiest tag be the moment.
+
+## The problem
+
+[Transactions](transactions.md) first ran an `MGET` of several tags like any other command: a read lock in each tag, a `Decide`, and a `Finish` in each. That is two synced entries for each tag, and one more. It held up writers of a hot key for two rounds, and a reader's key could not send it at all. A tenth of the realistic load is an `MGET` of two accounts.
+
+The answer must be of one moment although one copy of any range lies, and a read must not starve beside a key that never stops changing.
+
+## The choice
+
+| Round | To | What it asks |
+|---|---|---|
+| `Point` | Every tag but the busiest | An entry of the range's log that is committed. It waits for any lock on the keys |
+| An ordinary read | The busiest tag, if one is known | Its rows. This is the moment |
+| `Unchanged` | The others | Their rows, if no entry since the point has named them and no lock holds them |
+
+The router then runs the command on those rows. Each round is an unlogged read by two copies, so leases and owed writes cover it with no new argument. Two guards are new.
+
+- A follower backs a point only if it would show that entry to a reader. A liar could otherwise name a point ahead, and the writes up to there would go unnoticed. A point that is too old is harmless.
+- A follower searches its own log, and vouches for no version from after the point. A leader's "changed" needs no second copy, since it only causes another try.
+
+A tag that has changed becomes the busiest of the next try. So one hot key costs at most one miss, and the router remembers it. After four misses two tags are busy at once, and a router takes locks. A reader's key cannot, and tries every 20 ms until its time is up.
+
+## Options rejected
+
+| Option | Why not |
+|---|---|
+| Read twice and compare the values | A balance can change and come back |
+| Compare each range's last change | A busy range always has a new one |
+| Counters of changes for groups of keys, in each range's summary | With 64 counters, 5,000 writes a second and 3 ms between rounds, a fifth of the keys seem changed. An `MGET` of 100 never succeeds |
+| `WATCH` marks | They are exact, but each is a synced entry |
+| Take the point from the first read's own claim, as the first design did | That index is the key's last change, which is mostly older than the log in memory. And a follower's opinion covers entries that may yet be dropped |
+| Each copy says for how long the keys have been still | It needs only one round, but rests on clocks, and copies would differ near the edge |
+| The leader holds writes back for a reader, in memory | It would let a reader's key read two hot keys. But it deadlocks with transactions that hold one key and need the other, and only a router may break those |
+
+## Left open
+
+- A reader's key gets `TRYAGAINLATER` for two keys that both change every millisecond, and also while a lying follower spoils its opinions in two of the read's ranges. A snapshot serves both cases.
+- A `Point` that has waited for a lock takes one entry, as a `GET` that has waited does.
