@@ -184,11 +184,11 @@ pub enum Command {
     Unchanged(Box<Unchanged>),
 }
 
-/// Reads of one group, which give [`Reply::Aborted`] if any of their keys may have been written since a
-/// [point](Command::Point).
+/// Reads of one range, whose keys may have several tags. They give [`Reply::Aborted`] if any key lies in another range, is
+/// locked, or may have been written since a [point](Command::Point).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Unchanged {
-    pub since: Mark,
+    pub since: Option<Mark>,
     pub ops: Vec<Op>,
 }
 

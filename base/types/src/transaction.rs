@@ -62,6 +62,8 @@ pub struct Lock {
     pub watches: Vec<(Bytes, Mark)>,
     /// The transaction can add no data to this tag, so it may run on a full disk.
     pub adds_nothing: bool,
+    /// The attempt has asked for no other lock yet. So none can be waiting for it, and it need have none resolved.
+    pub is_only_one: bool,
 }
 
 /// What a command does with one row: a client's key, or a `ONCE` id.

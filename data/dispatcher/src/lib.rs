@@ -9,11 +9,13 @@ use std::sync::Arc;
 use countersign_router::{Router, decode};
 use countersign_snapshots::Driver as Snapshots;
 use countersign_transactions::{Driver as Transactions, Ranges};
-use countersign_types::command::{Command, Reply};
+use countersign_types::command::{Command, Reply, Route};
 use countersign_types::disk::DiskError;
 use countersign_types::encoded::{EncodedCommand, EncodedReply, Form};
 use countersign_types::wire::transactions::TransactionMessage;
-use countersign_types::{Charter, Failure, LinkEvent, Machine, Message, Millis, Now, Outbox, Peer, Role};
+use countersign_types::{
+    Charter, Failure, LinkEvent, Machine, Message, Millis, Now, Outbox, Peer, RangeId, Role,
+};
 
 /// The requests of transactions have the tags from this one up to those of snapshots. Callers' tags must be lower.
 const FIRST_OWN_TAG: u64 = u64::MAX << 33;
@@ -145,6 +147,10 @@ impl Ranges for Steps<'_> {
 
     fn is_doubted(&self, key: &[u8]) -> bool {
         self.0.lacks_leader(key)
+    }
+
+    fn range_of(&self, key: &[u8]) -> RangeId {
+        self.0.log().map().route(Route::At(key))
     }
 
     fn may_lock(&self) -> bool {

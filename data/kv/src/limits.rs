@@ -261,10 +261,7 @@ fn check_any(command: &Command) -> Result<(), String> {
         Command::Unchanged(read) if read.ops.iter().any(Op::writes) => {
             Err("only reads can ask for unchanged keys".into())
         }
-        Command::Unchanged(read) => {
-            check_total(read.ops.iter().map(check_op).sum::<Result<_, _>>()?)?;
-            check_one_group(read.ops.iter().flat_map(Op::keys))
-        }
+        Command::Unchanged(read) => check_total(read.ops.iter().map(check_op).sum::<Result<_, _>>()?),
         Command::Watch { keys } | Command::Point { keys } => {
             keys.iter().try_for_each(|key| check_key(key))?;
             check_total(command_bytes(command)).and_then(|()| check_one_group(keys.iter()))

@@ -30,6 +30,7 @@ fn lock(op: &Op) -> Command {
             wants,
             watches: Vec::new(),
             adds_nothing: false,
+            is_only_one: false,
         }),
     )
 }

@@ -478,6 +478,8 @@ pub const SHOWN_ENTRIES: usize = 1024;
 /// A command waits at most this long for a lock before its router is told to send it again. A router that hears nothing
 /// for 500 ms looks for another leader, and holds up the range's other commands meanwhile.
 pub const LOCK_WAIT_MS: Millis = 300;
+/// A copy that is read across tags lists this many of its latest writes, in 16 KiB. The busiest make that many in 10 ms.
+pub const RECENT_WRITES: usize = 1024;
 /// Two transactions may be waiting for each other, and the older then has the younger start again. It first reaches this
 /// age, by which a holder that is only slow has mostly finished.
 pub const PATIENCE_FOR_YOUNGER_MS: Millis = 10;

@@ -2,6 +2,7 @@
 
 use std::hash::BuildHasher;
 
+use countersign_types::Bytes;
 use countersign_types::disk::Space;
 use countersign_types::transaction::{Mode, Want};
 use foldhash::fast::FixedState;
@@ -24,18 +25,21 @@ fn is_written(want: &&Want) -> bool {
 }
 
 impl Heat {
-    pub fn note(&mut self, wants: &[Want]) {
-        wants.iter().filter(is_written).for_each(|want| self.add(want, 1));
+    /// Every use counts, so that in a batch of payments the bank stands out from its busiest customers.
+    pub fn note<'a>(&mut self, written: impl Iterator<Item = &'a Bytes>) {
+        written.for_each(|key| self.add(key, 1));
     }
 
     /// One of these keys has changed during a read. Few but hot ones do.
     pub fn note_changed(&mut self, wants: &[Want]) {
-        wants.iter().for_each(|want| self.add(want, HOT_COUNT));
+        if wants.len() <= SUSPECTED_KEYS {
+            wants.iter().for_each(|want| self.add(&want.key, HOT_COUNT));
+        }
     }
 
-    fn add(&mut self, want: &Want, writes: u16) {
+    fn add(&mut self, key: &[u8], writes: u16) {
         self.counts.resize(HEAT_COUNTERS, 0);
-        self.counts[slot(&want.key)] += writes;
+        self.counts[slot(key)] += writes;
         self.writes += u32::from(writes);
         if self.writes >= HEAT_PERIOD {
             self.writes = 0;
@@ -91,7 +95,7 @@ mod tests {
         for payment in 0..20_000 {
             let bank = ["a", "a", "a", "b", "b", "c"][payment % 6];
             let bank = if bank == "c" && payment % 60 != 5 { "a" } else { bank };
-            heat.note(&wants(&[(bank, ADD), (&format!("z{payment}"), Mode::Write)]));
+            heat.note([bank.into(), format!("z{payment}").into()].iter());
         }
         let home = |rows: &[(&str, Mode)]| heat.home(&wants(rows)).unwrap().key.clone();
         assert_eq!(home(&[("a", ADD), ("y", Mode::Write)]), "a", "a bank goes before its customer");
@@ -99,6 +103,6 @@ mod tests {
         assert_eq!(home(&[("a", ADD), ("b", ADD)]), "b", "among equals the last goes first");
         assert_eq!(home(&[("a", ADD), ("c", Mode::Write)]), "c", "an exact balance cannot be shared");
         assert_eq!(home(&[("a", Mode::Read), ("x", Mode::Write), ("y", Mode::Read)]), "x");
-        assert_eq!(home(&[("a", Mode::Read), ("y", Mode::Read)]), "y");
+        assert_eq!(home(&[("a", Mode::Read), ("y", Mode::Read)]), "a");
     }
 }

@@ -23,6 +23,7 @@ mod heat;
 mod limits;
 mod lines;
 mod plan;
+mod points;
 mod reading;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -30,7 +31,7 @@ use std::collections::{BTreeMap, VecDeque};
 use countersign_types::command::{Command, Reply};
 use countersign_types::transaction::{Ask, Name, Since};
 use countersign_types::wire::transactions::Hint;
-use countersign_types::{Bytes, Failure, Millis, Now};
+use countersign_types::{Bytes, Failure, Millis, Now, RangeId};
 use slab::Slab;
 
 use attempt::{Agenda, Attempt, Next, Purpose};
@@ -39,6 +40,7 @@ use heat::Heat;
 use limits::*;
 use lines::Lines;
 pub use plan::is_across;
+use points::Points;
 use reading::{Progress, Reading};
 
 /// What a driver needs of its router.
@@ -48,6 +50,9 @@ pub trait Ranges {
 
     /// Whether the range that holds this key seems to have no leader.
     fn is_doubted(&self, key: &[u8]) -> bool;
+
+    /// Where the router's map puts a key. It may be out of date.
+    fn range_of(&self, key: &[u8]) -> RangeId;
 
     /// A reader's key may not.
     fn may_lock(&self) -> bool;
@@ -75,6 +80,8 @@ enum Request {
         reading: usize,
         part: usize,
     },
+    /// Later reads may use it.
+    Point,
     /// Nothing does. An outcome that is not forgotten grows old, and its leader names it again.
     Forget,
 }
@@ -93,6 +100,7 @@ pub struct Driver {
     /// The calls whose next attempts are about to begin, each with the line at whose head it is.
     due: VecDeque<(Box<Call>, Option<u64>)>,
     readings: Slab<Reading>,
+    points: Points,
     /// The readings that try again at the next review, and when the last one was.
     resting: Vec<usize>,
     reviewed_ms: Millis,
@@ -146,9 +154,9 @@ impl Driver {
         if command.writes() || command.ops().is_empty() {
             return self.submit_locking(ranges, now, client, command);
         }
-        match Reading::new(client, command) {
+        match Reading::new(client, command, |key| ranges.range_of(key)) {
             Ok(mut reading) => {
-                let progress = reading.begin(&self.heat);
+                let progress = reading.begin(&self.heat, &mut self.points, now.steady_ms);
                 let place = self.readings.insert(reading);
                 self.read_on(ranges, now, place, Some(progress));
             }
@@ -164,6 +172,9 @@ impl Driver {
         request: u32,
         result: Result<Reply, Failure>,
     ) {
+        if let Ok(Reply::Mark(point)) = result {
+            self.points.note(point, now.steady_ms);
+        }
         match self.requests.remove(request as usize) {
             Request::Step { attempt, purpose } => {
                 let agenda = &mut Agenda { next: &mut self.next, now_ms: now.steady_ms };
@@ -174,7 +185,7 @@ impl Driver {
                 let progress = self.readings[reading].absorb(part, result, &mut self.heat);
                 self.read_on(ranges, now, reading, progress);
             }
-            Request::Forget => {}
+            Request::Point | Request::Forget => {}
         }
     }
 
@@ -247,7 +258,10 @@ impl Driver {
         match progress {
             Some(Progress::Send(requests)) => {
                 for (part, command) in requests {
-                    let request = self.requests.insert(Request::Read { reading: place, part }) as u32;
+                    let request = self
+                        .requests
+                        .insert(part.map_or(Request::Point, |part| Request::Read { reading: place, part }))
+                        as u32;
                     ranges.submit(
                         now,
                         request,
@@ -260,8 +274,8 @@ impl Driver {
             Some(Progress::Missed) => {
                 let progress = if !reading.client.has_time(now.steady_ms) {
                     reading.answer(Err(Failure::Contended))
-                } else if reading.tries < READ_TRIES {
-                    reading.begin(&self.heat)
+                } else if reading.misses < READ_TRIES {
+                    reading.begin(&self.heat, &mut self.points, now.steady_ms)
                 } else if ranges.may_lock() {
                     let Reading { client, command, .. } = self.readings.remove(place);
                     self.counters.locked_reads += 1;
@@ -280,8 +294,9 @@ impl Driver {
 
     fn review(&mut self, ranges: &mut impl Ranges, now: Now) {
         self.reviewed_ms = now.steady_ms;
+        self.points.drop_old(now.steady_ms);
         for place in std::mem::take(&mut self.resting) {
-            let progress = self.readings[place].begin(&self.heat);
+            let progress = self.readings[place].begin(&self.heat, &mut self.points, now.steady_ms);
             self.read_on(ranges, now, place, Some(progress));
         }
         let reviewed =

@@ -42,3 +42,11 @@ pub const HOT_COUNT: u16 = 8;
 /// Routers should choose the same home for the same keys, or their transactions wait for each other. So keys whose
 /// counts are within this factor are equally hot.
 pub const HEAT_TOLERANCE: u16 = 4;
+/// A range's point serves further reads for this long, and the next is asked for after the shorter time. The older a point
+/// is, the likelier a key is to have changed since.
+pub const POINT_USED_MS: Millis = 15;
+pub const POINT_RENEWED_MS: Millis = 2;
+/// When one of more keys than this has changed during a read, that says too little about any of them.
+pub const SUSPECTED_KEYS: usize = 4;
+/// A transaction with at least this many hot tags locks the hottest first, and by itself.
+pub const CROWDED_TAGS: usize = 3;

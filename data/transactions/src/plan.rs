@@ -10,6 +10,7 @@ use countersign_types::transaction::{Ask, Decide, Lock, Mode, Name, Since, TagSt
 use countersign_types::{Bytes, keys};
 
 use crate::heat::Heat;
+use crate::limits::CROWDED_TAGS;
 
 /// Whether the command names keys of several tags.
 pub fn is_across(command: &Command) -> bool {
@@ -46,7 +47,7 @@ impl Plan {
             _ => return Err("only commands that name their keys can span tags".into()),
         };
         let (name, wants) = (Name::default(), locks::wants(&ops, &watches));
-        heat.note(&wants);
+        heat.note(ops.iter().flat_map(kv::changes).filter_map(|(key, change)| change.and(Some(key))));
         let home = Bytes::from(keys::group(&heat.home(&wants).ok_or("the command names no key")?.key));
         let plan = Self::divide(
             home,
@@ -72,7 +73,15 @@ impl Plan {
             let tag = tag_of(want.space, &want.key);
             if *tag != *home {
                 let (wants, watches) = Default::default();
-                let empty = || Lock { name, since, home: home.clone(), wants, watches, adds_nothing: true };
+                let empty = || Lock {
+                    name,
+                    since,
+                    home: home.clone(),
+                    wants,
+                    watches,
+                    adds_nothing: true,
+                    is_only_one: false,
+                };
                 let lock = locks.entry(tag[..].into()).or_insert_with(empty);
                 lock.adds_nothing &= want.space != Space::Once;
                 lock.wants.push(want);
@@ -90,9 +99,23 @@ impl Plan {
         let busiest =
             exclusive.filter(|it| may_share && it.space == Space::Data).max_by_key(|it| heat.count(it));
         let contended = busiest.map(|want| keys::group(&want.key).into());
-        let (cold, hot) =
+        let (mut cold, mut hot): (Vec<_>, Vec<_>) =
             locks.into_iter().partition(|(_, lock)| lock.wants.iter().all(|it| heat.of(it) == 0));
-        Self { home, rounds: [cold, hot], contended, decide }
+        // Transactions that each took some of many hot keys would mostly wait for each other, and start again.
+        let gate =
+            hot.iter().position(|(tag, _)| hot.len() >= CROWDED_TAGS && Some(tag) == contended.as_ref());
+        let mut rounds = match gate {
+            Some(at) => [vec![hot.remove(at)], {
+                cold.append(&mut hot);
+                cold.sort_by(|one, other| one.0.cmp(&other.0));
+                cold
+            }],
+            None => [cold, hot],
+        };
+        if let Some([(_, lock)]) = rounds.iter_mut().map(Vec::as_mut_slice).find(|it| !it.is_empty()) {
+            lock.is_only_one = true;
+        }
+        Self { home, rounds, contended, decide }
     }
 
     /// Changes it so that it can pass a full tag, and give a repeat its first reply. Returns false if it cannot be a repeat, or
@@ -127,8 +150,11 @@ impl Plan {
 
     /// Refuses it if the rows that the locks have `given` make it too large.
     pub fn decide(&self, name: Name, mut given: Vec<Effect>) -> Result<Command, String> {
+        let has_rows = !given.is_empty();
         given.sort_unstable_by(|one, other| (one.space, &one.key).cmp(&(other.space, &other.key)));
         let command = step(&self.home, Ask::Decide(Decide { name, given, ..self.decide.clone() }));
-        kv::check(&command).map(|()| command)
+        kv::check(&command)
+            .map(|()| command)
+            .map_err(|why| if has_rows { why + ", counting the values that it reads" } else { why })
     }
 }

@@ -1,13 +1,13 @@
 //! Reads the keys of several tags as they were at one moment. It takes no locks, and writes nothing.
 //!
 //! ```text
-//! other tags:     Point ──┐          ┌──> Unchanged ──> reply
+//! other ranges:   Point ──┐          ┌──> Unchanged ──> reply
 //! the busiest:            └──> read ─┘
 //! ```
 //!
 //! Every point comes before the moment, and every `Unchanged` after it. So keys that have not changed since their points
-//! held their values at that moment. One tag may change as often as it likes, since an ordinary read of it *is* the
-//! moment. While no tag is known to be busy, that round is left out.
+//! held their values at that moment. One range's keys may change as often as they like, since an ordinary read of them *is*
+//! the moment. While no key is known to be busy, that round is left out, and so is the first if [`Points`] has them all.
 
 use std::collections::BTreeMap;
 use std::iter;
@@ -16,17 +16,45 @@ use countersign_kv as kv;
 use countersign_types::command::{Command, Fault, Mark, Op, Reply, Unchanged, Value};
 use countersign_types::disk::{DiskError, Rows, Space, Visit};
 use countersign_types::transaction::{Need, Want};
-use countersign_types::{Bytes, Failure, Span, keys};
+use countersign_types::{Bytes, Failure, Millis, RangeId, Span, keys};
 
 use crate::call::{Client, send_apart};
 use crate::heat::Heat;
+use crate::points::Points;
 
-/// The keys of one tag.
+/// The keys that the router's map puts in one range, or else those of one tag.
 struct Part {
+    range: RangeId,
     wants: Vec<Want>,
     point: Option<Mark>,
     /// In how many tries they have changed.
     changes: u32,
+}
+
+fn tags(wants: &[Want]) -> impl Iterator<Item = &[Want]> {
+    wants.chunk_by(|one, other| keys::group(&one.key) == keys::group(&other.key))
+}
+
+impl Part {
+    fn new(range: RangeId, wants: Vec<Want>) -> Self {
+        Self { range, wants, point: None, changes: 0 }
+    }
+
+    fn ask_for_point(&self) -> Command {
+        Command::Point { keys: tags(&self.wants).take(1).flatten().map(|it| it.key.clone()).collect() }
+    }
+
+    fn read(&self, since: Option<Mark>) -> Command {
+        let read = |want: &Want| match want.need {
+            Need::Value => Op::Get { key: want.key.clone() },
+            Need::Presence | Need::Nothing => Op::Type { key: want.key.clone() },
+        };
+        let ops = self.wants.iter().map(read).collect();
+        match since.is_none() && tags(&self.wants).nth(1).is_none() {
+            true => Command::Atomic { watches: Vec::new(), ops },
+            false => Command::Unchanged(Unchanged { since, ops }.into()),
+        }
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -36,10 +64,12 @@ enum Round {
     Others,
 }
 
+/// Each with the part that it is for. One that has none asks for a point for later reads.
+type Requests = Vec<(Option<usize>, Command)>;
+
 /// What a reading leaves for its driver to do.
 pub enum Progress {
-    /// Each with the part that it is for.
-    Send(Vec<(usize, Command)>),
+    Send(Requests),
     /// Some keys have changed. It awaits nothing, and can [begin](Reading::begin) again.
     Missed,
     /// It may still await results, which it ignores.
@@ -49,7 +79,7 @@ pub enum Progress {
 pub struct Reading {
     pub client: Client,
     pub command: Command,
-    pub tries: u32,
+    pub misses: u32,
     parts: Vec<Part>,
     busiest: Option<usize>,
     round: Round,
@@ -61,19 +91,27 @@ pub struct Reading {
 
 impl Reading {
     /// Refuses a command that breaks a limit.
-    pub fn new(client: Client, command: Command) -> Result<Self, String> {
+    pub fn new(
+        client: Client,
+        command: Command,
+        range_of: impl Fn(&[u8]) -> RangeId,
+    ) -> Result<Self, String> {
         kv::check_key_count(kv::command_keys(&command))?;
         kv::check_total(command.ops().iter().map(kv::check_op).sum::<Result<_, _>>()?)?;
-        let mut tags = BTreeMap::<Bytes, Vec<Want>>::new();
-        for want in kv::locks::wants(command.ops(), &[]) {
-            tags.entry(keys::group(&want.key).into()).or_default().push(want);
+        let (wants, mut parts) = (kv::locks::wants(command.ops(), &[]), Vec::<Part>::new());
+        kv::check_tag_count(tags(&wants).count())?;
+        for tag in tags(&wants) {
+            let range = range_of(&tag[0].key);
+            match parts.last_mut().filter(|part| part.range == range) {
+                Some(part) => part.wants.extend_from_slice(tag),
+                None => parts.push(Part::new(range, tag.to_vec())),
+            }
         }
-        kv::check_tag_count(tags.len())?;
         Ok(Self {
             client,
             command,
-            tries: 0,
-            parts: tags.into_values().map(|wants| Part { wants, point: None, changes: 0 }).collect(),
+            misses: 0,
+            parts,
             busiest: None,
             round: Round::Points,
             awaited: 0,
@@ -83,13 +121,28 @@ impl Reading {
         })
     }
 
-    pub fn begin(&mut self, heat: &Heat) -> Progress {
+    pub fn begin(&mut self, heat: &Heat, points: &mut Points, now_ms: Millis) -> Progress {
         let busyness =
             |part: &Part| (part.changes, part.wants.iter().map(|it| heat.of(it)).max().unwrap_or(0));
         let busy = self.parts.iter().map(busyness).zip(0..).filter(|(busyness, _)| *busyness > (0, 0));
-        (self.busiest, self.tries) = (busy.max().map(|(_, at)| at), self.tries + 1);
-        (self.found, self.has_missed) = (Found::default(), false);
-        self.enter(Round::Points)
+        self.busiest = busy.max().map(|(_, at)| at).or((self.parts.len() == 1).then_some(0));
+        (self.found, self.has_missed, self.round) = (Found::default(), false, Round::Points);
+        let mut requests = Requests::new();
+        for (at, part) in self.parts.iter_mut().enumerate().filter(|(at, _)| Some(*at) != self.busiest) {
+            // Keys that change often need the latest point that there is.
+            let may_be_older = self.misses == 0 && busyness(part) == (0, 0);
+            match may_be_older.then(|| points.take(part.range, now_ms)).flatten() {
+                Some((point, is_due)) => {
+                    part.point = Some(point);
+                    requests.extend(is_due.then(|| (None, part.ask_for_point())));
+                }
+                None => {
+                    self.awaited += 1;
+                    requests.push((Some(at), part.ask_for_point()));
+                }
+            }
+        }
+        if self.awaited == 0 { self.go_on(requests) } else { Progress::Send(requests) }
     }
 
     pub fn has_ended(&self) -> bool {
@@ -119,6 +172,7 @@ impl Reading {
                     return Some(self.answer(self.client.reply(&mut iter::repeat(Value::Fault(fault)))));
                 }
             }
+            (Round::Busiest, Ok(Reply::Aborted)) => return Some(self.take_tags_apart()),
             (Round::Others, Ok(Reply::Aborted)) => {
                 heat.note_changed(&part.wants);
                 (part.changes, self.has_missed) = (part.changes + 1, true);
@@ -126,13 +180,12 @@ impl Reading {
             (_, Ok(_)) => return Some(self.answer(Err(Failure::Unavailable))),
         }
         (self.awaited == 0).then(|| match self.round {
-            Round::Points if self.busiest.is_some() => self.enter(Round::Busiest),
-            Round::Points | Round::Busiest => self.enter(Round::Others),
-            Round::Others if self.has_missed => Progress::Missed,
-            Round::Others => {
-                let reply = kv::read(&self.command, &Span::default(), 0, &mut self.found);
-                self.answer(Ok(reply.expect("the rows are in memory")))
+            Round::Points | Round::Busiest => self.go_on(Requests::new()),
+            Round::Others if self.has_missed => {
+                self.misses += 1;
+                Progress::Missed
             }
+            Round::Others => self.conclude(),
         })
     }
 
@@ -141,24 +194,31 @@ impl Reading {
         Progress::Answer(result)
     }
 
-    fn enter(&mut self, round: Round) -> Progress {
-        let read = |want: &Want| match want.need {
-            Need::Value => Op::Get { key: want.key.clone() },
-            Need::Presence | Need::Nothing => Op::Type { key: want.key.clone() },
-        };
-        let ask = |Part { wants, point, .. }: &Part| match round {
-            Round::Points => Command::Point { keys: wants.iter().map(|it| it.key.clone()).collect() },
-            Round::Busiest => Command::Atomic { watches: Vec::new(), ops: wants.iter().map(read).collect() },
-            Round::Others => {
-                let since = point.expect("the first round has given it one");
-                Command::Unchanged(Unchanged { since, ops: wants.iter().map(read).collect() }.into())
-            }
-        };
-        let is_due = |(at, _): &(usize, _)| (Some(*at) == self.busiest) == (round == Round::Busiest);
-        let requests =
-            Vec::from_iter(self.parts.iter().enumerate().filter(is_due).map(|(at, it)| (at, ask(it))));
-        (self.round, self.awaited) = (round, requests.len());
-        Progress::Send(requests)
+    /// Begins the round after the one that has ended.
+    fn go_on(&mut self, mut requests: Requests) -> Progress {
+        let is_moment = self.round == Round::Points && self.busiest.is_some();
+        self.round = if is_moment { Round::Busiest } else { Round::Others };
+        for (at, part) in
+            self.parts.iter().enumerate().filter(|(at, _)| (Some(*at) == self.busiest) == is_moment)
+        {
+            let since = (!is_moment).then(|| part.point.expect("the first round has given it one"));
+            self.awaited += 1;
+            requests.push((Some(at), part.read(since)));
+        }
+        if self.awaited == 0 { self.conclude() } else { Progress::Send(requests) }
+    }
+
+    fn conclude(&mut self) -> Progress {
+        let reply = kv::read(&self.command, &Span::default(), 0, &mut self.found);
+        self.answer(Ok(reply.expect("the rows are in memory")))
+    }
+
+    /// A range could not read several tags at once. It may have split, or one of them may be locked.
+    fn take_tags_apart(&mut self) -> Progress {
+        let apart =
+            |part: &Part| Vec::from_iter(tags(&part.wants).map(|tag| Part::new(part.range, tag.to_vec())));
+        self.parts = self.parts.iter().flat_map(apart).collect();
+        Progress::Missed
     }
 }
 

@@ -5,7 +5,7 @@ use countersign_types::command::{Command, Effect, Fault, Op, Reply, Value, Write
 use countersign_types::disk::Space;
 use countersign_types::keys::MAX_VALUE_BYTES;
 use countersign_types::transaction::{Ask, TagStep, Told};
-use countersign_types::{Failure, Millis, Now};
+use countersign_types::{Failure, Millis, Now, RangeId};
 
 const NOW: Now = Now { steady_ms: 0, unix_ms: 5 };
 const PATIENCE_MS: Millis = 3_200;
@@ -21,6 +21,10 @@ impl Ranges for Asked {
 
     fn is_doubted(&self, _: &[u8]) -> bool {
         false
+    }
+
+    fn range_of(&self, _: &[u8]) -> RangeId {
+        RangeId(0)
     }
 
     fn may_lock(&self) -> bool {

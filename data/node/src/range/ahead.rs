@@ -24,6 +24,7 @@ use hashbrown::HashTable;
 use smallvec::SmallVec;
 
 use super::overlay::Changed;
+use super::recent::Recent;
 use crate::work::budget::{Budgets, Class};
 
 /// Going through this many unapplied keys costs about as much as one lookup.
@@ -148,6 +149,8 @@ pub struct Ahead {
     /// What it will take to remember their replies.
     reply_bytes: usize,
     stops: [Index; STOPS],
+    /// The writes that have left it lately, once it has been asked about those.
+    recent: Option<Box<Recent>>,
 }
 
 impl Ahead {
@@ -216,7 +219,19 @@ impl Ahead {
 
     /// Takes the span that the entry at `index` deletes, if it deletes one.
     pub fn pop_purge(&mut self, index: Index) -> Option<Span> {
-        self.purges.first().is_some_and(|(at, _)| *at == index).then(|| self.purges.remove(0).1)
+        self.purges
+            .first()
+            .is_some_and(|(at, _)| *at == index)
+            .then(|| self.purges.remove(0).1)
+            .inspect(|_| self.recent = None)
+    }
+
+    /// Whether an entry that has been applied since this one has written any of the keys, if it can tell.
+    pub fn has_written<'k>(&mut self, since: Index, keys: impl Iterator<Item = &'k Bytes>) -> Option<bool> {
+        let mut hashes: SmallVec<[u64; 8]> = keys.map(|key| self.hasher.hash_one(key)).collect();
+        hashes.sort_unstable();
+        let applied = self.through.index - self.outcomes.len() as Index;
+        self.recent.get_or_insert_with(|| Recent::after(applied).into()).has_any_since(since, &hashes)
     }
 
     /// The entry that is being applied has resolved a transaction.
@@ -302,7 +317,13 @@ impl Ahead {
                 if let Ok(place) = self.newest.find_entry(hash, |it| (it.hash, it.index) == (hash, index)) {
                     place.remove();
                 }
+                if let Some(recent) = self.recent.as_mut().filter(|_| effect.space == Space::Data) {
+                    recent.note(index, hash);
+                }
             }
+        } else if matches!(outcome, Outcome::Step | Outcome::Dispute(_)) {
+            // A merge and a ruling change rows without effects, and so does a purge.
+            self.recent = None;
         }
         if self.outcomes.is_empty() && (self.newest.capacity() > KEPT_ROWS || !self.newest.is_empty()) {
             self.newest = HashTable::new();

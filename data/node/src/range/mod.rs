@@ -19,6 +19,7 @@ pub mod past;
 pub mod payload;
 pub mod purge;
 pub mod query;
+mod recent;
 pub mod shed;
 pub mod state;
 pub mod tail;

@@ -6,10 +6,10 @@
 
 use countersign_kv as kv;
 use countersign_raft::Index;
-use countersign_types::Bytes;
 use countersign_types::command::{Command, Mark, Op, Reply, Unchanged};
 use countersign_types::disk::{DiskError, Store};
 use countersign_types::wire::client::{Outcome, Wanted};
+use countersign_types::{Bytes, keys};
 
 use crate::action::Actions;
 use crate::env::Env;
@@ -58,10 +58,15 @@ fn unchanged(
     env: &Env,
     out: &mut Actions,
 ) -> Result<Query, DiskError> {
-    if !is_still(&replica.state, ops.iter().flat_map(Op::keys), *since, env) {
+    let copy = &mut replica.state;
+    // The ordinary path goes by a command's first key.
+    let is_open = |key: &Bytes| !copy.summary.closed.iter().any(|it| it.span.contains(keys::group(key)));
+    let is_here = ops.iter().flat_map(Op::keys).all(|key| copy.shape().span.contains(key) && is_open(key));
+    if !is_here || since.is_some_and(|since| !is_still(copy, ops, since, env)) {
         return Ok(Query::Unfit);
     }
-    let (command, since) = (&Command::Atomic { watches: Vec::new(), ops: ops.clone() }, since.index);
+    let (command, since) =
+        (&Command::Atomic { watches: Vec::new(), ops: ops.clone() }, since.map_or(Index::MAX, |it| it.index));
     Ok(match replica.read(&Read { command, ..*read }, store, env, out)? {
         Query::Done(outcome) => Query::Done(as_of(since, outcome)),
         Query::Slow(queue, slow) => {
@@ -78,8 +83,14 @@ fn unchanged(
 }
 
 /// Whether the copy is sure that no entry which it has applied since the point has changed these keys.
-fn is_still<'a>(copy: &State, keys: impl Iterator<Item = &'a Bytes>, since: Mark, env: &Env) -> bool {
-    let mut watches = Vec::from_iter(keys.map(|key| (key.clone(), since)));
+fn is_still(copy: &mut State, ops: &[Op], since: Mark, env: &Env) -> bool {
+    let keys = || ops.iter().flat_map(Op::keys);
+    if since.range == copy.range()
+        && let Some(has_written) = copy.ahead.has_written(since.index, keys())
+    {
+        return !has_written;
+    }
+    let mut watches = Vec::from_iter(keys().map(|key| (key.clone(), since)));
     let watched = watch::check(copy, (&mut watches, copy.applied()), |_| false, &env.budgets, Class::Heavy);
     matches!(watched, Watched::Unchanged)
 }

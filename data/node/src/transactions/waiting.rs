@@ -193,12 +193,17 @@ impl Waiting {
         Ok(())
     }
 
-    /// Whether it is the oldest transaction that waits for one of its rows. Those behind it need not ask too.
+    /// Whether it is the oldest that waits for one of its rows while it may hold others. Those behind it need not ask too.
     fn is_foremost(&self, place: Place, waiter: &Waiter) -> bool {
-        let is_transaction = |place: &&Place| self.waiters[place].call.command.seniority().is_some();
+        let is_transaction = |place: &&Place| may_hold_locks(&self.waiters[place].call.command);
         is_transaction(&&place)
             && waiter.locks.iter().any(|lock| self.by_lock[lock].iter().find(is_transaction) == Some(&place))
     }
+}
+
+fn may_hold_locks(command: &Command) -> bool {
+    let is_first = matches!(command, Command::Across(step) if matches!(step.ask, Ask::Lock(Lock { is_only_one: true, .. })));
+    command.seniority().is_some() && !is_first
 }
 
 /// The younger transactions that hold a row which this step names. One that could share the row counts too, since it

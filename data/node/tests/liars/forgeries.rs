@@ -139,7 +139,15 @@ fn a_copy_stores_its_own_result_and_gives_a_confirmation_only_for_a_true_claim()
 fn a_write_to_a_locked_key_has_no_effect_and_gets_no_confirmation_whatever_is_claimed() {
     let (mut rig, wants) = (Rig::with_data(), countersign_kv::locks::wants(increment().ops(), &[]));
     let (name, home) = (Name::default(), "z".into());
-    let ask = Ask::Lock(Lock { name, since: 0, home, wants, watches: Vec::new(), adds_nothing: false });
+    let ask = Ask::Lock(Lock {
+        name,
+        since: 0,
+        home,
+        wants,
+        watches: Vec::new(),
+        adds_nothing: false,
+        is_only_one: false,
+    });
     let lock = sealed(
         &rig,
         TICKET,

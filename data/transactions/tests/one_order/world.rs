@@ -53,6 +53,11 @@ impl Ranges for Mail<'_> {
         self.is_doubting
     }
 
+    /// Some drivers' maps have one range, and others several. All may be wrong.
+    fn range_of(&self, key: &[u8]) -> RangeId {
+        RangeId(u32::from(*key.get(1).unwrap_or(&0)) % (1 + self.driver as u32))
+    }
+
     fn may_lock(&self) -> bool {
         self.driver != 1
     }
@@ -280,8 +285,15 @@ impl<'a> World<'a> {
                 return is_free.then_some(Reply::Mark(Mark { range: RangeId(0), index }));
             }
             Command::Unchanged(read) => {
-                let is_written = |key| self.written.get(key) > Some(&read.since.index);
-                let has_changed = read.since.index == 0 || read.ops.iter().flat_map(Op::keys).any(is_written);
+                let keys = || read.ops.iter().flat_map(Op::keys);
+                let range = |key: &Bytes| {
+                    TAGS.iter().position(|it| it.as_bytes() == keys::group(key)).map(|at| self.range_of[at])
+                };
+                let is_old = |since: Mark| {
+                    since.index == 0 || keys().any(|key| self.written.get(key) > Some(&since.index))
+                };
+                let has_changed =
+                    read.since.is_some_and(is_old) || keys().map(range).min() != keys().map(range).max();
                 let (reply, _) =
                     self.table.run(&Command::Atomic { watches: Vec::new(), ops: read.ops.clone() });
                 self.note("a key that changed under a read", has_changed);
