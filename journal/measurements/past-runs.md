@@ -539,7 +539,7 @@ In it a disk was emptied, a second copy was behind, and the third was altered an
 | `liar` | 15,000 | 0 | |
 | `outages` | 25,000 | 26 | 8 repairs did not end in time, 14 ranges served late, and 4 false reports |
 
-[The journal](../decisions/simulated-outages.md#what-was-open) has the known causes.
+[The journal](../decisions/simulated-outages.md#what-is-open) has the known causes.
 
 ### The first run with one history
 
