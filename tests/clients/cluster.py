@@ -1,5 +1,6 @@
 """Runs `countersign dev` for a test, and kills and restarts its processes."""
 
+import contextlib
 import json
 import os
 import select
@@ -48,16 +49,21 @@ class Cluster:
         argv = [str(PROGRAM), *command, "--dir", str(self.folder), "--json"]
         return json.loads(subprocess.run(argv, stdout=subprocess.PIPE, check=True).stdout)
 
-    def split(self, *keys: str) -> None:
-        """Has a range begin at each of these keys."""
-        for key in keys:
-            self.ask("wait", f"--within={PATIENCE_S:.0f}s")
+    def split(self, key: str) -> None:
+        """Has a range begin at this key. If the range begins to move meanwhile, it is drafted again."""
+
+        def is_submitted() -> bool:
             proposal = str(self.folder / f"split-{time.time_ns()}")
-            self.ask("draft", "split", key, "--out", proposal)
-            for operator in sorted(self.folder.glob("keys/op*"))[:2]:
-                signing = ("sign", proposal, f"--charter={self.folder}/charter", f"--key={operator}")
-                subprocess.run([PROGRAM, *signing], stdout=subprocess.DEVNULL, check=True)
-            self.ask("submit", proposal)
+            with contextlib.suppress(subprocess.CalledProcessError):
+                self.ask("draft", "split", key, "--out", proposal)
+                for operator in sorted(self.folder.glob("keys/op*"))[:2]:
+                    signing = ("sign", proposal, f"--charter={self.folder}/charter", f"--key={operator}")
+                    subprocess.run([PROGRAM, *signing], stdout=subprocess.DEVNULL, check=True)
+                self.ask("submit", proposal)
+                return True
+            return False
+
+        wait_until(f"a split at {key} is ordered", is_submitted)
 
     def run_client(self, *argv: str, stdin: bytes = b"") -> str:
         """Runs a client, which finds the port and password in its environment. Returns what it printed."""

@@ -71,7 +71,8 @@ def test_lost_replies_charge_twice_unless_once_is_used(cluster: Cluster, proxies
 def test_each_posting_applies_once_under_faults(cluster: Cluster, proxies: list[LossyProxy]) -> None:
     ledger = Ledger(cluster.routers, cluster.password)
     others_cents = ledger.reconcile()
-    cluster.split("reserve:clearer2", f"{{{ACCOUNTS[0]}}}", f"{{{ACCOUNTS[2]}}}", f"{{{ACCOUNTS[4]}}}")
+    for key in ("reserve:clearer2", *(f"{{{account}}}" for account in ACCOUNTS[::2])):
+        cluster.split(key)
     for bank in BANKS:
         ledger.open_bank(bank, RESERVE_CENTS)
     for account, bank in BANK_OF.items():
