@@ -14,7 +14,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::Ledger;
-use crate::limits::{CHECKPOINT_SWELL, MAX_ENTRY_MEMORY};
+use crate::limits::{CHECKPOINT_SWELL, MAX_ENTRY_MEMORY, SWELLING_BYTES};
 use crate::lineage::{CertificateError, Lineage, SuccessionError};
 use crate::merkle::Tree;
 use crate::warrants::{Issue, Warrants};
@@ -56,6 +56,12 @@ struct Checkpoint<'a, Step> {
 
 type Issues<'a> = Vec<(Cow<'a, CertifiedHeader>, Cow<'a, [Order]>)>;
 
+/// The most that decoding a checkpoint may take.
+fn memory_for(checkpoint: &[u8]) -> usize {
+    let first = checkpoint.len().min(SWELLING_BYTES);
+    MAX_ENTRY_MEMORY + CHECKPOINT_SWELL.0 * first + CHECKPOINT_SWELL.1 * (checkpoint.len() - first)
+}
+
 /// Decodes the map only once the certified header before it has been checked.
 fn open<Step: DeserializeOwned>(
     lineage: &Lineage,
@@ -94,7 +100,7 @@ impl Allowance {
 /// The size of the `known` charters, and of the later ones that follow from them at the start of a checkpoint.
 fn genuine_bytes(known: &Lineage, held: &[u8]) -> u64 {
     let (mut lineage, mut rest) = (known.clone(), held.strip_prefix(HEADING).unwrap_or_default());
-    let mut memory_bytes = MAX_ENTRY_MEMORY + CHECKPOINT_SWELL * held.len();
+    let mut memory_bytes = memory_for(held);
     let count = codec::take_within(&mut rest, &mut memory_bytes, 0).unwrap_or(0_u64);
     let revisions =
         (0..count).map_while(|_| codec::take_within(&mut rest, &mut memory_bytes, MAX_ENTRY_MEMORY));
@@ -162,7 +168,7 @@ impl Ledger {
 
     fn open(known: &Lineage, bytes: &[u8]) -> Result<Self, CheckpointError> {
         // The charters come first, whatever later rules make of the rest.
-        let memory_bytes = MAX_ENTRY_MEMORY + CHECKPOINT_SWELL * bytes.len();
+        let memory_bytes = memory_for(bytes);
         let body = bytes.strip_prefix(HEADING);
         let charters: Vec<Arc<Revision>> = match body {
             Some(body) => codec::decode_prefix(body, memory_bytes)?,

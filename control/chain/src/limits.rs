@@ -57,12 +57,14 @@ pub const UNCONFIRMED_REST_MS: Millis = 5_000;
 pub const MAX_LEADS: usize = 4;
 /// A newcomer replays this many blocks rather than take a checkpoint.
 pub const SKIP_BLOCKS: Height = 16;
-/// An approver may send twice the map of 1.8 million ranges, and anyone else five times that of 180,000. Genuine
-/// charters come on top: see [`Allowance`](crate::Allowance).
-pub const MAX_CHECKPOINT_BYTES: u64 = 128 << 20;
-pub const MAX_PEER_CHECKPOINT_BYTES: u64 = 32 << 20;
-/// A map must be decoded before its digest can be checked. It may then take this many times its size.
-pub const CHECKPOINT_SWELL: usize = 16;
+/// A range takes about 100 bytes if its first key has 50. So an approver may send the map of five million, and anyone else
+/// that of two million. Genuine charters come on top: see [`Allowance`](crate::Allowance).
+pub const MAX_CHECKPOINT_BYTES: u64 = 512 << 20;
+pub const MAX_PEER_CHECKPOINT_BYTES: u64 = 192 << 20;
+/// A map must be decoded before its digest can be checked. Its first bytes may then take this many times their size, and
+/// the rest only the second, which is what charters need. Ranges with real keys need less.
+pub const CHECKPOINT_SWELL: (usize, usize) = (16, 4);
+pub const SWELLING_BYTES: usize = 32 << 20;
 /// About 25,000 changed members. Once decoded they take up to four times this, which a message of charters allows.
 pub const CHARTERS_PAGE_BYTES: usize = 2_000_000;
 /// Messages with certificates to check, from one process other than an approver. Checking a forgery costs far

@@ -143,7 +143,7 @@ fn a_flood_of_forgeries_is_not_checked_in_full() {
 
 #[test]
 fn a_node_cannot_feed_a_newcomer_a_huge_checkpoint() {
-    for (total_bytes, goes_on) in [(8 << 20, true), (100 << 20, false)] {
+    for (total_bytes, goes_on) in [(8 << 20, true), (200 << 20, false)] {
         let mut cluster = Cluster::running(1);
         let (x1, mut out) = (cluster.routers[1], Outbox::default());
         cluster.start(x1);

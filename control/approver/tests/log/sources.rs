@@ -1,7 +1,7 @@
 //! Where a process gets its map: from a source that is slow to give what it claims to have, or that has a very large one.
 
 use countersign_chain::Ledger;
-use countersign_chain::limits::{MAX_PEER_CHECKPOINT_BYTES, PART_BYTES};
+use countersign_chain::limits::{MAX_PEER_CHECKPOINT_BYTES, PART_BYTES, SKIP_BLOCKS};
 use countersign_rules::Entry;
 use countersign_types::block::Head;
 use countersign_types::report::Kind;
@@ -87,19 +87,38 @@ fn an_approver_that_claims_blocks_and_gives_none_slows_no_replay() {
 #[test]
 fn a_router_gets_a_map_however_many_amendments_there_have_been() {
     let mut genesis = countersign_testbed::genesis(400, 20, 1);
+    // The map alone nearly reaches the limit.
+    let keys = (MAX_PEER_CHECKPOINT_BYTES - (16 << 20)) / 4_000;
+    genesis.splits = (0..keys).map(|number| format!("{number:08}{}", "x".repeat(3_992)).into()).collect();
     genesis.charter.members.iter_mut().for_each(|it| it.address = format!("{:x>250}", it.address));
     let mut cluster = Cluster::from_genesis(genesis, 1);
-    let (mut ledger, router) = (Ledger::genesis(&cluster.genesis).unwrap(), cluster.routers[1]);
+    let mut ledger = Ledger::genesis(&cluster.genesis).unwrap();
     for number in 1..=300 {
         let mut next = Charter { number, ..Charter::clone(ledger.map().charter()) };
         next.members[..400].iter_mut().for_each(|node| node.maintenance_until_ms = number.into());
         let block = next_block(&mut ledger, 1, &[Entry::Amendment(cluster.keys.endorse(next))]);
         ledger.extend(cluster.certify(block, &cluster.approvers[..3])).unwrap();
     }
-    let (head, checkpoint) = (ledger.head(), Bytes::from(ledger.checkpoint().unwrap()));
-    assert!(checkpoint.len() as u64 > MAX_PEER_CHECKPOINT_BYTES);
+    assert!(give_router_from_a_node(&mut cluster, &ledger) > MAX_PEER_CHECKPOINT_BYTES);
+}
 
-    // No approver runs, and the router has the first charter file.
+#[test]
+fn a_router_gets_the_map_of_a_million_ranges_and_a_thousand_nodes() {
+    let mut genesis = countersign_testbed::genesis(1_000, 30, 1);
+    genesis.splits = (1..1_000_000).map(|number| format!("{{account:{number:040}}}").into()).collect();
+    let mut cluster = Cluster::from_genesis(genesis, 1);
+    let mut ledger = Ledger::genesis(&cluster.genesis).unwrap();
+    for _ in 0..=SKIP_BLOCKS {
+        let block = next_block(&mut ledger, 1, &[]);
+        ledger.extend(cluster.certify(block, &cluster.approvers[..3])).unwrap();
+    }
+    assert!(2 * give_router_from_a_node(&mut cluster, &ledger) < MAX_PEER_CHECKPOINT_BYTES);
+}
+
+/// No approver runs, and the router has the first charter file. Returns the checkpoint's size.
+fn give_router_from_a_node(cluster: &mut Cluster, ledger: &Ledger) -> u64 {
+    let (head, checkpoint, router) =
+        (ledger.head(), Bytes::from(ledger.checkpoint().unwrap()), cluster.routers[1]);
     cluster.start(router);
     let Some(Process::ChainClient(chain)) = cluster.processes.get_mut(&router) else { unreachable!() };
     let (now, out) = (Now::default(), &mut Outbox::default());
@@ -115,4 +134,5 @@ fn a_router_gets_a_map_however_many_amendments_there_have_been() {
     }
     cluster.run(3_000);
     assert_eq!(cluster.height(router), head.height);
+    checkpoint.len() as u64
 }

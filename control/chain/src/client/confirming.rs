@@ -75,10 +75,9 @@ impl Confirming {
     pub fn take_over(&mut self, now_ms: Millis, store: &Store, out: &mut Outbox) -> Vec<Held> {
         for held in self.0.iter_mut().filter(|held| now_ms >= held.ask_at_ms) {
             let role = held.confirmation.judges;
-            if role == Role::Node {
-                // Their silence lets a map pass, so time in which this process did not listen must not count.
-                held.until_ms += now_ms - held.ask_at_ms;
-            }
+            // Time in which this process did not listen must not count. Nodes' silence lets a map pass, and opening a large
+            // map takes longer than approvers get to confirm it.
+            held.until_ms += now_ms - held.ask_at_ms;
             held.ask_at_ms = now_ms + if role == Role::Node { PUSH_GRACE_MS } else { BLOCKS_TIMEOUT_MS };
             for judge in store.charter.with_role(role).filter(|&id| id != store.me) {
                 if judge == held.lead.peer.id {
