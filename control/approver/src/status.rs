@@ -134,7 +134,7 @@ impl View<'_> {
             let unreachable_from = unreachable.remove(&node).into_iter().flatten().collect();
             Some(Account { node, stats, unreachable_from })
         };
-        Copies::new(map, map.charter().with_role(Role::Node).filter_map(account))
+        Copies::without_passing_lags(map, map.charter().with_role(Role::Node).filter_map(account))
     }
 
     fn assess_ranges(&self, now: Now, status: &mut Status) {

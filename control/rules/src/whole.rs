@@ -30,11 +30,25 @@ pub struct Copies<'a> {
 
 impl<'a> Copies<'a> {
     pub fn new(map: &'a Map, heard: impl IntoIterator<Item = Account<'a>>) -> Self {
+        Self::overlooking(|_| 0, map, heard)
+    }
+
+    /// The same without the copies that are [just behind](NodeStats::just_behind). They are a reason to wait before
+    /// stopping a node, but not to alarm anyone.
+    pub fn without_passing_lags(map: &'a Map, heard: impl IntoIterator<Item = Account<'a>>) -> Self {
+        Self::overlooking(|stats| stats.just_behind as usize, map, heard)
+    }
+
+    fn overlooking(
+        count: fn(&NodeStats) -> usize,
+        map: &'a Map,
+        heard: impl IntoIterator<Item = Account<'a>>,
+    ) -> Self {
         let mut accounts: Vec<_> = map.charter().members.iter().map(|_| None).collect();
         let (mut unready, mut behind) = (BTreeSet::new(), BTreeSet::new());
         for account @ Account { node, stats, .. } in heard.into_iter().filter(|it| !map.is_dead(it.node)) {
             unready.extend(stats.unready.iter().map(|&range| (range, node)));
-            behind.extend(&stats.behind);
+            behind.extend(stats.behind.iter().rev().skip(count(stats)));
             if let Some(place) = accounts.get_mut(usize::from(node.0)) {
                 *place = Some(account);
             }

@@ -442,8 +442,9 @@ pub const HANDOVERS: Rate = Rate { per_s: 1600, burst: 32 };
 /// swamp the network, so a cluster of more members than these starts only this many in a second.
 pub const UNPACED_MEMBERS: u64 = 64;
 pub const CLUSTER_MOVES_PER_S: u64 = 1500;
-/// Half as many while round trips take this long, a third at twice that, and so on.
+/// Half as many while round trips take this long, and a third at twice that or more.
 pub const CONGESTED_ROUND_TRIP_MS: Millis = 32;
+pub const MOST_CONGESTED: u64 = 3;
 /// While a node leads this many orders, moves other than repairs start only one a second.
 pub const BUSY_ORDERS: usize = 128;
 /// The most of the charter's repair rate that can be saved up.

@@ -192,6 +192,8 @@ pub struct NodeStats {
     pub unready: Vec<RangeId>,
     /// Voters that may lack committed entries: its own, and its followers.
     pub behind: Vec<(RangeId, ProcessId)>,
+    /// How many at the end of that list have trailed only for a moment and with no fault, as is usual under load.
+    pub just_behind: u32,
     /// Counters since the process started.
     pub reads: u64,
     pub writes: u64,

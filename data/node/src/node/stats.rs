@@ -16,6 +16,7 @@ impl Node {
         let Usage { stored_bytes, free_bytes, row_bytes, keys, lacks_memory } = services.store.usage();
         let mut estimated_bytes = 0_u64;
         let (last, was_owing) = (std::mem::take(&mut self.survey), std::mem::take(&mut self.owing));
+        self.survey = last.next(env);
         let mut waits = Vec::new();
         // One pass, since each copy is a miss in the processor's cache.
         for replica in replicas.all() {
@@ -38,6 +39,7 @@ impl Node {
                 estimated_bytes = estimated_bytes.saturating_add(copy.estimated_bytes());
             }
         }
+        self.survey.finish(&mut counted);
         // The copies' estimates count overwrites as growth, and the store knows what all of them come to.
         if estimated_bytes > row_bytes {
             let scaled = u128::from(counted.bytes_to_copy) * u128::from(row_bytes);

@@ -17,6 +17,7 @@ pub mod intake;
 pub mod pace;
 mod preview;
 pub mod receiver;
+pub mod replay;
 pub mod round;
 pub mod sidelined;
 pub mod single_source;

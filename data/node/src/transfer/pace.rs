@@ -11,6 +11,8 @@ use crate::range::state::State;
 
 /// A copy that takes longer than this for half a slice is too slow to wait for, and writers keep their unpaced time.
 const STRIDE_MS: Millis = 1000;
+/// Such a copy is looked at this often, to see whether that time lets them outrun it.
+pub const LAP_MS: Millis = 5000;
 
 #[derive(Default)]
 pub struct Pace {
@@ -24,6 +26,35 @@ pub struct Pace {
     allowed_through: Index,
     /// Where its replay last came half a slice further, and until when writers therefore get nothing besides.
     stride: (Index, Millis),
+    lap: Lap,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Lap {
+    began_at: Millis,
+    /// How far the copy had replayed then, and the writers had written.
+    replayed: Index,
+    last: Index,
+    kept_up: bool,
+    /// Whether the copy gained too little in the lap before. Once may be a passing stall, or the writers' free first second.
+    was_outrun: bool,
+    /// Once they have outrun the copy, writers get only so many entries in so much time, evenly spread.
+    ration: Option<(u64, Millis)>,
+}
+
+impl Lap {
+    fn next(self, replayed: Index, last: Index, keeps_up: bool, now: Millis) -> Self {
+        let (gained, written) = (replayed.saturating_sub(self.replayed), last.saturating_sub(self.last));
+        let was_outrun = !keeps_up && 4 * written > 3 * gained;
+        let ration = if keeps_up {
+            // It needs a moment more to be promoted, and would fall behind again at once.
+            self.ration.filter(|_| !self.kept_up)
+        } else {
+            (self.ration.is_some() || (was_outrun && self.was_outrun))
+                .then_some((gained / 2, now - self.began_at))
+        };
+        Self { began_at: now, replayed, last, kept_up: keeps_up, was_outrun, ration }
+    }
 }
 
 /// How many entries of the log's mean size make up these bytes, unless it is empty.
@@ -49,8 +80,12 @@ impl Pace {
         env: &Env,
     ) {
         let (now, pulled_bytes, Some(at)) = (env.now(), Some(hold.pulled_bytes), hold.at) else { return };
-        pace.take_if(|it| now - it.moved_at >= PACE_MS);
+        pace.take_if(|it| it.has_lapsed(now));
         let pace = pace.get_or_insert(Self { pulled_bytes, ..Self::new(node, at, Index::MAX, now) });
+        if pace.node == node && pace.lap.ration.is_some() {
+            // It skips the rest of its replay, and the ration stays as it is meanwhile.
+            (pace.replayed, pace.lap.replayed, pace.moved_at) = (at, at, now);
+        }
         if pace.node == node && pace.pulled_bytes.is_some_and(|it| is_hashing || it < hold.pulled_bytes) {
             let bytes = MISSED_RANGE_SIZES.saturating_mul(env.limits().range_bytes).max(MISSED_LEAST_BYTES);
             (pace.pulled_bytes, pace.moved_at) = (pulled_bytes, now);
@@ -67,6 +102,7 @@ impl Pace {
             moved_at: now,
             allowed_through,
             stride: (replayed, 0),
+            lap: Lap { began_at: now, replayed, last: allowed_through, ..Lap::default() },
             ..Self::default()
         }
     }
@@ -81,7 +117,11 @@ impl Pace {
         env: &Env,
     ) -> bool {
         let (now, last) = (env.now(), copy.raft.log().last().index);
-        pace.take_if(|it| if it.node == node { replayed.is_none() } else { now - it.moved_at >= PACE_MS });
+        // One that has been outrun may only be turning to another image.
+        let has_ended = |it: &Self| replayed.is_none() && (it.lap.ration.is_none() || it.keeps_up(copy, env));
+        pace.take_if(
+            |it| if it.node == node { has_ended(it) } else { replayed.is_some() && it.has_lapsed(now) },
+        );
         let Some(replayed) = replayed.map(|index| index.min(last)) else { return false };
         pace.take_if(|it| it.pulled_bytes.is_some());
         let pace = pace.get_or_insert(Self::new(node, replayed, last, now));
@@ -92,19 +132,34 @@ impl Pace {
             if replayed - pace.stride.0 > half_a_slice(copy, env) {
                 pace.stride = (replayed, now + STRIDE_MS);
             }
+            if now - pace.lap.began_at >= LAP_MS {
+                pace.lap = pace.lap.next(replayed, last, pace.keeps_up(copy, env), now);
+            }
         }
         has_moved
     }
 
+    /// Whether the copy has stood still for too long to be waited for.
+    fn has_lapsed(&self, now: Millis) -> bool {
+        now - self.moved_at >= self.lap.ration.map_or(PACE_MS, |_| 3 * LAP_MS)
+    }
+
+    fn keeps_up(&self, copy: &State, env: &Env) -> bool {
+        copy.raft.follower_keeps_up(self.node)
+            && copy.raft.follower_holds(self.node, copy.applied().saturating_sub(half_a_slice(copy, env)))
+    }
+
     /// Whether a write must wait for now.
     pub fn holds_writes(&self, copy: &State, env: &Env) -> bool {
-        let now = env.now();
-        copy.raft.log().last().index >= self.allowed_through
+        let (now, last, lap) = (env.now(), copy.raft.log().last().index, self.lap);
+        if let Some((entries, time_ms)) = lap.ration {
+            return last > lap.last + entries * (now - lap.began_at) / time_ms
+                && !self.has_lapsed(now)
+                && env.hears(self.node);
+        }
+        last >= self.allowed_through
             && (self.began_at + PACE_AFTER_MS..self.moved_at + PACE_MS).contains(&now)
             && (now < self.stride.1 || now % PACE_PERIOD_MS >= UNPACED_MS)
-            && !(copy.raft.follower_keeps_up(self.node)
-                && copy
-                    .raft
-                    .follower_holds(self.node, copy.applied().saturating_sub(half_a_slice(copy, env))))
+            && !self.keeps_up(copy, env)
     }
 }

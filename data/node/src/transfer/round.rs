@@ -37,9 +37,12 @@ pub fn voters(copy: &State, env: &Env) -> Voters {
 }
 
 /// The other voters, and the destination of an open move, which may be one by an entry that the copy lacks.
+///
+/// A leader lacks none. If it asked a destination before adding it, that would begin to ask for images that it cannot use.
 fn others(copy: &State, env: &Env) -> Voters {
     let mut seats = voters(copy, env);
     if let Some(&Task::Move { add: Some(seat), .. }) = env.chain.map().order(copy.range()).map(|it| &it.task)
+        && (!copy.raft.leads() || copy.latest().members().any(|member| member == seat))
     {
         seats.extend((!seats.contains(&seat)).then_some(seat));
     }

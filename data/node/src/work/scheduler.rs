@@ -58,9 +58,10 @@ pub enum Duty {
 
 const DUTIES: usize = Duty::StartMove as usize + 1;
 
-/// How long a busy node in a cluster of this many members may take to start so many moves.
+/// How long a node in a cluster of this many members may take to start so many moves, however busy or far it is.
 pub fn time_to_start_ms(moves: u64, members: u64) -> Millis {
-    Duty::StartMove.pace(members).map_or(0, |(rate, cost)| 2 * moves * cost * 1_000 / rate.per_s)
+    let time_ms = |(rate, cost): (Rate, u64)| 2 * MOST_CONGESTED * moves * cost * 1_000 / rate.per_s;
+    Duty::StartMove.pace(members).map_or(0, time_ms)
 }
 
 impl Duty {
@@ -158,7 +159,7 @@ impl Scheduler {
         duty.pace(self.members).is_none_or(|(rate, cost)| {
             let mut rate = self.slowed(rate, LOAD_PARTS / 2);
             if duty == Duty::StartMove {
-                rate.per_s /= 1 + self.round_trip_ms / CONGESTED_ROUND_TRIP_MS;
+                rate.per_s /= MOST_CONGESTED.min(1 + self.round_trip_ms / CONGESTED_ROUND_TRIP_MS);
             }
             self.buckets[duty as usize].take(self.now, rate, cost)
         })

@@ -1,5 +1,6 @@
 //! A copy that needs data takes only an image on which two others agree, and is then as good as they are.
 
+use countersign_router::Failure;
 use countersign_types::command::{Op, Reply, Value, Write};
 use countersign_types::disk::{Space, Store};
 use countersign_types::dispute::{Inquiry, Settlement};
@@ -10,7 +11,7 @@ use countersign_types::sessions::Ticket;
 use countersign_types::starts::Between;
 use countersign_types::wire::image::Piece;
 use countersign_types::wire::replica::{Body, Note, ReplicaMessage, Summary};
-use countersign_types::{Bytes, Message, ProcessId, Role, Span};
+use countersign_types::{Bytes, Message, Millis, ProcessId, Role, Span};
 
 use crate::cluster::{Cluster, DEAD_AFTER_MS, FIRST, Sent, bytes, found};
 
@@ -40,7 +41,7 @@ fn await_image(cluster: &mut Cluster, node: ProcessId) {
     });
 }
 
-fn is_piece(sent: &Sent) -> bool {
+pub fn is_piece(sent: &Sent) -> bool {
     matches!(sent.message, Message::Replica(ReplicaMessage::Piece(_)))
 }
 
@@ -388,17 +389,21 @@ fn a_manifest_covers_the_keys_that_a_restore_has_closed() {
 
 #[test]
 fn writers_do_not_outrun_a_copy_that_replays_at_a_small_part_of_their_rate() {
-    replay_under_load(20, 3_000);
+    replay_under_load(20, 3_000, |result, waited_ms| result.is_ok() && waited_ms < 2_000);
 }
 
+/// It replays 8 writes a second, so it can gain only if the 16 that are open wait for over 2 s.
 #[test]
-#[should_panic(expected = "it was outrun")]
-fn known_issue_writers_do_not_outrun_a_copy_that_takes_seconds_for_a_slice() {
-    replay_under_load(200, 650);
+fn writers_do_not_outrun_a_copy_that_takes_seconds_for_a_slice() {
+    replay_under_load(200, 4_000, |_, waited_ms| waited_ms <= 4_500);
 }
 
 /// The laggard gets a slice of 1 MiB once in this many ticks of 20 ms. Writers could fill one in two.
-fn replay_under_load(slice_ticks: usize, most_ticks: usize) {
+fn replay_under_load(
+    slice_ticks: usize,
+    most_ticks: usize,
+    is_fine: fn(&Result<Reply, Failure>, Millis) -> bool,
+) {
     let (mut cluster, [.., slow]) = with_a_laggard();
     let is_slice = |sent: &Sent| match &sent.message {
         Message::Replica(ReplicaMessage::Notes { notes, .. }) => {
@@ -413,7 +418,7 @@ fn replay_under_load(slice_ticks: usize, most_ticks: usize) {
     for tick in 1..most_ticks {
         while let Some(result) = cluster.poll_result(0) {
             let waited_ms = cluster.now_ms() - open.remove(0);
-            assert!(result.is_ok() && waited_ms < 2_000, "{result:?} after {waited_ms} ms");
+            assert!(is_fine(&result, waited_ms), "{result:?} after {waited_ms} ms");
         }
         while open.len() < 16 {
             cluster.submit(0, Op::Set { key: bytes("bulk"), value: value.clone() });

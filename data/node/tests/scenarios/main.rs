@@ -1,6 +1,7 @@
 //! Real nodes, routers, approvers and coordinators on disks in memory, each test taking them through one order of
 //! events that once went wrong here or in another store. `docs/internals/testing.md` says how to add one.
 
+mod alarms;
 mod alone;
 mod altered;
 mod cluster;

@@ -15,7 +15,7 @@ use countersign_types::{Message, Millis, ProcessId, Role, Standing};
 
 use crate::cluster::{Cluster, FIRST, Sent, bytes};
 
-fn asks_to_begin(sent: &Sent) -> bool {
+pub fn asks_to_begin(sent: &Sent) -> bool {
     let Message::Replica(ReplicaMessage::Notes { notes, .. }) = &sent.message else { return false };
     notes.iter().any(|note| matches!(note.body, Body::AskConsent { step: Step::AddLearner, .. }))
 }

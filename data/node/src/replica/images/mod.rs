@@ -25,6 +25,7 @@ use crate::transfer::agreement;
 use crate::transfer::catch_up::{CatchUp, Progress};
 use crate::transfer::intake::Lane;
 use crate::transfer::receiver::{Compared, Installed, Receiver};
+use crate::transfer::replay::Replay;
 use crate::transfer::round::Round;
 use crate::transfer::sidelined::{self, Sidelined};
 use crate::transfer::single_source::Wait;
@@ -55,19 +56,18 @@ enum Stage {
     Idle,
     /// It waits for its rest to end, and then for its turn at the node's intake.
     Wanted {
-        is_queued: bool,
+        queued_at: Option<Millis>,
     },
     Asking(Box<Round>),
     Pulling(Box<Round>, Box<Receiver>),
-    /// With the index and the time that it last told the voters.
-    Replaying(Box<Round>, Index, Millis),
+    Replaying(Box<Round>, Box<Replay>),
 }
 
 /// Only an image can take the copy past its commit index.
 struct Need {
     commit: Index,
     has_asked: bool,
-    /// When it last got a piece, or said that it gets none.
+    /// When it last got a piece, or said that it gets none. Its waits for a turn at the intake move this on.
     moved_at: Millis,
 }
 
@@ -84,7 +84,10 @@ impl Images {
     /// Whether it has a use for a turn at the node's intake.
     pub fn needs_intake(&self) -> bool {
         self.catch_up.is_some()
-            || matches!(self.stage, Stage::Wanted { is_queued: true } | Stage::Asking(_) | Stage::Pulling(..))
+            || matches!(
+                self.stage,
+                Stage::Wanted { queued_at: Some(_) } | Stage::Asking(_) | Stage::Pulling(..)
+            )
     }
 
     /// Its wait for a second source, unless operators have signed for the one or that is silent too.
@@ -120,7 +123,7 @@ impl Images {
     pub fn want(&mut self, copy: &mut State, turn: &mut Turn) {
         let (commit, moved_at) = (copy.raft.commit().index, turn.env.now());
         self.catch_up = None;
-        self.enter(Stage::Wanted { is_queued: false }, turn);
+        self.enter(Stage::Wanted { queued_at: None }, turn);
         self.need.take_if(|need| need.commit != commit);
         self.need.get_or_insert_with(|| Box::new(Need { commit, has_asked: false, moved_at }));
         self.report_stall(copy, turn);
@@ -129,20 +132,24 @@ impl Images {
 
     /// Ends any round that is under way.
     fn enter(&mut self, stage: Stage, turn: &mut Turn) {
-        if let Stage::Asking(round) | Stage::Pulling(round, _) | Stage::Replaying(round, ..) =
-            std::mem::replace(&mut self.stage, stage)
-        {
-            round.release(None, turn.out);
+        match std::mem::replace(&mut self.stage, stage) {
+            Stage::Asking(round) | Stage::Pulling(round, _) | Stage::Replaying(round, _) => {
+                round.release(None, turn.out)
+            }
+            Stage::Wanted { queued_at: Some(since) } => {
+                self.need.iter_mut().for_each(|need| need.moved_at += turn.env.now() - since)
+            }
+            Stage::Idle | Stage::Wanted { queued_at: None } => {}
         }
     }
 
     fn queue(&mut self, copy: &mut State, turn: &mut Turn) {
         let rests = self.unsigned_wait(copy, turn.env).is_some_and(|wait| wait.rests(copy, turn.env));
-        let Stage::Wanted { is_queued: is_queued @ false } = &mut self.stage else { return };
+        let Stage::Wanted { queued_at: queued_at @ None } = &mut self.stage else { return };
         if rests || !Round::could_succeed(copy, false, turn.env) {
             self.abandon(copy, turn);
         } else if turn.env.now() >= self.rests_until {
-            *is_queued = true;
+            *queued_at = Some(turn.env.now());
             turn.out.push(Action::AwaitIntake(Lane::Images));
         } else {
             turn.out.need(Duty::Tick);
@@ -211,14 +218,12 @@ impl Images {
                 }
                 self.report_stall(copy, turn);
             }
-            Stage::Replaying(round, told, told_at)
-                if *told != commit || env.now() - *told_at >= ASK_HOLD_MS =>
-            {
-                (*told, *told_at) = (commit, env.now());
-                copy.raft.following(env).into_iter().for_each(|leader| round.include(leader));
-                round.release(Some(commit), turn.out);
+            Stage::Replaying(round, replay) => {
+                if replay.is_news(commit, env.now()) {
+                    copy.raft.following(env).into_iter().for_each(|leader| round.include(leader));
+                    round.release(Some(commit), turn.out);
+                }
             }
-            Stage::Replaying(..) => {}
         }
         if matches!(self.stage, Stage::Asking(_) | Stage::Pulling(..) | Stage::Replaying(..)) {
             turn.out.need(Duty::Tick);
@@ -258,7 +263,7 @@ impl Images {
                 self.need.iter_mut().for_each(|need| need.has_asked = true);
                 let mut round = Box::new(Round::new(copy, false, env));
                 round.ask(env, turn.out);
-                self.stage = Stage::Asking(round);
+                self.enter(Stage::Asking(round), turn);
                 self.note_asked(env);
                 turn.out.need(Duty::Tick);
             }
@@ -288,7 +293,7 @@ impl Images {
                     round.note_offer(from, commit, offer, turn.env)
                 }
             }
-            Stage::Replaying(round, ..) if round.hold.nonce == nonce => {
+            Stage::Replaying(round, replay) if round.hold.nonce == nonce => {
                 let is_newest = copy.raft.following(turn.env).is_none_or(|leader| leader == from);
                 // Nothing else keeps entries for a learner that falls behind again.
                 if is_newest
@@ -298,6 +303,12 @@ impl Images {
                     && copy.raft.log().last() >= commit
                 {
                     self.enter(Stage::Idle, turn);
+                } else if self.catch_up.is_some()
+                    && copy.raft.following(turn.env) == Some(from)
+                    && Round::heard(copy, turn.env) > 1
+                    && replay.is_slower_than_an_image(commit.index, turn.env.now())
+                {
+                    self.want(copy, turn);
                 }
             }
             _ => {}
@@ -372,6 +383,8 @@ impl Images {
             let is_contested = self.contested.0 == at.index
                 && round.contested(copy, turn.env).is_some()
                 && (at == commit || at.index > commit.index);
+            // The move that is to seat it has not begun, so nothing is held up.
+            self.need.take_if(|_| is_chosen && summary.shape.members().all(|seat| seat != copy.raft.me()));
             if !is_genuine
                 || is_blocked
                 || !(is_chosen || is_contested)
@@ -416,8 +429,9 @@ impl Images {
                 turn.spawn(receiver.compare(copy, turn.env), Finished::Compared)
             }
             Installed::Image => {
-                if let Stage::Pulling(round, _) = std::mem::take(&mut self.stage) {
-                    (self.stage, self.failures) = (Stage::Replaying(round, 0, 0), 0);
+                if let Stage::Pulling(round, receiver) = std::mem::take(&mut self.stage) {
+                    let replay = Replay::new(receiver.manifest.at, round.began_at, turn.env.now());
+                    (self.stage, self.failures) = (Stage::Replaying(round, Box::new(replay)), 0);
                     (self.need, self.wait) = (None, None);
                 }
                 self.sidelined = None;

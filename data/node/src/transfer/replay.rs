@@ -1,0 +1,44 @@
+//! How a copy is getting on with the entries that follow its image.
+
+use countersign_raft::Index;
+use countersign_types::Millis;
+
+use super::pace::LAP_MS;
+use crate::limits::ASK_HOLD_MS;
+
+/// It gives up a replay that would take this many times as long as a new image and its own time so far.
+const SLOWER_BY: u128 = 2;
+
+pub struct Replay {
+    /// The image's index, when the copy asked for it, and when it had it.
+    from: Index,
+    asked_at: Millis,
+    began_at: Millis,
+    /// What it last told the voters, and when.
+    told: (Index, Millis),
+}
+
+impl Replay {
+    pub fn new(from: Index, asked_at: Millis, began_at: Millis) -> Self {
+        Self { from, asked_at, began_at, told: (0, 0) }
+    }
+
+    /// Whether to tell the voters now that it has come this far.
+    pub fn is_news(&mut self, replayed: Index, now: Millis) -> bool {
+        let is_news = self.told.0 != replayed || now - self.told.1 >= ASK_HOLD_MS;
+        if is_news {
+            self.told = (replayed, now);
+        }
+        is_news
+    }
+
+    /// Writers can leave a very slow copy far more to replay than the range holds, before the leader rations them. After
+    /// that, a second image has few entries behind it.
+    pub fn is_slower_than_an_image(&self, commit: Index, now: Millis) -> bool {
+        let (done, left) = (self.told.0.saturating_sub(self.from), commit.saturating_sub(self.told.0));
+        let (replay_ms, all_ms) = (now - self.began_at, now - self.asked_at);
+        replay_ms >= 4 * LAP_MS
+            && done > 0
+            && u128::from(left) * u128::from(replay_ms) > SLOWER_BY * u128::from(done) * u128::from(all_ms)
+    }
+}
