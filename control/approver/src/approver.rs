@@ -196,7 +196,11 @@ impl Approver {
                 }
             }
             (Role::Coordinator, Message::Control(WantHints)) => {
-                out.send(from, ControlMessage::Hints(Hints { suspects: self.watch.suspects().to_vec() }));
+                let charter = chain.map().charter();
+                let suspects =
+                    charter.with_role(Role::Node).filter(|&node| !self.watch.is_healthy(now, node));
+                let (suspects, members) = (suspects.collect(), charter.members.len() as u16);
+                out.send(from, ControlMessage::Hints(Hints { suspects, members }));
             }
             (Role::Observer | Role::Reader, Message::Control(Query { id, question })) => {
                 let answer = Box::new(self.answer(now, from.id, question));
@@ -358,6 +362,7 @@ impl Approver {
         if let Some(report) = self.clock.report_if_ahead(now, me) {
             chain.report(now, report);
         }
+        self.neglect.backlog.excuse(|node| !self.watch.is_healthy(now, node), chain.map());
         if self.voting.is_seated() && !chain.forked() {
             let (time_ms, is_idle) = (self.clock.estimate(now), self.neglect.is_overdue(chain.map()));
             let testimony = self.testifier.testify(now, time_ms, is_idle, &self.watch, chain, out);

@@ -27,7 +27,8 @@ pub fn object(now: Now, entry: &Entry, watch: &Watch, chain: &mut ChainClient) -
             Command::DeclareDead(incarnation) => _ = dry_run.try_death(*incarnation),
             Command::Move(request) => {
                 let due = aimed_at(command).and_then(|_| dry_run.due(request.range)?.ok());
-                let had_choice = due.is_none_or(|due| due.destinations.iter().any(is_heard));
+                let had_choice =
+                    due.is_none_or(|due| due.destinations.iter().chain(&due.stand_ins).any(is_heard));
                 if dry_run.try_move(request).is_ok()
                     && let Some(node) = aimed_at(command).filter(|_| had_choice)
                 {

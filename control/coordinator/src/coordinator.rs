@@ -8,7 +8,7 @@ use std::sync::Arc;
 use countersign_chain::{ChainClient, OpenError, Start, Touched};
 use countersign_rules::Batch;
 use countersign_types::disk::{DiskError, Files};
-use countersign_types::wire::control::ControlMessage;
+use countersign_types::wire::control::{ControlMessage, Hints};
 use countersign_types::{
     Charter, Height, LinkEvent, Machine, Message, Millis, Now, Outbox, Peer, ProcessId, Role, codec,
 };
@@ -20,8 +20,8 @@ pub struct Coordinator {
     chain: ChainClient,
     planner: Planner,
     in_flight: Option<InFlight>,
-    /// Each approver's suspects, and when it named them.
-    hints: BTreeMap<ProcessId, (Millis, BTreeSet<ProcessId>)>,
+    /// Each approver's hints, and when it gave them.
+    hints: BTreeMap<ProcessId, (Millis, Hints)>,
     /// The layout that was last seen, and until when to be patient with it.
     layout: Height,
     patient_until_ms: Millis,
@@ -68,8 +68,12 @@ impl Coordinator {
     /// The nodes that at least two approvers suspect, so that no lying approver can steer copies by itself.
     fn suspects(&self, now: Now) -> BTreeSet<ProcessId> {
         let recent = self.hints.values().filter(|(heard_ms, _)| now.steady_ms < heard_ms + HINTS_LIFETIME_MS);
-        let mut named = BTreeSet::new();
-        recent.flat_map(|(_, suspects)| suspects).copied().filter(|&node| !named.insert(node)).collect()
+        let is_suspect = |node: &ProcessId| {
+            let doubts =
+                |hints: &Hints| node.0 >= hints.members || hints.suspects.binary_search(node).is_ok();
+            recent.clone().filter(|(_, hints)| doubts(hints)).count() >= 2
+        };
+        self.chain.map().charter().with_role(Role::Node).filter(is_suspect).collect()
     }
 
     fn catch_up(&mut self, now: Now) {
@@ -124,11 +128,11 @@ impl Machine for Coordinator {
             {
                 self.chain.handle_message(now, from, message, out)
             }
-            Message::Control(ControlMessage::Hints(hints))
+            Message::Control(ControlMessage::Hints(mut hints))
                 if charter.role(from.id) == Some(Role::Approver) =>
             {
-                let nodes = hints.suspects.into_iter().filter(|&id| charter.role(id) == Some(Role::Node));
-                self.hints.insert(from.id, (now.steady_ms, nodes.collect()));
+                hints.suspects.sort_unstable();
+                self.hints.insert(from.id, (now.steady_ms, hints));
             }
             _ => {}
         }

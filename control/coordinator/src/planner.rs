@@ -58,8 +58,11 @@ fn plan_due_move(dry_run: &mut DryRun<'_>, range: RangeId, outlook: &Outlook) ->
     let map: &Map = dry_run;
     let due = map.due(range)?.ok()?;
     let is_suspect = |node: &ProcessId| outlook.suspects.contains(node);
-    let to = due.destinations.iter().copied().min_by_key(|node| (is_suspect(node), fullness(map, *node)));
-    if outlook.patient && to.as_ref().is_some_and(is_suspect) {
+    let rank = |node: &ProcessId| (is_suspect(node), !due.destinations.contains(node), fullness(map, *node));
+    let to = due.destinations.iter().chain(&due.stand_ins).copied().min_by_key(rank);
+    if (outlook.patient && to.as_ref().is_some_and(is_suspect))
+        || due.waits_for(|node| is_suspect(&node), map.shares())
+    {
         return None;
     }
     let request = due.command(range, to);

@@ -79,7 +79,7 @@ impl SinceHead {
             |node| map.is_dead(node) != history.has_flipped(node, self.head) || self.declared.contains(&node);
         let layout = self.layout.get_or_insert_with(|| Layout::new(&map.charter, was_dead));
         matches!(
-            Placement::check_move(Shares { layout, ranges: &map.ranges }, request),
+            Placement::check_move(Shares { layout, ranges: &map.ranges }, request, map.time_ms()),
             Err(WrongCopyCount | NoMajority | OtherCopyDown | FalseCause(_) | OutsideWindow | SharedRack)
         )
     }

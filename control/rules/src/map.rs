@@ -430,7 +430,7 @@ impl Map {
 
     /// R1 to R8.
     pub fn check_move(&self, request: &Move) -> Result<Approval, Refusal> {
-        let (placement, leans) = Placement::check_move(self.shares(), request)?;
+        let (placement, leans) = Placement::check_move(self.shares(), request, self.time_ms())?;
         let (range, cause) = (placement.range, request.cause);
         if cause == Cause::Balance {
             require(placement.needs().is_empty(), Refusal::StrayFirst)?;
@@ -467,7 +467,7 @@ impl Map {
         if range.healthy(&self.layout).count() < range.majority() {
             return Some(Err(Obstacle::NoMajority));
         }
-        range.order().is_none().then(|| Placement::new(self.shares(), range).due())?
+        range.order().is_none().then(|| Placement::new(self.shares(), range).due(self.time_ms()))?
     }
 
     /// Where this voter's copy could go at once if its fellows called it stalled. Nowhere while another has failed.
@@ -476,7 +476,7 @@ impl Map {
         let Some(mut range) = self.ranges.get(id).filter(is_whole).cloned() else { return Nodes::new() };
         range.activity_mut().tie = Tie::None;
         range.skip(node, (None, Millis::MAX), usize::MAX);
-        let due = Placement::new(self.shares(), &range).due().and_then(Result::ok);
+        let due = Placement::new(self.shares(), &range).due(self.time_ms()).and_then(Result::ok);
         due.filter(|_| range.order().is_none()).map_or_else(Nodes::new, |due| due.destinations)
     }
 

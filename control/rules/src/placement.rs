@@ -4,10 +4,10 @@
 //! against its own members and what they can see.
 
 use countersign_types::order::{Cause, Seat};
-use countersign_types::{CopyId, ProcessId, RangeId, RulesVersion, Version};
+use countersign_types::{CopyId, Millis, ProcessId, RangeId, RulesVersion, Version};
 use smallvec::SmallVec;
 
-use crate::bounds::{MAX_PASSED_OVER, MIN_VOTERS};
+use crate::bounds::{ENDED_HOLD_MS, MAX_PASSED_OVER, MIN_VOTERS};
 use crate::entry::Move;
 use crate::layout::{Condition, Layout, Nodes};
 use crate::ranges::Range;
@@ -23,6 +23,8 @@ pub struct Due {
     pub remove: Option<ProcessId>,
     /// The legal destinations that do not lean. Empty when the range is to lose a copy.
     pub destinations: Nodes,
+    /// Others that a repair may use instead, because the map gives reason to think that all of those are down.
+    pub stand_ins: Nodes,
 }
 
 /// Why a move that is needed cannot be made.
@@ -33,6 +35,17 @@ pub enum Obstacle {
 }
 
 impl Due {
+    /// Whether it is better not ordered while these nodes are down. An order would only tie the range up, unless its stall
+    /// leads to another node. And a node that has no copy yet will soon either start or be declared dead.
+    pub fn waits_for(&self, is_down: impl Fn(ProcessId) -> bool, shares: Shares<'_>) -> bool {
+        let is_in_vain = |&node: &ProcessId| {
+            is_down(node) && (self.cause == Cause::Stray || shares.load(node).voting == 0)
+        };
+        self.cause != Cause::Repair
+            && !self.destinations.is_empty()
+            && self.destinations.iter().all(is_in_vain)
+    }
+
     /// The command, given one of the destinations if there are any.
     pub fn command(&self, range: RangeId, to: Option<ProcessId>) -> Move {
         let (add, remove) = (to.into_iter().collect(), self.remove.into_iter().collect());
@@ -59,7 +72,7 @@ impl<'a> Placement<'a> {
     }
 
     /// Checks R1 to R7. Returns the range's placement, and whether the move leans.
-    pub fn check_move(shares: Shares<'a>, request: &Move) -> Result<(Self, bool), Refusal> {
+    pub fn check_move(shares: Shares<'a>, request: &Move, time_ms: Millis) -> Result<(Self, bool), Refusal> {
         // R2: one copy.
         let (added, removed) = (request.add.len(), request.remove.len());
         require(added <= 1 && removed <= 1 && added + removed > 0, Refusal::NotOneCopy)?;
@@ -98,7 +111,17 @@ impl<'a> Placement<'a> {
         // R5 and R6: the destination is in the window, on a fitting rack, and within the caps.
         let Some(to) = add else { return Ok((placement, false)) };
         let choices =
-            placement.destinations(remove, cause, |nodes, refusal| require(nodes.contains(&to), refusal))?;
+            placement.destinations(remove, cause, |nodes, refusal| require(nodes.contains(&to), refusal));
+        let held_at_ms = time_ms.saturating_sub(ENDED_HOLD_MS);
+        let is_held = |&node: &ProcessId| placement.may_pass_over(node, cause, held_at_ms);
+        let choices = match choices {
+            Err(_) if placement.window.iter().any(is_held) => {
+                let usual = placement.destinations(remove, cause, |_, _| Ok(()))?;
+                let stand_ins = placement.stand_ins(&usual, remove, cause, held_at_ms);
+                require(stand_ins.contains(&to), Refusal::NeedlessSkip).map(|()| stand_ins)?
+            }
+            choices => choices?,
+        };
         Ok((placement, shares.leans(remove, to, cause, &choices)))
     }
 
@@ -173,6 +196,30 @@ impl<'a> Placement<'a> {
         capped(nearest, true)
     }
 
+    /// R6: a repair need not try the `usual` destinations if each is under a maintenance hold, and so is probably down. It
+    /// may go where it would once they had stalled.
+    fn stand_ins(&self, usual: &Nodes, remove: Option<ProcessId>, cause: Cause, time_ms: Millis) -> Nodes {
+        let layout = self.shares.layout;
+        let are_held = |nodes: &Nodes| {
+            !nodes.is_empty() && nodes.iter().all(|&node| self.may_pass_over(node, cause, time_ms))
+        };
+        if !are_held(usual) {
+            return Nodes::new();
+        }
+        let (mut passed, mut next) = (self.range.skipped(), usual.clone());
+        while are_held(&next) && passed.len() < MAX_PASSED_OVER {
+            passed.extend(next);
+            next = spread_over_racks(layout, &layout.window(self.range.seed, &passed), &self.healthy, remove);
+            next = self.within_pair_cap(self.within_cap(next, true), remove, true);
+        }
+        next
+    }
+
+    fn may_pass_over(&self, node: ProcessId, cause: Cause, time_ms: Millis) -> bool {
+        let layout = self.shares.layout;
+        layout.rules >= RulesVersion::V5 && cause == Cause::Repair && layout.is_held(node, time_ms)
+    }
+
     fn within_cap(&self, nodes: Nodes, may_pass: bool) -> Nodes {
         least(nodes, may_pass, |node| u32::from(self.shares.load(node).held >= self.shares.cap(node)))
     }
@@ -206,17 +253,29 @@ impl<'a> Placement<'a> {
     }
 
     /// The most urgent move of a range that has a majority and no open order, if it needs any.
-    pub fn due(&self) -> Option<Result<Due, Obstacle>> {
+    pub fn due(&self, time_ms: Millis) -> Option<Result<Due, Obstacle>> {
         let (version, needs) = (self.range.version, self.needs());
         let feasible = needs.iter().find_map(|&(cause, remove)| {
             if cause == Cause::Resize && remove.is_some() {
-                return Some(Due { version, cause, remove, destinations: Nodes::new() });
+                return Some(Due {
+                    version,
+                    cause,
+                    remove,
+                    destinations: Nodes::new(),
+                    stand_ins: Nodes::new(),
+                });
             }
             let choices =
                 self.destinations(remove, cause, |_, _| Ok(())).ok().filter(|nodes| !nodes.is_empty())?;
-            let destinations =
-                choices.iter().copied().filter(|&to| !self.shares.leans(remove, to, cause, &choices));
-            Some(Due { version, cause, remove, destinations: destinations.collect() })
+            let [stand_ins, destinations] =
+                [self.stand_ins(&choices, remove, cause, time_ms), choices].map(|choices| {
+                    choices
+                        .iter()
+                        .copied()
+                        .filter(|&to| !self.shares.leans(remove, to, cause, &choices))
+                        .collect()
+                });
+            Some(Due { version, cause, remove, destinations, stand_ins })
         });
         needs.first().map(|&(cause, _)| feasible.ok_or(Obstacle::NoDestination(cause)))
     }

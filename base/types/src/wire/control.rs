@@ -62,6 +62,8 @@ pub enum ControlMessage {
 pub struct Hints {
     /// Nodes that it has not heard healthy lately.
     pub suspects: Vec<ProcessId>,
+    /// How many members it knows of. It says nothing for a node that has been admitted since.
+    pub members: u16,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -1,11 +1,10 @@
 //! Bugs that are still open. Each test asserts the right behaviour, and is expected to fail at that assertion alone.
 
-use countersign_rules::{Entry, Testimony};
+use countersign_rules::Testimony;
+use countersign_types::ProcessId;
 use countersign_types::block::{Phase, Vote};
-use countersign_types::order::{Order, Task};
 use countersign_types::wire::chain::ChainMessage;
 use countersign_types::wire::control::ControlMessage;
-use countersign_types::{Millis, ProcessId, Role};
 
 use crate::checkpoints::{aged, assert_whole, start_empty};
 use crate::harness::Cluster;
@@ -55,24 +54,6 @@ fn known_issue_two_approvers_cannot_stop_the_log() {
     cluster.lose_node(N0);
     cluster.run(30_000);
     assert!(cluster.is_repaired(N0), "nothing is repaired");
-}
-
-/// Its rack has a third node, which is up.
-#[test]
-#[should_panic(expected = "ranges wait for the node that is down")]
-fn known_issue_a_repair_does_not_wait_for_a_destination_that_is_down() {
-    let (mut cluster, held) = (Cluster::new(9, 3, 256, 1), ProcessId(3));
-    let processes = [&cluster.approvers[..], &cluster.coordinators, &cluster.routers[..1]].concat();
-    processes.into_iter().for_each(|id| cluster.start(id));
-    let hold = cluster.keys.amendment(|charter| charter.members[3].maintenance_until_ms = Millis::MAX);
-    amend(&mut cluster, hold);
-    cluster.carries_out_orders = false;
-    [N0, held].into_iter().for_each(|node| cluster.lose_node(node));
-    cluster.within(10_000, "death", |cluster| cluster.map().is_dead(N0));
-    cluster.run(15_000);
-    let waits =
-        |order: &&Order| matches!(order.task, Task::Move { add: Some(seat), .. } if seat.node == held);
-    assert_eq!(cluster.map().orders().filter(waits).count(), 0, "ranges wait for the node that is down");
 }
 
 #[test]
@@ -165,23 +146,4 @@ fn an_empty_approver_catches_up_after_one_other_has_had_its_key_replaced() {
 #[should_panic(expected = "it has no block")]
 fn known_issue_an_empty_approver_catches_up_after_two_others_have_had_their_keys_replaced() {
     assert!(an_empty_approver_catches_up_after(2), "it has no block");
-}
-
-/// They are in ranges' windows at once, which makes moves to them due.
-#[test]
-#[should_panic(expected = "copies were sent to them")]
-fn known_issue_no_copy_is_sent_to_admitted_nodes_that_have_never_run() {
-    let mut cluster = Cluster::running(1);
-    let first = cluster.genesis.charter.members.len() as u16;
-    let admit = cluster.keys.amendment(|charter| {
-        charter.members.extend(
-            ["a", "b"].map(|it| countersign_testbed::member(format!("new-{it}"), Role::Node, it.into())),
-        );
-    });
-    let new = [first, first + 1].map(ProcessId);
-    new.into_iter().for_each(|node| cluster.lose_node(node));
-    cluster.carries_out_orders = false;
-    cluster.submit(&Entry::Amendment(admit));
-    cluster.within(10_000, "their deaths", |it| new.iter().all(|&node| it.map().is_dead(node)));
-    assert_eq!(new.map(|node| cluster.map().load(node).held), [0, 0], "copies were sent to them");
 }

@@ -3,6 +3,7 @@
 mod alerts;
 mod attacks;
 mod checkpoints;
+mod destinations;
 mod faults;
 mod first_maps;
 mod following;

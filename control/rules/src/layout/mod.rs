@@ -10,7 +10,7 @@ mod shortlist;
 
 use std::collections::BTreeMap;
 
-use countersign_types::{Charter, Hash, ProcessId, Role, RulesVersion, Standing};
+use countersign_types::{Charter, Hash, Millis, ProcessId, Role, RulesVersion, Standing};
 use smallvec::SmallVec;
 
 use self::shortlist::Shortlist;
@@ -37,6 +37,7 @@ struct Site {
     condition: Condition,
     rack: u16,
     weight: u32,
+    held_until_ms: Millis,
 }
 
 /// Active nodes of one rack and one weight. The smallest hash among them has the smallest cost, so a window
@@ -110,7 +111,8 @@ impl Layout {
                 layout.total_weight += u64::from(weight);
                 Condition::Active
             };
-            layout.sites[usize::from(node.0)] = Site { condition, rack: number as u16, weight };
+            layout.sites[usize::from(node.0)] =
+                Site { condition, rack: number as u16, weight, held_until_ms: member.maintenance_until_ms };
         }
         layout.shortlist = Shortlist::new(&layout);
         layout
@@ -126,6 +128,10 @@ impl Layout {
 
     pub fn is_live(&self, node: ProcessId) -> bool {
         matches!(self.condition(node), Condition::Active | Condition::Draining)
+    }
+
+    pub fn is_held(&self, node: ProcessId, time_ms: Millis) -> bool {
+        self.site(node).held_until_ms > time_ms
     }
 
     /// Zero unless the node is active.

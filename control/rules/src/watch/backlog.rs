@@ -6,10 +6,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use countersign_types::order::Cause;
-use countersign_types::{Charter, Height, Millis, RangeId};
+use countersign_types::{Charter, Height, Millis, ProcessId, RangeId};
 
 use crate::layout::Layout;
-use crate::{Map, Obstacle, Refusal};
+use crate::{Due, Map, Obstacle, Refusal};
 
 /// The ranges that one call of [`Backlog::refresh`] looks at: a few milliseconds' work.
 const RANGES_PER_REFRESH: usize = 4_096;
@@ -30,9 +30,11 @@ pub fn full_batch(charter: &Charter) -> usize {
 /// Not part of the map: only coordinators and approvers need one.
 #[derive(Clone, Debug, Default)]
 pub struct Backlog {
-    /// Each range with a feasible move, its cause, and `clock_ms` when that was first seen.
-    due: BTreeMap<RangeId, (Cause, Millis)>,
+    /// Each range with a feasible move, and `clock_ms` when one of that cause was first seen.
+    due: BTreeMap<RangeId, (Due, Millis)>,
     blocked: BTreeMap<RangeId, Obstacle>,
+    /// How many of the due moves were last found to wait for nodes that are down.
+    excused: usize,
     /// Since when some death has been ready to be declared.
     deaths_since_ms: Option<Millis>,
     /// The sum of what [`Backlog::age`] was given.
@@ -82,8 +84,8 @@ impl Backlog {
             self.blocked.remove(&id);
             match map.due(id) {
                 Some(Ok(due)) => {
-                    let since_ms = was_due.filter(|&(cause, _)| cause == due.cause).map(|(_, ms)| ms);
-                    self.due.insert(id, (due.cause, since_ms.unwrap_or(self.clock_ms)));
+                    let since_ms = was_due.filter(|(was, _)| was.cause == due.cause).map(|(_, ms)| ms);
+                    self.due.insert(id, (due, since_ms.unwrap_or(self.clock_ms)));
                 }
                 Some(Err(obstacle)) => {
                     self.blocked.insert(id, obstacle);
@@ -96,7 +98,7 @@ impl Backlog {
 
     /// The ranges that had a feasible move when they were last checked.
     pub fn due(&self) -> impl ExactSizeIterator<Item = (RangeId, Cause)> {
-        self.due.iter().map(|(&id, &(cause, _))| (id, cause))
+        self.due.iter().map(|(&id, (due, _))| (id, due.cause))
     }
 
     /// Adds to the time for which all due work has waited.
@@ -104,9 +106,18 @@ impl Backlog {
         self.clock_ms += time_ms;
     }
 
+    /// Forgets the wait of the moves that [wait for](Due::waits_for) these nodes.
+    pub fn excuse(&mut self, is_down: impl Fn(ProcessId) -> bool, map: &Map) {
+        let waiting = self.due.values_mut().filter(|(due, _)| due.waits_for(&is_down, map.shares()));
+        self.excused = 0;
+        for (_, since_ms) in waiting {
+            (*since_ms, self.excused) = (self.clock_ms, self.excused + 1);
+        }
+    }
+
     /// The longest that any feasible work has waited, or with `repair_only` any death or repair.
     pub fn longest_wait_ms(&self, repair_only: bool) -> Option<Millis> {
-        let moves = self.due.values().filter(|(cause, _)| !repair_only || *cause == Cause::Repair);
+        let moves = self.due.values().filter(|(due, _)| !repair_only || due.cause == Cause::Repair);
         Some(self.clock_ms - moves.map(|&(_, since_ms)| since_ms).chain(self.deaths_since_ms).min()?)
     }
 
@@ -115,6 +126,12 @@ impl Backlog {
         let mut counts = BTreeMap::<Obstacle, usize>::new();
         self.blocked.values().for_each(|&obstacle| *counts.entry(obstacle).or_default() += 1);
         let mut reasons: Vec<String> = counts.into_iter().map(|(why, count)| explain(why, count)).collect();
+        if self.excused > 0 {
+            reasons.push(format!(
+                "{} of the moves that are due wait for a node that is down; start it",
+                self.excused
+            ));
+        }
 
         let deaths = [
             (Refusal::TooManyDeaths, "too many nodes are dead already, so operators must sign a waiver"),

@@ -128,3 +128,27 @@ fn a_drain_ends_though_a_stalled_node_keeps_its_share() {
     assert!(drain_beside_a_stalled_node(RulesVersion::V3) > 0);
     assert_eq!(drain_beside_a_stalled_node(RulesVersion::V4), 0);
 }
+
+#[test]
+fn a_repair_may_pass_over_its_only_destination_while_that_is_held_and_not_otherwise() {
+    for rules in [RulesVersion::V4, RulesVersion::V5] {
+        let mut log = under(rules, 9, 3, 64);
+        log.kill(&[voters(&log, RANGE)[0]]);
+        let usual = due_move(&log, RANGE);
+        let (held, rack) = (usual.add[0], |node| log.map.charter().member(node).unwrap().rack.clone());
+        let is_beside =
+            |&node: &ProcessId| rack(node) == rack(held) && node != held && !log.map.is_dead(node);
+        let beside = log.with_role(Role::Node).into_iter().find(is_beside).unwrap();
+        let request = Move { add: vec![beside].into(), ..usual.clone() };
+        assert!(log.map.check_move(&request).is_err());
+
+        let until_ms = log.time_ms + 60_000;
+        log.amend(|charter| charter.members[usize::from(held.0)].maintenance_until_ms = until_ms);
+        assert_eq!(log.map.check_move(&request).is_ok(), rules == RulesVersion::V5);
+        assert!(log.map.check_move(&usual).is_ok());
+
+        log.time_ms += 2 * countersign_rules::bounds::ENDED_HOLD_MS;
+        log.amend(|charter| charter.limits.balance_moves_per_minute += 1);
+        assert!(log.map.check_move(&request).is_err());
+    }
+}

@@ -7,7 +7,7 @@ use countersign_rules::Testimony;
 use countersign_types::block::{Block, Certificate, CertifiedBlock, CertifiedHeader, Head, Phase, Vote};
 use countersign_types::report::Kind;
 use countersign_types::wire::chain::ChainMessage;
-use countersign_types::wire::control::{ControlMessage, Hints};
+use countersign_types::wire::control::ControlMessage;
 use countersign_types::wire::health::HealthMessage;
 use countersign_types::{Hash, Message, Peer, ProcessId, Role, codec};
 use rand::RngExt;
@@ -76,7 +76,7 @@ impl World<'_> {
                 self.tally.add("lie: proposal", 1);
             }
             Message::Control(ControlMessage::Hints(hints)) => {
-                *hints = Hints { suspects: nodes };
+                hints.suspects = nodes;
             }
             Message::Health(HealthMessage::HeartbeatAck { your_mark, suspects, .. }) => {
                 (*your_mark, *suspects) = (None, nodes);
