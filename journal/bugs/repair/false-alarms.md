@@ -1,6 +1,6 @@
 # Ordinary work raised alarms
 
-> **Repair.** A repair said that data was at risk and named an honest node, and `status` showed ranges short of copies with no fault.
+A repair said that data was at risk and named an honest node, and `status` showed ranges short of copies with no fault.
 
 All three were seen on 450 nodes, when a rack was cut off under full load.
 

@@ -383,8 +383,10 @@ impl Images {
             let is_contested = self.contested.0 == at.index
                 && round.contested(copy, turn.env).is_some()
                 && (at == commit || at.index > commit.index);
-            // The move that is to seat it has not begun, so nothing is held up.
-            self.need.take_if(|_| is_chosen && summary.shape.members().all(|seat| seat != copy.raft.me()));
+            // Its move has not begun, or it has been removed, so it holds nothing up.
+            if is_chosen && summary.shape.members().all(|seat| seat != copy.raft.me()) {
+                self.need.iter_mut().for_each(|need| need.moved_at = turn.env.now());
+            }
             if !is_genuine
                 || is_blocked
                 || !(is_chosen || is_contested)
