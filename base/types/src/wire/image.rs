@@ -26,6 +26,17 @@ pub enum ImageNote {
         nonce: u64,
         number: u32,
     },
+    /// Asks for what the holder has as that piece of a streamed image, without the piece itself.
+    AskHash {
+        nonce: u64,
+        number: u32,
+    },
+    /// Its [hash](Piece::contents_hash).
+    PieceHash {
+        nonce: u64,
+        number: u32,
+        hash: Hash,
+    },
     /// The asker has no more use for the image. It still needs the entries after `replayed`, if it names an index.
     Release {
         nonce: u64,
@@ -46,6 +57,9 @@ pub struct Hold {
     pub pulled_bytes: u64,
     /// The asker only compares its own data with the voters', and so needs no entries kept.
     pub is_check: bool,
+    /// The holders hash only the first piece beforehand. The asker gets each later one from one holder, and its hash
+    /// from another.
+    pub is_streamed: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -69,7 +83,7 @@ pub enum Offer {
 pub struct Manifest {
     /// The holders of one round need not have been told the same index.
     pub at: Index,
-    /// The [link](Piece::link) of the first piece, which stands for the whole image.
+    /// The [link](Piece::link) of the first piece, which stands for the whole image unless that is streamed.
     pub hash: Hash,
     /// What its rows come to, which a node whose disk is full must know beforehand.
     pub bytes: u64,
@@ -96,6 +110,9 @@ pub struct Piece {
 }
 
 impl Piece {
+    /// In a streamed image, this takes the place of the next piece's link.
+    pub const STREAMED: Hash = Hash([0xff; 32]);
+
     /// Covers all on which sound copies agree.
     pub fn contents_hash(&self) -> Hash {
         let summary = self.summary.as_ref().map(|summary| Summary {

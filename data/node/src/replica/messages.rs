@@ -13,6 +13,7 @@ use crate::range::tail::Tail;
 use crate::scrub::versions::{self};
 use crate::transfer::catch_up::Asked;
 use crate::transfer::pace::Pace;
+use crate::transfer::source::Request;
 use crate::trust::{clock, lives};
 
 impl Replica {
@@ -116,9 +117,13 @@ impl Replica {
                 comparison.handle_offer(copy, (from, nonce), (commit, offer), env, turn.out);
                 images.handle_offer(copy, (from, nonce), (commit, offer), turn)
             }
-            ImageNote::Pull { nonce, number } => {
-                let task = images.source.read(from, nonce, number);
-                turn.spawn(task, move |piece| Finished::Piece(from, Box::new(piece)))
+            ImageNote::Pull { nonce, number } | ImageNote::AskHash { nonce, number } => {
+                let is_for_hash = matches!(note, ImageNote::AskHash { .. });
+                let task = images.source.read(from, nonce, Request { number, is_for_hash });
+                turn.spawn(task, move |given| Finished::Piece(from, given))
+            }
+            ImageNote::PieceHash { nonce, number, hash } => {
+                images.handle_hash(copy, (from, nonce), (number, hash), turn)
             }
             ImageNote::Release { nonce, replayed } => {
                 if let Some(leader) = leader

@@ -11,7 +11,7 @@ use super::turn::{Finished, Turn};
 use crate::action::Action;
 use crate::range::tail::Tail;
 use crate::trust::clock;
-use crate::work::budget::{Class, bytes_work};
+use crate::work::budget::Class;
 use crate::work::scheduler::Duty;
 
 impl Replica {
@@ -98,11 +98,7 @@ impl Replica {
                     .for_each(|(it, seat)| it.driver.credit(copy, seat, env));
                 self.images.note_hashed(copy, hashed, turn)
             }
-            (Finished::Piece(to, piece), _) => {
-                self.images.source.finish_reading(to, piece.nonce);
-                env.budgets.charge(Class::Upkeep, bytes_work(piece.items.len()));
-                turn.out.push(Action::SendPiece(to.node, piece));
-            }
+            (Finished::Piece(to, given), _) => self.images.send_piece(to, given, turn),
             (Finished::Missed { to, nonce, asked, stored }, _) => {
                 self.images.send_missed(copy, to, nonce, asked, stored, turn)
             }

@@ -1,6 +1,9 @@
-//! Pulling an image that has been agreed on. Each piece is checked against the manifest before it is written. The old
-//! data is overwritten piece by piece, never wiped first, and the node keeps what is replaced for the grace time.
+//! Pulling an image that has been agreed on. Each piece is checked before it is written: against the manifest, or in a
+//! streamed image against the hash that the other holder sends for it.
+//!
+//! The old data is overwritten piece by piece, never wiped first, and the node keeps what is replaced for the grace time.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use countersign_raft::Environment;
@@ -23,10 +26,12 @@ pub const PULLED_AT_ONCE: usize = 2;
 
 /// A copy waits up to 16 s for a piece.
 const MOST_DOUBLINGS: u32 = 4;
+/// A stream needs both its holders. If its pieces are overdue this often, the copy asks for an image that either can send.
+const MOST_STREAM_DELAYS: u32 = 8;
 
 pub struct Receiver {
     pub manifest: Manifest,
-    /// The holders that are left to try. It pulls from the last.
+    /// The holders that are left to try. It pulls from the last. In a stream they are two, and the first sends hashes.
     pub sources: Vec<Seat>,
     /// Those that have sent a false piece.
     cheats: Vec<ProcessId>,
@@ -35,6 +40,8 @@ pub struct Receiver {
     /// The remembered replies that have come, for the copy to take.
     pub replies: Replies,
     nonce: u64,
+    /// As the first piece has shown.
+    pub is_streamed: bool,
     /// Where the next piece begins, if there is one, and its link.
     cursor: Option<Cursor>,
     link: Hash,
@@ -57,8 +64,10 @@ struct Fetch {
     doublings: u32,
     /// The last piece took so long that the rate of repair would have allowed another, and yet was far from overdue.
     is_slow: bool,
-    /// The second, if that came first.
-    early: Option<(ProcessId, Piece)>,
+    /// Pieces that have come before their turn or before their hash, and hashes that have come before their piece.
+    early: BTreeMap<u32, (ProcessId, Piece)>,
+    hashes: BTreeMap<u32, Hash>,
+    delays: u32,
 }
 
 /// How a stretch of a piece differs from the store. A malformed piece gives no differences.
@@ -86,6 +95,7 @@ impl Receiver {
             spared,
             replies: Vec::new(),
             nonce,
+            is_streamed: false,
             cursor,
             link,
             fetch,
@@ -95,9 +105,23 @@ impl Receiver {
         }
     }
 
+    /// Settles on two of these holders, which are checked and have offered the first piece.
+    pub fn begin_stream(&mut self, holders: &[Seat]) {
+        self.sources.retain(|seat| holders.contains(seat));
+        self.sources.drain(..self.sources.len().saturating_sub(2));
+        self.is_streamed = true;
+    }
+
+    /// Whether a stream has lost one of its two holders, or they have differed.
+    pub fn is_broken(&self) -> bool {
+        self.is_streamed
+            && self.cursor.is_some()
+            && (self.sources.len() < 2 || self.fetch.delays >= MOST_STREAM_DELAYS)
+    }
+
     /// A holder that hashed more slowly than the first two can take over from them.
     pub fn note_offer(&mut self, from: Seat, offer: Offer) {
-        let is_new = !self.sources.contains(&from) && !self.cheats.contains(&from.node);
+        let is_new = !self.sources.contains(&from) && !self.cheats.contains(&from.node) && !self.is_streamed;
         match offer {
             // One that has restarted may have gone past the index.
             Offer::Refused => self.sources.retain(|seat| *seat != from),
@@ -115,6 +139,9 @@ impl Receiver {
             && asked.len() < if *is_slow { PULLED_AT_ONCE } else { 1 }
         {
             out.send(source, Body::Image(ImageNote::Pull { nonce: self.nonce, number: asked.end }));
+            if self.is_streamed {
+                out.send(self.sources[0], Body::Image(ImageNote::AskHash { nonce: self.nonce, number: asked.end }));
+            }
             (*since, asked.end) = (if asked.start == asked.end { env.now() } else { *since }, asked.end + 1);
         }
     }
@@ -133,48 +160,61 @@ impl Receiver {
 
     /// Turns to another holder if this one is slow or silent. Returns whether the transfer goes on.
     pub fn tick(&mut self, env: &Env) -> bool {
-        let Some(source) = self.sources.last() else { return self.cursor.is_none() };
-        let Fetch { asked, since, waited_ms, doublings, is_slow, .. } = &mut self.fetch;
+        let Some(source) = self.sources.last().filter(|_| !self.is_broken()) else { return self.cursor.is_none() };
+        let Fetch { asked, since, waited_ms, doublings, is_slow, delays, .. } = &mut self.fetch;
         let is_heard = env.hears(source.node);
         let wait_ms = if is_heard { env.peers.patience(PULL_AGAIN_MS) << *doublings } else { ASK_HOLD_MS };
         if asked.start < asked.end && self.cursor.is_some() && env.now() - *since >= wait_ms {
             (asked.end, *waited_ms) = (asked.start, *waited_ms + wait_ms);
             (*doublings, *is_slow) = ((*doublings + u32::from(is_heard)).min(MOST_DOUBLINGS), false);
-            self.sources.rotate_left(1);
+            *delays += 1;
+            // A stream's holders keep their parts, so that neither gives both a piece and its hash.
+            self.sources.rotate_left(usize::from(!self.is_streamed));
         }
         *waited_ms < env.peers.patience(HOLD_MS).max(PULL_AGAIN_MS << *doublings)
     }
 
-    /// Gives back the next piece of the agreed image, and keeps the one after it. A holder that sends a false piece is
-    /// asked no more.
-    pub fn admit(&mut self, from: ProcessId, piece: Piece) -> Option<Piece> {
-        let Fetch { asked, early, .. } = &mut self.fetch;
+    /// Keeps a piece that it has asked for, and returns whether it is one.
+    pub fn admit(&mut self, from: ProcessId, piece: Piece) -> bool {
+        let senders = self.sources.iter().skip(usize::from(self.is_streamed));
         let is_awaited = piece.nonce == self.nonce
-            && asked.contains(&piece.number)
+            && self.fetch.asked.contains(&piece.number)
             && self.cursor.is_some()
-            && self.sources.iter().any(|seat| seat.node == from);
-        let is_fit = piece.items.len() <= MAX_PIECE_BYTES && piece.summary.is_some() == (piece.number == 0);
-        let is_next = || {
-            (piece.next.is_none() || piece.next > self.cursor)
-                && Piece::link(piece.contents_hash(), piece.rest) == self.link
+            && senders.map(|seat| seat.node).any(|node| node == from);
+        self.fetch.early.extend(is_awaited.then_some((piece.number, (from, piece))));
+        is_awaited
+    }
+
+    pub fn note_hash(&mut self, from: Seat, number: u32, hash: Hash) {
+        if self.sources.first() == Some(&from) && self.fetch.asked.contains(&number) {
+            self.fetch.hashes.insert(number, hash);
+        }
+    }
+
+    /// The next piece, if it has come and two holders stand behind it. One that has sent a false piece is asked no more.
+    pub fn next_proved(&mut self) -> Option<Piece> {
+        let number = self.fetch.asked.start;
+        if self.is_broken() || (self.is_streamed && !self.fetch.hashes.contains_key(&number)) {
+            return None;
+        }
+        let (from, piece) = self.fetch.early.remove(&number).filter(|_| self.cursor.is_some())?;
+        let is_fit = piece.items.len() <= MAX_PIECE_BYTES
+            && piece.summary.is_some() == (number == 0)
+            && (piece.next.is_none() || piece.next > self.cursor);
+        let is_true = match self.fetch.hashes.remove(&number) {
+            _ if !is_fit => false,
+            Some(hash) => piece.contents_hash() == hash,
+            None => Piece::link(piece.contents_hash(), piece.rest) == self.link,
         };
-        if is_awaited && is_fit && piece.number > asked.start {
-            *early = Some((from, piece));
-        } else if is_awaited && is_fit && is_next() {
-            return Some(piece);
-        } else if is_awaited {
+        if !is_true {
             self.sources.retain(|seat| seat.node != from);
             self.cheats.push(from);
-            asked.end = asked.start;
+            self.fetch.asked.end = number;
         }
-        None
+        is_true.then_some(piece)
     }
 
-    pub fn has_early_from(&self, node: ProcessId) -> bool {
-        self.fetch.early.as_ref().is_some_and(|(from, _)| *from == node)
-    }
-
-    /// Keeps a piece that it has admitted. Returns the size of that, and of the next if it has come already.
+    /// Keeps a piece that has been proved. Returns the size of that, and of the next if it has come already.
     pub fn receive(&mut self, Piece { items, replies, next, rest, .. }: Piece, env: &Env) -> usize {
         let bytes = items.len() + replies.iter().map(|(_, reply)| sessions::cost(reply)).sum::<usize>();
         let from = std::mem::replace(&mut self.cursor, next);
@@ -183,15 +223,15 @@ impl Receiver {
             Some((_, earlier)) => earlier.extend(items),
             none => *none = from.zip(Some(items)),
         }
-        let Fetch { asked, since, waited_ms, doublings, is_slow, early } = &mut self.fetch;
+        let Fetch { asked, since, waited_ms, doublings, is_slow, .. } = &mut self.fetch;
         let took_ms = env.now() - *since + *waited_ms;
         *is_slow = took_ms.saturating_mul(env.limits().repair_bytes_per_s) > 1000 * bytes as u64
             && took_ms < env.peers.patience(PULL_AGAIN_MS) / 2;
         *doublings -= u32::from(*doublings > 0 && 8 * took_ms < PULL_AGAIN_MS << *doublings);
         (self.link, asked.start, *since, *waited_ms) = (rest, asked.start + 1, env.now(), 0);
+        asked.end = asked.end.max(asked.start);
         let was_slow = *is_slow;
-        let next = early.take().and_then(|(from, piece)| self.admit(from, piece));
-        let more = next.map_or(0, |piece| self.receive(piece, env));
+        let more = self.next_proved().map_or(0, |piece| self.receive(piece, env));
         self.fetch.is_slow = was_slow;
         bytes + more
     }

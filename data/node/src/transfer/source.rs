@@ -38,7 +38,7 @@ struct Held {
 }
 
 enum Stage {
-    Waiting { piece_bytes: usize },
+    Waiting { piece_bytes: usize, is_streamed: bool },
     Frozen(Box<Image>),
     Released,
 }
@@ -47,16 +47,29 @@ struct Image {
     contents: Arc<Contents>,
     is_checked: bool,
     /// Where each piece begins, with the hash of its contents. Once all are hashed, those become their links.
+    /// A streamed image has only those that have been read, and the next.
     pieces: Vec<(Cursor, Hash)>,
     bytes: u64,
     is_hashed: bool,
     reads: usize,
+    /// A request for a piece whose start is not known until the one before has been read.
+    next_request: Option<Request>,
 }
+
+#[derive(Clone, Copy)]
+pub struct Request {
+    pub number: u32,
+    pub is_for_hash: bool,
+}
+
+/// A piece that has been read. If only its hash was asked for, it has that in place of its rows.
+pub struct Given(pub Box<Piece>, pub Option<Hash>);
 
 struct Contents {
     view: Frozen,
     summary: Summary,
     piece_bytes: usize,
+    is_streamed: bool,
     /// Counts against the node's limit on views, for as long as any task still reads this one.
     _slot: Arc<()>,
 }
@@ -109,7 +122,8 @@ impl Contents {
         let contents = self.clone();
         let hash = move |rows: &mut dyn Rows| {
             let (mut pieces, mut bytes, mut next, mut buffer) = (Vec::new(), 0, Some(from), Vec::new());
-            while let Some(from) = next.take_if(|_| pieces.len() < PIECES_HASHED_AT_ONCE) {
+            let most = if contents.is_streamed { 1 } else { PIECES_HASHED_AT_ONCE };
+            while let Some(from) = next.take_if(|_| pieces.len() < most) {
                 let (piece, more) = contents.read(rows, &from, buffer)?;
                 pieces.push((from, piece.contents_hash()));
                 (bytes, next, buffer) = (bytes + more, piece.next, piece.items);
@@ -161,7 +175,7 @@ impl Source {
 
     /// A leader's word can overtake the asker's, so one round may be held beside the asker's last.
     pub fn hold(&mut self, copy: &State, asker: Seat, hold: Hold, env: &Env) {
-        let Hold { nonce, at, piece_bytes, is_check, .. } = hold;
+        let Hold { nonce, at, piece_bytes, is_check, is_streamed, .. } = hold;
         let Some(index) = at.filter(|&at| copy.is_whole() && at >= copy.applied().max(copy.consistent_at))
         else {
             return;
@@ -171,7 +185,7 @@ impl Source {
         {
             let piece_bytes =
                 (piece_bytes as usize).clamp(env.options.piece_bytes.min(WALK_BYTES), PIECE_BYTES);
-            let (until, stage) = (env.now() + HOLD_MS, Stage::Waiting { piece_bytes });
+            let (until, stage) = (env.now() + HOLD_MS, Stage::Waiting { piece_bytes, is_streamed });
             self.0.push(Held { asker, nonce, is_check, is_in_use: false, until, index, stage });
         }
     }
@@ -215,7 +229,7 @@ impl Source {
     pub fn freeze(&mut self, copy: &State, store: &mut dyn Store, env: &Env) -> Vec<Task<Hashed>> {
         let mut tasks = Vec::new();
         self.0.retain_mut(|held| {
-            let Stage::Waiting { piece_bytes } = held.stage else { return true };
+            let Stage::Waiting { piece_bytes, is_streamed } = held.stage else { return true };
             if held.index > copy.applied() {
                 return true;
             }
@@ -229,10 +243,10 @@ impl Source {
             let view = store
                 .freeze(&Vec::from_iter(walk::spans(&copy.shape().span, &Cursor::START, None).chain(pages)));
             let (summary, _slot) = (copy.summary.clone(), env.local.views.clone());
-            let contents = Arc::new(Contents { view, summary, piece_bytes, _slot });
+            let contents = Arc::new(Contents { view, summary, piece_bytes, is_streamed, _slot });
             tasks.push(contents.hash(Cursor::START));
             let (is_checked, pieces) = (copy.is_checked(), Vec::new());
-            let image = Image { contents, is_checked, pieces, bytes: 0, is_hashed: false, reads: 0 };
+            let image = Image { contents, is_checked, pieces, bytes: 0, is_hashed: false, reads: 0, next_request: None };
             held.stage = Stage::Frozen(Box::new(image));
             true
         });
@@ -248,13 +262,16 @@ impl Source {
         })?;
         image.pieces.extend(pieces);
         image.bytes += bytes;
-        if let Some(from) = next {
-            return Some(Hashing::GoesOn(contents.hash(from)));
-        }
-        image.pieces.iter_mut().rfold(Hash::default(), |rest, (_, hash)| {
+        let unread = match next {
+            Some(from) if !contents.is_streamed => return Some(Hashing::GoesOn(contents.hash(from))),
+            next => next.map(|from| (from, Piece::STREAMED)),
+        };
+        let last = unread.as_ref().map(|(_, link)| *link).unwrap_or_default();
+        image.pieces.iter_mut().rfold(last, |rest, (_, hash)| {
             *hash = Piece::link(*hash, rest);
             *hash
         });
+        image.pieces.extend(unread);
         image.is_hashed = true;
         Some(ended)
     }
@@ -263,20 +280,39 @@ impl Source {
         if let Stage::Frozen(image) = &mut self.find(asker, nonce)?.stage { Some(image) } else { None }
     }
 
-    pub fn read(&mut self, asker: Seat, nonce: u64, number: u32) -> Option<Task<Piece>> {
+    pub fn read(&mut self, asker: Seat, nonce: u64, request: Request) -> Option<Task<Given>> {
+        let Request { number, is_for_hash } = request;
         self.find(asker, nonce).into_iter().for_each(|held| held.is_in_use = !held.is_check);
         let image =
             self.image(asker, nonce).filter(|image| image.is_hashed && image.reads < PULLED_AT_ONCE)?;
-        let (from, contents) = (image.pieces.get(number as usize)?.0.clone(), image.contents.clone());
+        let Some((from, _)) = image.pieces.get(number as usize) else {
+            image.next_request = Some(request);
+            return None;
+        };
+        let (from, contents) = (from.clone(), image.contents.clone());
         let rest = image.pieces.get(number as usize + 1).map(|(_, link)| *link);
+        // Growing the buffer of a full piece would copy it twice over.
+        let capacity = if image.pieces.len() > 1 { contents.piece_bytes } else { 0 };
         image.reads += 1;
         let read = move |rows: &mut dyn Rows| {
-            // Growing the buffer of a full piece would copy it twice over.
-            let items = Vec::with_capacity(rest.map_or(0, |_| contents.piece_bytes));
-            let (piece, _) = contents.read(rows, &from, items)?;
-            Ok(Piece { nonce, number, rest: rest.unwrap_or_default(), ..piece })
+            let (piece, _) = contents.read(rows, &from, Vec::with_capacity(capacity))?;
+            let rest = piece.next.as_ref().map(|_| rest.unwrap_or(Piece::STREAMED)).unwrap_or_default();
+            let hash = is_for_hash.then(|| piece.contents_hash());
+            let items = if is_for_hash { Vec::new() } else { piece.items };
+            Ok(Given(Box::new(Piece { nonce, number, rest, items, ..piece }), hash))
         };
         Some(Task::new(Queue::Comparison, read).at(&image.contents.view))
+    }
+
+    /// Returns the reading of a piece that has waited for this one.
+    pub fn finish_piece(&mut self, asker: Seat, piece: &Piece) -> Option<Task<Given>> {
+        self.finish_reading(asker, piece.nonce);
+        let image = self.image(asker, piece.nonce)?;
+        if image.pieces.len() == piece.number as usize + 1 {
+            image.pieces.extend(piece.next.clone().map(|from| (from, Piece::STREAMED)));
+        }
+        let request = image.next_request.take()?;
+        self.read(asker, piece.nonce, request)
     }
 
     pub fn list(&mut self, asker: Seat, nonce: u64, from: Cursor, env: &Env) -> Option<Task<Listing>> {

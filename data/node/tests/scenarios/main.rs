@@ -37,6 +37,7 @@ mod splits;
 mod stalls;
 mod stand_ins;
 mod stops;
+mod streams;
 mod tags;
 mod transactions;
 mod unnoticed;

@@ -12,7 +12,7 @@ use countersign_types::wire::replica::{Body, ReplicaMessage};
 
 use crate::cluster::{Cluster, DEAD_AFTER_MS, FIRST, Sent, bytes};
 
-fn has_note(sent: &Sent, is_it: impl Fn(&Body) -> bool) -> bool {
+pub fn has_note(sent: &Sent, is_it: impl Fn(&Body) -> bool) -> bool {
     let Message::Replica(ReplicaMessage::Notes { notes, .. }) = &sent.message else { return false };
     notes.iter().any(|note| is_it(&note.body))
 }

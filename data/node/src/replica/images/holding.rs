@@ -8,13 +8,14 @@ use countersign_types::wire::image::{Hold, ImageNote, Offer};
 use countersign_types::wire::replica::Body;
 
 use super::{Images, Stage};
+use crate::action::Action;
 use crate::env::Env;
 use crate::limits::*;
 use crate::range::state::State;
 use crate::replica::turn::{Finished, Turn};
 use crate::storage::missed::MissedLogs;
 use crate::transfer::catch_up::Asked;
-use crate::transfer::source::{Hashed, Hashing};
+use crate::transfer::source::{Given, Hashed, Hashing};
 use crate::transfer::{catch_up, first_copy};
 use crate::work::budget::{Class, bytes_work};
 use crate::work::scheduler::Duty;
@@ -128,6 +129,16 @@ impl Images {
                 Self::offer(copy, (to, nonce), self.source.offer(to, nonce), turn)
             }
             None => {}
+        }
+    }
+
+    pub fn send_piece(&mut self, to: Seat, Given(piece, hash): Given, turn: &mut Turn) {
+        turn.spawn(self.source.finish_piece(to, &piece), move |given| Finished::Piece(to, given));
+        turn.env.budgets.charge(Class::Upkeep, bytes_work(piece.items.len()));
+        let (nonce, number) = (piece.nonce, piece.number);
+        match hash {
+            Some(hash) => turn.out.send(to, Body::Image(ImageNote::PieceHash { nonce, number, hash })),
+            None => turn.out.push(Action::SendPiece(to.node, piece)),
         }
     }
 

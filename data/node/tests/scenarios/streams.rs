@@ -1,0 +1,88 @@
+//! A new copy takes each piece from one voter, and its hash from another.
+
+use countersign_types::disk::{Space, Store};
+use countersign_types::wire::image::ImageNote;
+use countersign_types::wire::replica::{Body, ReplicaMessage};
+use countersign_types::{Message, ProcessId};
+
+use crate::cluster::{Cluster, FIRST, Sent, bytes};
+use crate::images::is_piece;
+use crate::stalls::has_note;
+
+/// Two of its rows fill a piece.
+fn with_four_pieces() -> Cluster {
+    let mut cluster = Cluster::new(4, 1);
+    (0..8).for_each(|key| cluster.set(&key.to_string(), &"x".repeat(600_000)));
+    cluster
+}
+
+fn is_hash(sent: &Sent) -> bool {
+    has_note(sent, |it| matches!(it, Body::Image(ImageNote::PieceHash { .. })))
+}
+
+fn is_comparison(sent: &Sent) -> bool {
+    has_note(
+        sent,
+        |it| matches!(it, Body::Image(ImageNote::Hold(hold) | ImageNote::HoldFor(_, hold)) if hold.is_check),
+    )
+}
+
+fn rows(cluster: &Cluster, node: ProcessId) -> usize {
+    cluster.disk(node).contents(Space::Data).len()
+}
+
+#[test]
+fn no_piece_is_written_before_the_other_voter_has_sent_its_hash() {
+    let mut cluster = with_four_pieces();
+    let (lost, spare) = (cluster.voters()[2], cluster.spare());
+    cluster.lose(is_hash);
+    cluster.crash(lost);
+    cluster.run_until("a hash was sent", |it| !it.lost.is_empty());
+    cluster.run(500);
+    assert_eq!(rows(&cluster, spare), 2);
+
+    // Nor does the sender's own word count.
+    let sender = cluster.history.iter().rfind(|sent| is_piece(sent)).unwrap().from;
+    let hash = cluster.lost[0].clone();
+    assert_ne!(hash.from, sender);
+    let Message::Replica(ReplicaMessage::Notes { notes, .. }) = &hash.message else { unreachable!() };
+    let is_its_note = |sent: &&Sent| (sent.from, sent.to) == (sender, spare) && has_note(sent, |_| true);
+    let mut own = cluster.history.iter().rfind(is_its_note).unwrap().clone();
+    let Message::Replica(ReplicaMessage::Notes { notes: theirs, .. }) = &mut own.message else {
+        unreachable!()
+    };
+    *theirs = notes.clone();
+    cluster.deliver_again(&[own]);
+    assert_eq!(rows(&cluster, spare), 2);
+
+    cluster.heal();
+    cluster.deliver_again(&[hash]);
+    cluster.settle();
+    assert_eq!(cluster.history.iter().filter(|sent| is_piece(sent)).count(), 4);
+    assert!(cluster.copy(spare, FIRST).unwrap().checked);
+}
+
+#[test]
+fn a_row_that_is_wrong_in_a_late_piece_never_reaches_the_new_copy() {
+    for place in 0..3 {
+        let mut cluster = with_four_pieces();
+        let (voters, spare) = (cluster.voters(), cluster.spare());
+        cluster.lose(is_comparison);
+        cluster.disk(voters[place]).store().put(Space::Data, bytes("6x"), Some(bytes("altered")));
+        cluster.drain(voters[2]);
+        cluster.run_until("it had all its rows", |it| {
+            assert!(!it.disk(spare).contents(Space::Data).contains_key(&b"6x"[..]));
+            it.copy(spare, FIRST).is_some_and(|copy| copy.consistent)
+        });
+        assert_eq!(rows(&cluster, spare), 8);
+    }
+}
+
+#[test]
+fn a_holder_that_sends_no_hashes_does_not_stop_a_move() {
+    let mut cluster = with_four_pieces();
+    cluster.lose(is_hash);
+    cluster.move_off(cluster.voters()[2]);
+    assert!(!cluster.lost.is_empty());
+    cluster.settle();
+}
