@@ -1,4 +1,4 @@
-//! Chooses the next batch: deaths, then repairs, then other due moves, and balance if nothing is due.
+//! Chooses the next batch: deaths, then repairs with the fewest copies first, then other due moves, and balance if nothing is due.
 //!
 //! Each command is tried on a [`DryRun`] of the map by the very rules that will judge it, so the planner
 //! cannot propose anything illegal, and each choice sees the load that earlier ones have added.
@@ -39,11 +39,12 @@ impl Planner {
             return commands;
         }
 
-        let mut due: Vec<(Cause, RangeId)> =
-            self.backlog.due().map(|(range, cause)| (cause, range)).collect();
+        let live = |range| dry_run.voters(range).iter().filter(|seat| !dry_run.is_dead(seat.node)).count();
+        let mut due: Vec<(Cause, usize, RangeId)> =
+            self.backlog.due().map(|(range, cause)| (cause, live(range), range)).collect();
         due.sort_unstable();
         let most = full_batch(dry_run.charter());
-        let moves = due.iter().filter_map(|&(_, range)| plan_due_move(&mut dry_run, range, outlook));
+        let moves = due.iter().filter_map(|&(.., range)| plan_due_move(&mut dry_run, range, outlook));
         commands.extend(moves.take(most));
 
         // A suspect may be about to die, and its ranges should then be free to repair.

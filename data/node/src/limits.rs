@@ -439,12 +439,13 @@ pub const SWEEP_BYTES: Rate = Rate { per_s: 16 << 20, burst: 1 << 20 };
 /// Spreads the elections that follow a node's return, so that they do not delay clients.
 pub const HANDOVERS: Rate = Rate { per_s: 1600, burst: 32 };
 /// A move takes dozens of messages, and every member replays it. Thousands that start in one instant would
-/// swamp the network, so a cluster of more members than these starts only this many in a second.
+/// swamp the network, so in a cluster of more members than these a leader has only a few starting, and the fewest if it is busy.
 pub const UNPACED_MEMBERS: u64 = 64;
-pub const CLUSTER_MOVES_PER_S: u64 = 1500;
-/// Half as many while round trips take this long, and a third at twice that or more.
-pub const CONGESTED_ROUND_TRIP_MS: Millis = 32;
-pub const MOST_CONGESTED: u64 = 3;
+pub const STARTING_MOVES: std::ops::RangeInclusive<u64> = 4..=12;
+/// A move counts among those until it ends, or for this long if it is stuck.
+pub const STARTING_MS: Millis = 4000;
+/// That of a range of this size counts only until it has a learner. The destination's intake then sets the pace.
+pub const SLOW_TO_COPY_BYTES: u64 = 16 << 20;
 /// While a node leads this many orders, moves other than repairs start only one a second.
 pub const BUSY_ORDERS: usize = 128;
 /// The most of the charter's repair rate that can be saved up.

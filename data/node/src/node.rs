@@ -181,7 +181,7 @@ impl Machine for Node {
         }
         upkeep::review_copies(executor);
         upkeep::admit_moves(executor, is_new_second.into());
-        for duty in [HandOver, StartMove, Scrub, Survey, CheckExpiry, ConsiderMerge, Gauge] {
+        for duty in [HandOver, Scrub, Survey, CheckExpiry, ConsiderMerge, Gauge] {
             executor.run(duty, |_| true);
         }
         self.teller.news.extend(std::iter::from_fn(|| executor.next(Tell)));

@@ -33,7 +33,6 @@ pub fn tick_copies(executor: &mut Executor) {
         (std::mem::take(&mut env.peers.has_changed), std::mem::take(&mut env.peers.changed));
     services.checkpoints.extra_spacing_ms = (env.peers.thinning() - 1) * THINNED_CHECKPOINT_MS;
     env.peers.busy_copies = services.scheduler.waiting(Duty::Tick) as u64;
-    services.scheduler.round_trip_ms = env.peers.round_trip_ms;
     services.scheduler.notice_ms = env.timeout(Timer::Notice);
     if is_all || !changed.is_empty() {
         let has_changed = |shape: &Shape| shape.members().any(|seat| changed.contains(&seat.node));
@@ -47,6 +46,7 @@ pub fn tick_copies(executor: &mut Executor) {
     for duty in [Duty::TickForNotice, Duty::TickLater, Duty::Tick] {
         executor.run(duty, |_| true);
     }
+    start_moves(executor);
 }
 
 /// Nearly every write asks for this, and has passed by now. So a copy is called only if it still waits.
@@ -79,9 +79,21 @@ pub fn count_load(executor: &mut Executor, elapsed_ms: Millis) {
 /// copy count, however large, leaves the node's time to repairs. This many get in `at_least`, even if others are stuck.
 pub fn admit_moves(executor: &mut Executor, at_least: usize) {
     let under_way = std::iter::from_fn(|| executor.next(Duty::CountOrder)).count();
-    let busy = under_way + executor.services.scheduler.waiting(Duty::StartMove);
-    let room = Cell::new(BUSY_ORDERS.saturating_sub(busy).max(at_least));
-    executor.run(Duty::AdmitMove, |_| room.replace(room.get().saturating_sub(1)) > 0);
+    let scheduler = &executor.services.scheduler;
+    let busy = under_way + scheduler.waiting(Duty::StartRepair) + scheduler.waiting(Duty::StartMove);
+    run_some(executor, &[Duty::AdmitMove], BUSY_ORDERS.saturating_sub(busy).max(at_least));
+}
+
+/// To follow the copies' tick, in which each move that is starting says so.
+fn start_moves(executor: &mut Executor) {
+    let starting = std::iter::from_fn(|| executor.next(Duty::CountStart)).count();
+    let room = executor.services.scheduler.starting_window().saturating_sub(starting);
+    run_some(executor, &[Duty::StartRepair, Duty::StartMove], room);
+}
+
+fn run_some(executor: &mut Executor, duties: &[Duty], most: usize) {
+    let room = Cell::new(most);
+    duties.iter().for_each(|&duty| executor.run(duty, |_| room.replace(room.get().saturating_sub(1)) > 0));
 }
 
 pub fn watch_space(Executor { env, services, .. }: &mut Executor) {

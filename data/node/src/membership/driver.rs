@@ -23,7 +23,9 @@ use crate::work::scheduler::Duty;
 #[derive(Default)]
 pub struct Driver {
     /// The scheduler has given a new move its turn.
-    pub may_start: bool,
+    may_start: bool,
+    /// Until then its move takes up room among those that the node is starting.
+    starting_until: Millis,
     /// A merge now would leave every snapshot open.
     pub keeps_snapshots: bool,
     work: Option<Box<Work>>,
@@ -58,6 +60,10 @@ pub enum Next {
 }
 
 impl Driver {
+    pub fn allow_start(&mut self, env: &Env) {
+        (self.may_start, self.starting_until) = (true, env.now() + STARTING_MS);
+    }
+
     /// `split_at` is where this leader itself finds that the range should split.
     pub fn drive(&mut self, copy: &State, split_at: Option<&Bytes>, env: &Env, out: &mut Actions) -> Next {
         let Some((order, stage)) = copy.open_order(env) else {
@@ -68,10 +74,13 @@ impl Driver {
         self.work.take_if(|work| work.version != version);
         let is_new_move = stage == Stage::Waiting && matches!(order.task, Task::Move { add: Some(_), .. });
         if is_new_move && self.work.is_none() && !self.may_start {
-            out.need(if is_degraded(copy, env) { Duty::StartMove } else { Duty::AdmitMove });
+            out.need(queue_for(copy, env));
             return Next::Wait;
         }
         [Duty::Tick, Duty::CountOrder].into_iter().for_each(|duty| out.need(duty));
+        if now < self.starting_until && (stage != Stage::Learning || copy.estimated_bytes() < SLOW_TO_COPY_BYTES) {
+            out.need(Duty::CountStart);
+        }
         if !copy.is_steady() {
             return Next::Wait;
         }
@@ -173,6 +182,17 @@ impl Driver {
                 && env.now() - since >= UNCONFIRMED_MS
         };
         is_leaving || self.work.as_ref().is_some_and(|work| work.pending.as_ref().is_some_and(blames_alone))
+    }
+}
+
+/// Where a new move waits for its turn. The ranges with the fewest copies to spare go first.
+fn queue_for(copy: &State, env: &Env) -> Duty {
+    let voters = &copy.shape().voters;
+    let working = voters.iter().filter(|seat| !env.is_dead(seat.node) && !env.has_failed(seat.node)).count();
+    match is_degraded(copy, env) {
+        true if working <= voters.len() / 2 + 1 => Duty::StartRepair,
+        true => Duty::StartMove,
+        false => Duty::AdmitMove,
     }
 }
 

@@ -49,8 +49,8 @@ impl Replica {
             }
             (Duty::HandOver, Some(leader)) => leader.give_way(copy, true, turn),
             (Duty::AdmitMove, Some(_)) => turn.out.need(Duty::StartMove),
-            (Duty::StartMove, Some(leader)) => {
-                leader.driver.may_start = true;
+            (Duty::StartRepair | Duty::StartMove, Some(leader)) => {
+                leader.driver.allow_start(env);
                 leader.drive(copy, &mut self.consents, turn);
             }
             _ => return false,

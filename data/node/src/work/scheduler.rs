@@ -53,6 +53,10 @@ pub enum Duty {
     HandOver,
     /// Let a move that no lost copy makes urgent join those that wait to start.
     AdmitMove,
+    /// A move that it has started still takes up room in the node's [window](Scheduler::starting_window).
+    CountStart,
+    /// Start the move of a range that one more failure would stop. These go before all others.
+    StartRepair,
     StartMove,
 }
 
@@ -60,22 +64,18 @@ const DUTIES: usize = Duty::StartMove as usize + 1;
 
 /// How long a node in a cluster of this many members may take to start so many moves, however busy or far it is.
 pub fn time_to_start_ms(moves: u64, members: u64) -> Millis {
-    let time_ms = |(rate, cost): (Rate, u64)| 2 * MOST_CONGESTED * moves * cost * 1_000 / rate.per_s;
-    Duty::StartMove.pace(members).map_or(0, time_ms)
+    if members > UNPACED_MEMBERS { moves * STARTING_MS / *STARTING_MOVES.start() } else { 0 }
 }
 
 impl Duty {
-    /// The rate of a background duty in a cluster of this many members, and what each step takes of it.
-    fn pace(self, members: u64) -> Option<(Rate, u64)> {
+    /// The rate of a background duty, and what each step takes of it.
+    fn pace(self) -> Option<(Rate, u64)> {
         Some(match self {
             Self::Scrub => (SCRUBS, SCRUB_COST),
             Self::Survey | Self::CheckExpiry | Self::ConsiderMerge => (ONCE_A_TICK, 1),
             Self::Gauge => (GAUGES, 1),
             Self::Expire | Self::SweepPast => (SWEEP_BYTES, WALK_BYTES as u64),
             Self::HandOver => (HANDOVERS, 1),
-            Self::StartMove if members > UNPACED_MEMBERS => {
-                (Rate { per_s: CLUSTER_MOVES_PER_S, burst: 2 * members }, members)
-            }
             _ => return None,
         })
     }
@@ -108,7 +108,6 @@ pub struct Scheduler {
     now: Millis,
     members: u64,
     pub notice_ms: Millis,
-    pub round_trip_ms: Millis,
     images: Bucket,
     /// How long images have been giving way, unless there are none to take.
     yielded_ms: Option<Millis>,
@@ -156,13 +155,17 @@ impl Scheduler {
     /// Whether a step of the duty may be taken now, which is then charged. A busy node halves each rate at
     /// most, since it must go on splitting, expiring and comparing.
     pub fn allows(&mut self, duty: Duty) -> bool {
-        duty.pace(self.members).is_none_or(|(rate, cost)| {
-            let mut rate = self.slowed(rate, LOAD_PARTS / 2);
-            if duty == Duty::StartMove {
-                rate.per_s /= MOST_CONGESTED.min(1 + self.round_trip_ms / CONGESTED_ROUND_TRIP_MS);
-            }
+        duty.pace().is_none_or(|(rate, cost)| {
+            let rate = self.slowed(rate, LOAD_PARTS / 2);
             self.buckets[duty as usize].take(self.now, rate, cost)
         })
+    }
+
+    /// How many moves the node may be starting at once. Each that ends makes room for the next, so moves start as fast as
+    /// the network, the disks and the other nodes get them done, whichever of those is short.
+    pub fn starting_window(&self) -> usize {
+        let share = STARTING_MOVES.end() * (LOAD_PARTS - self.yielded_parts) / LOAD_PARTS;
+        if self.members > UNPACED_MEMBERS { share.max(*STARTING_MOVES.start()) as usize } else { usize::MAX }
     }
 
     pub fn refund(&mut self, duty: Duty, cost: u64) {
@@ -171,7 +174,7 @@ impl Scheduler {
 
     /// Takes back the charge for a step that had nothing to do.
     pub fn refund_step(&mut self, duty: Duty) {
-        self.refund(duty, duty.pace(self.members).map_or(0, |(_, cost)| cost));
+        self.refund(duty, duty.pace().map_or(0, |(_, cost)| cost));
     }
 
     fn slowed(&self, rate: Rate, most_parts: u64) -> Rate {
@@ -250,9 +253,9 @@ mod tests {
     }
 
     #[test]
-    fn the_members_of_a_large_cluster_share_its_rate_of_moves() {
-        let starts = by_second(31, 0.0, |scheduler| scheduler.allows(Duty::StartMove).into());
-        assert_eq!(450 * starts[1..].iter().sum::<u64>() / 30, CLUSTER_MOVES_PER_S);
+    fn a_busy_node_starts_fewer_moves_at_once() {
+        let window = |late_ms| by_second(1, late_ms, |scheduler| scheduler.starting_window() as u64)[0] / 200;
+        assert_eq!(window(30.0)..=window(0.0), STARTING_MOVES);
     }
 
     #[test]

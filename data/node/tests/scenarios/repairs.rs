@@ -55,8 +55,9 @@ fn a_repair_that_one_voter_holds_up_stays_ordered_and_that_voter_is_named() {
     cluster.run_until("the repair was done", |cluster| cluster.map().moves_done() == 1);
 }
 
-/// A cluster of four nodes and 446 members of this standing loses a node. Returns how long the repair took.
-fn paced_repair_ms(standing: Standing) -> Millis {
+/// A cluster of four nodes and 446 members of this standing loses a node, while no destination's checkpoint ends for
+/// `stuck_ms`. Returns how many repairs had begun after 2 s, and how long all took.
+fn paced_repair(standing: Standing, stuck_ms: Millis) -> (usize, Millis) {
     let mut cluster = Cluster::new(4, 600);
     cluster.amend(|charter| {
         let observer =
@@ -66,23 +67,32 @@ fn paced_repair_ms(standing: Standing) -> Millis {
     cluster.amend(|charter| charter.members.iter_mut().rev().take(446).for_each(|it| it.standing = standing));
     cluster.crash(ProcessId(0));
     cluster.run_until("repairs were ordered", |cluster| cluster.map().orders().len() > 0);
-    let ordered_ms = cluster.now_ms();
+    let (ordered_ms, nodes) = (cluster.now_ms(), (1..4).map(ProcessId));
+    cluster.slow_checkpoints.extend(nodes.clone());
+    cluster.run(2_000);
+    let copies = nodes.flat_map(|node| cluster.node(node).unwrap().copies());
+    let begun = copies.filter(|copy| copy.leads && copy.shape.learner.is_some()).count();
+    cluster.run(stuck_ms - 2_000);
+    cluster.slow_checkpoints.clear();
     while cluster.map().copies_on(ProcessId(0)) > 0 {
         assert!(cluster.now_ms() < ordered_ms + 120_000);
         cluster.run(1_000);
     }
     assert!(!cluster.reported.contains(&Kind::RepairHeld));
-    cluster.now_ms() - ordered_ms
+    (begun, cluster.now_ms() - ordered_ms)
 }
 
 #[test]
 fn the_clusters_own_pace_of_repair_blames_no_leader() {
-    assert!(paced_repair_ms(Standing::Active) > 30_000);
+    let (begun, took_ms) = paced_repair(Standing::Active, 30_000);
+    assert!((1..=3 * 12).contains(&begun), "{begun}");
+    assert!(took_ms < 40_000, "the rest did not follow as fast as moves ended");
 }
 
 #[test]
 fn retired_members_do_not_slow_a_repair() {
-    assert!(paced_repair_ms(Standing::Retired) < 15_000);
+    let (begun, took_ms) = paced_repair(Standing::Retired, 2_000);
+    assert!(begun > 400 && took_ms < 15_000, "{begun}, {took_ms}");
 }
 
 #[test]
