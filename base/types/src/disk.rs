@@ -290,6 +290,10 @@ pub trait Store: Rows {
     /// called again until that one is durable.
     fn checkpoint(&mut self) -> u64;
 
+    /// For a replay. Brings the rows that the job reads into the caches, on another thread, and drops its result. It changes
+    /// nothing but speed.
+    fn fetch_ahead(&mut self, _job: Job) {}
+
     /// For a replay, in which no checkpoint can be taken. If the buffer has outgrown its memory, this moves its rows to
     /// the disk, and waits for that. A crash before the next checkpoint still loses them.
     fn spill(&mut self) -> Result<(), DiskError> {

@@ -1,5 +1,7 @@
 //! Starts a node from its latest checkpoint and the write-ahead log after it.
 
+mod read_ahead;
+
 use std::collections::BTreeSet;
 
 use countersign_chain::{ChainClient, Start};
@@ -10,6 +12,7 @@ use countersign_types::report::{Kind, Report};
 use countersign_types::sessions::Page;
 use countersign_types::{Bytes, Now, RangeId, Span, codec};
 
+use self::read_ahead::ReadAhead;
 use crate::env::Env;
 use crate::executor::{Executor, Services};
 use crate::limits::{Options, PINNED_LOG_FACTOR};
@@ -153,9 +156,13 @@ impl Node {
                 hit.push(replica.state.range());
             }
         });
+        let mut ahead = ReadAhead::default();
         let mut replay = |at: usize, bytes: &[u8]| match codec::decode(bytes)? {
             Record::Log(_) | Record::Checked { .. } if store_ends_at.is_some_and(|end| at >= end) => Ok(()),
-            record => node.replay(record, &mut broken, &mut skipped),
+            record => {
+                ahead.push(record, bytes.len(), &mut node.executor);
+                ahead.due().try_for_each(|record| node.replay(record, &mut broken, &mut skipped))
+            }
         };
         let (mut at, mut replayed) = (0, Ok(()));
         reread(&mut |bytes| {
@@ -164,6 +171,8 @@ impl Node {
             }
         })?;
         replayed?;
+        node.executor.services.store.start_reads();
+        ahead.rest().try_for_each(|record| node.replay(record, &mut broken, &mut skipped))?;
         let is_intact = is_intact && broken.is_empty();
 
         let Executor { env, replicas, services, .. } = &mut node.executor;

@@ -212,6 +212,10 @@ impl Store for WithLocks {
         self.store.checkpoint()
     }
 
+    fn fetch_ahead(&mut self, job: Job) {
+        self.store.fetch_ahead(job)
+    }
+
     fn spill(&mut self) -> Result<(), DiskError> {
         self.store.spill()
     }

@@ -67,7 +67,7 @@ use key::{KEY_MAX_BYTES, Key};
 use layers::Layers;
 use manifest::Manifest;
 use moment::{Held, Moment};
-use readers::{Found, Readers, Subject};
+use readers::{Found, Readers, Subject, Unwanted};
 use shared::{Commit, Frozen, Retired, Shared, View};
 use table::Tables;
 pub use table::sound_blocks;
@@ -393,7 +393,8 @@ impl Store for DirStore {
     }
 
     fn take_finished(&mut self) -> Vec<Box<dyn Any + Send>> {
-        let (results, found): (_, Vec<_>) = self.readers.take_finished().into_iter().unzip();
+        let (mut results, found): (Vec<_>, Vec<_>) = self.readers.take_finished().into_iter().unzip();
+        results.retain(|result| !result.is::<Unwanted>());
         found.into_iter().for_each(|found| self.admit(found));
         results
     }
@@ -491,6 +492,15 @@ impl Store for DirStore {
         self.shared.reserve.is_log_long.store(false, Ordering::Relaxed);
         self.checkpointer.thread().unpark();
         self.checkpoints
+    }
+
+    fn fetch_ahead(&mut self, job: Job) {
+        let fetch = move |rows: &mut dyn Rows| -> Box<dyn Any + Send> {
+            job(rows);
+            Box::new(Unwanted)
+        };
+        self.spawn_read(Queue::Lookup, Box::new(fetch));
+        self.readers.take_unwanted().into_iter().for_each(|found| self.admit(found));
     }
 
     fn spill(&mut self) -> Result<(), DiskError> {

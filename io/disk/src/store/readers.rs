@@ -73,6 +73,9 @@ pub struct Found {
     pub rows: Vec<Effect>,
 }
 
+/// The result of a job that only fills the caches.
+pub struct Unwanted;
+
 type Finished = (Box<dyn Any + Send>, Found);
 
 #[derive(Default)]
@@ -183,6 +186,15 @@ impl Readers {
     pub fn take_finished(&mut self) -> Vec<Finished> {
         self.start_lookups();
         let finished = mem::take(&mut *lock(&self.results.finished));
+        self.hand_over(finished)
+    }
+
+    pub fn take_unwanted(&mut self) -> Vec<Found> {
+        let unwanted = lock(&self.results.finished).extract_if(.., |(it, _)| it.is::<Unwanted>()).collect();
+        self.hand_over(unwanted).into_iter().map(|(_, found)| found).collect()
+    }
+
+    fn hand_over(&self, finished: Vec<Finished>) -> Vec<Finished> {
         let bytes = finished.iter().flat_map(|(_, found)| &found.rows).map(weight).sum();
         self.results.found_bytes.fetch_sub(bytes, Ordering::Relaxed);
         finished
