@@ -142,6 +142,12 @@ pub const DISK_STALL_MS: Millis = 700;
 pub const PINNED_LOG_FACTOR: usize = 4;
 /// Bounds the log that a restart replays, when overwrites keep the store's own buffer small.
 pub const REPLAY_BYTES: Lsn = 128 << 20;
+/// A replay reads again from the disk what the writes first had to. So a node that has made this many such reads since
+/// a checkpoint, and logged about as many commands, takes the next after this time. That is about a second of replay at
+/// the design's rate, and no more checkpoints than full buffers cause at the peak.
+pub const COLD_REPLAY_LOOKUPS: u64 = 8192;
+pub const COLD_REPLAY_BYTES: Lsn = 1 << 20;
+pub const COLD_REPLAY_MS: Millis = 15_000;
 /// Nodes that take the same writes would all slow down for a checkpoint at once, so that no majority is quick.
 /// Each takes its first one early, by its own number of steps.
 pub const STAGGER_BYTES: Lsn = 16 << 20;

@@ -231,7 +231,8 @@ pub fn checkpoint(executor: &mut Executor, age: &DiskAge) -> Result<(), DiskErro
     }
     let Executor { env, services, fault, .. } = executor;
     env.local.store_waiting_since = services.checkpoints.stuck_since(&*services.store, env.now());
-    if fault.is_none() && services.checkpoints.is_due(services.store.pressure(), services.wal.end(), env) {
+    let done = (services.wal.end(), services.background.lookups[0]);
+    if fault.is_none() && services.checkpoints.is_due(services.store.pressure(), done, env) {
         begin_checkpoint(executor, age);
     }
     let Executor { env, services, .. } = executor;
@@ -266,7 +267,11 @@ fn begin_checkpoint(executor: &mut Executor, age: &DiskAge) {
     services.store.write(Space::Meta, OBJECTIONS_KEY, Some(&codec::encode(&env.starts.objections)));
     env.local.blocks.save(&mut env.chain, &mut *services.store);
     env.local.versions.save(&mut *services.store);
-    services.checkpoints.begin(&mut *services.store, node.replay_from, env.now());
+    services.checkpoints.begin(
+        &mut *services.store,
+        (node.replay_from, services.background.lookups[0]),
+        env.now(),
+    );
 }
 
 /// Does the node's part in fixing a snapshot's moment.

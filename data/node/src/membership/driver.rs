@@ -78,7 +78,9 @@ impl Driver {
             return Next::Wait;
         }
         [Duty::Tick, Duty::CountOrder].into_iter().for_each(|duty| out.need(duty));
-        if now < self.starting_until && (stage != Stage::Learning || copy.estimated_bytes() < SLOW_TO_COPY_BYTES) {
+        if now < self.starting_until
+            && (stage != Stage::Learning || copy.estimated_bytes() < SLOW_TO_COPY_BYTES)
+        {
             out.need(Duty::CountStart);
         }
         if !copy.is_steady() {

@@ -29,6 +29,7 @@ impl Node {
         let Executor { env, replicas, services, .. } = &self.executor;
         !self.has_backlog()
             && self.heartbeats.has_sat_out(env)
+            && !services.checkpoints.is_worth_awaiting()
             && !services.background.serves_clients()
             && !replicas.all().any(|replica| replica.has_successor(env))
     }

@@ -20,6 +20,9 @@ pub struct Checkpoints {
     is_wanted: bool,
     pub extra_spacing_ms: Millis,
     is_staggered: bool,
+    /// The node's count of lookups that had to wait for the disk, when the latest one began.
+    lookups: u64,
+    ends_slow_replay: bool,
     /// Where replay starts from the latest one.
     pub replay_from: Lsn,
     /// The store's count of progress, and since when that has stood still with writes waiting for it.
@@ -61,7 +64,16 @@ impl Checkpoints {
         self.has_spent_allowance(log_end, env) && !is_stuck
     }
 
-    pub fn is_due(&mut self, pressure: Pressure, log_end: Lsn, env: &Env) -> bool {
+    fn is_slow_to_replay(&self, log_end: Lsn, lookups: u64) -> bool {
+        log_end - self.replay_from >= COLD_REPLAY_BYTES && lookups - self.lookups >= COLD_REPLAY_LOOKUPS
+    }
+
+    /// Whether a node that is stopping should wait for the running one, which spares its next start a slow replay.
+    pub fn is_worth_awaiting(&self) -> bool {
+        self.running.is_some() && self.ends_slow_replay
+    }
+
+    pub fn is_due(&mut self, pressure: Pressure, (log_end, lookups): (Lsn, u64), env: &Env) -> bool {
         let (node, now) = (env.me, env.clock.steady_ms);
         // A full buffer does not wait, or a small one would cap the rate of writes.
         let is_early = now - self.started_at < CHECKPOINT_SPACING_MS && pressure == Pressure::Low;
@@ -72,13 +84,16 @@ impl Checkpoints {
         let first_bytes = STAGGER_BYTES * (1 + Lsn::from(node.0) % STAGGER_STEPS);
         (self.is_wanted && now - self.started_at >= CHECKPOINT_SPACING_MS + self.extra_spacing_ms)
             || pressure > Pressure::Low
+            || (self.is_slow_to_replay(log_end, lookups)
+                && (now - self.started_at >= COLD_REPLAY_MS || env.local.is_stopping))
             || self.has_spent_allowance(log_end, env)
             || replay_bytes >= REPLAY_BYTES.min(env.options.pending_bytes as Lsn / 2)
             || (replay_bytes >= first_bytes && !std::mem::replace(&mut self.is_staggered, true))
     }
 
     /// The store must hold every copy's state by now.
-    pub fn begin(&mut self, store: &mut dyn Store, log_end: Lsn, now: Millis) {
+    pub fn begin(&mut self, store: &mut dyn Store, (log_end, lookups): (Lsn, u64), now: Millis) {
+        (self.ends_slow_replay, self.lookups) = (self.is_slow_to_replay(log_end, lookups), lookups);
         (self.running, self.started_at, self.replay_from) = (Some(store.checkpoint()), now, log_end);
         (self.started, self.is_wanted) = (self.started + 1, false);
     }

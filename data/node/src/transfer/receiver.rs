@@ -140,7 +140,10 @@ impl Receiver {
         {
             out.send(source, Body::Image(ImageNote::Pull { nonce: self.nonce, number: asked.end }));
             if self.is_streamed {
-                out.send(self.sources[0], Body::Image(ImageNote::AskHash { nonce: self.nonce, number: asked.end }));
+                out.send(
+                    self.sources[0],
+                    Body::Image(ImageNote::AskHash { nonce: self.nonce, number: asked.end }),
+                );
             }
             (*since, asked.end) = (if asked.start == asked.end { env.now() } else { *since }, asked.end + 1);
         }
@@ -160,7 +163,9 @@ impl Receiver {
 
     /// Turns to another holder if this one is slow or silent. Returns whether the transfer goes on.
     pub fn tick(&mut self, env: &Env) -> bool {
-        let Some(source) = self.sources.last().filter(|_| !self.is_broken()) else { return self.cursor.is_none() };
+        let Some(source) = self.sources.last().filter(|_| !self.is_broken()) else {
+            return self.cursor.is_none();
+        };
         let Fetch { asked, since, waited_ms, doublings, is_slow, delays, .. } = &mut self.fetch;
         let is_heard = env.hears(source.node);
         let wait_ms = if is_heard { env.peers.patience(PULL_AGAIN_MS) << *doublings } else { ASK_HOLD_MS };

@@ -246,7 +246,15 @@ impl Source {
             let contents = Arc::new(Contents { view, summary, piece_bytes, is_streamed, _slot });
             tasks.push(contents.hash(Cursor::START));
             let (is_checked, pieces) = (copy.is_checked(), Vec::new());
-            let image = Image { contents, is_checked, pieces, bytes: 0, is_hashed: false, reads: 0, next_request: None };
+            let image = Image {
+                contents,
+                is_checked,
+                pieces,
+                bytes: 0,
+                is_hashed: false,
+                reads: 0,
+                next_request: None,
+            };
             held.stage = Stage::Frozen(Box::new(image));
             true
         });

@@ -396,7 +396,8 @@ impl Images {
             }
             if piece.rest == Piece::STREAMED {
                 // With any but two checked holders, the stream is broken from the start.
-                let is_fit = |it: Manifest| round.hold.is_streamed && it.is_checked && it == receiver.manifest;
+                let is_fit =
+                    |it: Manifest| round.hold.is_streamed && it.is_checked && it == receiver.manifest;
                 let holders = round.manifests().filter(|(_, it)| is_fit(*it)).map(|(seat, _)| seat);
                 receiver.begin_stream(&Vec::from_iter(holders));
             }
@@ -430,7 +431,13 @@ impl Images {
         true
     }
 
-    pub fn handle_hash(&mut self, copy: &mut State, (from, nonce): (Seat, u64), (number, hash): (u32, Hash), turn: &mut Turn) {
+    pub fn handle_hash(
+        &mut self,
+        copy: &mut State,
+        (from, nonce): (Seat, u64),
+        (number, hash): (u32, Hash),
+        turn: &mut Turn,
+    ) {
         let Stage::Pulling(round, receiver) = &mut self.stage else { return };
         if round.hold.nonce == nonce && receiver.is_streamed {
             receiver.note_hash(from, number, hash);
