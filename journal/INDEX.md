@@ -115,6 +115,7 @@
 - [The main job, and what we took from others](decisions/main-job.md). What the store is for, and what it took from others.
 - [Every copy works out a WATCH](decisions/marks-for-watch.md). A `WATCH` is a logged read that gives its key a mark, and a write takes the mark away.
 - [Keeping what a voter has missed](decisions/missed-entries.md). Every copy stores what a voter lacks, and the voter pulls it.
+- [No repair waits needlessly](decisions/no-needless-waits.md). Moves avoid nodes that are down, writers are rationed for a very slow copy, and a large map can be fetched.
 - [A copy that is behind applies nothing on trust](decisions/nothing-on-trust.md). A laggard applies only entries whose hash its creditors have shown. Missed entries carry hashes, and a preview stands in for a creditor that has died.
 - [Rebuilding an old disk's copies in place](decisions/old-disks.md). Every copy recovers at every start, and is rebuilt in place. **Later reversed in part.** Starts have ids, and a clean stop spares the wait.
 - [One way to compare copies, and the last second source](decisions/one-comparison.md). Manifests settle every doubt, and a sole holder keeps the entries that make a second source.
@@ -491,6 +492,7 @@
 - [A drained node that was killed as soon as `wait` ended never erased its data](bugs/repair/drained-node-killed-keeps-data.md)
 - [One waiting range kept an emptied disk from all its others](bugs/repair/emptied-disk-blocked-by-first-range.md)
 - [A retired node's erasure left its map and its reports](bugs/repair/erasure-leaves-small-files.md)
+- [Ordinary work raised alarms](bugs/repair/false-alarms.md)
 - [A follower replayed writes with large replies at a crawl](bugs/repair/large-replies-slow-catch-up.md)
 - [A removal waited for ever for a voter that answered pings](bugs/repair/move-waits-for-partly-cut-voter.md)
 - [A move never ended beside a third voter that was stalled or full](bugs/repair/move-waits-for-stalled-voter.md)

@@ -42,6 +42,9 @@ impl Replica {
                     .into_iter()
                     .for_each(|it| self.take_missed((from, term), &it, hash, turn));
             }
+            Body::PieceStart(nonce, number, start) => {
+                return self.images.source.resume(from, nonce, (number, *start));
+            }
             Body::AskListing(nonce, place) => {
                 let task = self.images.source.list(from, nonce, *place, env);
                 return turn.spawn(task, move |listing| Finished::Listed(from, Box::new(listing)));

@@ -26,12 +26,12 @@ pub const PULLED_AT_ONCE: usize = 2;
 
 /// A copy waits up to 16 s for a piece.
 const MOST_DOUBLINGS: u32 = 4;
-/// A stream needs both its holders. If its pieces are overdue this often, the copy asks for an image that either can send.
-const MOST_STREAM_DELAYS: u32 = 8;
+/// A stream needs two holders to its end. If its pieces are overdue this often, the copy asks for an image that one can send.
+const MOST_STREAM_DELAYS: u32 = 3;
 
 pub struct Receiver {
     pub manifest: Manifest,
-    /// The holders that are left to try. It pulls from the last. In a stream they are two, and the first sends hashes.
+    /// The holders that are left to try. It pulls from the last. In a stream, the one before that sends hashes.
     pub sources: Vec<Seat>,
     /// Those that have sent a false piece.
     cheats: Vec<ProcessId>,
@@ -66,7 +66,7 @@ struct Fetch {
     is_slow: bool,
     /// Pieces that have come before their turn or before their hash, and hashes that have come before their piece.
     early: BTreeMap<u32, (ProcessId, Piece)>,
-    hashes: BTreeMap<u32, Hash>,
+    hashes: BTreeMap<u32, (ProcessId, Hash)>,
     delays: u32,
 }
 
@@ -105,14 +105,13 @@ impl Receiver {
         }
     }
 
-    /// Settles on two of these holders, which are checked and have offered the first piece.
+    /// Goes on with only these holders, which are checked and have offered the first piece.
     pub fn begin_stream(&mut self, holders: &[Seat]) {
         self.sources.retain(|seat| holders.contains(seat));
-        self.sources.drain(..self.sources.len().saturating_sub(2));
         self.is_streamed = true;
     }
 
-    /// Whether a stream has lost one of its two holders, or they have differed.
+    /// Whether a stream is short of holders, or they have differed.
     pub fn is_broken(&self) -> bool {
         self.is_streamed
             && self.cursor.is_some()
@@ -121,10 +120,11 @@ impl Receiver {
 
     /// A holder that hashed more slowly than the first two can take over from them.
     pub fn note_offer(&mut self, from: Seat, offer: Offer) {
-        let is_new = !self.sources.contains(&from) && !self.cheats.contains(&from.node) && !self.is_streamed;
+        let is_new = !self.sources.contains(&from) && !self.cheats.contains(&from.node);
         match offer {
             // One that has restarted may have gone past the index.
             Offer::Refused => self.sources.retain(|seat| *seat != from),
+            Offer::Manifest(it) if self.is_streamed && it != self.manifest => {}
             Offer::Manifest(it) if it.hash == self.manifest.hash && is_new => self.sources.insert(0, from),
             _ => {}
         }
@@ -139,11 +139,8 @@ impl Receiver {
             && asked.len() < if *is_slow { PULLED_AT_ONCE } else { 1 }
         {
             out.send(source, Body::Image(ImageNote::Pull { nonce: self.nonce, number: asked.end }));
-            if self.is_streamed {
-                out.send(
-                    self.sources[0],
-                    Body::Image(ImageNote::AskHash { nonce: self.nonce, number: asked.end }),
-                );
+            if let (true, [.., witness, _]) = (self.is_streamed, &self.sources[..]) {
+                out.send(*witness, Body::Image(ImageNote::AskHash { nonce: self.nonce, number: asked.end }));
             }
             (*since, asked.end) = (if asked.start == asked.end { env.now() } else { *since }, asked.end + 1);
         }
@@ -162,7 +159,7 @@ impl Receiver {
     }
 
     /// Turns to another holder if this one is slow or silent. Returns whether the transfer goes on.
-    pub fn tick(&mut self, env: &Env) -> bool {
+    pub fn tick(&mut self, env: &Env, out: &mut Actions) -> bool {
         let Some(source) = self.sources.last().filter(|_| !self.is_broken()) else {
             return self.cursor.is_none();
         };
@@ -173,33 +170,37 @@ impl Receiver {
             (asked.end, *waited_ms) = (asked.start, *waited_ms + wait_ms);
             (*doublings, *is_slow) = ((*doublings + u32::from(is_heard)).min(MOST_DOUBLINGS), false);
             *delays += 1;
-            // A stream's holders keep their parts, so that neither gives both a piece and its hash.
-            self.sources.rotate_left(usize::from(!self.is_streamed));
+            self.sources.rotate_left(1);
+            if let Some(start) = self.cursor.as_ref().filter(|_| self.is_streamed) {
+                let body = || Body::PieceStart(self.nonce, asked.start, start.clone().into());
+                self.sources.iter().for_each(|seat| out.send(*seat, body()));
+            }
         }
         *waited_ms < env.peers.patience(HOLD_MS).max(PULL_AGAIN_MS << *doublings)
     }
 
     /// Keeps a piece that it has asked for, and returns whether it is one.
     pub fn admit(&mut self, from: ProcessId, piece: Piece) -> bool {
-        let senders = self.sources.iter().skip(usize::from(self.is_streamed));
         let is_awaited = piece.nonce == self.nonce
             && self.fetch.asked.contains(&piece.number)
             && self.cursor.is_some()
-            && senders.map(|seat| seat.node).any(|node| node == from);
+            && self.sources.iter().any(|seat| seat.node == from);
         self.fetch.early.extend(is_awaited.then_some((piece.number, (from, piece))));
         is_awaited
     }
 
     pub fn note_hash(&mut self, from: Seat, number: u32, hash: Hash) {
-        if self.sources.first() == Some(&from) && self.fetch.asked.contains(&number) {
-            self.fetch.hashes.insert(number, hash);
+        if self.sources.contains(&from) && self.fetch.asked.contains(&number) {
+            self.fetch.hashes.insert(number, (from.node, hash));
         }
     }
 
     /// The next piece, if it has come and two holders stand behind it. One that has sent a false piece is asked no more.
     pub fn next_proved(&mut self) -> Option<Piece> {
         let number = self.fetch.asked.start;
-        if self.is_broken() || (self.is_streamed && !self.fetch.hashes.contains_key(&number)) {
+        let sender = self.fetch.early.get(&number)?.0;
+        let is_witnessed = self.fetch.hashes.get(&number).is_some_and(|(witness, _)| *witness != sender);
+        if self.is_broken() || (self.is_streamed && !is_witnessed) {
             return None;
         }
         let (from, piece) = self.fetch.early.remove(&number).filter(|_| self.cursor.is_some())?;
@@ -208,11 +209,12 @@ impl Receiver {
             && (piece.next.is_none() || piece.next > self.cursor);
         let is_true = match self.fetch.hashes.remove(&number) {
             _ if !is_fit => false,
-            Some(hash) => piece.contents_hash() == hash,
+            Some((_, hash)) => piece.contents_hash() == hash,
             None => Piece::link(piece.contents_hash(), piece.rest) == self.link,
         };
         if !is_true {
-            self.sources.retain(|seat| seat.node != from);
+            // In a stream, nothing shows which of the two is wrong.
+            self.sources.retain(|seat| seat.node != from && !self.is_streamed);
             self.cheats.push(from);
             self.fetch.asked.end = number;
         }

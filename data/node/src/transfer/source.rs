@@ -3,7 +3,7 @@
 //! A voter freezes a view of its store when it has applied exactly the index that was asked for, hashes the view, and
 //! then reads pieces from it on request. It keeps the entries after that index until the asker has replayed them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use countersign_raft::{Environment, Index};
@@ -47,8 +47,9 @@ struct Image {
     contents: Arc<Contents>,
     is_checked: bool,
     /// Where each piece begins, with the hash of its contents. Once all are hashed, those become their links.
-    /// A streamed image has only those that have been read, and the next.
     pieces: Vec<(Cursor, Hash)>,
+    /// A streamed image has only its first piece in those. These are the starts of its latest few, and of the next.
+    starts: BTreeMap<u32, Cursor>,
     bytes: u64,
     is_hashed: bool,
     reads: usize,
@@ -254,6 +255,7 @@ impl Source {
                 is_hashed: false,
                 reads: 0,
                 next_request: None,
+                starts: BTreeMap::new(),
             };
             held.stage = Stage::Frozen(Box::new(image));
             true
@@ -270,16 +272,18 @@ impl Source {
         })?;
         image.pieces.extend(pieces);
         image.bytes += bytes;
-        let unread = match next {
-            Some(from) if !contents.is_streamed => return Some(Hashing::GoesOn(contents.hash(from))),
-            next => next.map(|from| (from, Piece::STREAMED)),
+        let last = match next {
+            None => Hash::default(),
+            Some(from) if contents.is_streamed => {
+                image.starts.insert(1, from);
+                Piece::STREAMED
+            }
+            Some(from) => return Some(Hashing::GoesOn(contents.hash(from))),
         };
-        let last = unread.as_ref().map(|(_, link)| *link).unwrap_or_default();
         image.pieces.iter_mut().rfold(last, |rest, (_, hash)| {
             *hash = Piece::link(*hash, rest);
             *hash
         });
-        image.pieces.extend(unread);
         image.is_hashed = true;
         Some(ended)
     }
@@ -293,14 +297,16 @@ impl Source {
         self.find(asker, nonce).into_iter().for_each(|held| held.is_in_use = !held.is_check);
         let image =
             self.image(asker, nonce).filter(|image| image.is_hashed && image.reads < PULLED_AT_ONCE)?;
-        let Some((from, _)) = image.pieces.get(number as usize) else {
+        let Some(from) =
+            image.pieces.get(number as usize).map(|(from, _)| from).or(image.starts.get(&number))
+        else {
             image.next_request = Some(request);
             return None;
         };
         let (from, contents) = (from.clone(), image.contents.clone());
         let rest = image.pieces.get(number as usize + 1).map(|(_, link)| *link);
         // Growing the buffer of a full piece would copy it twice over.
-        let capacity = if image.pieces.len() > 1 { contents.piece_bytes } else { 0 };
+        let capacity = if image.pieces.len() + image.starts.len() > 1 { contents.piece_bytes } else { 0 };
         image.reads += 1;
         let read = move |rows: &mut dyn Rows| {
             let (piece, _) = contents.read(rows, &from, Vec::with_capacity(capacity))?;
@@ -316,11 +322,19 @@ impl Source {
     pub fn finish_piece(&mut self, asker: Seat, piece: &Piece) -> Option<Task<Given>> {
         self.finish_reading(asker, piece.nonce);
         let image = self.image(asker, piece.nonce)?;
-        if image.pieces.len() == piece.number as usize + 1 {
-            image.pieces.extend(piece.next.clone().map(|from| (from, Piece::STREAMED)));
+        if piece.rest == Piece::STREAMED {
+            image.starts.retain(|number, _| number.abs_diff(piece.number) as usize <= PULLED_AT_ONCE);
+            image.starts.extend(piece.number.checked_add(1).zip(piece.next.clone()));
         }
         let request = image.next_request.take()?;
         self.read(asker, piece.nonce, request)
+    }
+
+    /// Lets a holder join a stream of which it has not read the earlier pieces.
+    pub fn resume(&mut self, asker: Seat, nonce: u64, start: (u32, Cursor)) {
+        if let Some(image) = self.image(asker, nonce).filter(|image| image.contents.is_streamed) {
+            image.starts = [start].into();
+        }
     }
 
     pub fn list(&mut self, asker: Seat, nonce: u64, from: Cursor, env: &Env) -> Option<Task<Listing>> {

@@ -9,8 +9,8 @@ use crate::cluster::{Cluster, FIRST, Sent, bytes};
 use crate::images::is_piece;
 use crate::stalls::has_note;
 
-/// Two of its rows fill a piece.
-fn with_four_pieces() -> Cluster {
+/// One or two of its rows fill a piece.
+fn with_several_pieces() -> Cluster {
     let mut cluster = Cluster::new(4, 1);
     (0..8).for_each(|key| cluster.set(&key.to_string(), &"x".repeat(600_000)));
     cluster
@@ -33,13 +33,14 @@ fn rows(cluster: &Cluster, node: ProcessId) -> usize {
 
 #[test]
 fn no_piece_is_written_before_the_other_voter_has_sent_its_hash() {
-    let mut cluster = with_four_pieces();
+    let mut cluster = with_several_pieces();
     let (lost, spare) = (cluster.voters()[2], cluster.spare());
     cluster.lose(is_hash);
     cluster.crash(lost);
     cluster.run_until("a hash was sent", |it| !it.lost.is_empty());
     cluster.run(500);
-    assert_eq!(rows(&cluster, spare), 2);
+    let first = rows(&cluster, spare);
+    assert!(first <= 2 && cluster.history.iter().filter(|sent| is_piece(sent)).count() > 1);
 
     // Nor does the sender's own word count.
     let sender = cluster.history.iter().rfind(|sent| is_piece(sent)).unwrap().from;
@@ -53,19 +54,22 @@ fn no_piece_is_written_before_the_other_voter_has_sent_its_hash() {
     };
     *theirs = notes.clone();
     cluster.deliver_again(&[own]);
-    assert_eq!(rows(&cluster, spare), 2);
+    assert_eq!(rows(&cluster, spare), first);
 
+    let begun_at = cluster.copy(spare, FIRST).unwrap().imaged_at;
+    cluster.write("later");
     cluster.heal();
-    cluster.deliver_again(&[hash]);
+    let late = std::mem::take(&mut cluster.lost);
+    cluster.deliver_again(&late);
     cluster.settle();
-    assert_eq!(cluster.history.iter().filter(|sent| is_piece(sent)).count(), 4);
+    assert_eq!(cluster.copy(spare, FIRST).unwrap().imaged_at, begun_at, "it took a second image");
     assert!(cluster.copy(spare, FIRST).unwrap().checked);
 }
 
 #[test]
 fn a_row_that_is_wrong_in_a_late_piece_never_reaches_the_new_copy() {
     for place in 0..3 {
-        let mut cluster = with_four_pieces();
+        let mut cluster = with_several_pieces();
         let (voters, spare) = (cluster.voters(), cluster.spare());
         cluster.lose(is_comparison);
         cluster.disk(voters[place]).store().put(Space::Data, bytes("6x"), Some(bytes("altered")));
@@ -80,7 +84,7 @@ fn a_row_that_is_wrong_in_a_late_piece_never_reaches_the_new_copy() {
 
 #[test]
 fn a_holder_that_sends_no_hashes_does_not_stop_a_move() {
-    let mut cluster = with_four_pieces();
+    let mut cluster = with_several_pieces();
     cluster.lose(is_hash);
     cluster.move_off(cluster.voters()[2]);
     assert!(!cluster.lost.is_empty());

@@ -205,7 +205,7 @@ impl Images {
     }
 
     pub fn tick(&mut self, copy: &mut State, turn: &mut Turn) {
-        let (env, commit) = (turn.env, copy.raft.commit().index);
+        let (env, commit) = (turn.env, copy.raft.heard_commit());
         self.source.expire(env);
         self.stand_aside(copy, turn);
         let progress = self.catch_up.as_mut().map(|catch_up| catch_up.tick(copy, env));
@@ -216,7 +216,7 @@ impl Images {
             Stage::Asking(_) => self.decide(copy, turn),
             Stage::Pulling(round, receiver) => {
                 round.ask(env, turn.out);
-                if !receiver.tick(env) {
+                if !receiver.tick(env, turn.out) {
                     self.fail(copy, turn);
                 }
                 self.report_stall(copy, turn);
