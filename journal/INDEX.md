@@ -543,6 +543,7 @@
 - [Two of three nodes stopped serving while the approvers were down](bugs/replication/returned-node-not-counted.md)
 - [A leader committed before its own sync](bugs/replication/shut-out-proof.md)
 - [A lying leader could hide a write behind a split](bugs/replication/split-hides-a-write.md)
+- [A range stayed stopped after its liar was revoked](bugs/replication/stopped-after-revocation.md)
 - [A range never served again behind a long uncommitted log](bugs/replication/tails-deadlock.md)
 - [A copy ran entries that it could not check](bugs/replication/unchecked-entries.md)
 - [A restart stopped a split's upper half while the log was stopped](bugs/replication/unmapped-child-lacks-copy.md)

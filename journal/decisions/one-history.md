@@ -80,7 +80,7 @@ It can still stop them by claiming to have passed what no one has, and at first 
 
 ## What is still open
 
-- With five voters, or during a move, a range can stay stopped after its liar is revoked. It loses nothing.
+- During a move, a range can [stay stopped](../bugs/replication/stopped-after-revocation.md) after its liar is revoked. It loses nothing.
 - While two honest copies are apart, a liar can have one of them apply genuine writes in another order. That copy backs no answer, and needs an image.
 - A liar beside a lost disk is two failed copies. The range [waits if the third copy has noted a write](../bugs/replication/liar-and-lost-disk.md) that only those two had.
 

@@ -58,6 +58,16 @@ pub(crate) struct Question {
     pub has_probed: bool,
 }
 
+/// Another copy has shown a log that cannot be the same as this one's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Odds {
+    pub other: ProcessId,
+    /// The copy begins a new term then, unless the difference has ended and was not proved.
+    pub until: Millis,
+    /// Honest copies could not have come to it.
+    pub is_proved: bool,
+}
+
 /// All that a copy keeps about one other.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Account {
@@ -127,16 +137,18 @@ pub(crate) struct Accounts {
     pub turning_point: Option<Index>,
     /// Its log is as it was at its start through here, which is the doubt of each new account.
     pub inherited: Index,
-    /// Operators have let the range go on without whatever this copy's disk has lost.
-    pub is_pardoned: bool,
+    /// The term in which operators last revoked a member, or let the range go on without what a disk has lost.
+    pub pardoned_in: Option<Term>,
+    /// It has long lacked a debt that its log contradicts, or its leader lacks too.
+    /// It does not stand, so that the creditor can be elected.
+    pub is_yielding: bool,
     /// It waits to pass this entry, and takes the promises that it lacks for late from this time on.
     pub awaited: Option<(Index, Millis)>,
     /// It is to drop its log from this entry on, and may not yet.
     pub would_drop: Option<Link>,
     /// How far back it has dropped its log in this term, because the leader's opening named another hash.
     pub dropped_to: Option<Index>,
-    /// Until when it waits, since another copy has shown a log that cannot be the same as its own.
-    pub odds: Option<(ProcessId, Millis)>,
+    pub odds: Option<Odds>,
     /// While another follower holds it up: how many answers have borne that out, and from when the next counts.
     pub held_up: Option<(u8, Millis)>,
     /// When it next has a question to ask, or a wait to end.
@@ -302,7 +314,12 @@ impl Account {
     /// The entries through this one may not be dropped on its account. No promise holds beyond `standing`, nor for an
     /// entry that the other itself has gone on without.
     fn lock(&self, standing: Index, log: &Log) -> Index {
-        let standing = standing.min(self.overruled.wrapping_sub(1));
+        // Nor does one to a voter that operators have given up, while that stays out.
+        let standing = if self.is_forgiven && self.is_excused {
+            0
+        } else {
+            standing.min(self.overruled.wrapping_sub(1))
+        };
         let debt =
             self.claimed().filter(|link| log.holds_link(link)).fold(0, |most, it| most.max(it.at.index));
         debt.max(self.promised.max(if self.is_excused { 0 } else { self.doubt }).min(standing))
@@ -351,13 +368,12 @@ impl Accounts {
         })
     }
 
-    /// A voter whose debt the log can never hold, short of dropping entries. No honest range has one.
-    pub fn contradicted_by(&self, log: &Log) -> Option<Seat> {
-        let contradicts = |it: &&Account| {
+    /// A debt that the log can never hold, short of dropping entries, and its creditor.
+    pub fn contradicted_by(&self, log: &Log) -> Option<(Seat, Link)> {
+        self.others.iter().find_map(|it| {
             let witness = it.debt.as_ref().and(it.differing_witness(log));
-            it.claimed().chain(witness).any(|link| log.contradicts(&link))
-        };
-        self.others.iter().find(contradicts).map(|it| it.seat)
+            Some((it.seat, it.claimed().chain(witness).find(|link| log.contradicts(link))?))
+        })
     }
 
     /// The entries through this one may not be dropped.
@@ -370,9 +386,12 @@ impl Accounts {
     /// one of them would have had to promise or note the entry before anyone could pass it. A voter that operators have
     /// given up counts as one of the two.
     pub fn lock(&self, log: &Log) -> Index {
-        let overruled = |it: &Account| if it.is_forgiven { 1 } else { it.overruled };
-        let overruled =
-            second_highest(self.voters().map(overruled).filter(|&it| it > 0).map(|it| Index::MAX - (it - 1)));
+        // The one that they have revoked need not have been a voter.
+        let is_pardoned =
+            Some(log.last().term) <= self.pardoned_in && self.voters().all(|it| !it.is_forgiven);
+        let overruled = self.voters().map(|it| if it.is_forgiven { 1 } else { it.overruled });
+        let overruled = overruled.chain([Index::from(is_pardoned)]).filter(|&it| it > 0);
+        let overruled = second_highest(overruled.map(|it| Index::MAX - (it - 1)));
         let standing = Index::MAX - overruled;
         let floor = second_highest(self.voters().filter_map(|it| Some(it.debt.as_ref()?.passed.at)));
         let locks = self
@@ -391,17 +410,23 @@ impl Accounts {
             .link_at(commit.min(account.best_credit))
             .filter(|link| account.is_met && link.at > self.passed.at);
         // A crash may have taken entries that it had had noted. If they were a liar's, no one will send them again.
-        let is_lost =
-            |link: &Link| !log.includes(link) && (self.is_pardoned || self.voters().any(|it| it.is_forgiven));
+        let is_lost = |link: &Link| {
+            !log.includes(link) && (self.pardoned_in.is_some() || self.voters().any(|it| it.is_forgiven))
+        };
         let entrusted = doubt.and(account.entrusted.as_deref().copied());
         let entrusted =
             entrusted.and_then(|link| if is_lost(&link) { log.link_at(account.doubt) } else { Some(link) });
+        let asked = log.link_at(self.asked).filter(|_| self.asked > self.passed.at.index);
+        // A learner has backed no answer. It could never be elected to hand on what a liar has given to it alone.
+        if Some(self.passed.at.term) <= self.pardoned_in && !self.is_voter && self.turning_point.is_none() {
+            return Claim { asked, has_forgotten: !account.is_met, ..Claim::default() };
+        }
         // A later link of its own log would not stand for one that the log lacks.
         let recalled = account.recalled.as_deref().copied();
         let relied_on = [applied, entrusted, recalled].into_iter().flatten().max_by_key(|link| link.at);
         Claim {
             passed: self.passed,
-            asked: log.link_at(self.asked).filter(|_| self.asked > self.passed.at.index),
+            asked,
             doubt,
             entrusted: recalled.filter(|link| !log.includes(link)).or(relied_on),
             has_forgotten: !account.is_met,

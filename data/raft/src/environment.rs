@@ -1,7 +1,7 @@
 //! All that Raft learns from its owner, and all that it asks for.
 
 use countersign_types::order::{Seat, Voters};
-use countersign_types::wire::raft::{Index, Link, RaftMessage, SliceView, Term};
+use countersign_types::wire::raft::{Index, Link, RaftMessage, Slice, SliceView, Term};
 use countersign_types::{Millis, ProcessId, RangeId, Version};
 
 use crate::limits::Timer;
@@ -88,6 +88,8 @@ pub enum Output {
     AtOdds(ProcessId),
     /// The copy has dropped entries that it had passed, because two other voters have gone on without them.
     DroppedPassed,
+    /// The copy has dropped these entries, which it may have passed, for another history. Their terms need not show that.
+    Parted(Box<Slice>),
     /// Another voter has given up on this node.
     Suspect(ProcessId),
     /// This node sent what no honest copy could.

@@ -376,7 +376,8 @@ impl<C: Change> Raft<C> {
                 leader.handle_rejected(&self.state, from, (after, hint), env.now(), out)
             }
             Busy if let Role::Leader(leader) = &mut self.role => leader.handle_busy(from),
-            Rejected { .. } | Busy | StaleTerm | TimeoutNow | Vote { .. } | Status { .. } => {}
+            Differs(link) if self.state.accounts.leader == Some(from) => self.handle_differs(from, link, out),
+            Differs(_) | Rejected { .. } | Busy | StaleTerm | TimeoutNow | Vote { .. } | Status { .. } => {}
         }
         self.review(env, out);
     }

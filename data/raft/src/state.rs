@@ -2,7 +2,7 @@
 
 use countersign_types::order::{Seat, Shape};
 use countersign_types::wire::raft::{
-    Entry, Index, Link, Position, RaftMessage, SliceView, Status, Term, opens_after,
+    Entry, Index, Link, Position, RaftMessage, SliceView, Status, Term, chain, opens_after,
 };
 use serde::{Deserialize, Serialize};
 
@@ -206,18 +206,29 @@ impl<C: Change> State<C> {
         }
     }
 
+    /// It is about to drop the entries after `index` for others that may have the same terms. The owner goes by terms to
+    /// keep what is dropped, so it is given these.
+    pub fn hand_back(&self, index: Index, out: &mut Vec<Output>) {
+        let through = self.accounts.passed.at.index.max(self.accounts.inherited);
+        out.extend(
+            (through > index).then(|| Output::Parted(self.log.slice(index, through, usize::MAX, 0).0.into())),
+        );
+    }
+
     /// The opening of a term shows that the leader has other entries before it than this copy, under the same terms.
     /// They may part anywhere, so it drops all that it may, and is sent them again. If that has not helped, they part
     /// among those that it has committed.
     #[cold]
-    fn part_from_leader(&mut self, matched: Index, out: &mut Vec<Output>) -> Fit {
+    pub fn part_from_leader(&mut self, matched: Index, out: &mut Vec<Output>) -> Fit {
         let lock = self.lock();
         if lock < matched && self.accounts.dropped_to.is_none_or(|before| lock < before) {
+            self.hand_back(lock, out);
             self.drop_after(lock, out);
             self.accounts.dropped_to = Some(lock);
             return Fit::Gap(lock);
         }
         self.accounts.would_drop = self.log.link_at(lock).filter(|_| lock > self.commit.index);
+        self.heard_commit = 0;
         if lock == self.commit.index { Fit::TooFar } else { Fit::Through(self.commit.index) }
     }
 
@@ -278,7 +289,13 @@ impl<C: Change> State<C> {
             if index >= commit && !entry.is_intact(index + 1) {
                 break;
             }
-            if index >= commit && self.log.term_at(index + 1) != Some(term) {
+            let own = self.log.link_at(index + 1).filter(|own| own.at.term == term);
+            let is_author = term == self.term && self.accounts.leader == Some(from);
+            // A leader that lied may have given the sender another entry under the same term.
+            let is_same = |own: Link| {
+                self.log.hash_at(index).map(|it| chain(&it, entry.payload, encoded)) == Some(own.hash)
+            };
+            if index >= commit && !own.is_some_and(|own| is_author || is_same(own)) {
                 let previous = self.log.term_at(index).expect("the logs match so far");
                 if !(previous..=self.term).contains(&term) {
                     out.push(Output::Shun(from.node));
@@ -293,6 +310,8 @@ impl<C: Change> State<C> {
                 }
                 if index < self.log.last().index && index < self.lock() {
                     self.accounts.would_drop = self.log.link_at(index + 1);
+                    // Someone has lied. If it went on asking for notes of the entry, that alone would lock it.
+                    self.heard_commit = self.heard_commit.min(index);
                     break;
                 }
                 let change = match check(self.members.as_of(index), entry.payload) {
@@ -301,6 +320,9 @@ impl<C: Change> State<C> {
                     Verdict::Refuse => break,
                 };
                 if index < self.log.last().index {
+                    if own.is_some() || self.log.last().term == self.term {
+                        self.hand_back(index, out);
+                    }
                     self.drop_after(index, out);
                 }
                 self.append(entry, change, following_bytes);

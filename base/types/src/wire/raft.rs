@@ -194,6 +194,8 @@ pub enum RaftMessage {
         slice: Slice,
         last: Position,
     },
+    /// The leader's log has this link, and the receiver has acknowledged another hash there.
+    Differs(Link),
 }
 
 /// What one copy knows of its range.

@@ -200,6 +200,7 @@ fn carry_out_actions(
             Output::Altered(index) => _ = fault.get_or_insert(altered(range, index)),
             Output::AtOdds(_)
             | Output::DroppedPassed
+            | Output::Parted(_)
             | Output::FetchImage(_)
             | Output::Progress
             | Output::RecoveredAlone => {}

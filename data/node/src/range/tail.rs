@@ -8,7 +8,7 @@
 //! restarted. Or their leader knows that it had not answered them: it remembers, or it outlived its majority and logged that.
 
 use countersign_kv as kv;
-use countersign_raft::{Index, Position, Term};
+use countersign_raft::{Entry, Index, Position, Term};
 use countersign_types::ProcessId;
 use countersign_types::command::{Command, Effect, Op, Reply, Value};
 use countersign_types::disk::Space;
@@ -36,8 +36,9 @@ pub struct Tail {
     /// The term that it last led, and the last entry that it may have answered for.
     answered: Position,
     dropped: Option<Box<Dropped>>,
-    /// The first node to have said that the range went on without entries that this copy has committed.
-    overruled_by: Option<ProcessId>,
+    /// The first node to have said that the range went on without entries that this copy has committed, and how far
+    /// it had committed then. Its word lapses when the copy commits more.
+    overruled_by: Option<(ProcessId, Index)>,
 }
 
 /// The entries that were last set aside.
@@ -73,6 +74,20 @@ fn given_up(copy: &State, position: Position, payload: Payload) -> Option<(Given
     let row = written.effects.iter().find(|it| it.space != Space::Past && written.client.is_some())?;
     let row = kv::describe_row(row.space, &row.key);
     Some((GivenUp::Write(position, written), row))
+}
+
+impl Dropped {
+    /// Sets aside the entry that comes before those that it has.
+    fn add(&mut self, copy: &State, index: Index, entry: Entry<&[u8]>, out: &mut Actions) {
+        out.work += KEEP_WORK + entry.payload.len() / NOTE_BYTES_PER_WORK;
+        self.first = index;
+        let position = Position { term: entry.term, index };
+        if let Some((what, row)) = Payload::of(entry.payload).and_then(|it| given_up(copy, position, it)) {
+            (self.writes, self.first_row, self.first_write) = (self.writes + 1, row, Some(index));
+            out.work += if let GivenUp::Write(_, written) = &what { written.effects.len() } else { 1 };
+            out.given_up.push(what);
+        }
+    }
 }
 
 impl Tail {
@@ -146,19 +161,24 @@ impl Tail {
             if out.work >= work_max {
                 break;
             }
-            out.work += KEEP_WORK + entry.payload.len() / NOTE_BYTES_PER_WORK;
-            dropped.first = index;
-            let position = Position { term: entry.term, index };
-            if let Some((what, row)) = Payload::of(entry.payload).and_then(|it| given_up(copy, position, it))
-            {
-                (dropped.writes, dropped.first_row, dropped.first_write) =
-                    (dropped.writes + 1, row, Some(index));
-                out.work += if let GivenUp::Write(_, written) = &what { written.effects.len() } else { 1 };
-                out.given_up.push(what);
-            }
+            dropped.add(copy, index, entry, out);
         }
         out.given_up[already..].reverse();
         dropped.first <= log.base().index + 1 || !is_dropped(&(dropped.first - 1))
+    }
+
+    /// Keeps the entries that Raft has dropped for another history, and asks whether the range doubts their term.
+    pub fn keep_parted(&mut self, copy: &State, slice: &SliceView, out: &mut Actions) {
+        let entries = Vec::from_iter((slice.after.index + 1..).zip(slice.entries()));
+        let Some(&(index, (Entry { term, .. }, _))) = entries.last() else { return };
+        let last = Position { term, index };
+        let (mut dropped, already) =
+            (Dropped { last, answered_through: index, ..Dropped::default() }, out.given_up.len());
+        entries.into_iter().rev().for_each(|(index, (entry, _))| dropped.add(copy, index, entry, out));
+        out.given_up[already..].reverse();
+        self.dropped = Some(Box::new(dropped));
+        let others = copy.latest().voters.iter().filter(|&&seat| seat != copy.raft.me());
+        others.for_each(|&seat| out.send(seat, Body::AskHistory));
     }
 
     /// Takes in what the copy on `teller` knows, or with `None` what two agree on. Returns false if some entries are left
@@ -194,8 +214,10 @@ impl Tail {
 
     /// The copy gives up nothing that it has committed on one node's word, since that node may lie.
     fn report_overruled(&mut self, copy: &State, teller: Option<ProcessId>, out: &mut Actions) {
+        let commit = copy.raft.commit().index;
+        self.overruled_by.take_if(|(_, said_at)| *said_at != commit);
         match teller {
-            Some(teller) if *self.overruled_by.get_or_insert(teller) == teller => {
+            Some(teller) if self.overruled_by.get_or_insert((teller, commit)).0 == teller => {
                 Self::report_fork(copy, out)
             }
             _ => self.report(copy, "had committed", out),

@@ -81,6 +81,10 @@ impl Replica {
                 _ => {}
             }
         }
+        for output in Vec::from_iter(turn.out.raft.extract_if(.., |it| matches!(it, Output::Parted(_)))) {
+            let Output::Parted(slice) = output else { continue };
+            self.tail.keep_parted(&self.state, &slice.view(), turn.out);
+        }
         if let Some(origin) = origin.filter(|_| !self.images.is_pulling()) {
             self.images.fetch_from(&mut self.state, origin, turn);
         }

@@ -73,7 +73,7 @@ impl Owing {
     pub fn add(&mut self, replica: &Replica, last: &Self, env: &Env) {
         let (raft, range) = (&replica.state.raft, replica.state.range());
         // Any other may still get them from its leader, or in an image.
-        if raft.is_contradicted() || (raft.leads() && raft.creditors().next().is_some()) {
+        if raft.is_yielding() {
             let new = Wait { commit: raft.commit().index, since_ms: env.now() - env.local.started_at };
             self.0.insert(range, *last.0.get(&range).filter(|it| it.commit == new.commit).unwrap_or(&new));
         }

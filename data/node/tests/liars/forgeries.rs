@@ -285,3 +285,37 @@ fn a_copy_applies_the_entries_that_it_holds_and_not_those_that_they_replaced() {
     assert_eq!(rig.copy().applied.index, 4);
     assert_eq!(rig.disk.contents(Space::Data)[&b"k"[..]], b"kept"[..]);
 }
+
+/// The new leader's log has the same terms, so only the hash in its opening shows that the write is dropped.
+#[test]
+fn a_copy_keeps_a_write_from_before_its_restart_that_it_drops_for_another_history() {
+    let mut rig = Rig::with_data();
+    rig.is_seconded = false;
+    let ticket = Ticket { session: 1, number: 1, floor: 0 };
+    let run = rig.run(Job::Set, &Subject::set(ticket, None, b"k", b"dropped"), None);
+    let effects = vec![Effect { space: Space::Data, key: "k".into(), value: Some("dropped".into()) }];
+    let write =
+        Action::Run(Written { client: Some((ticket, Reply::One(Value::Ok))), clock_ms: 0, effects }, run);
+    let append = |rig: &mut Rig, at: Position, payload: Vec<u8>| {
+        let (after, entries) = (rig.copy().last, vec![Entry::new(at, payload.into())].into());
+        let slice = Slice { after, entries, commit: 1, held: 0, oldest: false };
+        let sent = rig.tell(rig.shape.voters[1], at.term, [Body::Raft(RaftMessage::Append(slice))]);
+        (0..3).for_each(|_| drop(rig.turn(Node::handle_tick)));
+        bodies(sent)
+    };
+    append(&mut rig, Position { term: 1, index: 2 }, write.to_payload());
+    rig.restart();
+    rig.recover();
+    let opening = countersign_types::wire::raft::opening(&Default::default());
+    let open = |rig: &mut Rig| append(rig, Position { term: 2, index: 3 }, opening.to_vec());
+    let would_drop = |body| if let Body::Raft(RaftMessage::Ask(ask)) = body { ask.would_drop } else { None };
+    // It may have confirmed the write, so both of the others must say that they have gone on without it.
+    let answer = Answer { overruled: open(&mut rig).into_iter().find_map(would_drop), ..Answer::default() };
+    for voter in rig.shape.voters.clone().into_iter().skip(1) {
+        rig.tell(voter, 2, [Body::Raft(RaftMessage::Answer(answer.clone().into()))]);
+    }
+    open(&mut rig);
+    assert_eq!(rig.copy().last.index, 1);
+    let kept = rig.disk.contents(Space::Kept);
+    assert!(kept.values().any(|row| row.windows(7).any(|it| it == b"dropped")), "the write is not kept");
+}

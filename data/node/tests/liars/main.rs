@@ -155,11 +155,11 @@ impl Rig {
         Self::following(Self::new())
     }
 
-    fn following(mut rig: Self) -> Self {
-        let (nonce, shape) = (rig.await_question(), rig.shape.clone());
+    fn recover(&mut self) {
+        let (nonce, shape) = (self.await_question(), self.shape.clone());
         for &voter in &shape.voters[1..] {
-            rig.record_start(voter.node);
-            rig.tell(
+            self.record_start(voter.node);
+            self.tell(
                 voter,
                 0,
                 [Body::Raft(RaftMessage::Status {
@@ -168,6 +168,10 @@ impl Rig {
                 })],
             );
         }
+    }
+
+    fn following(mut rig: Self) -> Self {
+        rig.recover();
         let effects =
             vec![Effect { space: Space::Data, key: "k".into(), value: Some(vec![0; 1 << 20].into()) }];
         let ticket = Ticket { session: 99_999, number: 1, floor: 0 };
@@ -176,7 +180,7 @@ impl Rig {
             Action::Run(Written { client: Some((ticket, Reply::One(Value::Ok))), clock_ms: 0, effects }, run);
         let entries = vec![Entry::new(Position { term: 1, index: 1 }, action.to_payload().into())].into();
         let slice = Slice { after: Position::default(), entries, commit: 1, held: 0, oldest: true };
-        rig.tell(shape.voters[1], 1, [Body::Raft(RaftMessage::Append(slice))]);
+        rig.tell(rig.shape.voters[1], 1, [Body::Raft(RaftMessage::Append(slice))]);
         assert_eq!(rig.copy().applied.index, 1);
         rig
     }

@@ -14,9 +14,16 @@ use crate::altered::bodies;
 use crate::cluster::{Cluster, FIRST, Sent, bytes, found};
 use crate::parting::forge;
 
+/// Whether it tells of the true log.
 fn has_data(sent: &Sent) -> bool {
-    let is_data =
-        |it: &Body| matches!(it, Body::Raft(RaftMessage::Append(_)) | Body::Missed { .. } | Body::Image(_));
+    let is_data = |it: &Body| {
+        matches!(
+            it,
+            Body::Raft(RaftMessage::Append(_) | RaftMessage::Differs(_))
+                | Body::Missed { .. }
+                | Body::Image(_)
+        )
+    };
     bodies(sent).iter().any(is_data)
 }
 

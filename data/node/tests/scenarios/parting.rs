@@ -6,7 +6,7 @@ use countersign_types::disk::RunPage;
 use countersign_types::machine::TICK_MS;
 use countersign_types::report::Kind;
 use countersign_types::wire::history::{Ask, Claim};
-use countersign_types::wire::raft::{Entry, Link, Position, RaftMessage, Slice, Term, opening};
+use countersign_types::wire::raft::{Entry, Link, Position, RaftMessage, Slice, Term, opening, opens_after};
 use countersign_types::wire::replica::{Body, Note, ReplicaMessage};
 use countersign_types::{Failure, Message, ProcessId, RangeId};
 
@@ -168,7 +168,7 @@ fn operators_can_let_a_range_go_on_without_a_write_that_no_disk_has() {
 }
 
 /// A follower tells one lie, and from then on answers only pings.
-fn stop_with_one_note(to_leader: bool, lie: impl FnOnce(Position) -> RaftMessage) {
+fn stop_with_one_note(to_leader: bool, lie: impl FnOnce(Position) -> RaftMessage) -> Cluster {
     let mut cluster = Cluster::new(3, 1);
     let [leader, honest, liar] = cluster.voters();
     cluster.write("a");
@@ -183,6 +183,11 @@ fn stop_with_one_note(to_leader: bool, lie: impl FnOnce(Position) -> RaftMessage
         result.is_ok() || cluster.reported.contains(&Kind::ForkedRange),
         "the range stopped, and no one said why"
     );
+    cluster
+}
+
+fn is_shown_waiting(cluster: &Cluster) -> bool {
+    cluster.voters().iter().any(|&node| cluster.node(node).unwrap().owing().is_some())
 }
 
 fn far_claim(last: Position) -> RaftMessage {
@@ -196,12 +201,12 @@ fn ask(claim: Claim) -> RaftMessage {
 
 #[test]
 fn a_follower_that_stops_its_range_by_a_false_claim_to_the_leader_is_reported() {
-    stop_with_one_note(true, far_claim);
+    assert!(is_shown_waiting(&stop_with_one_note(true, far_claim)));
 }
 
 #[test]
 fn a_follower_that_stops_its_range_by_a_false_claim_to_the_other_follower_is_reported() {
-    stop_with_one_note(false, far_claim);
+    assert!(is_shown_waiting(&stop_with_one_note(false, far_claim)));
 }
 
 #[test]
@@ -249,8 +254,7 @@ fn an_emptied_voter_that_dies_before_it_has_read_the_command_log_stops_no_range(
 }
 
 /// A copy holds the opening of a term that came to nothing, where the others have since committed an older entry.
-#[test]
-fn an_overruled_leader_that_is_slow_to_get_entries_reports_no_fork() {
+fn overrule_a_leader() -> (Cluster, [ProcessId; 2]) {
     let mut cluster = Cluster::new(3, 1);
     let [first, followers @ ..] = cluster.voters();
     cluster.write("a");
@@ -264,6 +268,31 @@ fn an_overruled_leader_that_is_slow_to_get_entries_reports_no_fork() {
     cluster.lose(move |sent| sent.touches(overruled) || (has_entries(sent) && sent.from.id == overruled));
     _ = cluster.await_result(0);
     cluster.write("c");
+    (cluster, [first, overruled])
+}
+
+/// A voter whose slice was cut short has committed just the older entry, and says so. No one lies.
+#[test]
+fn an_overruled_leader_reports_no_fork_for_a_claim_of_the_older_entry() {
+    let (mut cluster, [first, overruled]) = overrule_a_leader();
+    let (own, term) =
+        (cluster.copy(overruled, FIRST).unwrap().last, cluster.copy(first, FIRST).unwrap().term);
+    let opening = |body| match body {
+        Body::Raft(RaftMessage::Append(slice)) => slice.entries.iter().find(|it| it.term == term),
+        _ => None,
+    };
+    let opening = cluster.history.iter().flat_map(bodies).find_map(opening).unwrap();
+    let passed = Link { at: Position { term: 1, ..own }, hash: opens_after(&opening.payload).unwrap() };
+    forge(&mut cluster, [first, overruled], FIRST, term, ask(Claim { passed, ..Claim::default() }));
+    cluster.run(100);
+    cluster.heal();
+    cluster.run(10_000);
+    assert!(!cluster.reported.contains(&Kind::ForkedRange), "honest copies were said to have forked");
+}
+
+#[test]
+fn an_overruled_leader_that_is_slow_to_get_entries_reports_no_fork() {
+    let (mut cluster, [_, overruled]) = overrule_a_leader();
     cluster.lose(move |sent| sent.touches(overruled) && has_entries(sent));
     cluster.run(5_000);
     assert!(!cluster.reported.contains(&Kind::ForkedRange), "honest copies were said to have forked");

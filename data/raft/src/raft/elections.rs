@@ -56,7 +56,7 @@ impl<C: Change> Raft<C> {
 
     pub(super) fn may_stand(&self, env: &dyn Environment) -> bool {
         let is_fit = self.is_ready() && !self.state.awaits_save && env.hears(self.state.me.node);
-        let is_fit = is_fit && self.state.accounts.contradicted_by(&self.state.log).is_none();
+        let is_fit = is_fit && !self.is_contradicted() && !self.is_yielding();
         is_fit && !self.is_retiring && election::is_eligible(&self.state)
     }
 

@@ -67,6 +67,17 @@ impl<C: Change> Raft<C> {
         None
     }
 
+    /// The term's opening would show the same. But an entry before that may be impossible after this copy's own.
+    pub(super) fn handle_differs(&mut self, leader: Seat, link: Link, out: &mut Vec<Output>) {
+        let log = &self.state.log;
+        if self.is_busy() || !self.state.has_log() || !log.holds(link.at) || log.holds_link(&link) {
+            return;
+        }
+        if let Fit::TooFar = self.state.part_from_leader(link.at.index, out) {
+            self.state.request_image(leader, out);
+        }
+    }
+
     /// Its log is the leader's through `index`. If that entry is of the present term, it is bound to it from now on.
     #[inline]
     fn promise_through(&mut self, index: Index, env: &dyn Environment, out: &mut Vec<Output>) {
@@ -202,7 +213,12 @@ impl<C: Change> Raft<C> {
         if !is_wanted || self.is_busy() || self.following(env).is_some() {
             return;
         }
+        let cuts = self.state.log.cuts();
         match self.state.accept(from, &slice.view(), check, out) {
+            // It has dropped a fork, which the next source would only give it again.
+            Fit::Gap(after) if self.state.log.cuts() != cuts => {
+                self.state.send(from, RaftMessage::Fetch { after }, out)
+            }
             Fit::Through(index) if index > slice.after.index && index < last.index => {
                 self.recovery.note_progress(env);
                 self.state.send(from, RaftMessage::Fetch { after: index }, out);

@@ -81,6 +81,9 @@ impl<C: Change> Raft<C> {
         self.stand_down(env, out);
         self.observe_term(link.at.term, env);
         let State { accounts, log, commit, .. } = &self.state;
+        if !log.holds_link(&link) && (log.holds(link.at) || self.is_contradicted()) {
+            self.state.hand_back(commit.index, out);
+        }
         if accounts.passed.at.index >= link.at.index && accounts.passed.at > *commit && !log.holds_link(&link)
         {
             out.push(Output::DroppedPassed);

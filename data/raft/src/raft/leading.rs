@@ -62,7 +62,10 @@ impl<C: Change> Raft<C> {
             return self.state.send(from, RaftMessage::Resign, out);
         };
         match self.state.log.link_at(index) {
-            Some(link) if link.hash != hash && index > 0 => self.note_odds(from, env),
+            Some(link) if link.hash != hash && index > 0 => {
+                self.state.send(from, RaftMessage::Differs(link), out);
+                self.note_odds(from, env)
+            }
             link => {
                 leader.handle_appended(&self.state, from, appended, env, out);
                 link.into_iter().for_each(|link| self.take_promise(from, Promise { link, is_synced: true }));

@@ -4,7 +4,7 @@
 use countersign_types::wire::history::{Answer, Ask, Claim};
 
 use super::*;
-use crate::accounts::{Account, Accounts, Question};
+use crate::accounts::{Account, Accounts, Odds, Question};
 use crate::limits::HELD_UP_ANSWERS;
 
 /// Why a copy has a question for another.
@@ -44,6 +44,7 @@ impl<C: Change> Raft<C> {
             && accounts.due_at.is_none_or(|at| env.now() < at)
             && accounts.would_drop.is_none()
             && accounts.odds.is_none()
+            && !accounts.is_yielding
             && accounts.held_up.is_none()
         {
             return;
@@ -97,6 +98,8 @@ impl<C: Change> Raft<C> {
             (*answers, *from) = (*answers + 1, env.deadline(Timer::Odds));
         }
         if accounts.held_up.take_if(|(answers, _)| *answers >= HELD_UP_ANSWERS).is_some() {
+            let lacks = accounts.lacked(&self.state.log).next().is_some();
+            accounts.is_yielding |= lacks;
             out.push(Output::AtOdds(holder.node));
         }
     }
@@ -299,7 +302,7 @@ impl<C: Change> Raft<C> {
         env: &dyn Environment,
     ) {
         let State { accounts, log, term: own_term, .. } = &mut self.state;
-        let is_lost = !accounts.is_pardoned && !log.includes(&answer.noted);
+        let is_lost = accounts.pardoned_in.is_none() && !log.includes(&answer.noted);
         let (passed, claimed) = (accounts.passed, accounts.passed.at.index.max(accounts.asked));
         let Some(account) = accounts.of(from) else { return };
         let mut is_current = false;
@@ -364,31 +367,41 @@ impl<C: Change> Raft<C> {
 
     /// Another copy has shown entries that differ from this one's under the same terms. One of them, or a leader, lies.
     pub(super) fn note_odds(&mut self, other: Seat, env: &dyn Environment) {
-        self.state.accounts.odds.get_or_insert((other.node, env.deadline(Timer::Odds)));
+        self.odds_with(other, env).is_proved = true;
+    }
+
+    fn odds_with(&mut self, other: Seat, env: &dyn Environment) -> &mut Odds {
+        let new = Odds { other: other.node, until: env.deadline(Timer::Odds), is_proved: false };
+        self.state.accounts.odds.get_or_insert(new)
     }
 
     /// Only a new term can end such a difference: it releases promises, and its opening shows whose log is the leader's.
     fn settle_odds(&mut self, env: &dyn Environment, out: &mut Vec<Output>) {
-        let creditor = self.state.accounts.contradicted_by(&self.state.log);
-        // A leader has every honest debt in its log, so it can never make up one that it lacks.
-        let lacked = self.leads().then(|| self.state.accounts.lacked(&self.state.log).next());
-        // Nor does any honest copy overrule an entry of the present term.
         let State { accounts, log, term, .. } = &self.state;
-        let overruler =
-            accounts.voters().next().filter(|_| accounts.would_drop.is_some() && log.last().term == *term);
-        creditor
-            .or(lacked.flatten().map(|it| it.0))
-            .or(overruler.map(|it| it.seat))
-            .into_iter()
-            .for_each(|seat| self.note_odds(seat, env));
-        let Accounts { odds, due_at, .. } = &mut self.state.accounts;
-        let Some((other, at)) = *odds else { return };
-        if env.now() < at {
-            *due_at = Some(due_at.map_or(at, |due_at| due_at.min(at)));
+        let (creditor, lacked) = (accounts.contradicted_by(log), accounts.lacked(log).next().map(|it| it.0));
+        // An honest copy may hold the tail of a term that came to nothing, where a later leader has committed older entries.
+        let is_current = log.last().term == *term;
+        let forked = creditor.filter(|(_, link)| is_current || log.holds(link.at)).map(|it| it.0);
+        let suspected = creditor.filter(|_| self.following(env).is_none()).map(|it| it.0);
+        // No honest copy overrules an entry of the present term, or one that a quorum has.
+        let is_overruled = accounts.would_drop.is_some_and(|it| is_current || it.at.index <= accounts.asked);
+        let overruler = accounts.voters().next().filter(|_| is_overruled).map(|it| it.seat);
+        // A leader has every honest debt in its log, so it can never make up one that it lacks.
+        match (forked.or(lacked.filter(|_| self.leads())).or(overruler), suspected) {
+            (Some(other), _) => self.note_odds(other, env),
+            (None, Some(other)) => _ = self.odds_with(other, env),
+            (None, None) => _ = self.state.accounts.odds.take_if(|odds| !odds.is_proved),
+        }
+        let is_stuck = creditor.is_some() || (lacked.is_some() && self.leads());
+        let Accounts { odds, due_at, is_yielding, .. } = &mut self.state.accounts;
+        *is_yielding &= lacked.is_some() || creditor.is_some();
+        let Some(Odds { other, until, is_proved }) = *odds else { return };
+        if env.now() < until {
+            *due_at = Some(due_at.map_or(until, |due_at| due_at.min(until)));
             return;
         }
-        *odds = None;
-        out.push(Output::AtOdds(other));
+        (*odds, *is_yielding) = (None, *is_yielding || is_stuck);
+        out.extend(is_proved.then_some(Output::AtOdds(other)));
         self.state.heard_commit = 0;
         self.observe_term(self.state.term.saturating_add(1), env);
         self.state.other_voters().for_each(|seat| self.state.promise(seat, RaftMessage::StaleTerm, out));
@@ -396,6 +409,7 @@ impl<C: Change> Raft<C> {
         let lock = self.state.lock();
         let may_drop = !self.recovery.is_asking() && !self.state.awaits_save && self.state.has_log();
         if creditor.is_some() && may_drop && lock < self.state.log.last().index {
+            self.state.hand_back(lock, out);
             self.state.drop_after(lock, out);
         }
         let State { accounts, log, commit, .. } = &mut self.state;
@@ -420,7 +434,7 @@ impl<C: Change> Raft<C> {
 
     /// Operators let the range go on without the entries that this copy's disk has lost, if no other copy gives them.
     pub fn pardon(&mut self) {
-        self.state.accounts.is_pardoned = true;
+        self.state.accounts.pardoned_in = Some(self.state.term);
         self.state.accounts.others.iter_mut().for_each(|account| account.recalled = None);
     }
 }
@@ -433,7 +447,7 @@ impl<C: Change> Raft<C> {
         let (split, is_sure) = (self.state.commit.index, parent.may_answer());
         let (is_new, leader) = (self.recovery.is_done(), self.known_leader());
         let accounts = &mut self.state.accounts;
-        (accounts.leader, accounts.is_pardoned) = (leader, parent.state.accounts.is_pardoned);
+        (accounts.leader, accounts.pardoned_in) = (leader, parent.state.accounts.pardoned_in);
         if !is_sure {
             accounts.passed = Link::default();
         }

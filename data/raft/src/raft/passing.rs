@@ -38,7 +38,12 @@ impl<C: Change> Raft<C> {
         self.state.accounts.is_sure(&self.state.log)
     }
 
-    /// Whether it owes entries that it cannot get by catching up. A node lies, or two copies have lost them.
+    /// Whether it owes entries that catching up has not brought. A node lies, or two copies have lost them.
+    pub fn is_yielding(&self) -> bool {
+        self.state.accounts.is_yielding
+    }
+
+    /// Whether its log has other entries in the place of some that it owes.
     pub fn is_contradicted(&self) -> bool {
         let State { accounts, log, .. } = &self.state;
         accounts.contradicted_by(log).is_some()

@@ -65,8 +65,9 @@ fn three_voters_keep_one_history_beside_a_liar_and_go_on_after_it() {
 }
 
 #[test]
-fn five_voters_keep_one_history_beside_a_liar() {
-    run(Cast::Five, 0..2_000);
+fn five_voters_keep_one_history_beside_a_liar_and_go_on_after_it() {
+    let stuck = run(Cast::Five, 0..2_000);
+    assert!(stuck.is_empty(), "{}", stuck.join("\n"));
 }
 
 #[test]
@@ -76,7 +77,7 @@ fn a_move_keeps_one_history_beside_a_liar() {
 
 #[test]
 #[should_panic(expected = "the range commits nothing once the liar is revoked")]
-fn known_issue_five_voters_or_a_move_go_on_once_the_liar_is_revoked() {
-    let stuck = [run(Cast::Five, 0..1_000), run(Cast::Move, 0..500)].concat();
+fn known_issue_a_move_goes_on_once_the_liar_is_revoked() {
+    let stuck = run(Cast::Move, 0..500);
     assert!(stuck.is_empty(), "{}", stuck.join("\n"));
 }

@@ -1,0 +1,28 @@
+# A range stayed stopped after its liar was revoked
+
+**Found by** Raft's test with a liar that may say anything. Seventeen of its stuck runs were shrunk and read, and then twelve more.
+
+| Cause | Fix |
+|---|---|
+| Copies that lacked a debt elected each other every second, so the creditor never won | A copy that has been at odds over a debt *yields*: it does not stand until it has the entry. That is also what `status` shows as `WAITING` |
+| A learner went on claiming entries that only it had. It can never be elected to hand them on | After operators' word a learner claims nothing, since it has backed no answer |
+| Two voters must overrule a promise, and a revoked liar counted as one only if it was a voter | It counts in any case, for entries from before its revocation |
+| A promise to the revoked node itself, made after the revocation, locked a dead term's opening | None binds while that node stays out |
+| A copy took a request for a note as word of a commit, asked for the note in every term, and so locked itself | A leader that would have it drop the entry takes that word back |
+| The new leader's log had a step of a move that was impossible after the follower's fork. The follower refused it, and never got to the opening that shows the fork | The leader answers a wrong hash with `Differs` |
+| A recovering copy spliced two forks by their terms, or dropped one and fetched it again from the next source | Entries from anyone but their author are compared by hash, and after a drop it asks the same source again |
+
+| Stuck runs | Before | After |
+|---|---|---|
+| Three voters | 2 of 30,000 | 0 of 20,000 |
+| Five voters | 16 of 4,000 | 0 of 5,000 |
+| A move | 142 of 4,000 | 22 of 5,000 |
+
+**A wrong turn.** Comparing by hash the entries that a leader repeats in its own term cut the runs' progress by a quarter with five voters, and would have cost the hot path.
+
+**What remains** needs a move, and in nearly every run a restart. A restarted copy may have confirmed its fork, and waits to recover the best log, which is the joining copy's and another fork. The joiner is no voter yet, so its word releases nothing.
+
+## Found on the way
+
+- **Entries of another history were dropped without being kept.** The node finds what to keep by terms, and these had the same. Raft now hands back those that the copy may have passed.
+- **A false `forked-range` with no liar.** A voter whose commit stopped at an older term's entry claimed it, where a deposed leader held its own opening. The timer that this started was never cleared. Only a difference that honest copies cannot come to is now reported, and any other is forgotten when it ends.
