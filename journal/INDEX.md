@@ -69,6 +69,7 @@
 - [Transactions across tags](decisions/transactions.md). Lock the cold keys, and commit in the hottest key's range as one ordinary write.
 - [Cancel a refused write, and offer it while its range is in trouble](decisions/true-refusals.md). No node's word shows that a write was not done.
 - [Giving stock clients no cause to resend a write that succeeded](decisions/what-clients-resend.md). New error words, logins that outlast a change of rights, and deadlines and stops that suit the two libraries that resend whole pipelines.
+- [Writes of many tags take turns](decisions/wide-writes-take-turns.md). A router's thread runs about 2,000 tags' worth of wide writes at a time. The others wait where refusing them costs nothing.
 
 ## Decisions: speed and scale
 

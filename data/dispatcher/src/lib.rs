@@ -3,6 +3,8 @@
 //! Whatever serves clients hosts one [`Dispatcher`]: it submits commands, runs the dispatcher as a [`Machine`], and
 //! collects results. A command for one range passes straight through to the router.
 
+mod wide;
+
 use std::collections::VecDeque;
 use std::sync::Arc;
 
@@ -16,6 +18,8 @@ use countersign_types::wire::transactions::TransactionMessage;
 use countersign_types::{
     Charter, Failure, LinkEvent, Machine, Message, Millis, Now, Outbox, Peer, RangeId, Role,
 };
+
+use wide::{Submitted, Turn, WideWrites};
 
 /// The requests of transactions have the tags from this one up to those of snapshots. Callers' tags must be lower.
 const FIRST_OWN_TAG: u64 = u64::MAX << 33;
@@ -32,6 +36,7 @@ pub struct Dispatcher {
     called_ms: Millis,
     snapshots: Snapshots,
     transactions: Transactions,
+    wide: WideWrites,
     /// Callers' results that were taken from the router in order to reach the drivers'.
     done: VecDeque<(u64, Result<EncodedReply, Failure>)>,
 }
@@ -40,7 +45,15 @@ impl Dispatcher {
     /// `seed` must differ from every other dispatcher's, since snapshots and transactions are named from it.
     pub fn new(router: Router, seed: u64) -> Self {
         let (snapshots, transactions) = (Snapshots::new(seed), Transactions::new(seed));
-        Self { router, is_on_call: false, called_ms: 0, snapshots, transactions, done: VecDeque::new() }
+        Self {
+            router,
+            is_on_call: false,
+            called_ms: 0,
+            snapshots,
+            transactions,
+            wide: WideWrites::default(),
+            done: VecDeque::new(),
+        }
     }
 
     /// As [`Router::submit`], for a command of one tag, one that is marked [`Form::Across`] or [`Form::Batch`], or a
@@ -53,10 +66,7 @@ impl Dispatcher {
                 self.snapshots.submit(&mut self.router, now, tag, command.decode())
             }
             command if command.form == Form::Across => self.submit_across(now, tag, command.decode()),
-            command if command.form == Form::Batch => {
-                let caller = (tag, self.router.patience_ms());
-                self.transactions.submit_batch(&mut Steps(&mut self.router), now, caller, command.decode())
-            }
+            command if command.form == Form::Batch => self.admit(now, tag, command.decode(), true),
             command => self.router.submit(now, tag, command),
         }
     }
@@ -66,8 +76,32 @@ impl Dispatcher {
         if !countersign_transactions::is_across(&command) {
             return self.submit(now, tag, command);
         }
-        let patience_ms = self.router.patience_ms();
-        self.transactions.submit(&mut Steps(&mut self.router), now, (tag, patience_ms), command);
+        self.admit(now, tag, command, false);
+    }
+
+    fn admit(&mut self, now: Now, tag: u64, command: Command, is_batch: bool) {
+        let (since_ms, patience_ms) = (now.steady_ms, self.router.patience_ms());
+        match self.wide.join(Submitted { tag, command, is_batch, since_ms, patience_ms }) {
+            Some(narrow) => self.drive(now, narrow),
+            None => self.give_turns(now),
+        }
+    }
+
+    fn give_turns(&mut self, now: Now) {
+        while let Some(turn) = self.wide.next_turn(now.steady_ms) {
+            match turn {
+                Turn::Run(submitted) => self.drive(now, submitted),
+                Turn::Refuse(tag) => self.done.push_back((tag, Err(Failure::Overloaded))),
+            }
+        }
+    }
+
+    fn drive(&mut self, now: Now, Submitted { tag, command, is_batch, since_ms, patience_ms }: Submitted) {
+        let caller = (tag, patience_ms - now.steady_ms.saturating_sub(since_ms));
+        match is_batch {
+            true => self.transactions.submit_batch(&mut Steps(&mut self.router), now, caller, command),
+            false => self.transactions.submit(&mut Steps(&mut self.router), now, caller, command),
+        }
     }
 
     /// The next result and its tag.
@@ -85,7 +119,10 @@ impl Dispatcher {
 
     /// Whether no command is under way, and nothing is left to clear away after one.
     pub fn is_idle(&self) -> bool {
-        self.router.unsettled() == 0 && self.done.is_empty() && self.transactions.is_idle()
+        self.router.unsettled() == 0
+            && self.done.is_empty()
+            && self.transactions.is_idle()
+            && !self.wide.has_waiting()
     }
 
     pub fn transactions(&self) -> &Transactions {
@@ -116,6 +153,7 @@ impl Dispatcher {
         self.transactions.advance(&mut Steps(&mut self.router), now);
         let (tag, result) =
             self.transactions.poll_done().or_else(|| self.snapshots.poll(&mut self.router, now))?;
+        self.wide.leave(tag);
         Some((tag, result.map(Into::into)))
     }
 
@@ -188,6 +226,7 @@ impl Machine for Dispatcher {
 
     /// A transaction takes its next step in the turn in which the last has ended, whenever its host collects results.
     fn flush(&mut self, now: Now, out: &mut Outbox) -> Result<(), DiskError> {
+        self.give_turns(now);
         if !self.transactions.is_idle() {
             while let Some(result) = self.poll_router(now) {
                 self.done.push_back(result);
