@@ -60,6 +60,8 @@ def judge(load: Json, samples: list[Json], lost_ms: int) -> Json:
         "slowest_request_ms": max(load[kind]["max_ms"] for kind in ("reads", "writes")),
         "slowest_status_ms": max(sample["status_ms"] for sample in samples),
         "errors": sum(interval["errors"] for interval in intervals.values()),
+        "last_error": load["last_error"],
+        "most_slow_nodes": max(sample["slow"] for sample in samples),
         "wrong": load["wrong"],
     }
 

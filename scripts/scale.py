@@ -78,7 +78,11 @@ def watch(cluster: Cluster, seconds: float) -> None:
         try:
             status = cluster.status()
             progress = {field: status[field] for field in PROGRESS_FIELDS}
-            progress["dead"] = sum(node["state"] == "dead" for node in status["nodes"])
+            nodes = status["nodes"]
+            for state in ("suspect", "dead"):
+                progress[state] = sum(node["state"] == state for node in nodes)
+            progress["slow"] = sum(bool(node["slow"]) for node in nodes)
+            progress["elections"] = sum(node["stats"]["elections"] for node in nodes if node["stats"])
         except subprocess.CalledProcessError:
             progress = {"failed": True}
         times = {"unix_ms": round(time.time() * 1000), "status_ms": round((time.time() - asked) * 1000)}
