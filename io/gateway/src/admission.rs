@@ -13,6 +13,7 @@
 //! next limit is `L * MAX_QUEUE_WAIT_MS / D`. For any `D` under the maximum it grows until nothing is refused.
 
 use crate::limits::{HALF_LIFE_MS, MAX_QUEUE_WAIT_MS, MIN_QUEUE_WAIT_MS};
+use crate::shares::Shares;
 use std::collections::VecDeque;
 
 use countersign_resp::Admission;
@@ -31,6 +32,8 @@ pub struct AdmissionQueue {
     admitted_bytes: u64,
     refused_bytes: u64,
     halved_ms: Millis,
+    /// Kept only while connections wait.
+    pub shares: Shares,
 }
 
 impl AdmissionQueue {
@@ -82,6 +85,7 @@ impl AdmissionQueue {
             self.admitted_bytes /= 2;
             self.refused_bytes /= 2;
         }
+        self.shares.tick(now_ms);
     }
 }
 

@@ -26,6 +26,7 @@ mod hellos;
 mod limits;
 mod listener;
 mod shard;
+mod shares;
 mod slots;
 mod stats;
 mod thread;

@@ -63,6 +63,8 @@ pub(crate) const MAX_QUEUE_WAIT_MS: Millis = 1_000;
 pub(crate) const MIN_QUEUE_WAIT_MS: Millis = 40;
 /// Input counts for half as much after each such time.
 pub(crate) const HALF_LIFE_MS: Millis = 200;
+/// The same for each connection. It is long, or one that floods would seem light after its wait in the queue.
+pub(crate) const SHARE_HALF_LIFE_MS: Millis = 2 * MAX_QUEUE_WAIT_MS;
 
 /// What all clients without a login may hold together. Past it, the one that has waited longest is closed.
 pub(crate) const MAX_ANONYMOUS_BYTES: usize = 64 << 20;

@@ -51,6 +51,8 @@ pub struct Shard {
     pub service: Service,
     slots: Slots,
     admission: AdmissionQueue,
+    /// Whether this turn began with input that had to wait.
+    is_contended: bool,
     /// The slots without a login that have input. Those whose handshake has begun need little more, so they do not wait
     /// behind the `hellos`.
     hellos: Hellos,
@@ -82,6 +84,7 @@ impl Shard {
             service,
             slots,
             admission,
+            is_contended: false,
             hellos,
             logins,
             unlogged: BTreeSet::new(),
@@ -264,9 +267,9 @@ impl Shard {
         self.hurry(now_ms);
         self.log_more();
         self.release_logged();
-        let is_contended = is_saturated || !self.admission.is_empty();
+        self.is_contended = is_saturated || !self.admission.is_empty();
         let visits = self.slots.to_visit.len().min(VISITS_PER_TURN);
-        let until = is_contended.then(|| Instant::now() + READING_TIME_PER_TURN);
+        let until = self.is_contended.then(|| Instant::now() + READING_TIME_PER_TURN);
         for visit in 0..visits {
             self.begin_visit(self.slots.to_visit[visit], until, now_ms, submit);
         }
@@ -336,7 +339,8 @@ impl Shard {
     }
 
     /// A connection with input joins a queue. But a user who is owed nothing first gets a short read, so that
-    /// a lone command or a health check does not wait behind other clients' floods. Such reads go on `until` then.
+    /// a lone command or a health check does not wait behind other clients' floods, and one who [asks for
+    /// little](crate::shares) gets a full one. Such reads go on `until` then.
     fn begin_visit(
         &mut self,
         index: usize,
@@ -352,11 +356,11 @@ impl Shard {
         let slot = &self.slots.all[index];
         let is_idle_user = |c: &Connection| c.session.is_authenticated() && c.session.is_idle();
         if let Some(until) = until
-            && !slot.queued
-            && slot.connection.as_ref().is_some_and(is_idle_user)
+            && let may_skip = self.may_skip(index)
+            && (may_skip || (!slot.queued && slot.connection.as_ref().is_some_and(is_idle_user)))
             && Instant::now() < until
         {
-            self.read(index, Admission::Admit, FAST_PATH_BYTES);
+            self.read(index, Admission::Admit, if may_skip { READ_BYTES } else { FAST_PATH_BYTES });
         }
         if self.slots.all[index].connection.as_mut().is_some_and(|c| c.read_ahead(now_ms) > 0) {
             self.count_memory(index);
@@ -373,6 +377,14 @@ impl Shard {
             }
         }
         self.gather(index, submit);
+    }
+
+    fn may_skip(&self, index: usize) -> bool {
+        let user = self.slots.all[index]
+            .connection
+            .as_ref()
+            .filter(|c| c.session.is_authenticated() && c.can_read());
+        user.is_some_and(|c| self.admission.shares.may_skip(c.session.client(&self.service), index))
     }
 
     /// This goes by the clock, because one read may cost next to nothing, or a TLS handshake.
@@ -404,7 +416,9 @@ impl Shard {
             }
             let Some(Waiter { slot, .. }) = self.admission.pop() else { return };
             self.slots.unqueue(slot);
-            bytes += self.read_all(slot, Admission::Refuse, &mut until);
+            if !self.may_skip(slot) {
+                bytes += self.read_all(slot, Admission::Refuse, &mut until);
+            }
         }
     }
 
@@ -458,6 +472,14 @@ impl Shard {
         let bytes = connection.read(&mut self.service, admission, max_bytes);
         if connection.session.is_authenticated() {
             self.admission.note(outcome, bytes);
+            if self.is_contended {
+                self.admission.shares.note(
+                    connection.session.client(&self.service),
+                    index,
+                    outcome,
+                    bytes as u64,
+                );
+            }
         }
         self.counts.socket_reads += 1;
         self.counts.input_bytes += bytes as u64;

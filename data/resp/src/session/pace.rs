@@ -5,6 +5,8 @@
 //! requests run out of time, and for a client that would resend the pipeline. And if results have stopped coming the
 //! session reads on, so that in an outage a pipeline's requests run out of time together and not one lot after another.
 
+use std::hash::BuildHasher;
+
 use countersign_types::Millis;
 
 use super::room::Room;
@@ -16,6 +18,7 @@ use crate::limits::{
     STALLED_MS,
 };
 use crate::login::Lapse;
+use crate::service::Service;
 
 /// Whether results are coming.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -57,7 +60,7 @@ pub(super) struct Pace {
     /// Since when its client has been timing a pipeline that is not all read, and whether the rest is refused for that.
     timer_ms: Option<Millis>,
     is_cut_short: bool,
-    /// These two are the [`Service`](crate::Service)'s.
+    /// These two are the [`Service`]'s.
     pub(super) room: Room,
     pub(super) lag_ms: Millis,
     /// What the session held when it began to refuse input that it had no room for.
@@ -190,6 +193,12 @@ impl Session {
     #[inline]
     pub(super) fn deadline_clock(&self, now_ms: Millis) -> Millis {
         now_ms + self.login.library.earlier_ms() + self.pace.lag_ms
+    }
+
+    /// The same for all connections of one user from one host, which together get one share of an overloaded router.
+    pub fn client(&self, service: &Service) -> u64 {
+        let name = self.login.user.as_ref().map(|user| &user.name);
+        service.hasher.hash_one((name, self.login.address.map(|address| address.ip())))
     }
 
     /// Whether its output has a reply that must not wait any longer.
