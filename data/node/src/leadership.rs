@@ -40,7 +40,7 @@ pub enum Reason {
     Leaving,
     /// The other voter has a smaller [`Handicap`].
     Handicapped,
-    /// The other voter is its equal, and comes first in the order of succession.
+    /// The other voter is its equal, comes first in the order of succession, and is likely to stay well.
     Balance,
 }
 
@@ -87,8 +87,13 @@ impl Leadership {
             fit.retain(|node| handicap(*node) < own);
             Reason::Handicapped
         } else {
-            let comes_first = shape.succession().take_while(|&node| node != env.me).any(|node| node == best);
-            return Some((shape.seat_of(best).filter(|_| comes_first)?, Reason::Balance));
+            let is_settled = |node| env.isolation(node).is_none_or(|it| !it.is_unsettled);
+            let is_equal = |node| fit.contains(&node) && handicap(node) == handicap(best);
+            let mut earlier = shape.succession().take_while(|&node| node != env.me);
+            return Some((
+                shape.seat_of(earlier.find(|&node| is_equal(node) && is_settled(node))?)?,
+                Reason::Balance,
+            ));
         };
         // Anyone who is ready will do, and one that has failed to take over makes way for the next.
         fit.retain(|node| copy.raft.is_follower_ready(*node));

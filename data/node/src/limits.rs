@@ -242,6 +242,10 @@ pub const SLOW_COST_MS: Millis = 10;
 pub const SLOW_COST_FACTOR: Millis = 4;
 /// After a peer has taken much of the loop's time, waits are put down to it for this long. Its effect on round trips lingers.
 pub const DEMANDING_PEER_MS: Millis = 500;
+/// How long after a probation a node is given no range just to even out the load, by the number of its relapses. Those are
+/// forgotten once it has then been well for [`RELAPSE_MEMORY_MS`].
+pub const UNSETTLED: Backoff = Backoff { first_ms: 600_000, most_ms: 7_200_000 };
+pub const RELAPSE_MEMORY_MS: Millis = 600_000;
 /// The cost while any router complains. Probation outlasts one complaint by 4 s, and many by up to 18 s.
 pub const UNREACHED_COST_MS: Millis = 30;
 /// A node must have been healthy for this long to be handed leadership, and a failed attempt rests as long.

@@ -161,6 +161,8 @@ pub struct Isolation {
     pub routers: u16,
     /// Whether any could not, or it was much slower than its peers, now or lately.
     pub on_probation: bool,
+    /// Whether that is likely to happen again soon.
+    pub is_unsettled: bool,
     /// Nodes that approvers hear and it does not.
     pub nodes: Vec<ProcessId>,
     /// Ranges that move, and in which it applies committed entries more than `dead_after` late.

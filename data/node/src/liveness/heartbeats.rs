@@ -11,6 +11,7 @@ use countersign_types::{Millis, Outbox, Peer, ProcessId, Role, Signed};
 
 use super::alone::Outlook;
 use super::cost::Cost;
+use super::relapses::Relapses;
 use super::touch::Touch;
 use crate::env::Env;
 use crate::limits::*;
@@ -27,6 +28,7 @@ pub struct Heartbeats {
     /// that it dials still work.
     complaints: BTreeMap<ProcessId, Millis>,
     pub cost: Cost,
+    relapses: Relapses,
     touch: Touch,
     /// This node's own, as its peers were last told, and since when.
     fitness: (Fitness, Millis),
@@ -223,9 +225,11 @@ impl Heartbeats {
     }
 
     /// If it changes, the ranges that this node leads may have a better leader.
-    fn set_isolation(&self, nodes: Vec<ProcessId>, env: &mut Env) {
+    fn set_isolation(&mut self, nodes: Vec<ProcessId>, env: &mut Env) {
         let (routers, on_probation) = (self.complaints.len() as u16, self.cost.on_probation);
-        let isolation = Isolation { routers, on_probation, nodes, ..env.local.isolation.clone() };
+        let is_unsettled = self.relapses.is_unsettled(env.now(), on_probation, env.peers.thinning());
+        let isolation =
+            Isolation { routers, on_probation, is_unsettled, nodes, ..env.local.isolation.clone() };
         env.peers.has_changed |=
             std::mem::replace(&mut env.local.isolation, isolation) != env.local.isolation;
     }

@@ -4,6 +4,7 @@ pub mod alone;
 pub mod cost;
 pub mod heartbeats;
 pub mod peers;
+mod relapses;
 pub mod starts;
 pub mod touch;
 pub mod unrecorded;

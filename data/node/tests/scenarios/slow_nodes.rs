@@ -1,9 +1,9 @@
 //! A node that runs, but seldom.
 
 use countersign_types::command::Op;
-use countersign_types::{Bytes, ProcessId};
+use countersign_types::{Bytes, ProcessId, Role};
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, FIRST};
 
 const NODE: ProcessId = ProcessId(0);
 
@@ -79,4 +79,20 @@ fn requests_wait_for_a_voter_that_keeps_pausing_when_the_third_is_lost() {
         let failed = results.iter().filter(|result| result.is_err()).count();
         assert_eq!((results.len(), failed), (sent, 0), "pauses of {pause_ms} ms");
     }
+}
+
+#[test]
+fn a_path_that_fails_once_a_minute_stops_moving_leaders() {
+    let mut cluster = Cluster::new(3, 1);
+    let ([node, other, _], router) = (cluster.voters(), cluster.with_role(Role::Router)[0]);
+    let mut term_after_a_minute = || {
+        let began_ms = cluster.now_ms();
+        cluster.lose(move |sent| sent.touches(node) && sent.touches(router));
+        cluster.write("a");
+        cluster.heal();
+        cluster.run(began_ms + 60_000 - cluster.now_ms());
+        cluster.copy(other, FIRST).unwrap().term
+    };
+    let terms = [(); 10].map(|()| term_after_a_minute());
+    assert_eq!(terms[9], terms[8], "leaders still move: {terms:?}");
 }

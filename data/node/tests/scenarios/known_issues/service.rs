@@ -4,7 +4,7 @@ use countersign_types::Role;
 use countersign_types::command::Op;
 use countersign_types::disk::{Space, Store};
 
-use crate::cluster::{Cluster, DEAD_AFTER_MS, FIRST, bytes, found};
+use crate::cluster::{Cluster, DEAD_AFTER_MS, bytes, found};
 
 /// A client tries for about 30 s.
 #[track_caller]
@@ -54,23 +54,6 @@ fn known_issue_a_node_is_let_back_while_two_approvers_and_the_third_voter_are_do
     [down, approvers[2], approvers[3]].into_iter().for_each(|id| cluster.crash(id));
     cluster.heal();
     assert_serves(&mut cluster);
-}
-
-#[test]
-#[should_panic(expected = "leaders still move")]
-fn known_issue_a_path_that_fails_once_a_minute_stops_moving_leaders() {
-    let mut cluster = Cluster::new(3, 1);
-    let ([node, other, _], router) = (cluster.voters(), cluster.with_role(Role::Router)[0]);
-    let mut term_after_a_minute = || {
-        let began_ms = cluster.now_ms();
-        cluster.lose(move |sent| sent.touches(node) && sent.touches(router));
-        cluster.write("a");
-        cluster.heal();
-        cluster.run(began_ms + 60_000 - cluster.now_ms());
-        cluster.copy(other, FIRST).unwrap().term
-    };
-    let terms = [(); 10].map(|()| term_after_a_minute());
-    assert_eq!(terms[9], terms[8], "leaders still move: {terms:?}");
 }
 
 #[test]
