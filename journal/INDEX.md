@@ -47,6 +47,7 @@
 - [An access log that holds](decisions/a-log-that-holds.md). A command is logged before it is queued, or refused.
 - [Declined payments, and an account that never fills](decisions/declined-and-settled.md). A refusal is noted before it is reported, and a busy account has a tag for each minute.
 - [Deleting a span under an open snapshot](decisions/deleting-spans.md). Old values are copied aside first, and then the span goes at once.
+- [A fair share of an overloaded router](decisions/fair-shares.md). A client that asks for less than its share skips the admission queue.
 - [A router with more clients than descriptors](decisions/full-routers.md). Descriptors that clients cannot take.
 - [Guards that outlast a reload, an expiry and a user's ingenuity](decisions/guards-that-hold.md). Reloads, expired ids and write-once users.
 - [A router of identical threads](decisions/identical-threads.md). No request changes threads, and a lane keeps reads out of its writes.
@@ -112,6 +113,7 @@
 - [The floor and the claim](decisions/floor-and-claim.md). Writes wait behind an unknown one, and a read is dated by the keys that writes name.
 - [When a node may go on without a peer](decisions/going-on-alone.md). Decided once for each pair of nodes, on the node's own evidence. Also a flooding liar, and a slow voter beside a lost one.
 - [One rack holds both ends of a move](decisions/joint-moves.md). Both ends of a move share one vote.
+- [Leaders that stay put](decisions/leaders-stay-put.md). A node that is likely to go on probation again is given no ranges just to even out the load.
 - [A leader that lies](decisions/lying-nodes.md). Seals, receipts and followers that ask each other, and why no second is fixed. **Later reversed in part.** Followers no longer ask each other, and a range keeps one history.
 - [The main job, and what we took from others](decisions/main-job.md). What the store is for, and what it took from others.
 - [Every copy works out a WATCH](decisions/marks-for-watch.md). A `WATCH` is a logged read that gives its key a mark, and a write takes the mark away.
