@@ -32,6 +32,7 @@ test("the page follows the repair of a rack under load", async (context) => {
   await shows(page, "trends", /Reads[1-9].*Writes[1-9]/);
   await shows(page, "trends", /in (1\d|[2-9]\d) s/);
   await shows(page, "hot", /Range \d+ on n/);
+  await shows(page, "locks", /Waiting\d.*Oldest/);
   await shows(
     page,
     "capacity",

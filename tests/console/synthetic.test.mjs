@@ -160,6 +160,7 @@ function fullSize(tick) {
         unhealthy: ["n106", "n301"],
         behind: [],
       })),
+      locks: { waiting: 1200, oldest_ms: 12_300, oldest_range: 179_001, deciding_range: 911 },
       hot: times(8, (index) => ({
         range: 911 * index,
         leader: `n${index + 1}`,
@@ -264,6 +265,7 @@ test("made-up views", async (context) => {
     await shows(page, "results", "1 to 100 of 250 records");
     assert.equal(await page.locator("#racks a").count(), 450);
     await shows(page, "accused", "coordinator-east-1");
+    await shows(page, "locks", /1,200 commands.*12(\.3)? s.*Range 179001.*Range 911/);
     await assertLegible(page, "full-size");
     await page.emulateMedia({ colorScheme: "dark" });
     await photograph(page, "dark");

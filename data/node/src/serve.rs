@@ -48,7 +48,7 @@ pub struct Server {
     heavy: Backlog,
     /// The reads that tasks are answering. A router sends a slow one again, which must not start it again.
     answering: BTreeSet<(Peer, u64, bool)>,
-    waiting: Waiting,
+    pub waiting: Waiting,
     pub reminders: Reminders,
     pub drain: Drain,
 }

@@ -10,6 +10,7 @@ mod charters;
 mod failures;
 mod ledger;
 pub mod locate;
+pub mod locks;
 pub mod old_log;
 mod overview;
 mod panel;

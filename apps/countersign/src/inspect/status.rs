@@ -9,7 +9,9 @@ use countersign_types::Millis;
 use countersign_types::block::QUORUM;
 use countersign_types::encryption::Encryption;
 use countersign_types::status::{NodeStatus, Status};
+use serde::Serialize;
 
+use super::locks::Locks;
 use super::{Access, Overview};
 use crate::limits::*;
 use crate::output::{plain, say, say_json, say_table, word};
@@ -28,6 +30,13 @@ pub struct Args {
     access: Access,
 }
 
+#[derive(Serialize)]
+struct Json<'a> {
+    #[serde(flatten)]
+    overview: &'a Overview,
+    locks: Locks,
+}
+
 pub fn run(args: Args) -> Result<()> {
     let (mut panel, started) = (args.access.connect()?, Instant::now());
     let is_ready = |overview: &Overview| {
@@ -40,7 +49,7 @@ pub fn run(args: Args) -> Result<()> {
     }
     let overview = answer?;
     if args.json {
-        say_json(&overview)
+        say_json(&Json { overview: &overview, locks: overview.locks() })
     } else {
         show(&overview)
     }
@@ -101,6 +110,7 @@ fn show(overview: &Overview) {
         .then(|| format!(", at most {} to copy", ByteSize(overview.bytes_to_copy)));
     say(format_args!("moves        {moves_open} open, {moves_done} done{}", to_copy.unwrap_or_default()));
     say(format_args!("merges       {merges_open} open, {merges_done} done"));
+    say(format_args!("locks        {}", overview.locks()));
     say(format_args!("log          height {log_height}, charter {charter}, heard from {}", heard.join(" ")));
     say(format_args!("coordinator  {}", plain(overview.coordinator.as_deref().unwrap_or("none"))));
     say(format_args!(

@@ -30,6 +30,8 @@ pub const FORECAST_SLACK: Duration = Duration::from_secs(4);
 pub const FORECAST_SLACK_SHARE: f64 = 0.25;
 /// Long enough for an election and a fresh attempt.
 pub const STALLED_AFTER: Duration = Duration::from_secs(15);
+/// A lock outlasts a failover and its router's death by a second or two. One that lasts this long waits for a repair.
+pub const STUCK_LOCK_MS: u64 = 10_000;
 /// Time for a renewal that needs someone's approval.
 pub const CERTIFICATE_WARNING: Duration = Duration::from_secs(14 * 24 * 3_600);
 

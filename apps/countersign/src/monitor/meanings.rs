@@ -53,6 +53,15 @@ pub const REQUESTS_FAILING: Meaning = Meaning {
     next: "Remove the cause that the routers report.",
 };
 
+pub const KEYS_LOCKED: Meaning = Meaning {
+    severity: Critical,
+    code: "keys-locked",
+    effect: "Commands on its keys fail, and snapshots and backups may have to wait.",
+    data: (Safe, "The transaction will take effect whole, or not at all."),
+    next: "It ends by itself once its ranges serve, a router reaches them, and none of its keys is in dispute. See \
+           the other problems.",
+};
+
 pub const RESTORE_UNFINISHED: Meaning = Meaning {
     severity: Critical,
     code: "restore-unfinished",

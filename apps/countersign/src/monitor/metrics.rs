@@ -169,6 +169,13 @@ impl Metrics {
         each("node_writes_total", "Writes logged as leader", |node| node.stats.writes as f64);
         each("node_refused_total", "Requests refused", |node| node.stats.refused as f64);
         each("node_elections_total", "Elections", |node| node.stats.elections as f64);
+        each("node_lock_waits_total", "Commands that had to wait for a lock", |node| {
+            node.stats.lock_waits as f64
+        });
+        each("node_lock_waiters", "Commands that wait for a lock", |node| node.stats.lock_waiters.into());
+        each("node_oldest_lock_seconds", "The age of the oldest lock in the ranges that it leads", |node| {
+            node.stats.oldest_lock_ms as f64 / 1000.0
+        });
         each("node_copied_bytes_total", "Bytes of copies taken in", |node| node.stats.copied_bytes as f64);
         each("node_commit_seconds_total", "Time from logging to committing, over all writes", |node| {
             node.stats.commit_ms as f64 / 1000.0

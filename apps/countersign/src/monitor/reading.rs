@@ -11,8 +11,7 @@ use countersign_types::report::Kind;
 use countersign_types::status::{NodeState, NodeStatus};
 use countersign_types::{Millis, Role};
 
-use super::limits::CERTIFICATE_WARNING;
-use super::limits::OLD_KEY_QUIET;
+use super::limits::{CERTIFICATE_WARNING, OLD_KEY_QUIET, STUCK_LOCK_MS};
 use super::meanings::*;
 use super::problem::{self, Meaning, Problem, listed};
 use crate::inspect::alerts::{self, Checked};
@@ -241,6 +240,9 @@ fn conditions(overview: &Overview, obstacles: &[&str]) -> Vec<Problem> {
         when(overview.forked, LOG_FORKED, "The command log has forked."),
         when(!overview.fresh, NO_QUORUM, "The approvers lack a quorum."),
         named(nodes(&|node| is_heard(node) && node.stats.disk_full), NODES_FULL, "Nodes with a full disk"),
+        Some(overview.locks()).filter(|locks| locks.oldest_ms >= STUCK_LOCK_MS).map(|locks| {
+            KEYS_LOCKED.found("A transaction across tags cannot end.").with_detail(locks.to_string())
+        }),
         ranges(overview.restoring(), RESTORE_UNFINISHED, "Ranges with an unfinished restore"),
         named(
             listed(overview.unproved().map(|(name, ..)| name)),
@@ -362,6 +364,7 @@ mod tests {
         let cases: [Case; _] = [
             ("few-answers", Unknown, |it| it.approvers.truncate(2)),
             ("log-forked", Critical, |it| it.merged.forked = true),
+            ("keys-locked", Critical, |it| it.merged.nodes[0].stats.oldest_lock_ms = STUCK_LOCK_MS),
             ("nodes-full", Critical, |it| it.merged.nodes[0].stats.disk_full = true),
             ("certificate-expired", Critical, |it| serving(it).certificate_expires_unix_ms = Some(NOW_MS)),
             ("restart-unproved", Critical, |it| it.merged.nodes[0].stats.unproved = Some((1, 1))),

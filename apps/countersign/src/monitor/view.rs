@@ -15,6 +15,7 @@ use super::reading::{Reading, Recent, is_heard};
 use super::repair::Repair;
 use super::trend::{Point, Rates, Trend};
 use crate::inspect::alerts::Checked;
+use crate::inspect::locks::Locks;
 use crate::output::SpanText;
 
 #[derive(Serialize)]
@@ -43,6 +44,7 @@ pub struct State<'a> {
     others: &'a [ProcessStatus],
     at_risk: &'a [RangeAtRisk<SpanText>],
     hot: Vec<HotRange<'a>>,
+    locks: Locks,
     alert_count: usize,
     alerts: Vec<Alert<'a>>,
 }
@@ -166,6 +168,7 @@ impl<'a> State<'a> {
             others: &overview.others,
             at_risk: first(&overview.at_risk, RANGES_AT_RISK_SHOWN),
             hot: hottest(&overview.nodes),
+            locks: overview.locks(),
             alert_count: alerts.len(),
             alerts: shown,
         }

@@ -204,6 +204,13 @@ pub struct NodeStats {
     pub copied_bytes: u64,
     /// The time from logging a write to committing it, summed over `writes`.
     pub commit_ms: u64,
+    /// The commands that have had to wait for a lock, and those that wait now.
+    pub lock_waits: u64,
+    pub lock_waiters: u32,
+    /// How long it has had the oldest lock or outcome in the ranges that it leads. Most go before they are noticed.
+    pub oldest_lock_ms: Millis,
+    /// The range that has that one, and the range that decides its transaction.
+    pub oldest_lock_ranges: Option<[RangeId; 2]>,
     /// Its busiest ranges, with operations a second.
     pub hot: Vec<(RangeId, u32)>,
     pub disk_full: bool,

@@ -45,6 +45,9 @@ impl Node {
             let scaled = u128::from(counted.bytes_to_copy) * u128::from(row_bytes);
             counted.bytes_to_copy = scaled.div_ceil(estimated_bytes.into()) as u64;
         }
+        let (waiting, oldest) = (&self.server.waiting, self.server.reminders.oldest.unzip());
+        (counted.lock_waits, counted.lock_waiters) = (waiting.waits, waiting.len() as u32);
+        (counted.oldest_lock_ms, counted.oldest_lock_ranges) = (oldest.0.unwrap_or(0), oldest.1);
         counted.snapshots = snapshot::gather(counted.snapshots);
         counted.snapshots.truncate(2 * snapshot::MAX_OPEN);
         let (cost, now) = (&self.heartbeats.cost, env.now());

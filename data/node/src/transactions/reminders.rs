@@ -9,7 +9,7 @@ use countersign_kv::locks::rows::{Holder, Subject, is_holder, is_outcome, subjec
 use countersign_types::command::{Command, Route};
 use countersign_types::disk::{DiskError, Space};
 use countersign_types::wire::transactions::{Hint, MAX_HINTS, TransactionMessage};
-use countersign_types::{Bytes, Millis, Peer, Span, codec};
+use countersign_types::{Bytes, Millis, Peer, RangeId, Span, codec};
 
 use crate::executor::Executor;
 use crate::limits::*;
@@ -24,6 +24,8 @@ pub struct Reminders {
     seen: BTreeMap<Bytes, Seen>,
     swept_ms: Millis,
     sweeps: usize,
+    /// For operators: the age of the oldest row that this node leads, its range, and the range of its home.
+    pub oldest: Option<(Millis, [RangeId; 2])>,
 }
 
 #[derive(Clone, Copy)]
@@ -59,6 +61,10 @@ impl Reminders {
         (self.swept_ms, self.sweeps) = (now_ms, self.sweeps + 1);
         self.owners.retain(|_, (_, since_ms)| now_ms < *since_ms + ABANDONED_AFTER_MS);
         let (mut old, helper) = (self.sweep(executor)?, self.helper(now_ms));
+        self.oldest = old.iter().min_by_key(|(row, _)| self.seen[row].since_ms).map(|(row, hint)| {
+            let tags = [hint.tag.as_ref().unwrap_or(&hint.home), &hint.home];
+            (now_ms - self.seen[row].since_ms, tags.map(|tag| executor.env.chain.map().route(Route::At(tag))))
+        });
         // A home that is down leaves more than one message holds, and those must not crowd out the others.
         old.sort_by_key(|(row, _)| self.seen[row].named_ms);
         let mut messages = BTreeMap::<Peer, Vec<Hint>>::new();

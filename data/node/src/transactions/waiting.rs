@@ -42,6 +42,8 @@ pub struct Waiting {
     arrivals: u64,
     reviewed_ms: Millis,
     pub bytes: usize,
+    /// The calls that have had to wait since the node started.
+    pub waits: u64,
 }
 
 /// A waiter that has left the queue to be tried again. [`Waiting::tried`] must follow.
@@ -56,6 +58,10 @@ impl Waiting {
     #[inline]
     pub fn is_empty(&self) -> bool {
         self.waiters.is_empty()
+    }
+
+    pub fn len(&self) -> usize {
+        self.waiters.len()
     }
 
     pub fn has_woken(&self) -> bool {
@@ -98,6 +104,7 @@ impl Waiting {
             wanted_by(command).iter().map(|it| Bytes::from(&lock_key(it.space, &it.key)[..])).collect();
         let locks = if span.is_some() { Vec::from_iter(stopped_by.clone()) } else { named };
         self.arrivals += 1;
+        self.waits += u64::from(call.place.is_none());
         let new = Place { since, driver, arrival: self.arrivals, arrived_ms: now.steady_ms };
         let place = **call.place.get_or_insert_with(|| new.into());
         locks.iter().for_each(|lock| _ = self.by_lock.entry(lock.clone()).or_default().insert(place));

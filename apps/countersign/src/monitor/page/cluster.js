@@ -239,3 +239,17 @@ export function hot({ hot: ranges }) {
     return keyed(range, element("div", "", name, load, bar(per_second / ranges[0].per_second)));
   });
 }
+
+/** @param {State} state */
+export function locks({ locks: { waiting, oldest_ms, oldest_range, deciding_range } }) {
+  /** @param {number | null} number */
+  const range = (number) => number !== null && span("Range ", links("range", [number]));
+  return [
+    facts([
+      ["Waiting", counted(waiting, "command")],
+      ["Oldest", oldest_ms > 0 ? `${about(oldest_ms / 1000)} s` : "No lock is old"],
+      ["Held in", range(oldest_range)],
+      ["Decided in", range(deciding_range)],
+    ]),
+  ];
+}

@@ -134,6 +134,7 @@ function showDetails(view) {
   draw("others", cluster.others(state));
   draw("capacity", cluster.capacity(state));
   draw("hot", cluster.hot(state));
+  draw("locks", cluster.locks(state));
 }
 
 /** @param {View} view */

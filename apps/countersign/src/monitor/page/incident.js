@@ -24,6 +24,7 @@ const SERVICE = [
   ["no-majority", "critical", "Some requests fail"],
   ["requests-failing", "critical", "Some requests fail"],
   ["restore-unfinished", "critical", "Some requests fail"],
+  ["keys-locked", "critical", "Some requests fail"],
   ["nodes-full", "critical", "Some writes fail"],
   ["log-failing", "critical", "Some writes may fail"],
   ["certificate-expired", "critical", "Some cannot connect"],

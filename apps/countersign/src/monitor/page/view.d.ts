@@ -40,6 +40,7 @@ export interface State {
   others: { name: string; role: string; live: boolean; version: string | null }[];
   at_risk: RangeAtRisk[];
   hot: { range: number; leader: string; per_second: number }[];
+  locks: { waiting: number; oldest_ms: number; oldest_range: number | null; deciding_range: number | null };
   alert_count: number;
   alerts: Alert[];
 }
