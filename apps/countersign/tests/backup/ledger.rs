@@ -1,4 +1,4 @@
-//! A ledger whose transfers take two steps in two ranges, which only one moment of the whole cluster can balance.
+//! A ledger whose transfers cross ranges, so that only one moment of the whole cluster can balance it.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -14,6 +14,14 @@ pub struct Teller {
     routers: Routers,
     router: usize,
     client: Client,
+}
+
+/// Makes transfers until it is told to stop, and counts those that it begins.
+pub type Transfers = fn(&mut Teller, &AtomicBool, &AtomicU64);
+
+/// The two tags and the amount of the transfer with this id.
+fn terms(id: u64) -> (String, String, u64) {
+    (tag(id * 7), tag(id * 31 + id / ACCOUNTS + 1), 1 + id % 97)
 }
 
 fn tag(account: u64) -> String {
@@ -56,7 +64,7 @@ impl Teller {
     pub fn transfer_until(&mut self, stop: &AtomicBool, transfers: &AtomicU64) {
         while !stop.load(Ordering::SeqCst) {
             let id = transfers.fetch_add(1, Ordering::SeqCst);
-            let (from, to, cents) = (tag(id * 7), tag(id * 31 + id / ACCOUNTS + 1), 1 + id % 97);
+            let (from, to, cents) = terms(id);
             for posting in [
                 format!("ONCE out{id} ADJUST {from}balance -{cents} SET {from}owes:{id} {cents}"),
                 format!("ONCE in{id} ADJUST {to}balance {cents} SET {to}got:{id} {cents}"),
@@ -65,6 +73,24 @@ impl Teller {
                 assert!(self.call(&posting).number().is_some(), "{posting}");
             }
         }
+    }
+
+    /// Each transfer is one transaction across tags.
+    pub fn pay_until(&mut self, stop: &AtomicBool, transfers: &AtomicU64) {
+        while !stop.load(Ordering::SeqCst) {
+            self.pay(transfers.fetch_add(1, Ordering::SeqCst));
+        }
+    }
+
+    /// A fee goes to one of two busy accounts.
+    pub fn pay(&mut self, id: u64) {
+        let ((from, to, cents), bank) = (terms(id), tag(id % 2 * ACCOUNTS / 2));
+        let payment = format!(
+            "ONCE pay{id} ATOMIC ADJUST {from}balance -{cents} SET {from}paid:{id} {cents} ADJUST {to}balance {} \
+             ADD {bank}balance 1",
+            cents - 1
+        );
+        assert!(matches!(self.call(&payment), Reply::Array(_)), "{payment}");
     }
 
     /// Every key of the ledger. `at` is empty, or `AT token ` with its space.

@@ -10,6 +10,7 @@ mod options;
 mod outage;
 mod remains;
 mod restores;
+mod transactions;
 
 use std::collections::BTreeMap;
 use std::fs;

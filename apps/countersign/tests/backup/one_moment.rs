@@ -8,7 +8,7 @@ use std::thread;
 use countersign_testkit::{Cluster, Reply, Spec, eventually};
 use serde_json::Value;
 
-use crate::ledger::{self, ALL_CENTS, Teller, trial_balance};
+use crate::ledger::{self, ALL_CENTS, Teller, Transfers, trial_balance};
 use crate::{assert_refused, cluster, text};
 
 const TELLERS: usize = 6;
@@ -23,7 +23,7 @@ impl Drop for StopOnDrop<'_> {
 }
 
 /// Its ranges are so small that the transfers' records split them.
-fn ledger_cluster(scratch: &Path) -> Cluster {
+pub fn ledger_cluster(scratch: &Path) -> Cluster {
     let splits = scratch.join("splits");
     fs::write(&splits, ledger::split_keys()).unwrap();
     let arguments = vec!["--range-bytes=1MiB".into()];
@@ -33,7 +33,11 @@ fn ledger_cluster(scratch: &Path) -> Cluster {
 }
 
 /// `work` is given a function that waits for more transfers.
-fn with_transfers<T>(cluster: &mut Cluster, work: impl FnOnce(&mut Cluster, &(dyn Fn() + Sync)) -> T) -> T {
+pub fn with_transfers<T>(
+    cluster: &mut Cluster,
+    kind: Transfers,
+    work: impl FnOnce(&mut Cluster, &(dyn Fn() + Sync)) -> T,
+) -> T {
     let (stop, transfers) = (&AtomicBool::new(false), &AtomicU64::new(0));
     let await_transfers = || {
         let wanted = transfers.load(Ordering::SeqCst) + 10 * TELLERS as u64;
@@ -44,7 +48,7 @@ fn with_transfers<T>(cluster: &mut Cluster, work: impl FnOnce(&mut Cluster, &(dy
     thread::scope(|scope| {
         let _stop = StopOnDrop(stop);
         for mut teller in (0..TELLERS).map(|number| Teller::new(cluster.routers(), number)) {
-            scope.spawn(move || teller.transfer_until(stop, transfers));
+            scope.spawn(move || kind(&mut teller, stop, transfers));
         }
         await_transfers();
         work(cluster, &await_transfers)
@@ -65,9 +69,13 @@ fn crash(cluster: &mut Cluster, round: usize, await_transfers: &dyn Fn()) {
 
 #[test]
 fn a_hundred_trial_balances_in_a_row_are_exact_while_nodes_and_routers_are_killed() {
+    take_trial_balances_amid_crashes(Teller::transfer_until);
+}
+
+pub fn take_trial_balances_amid_crashes(kind: Transfers) {
     let scratch = tempfile::tempdir().unwrap();
     let mut cluster = ledger_cluster(scratch.path());
-    with_transfers(&mut cluster, |cluster, await_transfers| {
+    with_transfers(&mut cluster, kind, |cluster, await_transfers| {
         let (mut auditor, crashes) = (Teller::new(cluster.routers(), 0), &AtomicU64::new(0));
         thread::scope(|scope| {
             let audits = scope.spawn(move || {
@@ -98,7 +106,7 @@ fn a_snapshot_reads_the_same_after_splits_moves_and_a_restart_of_every_node() {
     let scratch = tempfile::tempdir().unwrap();
     let mut cluster = ledger_cluster(scratch.path());
     let mut auditor = Teller::new(cluster.routers(), 0);
-    let (token, first) = with_transfers(&mut cluster, |cluster, await_transfers| {
+    let (token, first) = with_transfers(&mut cluster, Teller::transfer_until, |cluster, await_transfers| {
         let token = auditor.create_snapshot();
         let (first, ranges) = (auditor.list(&format!("AT {token} ")), cluster.status().ranges);
         for account in 0..200 {
@@ -145,7 +153,7 @@ fn a_full_backup_and_a_chain_of_incremental_ones_each_restore_an_exact_ledger() 
         cluster.ask(&create.concat()).unwrap()
     };
     let mut source = ledger_cluster(scratch.path());
-    let mut made = with_transfers(&mut source, |source, await_transfers| {
+    let mut made = with_transfers(&mut source, Teller::transfer_until, |source, await_transfers| {
         let day = |day: usize| {
             let victims = [format!("n{}", day + 1), "router1".into()];
             let made = thread::scope(|scope| {

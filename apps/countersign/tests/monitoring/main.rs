@@ -5,6 +5,7 @@ mod charter_file;
 mod console;
 mod doubt;
 mod liar;
+mod locks;
 mod lost_log;
 mod old_log;
 mod revoked;
