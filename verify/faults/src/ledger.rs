@@ -6,6 +6,9 @@
 //! - A `WATCH`ed transaction that sets one counter from what it read and increments another. A missed
 //!   conflict or half a transaction pulls them apart.
 //! - A pipeline of bare `INCR`s on its own key, never resent. Each must count on from the one before.
+//!
+//! Once [told to](Ledger::pay_across_tags), it also pays between banks in different ranges, in one transaction. It then
+//! reads all banks at once, and each clerk's totals must add up to nothing.
 
 use std::io;
 use std::sync::Arc;
@@ -29,6 +32,7 @@ const WATCHED: [&str; 2] = ["{watched}:set", "{watched}:incremented"];
 
 pub struct Ledger {
     stopping: Arc<AtomicBool>,
+    paying: Arc<AtomicBool>,
     rounds: Arc<AtomicU64>,
     clerks: Vec<JoinHandle<Clerk>>,
 }
@@ -36,9 +40,10 @@ pub struct Ledger {
 impl Ledger {
     pub fn start(routers: &Routers) -> Self {
         let (stopping, rounds) = (Arc::<AtomicBool>::default(), Arc::<AtomicU64>::default());
+        let paying = Arc::<AtomicBool>::default();
         let hire = |number| {
-            let (mut clerk, stopping, rounds) =
-                (Clerk::new(number, routers), stopping.clone(), rounds.clone());
+            let (mut clerk, stopping, paying, rounds) =
+                (Clerk::new(number, routers), stopping.clone(), paying.clone(), rounds.clone());
             thread::spawn(move || {
                 for account in 0..ACCOUNTS {
                     assert!(clerk.post(account, DEPOSIT));
@@ -47,13 +52,21 @@ impl Ledger {
                     clerk.transfer();
                     clerk.try_job(Clerk::transact);
                     clerk.try_job(Clerk::count);
+                    if paying.load(Relaxed) {
+                        clerk.pay();
+                        clerk.audit_banks();
+                    }
                     rounds.fetch_add(1, Relaxed);
                     thread::sleep(REST);
                 }
                 clerk
             })
         };
-        Self { clerks: (0..CLERKS).map(hire).collect(), stopping, rounds }
+        Self { clerks: (0..CLERKS).map(hire).collect(), stopping, paying, rounds }
+    }
+
+    pub fn pay_across_tags(&self) {
+        self.paying.store(true, Relaxed);
     }
 
     /// Panics if a clerk has found something wrong.
@@ -114,6 +127,8 @@ struct Clerk {
     random: Xoshiro256PlusPlus,
     postings: u64,
     totals: [i64; ACCOUNTS],
+    /// What its payments have added to each bank.
+    paid: [i64; ACCOUNTS],
     transactions: Tally,
     increments: Tally,
 }
@@ -127,6 +142,7 @@ impl Clerk {
             random: Xoshiro256PlusPlus::seed_from_u64(number as u64),
             postings: 0,
             totals: [0; ACCOUNTS],
+            paid: [0; ACCOUNTS],
             transactions: Tally::default(),
             increments: Tally::default(),
         }
@@ -168,17 +184,53 @@ impl Clerk {
         let line = format!(
             "ONCE {clerk}-{id} ADJUST {{account:{account}}}:balance {amount} MIN 0 SET {{account:{account}}}:by:{clerk} {total}"
         );
+        let Some(reply) = self.apply_once(&line) else { return false };
+        assert!(matches!(reply, Reply::Integer(0..)), "{line} got {reply:?}");
+        self.totals[account] = total;
+        true
+    }
+
+    /// `None` if a floor refuses it.
+    fn apply_once(&mut self, line: &str) -> Option<Reply> {
         let command: Vec<_> = line.split(' ').collect();
         let reply = self.insist(&command);
         if self.random.random_bool(0.2) {
             assert_eq!(self.insist(&command), reply, "a repeat of {line} got another reply");
         }
-        match reply {
-            Reply::Integer(0..) => self.totals[account] = total,
-            _ if reply.error_code() == Some("BELOWFLOOR") => return false,
-            _ => panic!("{line} got {reply:?}"),
+        (reply.error_code() != Some("BELOWFLOOR")).then_some(reply)
+    }
+
+    fn pay(&mut self) {
+        self.postings += 1;
+        let [from, to] = [(); 2].map(|()| self.random.random_range(..ACCOUNTS));
+        let (amount, mut paid) = (self.random.random_range(1..=MAX_TRANSFER), self.paid);
+        let mut line = format!("ONCE {}-{} ATOMIC", self.number, self.postings);
+        for (bank, delta) in [(from, -amount), (to, amount)] {
+            paid[bank] += delta;
+            let (keys, step) = (bank_keys(bank), if self.random.random() { "ADD" } else { "ADJUST" });
+            let (balance, total) = (&keys[CLERKS], &keys[self.number]);
+            line += &format!(" {step} {balance} {delta} MIN -{MAX_TRANSFER} SET {total} {}", paid[bank]);
         }
-        true
+        if let Some(reply) = self.apply_once(&line) {
+            assert!(matches!(reply, Reply::Array(_)), "{line} got {reply:?}");
+            self.paid = paid;
+        }
+    }
+
+    fn audit_banks(&mut self) {
+        let command = ["MGET".to_owned()].into_iter().chain((0..ACCOUNTS).flat_map(bank_keys));
+        let held = numbers(&self.insist(&Vec::from_iter(command)));
+        let banks = held.as_chunks::<{ CLERKS + 1 }>().0;
+        let is_sound = |([totals @ .., balance], paid): (&[i64; CLERKS + 1], i64)| {
+            *balance >= -MAX_TRANSFER && *balance == totals.iter().sum::<i64>() && totals[self.number] == paid
+        };
+        let is_whole = |clerk: usize| banks.iter().map(|bank| bank[clerk]).sum::<i64>() == 0;
+        assert!(
+            banks.iter().zip(self.paid).all(is_sound) && (0..CLERKS).all(is_whole),
+            "clerk {} has paid {:?}, and the banks hold {banks:?}",
+            self.number,
+            self.paid
+        );
     }
 
     /// Checks one snapshot of an account, and returns its balance.
@@ -249,6 +301,11 @@ impl Clerk {
     fn counter_key(&self) -> String {
         countersign_testkit::spread_key(self.number, CLERKS, "counter")
     }
+}
+
+/// Each clerk's total, and then the balance. Each has a tag of its own.
+fn bank_keys(bank: usize) -> [String; CLERKS + 1] {
+    std::array::from_fn(|at| countersign_testkit::spread_key(bank, ACCOUNTS, &format!("bank{at}")))
 }
 
 /// Whether a write certainly did not happen.

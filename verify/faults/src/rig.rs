@@ -56,6 +56,11 @@ impl Rig {
         rig
     }
 
+    /// Adds checked transactions across tags to the load.
+    pub fn pay_across_tags(&self) {
+        self.ledger.pay_across_tags();
+    }
+
     /// Prints a line with the time in the form that the processes' logs have.
     pub fn note(&self, text: Arguments<'_>) {
         println!("{} {text}", humantime::format_rfc3339_millis(SystemTime::now()));

@@ -47,6 +47,7 @@ pub fn run(args: &Args) {
         ..LoadSpec::default()
     };
     let mut rig = Rig::start(spec, load, args.seed);
+    rig.pay_across_tags();
     rig.note(format_args!("seed {}, cluster in {}", args.seed, rig.cluster.dir().display()));
     // New keys, at about 40 kB a second, keep ranges splitting to the end.
     let rest = Duration::from_millis(25);

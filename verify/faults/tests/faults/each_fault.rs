@@ -10,6 +10,7 @@ use crate::{arguments, endure, start};
 fn quietly_and_amid_changes(fault: Fault) {
     let arguments = arguments("--range-bytes=100000 --repair-bytes-per-s=200000 --delete-after=2s");
     let mut rig = start(Spec { arguments, ..Spec::default() });
+    rig.pay_across_tags();
     let victims = rig.busiest_leader();
     if !rig.can_inject(fault, &victims) {
         // A node saves the command log only once something has happened in it.
