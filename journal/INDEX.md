@@ -538,6 +538,7 @@
 - [A restart forgot that a witness had called the disk old](bugs/replication/objections-lost-in-restart.md)
 - [A disk that a witness knew to be old could be vouched for](bugs/replication/old-disk-vouched.md)
 - [Two processes counted as one node](bugs/replication/old-host-returns.md)
+- [An old word that an entry was overruled lost a write](bugs/replication/old-overruling-drops-a-write.md)
 - [A sound node was replaced for an outage that was not its own](bugs/replication/outage-counts-as-crash-loop.md)
 - [With two approvers down, woken nodes ignored routers for a minute](bugs/replication/paused-nodes-shut-out-routers.md)
 - [A node went on probation after its trouble had ended](bugs/replication/probation-for-a-fading-cost.md)

@@ -320,9 +320,8 @@ impl<C: Change> Raft<C> {
             }
         }
         account.recalled.take_if(|link| answer.waived == Some(**link));
-        if let Some(link) =
-            answer.overruled.filter(|link| log.holds_link(link) && log.last().term < *own_term)
-        {
+        // Unless it spoke in a later term than this whole log, it may since have noted entries that rest on that one.
+        if let Some(link) = answer.overruled.filter(|link| log.holds_link(link) && log.last().term < term) {
             account.overruled = link.at.index;
         }
         if term == *own_term && (answer.noted == passed || log.includes(&answer.noted)) {

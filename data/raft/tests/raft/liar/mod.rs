@@ -71,6 +71,11 @@ fn five_voters_keep_one_history_beside_a_liar_and_go_on_after_it() {
 }
 
 #[test]
+fn a_late_word_that_an_entry_is_overruled_releases_nothing_that_was_passed_since() {
+    assert_eq!(outcome(Cast::Three, 38_541, &range::plan(38_541), false).map(drop), Ok(()));
+}
+
+#[test]
 fn a_move_keeps_one_history_beside_a_liar() {
     run(Cast::Move, 0..5_000);
 }
