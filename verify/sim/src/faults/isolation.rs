@@ -86,8 +86,10 @@ impl World<'_> {
         }
         let is_calm = |world: &World| {
             let mut nodes = world.processes.iter().filter_map(Process::node);
-            nodes.all(|node| *node.isolation() == Isolation::default())
-                && world.statuses().all(|(_, status)| status.failing.is_empty())
+            // A node stays unsettled for minutes after its trouble, which only keeps balancing from giving it ranges.
+            nodes.all(|node| {
+                Isolation { is_unsettled: false, ..node.isolation().clone() } == Isolation::default()
+            }) && world.statuses().all(|(_, status)| status.failing.is_empty())
                 && !world.reigns().is_empty()
         };
         let deadline = self.time + FORGIVEN_WITHIN;
