@@ -129,6 +129,8 @@ pub(crate) struct Accounts {
     /// The one copy that it follows in this term, and the last entry of this term that their logs share.
     pub leader: Option<Seat>,
     pub matched: Index,
+    /// How far that leader has itself said that it has committed.
+    pub leader_commit: Index,
     /// The last entry that came from its disk or from a copy other than its leader, unless the leader is known to hold it.
     pub foreign: Index,
     /// It is a voter in the committed membership, and in the latest unless it leads. Only then does it back answers.
@@ -436,7 +438,7 @@ impl Accounts {
     /// Promises count only in the term in which they were made, so that saying a later term releases them.
     pub fn enter_term(&mut self) {
         (self.asked, self.leader, self.matched, self.awaited, self.would_drop) = (0, None, 0, None, None);
-        self.dropped_to = None;
+        (self.dropped_to, self.leader_commit) = (None, 0);
         self.others.iter_mut().for_each(Account::void_credit);
     }
 

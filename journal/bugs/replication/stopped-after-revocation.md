@@ -14,7 +14,7 @@
 
 | Stuck runs | Before | After |
 |---|---|---|
-| Three voters | 2 of 30,000 | 0 of 20,000 |
+| Three voters | 2 of 30,000 | 4 of 100,000 |
 | Five voters | 16 of 4,000 | 0 of 5,000 |
 | A move | 142 of 4,000 | 22 of 5,000 |
 
@@ -26,3 +26,6 @@
 
 - **Entries of another history were dropped without being kept.** The node finds what to keep by terms, and these had the same. Raft now hands back those that the copy may have passed.
 - **A false `forked-range` with no liar.** A voter whose commit stopped at an older term's entry claimed it, where a deposed leader held its own opening. The timer that this started was never cleared. Only a difference that honest copies cannot come to is now reported, and any other is forgotten when it ends.
+- **A false `forged-membership`.** The follower in the sixth row also accused the honest leader. A step of the wrong version now accuses only a leader that logged it itself.
+- **A learner applied an entry that only its leader had** (`forks` 95201383), because a liar called it committed. A leader now counts as a witness only as far as it has said so itself.
+- **A `writes-dropped` for mere upkeep** replaced the detail of one that named a key. None is raised if the log still shows that no write is dropped.

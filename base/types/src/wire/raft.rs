@@ -114,6 +114,13 @@ impl<'a> SliceView<'a> {
         })
     }
 
+    /// The part of it after one of its own positions.
+    pub fn following(&self, after: Position) -> Self {
+        let skipped = self.entries().take(after.index.saturating_sub(self.after.index) as usize);
+        let bytes: usize = skipped.map(|(_, encoded)| encoded.len()).sum();
+        Slice { after, ..self.with(self.entries[bytes..].into()) }
+    }
+
     pub fn to_slice(&self) -> Slice {
         let mut entries = Packed::default();
         entries.extend_encoded(self.entries);

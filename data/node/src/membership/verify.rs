@@ -75,6 +75,8 @@ pub struct Sender {
     pub node: ProcessId,
     /// It made the entry, so it cannot have been deceived by an earlier leader.
     pub is_author: bool,
+    /// The first new entry is an earlier leader's, which may have given this copy other entries before it.
+    pub is_heir: bool,
     /// A second voter holds the same entries.
     pub is_seconded: bool,
 }
@@ -201,6 +203,8 @@ impl EntryCheck<'_> {
                         return Verdict::Change(Verified(step));
                     }
                 }
+                // The hash in this copy's acknowledgment will show whether the two logs differ.
+                Err(StepError::Refused(StepRefusal::WrongVersion)) if self.from.is_heir => {}
                 Err(error) => {
                     let evidence =
                         Evidence::Change { shape: shape.clone(), change: Box::new(Change::clone(change)) };

@@ -203,7 +203,11 @@ impl Tail {
                 .is_none_or(|term| history.supersedes(Position { term, index: it.first }))
         });
         if copy.owns_keys() && history.supersedes(copy.raft.commit()) {
-            self.report_overruled(copy, teller, out);
+            // The log may still have all that is dropped, and that may be mere upkeep.
+            let has_writes = self.dropped.as_ref().is_none_or(|it| it.writes > 0);
+            if has_writes || history.supersedes(copy.raft.log().base()) {
+                self.report_overruled(copy, teller, out);
+            }
         } else if self.is_doubted(history) {
             self.report(copy, if is_known { "may have acknowledged" } else { UNTRACED }, out);
         } else if copy.owns_keys() && is_in_doubt(copy.raft.commit()) {

@@ -1,6 +1,6 @@
 //! A copy's part in replication: it checks the entries that other copies send, and passes them and the answers to Raft.
 
-use countersign_raft::{Output, Position, Raft, RaftMessage, Slice, SliceView, Term, Verdict};
+use countersign_raft::{Entry, Output, Position, Raft, RaftMessage, Slice, SliceView, Term, Verdict};
 use countersign_types::Hash;
 use countersign_types::dispute::History;
 use countersign_types::order::Seat;
@@ -194,8 +194,12 @@ impl Replica {
         // Without a leader nothing is committed before the copy has the whole of the best log, and can vote.
         let may_commit = last.term == term && raft.following(*env).is_some();
         let burden = self.hoard.burden((from.node, slice.commit), may_commit, *store, env);
+        let is_new =
+            |(index, (entry, _)): &(u64, (Entry<_>, _))| raft.log().term_at(*index) != Some(entry.term);
+        let first_new = || (slice.after.index.saturating_add(1)..u64::MAX).zip(slice.entries()).find(is_new);
+        let is_heir = !is_author && first_new().is_some_and(|(_, (entry, _))| entry.term < term);
         let mut check = EntryCheck {
-            from: Sender { node: from.node, is_author, is_seconded: seconded.is_some() },
+            from: Sender { node: from.node, is_author, is_heir, is_seconded: seconded.is_some() },
             own: self.consents.given.as_deref(),
             is_swamped,
             is_stuck: false,

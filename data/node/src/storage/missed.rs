@@ -175,7 +175,7 @@ impl MissedLogs {
         self.0.values().map(|stretch| stretch.bytes).sum()
     }
 
-    /// Reads about `max_bytes` of consecutive entries, beginning with the first row that has one after `index`.
+    /// Reads about `max_bytes` of consecutive entries, beginning with the first that it has after `index`.
     /// The hash is that of the log before them.
     pub fn read(range: RangeId, index: Index, max_bytes: usize) -> Task<Option<(Slice, Hash)>> {
         Task::new(Queue::Walk, move |rows| {
@@ -198,7 +198,15 @@ impl MissedLogs {
                 through = key.last_chunk().copied().map_or(0, Index::from_be_bytes);
                 slice.entries.bytes().len() < max_bytes
             })?;
-            Ok(found)
+            // Each copy ends its rows at other entries, so an asker that changes sources would get half a row twice.
+            Ok(found.map(|(slice, hash)| {
+                let view = slice.view();
+                let link = view.links(hash).take_while(|link| link.at.index <= index).last();
+                link.map_or_else(
+                    || (slice.clone(), hash),
+                    |link| (view.following(link.at).to_slice(), link.hash),
+                )
+            }))
         })
     }
 }

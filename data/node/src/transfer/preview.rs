@@ -45,9 +45,10 @@ impl Preview {
     /// Returns whether the slice has the next entry.
     pub fn hash(&mut self, slice: &SliceView) -> bool {
         let (before, mut bytes) = self.end;
-        let Some(known) = before.at.index.checked_sub(slice.after.index) else { return false };
-        let known = slice.entries().take(known as usize).map(|(_, encoded)| encoded.len()).sum::<usize>();
-        let rest = SliceView { after: before.at, ..slice.with(slice.entries[known..].into()) };
+        if slice.after.index > before.at.index {
+            return false;
+        }
+        let rest = slice.following(before.at);
         for (link, (_, encoded)) in rest.links(before.hash).skip(1).zip(rest.entries()) {
             self.reached.extend(self.sought.extract_if(.., |(_, claimed)| *claimed == link));
             bytes += encoded.len();

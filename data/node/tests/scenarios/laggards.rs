@@ -6,13 +6,15 @@ use countersign_types::command::{Op, Reply};
 use countersign_types::disk::Space;
 use countersign_types::report::Kind;
 use countersign_types::wire::client::{ClientMessage, Outcome, Response};
-use countersign_types::wire::raft::{Entry, Position, RaftMessage, Slice};
-use countersign_types::wire::replica::{Body, ReplicaMessage};
+use countersign_types::wire::history::Claim;
+use countersign_types::wire::raft::{Entry, Link, Position, RaftMessage, Slice};
+use countersign_types::wire::replica::{Action, Body, ReplicaMessage};
 use countersign_types::{Failure, Message, ProcessId, RangeId};
 
 use crate::altered::bodies;
 use crate::cluster::{Cluster, FIRST, Sent, bytes, found};
-use crate::parting::forge;
+use crate::moves::has_entries;
+use crate::parting::{ask, forge, last_promise};
 
 /// Whether it tells of the true log.
 fn has_data(sent: &Sent) -> bool {
@@ -155,6 +157,62 @@ fn a_forged_log_is_not_applied_because_an_image_has_later_entries_of_its_term() 
     });
     let row = |node| cluster.disk(node).contents(Space::Data).remove(&b"z"[..]);
     assert_eq!(row(victim), row(honest));
+}
+
+/// Only the learner has the leader's entry, so a later leader may yet replace it.
+#[test]
+fn a_learner_does_not_take_a_liars_word_that_its_leader_has_committed_an_entry() {
+    let mut cluster = Cluster::new(4, 1);
+    let ([leader, liar, leaver], learner) = (cluster.voters(), cluster.spare());
+    let promotes =
+        |sent: &Sent| bodies(sent).iter().any(|it| matches!(it, Body::AskConsent { version: 1, .. }));
+    cluster.lose(promotes);
+    cluster.drain(leaver);
+    cluster.run_until("it was filled", |it| it.copy(learner, FIRST).is_some_and(|it| it.ready));
+    cluster.write("a");
+    cluster.lose(move |sent| promotes(sent) || (has_entries(sent) && sent.to != learner));
+    cluster.crash(leaver);
+    cluster.submit(0, Op::Set { key: bytes("b"), value: bytes("b") });
+    cluster.run(1_500);
+    let last = cluster.copy(learner, FIRST).unwrap().last;
+    let passed = last_promise(&cluster, FIRST);
+    assert!(passed.at == last && cluster.copy(leader, FIRST).unwrap().applied < last);
+    // The leader's note would bind it to the entry. The liar also claims one that the learner lacks, so that it needs none.
+    let asks = |sent: &Sent| bodies(sent).iter().any(|it| matches!(it, Body::Raft(RaftMessage::Ask(_))));
+    cluster.lose(move |sent| promotes(sent) || has_entries(sent) || (sent.from.id == learner && asks(sent)));
+    let asked = Some(Link { at: Position { index: last.index + 1, ..last }, ..passed });
+    forge(&mut cluster, [liar, learner], FIRST, last.term, ask(Claim { passed, asked, ..Claim::default() }));
+    cluster.run(200);
+    assert!(cluster.copy(learner, FIRST).unwrap().applied < last, "it applied what no quorum has");
+}
+
+/// The follower's log lacks the first step of a move, as it would if an earlier leader had given it a fork.
+#[test]
+fn a_leader_is_accused_of_a_step_that_does_not_fit_only_if_it_logged_that_itself() {
+    for is_own in [false, true] {
+        let mut cluster = Cluster::new(4, 1);
+        let [leader, _, victim] = cluster.voters();
+        cluster.lose(move |sent| sent.to == victim && has_data(sent));
+        cluster.drain(victim);
+        cluster.run_until("the new copy joined", |it| it.copy(leader, FIRST).unwrap().shape.version == 2);
+        let entries = cluster.history.iter().flat_map(bodies).flat_map(|body| match body {
+            Body::Raft(RaftMessage::Append(slice)) => Vec::from_iter(slice.entries.iter()),
+            _ => Vec::new(),
+        });
+        let is_second = |it: &Entry| matches!(<Action>::from_payload(&it.payload), Ok(Action::Change(it)) if it.version == 1);
+        let (step, after) = ({ entries }.find(is_second).unwrap(), cluster.copy(victim, FIRST).unwrap().last);
+        let at = Position { term: after.term + u64::from(is_own), index: after.index + 1 };
+        let slice = Slice {
+            after,
+            entries: vec![Entry::new(at, step.payload)].into(),
+            commit: 0,
+            held: 0,
+            oldest: false,
+        };
+        forge(&mut cluster, [leader, victim], FIRST, after.term + 1, RaftMessage::Append(slice));
+        cluster.run(10_000);
+        assert_eq!(cluster.reported.contains(&Kind::ForgedMembership), is_own);
+    }
 }
 
 /// The laggard has room for far less than it has missed.

@@ -53,7 +53,7 @@ fn is_about(sent: &Sent, range: RangeId) -> bool {
     notes.iter().any(|note| note.range == range)
 }
 
-fn last_promise(cluster: &Cluster, range: RangeId) -> Link {
+pub fn last_promise(cluster: &Cluster, range: RangeId) -> Link {
     let notes = cluster.history.iter().flat_map(|it| match &it.message {
         Message::Replica(ReplicaMessage::Notes { notes, .. }) => notes.iter().collect(),
         _ => Vec::new(),
@@ -157,6 +157,25 @@ fn a_range_does_not_go_on_without_a_write_that_a_liar_denies_and_a_lost_disk_had
     }
 }
 
+/// The liar tells the emptied copy of a later term before it has met the third, so its blank claim is its latest.
+#[test]
+fn an_emptied_copy_takes_back_no_claim_in_a_later_term() {
+    let mut cluster = Cluster::new(3, 1);
+    let [liar, second, third] = cluster.voters();
+    cluster.write("b");
+    cluster.lose(move |sent| sent.to == third && has_entries(sent));
+    deny_a_write(&mut cluster, liar, |cluster| {
+        cluster.lose_power(second);
+        cluster.heal();
+    });
+    cluster.disk(second).wipe();
+    cluster.start(second);
+    let term = cluster.copy(third, FIRST).unwrap().term + 1;
+    forge(&mut cluster, [liar, second], FIRST, term, ask(Claim::default()));
+    cluster.run(3 * DEAD_AFTER_MS);
+    assert_ne!(read(&mut cluster, "a"), Ok(Reply::One(Value::Nil)), "an acknowledged write is gone");
+}
+
 #[test]
 fn operators_can_let_a_range_go_on_without_a_write_that_no_disk_has() {
     let mut cluster = lose_a_disk_beside_a_liar(true);
@@ -195,7 +214,7 @@ fn far_claim(last: Position) -> RaftMessage {
     ask(Claim { passed, ..Claim::default() })
 }
 
-fn ask(claim: Claim) -> RaftMessage {
+pub fn ask(claim: Claim) -> RaftMessage {
     RaftMessage::Ask(Box::new(Ask { nonce: 1, claim, would_drop: None, to_witness: 0 }))
 }
 

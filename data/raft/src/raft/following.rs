@@ -40,6 +40,7 @@ impl<C: Change> Raft<C> {
             self.state.send(from, RaftMessage::Busy, out);
             return None;
         }
+        self.state.accounts.leader_commit = self.state.accounts.leader_commit.max(slice.commit);
         match self.state.accept(from, slice, check, out) {
             Fit::Through(index) => {
                 self.recovery.check_caught_up(&self.state);

@@ -129,7 +129,7 @@ impl<C: Change> Raft<C> {
         }
         let (passable, credit, is_sure) =
             (accounts.passable(wanted), self.credit(account), self.may_answer());
-        let has_passed = account.witnessed(log);
+        let has_passed = self.passed_by(account);
         // Only a creditor's own hash lets this copy apply anything, and not its note.
         let is_ahead = |index| {
             account.lacked(log).is_some()
@@ -160,7 +160,9 @@ impl<C: Change> Raft<C> {
             return Some(Reason::Note(to_note));
         }
         let is_leader = accounts.leader == Some(account.seat);
-        let lacks_witness = wanted > has_passed.max(commit.index) && !(is_leader && credit >= wanted);
+        // Its leader says unasked how far it has committed, if it has not been deposed.
+        let is_led = is_leader && credit >= wanted && *heard_commit <= has_passed;
+        let lacks_witness = wanted > has_passed.max(commit.index) && !is_led;
         let lacks_quorum =
             is_overdue && is_leader && accounts.awaited.is_some_and(|(index, _)| index > wanted);
         let is_lock = accounts.would_drop.is_some_and(|link| accounts.lock(log) >= link.at.index);

@@ -204,14 +204,11 @@ impl<C: Change> Raft<C> {
     /// other voters have passed those very entries, or each creditor has, and each voter that is not out has at least noted them.
     #[cold]
     fn witnessed_through(&self, committed: Index, env: &dyn Environment) -> Index {
-        let State { accounts, log, heard_commit, .. } = &self.state;
+        let State { accounts, log, .. } = &self.state;
         if self.is_contradicted() {
             return 0;
         }
-        let passed = |account: &Account| {
-            let is_leader = accounts.leader == Some(account.seat);
-            account.witnessed(log).max(if is_leader { self.credit(account).min(*heard_commit) } else { 0 })
-        };
+        let passed = |account: &Account| self.passed_by(account);
         let allows = |account: &Account| match account {
             _ if account.lacked(log).is_some() => Some(passed(account)),
             _ if !account.is_voter || account.is_gone || env.is_out(account.seat.node) => None,
@@ -222,6 +219,13 @@ impl<C: Change> Raft<C> {
         };
         let by_all = accounts.others.iter().filter_map(allows).min().unwrap_or(0);
         second_highest(accounts.voters().map(passed)).max(by_all).min(committed)
+    }
+
+    /// How far the other copy is known to have passed this one's entries.
+    pub(super) fn passed_by(&self, account: &Account) -> Index {
+        let State { accounts, log, .. } = &self.state;
+        let committed = if accounts.leader == Some(account.seat) { accounts.leader_commit } else { 0 };
+        account.witnessed(log).max(self.credit(account).min(committed))
     }
 
     /// The copy at this seat has passed the entries that lead to the link, or has claimed others that follow from them.

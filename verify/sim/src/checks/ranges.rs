@@ -299,7 +299,11 @@ impl World<'_> {
             self.check_copies(from)?;
             let history = self.ranges.histories.entry(note.range).or_default();
             let Some(shape) = history.shapes.get(&change.version) else { continue };
-            let has_caught_up = |seat: &&Seat| history.reached.get(&seat.copy) >= Some(&change.version);
+            // Only one of a liar's twins is watched, and the other may have given the consent.
+            let twins = self.scenario.lying_node.filter(|_| self.mode == Mode::Forks);
+            let has_caught_up = |seat: &&Seat| {
+                history.reached.get(&seat.copy) >= Some(&change.version) || twins == Some(seat.node)
+            };
             let caught_up =
                 shape.voters.iter().filter(|&&seat| seat != leaving).filter(has_caught_up).count();
             let majority_of_rest = (shape.voters.len() - 1) / 2 + 1;
