@@ -523,6 +523,7 @@
 - [A displaced process confirmed an old value](bugs/replication/displaced-process-confirms-read.md)
 - [A dropped write was not reported if its copy came back quickly](bugs/replication/doubt-logged-after-the-drop.md)
 - [An emptied disk passed for a new one](bugs/replication/emptied-disk-passes-for-new.md)
+- [Five seeds that failed before one history](bugs/replication/five-old-seeds.md)
 - [A forgotten term was used again, and a dropped write was not kept](bugs/replication/forgotten-term-used-again.md)
 - [A voter with a hung disk was let back in again and again](bugs/replication/hung-voter-let-back.md)
 - [A witness's late answer fenced a copy again](bugs/replication/late-witness-fences-again.md)

@@ -11,6 +11,7 @@ Keeping only C's debt was the first idea, and would not do. B and the liar are a
 
 **A wrong guess.** I first let B ignore a note that its log contradicted, since it must have been free to drop the entry. But a stopped range goes on opening terms, so after a second restart B's log contradicted the note for no such reason.
 Two default seeds of `forks` then showed that a revoked liar, back with a new key and an empty disk, recalled its own lie from a peer that had yet to read the revocation. So a copy says which debt it has been forgiven.
+A liar that returns on another disk and *keeps* its key cannot be told from an honest node that has lost one, so its range waits. The simulator's operator now signs for that. The drill `forked-range` ends in the same way, and left its range waiting whenever the second twin had asked for a note. It now takes its claims back first.
 
 **Honest clusters lose nothing by it.** A note is only of what a quorum has synced, so with one lost disk another copy has the entry. With two, the range used to go on without a word. Now `status` shows `WAITING`, and `draft vouch` gives the writes up. So does revoking a voter.
 

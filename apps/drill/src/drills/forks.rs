@@ -12,6 +12,7 @@ use countersign_types::command::{Command, Op, Reply, Value, Write};
 use countersign_types::order::{Seat, Shape};
 use countersign_types::report::Kind;
 use countersign_types::wire::health::HealthMessage;
+use countersign_types::wire::history::{Ask, Claim};
 use countersign_types::wire::raft::{RaftMessage, Slice};
 use countersign_types::wire::replica::{Body, Note};
 use countersign_types::{Bytes, Message, Peer, ProcessId};
@@ -26,6 +27,8 @@ const TRY_FOR: Duration = Duration::from_secs(3);
 const ELECTIONS: usize = 6;
 /// Long enough for a leader to find a paused follower silent, and to send it nothing more.
 const UNTIL_SILENT: Duration = Duration::from_secs(1);
+/// A claim replaces only one of an earlier term. No copy has gone through this many terms that a twin has not heard of.
+const LATER_TERMS: u64 = 60;
 
 pub(super) struct Counter {
     pub(super) decoy: Decoy,
@@ -122,9 +125,29 @@ pub(super) fn with_a_range(
         let others = shape.succession().filter(|&it| it != node).filter_map(|it| shape.seat_of(it));
         let counter = counter.insert(Counter::open(rig, &shape)?);
         rig.played()?.twins.rewrite = Box::new(conceal);
-        act(rig, &shape, &Vec::from_iter(others), counter)
+        let others = Vec::from_iter(others);
+        let acted = act(rig, &shape, &others, counter);
+        take_back_claims(rig, &shape, &others).and(acted)
     })?;
     counter.map_or(Ok(()), |mut it| it.check_end(rig, "have the range lose that write for good"))
+}
+
+/// The node is about to return on its own disk, with the same key. It would recall what the twins have claimed in its name,
+/// and the range would wait for those entries until operators signed.
+fn take_back_claims(rig: &mut Rig, shape: &Shape, others: &[Seat]) -> Result<()> {
+    if rig.played()?.twins.fork.is_none() {
+        return Ok(());
+    }
+    fork(rig, shape, &[], Twin::First)?;
+    let played = rig.played()?;
+    let copy = played.twins.copy(Twin::Second, shape.range)?;
+    let (from, term) = (copy.copy, copy.term + LATER_TERMS);
+    let ask = Ask { nonce: 0, claim: Claim::default(), would_drop: None, to_witness: 0 };
+    for seat in others {
+        let body = Body::Raft(RaftMessage::Ask(ask.clone().into()));
+        played.say(seat.node, vec![Note { range: shape.range, from, to: seat.copy, term, body }])?;
+    }
+    rig.idle(UNTIL_SILENT)
 }
 
 fn fork(rig: &mut Rig, shape: &Shape, sides: &[(&[Seat], Twin)], routers: Twin) -> Result<()> {
