@@ -5,6 +5,7 @@ mod answers;
 mod breaks;
 mod capacity;
 mod comparing;
+mod contention;
 mod control_plane;
 mod costly_leader;
 mod costs;
