@@ -71,17 +71,22 @@ pub fn key(data_key: &[u8], id: &[u8]) -> Bytes {
     })
 }
 
-/// Where an operation's id is kept, if it has one: in the tag of its first key. Clients often build an `MSET` or a `DEL`
-/// from a map, whose order can differ at a retry. So for those it is the tag of the least key.
+/// Where an operation's id is kept, if it has one.
 #[inline]
 pub fn key_of(op: &Op) -> Option<Bytes> {
-    let id = op.once_id()?;
+    op.once_id().map(|id| key(keeper(op), id))
+}
+
+/// The key in whose tag that is: mostly its first. Clients often build an `MSET` or a `DEL`
+/// from a map, whose order can differ at a retry. So for those it is the least.
+#[inline]
+pub(crate) fn keeper(op: &Op) -> &[u8] {
     let is_unordered = matches!(
         op.write(),
         Some(Write::SetMany { .. } | Write::SetManyIfAbsent { .. } | Write::Delete { .. })
     );
     let least = is_unordered.then(|| op.keys().min()).flatten();
-    Some(key(least.map_or(op.key(), |key| key), id))
+    least.map_or(op.key(), |key| key)
 }
 
 /// Most keys have nothing to escape.

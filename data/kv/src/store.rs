@@ -29,7 +29,11 @@ pub fn store(
         } else if let Some(epoch) = keeping.filter(|_| snapshot::has_old_value(effect)) {
             store.keep_old(space, key, &versions::key(space, key, epoch));
         }
-        store.write(space, key, value);
+        // A lock stays in memory as it is.
+        match space {
+            Space::Locks => store.put(space, effect.key.clone().into(), effect.value.clone().map(Into::into)),
+            _ => store.write(space, key, value),
+        }
     }
 }
 

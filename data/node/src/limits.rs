@@ -44,7 +44,7 @@ impl Options {
         self.log_bytes / 2
     }
 
-    /// Past this much memory in locks and outcomes, a leader takes no new lock. By default that is some 60,000 payments under
+    /// Past this much memory in locks and outcomes, a leader takes no new lock. By default that is some 20,000 payments under
     /// way. It takes a `Decide` up to twice as much, since that is what frees locks.
     pub(crate) fn lock_bytes(&self) -> usize {
         self.pending_bytes / 4
@@ -490,6 +490,10 @@ pub const SHOWN_ENTRIES: usize = 1024;
 /// A command waits at most this long for a lock before its router is told to send it again. A router that hears nothing
 /// for 500 ms looks for another leader, and holds up the range's other commands meanwhile.
 pub const LOCK_WAIT_MS: Millis = 300;
+/// A row of a lock goes to the store if it outlasts this many later ones. A node with only so few locked tags saves nothing
+/// by waiting, and stores each at once.
+pub const UNSTORED_LOCKS: usize = 8192;
+pub const FEW_LOCKED_TAGS: usize = 4;
 /// A copy that is read across tags lists this many of its latest writes, in 16 KiB. The busiest make that many in 10 ms.
 pub const RECENT_WRITES: usize = 1024;
 /// Two transactions may be waiting for each other, and the older then has the younger start again. It first reaches this

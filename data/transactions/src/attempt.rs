@@ -17,7 +17,7 @@ use countersign_kv::locks::{MAX_TAGS, rows_bytes};
 use countersign_types::command::{Command, Effect, Fault, Op, Reply, Value};
 use countersign_types::transaction::{Ask, Finish, Name, Share, Told};
 use countersign_types::wire::transactions::Hint;
-use countersign_types::{Bytes, Failure, Millis};
+use countersign_types::{Bytes, Failure, Millis, keys};
 
 use crate::call::{Call, Client, send_apart};
 use crate::limits::{CLEARING_PATIENCE_MS, SLOW_BATCH_MS, SLOW_LOCKING_MS};
@@ -67,7 +67,8 @@ pub struct Attempt {
     locked: Vec<Bytes>,
     /// The tags of its round of locks, in order, each with whether it has answered.
     asked: Vec<(Bytes, bool)>,
-    began_ms: Millis,
+    /// When it last sent a step.
+    round_ms: Millis,
     /// The line at whose head it is.
     pub line: Option<u64>,
     given: Vec<Effect>,
@@ -94,7 +95,7 @@ impl Attempt {
             stage,
             locked: Vec::new(),
             asked: Vec::new(),
-            began_ms: 0,
+            round_ms: 0,
             line: None,
             given: Vec::new(),
             given_bytes: 0,
@@ -112,7 +113,6 @@ impl Attempt {
     ) -> Self {
         let doubted = Vec::from_iter(call.plan.tags().filter(|tag| is_doubted(tag)).cloned());
         let mut attempt = Self::new(name, call.plan.home.clone(), Some(call), Stage::Probing);
-        attempt.began_ms = agenda.now_ms;
         if doubted.is_empty() {
             attempt.lock(0, agenda);
         }
@@ -152,7 +152,13 @@ impl Attempt {
     }
 
     pub fn is_slow(&self, now_ms: Millis) -> bool {
-        self.has_call() && now_ms >= self.began_ms + SLOW_LOCKING_MS
+        let Some(call) = self.call.as_ref().filter(|_| now_ms >= self.round_ms + SLOW_LOCKING_MS) else {
+            return false;
+        };
+        // All in its line need the key that it waits for, and would only lose their chance to share the lock.
+        let is_for_all =
+            |tag: &Bytes| self.line.is_some() && call.plan.contended.as_deref().map(keys::group) == Some(tag);
+        !matches!((self.stage, &self.asked[..]), (Stage::Locking(_), [(tag, _)]) if self.locked.is_empty() && is_for_all(tag))
     }
 
     /// Keeps a lock that is slow to come from holding up keys and commands that do not need it.
@@ -169,7 +175,7 @@ impl Attempt {
         };
         let (laggards, is_down) = (call.needs_alone(&slow), slow.iter().any(|tag| is_doubted(tag)));
         let is_stuck =
-            is_down || (2 * slow.len() <= self.asked.len() && agenda.now_ms >= self.began_ms + SLOW_BATCH_MS);
+            is_down || (2 * slow.len() <= self.asked.len() && agenda.now_ms >= self.round_ms + SLOW_BATCH_MS);
         if laggards.contains(&true) && laggards.contains(&false) {
             self.divide(laggards, agenda);
         } else if is_stuck && call.clients.iter().any(|it| it.is_batch) && self.has_time(agenda) {
@@ -214,7 +220,7 @@ impl Attempt {
             }
             _ => agenda.now_ms + CLEARING_PATIENCE_MS,
         };
-        self.awaited += 1;
+        (self.awaited, self.round_ms) = (self.awaited + 1, agenda.now_ms);
         agenda.next.push(Next::Send(purpose, command, deadline_ms));
     }
 

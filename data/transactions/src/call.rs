@@ -94,14 +94,12 @@ impl Call {
 
     /// Names the [line](crate::lines) in which it may wait.
     pub fn line(&self) -> Option<u64> {
-        self.plan.contended.as_ref().map(|tag| FixedState::default().hash_one((&self.plan.home, tag)))
+        self.plan.contended.as_ref().map(|key| FixedState::default().hash_one((&self.plan.home, key)))
     }
 
-    /// How many keys its commands name, and what they count for against the limit on bytes.
-    pub fn size(&self) -> (usize, usize) {
-        self.plan
-            .ops()
-            .iter()
-            .fold((0, 0), |(keys, bytes), op| (keys + op.key_count(), bytes + kv::op_bytes(op)))
+    /// How many tags it locks, how many keys it names, and what it counts for against the limit on bytes.
+    pub fn size(&self) -> [usize; 3] {
+        let sum = |of: fn(&Op) -> usize| self.plan.ops().iter().map(of).sum();
+        [self.plan.tags().count() - 1, sum(Op::key_count), sum(kv::op_bytes)]
     }
 }

@@ -12,7 +12,7 @@ pub const CLEARING_PATIENCE_MS: Millis = 3_500;
 /// that nothing was written, which is more use than an unknown outcome.
 /// By default that is longer than one wait for a lock.
 pub const LAST_PARTS: Millis = 8;
-/// An attempt that has been locking for this long gives up the head of its line, and sheds the commands that hold it up. If
+/// An attempt that has been in one round for this long gives up the head of its line, and sheds the commands that hold it up. If
 /// it waits for a range that is down, it lets go of its other locks.
 pub const SLOW_LOCKING_MS: Millis = 100;
 /// A pipeline's batch that has waited this long for a few of its locks is handed back, since most of its commands need none
@@ -20,10 +20,11 @@ pub const SLOW_LOCKING_MS: Millis = 100;
 pub const SLOW_BATCH_MS: Millis = 300;
 /// How often the driver looks for those.
 pub const REVIEW_MS: Millis = 20;
-/// The most that commands which run together may name and hold. The first keeps them within the limit on tags, and the
-/// second keeps their steps among the router's small requests.
-pub const TOGETHER_KEYS: usize = countersign_kv::locks::MAX_TAGS;
-pub const TOGETHER_BYTES: usize = 48 << 10;
+/// The most tags, keys and bytes of commands that run together. That is some 600 payments, which hold up their home's node
+/// for a few milliseconds. Each key may bring an id to lock, and all must stay within the limits on one command.
+pub const TOGETHER: [usize; 3] = [600, 2_000, 512 << 10];
+/// A command within this size names at most 2,048 keys.
+pub const SMALL_COMMAND_BYTES: usize = 64 << 10;
 
 /// A read that has found its keys changed this many times takes locks. Two of its tags are then busy at once. A reader's
 /// key cannot lock, and goes on trying once in each review.

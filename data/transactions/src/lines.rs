@@ -1,14 +1,14 @@
 //! Lets commands that want the same lock take it together.
 //!
 //! A lock is held for two rounds, so a second busy account could take only a few hundred payments a second one by one. So
-//! while one of a driver's transactions locks a tag for some home, the next ones for that tag and home wait here. When it
+//! while one of a driver's transactions locks a key for some home, the next ones for that key and home wait here. When it
 //! lets go, they run as one transaction. The longer the wait, the more of them share the next lock.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use crate::call::Call;
 use crate::heat::Heat;
-use crate::limits::{TOGETHER_BYTES, TOGETHER_KEYS};
+use crate::limits::TOGETHER;
 
 /// A line exists for as long as some attempt is at its head.
 #[derive(Default)]
@@ -32,10 +32,11 @@ impl Lines {
     /// The attempt at the head has left. Returns the call that takes its place.
     pub fn advance(&mut self, line: u64, heat: &Heat) -> Option<Box<Call>> {
         let calls = self.lines.get_mut(&line)?;
-        let (mut keys, mut bytes) = (0, 0);
-        let fits = |(more_keys, more_bytes): &(usize, usize)| {
-            (keys, bytes) = (keys + more_keys, bytes + more_bytes);
-            keys <= TOGETHER_KEYS && bytes <= TOGETHER_BYTES
+        let mut room = TOGETHER;
+        let fits = |size: &[usize; 3]| {
+            room.iter_mut()
+                .zip(size)
+                .all(|(room, &more)| room.checked_sub(more).map(|left| *room = left).is_some())
         };
         let count = calls.iter().map(|it| it.size()).take_while(fits).count().max(1);
         let Some(home) = calls.front().map(|it| it.plan.home.clone()) else {

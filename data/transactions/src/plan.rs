@@ -10,7 +10,7 @@ use countersign_types::transaction::{Ask, Decide, Lock, Mode, Name, Since, TagSt
 use countersign_types::{Bytes, keys};
 
 use crate::heat::Heat;
-use crate::limits::CROWDED_TAGS;
+use crate::limits::{CROWDED_TAGS, SMALL_COMMAND_BYTES};
 
 /// Whether the command names keys of several tags.
 pub fn is_across(command: &Command) -> bool {
@@ -31,7 +31,7 @@ pub struct Plan {
     /// The tags with cold keys, and then those with hot ones. A hot key is locked last, so that it is held for least time
     /// and never while a cold range is awaited.
     pub rounds: [Vec<(Bytes, Lock)>; 2],
-    /// The tag of the busiest key that it locks for itself alone. A command with watches has none, since it cannot run
+    /// The busiest key that it locks for itself alone. A command with watches has none, since it cannot run
     /// together with others.
     pub contended: Option<Bytes>,
     decide: Decide,
@@ -46,6 +46,8 @@ impl Plan {
             Command::Atomic { watches, ops } => (ops, watches),
             _ => return Err("only commands that name their keys can span tags".into()),
         };
+        let (bytes, has_watches) =
+            (ops.iter().map(kv::check_op).sum::<Result<usize, _>>()?, !watches.is_empty());
         let (name, wants) = (Name::default(), locks::wants(&ops, &watches));
         heat.note(ops.iter().flat_map(kv::changes).filter_map(|(key, change)| change.and(Some(key))));
         let home = Bytes::from(keys::group(&heat.home(&wants).ok_or("the command names no key")?.key));
@@ -56,8 +58,11 @@ impl Plan {
             heat,
         );
         kv::check_tag_count(plan.tags().count())?;
-        plan.decide(name, Vec::new())?;
-        (0..2).flat_map(|round| plan.locks(name, round)).try_for_each(|(_, lock)| kv::check(&lock))?;
+        // Checking its steps means making them. A small command has no step that could be too large.
+        if bytes > SMALL_COMMAND_BYTES || has_watches {
+            plan.decide(name, Vec::new())?;
+            (0..2).flat_map(|round| plan.locks(name, round)).try_for_each(|(_, lock)| kv::check(&lock))?;
+        }
         Ok(plan)
     }
 
@@ -98,12 +103,13 @@ impl Plan {
         let exclusive = locks.values().flat_map(|lock| &lock.wants).filter(|it| it.mode == Mode::Write);
         let busiest =
             exclusive.filter(|it| may_share && it.space == Space::Data).max_by_key(|it| heat.count(it));
-        let contended = busiest.map(|want| keys::group(&want.key).into());
+        let contended = busiest.map(|want| want.key.clone());
         let (mut cold, mut hot): (Vec<_>, Vec<_>) =
             locks.into_iter().partition(|(_, lock)| lock.wants.iter().all(|it| heat.of(it) == 0));
         // Transactions that each took some of many hot keys would mostly wait for each other, and start again.
-        let gate =
-            hot.iter().position(|(tag, _)| hot.len() >= CROWDED_TAGS && Some(tag) == contended.as_ref());
+        let gate = hot.iter().position(|(tag, _)| {
+            hot.len() >= CROWDED_TAGS && Some(&tag[..]) == contended.as_deref().map(keys::group)
+        });
         let mut rounds = match gate {
             Some(at) => [vec![hot.remove(at)], {
                 cold.append(&mut hot);

@@ -6,7 +6,7 @@
 use countersign_types::command::{Command, Op};
 use countersign_types::disk::{DiskError, Rows, Space};
 use countersign_types::restore::RestoreStep;
-use countersign_types::transaction::{Mode, Want};
+use countersign_types::transaction::{Ask, Mode, Want};
 use countersign_types::{Bytes, Span, keys};
 
 use super::rows::{Additions, Held, Subject, lock_key, subject};
@@ -29,7 +29,7 @@ fn find(command: &Command, bounds: &Span, rows: &mut dyn Rows) -> Result<Option<
             first_lock(&span, false, |_, _| true, rows)?.map(|(space, key)| lock_key(space, &key)[..].into())
         );
     }
-    if matches!(command, Command::One(_) | Command::Atomic { .. }) && !names_a_locked_row(command, rows)? {
+    if !may_name_a_locked_row(command, rows)? {
         return Ok(None);
     }
     for want in &*wanted_by(command) {
@@ -44,10 +44,20 @@ fn find(command: &Command, bounds: &Span, rows: &mut dyn Rows) -> Result<Option<
 }
 
 /// Most commands meet no lock, and this spares them working out what they want.
-fn names_a_locked_row(command: &Command, rows: &mut dyn Rows) -> Result<bool, DiskError> {
-    let named = command.ops().iter().flat_map(Op::keys).chain(command.watches().iter().map(|(key, _)| key));
-    let ids = command.ops().iter().filter_map(once::key_of).map(|id| lock_key(Space::Once, &id));
-    for lock in named.map(|key| lock_key(Space::Data, key)).chain(ids) {
+fn may_name_a_locked_row(command: &Command, rows: &mut dyn Rows) -> Result<bool, DiskError> {
+    let (ops, home) = match command {
+        Command::One(_) | Command::Atomic { .. } => (command.ops(), None),
+        Command::Across(step) if let Ask::Decide(decide) = &step.ask => (&decide.ops[..], Some(&step.tag)),
+        _ => return Ok(true),
+    };
+    let is_own = |key: &[u8]| home.is_none_or(|home| keys::group(key) == home);
+    let named = ops.iter().flat_map(Op::keys).chain(command.watches().iter().map(|(key, _)| key));
+    let ids = ops
+        .iter()
+        .filter(|op| is_own(once::keeper(op)))
+        .filter_map(once::key_of)
+        .map(|id| lock_key(Space::Once, &id));
+    for lock in named.filter(|key| is_own(key)).map(|key| lock_key(Space::Data, key)).chain(ids) {
         if rows.get(Space::Locks, &lock)?.is_some() {
             return Ok(true);
         }

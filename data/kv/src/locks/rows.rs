@@ -11,7 +11,7 @@
 
 use countersign_types::disk::Space;
 use countersign_types::transaction::{Mode, Name, Since};
-use countersign_types::{Bytes, codec};
+use countersign_types::{Bytes, codec, keys};
 use serde::{Deserialize, Serialize};
 
 use crate::once::{self, END_OF_GROUP};
@@ -37,9 +37,11 @@ pub fn lock_key(space: Space, row: &[u8]) -> Key {
     if space == Space::Data {
         return joined(row, ON_KEY, &[]);
     }
-    let rest = once::unescape(row).1;
+    let rest = once::after_group(row);
     let (tag, id) = (&row[..row.len() - rest.len()], rest.strip_prefix(&END_OF_GROUP).unwrap_or(rest));
-    [tag, &ON_ID, id].into_iter().flatten().copied().collect()
+    let mut key = Key::from_slice(tag);
+    [&ON_ID, id].into_iter().for_each(|part| key.extend_from_slice(part));
+    key
 }
 
 pub fn holder_key(tag: &[u8], name: Name) -> Key {
@@ -74,6 +76,15 @@ pub fn subject(key: &[u8]) -> Option<Subject> {
         HOLDER => Some(Subject::Holder(first.into(), codec::decode(rest).ok()?)),
         OUTCOME => Some(Subject::Outcome(first.into(), codec::decode(rest).ok()?)),
         _ => None,
+    }
+}
+
+/// What the keys of all a tag's rows begin with.
+#[inline]
+pub fn stored_tag(key: &[u8]) -> &[u8] {
+    match memchr::memchr2(0, b'}', key) {
+        Some(end) if key[end] == b'}' && key[0] == b'{' => &key[..=end],
+        _ => keys::group(&key[..key.len() - once::after_group(key).len()]),
     }
 }
 

@@ -77,6 +77,12 @@ fn balance(value: Option<&Bytes>) -> i64 {
     value.and_then(|text| parse_integer(text)).unwrap_or(0)
 }
 
+/// How a row is locked, if a holder in this mode may have others beside it.
+fn shared_lock(lock: &[u8], mode: Mode, draft: &mut Draft) -> Result<Option<Held>, DiskError> {
+    let stored = if mode == Mode::Write { None } else { draft.get(Space::Locks, lock)? };
+    Ok(stored.map(|held| Held::decode(&held)))
+}
+
 fn lock(
     tag: &[u8],
     Lock { name, since, home, wants, .. }: &Lock,
@@ -85,7 +91,7 @@ fn lock(
     let (mut given, mut locks, mut balances) = (Vec::new(), Vec::with_capacity(wants.len()), Vec::new());
     for want in wants {
         let (space, key, lock) = (want.space, &want.key, lock_key(want.space, &want.key));
-        let held = draft.get(Space::Locks, &lock)?.map(|held| Held::decode(&held));
+        let held = shared_lock(&lock, want.mode, draft)?;
         // Only a draft that has read too much can show a conflict that the caller did not see.
         let Some(held) = share(held, want, draft)? else { return Ok(Told::Refused(Fault::ReadsTooMuch)) };
         draft.put(Space::Locks, lock[..].into(), Some(stored(&held)));
@@ -184,7 +190,7 @@ fn finish(
     for (space, key, mode) in locks {
         let given = matches!(mode, Mode::Add { .. }).then(|| balances.next()).flatten().unwrap_or(0);
         let lock = lock_key(space, &key);
-        let left = draft.get(Space::Locks, &lock)?.and_then(|held| Held::decode(&held).without(mode));
+        let left = shared_lock(&lock, mode, draft)?.and_then(|held| held.without(mode));
         draft.put(Space::Locks, lock[..].into(), left.as_ref().map(stored));
         match (mode, find(changes, space, &key).map(|change| change.value.clone())) {
             (Mode::Read, _) | (_, None) => {}

@@ -8,6 +8,7 @@ use countersign_types::disk::Space;
 use countersign_types::transaction::{Ask, Mode, Need, TagStep, Want};
 use countersign_types::{Bytes, keys};
 
+use super::rows::stored_tag;
 use crate::{changes, once};
 
 /// The rows that these operations and watches use, in order and each once.
@@ -125,9 +126,9 @@ pub fn tag_of(space: Space, key: &[u8]) -> Cow<'_, [u8]> {
     match space {
         Space::Data => keys::group(key).into(),
         // Most tags have nothing escaped.
-        _ => match &key[..key.len() - once::after_group(key).len()] {
+        _ => match stored_tag(key) {
             escaped if once::has_zero(escaped) => keys::group(&once::group(key)).to_vec().into(),
-            plain => keys::group(plain).into(),
+            plain => plain.into(),
         },
     }
 }

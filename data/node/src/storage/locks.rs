@@ -1,12 +1,17 @@
-//! Keeps all of [`Space::Locks`] in memory too.
+//! Keeps all of [`Space::Locks`] in memory, and gives the store only those rows that something else is about to look for.
 //!
 //! Every command must know whether its keys are locked, and locks last only milliseconds. In the store's tables they
 //! would be a few live rows among millions of tombstones. Here a search never waits for the disk, and costs one test
 //! while the node has no locks. All writes pass through, so splits, merges and images need do nothing about it.
+//!
+//! A new row reaches the store at the next checkpoint or background read. Most are gone by then.
+
+mod table;
+#[cfg(test)]
+mod tests;
 
 use std::any::Any;
-use std::collections::BTreeMap;
-use std::ops::Bound::{Excluded, Included, Unbounded};
+use std::collections::VecDeque;
 
 use countersign_kv::locks::rows::lock_key;
 use countersign_types::disk::{
@@ -15,63 +20,65 @@ use countersign_types::disk::{
 use countersign_types::encryption::Encryption;
 use countersign_types::{Bytes, Span};
 
+use table::{Row, Table};
+
+use crate::limits::{FEW_LOCKED_TAGS, UNSTORED_LOCKS};
+
 pub struct WithLocks {
     store: Box<dyn Store>,
-    rows: BTreeMap<Bytes, Bytes>,
-    bytes: usize,
-}
-
-/// About the memory that a row takes.
-fn weight(key: &[u8], value: &[u8]) -> usize {
-    3 * size_of::<Bytes>() + key.len() + value.len()
+    rows: Table,
+    /// The keys of the rows that the store lacks. Many have been deleted since.
+    unstored: VecDeque<Bytes>,
 }
 
 impl WithLocks {
     pub fn open(mut store: Box<dyn Store>) -> Result<Self, DiskError> {
-        let mut rows = BTreeMap::new();
+        let mut rows = Table::default();
         store.scan(Space::Locks, &Span::default(), false, &mut |key, value| {
-            rows.extend(value.map(|value| (key.into(), value.into())));
+            value.map(|value| rows.insert(key.into(), Row { value: value.into(), is_stored: true }));
             true
         })?;
-        let mut opened = Self { store, rows, bytes: 0 };
-        opened.weigh();
-        Ok(opened)
-    }
-
-    fn weigh(&mut self) {
-        self.bytes = self.rows.iter().map(|(key, value)| weight(key, value)).sum();
-    }
-
-    fn visit(&self, span: &Span, reverse: bool, visit: Visit<'_>) {
-        let mut rows = within(&self.rows, span);
-        while let Some((key, value)) = if reverse { rows.next_back() } else { rows.next() }
-            && visit(key, Some(value))
-        {}
+        Ok(Self { store, rows, unstored: VecDeque::new() })
     }
 
     #[inline(never)]
     fn lock_row(&self, key: &[u8]) -> Option<Bytes> {
-        self.rows.get(key).cloned()
+        self.rows.get(key).map(|row| row.value.clone())
     }
 
     #[inline(never)]
-    fn write_lock_row(&mut self, key: &[u8], value: Option<&[u8]>) {
+    fn put_lock_row(&mut self, key: Bytes, value: Option<Bytes>) {
         let old = match value {
-            Some(value) => self.rows.insert(key.into(), value.into()),
-            None => self.rows.remove(key),
+            Some(value) => self.rows.insert(key.clone(), Row { value, is_stored: false }),
+            None => self.rows.remove(&key),
         };
-        self.bytes += value.map_or(0, |value| weight(key, value));
-        self.bytes -= old.map_or(0, |old| weight(key, &old));
-        self.store.write(Space::Locks, key, value);
+        // The store never holds a row that is out of date.
+        if old.as_ref().is_some_and(|old| old.is_stored) || self.rows.tag_count() <= FEW_LOCKED_TAGS {
+            self.store_row(&key);
+        } else if old.is_none() {
+            self.unstored.push_back(key);
+            self.store_oldest(self.unstored.len().saturating_sub(UNSTORED_LOCKS));
+        }
     }
-}
 
-fn within<'a>(
-    rows: &'a BTreeMap<Bytes, Bytes>,
-    span: &Span,
-) -> impl DoubleEndedIterator<Item = (&'a Bytes, &'a Bytes)> + use<'a> {
-    let bounds = (Included(&span.start[..]), span.end.as_deref().map_or(Unbounded, Excluded));
-    (!span.is_empty()).then(|| rows.range::<[u8], _>(bounds)).into_iter().flatten()
+    fn store_row(&mut self, key: &[u8]) {
+        let mut row = self.rows.get_mut(key);
+        row.iter_mut().for_each(|row| row.is_stored = true);
+        self.store.write(Space::Locks, key, row.map(|row| &row.value[..]));
+    }
+
+    fn store_oldest(&mut self, count: usize) {
+        for key in self.unstored.drain(..count) {
+            if let Some(row) = self.rows.get_mut(&key).filter(|row| !row.is_stored) {
+                row.is_stored = true;
+                self.store.write(Space::Locks, &key, Some(&row.value));
+            }
+        }
+    }
+
+    fn store_all(&mut self) {
+        self.store_oldest(self.unstored.len());
+    }
 }
 
 #[deny(clippy::missing_trait_methods)]
@@ -84,7 +91,7 @@ impl Rows for WithLocks {
         if space != Space::Locks {
             return self.store.scan(space, span, reverse, visit);
         }
-        self.visit(span, reverse, visit);
+        self.rows.scan(span, reverse, visit);
         Ok(())
     }
 
@@ -98,7 +105,7 @@ impl Rows for WithLocks {
     }
 
     fn may_have_locks(&self) -> bool {
-        !self.rows.is_empty()
+        self.rows.tag_count() > 0
     }
 }
 
@@ -112,8 +119,8 @@ impl Store for WithLocks {
     /// It lends no locked key, so that the short path for reads leaves those to the path that checks locks.
     fn lend<'a>(&'a mut self, keys: &[&[u8]], values: &mut [AtHand<'a>]) {
         self.store.lend(keys, values);
-        if !self.rows.is_empty() {
-            let is_locked = |key: &[u8]| self.rows.contains_key(&lock_key(Space::Data, key)[..]);
+        if self.rows.tag_count() > 0 {
+            let is_locked = |key: &[u8]| self.rows.get(&lock_key(Space::Data, key)).is_some();
             keys.iter().zip(values).filter(|(key, _)| is_locked(key)).for_each(|(_, value)| *value = None);
         }
     }
@@ -137,28 +144,32 @@ impl Store for WithLocks {
 
     fn write(&mut self, space: Space, key: &[u8], value: Option<&[u8]>) {
         if space == Space::Locks {
-            self.write_lock_row(key, value)
+            self.put_lock_row(key.into(), value.map(Into::into))
         } else {
             self.store.write(space, key, value)
         }
     }
 
     fn put(&mut self, space: Space, key: Bytes, value: Option<Bytes>) {
-        self.write(space, &key, value.as_deref());
+        if space == Space::Locks {
+            self.put_lock_row(key, value)
+        } else {
+            self.store.write(space, &key, value.as_deref())
+        }
     }
 
     fn write_sorted(&mut self, space: Space, span: &Span, rows: &[(Bytes, Bytes)]) {
         if space == Space::Locks {
-            self.rows.extend(rows.iter().map(|(key, value)| (key.kept(), value.kept())));
-            self.weigh();
+            for (key, value) in rows {
+                self.rows.insert(key.kept(), Row { value: value.kept(), is_stored: true });
+            }
         }
         self.store.write_sorted(space, span, rows);
     }
 
     fn delete_span(&mut self, space: Space, span: &Span) {
         if space == Space::Locks {
-            self.rows.retain(|key, _| !span.contains(key));
-            self.weigh();
+            self.rows.keys_in(span).iter().for_each(|key| _ = self.rows.remove(key));
         }
         self.store.delete_span(space, span);
     }
@@ -167,7 +178,7 @@ impl Store for WithLocks {
     fn forget_cached(&mut self, space: Space, span: &Span) {
         if space == Space::Locks {
             self.store.delete_span(space, span);
-            within(&self.rows, span).for_each(|(key, value)| self.store.write(space, key, Some(value)));
+            self.rows.keys_in(span).iter().for_each(|key| self.store_row(key));
         }
         self.store.forget_cached(space, span);
     }
@@ -177,10 +188,12 @@ impl Store for WithLocks {
     }
 
     fn spawn_read(&mut self, queue: Queue, job: Job) {
+        self.store_all();
         self.store.spawn_read(queue, job)
     }
 
     fn freeze(&mut self, spans: &[(Space, Span)]) -> Frozen {
+        self.store_all();
         self.store.freeze(spans)
     }
 
@@ -209,6 +222,7 @@ impl Store for WithLocks {
     }
 
     fn checkpoint(&mut self) -> u64 {
+        self.store_all();
         self.store.checkpoint()
     }
 
@@ -233,7 +247,7 @@ impl Store for WithLocks {
     }
 
     fn lock_bytes(&self) -> usize {
-        self.bytes
+        self.rows.bytes
     }
 
     fn nearly_full(&self) -> bool {
