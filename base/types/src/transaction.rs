@@ -131,11 +131,11 @@ pub struct Share {
 pub enum Told {
     /// The locked rows that exist, as far as they are needed.
     Granted(Vec<Effect>),
-    /// The transaction has taken effect. `shares` is `None` if they are too large to remember with the reply, and then
-    /// [`Ask::Resolve`] gives them.
+    /// The transaction has taken effect. From the rows that the home has `read`, the router works out the other tags' shares.
+    /// It is `None` if they are too large to remember with the reply, and then [`Ask::Resolve`] gives the shares.
     Decided {
         values: Vec<Value>,
-        shares: Option<Vec<Share>>,
+        read: Option<Vec<Effect>>,
     },
     /// The attempt was resolved first, and has had no effect. The next one needs a number of at least `floor`.
     TooLate {

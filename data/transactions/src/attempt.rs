@@ -13,7 +13,7 @@
 use std::iter;
 
 use countersign_kv::MAX_COMMAND_BYTES;
-use countersign_kv::locks::{MAX_TAGS, rows_bytes};
+use countersign_kv::locks::{self, MAX_TAGS, rows_bytes};
 use countersign_types::command::{Command, Effect, Fault, Op, Reply, Value};
 use countersign_types::transaction::{Ask, Finish, Name, Share, Told};
 use countersign_types::wire::transactions::Hint;
@@ -236,7 +236,7 @@ impl Attempt {
             self.asked = locks.iter().map(|(tag, _)| (tag.clone(), false)).collect();
             return locks.into_iter().for_each(|(tag, lock)| self.send(Purpose::Lock(tag), lock, agenda));
         }
-        match call.plan.decide(self.name, std::mem::take(&mut self.given)) {
+        match call.plan.decide(self.name, self.given.clone()) {
             Ok(decide) => {
                 self.stage = Stage::Deciding;
                 self.send(Purpose::Decide, decide, agenda);
@@ -299,7 +299,11 @@ impl Attempt {
                 {
                     return self.refuse(fault, agenda);
                 }
-                Told::Decided { values, shares } => {
+                Told::Decided { values, read } => {
+                    let shares = read.zip(self.call.as_ref()).map(|(mut rows, call)| {
+                        rows.append(&mut self.given);
+                        locks::shares(&self.home, call.plan.ops(), rows)
+                    });
                     let mut values = values.into_iter();
                     self.answer(|client| client.reply(&mut values), agenda);
                     if let Some(shares) = shares {

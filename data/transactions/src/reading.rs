@@ -9,12 +9,10 @@
 //! held their values at that moment. One range's keys may change as often as they like, since an ordinary read of them *is*
 //! the moment. While no key is known to be busy, that round is left out, and so is the first if [`Points`] has them all.
 
-use std::collections::BTreeMap;
 use std::iter;
 
 use countersign_kv as kv;
-use countersign_types::command::{Command, Fault, Mark, Op, Reply, Unchanged, Value};
-use countersign_types::disk::{DiskError, Rows, Space, Visit};
+use countersign_types::command::{Command, Effect, Fault, Mark, Op, Reply, Unchanged, Value};
 use countersign_types::transaction::{Need, Want};
 use countersign_types::{Bytes, Failure, Millis, RangeId, Span, keys};
 
@@ -209,7 +207,8 @@ impl Reading {
     }
 
     fn conclude(&mut self) -> Progress {
-        let reply = kv::read(&self.command, &Span::default(), 0, &mut self.found);
+        self.found.rows.sort_unstable_by(|one, other| one.key.cmp(&other.key));
+        let reply = kv::read(&self.command, &Span::default(), 0, &mut kv::locks::Given(&self.found.rows));
         self.answer(Ok(reply.expect("the rows are in memory")))
     }
 
@@ -225,7 +224,7 @@ impl Reading {
 /// The rows that the tags have given. One whose presence is all that matters has an empty value.
 #[derive(Default)]
 struct Found {
-    rows: BTreeMap<Bytes, Bytes>,
+    rows: Vec<Effect>,
     bytes: usize,
 }
 
@@ -239,22 +238,8 @@ impl Found {
                 _ => continue,
             };
             self.bytes += value.len();
-            self.rows.insert(want.key.clone(), value);
+            self.rows.push(Effect { space: want.space, key: want.key.clone(), value: Some(value) });
         }
         if self.bytes > kv::MAX_REPLY_BYTES { Err(Fault::ReplyTooLarge) } else { Ok(()) }
-    }
-}
-
-impl Rows for Found {
-    fn get(&mut self, space: Space, key: &[u8]) -> Result<Option<Bytes>, DiskError> {
-        Ok(self.rows.get(key).filter(|_| space == Space::Data).cloned())
-    }
-
-    fn scan(&mut self, _: Space, _: &Span, _: bool, _: Visit<'_>) -> Result<(), DiskError> {
-        unreachable!("an operation names its keys")
-    }
-
-    fn may_have_locks(&self) -> bool {
-        false
     }
 }

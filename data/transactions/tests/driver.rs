@@ -126,8 +126,7 @@ fn a_busy_home_forgets_many_outcomes_in_one_entry() {
     let mut rig = Rig::default();
     ["a", "b", "c"].into_iter().for_each(|key| rig.set(&[key, "z"]));
     rig.grant();
-    let shares = Some(vec![countersign_types::transaction::Share { tag: "a".into(), changes: Vec::new() }]);
-    rig.answer(NOW, Told::Decided { values: vec![Value::Ok], shares });
+    rig.answer(NOW, Told::Decided { values: vec![Value::Ok], read: Some(Vec::new()) });
     rig.answer(NOW, Told::Done);
     rig.driver.advance(&mut rig.asked, Now { steady_ms: 20, ..NOW });
     assert!(matches!(&rig.asked.0[..], [(_, TagStep { ask: Ask::Forget(names), .. })] if names.len() == 3));

@@ -12,14 +12,14 @@ use crate::{MAX_STORED_KEY_BYTES, check_op, item_bytes, op_bytes, value_bytes};
 
 /// The most tags that one transaction may name. Each takes two entries, and all wait for the slowest.
 pub const MAX_TAGS: usize = 1_000;
-/// A range remembers every reply until its router has it, in a bounded room. Larger shares are asked for apart.
-pub(super) const REMEMBERED_SHARES_BYTES: usize = 16 << 10;
+/// A range remembers every reply until its router has it, in a bounded room. If a home has read more, its router asks for the outcome instead.
+pub(super) const REMEMBERED_ROWS_BYTES: usize = 16 << 10;
 
 pub fn rows_bytes(rows: &[Effect]) -> usize {
     rows.iter().map(|row| item_bytes(&row.key) + row.value.as_deref().map_or(0, item_bytes)).sum()
 }
 
-pub(super) fn shares_bytes(shares: &[Share]) -> usize {
+fn shares_bytes(shares: &[Share]) -> usize {
     shares.iter().map(|share| item_bytes(&share.tag) + rows_bytes(&share.changes)).sum()
 }
 
@@ -57,8 +57,8 @@ pub(crate) fn step_keys(step: &TagStep) -> usize {
 pub(crate) fn told_bytes(told: &Told) -> usize {
     let rest = match told {
         Told::Granted(given) => rows_bytes(given),
-        Told::Decided { values, shares } => {
-            values.iter().map(value_bytes).sum::<usize>() + shares.as_deref().map_or(0, shares_bytes)
+        Told::Decided { values, read } => {
+            values.iter().map(value_bytes).sum::<usize>() + read.as_deref().map_or(0, rows_bytes)
         }
         Told::Resolved { shares, .. } => shares_bytes(shares),
         Told::TooLate { .. } | Told::Refused(_) | Told::Found(_) | Told::Done | Told::NoRepeat => 0,

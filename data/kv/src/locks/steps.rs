@@ -2,13 +2,13 @@
 
 use std::collections::BTreeMap;
 
-use countersign_types::command::{Effect, Fault, Reply};
+use countersign_types::command::{Effect, Fault, Op, Reply};
 use countersign_types::disk::{DiskError, Rows, Space, Visit};
 use countersign_types::transaction::{Ask, Decide, Finish, Lock, Mode, Name, Need, Share, TagStep, Told};
 use countersign_types::{Bytes, Span, codec};
 use serde::Serialize;
 
-use super::bounds::{REMEMBERED_SHARES_BYTES, rows_bytes, shares_bytes};
+use super::bounds::{REMEMBERED_ROWS_BYTES, rows_bytes};
 use super::conflict::share;
 use super::rows::{Held, Holder, holder_key, is_outcome, lock_key, outcome_key};
 use super::wants::tag_of;
@@ -122,28 +122,68 @@ fn decide(
     own: &mut dyn Rows,
     effects: &mut Vec<Effect>,
 ) -> Result<Told, DiskError> {
-    let values = execute_all(ops, clock, &mut AllTags { home, own, given }, effects)?;
+    let mut rows = AllTags { home, own, given, read: BTreeMap::new() };
+    let values = execute_all(ops, clock, &mut rows, effects)?;
     if *only_repeats && !effects.is_empty() {
         effects.clear();
         return Ok(Told::NoRepeat);
     }
-    let mut elsewhere = BTreeMap::<Bytes, Vec<Effect>>::new();
-    for change in effects.extract_if(.., |it| *tag_of(it.space, &it.key) != *home) {
-        elsewhere.entry(tag_of(change.space, &change.key)[..].into()).or_default().push(change);
-    }
-    let shares = Vec::from_iter(elsewhere.into_iter().map(|(tag, changes)| Share { tag, changes }));
-    let bytes = shares_bytes(&shares);
-    // Each share must fit in a `Finish`, beside the name of the home.
-    if bytes + crate::item_bytes(home) > MAX_COMMAND_BYTES.min(MAX_REPLY_BYTES) {
+    let elsewhere = Vec::from_iter(effects.extract_if(.., |it| *tag_of(it.space, &it.key) != *home));
+    // Each tag's share must fit in a `Finish`, beside the names of that tag and of the home.
+    let tags_bytes = elsewhere.iter().map(|it| crate::item_bytes(&tag_of(it.space, &it.key))).sum::<usize>();
+    if rows_bytes(&elsewhere) + tags_bytes + crate::item_bytes(home) > MAX_COMMAND_BYTES.min(MAX_REPLY_BYTES)
+    {
         effects.clear();
         return Ok(Told::Refused(Fault::ReplyTooLarge));
     }
     // With nothing to change elsewhere, letting go of the locks is right whether it committed or not.
-    if !shares.is_empty() {
+    if !elsewhere.is_empty() {
         let key = outcome_key(home, *name)[..].into();
-        effects.push(Effect { space: Space::Locks, key, value: Some(stored(&shares)) });
+        effects.push(Effect { space: Space::Locks, key, value: Some(stored(&elsewhere)) });
     }
-    Ok(Told::Decided { values, shares: (bytes <= REMEMBERED_SHARES_BYTES).then_some(shares) })
+    let read = Vec::from_iter(rows.read.into_iter().map(|((space, key), value)| Effect {
+        space,
+        key,
+        value: Some(value),
+    }));
+    Ok(Told::Decided { values, read: (rows_bytes(&read) <= REMEMBERED_ROWS_BYTES).then_some(read) })
+}
+
+/// What a transaction that has committed changes outside its home. `rows` are all that it was given, and that its home read.
+///
+/// Its router works this out again, since that costs far less than for three copies to confirm and remember every record.
+pub fn shares(home: &[u8], ops: &[Op], mut rows: Vec<Effect>) -> Vec<Share> {
+    rows.sort_unstable_by(|one, other| (one.space, &one.key).cmp(&(other.space, &other.key)));
+    // The time only dates ids, and `Finish` dates those again.
+    let (clock, mut changes) = (Clock { now_ms: 0, once_ms: 0, slack_ms: 0 }, Vec::new());
+    execute_all(ops, clock, &mut Given(&rows), &mut changes).expect("the rows are in memory");
+    changes.retain(|it| *tag_of(it.space, &it.key) != *home);
+    by_tag(changes)
+}
+
+fn by_tag(changes: Vec<Effect>) -> Vec<Share> {
+    let mut tags = BTreeMap::<Bytes, Vec<Effect>>::new();
+    for change in changes {
+        tags.entry(tag_of(change.space, &change.key)[..].into()).or_default().push(change);
+    }
+    tags.into_iter().map(|(tag, changes)| Share { tag, changes }).collect()
+}
+
+/// Rows that ranges have given a router, in order. Any other is absent.
+pub struct Given<'a>(pub &'a [Effect]);
+
+impl Rows for Given<'_> {
+    fn get(&mut self, space: Space, key: &[u8]) -> Result<Option<Bytes>, DiskError> {
+        Ok(find(self.0, space, key).and_then(|row| row.value.clone()))
+    }
+
+    fn scan(&mut self, _: Space, _: &Span, _: bool, _: Visit<'_>) -> Result<(), DiskError> {
+        unreachable!("an operation names its keys")
+    }
+
+    fn may_have_locks(&self) -> bool {
+        false
+    }
 }
 
 /// The home's own rows, with those that the other tags' locks have returned.
@@ -151,14 +191,19 @@ struct AllTags<'a> {
     home: &'a [u8],
     own: &'a mut dyn Rows,
     given: &'a [Effect],
+    /// Those of its own that have been read, and exist.
+    read: BTreeMap<(Space, Bytes), Bytes>,
 }
 
 impl Rows for AllTags<'_> {
     fn get(&mut self, space: Space, key: &[u8]) -> Result<Option<Bytes>, DiskError> {
-        if *tag_of(space, key) == *self.home {
-            return self.own.get(space, key);
+        if *tag_of(space, key) != *self.home {
+            return Given(self.given).get(space, key);
         }
-        Ok(find(self.given, space, key).and_then(|row| row.value.clone()))
+        Ok(self
+            .own
+            .get(space, key)?
+            .inspect(|value| _ = self.read.insert((space, key.into()), value.clone())))
     }
 
     fn scan(&mut self, _: Space, _: &Span, _: bool, _: Visit<'_>) -> Result<(), DiskError> {
@@ -212,6 +257,6 @@ fn finish(
 fn resolve(home: &[u8], name: Name, draft: &mut Draft) -> Result<Told, DiskError> {
     let outcome = draft.get(Space::Locks, &outcome_key(home, name))?;
     // An outcome that does not decode was altered. It must not pass for a transaction that never committed.
-    let shares = outcome.map_or(Ok(Vec::new()), |stored| codec::decode(&stored));
+    let shares = outcome.map_or(Ok(Vec::new()), |stored| codec::decode(&stored).map(by_tag));
     Ok(shares.map_or(Told::Refused(Fault::Differs), |shares| Told::Resolved { name, shares }))
 }

@@ -331,7 +331,7 @@ impl<'a> World<'a> {
         self.note("an ADD beside another", joins);
         let told = if let Reply::Across(told) = &reply { Some(&**told) } else { None };
         self.note("a commit", matches!(told, Some(Told::Decided { .. })));
-        self.note("shares too large to remember", matches!(told, Some(Told::Decided { shares: None, .. })));
+        self.note("rows too large to remember", matches!(told, Some(Told::Decided { read: None, .. })));
         self.note("commands that run together", matches!(ask, Some(Ask::Decide(it)) if it.ops.len() > 2));
         self.note(
             "a read that takes locks",
