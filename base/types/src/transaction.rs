@@ -49,6 +49,9 @@ pub enum Ask {
     Resolve(Name),
     /// For the home, once every share of these transactions is finished. Replies with [`Told::Done`].
     Forget(Vec<Name>),
+    /// Several transactions that have their locks and no watches, in one entry. Each commits or not by itself. It never
+    /// waits, and replies with [`Told::Each`] or [`Told::Apart`].
+    DecideEach(Vec<Decide>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -152,6 +155,9 @@ pub enum Told {
     Done,
     /// The step has had no effect.
     NoRepeat,
+    Each(Vec<Told>),
+    /// The `Decide` has had no effect, and must be sent by itself.
+    Apart,
 }
 
 /// A range remembers this many resolved names one by one. Beyond that it also stops attempts that began before them.
@@ -205,7 +211,16 @@ impl TagStep {
 
     /// Whether it only ends what earlier steps began. Such a step runs even on a full disk or on closed keys.
     pub fn is_ending(&self) -> bool {
-        !matches!(self.ask, Ask::Lock(_) | Ask::Decide(_))
+        !matches!(self.ask, Ask::Lock(_) | Ask::Decide(_) | Ask::DecideEach(_))
+    }
+
+    /// The transactions that it would commit.
+    pub fn decisions(&self) -> &[Decide] {
+        match &self.ask {
+            Ask::Decide(decide) => std::slice::from_ref(decide),
+            Ask::DecideEach(each) => each,
+            _ => &[],
+        }
     }
 }
 

@@ -65,7 +65,9 @@ pub fn only_deletes(command: &Command) -> bool {
         // Locks and outcomes last only moments, and a transaction that has committed must be finished.
         Command::Across(step) => match &step.ask {
             Ask::Lock(lock) => lock.adds_nothing,
-            Ask::Decide(decide) => decide.only_repeats || decide.ops.iter().all(adds_nothing),
+            Ask::Decide(_) | Ask::DecideEach(_) => {
+                step.decisions().iter().all(|it| it.only_repeats || it.ops.iter().all(adds_nothing))
+            }
             Ask::Finish(_) | Ask::Find { .. } | Ask::Resolve(_) | Ask::Forget(_) => true,
         },
         Command::Import { .. } | Command::Snapshots(_) => false,

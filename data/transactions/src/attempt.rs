@@ -20,14 +20,14 @@ use countersign_types::wire::transactions::Hint;
 use countersign_types::{Bytes, Failure, Millis, keys};
 
 use crate::call::{Call, Client, send_apart};
-use crate::limits::{CLEARING_PATIENCE_MS, SLOW_BATCH_MS, SLOW_LOCKING_MS};
+use crate::limits::{CLEARING_PATIENCE_MS, SLOW_BATCH_MS, SLOW_LOCKING_MS, SMALL_BATCH};
 use crate::plan::step;
 
 /// What a request is for.
 pub enum Purpose {
     Probe,
     Lock(Bytes),
-    Decide,
+    Decide { may_share: bool },
     Find,
     Resolve,
     Finish,
@@ -141,7 +141,7 @@ impl Attempt {
     /// Makes way for an older transaction. Returns false if that needs the home's word.
     pub fn give_way(&mut self, agenda: &mut Agenda) -> bool {
         if let Stage::Locking(_) = self.stage {
-            self.retry(0, agenda);
+            self.start_over(0, agenda);
             return true;
         }
         self.stage != Stage::Deciding && !self.has_failed
@@ -200,7 +200,7 @@ impl Attempt {
             (Purpose::Probe, Ok(_)) => {}
             (Purpose::Probe, Err(failure)) => self.fail(failure, agenda),
             (Purpose::Lock(tag), result) => self.absorb_lock(tag, result, agenda),
-            (Purpose::Decide, result) => self.absorb_decision(result, agenda),
+            (Purpose::Decide { .. }, result) => self.absorb_decision(result, agenda),
             (Purpose::Find, Ok(Reply::Across(told))) if *told == Told::Found(true) => self.resolve(agenda),
             (Purpose::Resolve, Ok(Reply::Across(told))) => {
                 if let Told::Resolved { shares, .. } = *told {
@@ -215,7 +215,7 @@ impl Attempt {
 
     fn send(&mut self, purpose: Purpose, command: Command, agenda: &mut Agenda) {
         let deadline_ms = match (&purpose, &self.call) {
-            (Purpose::Probe | Purpose::Lock(_) | Purpose::Decide, Some(call)) => {
+            (Purpose::Probe | Purpose::Lock(_) | Purpose::Decide { .. }, Some(call)) => {
                 call.most_urgent().deadline_ms
             }
             _ => agenda.now_ms + CLEARING_PATIENCE_MS,
@@ -236,10 +236,17 @@ impl Attempt {
             self.asked = locks.iter().map(|(tag, _)| (tag.clone(), false)).collect();
             return locks.into_iter().for_each(|(tag, lock)| self.send(Purpose::Lock(tag), lock, agenda));
         }
+        self.decide(true, agenda);
+    }
+
+    fn decide(&mut self, may_share: bool, agenda: &mut Agenda) {
+        let call = self.call.as_deref().expect("only its owner decides it");
+        // Those that share an entry all have the least time that any of them has left.
+        let may_share = may_share && call.most_urgent().is_fresh(agenda.now_ms);
         match call.plan.decide(self.name, self.given.clone()) {
             Ok(decide) => {
                 self.stage = Stage::Deciding;
-                self.send(Purpose::Decide, decide, agenda);
+                self.send(Purpose::Decide { may_share }, decide, agenda);
             }
             Err(reason) => self.fail(Failure::Invalid(reason), agenda),
         }
@@ -285,7 +292,8 @@ impl Attempt {
         match result {
             Ok(Reply::Aborted) => return self.give_up(Ok(Reply::Aborted), agenda),
             Ok(Reply::Across(told)) => match *told {
-                Told::TooLate { floor } => return self.retry(floor, agenda),
+                Told::TooLate { floor } => return self.start_over(floor, agenda),
+                Told::Apart => return self.decide(false, agenda),
                 Told::NoRepeat => return self.fail(Failure::TagFull, agenda),
                 Told::Refused(_) => {
                     let reason = format!(
@@ -366,6 +374,18 @@ impl Attempt {
     fn retry(&mut self, floor: u64, agenda: &mut Agenda) {
         self.finish(Vec::new(), agenda);
         agenda.next.extend(self.call.take().map(|call| Next::Retry(call, floor)));
+    }
+
+    /// For one that has lost to an older transaction. Two batches collide as often as the product of their sizes says, so
+    /// one that has lost comes back in halves.
+    fn start_over(&mut self, floor: u64, agenda: &mut Agenda) {
+        let is_large = |it: &Client| it.is_batch && it.ops > Some(SMALL_BATCH);
+        match self.call.as_ref().is_some_and(|call| call.clients.iter().all(is_large))
+            && floor <= self.name.number
+        {
+            true => self.give_up(Err(send_apart()), agenda),
+            false => self.retry(floor, agenda),
+        }
     }
 
     fn resolve(&mut self, agenda: &mut Agenda) {

@@ -35,6 +35,11 @@ impl Client {
         }
     }
 
+    /// Whether nearly all of its time is left.
+    pub fn is_fresh(&self, now_ms: Millis) -> bool {
+        self.deadline_ms.saturating_sub(now_ms) >= self.patience_ms - self.patience_ms / LAST_PARTS
+    }
+
     /// Whether another round is likely to end before its deadline.
     pub fn has_time(&self, now_ms: Millis) -> bool {
         now_ms + self.patience_ms / LAST_PARTS < self.deadline_ms

@@ -14,11 +14,13 @@
 //!
 //! - `plan` divides a command into steps, and `heat` chooses its home.
 //! - `attempt` takes the steps of a `call`, which is one command, or several that have met in `lines`.
+//! - `decisions` puts several attempts' commits in one entry.
 //! - `reading` answers a command that only reads, without any of those.
 //! - The `locks` module of the `kv` crate says what each step does in its range.
 
 mod attempt;
 mod call;
+mod decisions;
 mod heat;
 mod limits;
 mod lines;
@@ -36,6 +38,7 @@ use slab::Slab;
 
 use attempt::{Agenda, Attempt, Next, Purpose};
 use call::{Call, Client};
+use decisions::Decisions;
 use heat::Heat;
 use limits::*;
 use lines::Lines;
@@ -80,6 +83,9 @@ enum Request {
         reading: usize,
         part: usize,
     },
+    Decisions {
+        attempts: Vec<usize>,
+    },
     /// Later reads may use it.
     Point,
     /// Nothing does. An outcome that is not forgotten grows old, and its leader names it again.
@@ -97,6 +103,7 @@ pub struct Driver {
     driven: BTreeMap<Name, usize>,
     recovering: BTreeMap<(Name, Bytes), usize>,
     lines: Lines,
+    decisions: Decisions,
     /// The calls whose next attempts are about to begin, each with the line at whose head it is.
     due: VecDeque<(Box<Call>, Option<u64>)>,
     readings: Slab<Reading>,
@@ -181,6 +188,14 @@ impl Driver {
                 self.attempts[attempt].absorb(purpose, result, agenda);
                 self.carry_out(ranges, now, attempt);
             }
+            Request::Decisions { attempts } => {
+                for (result, attempt) in decisions::results(attempts.len(), result).into_iter().zip(attempts)
+                {
+                    let agenda = &mut Agenda { next: &mut self.next, now_ms: now.steady_ms };
+                    self.attempts[attempt].absorb(Purpose::Decide { may_share: true }, result, agenda);
+                    self.carry_out(ranges, now, attempt);
+                }
+            }
             Request::Read { reading, part } => {
                 let progress = self.readings[reading].absorb(part, result, &mut self.heat);
                 self.read_on(ranges, now, reading, progress);
@@ -206,10 +221,14 @@ impl Driver {
         }
     }
 
-    /// Sends what is due. Call it at least once a tick.
+    /// Sends what is due. Call it at the end of each turn.
     pub fn advance(&mut self, ranges: &mut impl Ranges, now: Now) {
         if now.steady_ms >= self.reviewed_ms + REVIEW_MS {
             self.review(ranges, now);
+        }
+        for (attempts, command, deadline_ms) in self.decisions.take() {
+            let request = self.requests.insert(Request::Decisions { attempts }) as u32;
+            ranges.submit(now, request, command, deadline_ms.saturating_sub(now.steady_ms));
         }
         if now.steady_ms < self.finished.1 + FORGET_AFTER_MS {
             return;
@@ -232,6 +251,7 @@ impl Driver {
     #[inline]
     pub fn is_idle(&self) -> bool {
         self.requests.is_empty()
+            && self.decisions.is_empty()
             && self.resting.is_empty()
             && self.finished.0.is_empty()
             && self.done.is_empty()
@@ -350,6 +370,13 @@ impl Driver {
         for next in self.next.drain(..) {
             match next {
                 Next::Send(purpose, command, deadline_ms) => {
+                    let may_share = matches!(purpose, Purpose::Decide { may_share: true });
+                    let alone = if may_share {
+                        self.decisions.add(place, command, deadline_ms)
+                    } else {
+                        Some(command)
+                    };
+                    let Some(command) = alone else { continue };
                     let request = self.requests.insert(Request::Step { attempt: place, purpose }) as u32;
                     ranges.submit(now, request, command, deadline_ms.saturating_sub(now.steady_ms));
                 }

@@ -51,3 +51,8 @@ pub const POINT_RENEWED_MS: Millis = 2;
 pub const SUSPECTED_KEYS: usize = 4;
 /// A transaction with at least this many hot tags locks the hottest first, and by itself.
 pub const CROWDED_TAGS: usize = 3;
+/// The most keys and bytes of the transactions that share one entry of their home. Any that has more goes by itself.
+pub const SHARED_ENTRY_KEYS: usize = 200;
+pub const SHARED_ENTRY_BYTES: usize = 48 << 10;
+/// A pipeline's batch of up to this many commands starts again whole, and so keeps its age.
+pub const SMALL_BATCH: usize = 4;

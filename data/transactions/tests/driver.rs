@@ -54,6 +54,7 @@ impl Rig {
         let (requests, steps): (Vec<_>, _) = std::mem::take(&mut self.asked.0).into_iter().unzip();
         for request in requests {
             self.driver.absorb(&mut self.asked, now, request, Ok(Reply::Across(told.clone().into())));
+            self.driver.advance(&mut self.asked, now);
         }
         steps
     }

@@ -29,7 +29,10 @@ pub(crate) fn step_bytes(step: &TagStep) -> usize {
         Ask::Lock(Lock { home, wants, .. }) => {
             wants.iter().map(|it| item_bytes(&it.key)).sum::<usize>() + item_bytes(home)
         }
-        Ask::Decide(Decide { ops, given, .. }) => ops.iter().map(op_bytes).sum::<usize>() + rows_bytes(given),
+        Ask::Decide(_) | Ask::DecideEach(_) => {
+            let bytes = |it: &Decide| it.ops.iter().map(op_bytes).sum::<usize>() + rows_bytes(&it.given);
+            step.decisions().iter().map(bytes).sum()
+        }
         Ask::Finish(Finish { home, changes, .. }) => item_bytes(home) + rows_bytes(changes),
         Ask::Find { home, .. } => item_bytes(home),
         Ask::Resolve(name) => codec::size(name),
@@ -42,11 +45,12 @@ pub(crate) fn step_bytes(step: &TagStep) -> usize {
 /// What it counts for against [`MAX_COMMAND_KEYS`](crate::MAX_COMMAND_KEYS). A `ONCE` id that is locked counts as a key,
 /// and so does the list of what is locked.
 pub(crate) fn step_keys(step: &TagStep) -> usize {
+    let keys = |it: &Decide| it.watches.len() + it.ops.iter().map(Op::key_count).sum::<usize>();
     match &step.ask {
         Ask::Lock(Lock { wants, watches, .. }) => wants.len().max(watches.len()) + 1,
-        Ask::Decide(Decide { ops, watches, .. }) => {
-            watches.len() + ops.iter().map(Op::key_count).sum::<usize>()
-        }
+        Ask::Decide(decide) => keys(decide),
+        // Each has an outcome to store.
+        Ask::DecideEach(each) => each.iter().map(|decide| keys(decide) + 1).sum(),
         Ask::Finish(Finish { changes, .. }) => changes.len().max(1),
         Ask::Find { .. } | Ask::Resolve(_) => 1,
         Ask::Forget(names) => names.len(),
@@ -61,7 +65,13 @@ pub(crate) fn told_bytes(told: &Told) -> usize {
             values.iter().map(value_bytes).sum::<usize>() + read.as_deref().map_or(0, rows_bytes)
         }
         Told::Resolved { shares, .. } => shares_bytes(shares),
-        Told::TooLate { .. } | Told::Refused(_) | Told::Found(_) | Told::Done | Told::NoRepeat => 0,
+        Told::TooLate { .. }
+        | Told::Refused(_)
+        | Told::Found(_)
+        | Told::Done
+        | Told::NoRepeat
+        | Told::Apart => 0,
+        Told::Each(each) => each.iter().map(told_bytes).sum(),
     };
     item_bytes(&[]) + rest
 }
@@ -82,10 +92,12 @@ pub(crate) fn check(step @ TagStep { tag, ask }: &TagStep) -> Result<(), String>
                 && watches.iter().all(is_locked)
                 && home != tag
         }
-        Ask::Decide(Decide { ops, watches, given, .. }) => {
-            ops.iter().try_for_each(|op| check_op(op).map(drop))?;
-            are_rows(given.iter().map(|it| (it.space, &it.key)), |space, key| !is_own(space, key))
-                && watches.iter().all(is_watch_own)
+        Ask::Decide(_) | Ask::DecideEach(_) => {
+            step.decisions().iter().flat_map(|it| &it.ops).try_for_each(|op| check_op(op).map(drop))?;
+            step.decisions().iter().all(|Decide { watches, given, .. }| {
+                are_rows(given.iter().map(|it| (it.space, &it.key)), |space, key| !is_own(space, key))
+                    && watches.iter().all(|watch| is_watch_own(watch) && matches!(ask, Ask::Decide(_)))
+            })
         }
         Ask::Finish(Finish { home, changes, .. }) => {
             check_key(home)?;

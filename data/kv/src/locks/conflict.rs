@@ -3,14 +3,14 @@
 //! A transaction takes effect at its home, and its other keys hold their old values until it is finished there. So no
 //! command may read or change a locked key, unless the result is the same however the holder ends.
 
-use countersign_types::command::{Command, Op};
+use countersign_types::command::{Command, Mark, Op};
 use countersign_types::disk::{DiskError, Rows, Space};
 use countersign_types::restore::RestoreStep;
-use countersign_types::transaction::{Ask, Mode, Want};
+use countersign_types::transaction::{Ask, Decide, Mode, Want};
 use countersign_types::{Bytes, Span, keys};
 
 use super::rows::{Additions, Held, Subject, lock_key, subject};
-use super::wants::wanted_by;
+use super::wants::{wanted_at_home, wanted_by};
 use crate::{once, parse_integer};
 
 /// The key of a lock that the command must wait for, in a range with these `bounds`.
@@ -29,10 +29,34 @@ fn find(command: &Command, bounds: &Span, rows: &mut dyn Rows) -> Result<Option<
             first_lock(&span, false, |_, _| true, rows)?.map(|(space, key)| lock_key(space, &key)[..].into())
         );
     }
-    if !may_name_a_locked_row(command, rows)? {
-        return Ok(None);
+    match command {
+        Command::Across(step) if let Ask::Decide(decide) = &step.ask => {
+            stops_decision(&step.tag, decide, rows)
+        }
+        // It checks each of its transactions as it comes to that.
+        Command::Across(step) if let Ask::DecideEach(_) = step.ask => Ok(None),
+        Command::One(_) | Command::Atomic { .. }
+            if !names_a_locked_row((command.ops(), command.watches()), None, rows)? =>
+        {
+            Ok(None)
+        }
+        _ => first_in_the_way(&wanted_by(command), rows),
     }
-    for want in &*wanted_by(command) {
+}
+
+pub(super) fn stops_decision(
+    home: &Bytes,
+    decide: &Decide,
+    rows: &mut dyn Rows,
+) -> Result<Option<Bytes>, DiskError> {
+    match names_a_locked_row((&decide.ops, &decide.watches), Some(home), rows)? {
+        true => first_in_the_way(&wanted_at_home(home, decide), rows),
+        false => Ok(None),
+    }
+}
+
+fn first_in_the_way(wants: &[Want], rows: &mut dyn Rows) -> Result<Option<Bytes>, DiskError> {
+    for want in wants {
         let lock = lock_key(want.space, &want.key);
         if let Some(held) = rows.get(Space::Locks, &lock)?
             && share(Some(Held::decode(&held)), want, rows)?.is_none()
@@ -44,14 +68,13 @@ fn find(command: &Command, bounds: &Span, rows: &mut dyn Rows) -> Result<Option<
 }
 
 /// Most commands meet no lock, and this spares them working out what they want.
-fn may_name_a_locked_row(command: &Command, rows: &mut dyn Rows) -> Result<bool, DiskError> {
-    let (ops, home) = match command {
-        Command::One(_) | Command::Atomic { .. } => (command.ops(), None),
-        Command::Across(step) if let Ask::Decide(decide) = &step.ask => (&decide.ops[..], Some(&step.tag)),
-        _ => return Ok(true),
-    };
+fn names_a_locked_row(
+    (ops, watches): (&[Op], &[(Bytes, Mark)]),
+    home: Option<&Bytes>,
+    rows: &mut dyn Rows,
+) -> Result<bool, DiskError> {
     let is_own = |key: &[u8]| home.is_none_or(|home| keys::group(key) == home);
-    let named = ops.iter().flat_map(Op::keys).chain(command.watches().iter().map(|(key, _)| key));
+    let named = ops.iter().flat_map(Op::keys).chain(watches.iter().map(|(key, _)| key));
     let ids = ops
         .iter()
         .filter(|op| is_own(once::keeper(op)))

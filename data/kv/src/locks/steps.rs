@@ -8,8 +8,8 @@ use countersign_types::transaction::{Ask, Decide, Finish, Lock, Mode, Name, Need
 use countersign_types::{Bytes, Span, codec};
 use serde::Serialize;
 
-use super::bounds::{REMEMBERED_ROWS_BYTES, rows_bytes};
-use super::conflict::share;
+use super::bounds::{REMEMBERED_ROWS_BYTES, rows_bytes, told_bytes};
+use super::conflict::{share, stops_decision};
 use super::rows::{Held, Holder, holder_key, is_outcome, lock_key, outcome_key};
 use super::wants::tag_of;
 use crate::draft::Draft;
@@ -29,6 +29,7 @@ pub(crate) fn run(
     }
     let mut draft = Draft::new(source, effects);
     let told = match ask {
+        Ask::DecideEach(each) => decide_each(tag, each, clock, &mut draft)?,
         Ask::Lock(step) => lock(tag, step, &mut draft)?,
         Ask::Finish(step) => finish(tag, step, clock, &mut draft).map(|()| Told::Done)?,
         Ask::Find { name, home } if home == tag => {
@@ -147,6 +148,21 @@ fn decide(
         value: Some(value),
     }));
     Ok(Told::Decided { values, read: (rows_bytes(&read) <= REMEMBERED_ROWS_BYTES).then_some(read) })
+}
+
+fn decide_each(home: &Bytes, each: &[Decide], clock: Clock, draft: &mut Draft) -> Result<Told, DiskError> {
+    let (mut replies, mut reply_bytes, mut effects) = (Vec::with_capacity(each.len()), 0, Vec::new());
+    for step in each {
+        let is_stopped = stops_decision(home, step, draft)?.is_some();
+        let told = if is_stopped { Told::Apart } else { decide(home, step, clock, draft, &mut effects)? };
+        effects.drain(..).for_each(|Effect { space, key, value }| draft.put(space, key, value));
+        reply_bytes += told_bytes(&told);
+        if reply_bytes > MAX_REPLY_BYTES {
+            return Ok(Told::Refused(Fault::ReplyTooLarge));
+        }
+        replies.push(told);
+    }
+    Ok(Told::Each(replies))
 }
 
 /// What a transaction that has committed changes outside its home. `rows` are all that it was given, and that its home read.

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 
 use countersign_types::command::{Answer, Command, Condition, Mark, Op, StepKind, Write};
 use countersign_types::disk::Space;
-use countersign_types::transaction::{Ask, Mode, Need, TagStep, Want};
+use countersign_types::transaction::{Ask, Decide, Mode, Need, TagStep, Want};
 use countersign_types::{Bytes, keys};
 
 use super::rows::stored_tag;
@@ -100,21 +100,26 @@ pub fn wanted_by(command: &Command) -> Cow<'_, [Want]> {
             BTreeSet::from_iter(keys).into_iter().map(watched).collect()
         }
         Command::Across(step) if let Ask::Lock(lock) = &step.ask => lock.wants[..].into(),
-        Command::Across(step) if let Ask::Decide(decide) = &step.ask => {
-            let mut wants = wants(&decide.ops, &decide.watches);
-            wants.retain(|want| *tag_of(want.space, &want.key) == *step.tag);
-            wants.into()
+        Command::Across(step) => {
+            step.decisions().iter().flat_map(|it| wanted_at_home(&step.tag, it)).collect()
         }
         _ => Cow::Borrowed(&[]),
     }
+}
+
+pub(super) fn wanted_at_home(home: &[u8], decide: &Decide) -> Vec<Want> {
+    let mut wants = wants(&decide.ops, &decide.watches);
+    wants.retain(|want| *tag_of(want.space, &want.key) == *home);
+    wants
 }
 
 /// The keys that a step may change or lock, whatever its range holds.
 pub fn named_keys(step: &TagStep) -> Vec<&Bytes> {
     match &step.ask {
         Ask::Lock(lock) => lock.wants.iter().filter(|it| it.mode != Mode::Read).map(|it| &it.key).collect(),
-        Ask::Decide(decide) => {
-            decide.ops.iter().flat_map(Op::keys).filter(|key| *keys::group(key) == *step.tag).collect()
+        Ask::Decide(_) | Ask::DecideEach(_) => {
+            let ops = step.decisions().iter().flat_map(|it| &it.ops);
+            ops.flat_map(Op::keys).filter(|key| *keys::group(key) == *step.tag).collect()
         }
         Ask::Finish(finish) => finish.changes.iter().map(|change| &change.key).collect(),
         Ask::Find { .. } | Ask::Resolve(_) | Ask::Forget(_) => Vec::new(),

@@ -3,7 +3,7 @@
 use countersign_kv::{self as kv, Clock};
 use countersign_types::command::{Command, Effect, Mark, Op, Reply};
 use countersign_types::disk::{DiskError, Rows, Space, Store};
-use countersign_types::transaction::Ask;
+use countersign_types::transaction::{Ask, Told};
 use countersign_types::wire::replica::Summary;
 use countersign_types::{Bytes, Span};
 
@@ -37,10 +37,9 @@ pub fn command(
     {
         Ok(Reply::Aborted)
     } else if let Command::Across(step) = command
-        && let Ask::Decide(decide) = &step.ask
-        && let Some(told) = rows.0.too_late(decide.name, &summary.resolved)
+        && let Some(told) = step.decisions().iter().find_map(|it| rows.0.too_late(it.name, &summary.resolved))
     {
-        Ok(Reply::Across(told.into()))
+        Ok(Reply::Across(if let Ask::Decide(_) = step.ask { told } else { Told::Apart }.into()))
     } else if command.writes() {
         kv::write(command, bounds, clock, rows, effects)
     } else {

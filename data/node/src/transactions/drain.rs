@@ -8,7 +8,6 @@ use countersign_kv::locks::has_outcome;
 use countersign_types::command::Command;
 use countersign_types::disk::DiskError;
 use countersign_types::snapshot::{CutReply, CutRequest, MAX_OPEN, SnapshotId};
-use countersign_types::transaction::Ask;
 use countersign_types::wire::client::ClientMessage;
 use countersign_types::{Millis, Peer, RangeId};
 
@@ -59,7 +58,7 @@ impl Drain {
     /// Whether the call must be [kept](Self::keep) for now.
     #[inline]
     pub fn pauses(&mut self, call: &Call, now_ms: Millis) -> bool {
-        matches!(&call.command, Command::Across(step) if matches!(step.ask, Ask::Decide(_))) && {
+        matches!(&call.command, Command::Across(step) if !step.decisions().is_empty()) && {
             self.decided_ms = Some(now_ms);
             self.pause.is_on(now_ms)
         }

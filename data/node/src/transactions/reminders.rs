@@ -48,7 +48,10 @@ impl Reminders {
 
     #[inline]
     pub fn note(&mut self, from: Peer, command: &Command, now_ms: Millis) {
-        if let Some((_, driver)) = command.seniority() {
+        let Command::Across(step) = command else { return };
+        if let Some(driver) =
+            command.seniority().map(|it| it.1).or(step.decisions().first().map(|it| it.name.driver))
+        {
             self.owners.insert(driver, (from, now_ms));
         }
     }

@@ -14,7 +14,7 @@ pub fn is_lacking(command: &Command, executor: &Executor) -> bool {
     let (held, most) = (executor.services.store.lock_bytes(), executor.env.options.lock_bytes());
     match step.ask {
         Ask::Lock(_) => held > most,
-        Ask::Decide(_) => held > 2 * most,
+        Ask::Decide(_) | Ask::DecideEach(_) => held > 2 * most,
         _ => false,
     }
 }

@@ -67,6 +67,7 @@ pub struct World<'a> {
     random: Random,
     seen: &'a mut Seen,
     time: u64,
+    is_calm: bool,
     table: Table,
     /// When each key was last written, which is what a range's marks tell.
     written: BTreeMap<Bytes, u64>,
@@ -87,6 +88,7 @@ impl<'a> World<'a> {
             random,
             seen,
             time: 0,
+            is_calm: false,
             written: BTreeMap::new(),
             range_of: [0, 1, 2, 3],
             resolved: vec![Resolved::default(); TAGS.len()],
@@ -131,6 +133,10 @@ impl<'a> World<'a> {
             if self.random.random_ratio(1, hints) {
                 self.give_any_hint();
             }
+            if self.random.random_ratio(1, 6) {
+                let driver = self.any_driver();
+                self.drive(driver, |_, _, _| {});
+            }
             if self.random.random() {
                 self.move_any_request(faults);
             } else if let Some(at) = (0..self.results.len()).choose(&mut self.random) {
@@ -143,7 +149,7 @@ impl<'a> World<'a> {
     /// Only a leader's own reasons now bring hints: an older waiter, and a row that has grown old.
     fn calm(&mut self) -> Result<(), String> {
         for _ in 0..CALM_ROUNDS {
-            self.time += 20;
+            (self.time, self.is_calm) = (self.time + 20, true);
             for (asker, result) in std::mem::take(&mut self.results) {
                 self.answer(asker, result);
             }
@@ -201,7 +207,10 @@ impl<'a> World<'a> {
         let mut mail =
             Mail { driver, is_doubting: self.random.random_ratio(1, 10), requests: &mut self.requests };
         input(living, &mut mail, now);
-        living.advance(&mut mail, now);
+        // A turn may bring several results.
+        if self.is_calm || self.random.random_ratio(1, 3) {
+            living.advance(&mut mail, now);
+        }
         for (call, result) in Vec::from_iter(std::iter::from_fn(|| living.poll_done())) {
             self.answer(Asker::Client(call as usize), result);
         }
@@ -313,6 +322,12 @@ impl<'a> World<'a> {
         {
             self.note("a Decide that came too late", true);
             return Some(Reply::Across(told.into()));
+        }
+        if let Some(Ask::DecideEach(each)) = ask {
+            self.note("transactions that share an entry", true);
+            if each.iter().any(|it| self.resolved[range].refusal(it.name).is_some()) {
+                return Some(Reply::Across(Told::Apart.into()));
+            }
         }
         let is_shared = |want: &_| matches!(want, Mode::Add { .. });
         let is_held = |key| {

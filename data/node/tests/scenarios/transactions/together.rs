@@ -49,3 +49,21 @@ fn a_command_that_waits_for_a_key_of_its_own_does_not_hold_up_those_that_ran_wit
     cluster.heal();
     assert_eq!(cluster.await_result(0), balances([124, 124, 2]));
 }
+
+#[test]
+fn transactions_that_share_an_entry_do_not_commit_once_their_locks_have_gone() {
+    let mut cluster = two_ranges(3);
+    cluster.lose(|sent| carries(sent, |ask| matches!(ask, Ask::DecideEach(_))));
+    // The router takes them in one turn.
+    let now = countersign_types::Now { steady_ms: cluster.now_ms(), unix_ms: 0 };
+    for customer in [ALICE, "{bob}"] {
+        cluster.dispatcher(0).submit_across(now, 0, atomic([adjust(customer, 1), adjust(BANK, 1)]));
+    }
+    cluster.run_until("the step was sent", |cluster| !cluster.lost.is_empty());
+    cluster.paused.insert(first_router(&cluster));
+    cluster.heal();
+    await_no_locks(&mut cluster);
+    cluster.paused.clear();
+    assert!(commands(&mut cluster, 2).iter().all(Result::is_ok));
+    assert_balances(&mut cluster, [101, 102]);
+}
