@@ -23,6 +23,14 @@ The router then runs the command on those rows. Each round is an unlogged read b
 
 A tag that has changed becomes the busiest of the next try. So one hot key costs at most one miss, and the router remembers it. After four misses two tags are busy at once, and a router takes locks. A reader's key cannot, and tries every 20 ms until its time is up.
 
+## The first build was far too slow
+
+I guessed that a search of a few milliseconds of log would be cheap. But it decodes every entry, and the longer the queues, the more there are. The realistic peak fell from 266,000 to 106,000 a second, and an offered 150,000 collapsed to 31,000. Three changes, timed together, brought the peak to 159,000 to 168,000.
+
+- **Keys of one range are read at once,** whatever their tags. The table above then says "range" for "tag". The node checks that it holds them all, and otherwise the router takes the tags apart.
+- **A point serves for 15 ms,** for keys that are not known to be hot. Most reads then have one round.
+- **A copy lists the hashes of its last 1,024 writes,** once it has been asked. The log is searched only where that list does not reach.
+
 ## Options rejected
 
 | Option | Why not |
@@ -33,6 +41,7 @@ A tag that has changed becomes the busiest of the next try. So one hot key costs
 | `WATCH` marks | They are exact, but each is a synced entry |
 | Take the point from the first read's own claim, as the first design did | That index is the key's last change, which is mostly older than the log in memory. And a follower's opinion covers entries that may yet be dropped |
 | Each copy says for how long the keys have been still | It needs only one round, but rests on clocks, and copies would differ near the edge |
+| Accept any writes that were logged before the read began | One round would do. But between the two reads, one write can end, and another client can then read the old value of the other key. No one order explains that |
 | The leader holds writes back for a reader, in memory | It would let a reader's key read two hot keys. But it deadlocks with transactions that hold one key and need the other, and only a router may break those |
 
 ## Left open

@@ -8,7 +8,7 @@ A clearinghouse's basic write is a payment between two accounts, and a command w
 
 Two things make it hard here. A bank's account takes tens of thousands of postings a second and has a floor, so it cannot be locked for a round trip. And one copy of any range may lie, so no step may rest on one node's word.
 
-This page covers the core: the steps, the node and the driver. No client can reach them yet.
+This page covers the core: the steps, the node and the driver.
 
 ## The choice
 
@@ -101,7 +101,7 @@ At first they were not, since a lock names its home and so a false hint cannot t
 | `data/transactions/tests/one_order` | The real driver and `kv` code, 20,000 random runs in 6 s, with a search for one real-time order |
 | The node's scenarios | A router that dies at each step, and then splits, merges, moves, restarts and images. Waiting, deadlock, full disks and snapshots |
 | The simulator, with `--payments` | Three payers and an auditor, under all its faults |
-| `verify/mutations/transactions.toml` | 43 planted bugs |
+| `verify/mutations/transactions.toml` | A planted bug for each guard |
 
 What they found:
 
@@ -120,12 +120,45 @@ What they found:
 | Write | 70,102 | 70,512 |
 | Posting under `ONCE` | 180,019 | 180,209 |
 
-A transfer from any customer to one bank, under an id and with a record of 256 bytes, takes 621,104 instructions and 5,361 bytes of messages. A posting takes 1,523 bytes. Nothing has been tuned. The record travels in the `Decide`, in its reply and in the `Finish`, and each of those is sealed or confirmed: hashing is a fifth of the count, which Valgrind inflates by hiding the processor's SHA instructions. Searching the tree of locks is about a tenth.
+A transfer from any customer to one bank, under an id and with a record of 256 bytes, took 621,104 instructions before any tuning. [What a transfer costs](../measurements/transfers.md) has the rates.
 
-No rate or latency has been measured.
+## What real processes changed
+
+[Reads](reads-across-tags.md) no longer take locks.
+
+### Commands that want one lock take it together
+
+A lock is held for two rounds, so two hot accounts could make only a few hundred payments a second, and a thousand clients would run out of time. Now the commands for one home and one busy key wait in their router while an earlier one has the lock, and then run as one transaction, as the operations of an `EXEC` do. No step changed. If one of them is refused as a whole, the rest go on in halves. If one waits for a key of its own, the others leave it behind after 100 ms.
+
+So a key may now be named by many `ADD`s of one transaction. Its lock holds their summed debits and credits, and `Finish` applies what the home's result differs by from the balance that it was given.
+
+| Option | Why not |
+|---|---|
+| Join all commands of one home | Each would wait for the slowest range of any. Only their `Decide`s share an entry, once all have their locks |
+| Lend a hot key to the home, so that all transactions of that home share its lock | It would give exact balances of two hot accounts at the full rate. But the home must keep the borrowed value until no `Decide` with an older one can come, and no simple rule says when that is. It was not built |
+| Take locks one at a time, in order | It ends deadlocks, but a batch has dozens of warm keys, and each would cost a round |
+
+Pipelines made a second crowd. Each connection's batch of 128 payments named the same busy customers, so every two batches were in deadlock. Now a batch locks its hottest key first and alone. An attempt that holds nothing has no other resolved. A batch that loses all the same comes back in halves.
+
+### The router works out the shares
+
+The home's reply first held every other tag's changes. Three copies encoded, hashed, confirmed and remembered each record, and a batch of over 27 payments was too large to remember, and needed a `Resolve`. The reply now holds the rows that the home read, which is mostly one balance, and the router runs the command again. It is trusted with `Finish` anyway.
+
+### Waiting has an outcome of its own
+
+A command that had waited 300 ms was refused as overload. Its router then sent the whole range's writes unsealed, and a write that waited to the end could be `UNKNOWN`. Now the router just sends it again, and cancels it while 700 ms are left.
+
+An attempt that waits for a range that is down lets go of its other locks, and takes none until that range answers.
+
+### A full tag
+
+A `Lock` cannot know that its transaction is a repeat, since the id may lie in another tag. So after `TAGFULL` the router tries once more with locks that promise to add nothing, and a `Decide` that refuses to have any effect.
+
+### Locks are written behind
+
+A new row reaches the store only at a checkpoint, a background read, or after 8,192 later rows. A node that reads cold data in every turn therefore still writes them all. A leader takes no new lock once its node holds 40 MiB of them. A follower takes what its leaders log, so that bounds it only through them.
 
 ## Left open
 
-- A node cannot dial a router. One that no router has a link to keeps a dead router's locks until one connects, and its outcomes hold up snapshots. `Dispatcher::is_on_call` cures that with a message to each node every second. It is off until clients can reach transactions, and the simulator turns it on.
-- `MGET` across tags takes read locks, so a reader's key cannot send it. Reading the other tags before and after the home needs two copies' word that those keys have not changed between. Equal values are not enough, since a balance can come back. A range's last change is too coarse, since a busy range always has a new one. `WATCH` marks would do, but cost two entries for each tag, as locks do.
-- Locks are written through to the store. Writing them only at a checkpoint or a walk would spare it most of them.
+- A transfer has four rows of locks in its customer's tag. One row for a tag's only holder would do, at the price of a second kind of lock in a dozen places.
+- Steps for different tags of one range could share an entry. That would help a cluster of 64 ranges, and not one of 180,000.

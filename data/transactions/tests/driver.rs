@@ -5,6 +5,7 @@ use countersign_types::command::{Command, Effect, Fault, Op, Reply, Value, Write
 use countersign_types::disk::Space;
 use countersign_types::keys::MAX_VALUE_BYTES;
 use countersign_types::transaction::{Ask, TagStep, Told};
+use countersign_types::wire::transactions::Hint;
 use countersign_types::{Failure, Millis, Now, RangeId};
 
 const NOW: Now = Now { steady_ms: 0, unix_ms: 5 };
@@ -149,4 +150,17 @@ fn a_batch_that_one_lock_holds_up_is_handed_back_and_lets_go_of_the_others() {
     assert_eq!(rig.driver.poll_done(), None);
     rig.driver.advance(&mut rig.asked, Now { steady_ms: 400, ..NOW });
     assert!(matches!(rig.driver.poll_done(), Some((0, Err(Failure::Invalid(_))))) && rig.only_unlocks());
+}
+
+#[test]
+fn a_driver_clears_away_the_lock_that_its_own_unfinished_attempt_has_left() {
+    let mut rig = Rig::default();
+    rig.set(&["a", "b", "z"]);
+    let (request, TagStep { tag, ask: Ask::Lock(lock) }) = rig.asked.0.remove(0) else { panic!() };
+    // The attempt still waits for its other lock when it gives up the first, and fails to free that.
+    rig.driver.absorb(&mut rig.asked, NOW, request, Err(Failure::Unknown));
+    let (finish, _) = *rig.asked.0.iter().find(|(_, step)| matches!(step.ask, Ask::Finish(_))).unwrap();
+    rig.driver.absorb(&mut rig.asked, NOW, finish, Err(Failure::Overloaded));
+    rig.driver.handle_old(&mut rig.asked, NOW, Hint { name: lock.name, home: lock.home, tag: Some(tag) });
+    assert!(matches!(rig.asked.0.last(), Some((_, TagStep { ask: Ask::Find { .. }, .. }))));
 }
