@@ -35,8 +35,8 @@ fn a_node_takes_no_more_locks_than_it_has_room_for_and_still_frees_them() {
         let keys = (0..100).map(|at| bytes(&format!("{{a{number}}}{at:01000}"))).chain([bytes(BANK)]);
         Command::One(Write::Delete { keys: keys.collect() }.into())
     };
-    let refused = (0..400).find(|&number| cluster.ask(0, large(number)) == Err(Failure::Overloaded));
-    let refused = refused.expect("80 MB of locks were taken");
+    let refused = (0..250).find(|&number| cluster.ask(0, large(number)) == Err(Failure::Overloaded));
+    let refused = refused.expect("55 MB of locks were taken");
     cluster.write("plain writes go on");
     cluster.heal();
     await_no_locks(&mut cluster);
