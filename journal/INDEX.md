@@ -185,6 +185,7 @@
 - [What broke at scale](measurements/scale.md). What broke with hundreds of nodes.
 - [A second attacker, written from the documents alone](measurements/second-attacker.md). Test the defences with an attacker written from the documents alone, which must first beat 0.3.0.
 - [A third attacker](measurements/third-attacker.md). The same test after the second round of fixes. **It still won:** seven kinds of message raise no alert.
+- [What a transfer costs](measurements/transfers.md). A transfer across tags is three entries, so it costs about what the outbox did, and not half.
 
 ## Bugs: backups
 

@@ -313,6 +313,11 @@ pub trait Store: Rows {
         0
     }
 
+    /// For checks that look beneath it: those rows of that space that it has not passed on yet.
+    fn unstored_locks(&self) -> Vec<(Bytes, Bytes)> {
+        Vec::new()
+    }
+
     /// Whether so little space is left that only deletes should be accepted.
     fn nearly_full(&self) -> bool;
 

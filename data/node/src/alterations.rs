@@ -3,7 +3,7 @@
 use countersign_raft::Index;
 use countersign_types::disk::{DiskError, Rows, Space, Store};
 use countersign_types::sessions::Sessions;
-use countersign_types::{RangeId, codec};
+use countersign_types::{Bytes, RangeId, codec};
 
 use crate::node::Node;
 use crate::storage::record::{SavedCopy, copy_key};
@@ -13,6 +13,11 @@ impl Node {
     /// `rows` are those of the node's store.
     pub fn sessions(&self, range: RangeId, rows: &mut dyn Rows) -> Option<Sessions> {
         self.executor.replicas.state(range)?.summary.sessions.whole(rows).ok()
+    }
+
+    /// The locks that belong in its store, and are still only in memory.
+    pub fn unstored_locks(&self) -> Vec<(Bytes, Bytes)> {
+        self.executor.services.store.unstored_locks()
     }
 
     pub fn sessions_mut(&mut self, range: RangeId) -> Option<&mut Sessions> {

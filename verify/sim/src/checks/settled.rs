@@ -7,6 +7,7 @@ use countersign_types::order::{Order, Shape};
 use countersign_types::{Bytes, ProcessId, Role, Span};
 
 use crate::faults::is_marked;
+use crate::process::Process;
 use crate::world::World;
 use crate::{MS, Micros, SECOND, Verdict};
 
@@ -130,8 +131,17 @@ impl World<'_> {
     }
 
     fn contents(&self, node: ProcessId, space: Space, shape: &Shape) -> BTreeMap<Bytes, Bytes> {
-        let (mut contents, span) =
-            (self.process(node).disk.contents(space), countersign_kv::span_in(space, &shape.span));
+        self.process(node).contents(space, &countersign_kv::span_in(space, &shape.span))
+    }
+}
+
+impl Process {
+    /// What its store holds, with the locks that it has yet to write there.
+    pub(super) fn contents(&self, space: Space, span: &Span) -> BTreeMap<Bytes, Bytes> {
+        let mut contents = self.disk.contents(space);
+        contents.extend(
+            self.node().filter(|_| space == Space::Locks).into_iter().flat_map(|it| it.unstored_locks()),
+        );
         contents.retain(|key, _| span.contains(key));
         contents
     }

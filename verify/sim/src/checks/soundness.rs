@@ -508,8 +508,13 @@ impl World<'_> {
                 .hash(&mut hasher);
             let is_readable = kv::SPACES.into_iter().all(|space| {
                 let span = kv::span_in(space, &copy.shape.span);
+                if space == Space::Locks {
+                    process.contents(space, &span).hash(&mut hasher);
+                }
                 let mut visit = |key: &[u8], value: Option<&[u8]>| {
-                    value.inspect(|value| (space as u8, key, value).hash(&mut hasher));
+                    value
+                        .filter(|_| space != Space::Locks)
+                        .inspect(|value| (space as u8, key, value).hash(&mut hasher));
                     true
                 };
                 process.disk.store().scan(space, &span, false, &mut visit).is_ok()
