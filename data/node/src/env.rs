@@ -251,6 +251,10 @@ impl Environment for Env {
     }
 
     #[inline]
+    fn sends_early(&self) -> bool {
+        self.chain.map().serving_members() <= self.options.early_members
+    }
+
     fn is_out(&self, node: ProcessId) -> bool {
         self.peers.alone.is_out(node) || self.is_retired(node)
     }

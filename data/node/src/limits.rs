@@ -19,6 +19,10 @@ pub struct Options {
     pub piece_bytes: usize,
     /// The units of work, of about half a microsecond, that each kind of work gets in one turn.
     pub turn_work: usize,
+    /// In a cluster of up to this many members, leaders send entries while they sync them. That takes a sync off each write's
+    /// time, and serves a tenth more. In a larger one the two added notes would mostly travel alone, and packets are what
+    /// limits it. See `journal/decisions/early-entries.md`.
+    pub early_members: u64,
 }
 
 impl Default for Options {
@@ -29,6 +33,7 @@ impl Default for Options {
             missed_bytes: u64::MAX,
             piece_bytes: 256 << 10,
             turn_work: 2048,
+            early_members: 24,
         }
     }
 }

@@ -20,7 +20,7 @@
 //! noted more for it than its disk still has, it *recalls* that as a debt of its own.
 //!
 //! So two honest copies back one history, unless both have restarted or been found silent since they last heard from each
-//! other. With no liar, none of this stops an election: a leader sends only what its disk has, and a copy passes or asks
+//! other. With no liar, none of this stops an election: a follower promises only what its leader's disk has, and a copy passes or asks
 //! for only what a quorum has synced, so every debt is in every later leader's log.
 
 use countersign_types::order::Seat;
@@ -131,6 +131,8 @@ pub(crate) struct Accounts {
     pub matched: Index,
     /// How far that leader has itself said that it has committed.
     pub leader_commit: Index,
+    /// The last entry that came early in this term. It has asked for that to be synced.
+    pub early: Index,
     /// The last entry that came from its disk or from a copy other than its leader, unless the leader is known to hold it.
     pub foreign: Index,
     /// It is a voter in the committed membership, and in the latest unless it leads. Only then does it back answers.
@@ -438,7 +440,7 @@ impl Accounts {
     /// Promises count only in the term in which they were made, so that saying a later term releases them.
     pub fn enter_term(&mut self) {
         (self.asked, self.leader, self.matched, self.awaited, self.would_drop) = (0, None, 0, None, None);
-        (self.dropped_to, self.leader_commit) = (None, 0);
+        (self.dropped_to, self.leader_commit, self.early) = (None, 0, 0);
         self.others.iter_mut().for_each(Account::void_credit);
     }
 
@@ -461,7 +463,7 @@ impl Accounts {
             .chain(of_others)
             .for_each(|it| *it = index.min(*it));
         self.others.iter_mut().for_each(|account| account.overruled = 0);
-        (self.awaited, self.would_drop) = (None, None);
+        (self.awaited, self.would_drop, self.early) = (None, None, 0);
     }
 }
 

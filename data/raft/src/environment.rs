@@ -27,6 +27,11 @@ pub trait Environment {
         false
     }
 
+    /// Whether a leader sends [`RaftMessage::Early`]. That saves a write one sync's time, for a message more to each follower.
+    fn sends_early(&self) -> bool {
+        false
+    }
+
     /// Whether `node`, or else a quorum of approvers, has recorded this start, and so can vouch for no older disk.
     fn knows_of_start(&self, _node: ProcessId) -> bool {
         true
@@ -114,6 +119,15 @@ pub trait Outputs {
     #[inline]
     fn push(&mut self, output: Output) {
         self.list().push(output);
+    }
+
+    fn early(&mut self, to: Seat, term: Term, slice: SliceView) {
+        self.push(Output::Send {
+            to,
+            term,
+            message: RaftMessage::Early(slice.to_slice()),
+            after_sync: false,
+        });
     }
 
     fn append(&mut self, to: Seat, term: Term, slice: SliceView) {

@@ -18,6 +18,8 @@ struct Progress {
     matched: Index,
     /// The last index sent.
     sent: Index,
+    /// The last index that was sent early, and need not be sent again.
+    early: Index,
     commit: Index,
     ready: bool,
     /// While set, one slice at a time is sent, and this is the index that it follows.
@@ -39,7 +41,10 @@ impl Progress {
     ) {
         // A follower that lacks the oldest entry here could use none of those that follow.
         let max_bytes = if self.sent < state.log.base().index { 0 } else { max_bytes };
-        let (run, last) = state.log.run(self.sent, shown, max_bytes);
+        if self.probing.is_some() {
+            self.early = 0;
+        }
+        let (run, last) = state.log.run(self.sent.max(self.early.min(shown)), shown, max_bytes);
         let slice =
             SliceView { commit: state.commit.index, held: state.held.0, ..run.with(run.entries[..].into()) };
         // A new entry was made in this very turn. One that a follower has missed may have lain for long.
@@ -123,8 +128,16 @@ impl Leader {
         for seat in members() {
             if self.follower(seat.node).is_none() {
                 let (sent, active_at) = (self.shown, now);
-                let progress =
-                    Progress { seat, matched: 0, sent, commit: 0, ready: false, probing: None, active_at };
+                let progress = Progress {
+                    seat,
+                    matched: 0,
+                    sent,
+                    early: 0,
+                    commit: 0,
+                    ready: false,
+                    probing: None,
+                    active_at,
+                };
                 self.followers.push(progress);
             }
         }
@@ -155,6 +168,25 @@ impl Leader {
         let last = state.log.last_link();
         if std::mem::replace(&mut self.flushed, last.at.index) < last.at.index {
             out.push(Output::Sync(state.term, last));
+        }
+    }
+
+    /// Sends the entries that its disk is taking to the followers that keep up, so that their syncs overlap its own.
+    #[inline]
+    pub fn send_early<C: Change>(&mut self, state: &State<C>, env: &dyn Environment, out: &mut impl Outputs) {
+        for progress in &mut self.followers {
+            let after = progress.sent.max(progress.early);
+            if progress.ready
+                && progress.probing.is_none()
+                && (self.shown..self.flushed).contains(&after)
+                && state.log.term_at(progress.matched) == Some(state.term)
+                && env.hears(progress.seat.node)
+            {
+                let (run, last) = state.log.run(after, self.flushed, SLICE_BYTES);
+                let slice = run.with(run.entries[..].into());
+                out.early(progress.seat, state.term, SliceView { commit: state.commit.index, ..slice });
+                progress.early = last;
+            }
         }
     }
 

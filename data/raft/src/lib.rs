@@ -5,7 +5,8 @@
 //!
 //! A few *voters* keep the same log. In each *term* at most one of them leads, having won the votes of a
 //! majority, and a voter votes only for a log at least as good as its own. The leader appends entries and
-//! sends them on once its disk has them. An entry of its own term is *committed* once a majority that includes the leader has it on
+//! sends them on once its disk has them. It may also send them *early*, for followers only to write meanwhile.
+//! An entry of its own term is *committed* once a majority that includes the leader has it on
 //! disk, and so is all that comes before. Any two majorities overlap, so every later leader holds every committed entry.
 //!
 //! That is Raft as Ongaro's thesis gives it, with pre-votes and leadership transfer. Four things differ.

@@ -363,6 +363,7 @@ impl<C: Change> Raft<C> {
             Fetched { slice, last } => self.handle_fetched(from, (&slice, last), check, env, out),
 
             Append(slice) => _ = self.append((from, term), &slice.view(), check, env, out),
+            Early(slice) => self.append_early((from, term), &slice.view(), check, out),
             Appended(appended) => return self.appended((from, term), appended, env, out),
             Promise(promise) => return self.promised((from, term), promise, env, out),
             Ask(ask) => self.handle_ask((from, term), &ask, env, out),
@@ -453,11 +454,19 @@ impl<C: Change> Raft<C> {
         if !state.log.includes(&link) {
             return;
         }
-        state.accounts.synced = state.accounts.synced.max(link.at.index);
+        let Accounts { synced: before, matched, .. } = state.accounts;
+        state.accounts.synced = before.max(link.at.index);
         match &mut self.role {
             _ if term < state.term => {}
             // No follower has the new entries yet, so nothing can be committed.
             Role::Leader(leader) => return leader.handle_synced(state, link.at.index, env, out),
+            &mut Role::Follower { leader }
+                if (matched + 1..=state.accounts.early).contains(&link.at.index) =>
+            {
+                if let Some(link) = state.log.link_at(matched).filter(|_| matched > before) {
+                    return self.follower_synced(leader, link, env, out.list());
+                }
+            }
             &mut Role::Follower { leader } => return self.follower_synced(leader, link, env, out.list()),
             Role::Candidate(_) => {}
         }

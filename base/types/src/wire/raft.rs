@@ -156,6 +156,9 @@ pub enum RaftMessage {
     Appended(Appended),
     /// From one follower to another.
     Promise(Promise),
+    /// Entries that the leader's own disk is still taking. The follower only writes them to its disk too. It takes them as
+    /// sent when an `Append` follows them, which then needs no entries.
+    Early(Slice),
     Ask(Box<Ask>),
     Answer(Box<Answer>),
     /// In place of an answer: the range has gone on without the sender's copy, which is no longer there.

@@ -335,6 +335,7 @@ pub enum UsualRaft<'a> {
     Append(#[serde(borrow)] SliceView<'a>),
     Appended(Appended),
     Promise(Promise),
+    Early(#[serde(borrow)] SliceView<'a>),
 }
 
 /// The sender worked out the same results as the leader for the entries after `after`, through `through`.

@@ -21,6 +21,9 @@ impl Replica {
         let env = turn.env;
         match body {
             Body::Raft(RaftMessage::Append(slice)) => return self.append((from, term), &slice.view(), turn),
+            Body::Raft(RaftMessage::Early(slice)) => {
+                return self.append_early((from, term), &slice.view(), turn);
+            }
             Body::Raft(RaftMessage::Fetched { slice, last }) => {
                 return self.take_fetched((from, term), &slice.view(), last, turn);
             }

@@ -27,6 +27,7 @@ impl Replica {
     pub fn handle_usual(&mut self, sender: (Seat, Term), body: &Usual, turn: &mut Turn) {
         match *body {
             Usual::Raft(UsualRaft::Append(ref slice)) => self.append(sender, slice, turn),
+            Usual::Raft(UsualRaft::Early(ref slice)) => self.append_early(sender, slice, turn),
             Usual::Raft(UsualRaft::Appended(appended)) => {
                 self.state.raft.appended(sender, appended, turn.env, &mut turn.out.raft)
             }
@@ -107,17 +108,9 @@ impl Replica {
         if !slice.entries.is_empty() {
             self.consents.note_request(env);
         }
-        // A full disk sits out while the others can commit without it. Otherwise the leader takes only deletes.
-        let sits_out = env.local.disk_full
-            && copy.has_room(env)
-            && !(copy.needs_full_voters(env) && turn.store.usage().free_bytes > 0);
-        let is_swamped = env.is_swamped(turn.store)
-            || (copy.applied() < copy.raft.commit().index
-                && copy.is_whole()
-                && env.local.memory.log > PINNED_LOG_FACTOR * env.options.log_bytes)
-            || sits_out;
+        let (sits_out, is_swamped) = self.pressure(turn);
         let offered = Offered { is_author: slice.after.term == term, is_swamped };
-        let (last, mut rest) = (copy.raft.log().last(), None);
+        let (last, matched, mut rest) = (copy.raft.log().last(), copy.raft.matched(), None);
         let append = |raft: &mut Raft<_>, slice: &SliceView, check: &mut EntryCheck, out: &mut _| {
             let through = raft.append(sender, slice, |shape, entry| check.check(shape, entry), env, out);
             rest = through.zip(check.burden.refused).map(|(through, weight)| {
@@ -127,7 +120,7 @@ impl Replica {
         };
         let is_stuck = self.take_entries(sender, slice, offered, turn, append);
         self.rest = rest;
-        if self.state.raft.log().last() == last {
+        if self.state.raft.log().last() == last && self.state.raft.matched() == matched {
             self.checker.repeat();
         }
         // The deletes that it waits for may lie behind an entry that it has no room for.
@@ -139,6 +132,31 @@ impl Replica {
             self.state.raft.fall_behind(from, &mut turn.out.raft);
         }
         turn.out.decoded.prefetch(turn.store);
+    }
+
+    pub(super) fn append_early(&mut self, sender: (Seat, Term), slice: &SliceView, turn: &mut Turn) {
+        if self.rest.is_none() && !self.pressure(turn).1 {
+            let offered = Offered { is_author: true, is_swamped: false };
+            self.take_entries(sender, slice, offered, turn, |raft, slice, check, out| {
+                raft.append_early(sender, slice, |shape, entry| check.check(shape, entry), out)
+            });
+            turn.out.decoded.prefetch(turn.store);
+        }
+    }
+
+    /// Whether it sits out, and whether it is swamped. A full disk sits out while the others can commit without it. Otherwise
+    /// the leader takes only deletes.
+    #[inline]
+    fn pressure(&self, Turn { env, store, .. }: &Turn) -> (bool, bool) {
+        let copy = &self.state;
+        let sits_out = env.local.disk_full
+            && copy.has_room(env)
+            && !(copy.needs_full_voters(env) && store.usage().free_bytes > 0);
+        let is_swamped = env.is_swamped(*store)
+            || (copy.applied() < copy.raft.commit().index
+                && copy.is_whole()
+                && env.local.memory.log > PINNED_LOG_FACTOR * env.options.log_bytes);
+        (sits_out, is_swamped || sits_out)
     }
 
     /// `hash` is that of the sender's log before the slice.

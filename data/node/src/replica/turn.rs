@@ -124,6 +124,12 @@ impl Outputs for Turn<'_> {
     }
 
     #[inline]
+    fn early(&mut self, to: Seat, term: Term, slice: SliceView) {
+        let ((range, from), body) = (self.owner, Usual::Raft(UsualRaft::Early(slice)));
+        self.outgoing.note(to.node, &Note { range, from, to: to.copy, term, body });
+    }
+
+    #[inline]
     fn append(&mut self, to: Seat, term: Term, slice: SliceView) {
         let ((range, from), body) = (self.owner, Usual::Raft(UsualRaft::Append(slice)));
         self.outgoing.note(to.node, &Note { range, from, to: to.copy, term, body });

@@ -80,6 +80,8 @@ pub struct Host {
 }
 
 pub struct Cluster {
+    /// For nodes that start from now on. Without it they act as in a large cluster, where only an `Append` has entries.
+    pub sends_early: bool,
     genesis: Arc<Genesis>,
     pub keys: Testbed,
     missed_bytes: u64,
@@ -153,6 +155,7 @@ impl Cluster {
             history: Vec::new(),
             lost: Vec::new(),
             slow_logs: BTreeSet::new(),
+            sends_early: false,
             slow_files: BTreeSet::new(),
             slow_checkpoints: BTreeSet::new(),
             slow_reads: BTreeSet::new(),
@@ -196,6 +199,11 @@ impl Cluster {
                 let mut options = Options {
                     log_bytes: self.log_bytes,
                     missed_bytes: self.missed_bytes,
+                    early_members: if self.sends_early || std::env::var("EARLY").is_ok() {
+                        u64::MAX
+                    } else {
+                        0
+                    },
                     ..Options::default()
                 };
                 options.pending_bytes = self.pending_bytes.get(&id).copied().unwrap_or(options.pending_bytes);

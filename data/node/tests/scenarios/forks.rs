@@ -205,6 +205,30 @@ fn a_write_takes_six_notes() {
     assert_eq!((cluster.poll_result(0), notes), (Some(Ok(Reply::One(Value::Ok))), 6));
 }
 
+/// In a small cluster. Until its own sync ends, a crash could take the entry from the leader, so no one may promise it.
+#[test]
+fn followers_sync_a_write_while_its_leader_does_and_say_nothing_until_it_has() {
+    let mut cluster = Cluster::new(3, 1);
+    cluster.sends_early = true;
+    let voters @ [leader, followers @ ..] = cluster.voters();
+    voters.into_iter().for_each(|node| cluster.restart(node));
+    cluster.run_until("its first voter led", |it| it.copy(leader, FIRST).is_some_and(|copy| copy.leads));
+    cluster.run(500);
+    cluster.write("k");
+    cluster.deliver_all();
+    cluster.history.clear();
+    let notes = |cluster: &Cluster| cluster.history.iter().map(|sent| bodies(sent).len()).sum::<usize>();
+
+    cluster.slow_logs.insert(leader);
+    cluster.submit(0, Op::Set { key: bytes("k"), value: bytes("again") });
+    cluster.run(40);
+    assert_eq!((cluster.poll_result(0), notes(&cluster)), (None, 2));
+    // The followers need no further sync.
+    cluster.slow_logs = followers.into();
+    cluster.run(40);
+    assert_eq!((cluster.poll_result(0), notes(&cluster)), (Some(Ok(Reply::One(Value::Ok))), 8));
+}
+
 #[test]
 fn any_one_failure_holds_writes_up_for_under_a_second() {
     for (place, is_killed) in [(0, false), (0, true), (1, false), (1, true)] {

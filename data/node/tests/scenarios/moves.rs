@@ -16,7 +16,7 @@ pub fn has_entries(sent: &Sent) -> bool {
     let Message::Replica(ReplicaMessage::Notes { notes, .. }) = &sent.message else { return false };
     notes
         .iter()
-        .any(|note| matches!(note.body, Body::Raft(RaftMessage::Append(slice)) if !slice.entries.is_empty()))
+        .any(|note| matches!(note.body, Body::Raft(RaftMessage::Append(slice) | RaftMessage::Early(slice)) if !slice.entries.is_empty()))
 }
 
 #[test]

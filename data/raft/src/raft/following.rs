@@ -79,6 +79,38 @@ impl<C: Change> Raft<C> {
         }
     }
 
+    /// Handles a [`RaftMessage::Early`]. A crash may yet take these entries from the leader, so the copy neither promises nor
+    /// acknowledges them. If it ignores them, it will reject the `Append` that follows, and get them then.
+    #[inline]
+    pub fn append_early(
+        &mut self,
+        (from, term): (Seat, Term),
+        slice: &SliceView,
+        check: impl FnMut(&Shape, &[u8]) -> Verdict<C>,
+        out: &mut Vec<Output>,
+    ) {
+        let State { accounts, log, .. } = &self.state;
+        let is_in_step = [term, slice.after.term] == [self.state.term; 2]
+            && self.role == (Role::Follower { leader: Some(from) })
+            && accounts.leader == Some(from)
+            && accounts.matched > 0
+            && log.holds(slice.after);
+        let last = log.last().index;
+        if is_in_step && self.is_ready() && !self.is_busy() && self.promises_early() {
+            self.state.accept(from, slice, check, out);
+            if self.state.log.last().index > last {
+                self.state.accounts.early = self.state.log.last().index;
+                out.push(Output::Sync(term, self.state.log.last_link()));
+            }
+        }
+    }
+
+    /// The last entry of the present term that its leader has sent as synced.
+    #[inline]
+    pub fn matched(&self) -> Index {
+        self.state.accounts.matched
+    }
+
     /// Its log is the leader's through `index`. If that entry is of the present term, it is bound to it from now on.
     #[inline]
     fn promise_through(&mut self, index: Index, env: &dyn Environment, out: &mut Vec<Output>) {
@@ -154,7 +186,12 @@ impl<C: Change> Raft<C> {
         let log = &self.state.log;
         let link = log.link_at(index.max(log.base().index)).expect("it lies in the log");
         if link.at.index > self.state.accounts.synced {
-            out.push(Output::Sync(self.state.term, link));
+            if link.at.index > self.state.accounts.early {
+                out.push(Output::Sync(self.state.term, link));
+            }
+        } else if link.at.index <= self.state.accounts.early && link.at.term == self.state.term {
+            // Its disk has this entry, and so its term. It must not wait for the entries that have come early since.
+            self.state.send(leader, self.acknowledgment(link), out);
         } else {
             self.state.promise(leader, self.acknowledgment(link), out);
         }

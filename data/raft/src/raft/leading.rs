@@ -31,6 +31,18 @@ impl<C: Change> Raft<C> {
         }
     }
 
+    /// To be called after a [flush](Self::flush).
+    #[inline]
+    pub fn send_early(&mut self, env: &dyn Environment, out: &mut impl Outputs) {
+        if env.sends_early()
+            && self.promises_early()
+            && self.is_steady()
+            && let Role::Leader(leader) = &mut self.role
+        {
+            leader.send_early(&self.state, env, out);
+        }
+    }
+
     /// Tells the followers the commit index now, for whoever is waiting on what they apply.
     pub fn announce_commit(&mut self, env: &dyn Environment, out: &mut Vec<Output>) {
         if let Role::Leader(leader) = &mut self.role {

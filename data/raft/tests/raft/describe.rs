@@ -24,6 +24,7 @@ fn claim(Claim { passed, asked, doubt, entrusted, .. }: &Claim) -> String {
 pub fn message(message: &RaftMessage) -> String {
     let pre = |pre_vote: &bool| if *pre_vote { "Pre" } else { "" };
     match message {
+        RaftMessage::Early(slice) => format!("Early {}", slice_of(slice)),
         RaftMessage::Append(slice) => format!("Append {}", slice_of(slice)),
         RaftMessage::Appended(Appended { index, ready: true, .. }) => format!("Appended {index}"),
         RaftMessage::Appended(Appended { index, .. }) => format!("Appended {index}, still recovering"),

@@ -117,7 +117,10 @@ impl Member {
     ) -> Vec<Output> {
         let mut out = Vec::new();
         call(&mut self.raft, &mut out);
-        self.raft.flush(&mut out);
+        if self.raft.needs_flush() {
+            self.raft.flush(&mut out);
+            self.raft.send_early(env, &mut out);
+        }
         loop {
             while self.raft.pop_change().is_some() {}
             if let Some(unwritten) = self.raft.take_unwritten().filter(|_| !self.raft.awaits_save()) {

@@ -280,7 +280,10 @@ impl World<'_> {
 
     /// R3: a removal is proposed only when enough of the remaining voters have caught up.
     pub(super) fn check_note(&mut self, from: ProcessId, note: &Note) -> Verdict {
-        let Body::Raft(RaftMessage::Append(slice) | RaftMessage::Fetched { slice, .. }) = &note.body else {
+        let Body::Raft(
+            RaftMessage::Append(slice) | RaftMessage::Early(slice) | RaftMessage::Fetched { slice, .. },
+        ) = &note.body
+        else {
             return Ok(());
         };
         let entries = (slice.after.index + 1..).zip(slice.entries.iter());

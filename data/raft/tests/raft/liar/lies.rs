@@ -1,6 +1,6 @@
 //! What the liar says. Pure noise would get nowhere, so most of it is what some copy is waiting to hear.
 
-use countersign_raft::{Link, RaftMessage, Slice, Status, Term, Verdict};
+use countersign_raft::{Environment, Link, RaftMessage, Slice, Status, Term, Verdict};
 use countersign_types::order::{Seat, Shape};
 use countersign_types::wire::history::{Answer, Ask, Claim, Promise};
 use countersign_types::wire::raft::{Appended, opening};
@@ -87,11 +87,13 @@ impl Range {
     pub fn lead(&mut self, at: usize) {
         let (to, term) = (self.raft(at).me(), self.some_term(at).max(1));
         let (slice, _) = self.some_slice(at, term);
-        self.say(to, term, RaftMessage::Append(slice.clone()));
+        let is_early = self.copies[at].view.sends_early() && self.random.random_ratio(1, 3);
+        let message = if is_early { RaftMessage::Early } else { RaftMessage::Append };
+        self.say(to, term, message(slice.clone()));
         // The others mostly get the same, or nothing would ever pass.
         for other in (0..self.copies.len()).filter(|&other| other != at) {
             if self.random.random_ratio(self.fairness, 100) {
-                self.say(self.raft(other).me(), term, RaftMessage::Append(slice.clone()));
+                self.say(self.raft(other).me(), term, message(slice.clone()));
             }
         }
     }

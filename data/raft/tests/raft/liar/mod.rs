@@ -12,7 +12,7 @@ mod range;
 
 use std::ops::Range;
 
-use range::{Cast, Event, STUCK};
+use range::{Cast, EARLY_SEEDS, Event, STUCK};
 
 fn outcome(cast: Cast, seed: u64, events: &[(Event, u64)], is_traced: bool) -> Result<u64, String> {
     std::panic::catch_unwind(|| range::run(cast, seed, events, is_traced)).unwrap_or(Err("a panic".into()))
@@ -62,6 +62,12 @@ fn run(cast: Cast, usual: Range<u64>) -> Vec<String> {
 fn three_voters_keep_one_history_beside_a_liar_and_go_on_after_it() {
     let stuck = run(Cast::Three, 0..10_000);
     assert!(stuck.is_empty(), "{}", stuck.join("\n"));
+}
+
+#[test]
+fn copies_that_get_entries_early_keep_one_history_beside_a_liar() {
+    run(Cast::Three, EARLY_SEEDS..EARLY_SEEDS + 10_000);
+    run(Cast::Move, EARLY_SEEDS..EARLY_SEEDS + 2_000);
 }
 
 #[test]

@@ -58,6 +58,7 @@ pub struct View {
     unheard: Vec<ProcessId>,
     out: Vec<ProcessId>,
     seated: Option<Seat>,
+    sends_early: bool,
 }
 
 impl Environment for View {
@@ -71,6 +72,10 @@ impl Environment for View {
 
     fn hears(&self, node: ProcessId) -> bool {
         !self.unheard.contains(&node) && !self.is_out(node)
+    }
+
+    fn sends_early(&self) -> bool {
+        self.sends_early
     }
 
     fn is_out(&self, node: ProcessId) -> bool {
@@ -92,7 +97,7 @@ impl Environment for View {
 
 pub struct Copy {
     member: Member,
-    view: View,
+    pub view: View,
     /// What a crash surely leaves, and then what it may leave, each with the outputs that wait for it.
     durable: Disk,
     unsynced: Vec<(Disk, Vec<Output>)>,
@@ -162,6 +167,7 @@ pub fn plan(seed: u64) -> Vec<(Event, u64)> {
 /// Returns how many entries were answered before the liar was revoked.
 pub fn run(cast: Cast, seed: u64, events: &[(Event, u64)], is_traced: bool) -> Result<u64, String> {
     let mut range = Range::new(cast, Random::seed_from_u64(seed));
+    range.copies.iter_mut().for_each(|copy| copy.view.sends_early = seed >= EARLY_SEEDS);
     range.is_traced = is_traced;
     for &(event, details) in events {
         range.random = Random::seed_from_u64(details);
@@ -189,6 +195,7 @@ impl Range {
                 unheard: Vec::new(),
                 out: Vec::new(),
                 seated: (cast == Cast::Move).then_some(seat(JOINER)),
+                sends_early: false,
             };
             let (member, unsynced, unmet) = (Member::start(me, disk.clone()), Vec::new(), Vec::new());
             Copy { member, view, durable: disk, unsynced, unmet, wants_image: false, is_gone: false }
@@ -568,3 +575,6 @@ impl Range {
         if self.has_misled || self.copies.iter().any(is_misled) { Ok(()) } else { Err(STUCK.into()) }
     }
 }
+
+/// From this seed on, leaders send entries early.
+pub const EARLY_SEEDS: u64 = 1 << 32;

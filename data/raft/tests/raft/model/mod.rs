@@ -67,11 +67,13 @@ fn check(bounds: Bounds) {
     );
 }
 
+fn check_whole(events: Events, sends_early: bool) {
+    let states = explore(Whole::new(events, sends_early)).unwrap_or_else(|broken| panic!("{broken}"));
+    println!("{events:?}: {states} states");
+}
+
 fn check_with_accounts(events: Events) {
-    println!(
-        "{events:?}: {} states",
-        explore(Whole::new(events)).unwrap_or_else(|broken| panic!("{broken}"))
-    );
+    check_whole(events, false);
 }
 
 const NOTHING: Bounds = Bounds {
@@ -145,6 +147,13 @@ fn accounts_hold_through_a_cut_or_a_slow_link_at_any_moment_of_two_writes() {
 #[test]
 fn accounts_hold_through_a_restart_beside_a_cut_or_a_slow_link() {
     check_with_accounts(Events { puts: 0, restarts: 1, troubles: 1 });
+}
+
+#[test]
+fn early_entries_keep_the_accounts_and_stop_no_range() {
+    for (puts, restarts, troubles) in [(2, 0, 0), (1, 1, 0), (1, 0, 1)] {
+        check_whole(Events { puts, restarts, troubles }, true);
+    }
 }
 
 /// Each of these takes minutes and gigabytes.

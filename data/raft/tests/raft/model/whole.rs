@@ -81,6 +81,7 @@ struct View {
     me: Node,
     now: Millis,
     silent: Nodes,
+    sends_early: bool,
 }
 
 impl Environment for View {
@@ -98,6 +99,10 @@ impl Environment for View {
 
     fn is_out(&self, node: ProcessId) -> bool {
         self.silent.has(node.0)
+    }
+
+    fn sends_early(&self) -> bool {
+        self.sends_early
     }
 
     fn trust(&self, _: RangeId, _: &[Seat], _: &[Seat]) -> Trust {
@@ -140,6 +145,7 @@ type Outcome = (CopyId, Rc<[MessageId]>);
 #[derive(Default)]
 pub struct Whole {
     most: Events,
+    sends_early: bool,
     copies: IndexSet<Local, RandomState>,
     messages: IndexSet<Envelope, RandomState>,
     queues: IndexSet<Vec<MessageId>, RandomState>,
@@ -148,7 +154,7 @@ pub struct Whole {
 
 impl Whole {
     /// Returns the state in which the first leader serves, and all is quiet.
-    pub fn new(most: Events) -> (Self, State) {
+    pub fn new(most: Events, sends_early: bool) -> (Self, State) {
         let mut model = Self::default();
         model.queues.insert(Vec::new());
         let copies = NODES.map(|node| {
@@ -162,7 +168,7 @@ impl Whole {
             let state = std::mem::take(&mut next)[0];
             model.successors(&state, &mut next);
             if next.is_empty() {
-                return (Self { most, ..model }, state);
+                return (Self { most, sends_early, ..model }, state);
             }
         }
     }
@@ -222,8 +228,11 @@ impl Whole {
 
     fn give(&mut self, mut state: State, me: Node, input: Input) -> State {
         let silent = NODES.into_iter().filter(|&other| state.trouble.cuts(me, other)).collect();
-        let key @ (id, view, _) =
-            (state.copies[usize::from(me - 1)], View { me, now: state.now, silent }, input);
+        let key @ (id, view, _) = (
+            state.copies[usize::from(me - 1)],
+            View { me, now: state.now, silent, sends_early: self.sends_early },
+            input,
+        );
         if !self.outcomes.contains_key(&key) {
             let outcome = self.run(id, &view, input);
             self.outcomes.insert(key, outcome);
