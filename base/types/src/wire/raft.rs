@@ -1,6 +1,7 @@
 //! Raft's messages. Each travels with its sender's term, and what an entry holds means nothing here.
 
 use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::history::{Answer, Ask, Promise};
@@ -33,6 +34,10 @@ pub const UNCHAINED: Hash = Hash([0; 32]);
 /// The hash of an empty log in a cluster that began with chains, and of a rebuilt range's.
 pub const CHAIN_START: Hash = Hash([1; 32]);
 
+/// SHA-256 is the quicker hash up to this size, since BLAKE3 gains its speed from working on several KiB at once. Stored
+/// hashes depend on it.
+const SHORT_ENTRY_BYTES: usize = 4 << 10;
+
 /// The payload with which a leader opens its term. It names the hash of the log before it, so that a follower finds out
 /// if an earlier leader gave it other entries under the same terms. Earlier releases left the payload empty.
 pub fn opening(before: &Hash) -> [u8; 33] {
@@ -51,7 +56,12 @@ pub fn chain(before: &Hash, payload: &[u8], encoded: &[u8]) -> Hash {
     if *before == UNCHAINED && opens_after(payload).is_none() {
         return UNCHAINED;
     }
-    Hash(blake3::keyed_hash(&before.0, encoded).into())
+    match encoded.len() {
+        ..=SHORT_ENTRY_BYTES => {
+            Hash(Sha256::new().chain_update(before.0).chain_update(encoded).finalize().into())
+        }
+        _ => Hash(blake3::keyed_hash(&before.0, encoded).into()),
+    }
 }
 
 /// `P` is how the payload is held.
