@@ -1,4 +1,4 @@
-//! The short path for a `GET`, an `MGET`, or a transaction of a few of those, when all its rows are cached.
+//! The short path for a `GET`, an `MGET`, a transaction of a few of those, or one range's part of a read across tags, when all its rows are cached.
 //!
 //! Such a read is never decoded. Its keys stay in the message, and its reply is encoded straight from the cache into
 //! the turn's batch. Whatever is unusual about it or its copy leaves it to the general path in `serve`.
@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use countersign_kv as kv;
 use countersign_raft::{Environment, Index};
-use countersign_types::command::Effect;
+use countersign_types::command::{Effect, Mark};
 use countersign_types::disk::AtHand;
 use countersign_types::keys::MAX_KEY_BYTES;
 use countersign_types::seal::Key;
@@ -18,11 +18,13 @@ use smallvec::SmallVec;
 use crate::executor::Executor;
 use crate::limits::*;
 use crate::range::query;
+use crate::transactions::reads;
 use crate::work::budget::{Class, bytes_work};
 
 /// The first bytes of commands, operations, replies, values and outcomes. The scenarios of reads hold them to the types.
 const ONE: u8 = 0;
 const MANY: u8 = 1;
+const UNCHANGED: u8 = 14;
 const GET: u8 = 0;
 const GET_MANY: u8 = 2;
 const NIL: u8 = 1;
@@ -46,6 +48,8 @@ enum Part {
 struct PlainRead<'a> {
     /// Its command is the number of operations, if it is a transaction.
     request: Request<Option<u8>>,
+    /// For an `Unchanged`, the point that it names, if any.
+    since: Option<Option<Mark>>,
     keys: Range<usize>,
     encoding: &'a [u8],
 }
@@ -67,25 +71,35 @@ impl<'a> PlainReads<'a> {
     #[inline]
     pub fn take(&mut self, rest: &mut &'a [u8]) -> bool {
         let (first, mut later) = (self.keys.len(), *rest);
-        let Some(request) =
-            self.take_keys(&mut later).filter(|_| kv::are_one_group(self.keys[first..].iter().copied()))
-        else {
+        let mut since = None;
+        let Some(request) = self.take_keys(&mut later, &mut since).filter(|_| {
+            self.keys.len() > first
+                && (since.is_some() || kv::are_one_group(self.keys[first..].iter().copied()))
+        }) else {
             self.keys.truncate(first);
             self.parts.truncate(first);
             return false;
         };
         let encoding = std::mem::replace(rest, later);
-        self.reads.push(PlainRead { request, keys: first..self.keys.len(), encoding });
+        self.reads.push(PlainRead { request, since, keys: first..self.keys.len(), encoding });
         true
     }
 
     #[inline(always)]
-    fn take_keys(&mut self, rest: &mut &'a [u8]) -> Option<Request<Option<u8>>> {
+    fn take_keys(
+        &mut self,
+        rest: &mut &'a [u8],
+        since: &mut Option<Option<Mark>>,
+    ) -> Option<Request<Option<u8>>> {
         let Request { wanted, number, range, reply_room, after, command } = codec::take(rest)?;
         let ops = match command {
             ONE => None,
             // The first number is that of its watches.
             MANY => Some(*rest.split_off(..2)?.strip_prefix(&[0])?.first()?),
+            UNCHANGED => {
+                *since = Some(codec::take(rest)?);
+                Some(*rest.split_off_first()?)
+            }
             _ => return None,
         };
         let most = self.keys.len() + MOST_KEYS;
@@ -110,7 +124,7 @@ impl<'a> PlainReads<'a> {
         let (mut at_hand, work_max) = ([None; PREFETCHED_KEYS], env.budgets.step_work(Class::Light));
         services.store.lend(&self.keys, &mut at_hand);
         let mut unfetched = 0;
-        let mut answer = |PlainRead { request, keys: at, .. }: &PlainRead| {
+        let mut answer = |PlainRead { request, since, keys: at, .. }: &PlainRead| {
             let end = self.keys.len().min(at.end + VALUES_AHEAD);
             let next = &at_hand[std::mem::replace(&mut unfetched, end)..end];
             next.iter().filter_map(|value| value.flatten()).for_each(prefetch::value);
@@ -122,6 +136,9 @@ impl<'a> PlainReads<'a> {
             let (mut work, is_claim) = (keys.len() + bytes_work(bytes), wanted == Wanted::Claim);
             let fits = work <= work_max && (!is_claim || bytes <= reply_room as usize);
             let replica = replicas.get_mut(range).filter(|_| fits && env.budgets.allows(Class::Plain))?;
+            if let &Some(since) = since {
+                reads::may_read(&mut replica.state, || keys.iter().copied(), since, env).then_some(())?;
+            }
             let basis = replica.read_plainly((wanted, after), keys, work, env, actions)?;
             let duties = std::mem::take(&mut actions.duties);
             services.scheduler.request(range, duties, &mut replica.books.queued, env.now());
@@ -133,7 +150,9 @@ impl<'a> PlainReads<'a> {
                 let changed = changes.iter().map(|(_, effect)| effect.value.as_ref().map_or(0, Bytes::len));
                 work = Some((work + bytes_work(changed.sum())) * (1 + changes.len()))
                     .filter(|&it| it <= work_max)?;
-                let versions = query::versions(&replica.state, &changes, (basis, after));
+                let since = since.flatten().map_or(Index::MAX, |it| it.index);
+                let versions = query::versions(&replica.state, &changes, (basis, after))
+                    .filter(|(_, basis)| reads::is_as_of(since, basis));
                 services.outgoing.add_response(to, |out| found.encode_opinion(versions, key, out));
             }
             env.budgets.charge(Class::Plain, work);
@@ -205,5 +224,25 @@ impl Found<'_> {
                 out.extend_from_slice(value);
             }
         }
+    }
+}
+
+#[test]
+fn a_ranges_part_of_a_read_across_tags_takes_this_path_unless_it_has_no_key() {
+    use countersign_types::RangeId;
+    use countersign_types::command::{Command, Op, Unchanged};
+
+    for (since, keys) in
+        [(None, &["a", "b"][..]), (Some(Mark { range: RangeId(7), index: 900 }), &["a"]), (None, &[])]
+    {
+        let ops = keys.iter().map(|&key| Op::Get { key: key.into() }).collect();
+        let command = Command::Unchanged(Unchanged { since, ops }.into());
+        let request =
+            Request { wanted: Wanted::Claim, number: 1, range: RangeId(7), reply_room: 0, after: 0, command };
+        let encoded = codec::encode(&request);
+        let (mut plain, mut rest) = (PlainReads::default(), &encoded[..]);
+        assert_eq!([plain.take(&mut rest), rest.is_empty()], [!keys.is_empty(); 2]);
+        assert!(plain.keys.iter().copied().eq(keys.iter().map(|key| key.as_bytes())));
+        assert!(plain.reads.iter().all(|read| read.since == Some(since)));
     }
 }

@@ -227,7 +227,7 @@ impl Ahead {
     }
 
     /// Whether an entry that has been applied since this one has written any of the keys, if it can tell.
-    pub fn has_written<'k>(&mut self, since: Index, keys: impl Iterator<Item = &'k Bytes>) -> Option<bool> {
+    pub fn has_written<'k>(&mut self, since: Index, keys: impl Iterator<Item = &'k [u8]>) -> Option<bool> {
         let mut hashes: SmallVec<[u64; 8]> = keys.map(|key| self.hasher.hash_one(key)).collect();
         hashes.sort_unstable();
         let applied = self.through.index - self.outcomes.len() as Index;

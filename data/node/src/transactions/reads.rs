@@ -8,7 +8,7 @@ use countersign_kv as kv;
 use countersign_raft::Index;
 use countersign_types::command::{Command, Mark, Op, Reply, Unchanged};
 use countersign_types::disk::{DiskError, Store};
-use countersign_types::wire::client::{Outcome, Wanted};
+use countersign_types::wire::client::{Basis, Outcome, Wanted};
 use countersign_types::{Bytes, keys};
 
 use crate::action::Actions;
@@ -58,11 +58,7 @@ fn unchanged(
     env: &Env,
     out: &mut Actions,
 ) -> Result<Query, DiskError> {
-    let copy = &mut replica.state;
-    // The ordinary path goes by a command's first key.
-    let is_open = |key: &Bytes| !copy.summary.closed.iter().any(|it| it.span.contains(keys::group(key)));
-    let is_here = ops.iter().flat_map(Op::keys).all(|key| copy.shape().span.contains(key) && is_open(key));
-    if !is_here || since.is_some_and(|since| !is_still(copy, ops, since, env)) {
+    if !may_read(&mut replica.state, || ops.iter().flat_map(Op::keys).map(|key| &key[..]), *since, env) {
         return Ok(Query::Unfit);
     }
     let (command, since) =
@@ -82,23 +78,45 @@ fn unchanged(
     })
 }
 
+/// What a copy must check of an `Unchanged` before it answers as for any read, which goes by the first key.
+#[inline]
+pub fn may_read<'k, K: Iterator<Item = &'k [u8]>>(
+    copy: &mut State,
+    keys: impl Fn() -> K,
+    since: Option<Mark>,
+    env: &Env,
+) -> bool {
+    let is_open = |key: &[u8]| !copy.summary.closed.iter().any(|it| it.span.contains(keys::group(key)));
+    let is_here = keys().all(|key| copy.shape().span.contains(key) && is_open(key));
+    is_here && since.is_none_or(|since| is_still(copy, keys, since, env))
+}
+
 /// Whether the copy is sure that no entry which it has applied since the point has changed these keys.
-fn is_still(copy: &mut State, ops: &[Op], since: Mark, env: &Env) -> bool {
-    let keys = || ops.iter().flat_map(Op::keys);
+fn is_still<'k, K: Iterator<Item = &'k [u8]>>(
+    copy: &mut State,
+    keys: impl Fn() -> K,
+    since: Mark,
+    env: &Env,
+) -> bool {
     if since.range == copy.range()
         && let Some(has_written) = copy.ahead.has_written(since.index, keys())
     {
         return !has_written;
     }
-    let mut watches = Vec::from_iter(keys().map(|key| (key.clone(), since)));
+    let mut watches = Vec::from_iter(keys().map(|key| (Bytes::copy_from_slice(key), since)));
     let watched = watch::check(copy, (&mut watches, copy.applied()), |_| false, &env.budgets, Class::Heavy);
     matches!(watched, Watched::Unchanged)
 }
 
 /// A follower also vouches for versions that it has not applied. Those from after the point must go.
+#[inline]
+pub fn is_as_of(since: Index, basis: &Basis) -> bool {
+    basis.rests_on <= since
+}
+
 fn as_of(since: Index, mut outcome: Outcome) -> Outcome {
     if let Outcome::Opinion(versions) = &mut outcome {
-        versions.retain(|(_, basis)| basis.rests_on <= since);
+        versions.retain(|(_, basis)| is_as_of(since, basis));
     }
     outcome
 }
