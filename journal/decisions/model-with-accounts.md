@@ -26,4 +26,6 @@ Together they take 7 s, and found no bug. Of ten planted bugs in the accounts, t
 **A wrong guess.** I first required the leader too to owe whatever a follower has passed. It does not, until it has the acknowledgments. That is sound: an honest leader is the only way by which a write is answered, and a lying one says what it likes.
 Nor does a copy that has restarted and cannot reach the other. A read then rests on its node's lease, which lists the other as out.
 
+A write, a restart and a trouble together are too large for CI, and **that search has not been run to its end.** After 197 s it found a stop of over 2 s: a copy that restarts waits that long for a log whose holder has since been cut off. Its bound now allows for that.
+
 It has no liar, no move and no image. `data/raft/tests/raft/liar` runs those at random.

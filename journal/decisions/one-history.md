@@ -34,7 +34,7 @@ The leader sent entries while its own disk took them. If it crashed, a follower 
 | **The leader sends only what it has synced** | 6 | The leader's sync, which used to overlap the followers' | None with three voters |
 
 I had the second half designed before the model showed that its stall needs less than I thought. The last is also the simplest, and packets are what limits a large cluster.
-The third is the way to win the sync back, where disks are slow and links are not. It is not built.
+The third is the way to win the sync back, where disks are slow and links are not. [Small clusters now use it](early-entries.md).
 
 With more than three voters, a leader and one follower are no quorum, so a promise can still name an entry that is dropped. The script `move-learner-votes-for-a-worse-log` stalled on that at once.
 There followers promise after their sync, and pass only what a quorum has. Two voters that have gone on without an entry release a third from its promise.
@@ -109,7 +109,7 @@ Three changes were measured together, and not each by itself:
 | BLAKE3, keyed with the hash before | 224 | 634 | 2,000 | 8,190 |
 | SHA-256 | 170 | 342 | 801 | 38,528 |
 
-SHA-256 would save 0.9 µs of a usual write there. But it is five times slower for large entries, slower on processors without those instructions, and Valgrind would count its software form. BLAKE3 stays, narrowly.
+SHA-256 would save 0.9 µs of a usual write there. But it is five times slower for large entries, slower on processors without those instructions, and Valgrind would count its software form. [It is now used up to 4 KiB](bytes-stored-once.md#the-skeleton).
 Hashing only a sealed write's ticket and tags would be one block, but a liar could mix the tags of a write and of its cancellation.
 
 **The peak misses its target,** which was a fall of a tenth at most. Real processes on one machine ran the last release and this one alternately, three times each, and no ranges overlapped.

@@ -62,7 +62,7 @@ They compare two whole commits, so **they do not say what one history costs by i
 
 ## Where to look next
 
-Nothing was profiled, so the causes here are guesses.
+Nothing was profiled, so the causes here are guesses. [A later page](where-the-speed-went.md) tests them.
 
 - **The new build leaves more of its cores idle.** Rate times CPU gives 4.2 busy cores of six under `writes`, where there were 4.8, and 4.6 under `realistic`, where there were 5.0. So about half of the loss for writes is waiting and not work. The generator keeps a fixed number of requests in flight, so a second sync in a write's path would have that effect. It would also explain the lone write's extra millisecond. More requests in flight would test this.
 - **Realistic traffic lost more than writes did**, though four fifths of it are reads, and its CPU rose by 32% where the instructions rose by 19%.
