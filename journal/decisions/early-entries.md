@@ -23,7 +23,8 @@ Two details keep the gain. A follower asks for no second sync when the `Append` 
 
 ## When
 
-It takes eight notes for six. On cold links each would be a packet, and packets limit a large cluster. So it is on for up to 24 members, and for three voters with no change under way.
+It takes eight notes for six. On cold links each would be a packet, and packets limit a large cluster. So it is meant for up to 24 members, and for three voters with no change under way.
+**It is still off,** until every test on real processes has been run with it.
 **That bound is a guess.** Only three nodes were measured. Going by each link's load would be better.
 
 ## What it gains by itself
@@ -41,7 +42,7 @@ It buys time with about 8% more CPU for a write. A load that only lacks cores ga
 
 ## Checks
 
-[The model with accounts](model-with-accounts.md) searches it with a restart, and with a cut or a slow link. The liar beside the real Raft sends it too, in 12,000 seeds, and half of the simulator's seeds have it on.
+[The model with accounts](model-with-accounts.md) searches it with a restart, and with a cut or a slow link. The liar beside the real Raft sends it too, in 12,000 seeds, and half of the simulator's seeds will have it once it is on. The default seeds passed so, and so did 75 of the 113 fault tests and drills. One drill failed, as it did without it, and time ran out for the rest.
 Two of those 12,000 stay stopped after the liar is revoked. In both, both honest copies have restarted, and no entry came early, so that test checks safety only.
 
 The scenarios run without it, as a large cluster does, but for one. Several of them withhold or forge entries by looking for an `Append`. With it on, 449 of 458 passed unchanged. Three of the others count notes or withhold entries, as was confirmed, and the rest look alike.

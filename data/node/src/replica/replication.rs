@@ -1,6 +1,8 @@
 //! A copy's part in replication: it checks the entries that other copies send, and passes them and the answers to Raft.
 
-use countersign_raft::{Entry, Output, Position, Raft, RaftMessage, Slice, SliceView, Term, Verdict};
+use countersign_raft::{
+    Entry, Environment, Output, Position, Raft, RaftMessage, Slice, SliceView, Term, Verdict,
+};
 use countersign_types::Hash;
 use countersign_types::dispute::History;
 use countersign_types::order::Seat;
@@ -135,7 +137,7 @@ impl Replica {
     }
 
     pub(super) fn append_early(&mut self, sender: (Seat, Term), slice: &SliceView, turn: &mut Turn) {
-        if self.rest.is_none() && !self.pressure(turn).1 {
+        if turn.env.sends_early() && self.rest.is_none() && !self.pressure(turn).1 {
             let offered = Offered { is_author: true, is_swamped: false };
             self.take_entries(sender, slice, offered, turn, |raft, slice, check, out| {
                 raft.append_early(sender, slice, |shape, entry| check.check(shape, entry), out)
