@@ -43,7 +43,7 @@ pub fn pack(
     may_compress: bool,
     write: impl FnMut(&[u8]) -> io::Result<()>,
 ) -> io::Result<bool> {
-    let packed = may_compress.then(|| lz4_flex::block::compress(contents));
+    let packed = may_compress.then(|| lz4::block::compress(contents, None, false)).transpose()?;
     let mut packed = packed.filter(|packed| packed.len() < contents.len() - contents.len() / SAVED_PART_MIN);
     let unpacked_bytes = packed.as_ref().map_or(0, |_| contents.len());
     let stored = packed.as_deref_mut().unwrap_or(contents);
@@ -82,7 +82,8 @@ pub fn unpack(bytes: ByteView, address: Address) -> io::Result<(ByteView, usize)
         return Ok((stored, end));
     }
     let mut unpacked = ByteView::builder(unpacked_bytes);
-    lz4_flex::block::decompress_into(&stored, &mut unpacked).map_err(|_| broken())?;
+    lz4::block::decompress_to_buffer(&stored, Some(unpacked_bytes as i32), &mut unpacked)
+        .map_err(|_| broken())?;
     Ok((unpacked.freeze(), end))
 }
 
