@@ -460,7 +460,10 @@ impl Store for DirStore {
         self.file_puts();
         let keys: Vec<_> = keys().map(|key| Key::new(space, key)).collect();
         // The cache may remember an older value, or that a key was absent.
-        keys.iter().for_each(|key| self.cache.forget(*key));
+        for some in keys.chunks(USUAL_KEYS) {
+            self.cache.prefetch(some.iter().map(|key| key.hash), 0);
+            some.iter().for_each(|key| self.cache.forget(*key));
+        }
         self.buffer.put_copied(space, span, keys.into_iter().zip(rows.iter().map(|(_, value)| &value[..])));
     }
 

@@ -6,7 +6,7 @@
 use std::cmp::Ordering;
 use std::ops::Range;
 use std::sync::{Arc, Mutex};
-use std::{io, iter};
+use std::{io, iter, mem};
 
 use countersign_types::Span;
 use countersign_types::disk::Space;
@@ -19,6 +19,8 @@ use crate::threads::lock;
 const LOOP_CHUNKS: usize = 16;
 /// No merge makes an array longer than this, so none takes more than a millisecond.
 const MOST_MERGED: usize = if cfg!(test) { 16 } else { 32 << 10 };
+/// After this many rows in a row from one array, a scan looks how many more it may take from there without comparing.
+const STREAK_ROWS: usize = 4;
 const HEAD_BYTES: usize = 48;
 
 /// The start of a key, padded with zeros, and then its length as far as that fits. Heads sort as their keys do, so
@@ -101,14 +103,28 @@ impl Order {
         let mut parts: Vec<_> = arrays.into_iter().map(|it| it.items).chain(rest).filter_map(part).collect();
         let step = move |left: &mut Range<usize>| if reverse { left.next_back() } else { left.next() };
         let beyond = if reverse { Ordering::Less } else { Ordering::Greater };
+        // Rows that were copied here in bulk leave long stretches in which one array has every row.
+        let mut streak: Option<(usize, usize)> = None;
+        let (mut last_from, mut repeats) = (0, 0);
         Ok(iter::from_fn(move || {
+            if let Some((from, count @ 1..)) = &mut streak {
+                let (items, left) = &mut parts[*from];
+                *count -= 1;
+                return step(left).map(|at| items[at].place);
+            }
             let heads = parts.iter().filter_map(|(items, left)| Some(&items[step(&mut left.clone())?]));
             let next =
                 *heads.reduce(|best, newer| if newer.compare(best, log) == beyond { best } else { newer })?;
-            for (items, left) in &mut parts {
+            let mut from = 0;
+            for (number, (items, left)) in parts.iter_mut().enumerate() {
                 if step(&mut left.clone()).is_some_and(|at| items[at].compare(&next, log).is_eq()) {
                     step(left);
+                    from = number;
                 }
+            }
+            repeats = if mem::replace(&mut last_from, from) == from { repeats + 1 } else { 0 };
+            if repeats >= STREAK_ROWS && !reverse {
+                streak = Some((from, rows_before_the_others(log, &parts, from)));
             }
             Some(next.place)
         }))
@@ -136,6 +152,14 @@ impl Order {
         }
         Some(arrays.iter().take_while(|array| array.end <= log.chunks()).cloned().collect())
     }
+}
+
+/// How many of one part's remaining rows lie below those of all the others.
+fn rows_before_the_others(log: &Log, parts: &[(Arc<Vec<Item>>, Range<usize>)], one: usize) -> usize {
+    let others = parts.iter().enumerate().filter(|(number, _)| *number != one);
+    let heads = others.filter_map(|(_, (items, left))| items[left.clone()].first());
+    let (least, (items, left)) = (heads.min_by(|a, b| a.compare(b, log)), &parts[one]);
+    items[left.clone()].partition_point(|item| least.is_none_or(|least| item.compare(least, log).is_lt()))
 }
 
 fn items(
