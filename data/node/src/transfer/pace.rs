@@ -38,22 +38,25 @@ struct Lap {
     kept_up: bool,
     /// Whether the copy gained too little in the lap before. Once may be a passing stall, or the writers' free first second.
     was_outrun: bool,
-    /// Once they have outrun the copy, writers get only so many entries in so much time, evenly spread.
-    ration: Option<(u64, Millis)>,
+    /// Half of what the copy replayed in the last lap in which it was behind, and how long that lasted.
+    half_rate: Option<(u64, Millis)>,
+    is_rationed: bool,
 }
 
 impl Lap {
     fn next(self, replayed: Index, last: Index, keeps_up: bool, now: Millis) -> Self {
         let (gained, written) = (replayed.saturating_sub(self.replayed), last.saturating_sub(self.last));
         let was_outrun = !keeps_up && 4 * written > 3 * gained;
-        let ration = if keeps_up {
-            // It needs a moment more to be promoted, and would fall behind again at once.
-            self.ration.filter(|_| !self.kept_up)
-        } else {
-            (self.ration.is_some() || (was_outrun && self.was_outrun))
-                .then_some((gained / 2, now - self.began_at))
-        };
-        Self { began_at: now, replayed, last, kept_up: keeps_up, was_outrun, ration }
+        let half_rate = if keeps_up { self.half_rate } else { Some((gained / 2, now - self.began_at)) };
+        // One that has just caught up needs a moment more to be promoted, and would fall behind again at once.
+        let is_rationed =
+            (self.is_rationed && !(keeps_up && self.kept_up)) || (was_outrun && self.was_outrun);
+        Self { began_at: now, replayed, last, kept_up: keeps_up, was_outrun, half_rate, is_rationed }
+    }
+
+    /// Once they have outrun the copy, writers get only so many entries in so much time, evenly spread.
+    fn ration(&self) -> Option<(u64, Millis)> {
+        self.half_rate.filter(|_| self.is_rationed)
     }
 }
 
@@ -82,8 +85,9 @@ impl Pace {
         let (now, pulled_bytes, Some(at)) = (env.now(), Some(hold.pulled_bytes), hold.at) else { return };
         pace.take_if(|it| it.has_lapsed(now));
         let pace = pace.get_or_insert(Self { pulled_bytes, ..Self::new(node, at, Index::MAX, now) });
-        if pace.node == node && pace.lap.ration.is_some() {
-            // It skips the rest of its replay, and the ration stays as it is meanwhile.
+        if pace.node == node && pace.lap.half_rate.is_some() && !pace.lap.kept_up {
+            // It skips the rest of a long replay. Unless they are rationed meanwhile, writers leave it as much again.
+            pace.lap.is_rationed = true;
             (pace.replayed, pace.lap.replayed, pace.moved_at) = (at, at, now);
         }
         if pace.node == node && pace.pulled_bytes.is_some_and(|it| is_hashing || it < hold.pulled_bytes) {
@@ -117,8 +121,9 @@ impl Pace {
         env: &Env,
     ) -> bool {
         let (now, last) = (env.now(), copy.raft.log().last().index);
-        // One that has been outrun may only be turning to another image.
-        let has_ended = |it: &Self| replayed.is_none() && (it.lap.ration.is_none() || it.keeps_up(copy, env));
+        // One that has long been behind may only be turning to another image.
+        let has_ended =
+            |it: &Self| replayed.is_none() && (it.lap.half_rate.is_none() || it.keeps_up(copy, env));
         pace.take_if(
             |it| if it.node == node { has_ended(it) } else { replayed.is_some() && it.has_lapsed(now) },
         );
@@ -141,7 +146,7 @@ impl Pace {
 
     /// Whether the copy has stood still for too long to be waited for.
     fn has_lapsed(&self, now: Millis) -> bool {
-        now - self.moved_at >= self.lap.ration.map_or(PACE_MS, |_| 3 * LAP_MS)
+        now - self.moved_at >= self.lap.half_rate.map_or(PACE_MS, |_| 3 * LAP_MS)
     }
 
     fn keeps_up(&self, copy: &State, env: &Env) -> bool {
@@ -152,7 +157,7 @@ impl Pace {
     /// Whether a write must wait for now.
     pub fn holds_writes(&self, copy: &State, env: &Env) -> bool {
         let (now, last, lap) = (env.now(), copy.raft.log().last().index, self.lap);
-        if let Some((entries, time_ms)) = lap.ration {
+        if let Some((entries, time_ms)) = lap.ration() {
             return last > lap.last + entries * (now - lap.began_at) / time_ms
                 && !self.has_lapsed(now)
                 && env.hears(self.node);

@@ -6,9 +6,6 @@ use countersign_types::Millis;
 use super::pace::LAP_MS;
 use crate::limits::ASK_HOLD_MS;
 
-/// It gives up a replay that would take this many times as long as a new image and its own time so far.
-const SLOWER_BY: u128 = 2;
-
 pub struct Replay {
     /// The image's index, when the copy asked for it, and when it had it.
     from: Index,
@@ -32,13 +29,13 @@ impl Replay {
         is_news
     }
 
-    /// Writers can leave a very slow copy far more to replay than the range holds, before the leader rations them. After
-    /// that, a second image has few entries behind it.
+    /// Writers can leave a very slow copy far more to replay than the range holds. It gives up if the rest would take
+    /// longer than its image and its replay have so far. The leader rations them during the second image.
     pub fn is_slower_than_an_image(&self, commit: Index, now: Millis) -> bool {
         let (done, left) = (self.told.0.saturating_sub(self.from), commit.saturating_sub(self.told.0));
         let (replay_ms, all_ms) = (now - self.began_at, now - self.asked_at);
-        replay_ms >= 4 * LAP_MS
+        replay_ms >= 3 * LAP_MS
             && done > 0
-            && u128::from(left) * u128::from(replay_ms) > SLOWER_BY * u128::from(done) * u128::from(all_ms)
+            && u128::from(left) * u128::from(replay_ms) > u128::from(done) * u128::from(all_ms)
     }
 }

@@ -392,6 +392,12 @@ fn writers_do_not_outrun_a_copy_that_replays_at_a_small_part_of_their_rate() {
     replay_under_load(20, 3_000, |result, waited_ms| result.is_ok() && waited_ms < 2_000);
 }
 
+/// It gains steadily, but from so far behind that it turns to a second image.
+#[test]
+fn writers_do_not_outrun_a_copy_again_during_its_second_image() {
+    replay_under_load(45, 2_000, |_, waited_ms| waited_ms <= 4_500);
+}
+
 /// It replays 8 writes a second, so it can gain only if the 16 that are open wait for over 2 s.
 #[test]
 fn writers_do_not_outrun_a_copy_that_takes_seconds_for_a_slice() {
