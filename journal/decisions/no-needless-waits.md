@@ -25,7 +25,9 @@ The coordinator gains a choice of one more node, for ranges in repair whose ever
 
 Writers get one entry for every two that a new copy replays, but also ran freely for 30 ms in every 250 if the copy was very slow. That floor outran a copy on a hundredth of a core for ever.
 
-The leader now looks every 5 s. If the copy has twice gained too little, writers get half its measured rate, evenly spread. That alone would end, but late: in the scenario they are 8,000 entries ahead by then, and the copy gains four a second. So a copy that sees far more ahead of it than a new image would take asks for one. The ration holds meanwhile, and the scenario ends after 28 s.
+The leader now looks every 5 s. If the copy has twice gained too little, writers get half its measured rate, evenly spread. That alone would end, but late: in the scenario they are 8,000 entries ahead by then, and the copy gains four a second. So a copy that sees far more ahead of it than a new image would take asks for one. The scenario then ends within half a minute. At first only a copy that had been outrun was rationed for. One that gained steadily from far behind also turned to a second image, beside free writers, and could do so for ever. So any second image after a long replay now begins the ration.
+
+**It is not enough on real processes.** With a destination on a hundredth of a core, `writers-outrun-repair` got the copy its vote after 62 and 101 s in debug builds on a crowded machine, and no run ended the move within the script's 100 s. The ration was lifted whenever the copy missed a ping, which we changed afterwards, and a new leader knows of none.
 
 The price is that writes to that one range can wait for seconds, and some may be refused. The old test of this issue asked for an end with no write slower than 2 s, while 16 were open and the copy replayed 8 a second. No system can do that, so its successor asks for an end, and for every write to get an answer in time.
 

@@ -160,7 +160,7 @@ impl Pace {
         if let Some((entries, time_ms)) = lap.ration() {
             return last > lap.last + entries * (now - lap.began_at) / time_ms
                 && !self.has_lapsed(now)
-                && env.hears(self.node);
+                && env.silent_for(self.node) < PACE_MS;
         }
         last >= self.allowed_through
             && (self.began_at + PACE_AFTER_MS..self.moved_at + PACE_MS).contains(&now)
