@@ -5,7 +5,7 @@ from collections.abc import Callable, Iterator
 from dataclasses import replace
 from typing import Any
 
-from . import judge, moments
+from . import judge, markets, moments
 from .clients import GROUPS
 from .judge import Promise
 from .record import READER, Command, Exchange, Record, Reply
@@ -89,7 +89,21 @@ def _lies_about_snapshots() -> Iterator[tuple[str, Promise, Record]]:
     yield "a tag that a DELRANGE skips", linearizable, Record(_pipeline([*purged, (["GET", tag], "1")]), [])
 
 
+def _lies_across_tags() -> Iterator[tuple[str, list[Exchange]]]:
+    one, other = (tag + "n" for tag in markets.tags_of(0)[:2])
+    payment, both = ["ATOMIC", "ADD", one, "-5", "ADJUST", other, "5"], ["MGET", one, other]
+    yield "half a payment", _pipeline([(payment, UNKNOWN), (both, ["-5", None])])
+    yield "a refused payment that was made", _pipeline([(payment, TRYAGAINLATER), (both, ["-5", "5"])])
+    made = _pipeline([(["SNAPSHOT", "CREATE"], "T"), (["AT", "T", *both], [None, "5"])], "auditor")
+    yield "half a payment in a snapshot", made + _pipeline([(payment, [5])])
+    writes = [each for key in (one, other) for each in _pipeline([(["INCR", key], 1)], key)]
+    reads = _pipeline([(both, ["1", None])], "rival") + _pipeline([(both, [None, "1"])])
+    yield "two writes that are seen in both orders", writes + reads
+
+
 def _lies(record: Record) -> Iterator[tuple[str, Promise, Record]]:
+    for name, exchanges in _lies_across_tags():
+        yield name, judge.commands_across_tags_have_one_order, Record(exchanges, [])
     yield from _lies_about_snapshots()
     linearizable, listings = judge.each_tag_is_linearizable, judge.listings_hold_every_acknowledged_write
     for name, story in STORIES.items():

@@ -3,11 +3,11 @@
 import bisect
 import itertools
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ProcessPoolExecutor
 from typing import Any, TypeAlias
 
-from . import moments
+from . import markets, moments
 from .clients import GROUPS, PAGE_KEYS
 from .linearize import first_impossible, histories
 from .record import LOST, READER, RESTORED, Exchange, Record, error_of, is_unanswered
@@ -39,10 +39,19 @@ def each_tag_is_linearizable(record: Record) -> Iterator[str]:
             # These name no key. Every group gets them, and ignores those with nothing queued between.
             for group in GROUPS:
                 by_group[group].append(exchange)
-        elif not _is_about_parcels(exchange):
+        elif not _is_about_parcels(exchange) and not markets.market_of(exchange):
             by_group[_group_of(exchange)].append(exchange)
+    return _linearize(by_group.values())
+
+
+def commands_across_tags_have_one_order(record: Record) -> Iterator[str]:
+    """Covers the same for several tags at once, and that snapshots and backups have transactions whole."""
+    return _linearize(markets.as_single_tags(moments.as_of_single_tags(record)))
+
+
+def _linearize(groups: Iterable[list[Exchange]]) -> Iterator[str]:
     with ProcessPoolExecutor(4) as pool:
-        yield from itertools.chain.from_iterable(pool.map(_linearize_group, by_group.values()))
+        yield from itertools.chain.from_iterable(pool.map(_linearize_group, groups))
 
 
 def _linearize_group(exchanges: list[Exchange]) -> list[str]:
@@ -222,12 +231,13 @@ def the_run_tested_something(record: Record) -> Iterator[str]:
     counts |= {action: actions[action] for action in ("divided", "moved")}
     counts |= {name: answered[name] for name in ("GET", "SET", "MSET", "EXEC", "ONCE", "RANGE", "SCAN")}
     if not record.of("upgrade"):
-        counts |= moments.counts(record)
+        counts |= moments.counts(record) | markets.counts(record)
     return (f"no {name} in the record" for name, count in counts.items() if not count)
 
 
 PROMISES: list[Promise] = [
     each_tag_is_linearizable,
+    commands_across_tags_have_one_order,
     tryagain_was_not_written,
     listings_hold_every_acknowledged_write,
     a_backup_has_a_posting_exactly_if_it_has_its_id,

@@ -71,12 +71,12 @@ def _atomic(store: Store, steps: list[str]) -> Reply:
             case ["EQUALS", key, value, *steps]:
                 if draft.get(key) != value:
                     return "-CONDITION"
-            case ["ADJUST", key, delta, "MIN", floor, *steps]:
-                balances.append(_add(draft, key, int(delta)))
+            case ["ADJUST" | "ADD" as step, key, delta, "MIN", floor, *steps]:
+                balances += [_add(draft, key, int(delta))] * (step == "ADJUST")
                 if int(draft[key]) < int(floor):
                     return "-BELOWFLOOR"
-            case ["ADJUST", key, delta, *steps]:
-                balances.append(_add(draft, key, int(delta)))
+            case ["ADJUST" | "ADD" as step, key, delta, *steps]:
+                balances += [_add(draft, key, int(delta))] * (step == "ADJUST")
             case ["SET", key, value, *steps]:
                 draft[key] = value
             case ["DEL", key, *steps]:

@@ -9,7 +9,8 @@ import time
 from collections.abc import Iterator
 from dataclasses import replace
 
-from .clients import GROUPS, Crew, tag_of, tokens
+from . import markets
+from .clients import GROUPS, Crew, generation, tag_of, tokens
 from .record import RESTORED, Command, Exchange, Record, error_of, is_unanswered
 from .session import Session
 
@@ -64,6 +65,7 @@ def auditor(session: Session) -> Iterator[float]:
         if isinstance(token, str):
             tags = [tag_of(group, kind) for group in draw.sample(GROUPS, 3) for kind in "ra"]
             reads = [["MGET", *RING], *(["RANGE", tag, tag + "~"] for tag in [*tags, *draw.sample(SHORE, 2)])]
+            reads += markets.readings(range(generation() - 1, generation() + 1))
             for rest_s in (0, draw.uniform(0, 4)):
                 yield rest_s
                 session.send(*(["AT", token, *read] for read in reads))
@@ -91,8 +93,9 @@ def tide(session: Session) -> Iterator[float]:
 CREW: Crew = [(teller, 0), (teller, 1), (walker, 0), (auditor, 0), (auditor, 1), (tide, 0)]
 
 
-def read_back(session: Session) -> None:
-    for command in [["MGET", *RING], *(["RANGE", tag, tag + "~"] for tag in SHORE)]:
+def read_back(session: Session, generations: range) -> None:
+    shore = (["RANGE", tag, tag + "~"] for tag in SHORE)
+    for command in [["MGET", *RING], *shore, *markets.readings(generations)]:
         for rest_s, _ in zip(_insist(session, command), range(20), strict=False):
             time.sleep(rest_s)
     session.close()

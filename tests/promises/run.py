@@ -15,7 +15,7 @@ from multiprocessing.synchronize import Event
 from pathlib import Path
 from random import Random
 
-from . import clients, faults, moments
+from . import clients, faults, markets, moments
 from .record import READER, RESTORED, EventLog, Record, error_of
 from .session import Session
 from .testbed import ClusterError, Testbed
@@ -89,7 +89,8 @@ def _under_load(bed: Testbed, plan: Plan) -> range:
     else:
         bed.allow_purges()
     try:
-        with clients_running(bed, plan, clients.CREWS + [moments.CREW] * (not plan.older_programs)):
+        crews = clients.CREWS + [moments.CREW, markets.CREW] * (not plan.older_programs)
+        with clients_running(bed, plan, crews):
             strike(bed, drawn or faults.QUICK, random)
             audit(bed)
             # Drills find processes by the ids in cluster.json, which resuming brings up to date.
@@ -106,7 +107,7 @@ def _under_load(bed: Testbed, plan: Plan) -> range:
     finally:
         generations = range(first_generation, clients.generation() + 1)
         clients.read_back(connector(bed, plan)(READER), generations)
-        moments.read_back(connector(bed, plan)(READER))
+        moments.read_back(connector(bed, plan)(READER), generations)
         _poll(bed)
         audit(bed)
     return generations
@@ -132,7 +133,7 @@ def _restore(source: Testbed, plan: Plan, generations: range) -> None:
             raise ClusterError("the restore failed")
         session = Session(RESTORED, bed.routers, bed.password, plan.folder, plan.seed)
         clients.read_back(session, generations)
-        moments.read_back(Session(RESTORED, bed.routers, bed.password, plan.folder, plan.seed))
+        moments.read_back(Session(RESTORED, bed.routers, bed.password, plan.folder, plan.seed), generations)
         session = Session("prober", bed.routers, bed.password, folder, plan.seed)
         for identity, key in {(posting[1], posting[-2]) for posting in postings}:
             exists, reused = session.send(["EXISTS", key], ["ONCE", identity, "DEL", key])
