@@ -30,6 +30,11 @@ impl Node {
         Some(sessions)
     }
 
+    /// With the locks that the node keeps in memory.
+    pub fn store_mut(&mut self) -> &mut dyn Store {
+        &mut *self.executor.services.store
+    }
+
     /// The encoding of an entry that the copy's log still holds.
     pub fn entry_mut(&mut self, range: RangeId, index: Index) -> Option<&mut [u8]> {
         self.executor.replicas.get_mut(range)?.state.raft.entry_mut(index)

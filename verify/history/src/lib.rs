@@ -15,10 +15,12 @@
 //! ```
 //!
 //! [`Trace`] records the same events for a second opinion from `porcupine-rs`, which searches for an
-//! order and so manages only short histories.
+//! order and so manages only short histories. [`Order`] is for operations on several keys.
 
+mod order;
 mod register;
 mod trace;
 
+pub use order::{Operation, Order};
 pub use register::{ABSENT, Outcome, Read, Register, Violation, Write};
 pub use trace::Trace;

@@ -1,24 +1,26 @@
 //! Clients that move money between ranges, and the check that one real-time order explains all that they see.
 //!
 //! Each payer makes one payment at a time, and repeats it under its id until it has a reply. Its amount is a power of
-//! two of its own, and an account is only ever debited or only credited. So a balance shows how many of each payer's
-//! payments it includes. Whatever a client sees at once must be the state after some of each payer's first payments: no
-//! fewer than anyone had seen before it asked, and no more than had been sent when it heard.
+//! two of its own, and an account is only ever debited or only credited. So a balance shows exactly which payments it
+//! includes: those came before the command that saw it, and all others after.
+//!
+//! Each answer is checked at once against each payer's own sequence, which finds most faults where they happen. At the
+//! end, all answers together must fit one [`Order`].
 
-use std::collections::BTreeMap;
-
+use countersign_history::{Operation, Order};
 use countersign_types::command::{Command, Fault, Op, Reply, Step, StepKind, Value, Write};
 use countersign_types::snapshot::{Manage, Managed, SnapshotId};
-use countersign_types::{Bytes, Failure};
+use countersign_types::{Bytes, Failure, Span};
 use rand::RngExt;
 
+use crate::scenario::pick;
 use crate::tally::Tally;
 use crate::workload::{LETTERS, key, number};
 use crate::{Random, Verdict};
 
 const PAYERS: usize = 3;
-/// One more reads.
-pub const CLIENTS: usize = PAYERS + 1;
+/// Two more read, so that they can disagree.
+pub const CLIENTS: usize = PAYERS + 2;
 const COUNT_BITS: usize = 20;
 const SNAPSHOT_LIFE_MS: u64 = 8_000;
 
@@ -33,67 +35,97 @@ struct Posting {
     is_blind: bool,
 }
 
+struct Payment {
+    operation: Operation,
+    postings: Vec<Posting>,
+}
+
 #[derive(Default)]
 pub struct Payers {
     /// Each payer's payments, of which the last may be under way.
-    sent: [Vec<Vec<Posting>>; PAYERS],
-    /// Those that have certainly taken effect, by what clients have been told.
+    sent: [Vec<Payment>; PAYERS],
+    /// For each payer and account, which payment each posting belongs to.
+    posted: [[Vec<usize>; LETTERS]; PAYERS],
+    /// The payments that have certainly taken effect, by what clients have been told.
     seen: Counts,
-    /// What each account has shown, and then what all have shown together, by the sum of the counts.
-    states: [BTreeMap<usize, Counts>; LETTERS + 1],
+    order: Order,
 }
 
-/// With what had been seen when it began.
-pub struct Task(Counts, Kind);
+pub struct Task {
+    operation: Operation,
+    /// What had been seen when it began.
+    least: Counts,
+    kind: Kind,
+}
 
 enum Kind {
     Pay(usize),
-    Get(usize),
-    Audit,
+    /// Of these accounts.
+    Read(Vec<usize>),
     Create,
-    /// With what had been sent when the snapshot was made, and the balances so far.
-    ReadAt(SnapshotId, Counts, Vec<i64>),
+    /// With the balances so far.
+    ReadAt(SnapshotId, Vec<i64>),
 }
 
 fn account(number: usize) -> Bytes {
     key(number, "account")
 }
 
-fn get(number: usize) -> Command {
-    Command::One(Op::Get { key: account(number) })
+fn get(number: usize) -> Op {
+    Op::Get { key: account(number) }
 }
 
 fn sign(account: usize) -> i64 {
     if account.is_multiple_of(2) { -1 } else { 1 }
 }
 
+/// Half of the time it is one of the first two, where commands meet.
+fn any_account(random: &mut Random) -> usize {
+    let among = pick(random, &[2, LETTERS]);
+    random.random_range(0..among)
+}
+
 impl Payers {
     pub fn draw(&mut self, client: usize, random: &mut Random) -> (Task, Command) {
+        let count = pick(random, &[1, 2, 2, 2, 3, 4]);
+        let accounts = Vec::from_iter((0..count).map(|_| any_account(random)));
         if client < PAYERS {
-            // Half of the postings are to the first two accounts, where payments meet.
-            let mut posting = |side| Posting {
-                account: side + if random.random() { 0 } else { 2 * random.random_range(0..LETTERS / 2) },
-                is_blind: random.random(),
-            };
-            let postings = vec![posting(0), posting(1)];
-            self.sent[client].push(postings);
-            return (Task(self.seen, Kind::Pay(client)), self.payment(client));
+            let task = self.begin(Kind::Pay(client));
+            accounts.iter().for_each(|&account| self.posted[client][account].push(self.sent[client].len()));
+            let postings = accounts.into_iter().map(|account| Posting { account, is_blind: random.random() });
+            self.sent[client].push(Payment { operation: task.operation, postings: postings.collect() });
+            return (task, self.payment(client));
         }
-        match random.random_range(0..LETTERS + 4) {
-            number @ ..LETTERS => (Task(self.seen, Kind::Get(number)), get(number)),
-            LETTERS => {
+        let (accounts, command) = match random.random_range(0..24) {
+            0 => {
                 let create = Manage::Create { life_ms: SNAPSHOT_LIFE_MS, owner: Default::default() };
-                (Task(self.seen, Kind::Create), Command::Snapshots(create.into()))
+                return (self.begin(Kind::Create), Command::Snapshots(create.into()));
             }
-            _ => self.audit(),
-        }
+            1..6 => return self.audit(),
+            6..12 => {
+                let ops = accounts.iter().copied().map(get).collect();
+                (accounts, Command::Atomic { watches: Vec::new(), ops })
+            }
+            12..15 => {
+                let span = Span::prefixed(&account(accounts[0]));
+                (vec![accounts[0]], Command::Page { span, reverse: false, limit: 1, values: true })
+            }
+            _ => (vec![accounts[0]], Command::One(get(accounts[0]))),
+        };
+        (self.begin(Kind::Read(accounts)), command)
     }
 
-    pub fn audit(&self) -> (Task, Command) {
-        (
-            Task(self.seen, Kind::Audit),
-            Command::One(Op::GetMany { keys: (0..LETTERS).map(account).collect() }),
-        )
+    pub fn audit(&mut self) -> (Task, Command) {
+        let keys = (0..LETTERS).map(account).collect();
+        (self.begin(Kind::Read((0..LETTERS).collect())), Command::One(Op::GetMany { keys }))
+    }
+
+    fn begin(&mut self, kind: Kind) -> Task {
+        Task { operation: self.order.begin(), least: self.seen, kind }
+    }
+
+    fn postings(&self, payer: usize) -> &[Posting] {
+        &self.sent[payer].last().expect("it has begun a payment").postings
     }
 
     fn payment(&self, payer: usize) -> Command {
@@ -103,7 +135,7 @@ impl Payers {
                 if is_blind { StepKind::Add { delta, floor } } else { StepKind::Adjust { delta, floor } };
             Step { key: account(number), kind }
         };
-        let steps = self.sent[payer].last().into_iter().flatten().map(step).collect();
+        let steps = self.postings(payer).iter().map(step).collect();
         let id = format!("{payer}-{}", self.sent[payer].len()).into();
         Command::One(Op::Once { id, write: Write::Steps { steps }.into() })
     }
@@ -111,53 +143,59 @@ impl Payers {
     /// Checks a result, and returns what the client must do next, if anything.
     pub fn finish(
         &mut self,
-        Task(least, kind): Task,
+        Task { operation, least, kind }: Task,
         result: Result<Reply, Failure>,
         tally: &mut Tally,
     ) -> Verdict<Option<(Task, Command)>> {
-        let (sent, balance) = (self.sent.each_ref().map(Vec::len), |value| match value {
-            Value::Nil => Ok(0),
-            Value::Bytes(text) => number(Some(&text)),
-            other => Err(format!("a balance was read as {other:?}")),
-        });
+        let go_on = |kind, command| Ok(Some((Task { operation, least, kind }, command)));
         match (kind, result) {
             (_, Err(Failure::Invalid(why))) => return Err(format!("a sound command was refused: {why}")),
-            (Kind::Pay(payer), Err(_)) => {
-                return Ok(Some((Task(least, Kind::Pay(payer)), self.payment(payer))));
-            }
+            (Kind::Pay(payer), Err(_)) => return go_on(Kind::Pay(payer), self.payment(payer)),
             (Kind::Pay(payer), Ok(Reply::One(Value::Balances(balances)))) => {
-                let postings = self.sent[payer].last().into_iter().flatten().filter(|it| !it.is_blind);
-                let accounts = Vec::from_iter(postings.map(|it| it.account));
-                ensure!(accounts.len() == balances.len(), "a payment showed the balances {balances:?}");
-                let mut least = least;
-                least[payer] = sent[payer];
-                self.check(&Vec::from_iter(accounts.into_iter().zip(balances)), least, sent)?;
+                let shown = self.postings(payer).iter().enumerate().filter(|(_, it)| !it.is_blind);
+                ensure!(
+                    shown.clone().count() == balances.len(),
+                    "a payment showed the balances {balances:?}"
+                );
+                // A step's balance lacks the later steps on its account.
+                let after_all = |((at, &Posting { account, .. }), balance): ((usize, &Posting), i64)| {
+                    let later = self.postings(payer)[at + 1..].iter().filter(|it| it.account == account);
+                    (
+                        account,
+                        balance.wrapping_add((sign(account) * later.count() as i64) << (COUNT_BITS * payer)),
+                    )
+                };
+                let (shown, mut least) = (Vec::from_iter(shown.zip(balances).map(after_all)), least);
+                least[payer] = self.sent[payer].len();
+                self.order.end(operation);
+                self.check(operation, &shown, least)?;
                 tally.add("payments across tags", 1);
             }
-            (Kind::Get(number), Ok(Reply::One(value))) => {
-                self.check(&[(number, balance(value)?)], least, sent)?
-            }
-            (Kind::Audit, Ok(Reply::One(Value::List(values)))) => {
-                self.check_all(
-                    values.into_iter().map(|it| balance(it.into())).collect::<Verdict<_>>()?,
-                    least,
-                    sent,
-                )?;
-                tally.add("audits across tags", 1);
+            (Kind::Read(accounts), Ok(reply)) => {
+                let balances = balances_in(reply)?;
+                ensure!(
+                    balances.len() == accounts.len(),
+                    "the accounts {accounts:?} were read as {balances:?}"
+                );
+                tally.add("audits across tags", (accounts.len() == LETTERS).into());
+                self.order.end(operation);
+                self.check(operation, &Vec::from_iter(accounts.into_iter().zip(balances)), least)?
             }
             (Kind::Create, Ok(Reply::Snapshots(managed))) => {
                 let Managed::Created(id, _) = *managed else { return Ok(None) };
-                return Ok(Some((Task(least, Kind::ReadAt(id, sent, Vec::new())), get(0).at(Some(id)))));
+                self.order.end(operation);
+                return go_on(Kind::ReadAt(id, Vec::new()), Command::One(get(0)).at(Some(id)));
             }
             // Its time is up, or disks have filled.
             (Kind::ReadAt(..), Ok(Reply::One(Value::Fault(Fault::NoSnapshot)))) => {}
-            (Kind::ReadAt(id, most, mut balances), Ok(Reply::One(value))) => {
-                balances.push(balance(value)?);
+            (Kind::ReadAt(id, mut balances), Ok(reply)) => {
+                balances.extend(balances_in(reply)?);
                 if balances.len() < LETTERS {
-                    let next = get(balances.len()).at(Some(id));
-                    return Ok(Some((Task(least, Kind::ReadAt(id, most, balances)), next)));
+                    let next = Command::One(get(balances.len())).at(Some(id));
+                    return go_on(Kind::ReadAt(id, balances), next);
                 }
-                self.check_all(balances, least, most).map_err(|why| format!("in snapshot {id}, {why}"))?;
+                let shown = Vec::from_iter(balances.into_iter().enumerate());
+                self.check(operation, &shown, least).map_err(|why| format!("in snapshot {id}, {why}"))?;
                 tally.add("snapshots of payments read", 1);
             }
             (_, Err(_)) => {}
@@ -166,46 +204,54 @@ impl Payers {
         Ok(None)
     }
 
-    fn check_all(&mut self, balances: Vec<i64>, least: Counts, most: Counts) -> Verdict {
-        self.check(&Vec::from_iter(balances.iter().copied().enumerate()), least, most)?;
-        let debited = balances.iter().step_by(2).sum();
-        self.note_state(LETTERS, counts(0, debited))
+    pub fn check_order(&self) -> Verdict {
+        self.order.first_misfit().map_or(Ok(()), |misfit| {
+            Err(format!("no one order of all payments and reads explains the balances, from {misfit:?} on"))
+        })
     }
 
-    /// These accounts had these balances at one moment.
-    fn check(&mut self, shown: &[(usize, i64)], least: Counts, most: Counts) -> Verdict {
-        for payer in 0..PAYERS {
-            let postings = |first: usize, account| {
-                self.sent[payer][..first].iter().flatten().filter(|it| it.account == account).count()
-            };
-            let fits = |&first: &usize| {
-                shown.iter().all(|&(account, it)| counts(account, it)[payer] == postings(first, account))
-            };
-            let Some(first) = (least[payer]..=most[payer]).find(fits) else {
-                let counts =
-                    Vec::from_iter(shown.iter().map(|&(account, it)| (account, counts(account, it)[payer])));
-                let (least, most) = (least[payer], most[payer]);
-                return Err(format!(
-                    "accounts show {counts:?} of payer {payer}'s postings, which no {least} to {most} payments leave"
-                ));
-            };
-            self.seen[payer] = self.seen[payer].max(first);
+    /// The operation found these balances in these accounts.
+    fn check(&mut self, operation: Operation, shown: &[(usize, i64)], least: Counts) -> Verdict {
+        for (payer, sent) in self.sent.iter().enumerate() {
+            let (mut fewest, mut most) = (least[payer], sent.len());
+            let counts =
+                Vec::from_iter(shown.iter().map(|&(account, it)| (account, counts(account, it)[payer])));
+            for &(account, count) in &counts {
+                let (included, lacked) =
+                    (self.posted[payer][account].split_at_checked(count)).ok_or_else(|| {
+                        format!("account {account} shows {count} postings that payer {payer} never sent")
+                    })?;
+                fewest = fewest.max(included.last().map_or(0, |payment| payment + 1));
+                most = most.min(lacked.first().copied().unwrap_or(most));
+            }
+            ensure!(
+                fewest <= most,
+                "accounts show {counts:?} of payer {payer}'s postings, which no {} to {} payments leave",
+                least[payer],
+                sent.len()
+            );
+            self.seen[payer] = self.seen[payer].max(fewest);
+            sent[..fewest].last().into_iter().for_each(|it| self.order.demand(it.operation, operation));
+            sent.get(most).into_iter().for_each(|it| self.order.demand(operation, it.operation));
         }
-        shown.iter().try_for_each(|&(account, balance)| self.note_state(account, counts(account, balance)))
-    }
-
-    /// Of two states in one order, the later includes all that the earlier does.
-    fn note_state(&mut self, of: usize, state: Counts) -> Verdict {
-        let (states, sum) = (&mut self.states[of], state.iter().sum());
-        let includes =
-            |later: &Counts, earlier: &Counts| later.iter().zip(earlier).all(|(one, other)| one >= other);
-        let is_in_order =
-            states.range(..=sum).next_back().is_none_or(|(_, earlier)| includes(&state, earlier))
-                && states.range(sum..).next().is_none_or(|(_, later)| includes(later, &state));
-        states.insert(sum, state);
-        ensure!(is_in_order, "clients have seen payments in two orders, one of which leads to {state:?}");
         Ok(())
     }
+}
+
+fn balances_in(reply: Reply) -> Verdict<Vec<i64>> {
+    let values = match reply {
+        Reply::One(Value::List(values)) => values.into_iter().map(Value::from).collect(),
+        Reply::One(value) => vec![value],
+        Reply::Each(values) => values,
+        Reply::Page { mut pairs, .. } => vec![pairs.pop().map(|(_, value)| value).into()],
+        reply => return Err(format!("a command got the wrong kind of reply: {reply:?}")),
+    };
+    let balance = |value| match value {
+        Value::Nil => Ok(0),
+        Value::Bytes(text) => number(Some(&text)),
+        other => Err(format!("a balance was read as {other:?}")),
+    };
+    values.into_iter().map(balance).collect()
 }
 
 /// How many of each payer's postings a balance of this account includes.

@@ -514,6 +514,7 @@ impl World<'_> {
             self.demand(waiting, |_| (Task::Payers(task), command))?;
             ensure!(self.tally.count("audits across tags") > audited, "the accounts cannot be read back");
         }
+        self.workload.payers.check_order()?;
         (0..BANKS)
             .try_for_each(|bank| self.demand(waiting, |_| (Task::Audit(bank), Command::One(accounts(bank)))))
     }

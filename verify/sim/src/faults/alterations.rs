@@ -101,7 +101,13 @@ impl World<'_> {
 
     pub fn alter_row(&mut self, node: ProcessId, bounds: &Span) {
         let (disk, random) = (self.process(node).disk.clone(), &mut self.random);
-        let space = pick(random, &[Space::Data, Space::Data, Space::Data, Space::Once, Space::Past]);
+        // Locks last only moments, so any that are there are a likely target.
+        let locks = kv::span_in(Space::Locks, bounds);
+        let space = match disk.contents(Space::Locks).keys().any(|key| locks.contains(key)) && random.random()
+        {
+            true => Space::Locks,
+            false => pick(random, &[Space::Data, Space::Data, Space::Data, Space::Once, Space::Past]),
+        };
         let (rows, span) = (disk.contents(space), kv::span_in(space, bounds));
         // Most rows are records of batches, and most commands are on the first letter.
         let prefix: &[u8] = pick(random, &[&b""[..], b"", b"a-", b"a-r", b"a-c", b"{bank"]);
@@ -136,6 +142,7 @@ impl World<'_> {
         let what = match space {
             Space::Data => "altered: a key",
             Space::Once => "altered: a ONCE id",
+            Space::Locks => "altered: a lock or an outcome",
             _ => "altered: a row of snapshots",
         };
         self.note(what, format_args!("node {} now has {value:?} at {key:?}", node.0));
@@ -143,7 +150,10 @@ impl World<'_> {
         if copies.filter(|copy| copy.shape.span == *bounds).any(|copy| copy.applied != copy.last) {
             self.note_latent(space, key.clone(), value.clone());
         }
-        disk.store().put(space, key, value);
+        match &mut self.process_mut(node).program {
+            Some(Program::Node(program)) => program.store_mut().put(space, key, value),
+            _ => disk.store().put(space, key, value),
+        }
         disk.take_work();
     }
 

@@ -9,6 +9,7 @@ mod elections;
 mod garble;
 mod node;
 mod promises;
+mod transactions;
 mod twins;
 
 use countersign_types::block::Block;

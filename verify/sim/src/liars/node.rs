@@ -44,6 +44,8 @@ pub enum Lie {
     ClockJump,
     /// Its messages are dropped, repeated and held up.
     Disorder,
+    /// It has routers clear away transactions that are under way, or that it has made up.
+    FalseHint,
     Twins,
     /// It votes for anyone, claims the best log, and sets off elections.
     FalseVote,
@@ -81,6 +83,7 @@ impl World<'_> {
             Usurpation,
             ClockJump,
             Disorder,
+            FalseHint,
         ];
         self.trace(format_args!("* node {} will lie", liar.0));
         // A node that has just started counts as a second failure.
@@ -225,6 +228,9 @@ impl World<'_> {
             let (from, known) = (self.process(from).peer(), &mut self.lies.node.requests);
             known.insert(self.random.random_range(0..=known.len()), (from, requests.clone()));
             known.truncate(REMEMBERED_REQUESTS);
+            if self.lies.node.tells.contains(&Lie::FalseHint) {
+                self.give_false_hints(to.id, requests);
+            }
         }
     }
 
@@ -296,6 +302,7 @@ impl World<'_> {
             Reply::One(Value::Bytes(_)) => Reply::One(Value::Bytes(Bytes::from("false"))),
             Reply::One(Value::List(values)) => Reply::One(Value::List(vec![Some("7".into()); values.len()])),
             Reply::Mark(mark) => Reply::Mark(Mark { index: mark.index + 1, ..mark }),
+            Reply::Across(told) => super::transactions::falsified(*told),
             _ => Reply::Aborted,
         };
         let outcome = match outcome {
