@@ -95,7 +95,9 @@ CREW: Crew = [(teller, 0), (teller, 1), (walker, 0), (auditor, 0), (auditor, 1),
 
 def read_back(session: Session, generations: range) -> None:
     shore = (["RANGE", tag, tag + "~"] for tag in SHORE)
-    for command in [["MGET", *RING], *shore, *markets.readings(generations)]:
+    # Auditors also read the generation before the present one.
+    traded = markets.readings(range(generations.start - 1, generations.stop))
+    for command in [["MGET", *RING], *shore, *traded]:
         for rest_s, _ in zip(_insist(session, command), range(20), strict=False):
             time.sleep(rest_s)
     session.close()
