@@ -22,7 +22,7 @@ impl Router {
 
     /// The command goes on waiting, for as long as that leaves time to cancel it after one more wait.
     pub(crate) fn handle_locked(&mut self, now: Now, leader: ProcessId, number: u64) {
-        let Some(pending) = self.table.get(number) else { return };
+        let Some(pending) = self.table.get_mut(number) else { return };
         let range = pending.range;
         if now.steady_ms + OVERLOAD_WAIT_MS >= pending.deadline_ms {
             self.refuse(now, leader, number, Failure::Contended);
@@ -30,6 +30,8 @@ impl Router {
             // The leader has had no room for it to wait.
             self.table.enter(number, Stage::Resting(leader), now.steady_ms, REST_MS);
         } else {
+            // A refusal does not say which attempt it is for, so from now on none shows that the leader has lied.
+            pending.trouble_mut().is_scattered |= pending.is_sealed;
             self.dispatch(now, number, 0);
         }
         self.found_leader(now, range, leader);
