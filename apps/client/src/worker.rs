@@ -117,7 +117,10 @@ impl Worker {
             std::mem::swap(&mut contents.submissions, &mut submissions);
             let asking = std::mem::take(&mut contents.asking);
             drop(contents);
-            asking.into_iter().for_each(|it| _ = it.send(self.dispatcher.router.spans_by_leader().concat()));
+            let map = self.dispatcher.router.chain().map();
+            asking
+                .into_iter()
+                .for_each(|it| _ = it.send(map.ranges().filter_map(|id| map.span(id)).collect()));
             submissions
                 .drain(..)
                 .for_each(|(command, reply_to)| self.calls.add(now.steady_ms, command, reply_to));

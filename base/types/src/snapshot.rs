@@ -18,6 +18,8 @@ pub const USUAL_LIFE_MS: Millis = 3_600_000;
 pub const MAX_LIFE_MS: Millis = 24 * USUAL_LIFE_MS;
 /// A snapshot that a range has opened lasts this long, unless its driver lives to keep it.
 pub const UNKEPT_LIFE_MS: Millis = 20_000;
+/// A driver has to ask every range. It gets a millisecond more for so many, and nodes wait for it as much longer.
+pub const RANGES_PER_MS: usize = 12;
 /// A backup's snapshot lasts this long after the backup last renewed it, which is the time in which it can be resumed.
 pub const LEASE_MS: Millis = USUAL_LIFE_MS;
 /// A backup that has not renewed its lease for this long has stopped.
@@ -227,7 +229,7 @@ pub enum Manage {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Managed {
-    /// With the bounds of the ranges, in no order.
+    /// A backup's comes with the bounds of the ranges, in no order.
     Created(SnapshotId, Vec<Span>),
     /// Oldest first.
     Listed(Vec<Listed>),

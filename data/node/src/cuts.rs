@@ -5,7 +5,9 @@
 
 use countersign_types::Millis;
 use countersign_types::moment::{Digest, MAX_PATH, Proof, Tree};
-use countersign_types::snapshot::{CutReply, CutRequest, MAX_OPEN, SnapshotId, UNKEPT_LIFE_MS};
+use countersign_types::snapshot::{
+    CutReply, CutRequest, MAX_OPEN, RANGES_PER_MS, SnapshotId, UNKEPT_LIFE_MS,
+};
 
 use crate::limits::{MAX_PAUSE_MS, REST_PER_PAUSE};
 
@@ -14,6 +16,8 @@ struct Cut {
     /// Over the copies' last changes at the hold.
     tree: Tree,
     since_ms: Millis,
+    /// How much longer than usual its driver may take to ask every range.
+    extra_ms: Millis,
     /// The number of its resume, and what leads from the tree's root to the snapshot's id.
     resumed: Option<(u64, Proof)>,
 }
@@ -26,6 +30,8 @@ pub struct Cuts {
     events: u64,
     /// The latest pause. Holds that join it do not prolong it.
     pause: Pause,
+    /// How many ranges the cluster has.
+    pub ranges: usize,
 }
 
 /// A short pause that a driver has asked for, and the longer rest that follows it.
@@ -74,9 +80,19 @@ impl Cuts {
         last_change: Digest,
         now_ms: Millis,
     ) -> impl Iterator<Item = Proof> {
-        self.cuts.iter().filter(move |cut| now_ms < cut.since_ms + UNKEPT_LIFE_MS).filter_map(move |cut| {
+        let is_alive = move |cut: &&Cut| now_ms < cut.since_ms + UNKEPT_LIFE_MS + cut.extra_ms;
+        self.cuts.iter().filter(is_alive).filter_map(move |cut| {
             let (_, proof) = cut.resumed.as_ref().filter(|(resumed, _)| *resumed > event)?;
             proof.through(&cut.tree, last_change)
+        })
+    }
+
+    /// Whether a driver is still asking the ranges of a large cluster. Leaders then let their ranges' clocks stand, or a
+    /// snapshot that a write has opened early would end before the driver came to keep it.
+    pub fn holds_clocks(&self, now_ms: Millis) -> bool {
+        self.cuts.iter().filter(|cut| cut.resumed.is_some()).any(|cut| {
+            let from_ms = cut.since_ms + UNKEPT_LIFE_MS / 2;
+            (from_ms..from_ms + cut.extra_ms).contains(&now_ms)
         })
     }
 
@@ -129,7 +145,8 @@ impl Cuts {
         self.cuts.drain(..self.cuts.len().saturating_sub(MAX_OPEN - 1));
         let tree = last_changes();
         let root = tree.root();
-        self.cuts.push(Cut { id, tree, since_ms: now_ms, resumed: None });
+        let extra_ms = (self.ranges / RANGES_PER_MS) as Millis;
+        self.cuts.push(Cut { id, tree, since_ms: now_ms, extra_ms, resumed: None });
         CutReply::Held { root }
     }
 }
@@ -164,6 +181,21 @@ mod tests {
                 "{paused_ms} ms with a resume every {resume_every_ms}"
             );
         }
+    }
+
+    #[test]
+    fn a_node_waits_for_as_long_as_a_driver_may_take_to_ask_a_million_ranges() {
+        let mut cuts = Cuts { ranges: 1_000_000, ..Cuts::default() };
+        ask(&mut cuts, 1, CutRequest::Hold, 0);
+        ask(&mut cuts, 1, resume(), 1);
+        let state =
+            |now_ms| (cuts.proofs_after(0, Digest::default(), now_ms).count(), cuts.holds_clocks(now_ms));
+        assert_eq!(
+            [9_000, 11_000, 87_000, 104_000].map(state),
+            [(1, false), (1, true), (1, true), (0, false)]
+        );
+        ask(&mut cuts, 1, CutRequest::Forget, 30_000);
+        assert!(!cuts.holds_clocks(30_000));
     }
 
     #[test]

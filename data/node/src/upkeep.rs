@@ -281,6 +281,7 @@ pub fn cut(executor: &mut Executor, drain: &mut Drain, driver: Peer, id: Snapsho
         (env.now(), matches!(request, CutRequest::Resume { .. } | CutRequest::Forget));
     let last_changes =
         || replicas.all_mut().filter_map(|replica| opening::mark(&mut replica.state)).collect();
+    env.local.cuts.ranges = env.chain.map().range_count();
     let reply = env.local.cuts.handle(id, request.clone(), last_changes, now_ms);
     if let Some(reply) = drain.handle(executor, (driver, id, &request), reply) {
         executor.services.outgoing.out.send(driver, ClientMessage::CutReply(id, reply));

@@ -1,11 +1,11 @@
 //! What the drivers of snapshots and transactions need of the router. Messages to and from whole nodes are not retried here.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 
 use countersign_types::command::Route;
 use countersign_types::snapshot::{CutReply, CutRequest, SnapshotId};
 use countersign_types::wire::client::ClientMessage;
-use countersign_types::{Millis, Outbox, ProcessId, Span};
+use countersign_types::{Bytes, Millis, Outbox, ProcessId, Span};
 
 use crate::Router;
 
@@ -46,13 +46,14 @@ impl Router {
         self.searches.covers(range) || self.outages.is_failing(range)
     }
 
-    /// Every range's keys, grouped by the node that its requests would go to.
-    pub fn spans_by_leader(&mut self) -> Vec<Vec<Span>> {
-        let mut groups = BTreeMap::<_, Vec<_>>::new();
-        for range in self.chain.map().ranges().collect::<Vec<_>>() {
-            groups.entry(self.choose(range)).or_default().extend(self.chain.map().span(range));
-        }
-        groups.into_values().collect()
+    /// For the range that holds this key and the next ones: the node that its requests would go to, and where it ends.
+    pub fn leaders_from(&mut self, key: &Bytes, most: usize) -> Vec<(Option<ProcessId>, Option<Bytes>)> {
+        let keys = Span { start: key.clone(), end: None };
+        let ranges = Vec::from_iter(self.chain.map().overlapping(&keys).take(most));
+        ranges
+            .into_iter()
+            .filter_map(|range| Some((self.choose(range), self.chain.map().span(range)?.end)))
+            .collect()
     }
 
     pub fn poll_cut(&mut self) -> Option<(ProcessId, SnapshotId, CutReply)> {

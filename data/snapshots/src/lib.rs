@@ -15,6 +15,7 @@ mod cut;
 mod limits;
 mod operation;
 mod round;
+mod sorting;
 mod window;
 
 use std::collections::VecDeque;
@@ -60,6 +61,10 @@ impl Driver {
                 self.done.push_back((tag, Err(Failure::Overloaded)))
             }
             Command::Snapshots(manage) => {
+                // The cluster's load may have changed since the last command.
+                if self.operations.is_empty() {
+                    self.window = Window::default();
+                }
                 let place = self.operations.insert((tag, Operation::new(*manage, now.steady_ms)));
                 self.advance(router, now, place);
                 self.send(router, now);

@@ -12,16 +12,21 @@ pub const BATCH_REQUESTS: usize = 512;
 /// begins at the first of these for each member, and grows towards the second while replies are prompt.
 pub const REQUESTS_PER_MEMBER: RangeInclusive<usize> = 4..=32;
 pub const REQUESTS: RangeInclusive<usize> = 128..=15_360;
-/// A request and its entry cross four links, each of which may gather its writes for 32 ms.
-pub const PROMPT_MS: Millis = 150;
+/// A reply is prompt if it takes at most this many times as long as those in the smallest window did.
+pub const PROMPT_FACTOR: Millis = 2;
+/// The bounds on that. A request and its entry cross four links, each of which may gather its writes for 32 ms. And a
+/// router that waits for 500 ms sends its clients' requests again.
+pub const PROMPT_MS: RangeInclusive<Millis> = 150..=400;
 /// That many prompt replies make room for one more request, and each late one for one fewer.
 pub const REPLIES_PER_REQUEST: usize = 2;
 /// Ranges that failed a request are asked again after this long.
 pub const ASK_AGAIN_MS: Millis = 200;
 /// A command that has had its answer asks only so many of them, so that all such fill half of the smallest window.
 pub const LINGERING_REQUESTS: usize = *REQUESTS.start() / MAX_COMMANDS;
-/// A command gets a millisecond beyond its router's patience for so many ranges.
-pub const RANGES_PER_MS: usize = 12;
+/// A round sorts the map's ranges by leader, so many at a time and with this rest between. The router's clients wait
+/// meanwhile, and a million at once would hold them up for most of a second.
+pub const SORTED_AT_ONCE: usize = 16_384;
+pub const SORT_EVERY_MS: Millis = 20;
 /// A node that has not replied is asked again this often.
 pub const RESEND_MS: Millis = 100;
 /// A round goes on without the nodes that are left once none has replied for this long.

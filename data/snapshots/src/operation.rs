@@ -2,12 +2,14 @@
 
 use countersign_router::Router;
 use countersign_types::command::Reply;
-use countersign_types::snapshot::{CutReply, Manage, Managed, Owner, Phase, RangeStep, Refusal, SnapshotId};
+use countersign_types::snapshot::{
+    CutReply, Manage, Managed, Owner, Phase, RANGES_PER_MS, RangeStep, Refusal, SnapshotId,
+};
 use countersign_types::{Bytes, Failure, Millis, ProcessId, Span};
 
 use crate::cut::{self, Cut, Ended};
-use crate::limits::RANGES_PER_MS;
 use crate::round::Round;
+use crate::sorting::Sorting;
 
 /// The time that a command gets beyond its router's patience, since it has to ask every range.
 pub fn extra_ms(router: &Router) -> Millis {
@@ -27,6 +29,8 @@ enum Stage {
     /// Before an attempt, or after the last.
     Idle,
     Nodes(Cut),
+    /// Before a round of this phase.
+    Sorting(Phase, Sorting),
     Ranges(Round),
     /// Some ranges may have opened a snapshot that others have not.
     Failed,
@@ -86,8 +90,8 @@ impl Operation {
         loop {
             match (&mut self.stage, self.manage) {
                 (Stage::Idle, _) if self.is_answered => return Next::End,
-                (Stage::Idle, Manage::List) => return self.ask(Phase::List, router),
-                (Stage::Idle, Manage::Drop(_)) => return self.ask(Phase::Drop, router),
+                (Stage::Idle, Manage::List) => self.ask(Phase::List),
+                (Stage::Idle, Manage::Drop(_)) => self.ask(Phase::Drop),
                 (Stage::Idle, Manage::Create { owner, .. }) => {
                     if let Some(refusal) = self.refusal.take_if(|it| is_last_attempt || !it.is_transient()) {
                         return self.answer(Managed::Refused(refusal));
@@ -100,7 +104,7 @@ impl Operation {
                         None => return Next::Wait,
                         Some(Ended::Resumed(id)) => {
                             self.id = id;
-                            return self.ask(Phase::Keep { life_ms }, router);
+                            self.ask(Phase::Keep { life_ms });
                         }
                         Some(ended @ (Ended::TooSoon | Ended::Lapsed)) => {
                             cut::forget(self.attempt, router);
@@ -111,6 +115,11 @@ impl Operation {
                     }
                 }
                 (Stage::Nodes(_), _) => unreachable!("only a new snapshot has a moment to fix"),
+                (Stage::Sorting(phase, sorting), _) => {
+                    let Some(groups) = sorting.advance(router, now_ms) else { return Next::Wait };
+                    self.stage = Stage::Ranges(Round::new(*phase, groups.iter().map(Vec::len).sum()));
+                    return Next::Ask(groups);
+                }
                 (Stage::Ranges(round), _) if round.awaited > 0 => {
                     let silence = (is_late && !self.is_answered).then(|| round.silence(first_awaited()));
                     return silence
@@ -135,16 +144,14 @@ impl Operation {
                 }
                 (Stage::Failed, _) => match self.refusal.take_if(|_| is_last_attempt && !self.is_answered) {
                     Some(refusal) => return self.answer(Managed::Refused(refusal)),
-                    None => return self.ask(Phase::Drop, router),
+                    None => self.ask(Phase::Drop),
                 },
             }
         }
     }
 
-    fn ask(&mut self, phase: Phase, router: &mut Router) -> Next {
-        let groups = router.spans_by_leader();
-        self.stage = Stage::Ranges(Round::new(phase, groups.iter().map(Vec::len).sum()));
-        Next::Ask(groups)
+    fn ask(&mut self, phase: Phase) {
+        self.stage = Stage::Sorting(phase, Sorting::default());
     }
 
     fn answer(&mut self, managed: Managed) -> Next {
@@ -162,7 +169,7 @@ impl Operation {
                     self.stage = Stage::Failed;
                     return None;
                 }
-                Some(Managed::Created(self.id, round.spans))
+                Some(Managed::Created(self.id, if self.id.is_backups() { round.spans } else { Vec::new() }))
             }
             (Manage::Create { .. }, _) => None,
             _ if let Some(refusal) = round.silence(None) => Some(Managed::Refused(refusal)),

@@ -2,12 +2,15 @@
 
 use countersign_types::Millis;
 
-use crate::limits::{PROMPT_MS, REPLIES_PER_REQUEST, REQUESTS, REQUESTS_PER_MEMBER};
+use crate::limits::{PROMPT_FACTOR, PROMPT_MS, REPLIES_PER_REQUEST, REQUESTS, REQUESTS_PER_MEMBER};
 
 #[derive(Default)]
 pub struct Window {
     /// The room that replies have earned, in parts of a request.
     credit: usize,
+    /// How many replies the first, smallest window has had, and the sum of their times. A busy or distant cluster is slow
+    /// whatever the driver sends, so only a delay beyond theirs counts against it.
+    first: (usize, Millis),
 }
 
 fn bounds(members: usize) -> [usize; 2] {
@@ -23,7 +26,12 @@ impl Window {
 
     pub fn note_reply(&mut self, took_ms: Millis, members: usize) {
         let [least, most] = bounds(members);
-        self.credit = match took_ms <= PROMPT_MS {
+        if self.first.0 < least {
+            self.first = (self.first.0 + 1, self.first.1 + took_ms);
+        }
+        let usual_ms = self.first.1 / self.first.0 as Millis;
+        self.credit = match took_ms <= (PROMPT_FACTOR * usual_ms).clamp(*PROMPT_MS.start(), *PROMPT_MS.end())
+        {
             true => (self.credit + 1).min((most - least) * REPLIES_PER_REQUEST),
             false => self.credit.saturating_sub(REPLIES_PER_REQUEST),
         };
@@ -41,7 +49,17 @@ mod tests {
             (0..replies).for_each(|_| window.note_reply(took_ms, 450));
             window.requests(450)
         };
-        assert_eq!([after(0, 1), after(4_000, PROMPT_MS), after(99_000, 1)], [1_800, 3_800, 14_400]);
-        assert_eq!([after(4_000, PROMPT_MS + 1), after(99_000, 999)], [10_400, 1_800]);
+        assert_eq!([after(0, 1), after(4_000, 75), after(99_000, 1)], [1_800, 3_800, 14_400]);
+        assert_eq!([after(4_000, 151), after(99_000, 999)], [10_400, 1_800]);
+    }
+
+    #[test]
+    fn a_cluster_that_was_slow_from_the_start_gets_more_until_it_is_twice_as_slow() {
+        for (first_ms, later_ms, requests) in [(165, 330, 14_400), (165, 331, 1_800), (500, 500, 1_800)] {
+            let mut window = Window::default();
+            (0..1_800).for_each(|_| window.note_reply(first_ms, 450));
+            (0..99_000).for_each(|_| window.note_reply(later_ms, 450));
+            assert_eq!(window.requests(450), requests);
+        }
     }
 }

@@ -199,7 +199,10 @@ impl Ticker {
         let elapsed = elapsed(copy, env);
         // Its first question has those followers begin to count that have not, as after a restart.
         let is_due = |at| elapsed.by_ms >= period_ms && env.now() - at >= period_ms / 4;
-        if !self.asked_at.is_none_or(is_due) || !copy.may_log_upkeep(env) {
+        if !self.asked_at.is_none_or(is_due)
+            || !copy.may_log_upkeep(env)
+            || env.local.cuts.holds_clocks(env.now())
+        {
             return;
         }
         if !elapsed.from.is_agreed() {

@@ -288,6 +288,16 @@ fn a_large_cluster_pauses_again_after_a_late_hold_without_asking_its_ranges_in_v
     assert_eq!(cluster.router(0).counters().submitted - submitted, 6_000);
 }
 
+#[test]
+fn a_backups_snapshot_of_more_ranges_than_are_sorted_at_once_names_each_key_once() {
+    let mut cluster = Cluster::new(3, 17_000);
+    let create = Manage::Create { life_ms: LEASE_MS, owner: Owner::BACKUP };
+    let Ok(Reply::Snapshots(managed)) = cluster.ask(0, Command::Snapshots(create.into())) else { panic!() };
+    let Managed::Created(_, mut spans) = *managed else { panic!("{managed:?}") };
+    spans.sort_by(|one, other| one.start.cmp(&other.start));
+    assert!(spans.into_iter().eq(cluster.map().ranges().filter_map(|range| cluster.map().span(range))));
+}
+
 /// Otherwise a leader could work the id out from the holds, and open the snapshot before its moment.
 #[test]
 fn the_same_holds_give_each_snapshot_another_id() {
