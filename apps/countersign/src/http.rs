@@ -4,14 +4,30 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 
 use anyhow::{Context, Result, ensure};
 use reqwest::{Client, ClientBuilder, Proxy, Url, redirect};
+use tokio::runtime::Runtime;
+use tokio::sync::oneshot;
 
 /// Runs `work` to its end on this thread.
 pub fn run<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
+    event_loop()?.block_on(work)
+}
+
+/// The same, but another thread serves sockets and timers. So `work` may wait for threads that use those.
+pub fn run_with_threads<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
+    let runtime = event_loop()?;
+    std::thread::scope(|scope| {
+        let (_running, ended) = oneshot::channel::<()>();
+        scope.spawn(|| runtime.block_on(ended));
+        runtime.handle().block_on(work)
+    })
+}
+
+fn event_loop() -> Result<Runtime> {
     // This fails only if a provider is installed already, which serves as well.
     #[expect(deprecated, reason = "rustls warns that ring has no post-quantum key exchange")]
     let _ = rustls::crypto::ring::default_provider().install_default();
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
-    runtime.context("cannot start the event loop")?.block_on(work)
+    runtime.context("cannot start the event loop")
 }
 
 /// Every HTTP client starts here, so that only the host of `url` can read what is sent. It follows no redirect

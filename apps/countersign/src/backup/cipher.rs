@@ -18,7 +18,7 @@ fn recipient<R: Recipient + FromStr + Display + 'static>(text: &str) -> Option<(
 }
 
 /// With the text of its public key.
-fn identity(text: &str) -> Option<(String, Box<dyn Identity>)> {
+fn identity(text: &str) -> Option<(String, Box<dyn Identity + Sync>)> {
     let classic =
         || text.parse().ok().map(|key: x25519::Identity| (key.to_public().to_string(), Box::new(key) as _));
     text.parse()
@@ -66,7 +66,7 @@ pub struct IdentityFiles {
 }
 
 #[derive(Default)]
-pub struct Identities(BTreeMap<String, Box<dyn Identity>>);
+pub struct Identities(BTreeMap<String, Box<dyn Identity + Sync>>);
 
 impl IdentityFiles {
     pub fn load(&self) -> Result<Identities> {
@@ -97,7 +97,8 @@ impl Identities {
         if recipients.is_empty() {
             return Ok(stored);
         }
-        let (keys, mut plain) = (self.0.values().map(Box::as_ref), Vec::with_capacity(stored.len()));
+        let (keys, mut plain) =
+            (self.0.values().map(|key| &**key as &dyn Identity), Vec::with_capacity(stored.len()));
         age::Decryptor::new_buffered(&stored[..])?.decrypt(keys)?.read_to_end(&mut plain)?;
         Ok(plain)
     }

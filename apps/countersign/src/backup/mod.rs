@@ -5,7 +5,7 @@
 //! | Job | Modules |
 //! |---|---|
 //! | The commands | `create`, `verify`, `restore`, `give_up` |
-//! | Work that is under way | `claim`, `plan`, `agreement`, `closure`, `share`, `selection`, `progress`, `overview` |
+//! | Work that is under way | `claim`, `plan`, `agreement`, `closure`, `share`, `threads`, `selection`, `progress`, `overview` |
 //! | What a backup is | `chain`, `manifest`, `first_format`, `origin`, `fingerprints`, `frames`, `cipher` |
 //! | The two ends | `cluster`, `vault` |
 //!
@@ -38,6 +38,7 @@ pub mod restore;
 mod selection;
 mod share;
 mod spare;
+mod threads;
 mod vault;
 mod verify;
 
@@ -56,7 +57,7 @@ impl Command {
     pub fn run(self) -> Result<()> {
         match self {
             Command::Create(args) => crate::http::run(create::run(args)),
-            Command::Verify(args) => crate::http::run(verify::run(args)),
+            Command::Verify(args) => crate::http::run_with_threads(verify::run(args)),
         }
     }
 }

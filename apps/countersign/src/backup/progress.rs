@@ -1,6 +1,6 @@
 //! Tells how long work is going, on standard error.
 
-use std::cell::Cell;
+use std::sync::Mutex;
 use std::time::Instant;
 
 use bytesize::ByteSize;
@@ -8,46 +8,37 @@ use bytesize::ByteSize;
 use crate::limits::*;
 use crate::output::note;
 
-/// Shared by the parts in progress, which all run on one thread.
+/// Shared by the parts in progress.
 pub struct Progress {
     doing: &'static str,
     all_ranges: u64,
-    ranges: Cell<u64>,
-    bytes: Cell<u64>,
     started: Instant,
-    told: Cell<Instant>,
+    /// The ranges and the bytes so far, and when it last told of them.
+    done: Mutex<(u64, u64, Instant)>,
 }
 
 impl Progress {
     pub fn new(doing: &'static str, all_ranges: u64) -> Self {
         let started = Instant::now();
-        Self {
-            doing,
-            all_ranges,
-            ranges: Cell::new(0),
-            bytes: Cell::new(0),
-            started,
-            told: Cell::new(started),
-        }
+        Self { doing, all_ranges, started, done: Mutex::new((0, 0, started)) }
     }
 
     pub fn add_range(&self) {
-        self.ranges.update(|ranges| ranges + 1);
-        self.add_bytes(0);
+        self.add(1, 0);
     }
 
     pub fn add_bytes(&self, count: u64) {
-        self.bytes.update(|bytes| bytes + count);
-        if self.told.get().elapsed() >= REPORT_EVERY {
-            self.told.set(Instant::now());
-            let (ranges, bytes) = (self.ranges.get(), self.bytes.get());
-            let rate = ByteSize((bytes as f64 / self.started.elapsed().as_secs_f64()) as u64);
-            let all_ranges = self.all_ranges;
-            note(format_args!(
-                "{}: {ranges} of {all_ranges} ranges, {} at {rate}/s",
-                self.doing,
-                ByteSize(bytes)
-            ));
+        self.add(0, count);
+    }
+
+    fn add(&self, more_ranges: u64, more_bytes: u64) {
+        let (ranges, bytes, told) = &mut *self.done.lock().expect("no thread panics with the lock");
+        (*ranges, *bytes) = (*ranges + more_ranges, *bytes + more_bytes);
+        if told.elapsed() >= REPORT_EVERY {
+            *told = Instant::now();
+            let rate = ByteSize((*bytes as f64 / self.started.elapsed().as_secs_f64()) as u64);
+            let Self { doing, all_ranges, .. } = self;
+            note(format_args!("{doing}: {ranges} of {all_ranges} ranges, {} at {rate}/s", ByteSize(*bytes)));
         }
     }
 }

@@ -1,6 +1,6 @@
 //! `countersign restore`.
 
-use std::cell::Cell;
+use std::sync::Mutex;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytesize::ByteSize;
@@ -19,7 +19,7 @@ use super::progress::Progress;
 use super::selection::{Selection, SelectionArgs};
 use super::share::Sharing;
 use super::vault::Vault;
-use super::{Common, give_up};
+use super::{Common, give_up, threads};
 use crate::output::{SpanText, note};
 use crate::setup::slips::Allowed;
 
@@ -58,7 +58,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    crate::http::run(restore(args))
+    crate::http::run_with_threads(restore(args))
 }
 
 async fn restore(args: Args) -> Result<()> {
@@ -191,7 +191,7 @@ impl Job {
             let is_finishing = closure.stage().await? == Some(Stage::Finishing);
             own = if is_finishing { Vec::new() } else { self.unwritten(closure, own).await? };
         }
-        self.verify(&own).await.context("nothing was restored")?;
+        self.verify(&own).context("nothing was restored")?;
 
         if self.sharing.begins() {
             let id = RestoreId(u128::from_le_bytes(countersign_credentials::random()));
@@ -222,10 +222,10 @@ impl Job {
     async fn finish_remains(&self, closure: &Closure<'_>, remains: &[Span]) -> Result<anyhow::Error> {
         let overlaps = |&number: &usize| remains.iter().any(|span| span.overlaps(&self.span_of(number)));
         let parts = self.unwritten(closure, self.parts().filter(overlaps).collect()).await?;
-        self.verify(&parts).await.context("nothing was restored")?;
+        self.verify(&parts).context("nothing was restored")?;
         let spans = closure.writable_remains().await?;
         ensure!(!spans.is_empty(), Overtaken);
-        self.read(&parts, "restoring", Some((closure, &spans))).await?;
+        self.read(&parts, "restoring", Some((closure, &spans)))?;
         closure.open_remains().await?;
         Ok(anyhow!(
             "only the keys {} were still closed, as after a rebuild, and they are now restored and served; the others \
@@ -235,14 +235,14 @@ impl Job {
     }
 
     /// Reads what this machine is to write. The one that begins also makes sure that there is something to restore.
-    async fn verify(&self, own: &[usize]) -> Result<()> {
+    fn verify(&self, own: &[usize]) -> Result<()> {
         let is_enough = |count: Count| count.keys > 0 || (count.ids > 0 && self.selection.is_everything());
-        let read = async |parts: &[usize]| self.read(parts, "verifying", None).await;
-        if is_enough(read(own).await?) || !self.sharing.begins() {
+        let read = |parts: &[usize]| self.read(parts, "verifying", None);
+        if is_enough(read(own)?) || !self.sharing.begins() {
             return Ok(());
         }
         for parts in self.parts().skip(own.len()).collect::<Vec<_>>().chunks(self.parallel) {
-            if is_enough(read(parts).await?) {
+            if is_enough(read(parts)?) {
                 return Ok(());
             }
         }
@@ -264,7 +264,7 @@ impl Job {
             Some(_) => bail!("this restore is being given up; end that with `countersign restore --give-up`"),
             None => bail!(Overtaken),
         }
-        let count = self.read(own, "restoring", Some((closure, &[self.selection.closed()]))).await?;
+        let count = self.read(own, "restoring", Some((closure, &[self.selection.closed()])))?;
         let left = self.unwritten(closure, self.parts().collect()).await?;
         // Another machine may be opening the keys, so that fewer seem written, or may have opened them all.
         match closure.stage().await? {
@@ -280,20 +280,20 @@ impl Job {
     }
 
     /// Counts the selected items of these parts, and loads those within the spans if it is given where to.
-    async fn read(
+    fn read(
         &self,
         parts: &[usize],
         doing: &'static str,
         into: Option<(&Closure<'_>, &[Span])>,
     ) -> Result<Count> {
-        let (progress, count) = (Progress::new(doing, parts.len() as u64), Cell::new(Count::default()));
+        let (progress, count) = (Progress::new(doing, parts.len() as u64), Mutex::new(Count::default()));
         let take = async |items: Vec<Item>| {
             if into.is_none() && items.iter().any(is_old_claim) {
                 note("this backup was taken during a restore that had not finished, so it may lack keys");
             }
             let items = items.into_iter().filter_map(|item| self.selection.apply(item).transpose());
             let mut items = items.collect::<Result<Vec<_>>>()?;
-            count.update(|count| items.iter().fold(count, Count::with));
+            _ = count.lock().map(|mut count| *count = items.iter().fold(*count, Count::with));
             let Some((closure, spans)) = into else { return Ok(()) };
             items.retain(|item| spans.iter().any(|span| span.contains(&item.key)));
             closure.load(items).await
@@ -309,8 +309,8 @@ impl Job {
             let Some((closure, _)) = into else { return Ok(()) };
             closure.note_written(&self.span_of(number)).await
         };
-        stream::iter(parts).map(Ok).try_for_each_concurrent(self.parallel, read).await?;
-        Ok(count.get())
+        threads::for_each(parts, self.parallel, read)?;
+        Ok(count.into_inner()?)
     }
 
     /// Asking a large cluster's ranges one after another would take minutes.

@@ -3,15 +3,15 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
-use futures_util::{StreamExt, TryStreamExt, stream};
 
-use super::Common;
 use super::chain::Chain;
 use super::cipher::IdentityFiles;
+use super::manifest::Part;
 use super::origin::{self, Form, Origin};
 use super::progress::Progress;
 use super::spare::Spare;
 use super::vault::Vault;
+use super::{Common, threads};
 use crate::output::{note, plain};
 
 #[derive(Debug, clap::Args)]
@@ -40,8 +40,8 @@ pub async fn run(Args { place, origin, identities, split_keys, common }: Args) -
     }
     let parts = &chain.newest().manifest.parts;
     let progress = Progress::new("verifying", parts.len() as u64);
-    let check = async |part| chain.check(part, &progress).await.map(|()| progress.add_range());
-    stream::iter(parts).map(Ok).try_for_each_concurrent(usize::from(common.parallel), check).await?;
+    let check = async |part: &Part| chain.check(part, &progress).await.map(|()| progress.add_range());
+    threads::for_each(parts, common.parallel.into(), check)?;
     let mut unchecked = Vec::new();
     for (vault, backup) in chain.backups() {
         let form = origin::check_for_damage(vault, backup).await?;
