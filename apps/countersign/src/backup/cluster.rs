@@ -17,6 +17,7 @@ use futures_util::{Stream, stream};
 use tempfile::TempDir;
 
 use super::limits::*;
+use super::turns::Turns;
 use crate::folder::Folder;
 use crate::inspect::{Access, Overview, Panel, tearing};
 use crate::output::{SpanText, note, plain};
@@ -42,6 +43,7 @@ pub struct Cluster {
     /// The key that opens the data.
     pub key: SecretKey,
     client: Client,
+    turns: Turns,
     /// Their bounds when the command began, in order.
     ranges: Vec<Span>,
     /// The client's copy of the map. It is removed after the client has stopped.
@@ -72,7 +74,7 @@ impl DataAccess {
         let (id, key) = (panel.charters().lineage.cluster(), load_key(&key)?);
         let mut ranges = client.ranges().await;
         ranges.sort_unstable_by(|one, other| one.start.cmp(&other.start));
-        Ok(Cluster { id, key, client, ranges, _state: state })
+        Ok(Cluster { id, key, client, turns: Turns::default(), ranges, _state: state })
     }
 
     /// A slip with this reason, if the cluster runs transactions across tags.
@@ -177,7 +179,7 @@ impl Cluster {
     pub async fn insist(&self, command: Command) -> Result<Reply> {
         let started = Instant::now();
         loop {
-            match self.client.execute(command.clone()).await {
+            match self.turns.execute(&self.client, command.clone()).await {
                 // One of the other backups gives way once it has been seen to have stopped.
                 Ok(Reply::Snapshots(managed)) if *managed == Managed::Refused(Refusal::TooMany) => {
                     ensure!(started.elapsed() < WAIT_FOR_ROOM, "{MAX_OPEN} other backups are running");

@@ -56,6 +56,10 @@ pub const RENEW_AT_LEAST_EVERY: Duration = Duration::from_secs(45);
 pub const REST_PER_RENEWAL: u32 = 4;
 /// One batch holds about this much, so that a restore takes turns with the range's other work.
 pub const BATCH_BYTES: usize = 512 << 10;
+/// After a batch has failed, they go one at a time until so many have taken less than this. Eight such together are still
+/// within a router's deadline.
+pub const PROMPT_BATCHES_NEEDED: u32 = 32;
+pub const PROMPT_BATCH: Duration = Duration::from_millis(200);
 /// Small commands go in groups, since each alone would wait for a round trip.
 pub const CHECKS_AT_ONCE: usize = 128;
 /// Each holds a piece of a range in memory.

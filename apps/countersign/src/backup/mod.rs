@@ -7,7 +7,7 @@
 //! | The commands | `create`, `verify`, `restore`, `give_up` |
 //! | Work that is under way | `claim`, `plan`, `agreement`, `closure`, `share`, `threads`, `selection`, `progress`, `overview` |
 //! | What a backup is | `chain`, `manifest`, `first_format`, `origin`, `fingerprints`, `frames`, `cipher` |
-//! | The two ends | `cluster`, `vault` |
+//! | The two ends | `cluster`, `turns`, `vault` |
 //!
 //! | Object in a backup's place | Holds |
 //! |---|---|
@@ -39,6 +39,7 @@ mod selection;
 mod share;
 mod spare;
 mod threads;
+mod turns;
 mod vault;
 mod verify;
 
