@@ -10,6 +10,7 @@ use std::sync::Arc;
 
 use countersign_router::{Router, decode};
 use countersign_snapshots::Driver as Snapshots;
+pub use countersign_transactions::Counters as TransactionCounters;
 use countersign_transactions::{Driver as Transactions, Ranges};
 use countersign_types::command::{Command, Reply, Route};
 use countersign_types::disk::DiskError;

@@ -3,7 +3,8 @@
 use std::sync::atomic::AtomicUsize;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
-use countersign_router::{Counters, Router};
+use countersign_dispatcher::{Dispatcher, TransactionCounters};
+use countersign_router::Counters;
 use countersign_types::{Millis, ProcessId};
 
 use crate::stats::Latencies;
@@ -35,6 +36,7 @@ pub struct Counts {
 #[derive(Clone, Default)]
 pub struct Routing {
     pub counters: Counters,
+    pub transactions: TransactionCounters,
     pub unsettled: usize,
     pub nodes_down: Vec<ProcessId>,
 }
@@ -70,10 +72,12 @@ impl Gauges {
         *lock(&self.counts[shard]) = counts;
     }
 
-    pub fn post_routing(&self, shard: usize, router: &Router, recent: &mut Latencies) {
+    pub fn post_routing(&self, shard: usize, dispatcher: &Dispatcher, recent: &mut Latencies) {
+        let (router, transactions) = (&dispatcher.router, dispatcher.transactions().counters().clone());
         let (counters, unsettled) = (router.counters().clone(), router.unsettled());
         let (routing, latencies) = &mut *lock(&self.routing);
-        routing[shard] = Routing { counters, unsettled, nodes_down: router.nodes_down().collect() };
+        routing[shard] =
+            Routing { counters, transactions, unsettled, nodes_down: router.nodes_down().collect() };
         latencies.take_from(recent);
     }
 

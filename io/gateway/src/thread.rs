@@ -88,7 +88,7 @@ impl Thread {
                 (self.shard.service.lag_ms / 2).max(now.steady_ms - self.next_sweep_ms);
             self.next_sweep_ms = now.steady_ms + SWEEP_EVERY_MS;
             self.shard.sweep(now.steady_ms);
-            self.gauges.post_routing(self.number, &self.dispatcher.router, &mut self.shard.latencies);
+            self.gauges.post_routing(self.number, &self.dispatcher, &mut self.shard.latencies);
         }
         self.shard.now_us = self.started.elapsed().as_micros() as u32;
         self.hand_out_results(now);
