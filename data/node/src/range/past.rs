@@ -126,6 +126,9 @@ impl Sweeper {
         let is_quiet = copy.applied() >= self.stepped_at && copy.summary.disputes.is_empty();
         if self.is_busy || !copy.may_log_upkeep(env) || !is_quiet {
             out.push(Action::Refund(Duty::SweepPast, WALK_BYTES as u64));
+            if !self.is_busy && is_quiet && env.now() < self.due_ms {
+                out.need(Duty::SweepPast);
+            }
             return None;
         }
         (self.is_busy, self.due_ms) = (true, env.now() + PAST_SPACING_MS);
@@ -182,6 +185,8 @@ impl Sweeper {
         (self.is_busy, self.open) = (false, swept.open);
         let is_current = swept.stepped_at == self.stepped_at;
         if !copy.may_log_upkeep(env) || (swept.closes && !is_current) {
+            // A tick that is not yet applied stops it. Ticks begin when sweeps do, so the next could stop it again.
+            out.need(Duty::SweepPast);
             return None;
         }
         self.progress = Progress { is_idle: swept.progress.is_idle && is_current, ..swept.progress };
