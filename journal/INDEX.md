@@ -227,6 +227,7 @@
 - [New snapshots made a purge begin again](bugs/backups/snapshots-restart-purge.md)
 - [Regular short snapshots kept ids from expiring](bugs/backups/snapshots-stop-id-clock.md)
 - [Stopped backups ended a running one's snapshot](bugs/backups/stopped-backups-evict-running-one.md)
+- [A snapshot outlived its time for good](bugs/backups/tick-starves-sweep.md)
 - [`backup verify` could not tell whether a spare manifest should be there](bugs/backups/verify-misjudges-missing-spare.md)
 - [`verify` passed a backup whose signature was damaged](bugs/backups/verify-skips-signature.md)
 - [`backup verify` passed a damaged spare manifest](bugs/backups/verify-skips-spare.md)
@@ -286,6 +287,7 @@
 - [A failed WATCH was forgotten, or never let go](bugs/clients/refused-watch-forgotten.md)
 - [A refused WATCH aborted a pooled connection's next transaction](bugs/clients/refused-watch-spoils-pool.md)
 - [A write could run twice under a new number](bugs/clients/renumbered-write.md)
+- [A repeated refusal got an honest leader reported](bugs/clients/repeated-refusal-blames-leader.md)
 - [A transaction that was sent again ran without its `WATCH`](bugs/clients/resent-exec-loses-watch.md)
 - [The example settlement account lost a posting with a fractional date](bugs/clients/settlement-float-date.md)
 - [A short pipeline of slow listings was answered late, and a deep one of logged transactions refused](bugs/clients/short-pipeline-answered-late.md)
