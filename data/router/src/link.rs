@@ -175,6 +175,8 @@ pub struct Links {
     all: Vec<Link>,
     /// Tracks the median of the silences that nodes have broken, so that a few slow nodes do not move it.
     usual_silent_ticks: u32,
+    /// Tracks the median time that a read has taken, likewise.
+    usual_read_us: u64,
 }
 
 impl Links {
@@ -199,6 +201,20 @@ impl Links {
             let usual = self.usual_silent_ticks;
             self.usual_silent_ticks = ticks.clamp(usual.saturating_sub(1), usual + 1);
         }
+    }
+
+    #[inline]
+    pub fn note_read(&mut self, took_ms: Millis) {
+        let usual = self.usual_read_us;
+        self.usual_read_us =
+            (1_000 * took_ms).clamp(usual.saturating_sub(MEDIAN_STEP_US), usual + MEDIAN_STEP_US);
+    }
+
+    pub fn gap_ms(&self) -> Millis {
+        static PART: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| {
+            std::env::var("GAP_PART").ok().and_then(|it| it.parse().ok()).unwrap_or(0)
+        });
+        MAX_GAP_MS.min((self.usual_read_us / 1_000).checked_div(*PART).unwrap_or(0))
     }
 
     pub fn tick(&mut self, node: ProcessId, tick: u32) -> Check {

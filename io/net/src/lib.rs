@@ -26,6 +26,7 @@ mod links;
 mod network;
 mod observer;
 mod resolver;
+mod rounds;
 mod strangers;
 mod stream;
 mod tls;
