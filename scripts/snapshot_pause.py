@@ -35,7 +35,7 @@ def first_router(folder: Path) -> Iterator[Callable[[str], str]]:
         def call(command: str) -> str:
             connection.sendall(f"{command}\r\n".encode())
             line = replies.readline().strip()
-            return replies.readline().strip() if line.startswith("$") else line
+            return replies.readline().strip() if line.startswith("$") and line != "$-1" else line
 
         call(f"AUTH {listing['password']}")
         yield call
