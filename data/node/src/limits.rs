@@ -194,6 +194,8 @@ pub const ROUTINE_PING_MS: Millis = 25;
 pub const ROUTINE_PINGS_AT_ONCE: u64 = 8;
 /// Past this many partners, routine pings are too far apart to be what finds a failure, so they thin out further.
 pub const MANY_PARTNERS: u64 = 128;
+/// Timeouts stretch with that up to about 450 nodes. Any more, and a failover would outlast the requests that wait for it.
+pub const MOST_PATIENT_THINNING: u64 = 4;
 /// Pings of every kind. When a whole cluster is overloaded every peer seems silent, and probing them all would
 /// keep it overloaded for good.
 pub const PINGS: Rate = Rate { per_s: 125, burst: 512 };
@@ -201,6 +203,8 @@ pub const PINGS: Rate = Rate { per_s: 125, burst: 512 };
 pub const LONG_SILENT_PROBE_MS: Millis = 500;
 /// More silent nodes than two lost racks explain suggest a congested network, which repeats would keep so.
 pub const MOST_SILENT_IN_CALM: Millis = 32;
+/// Racks grow with the cluster, so that is at least one in this many of its nodes.
+pub const SILENT_PART_IN_CALM: u64 = 14;
 /// For each silent node beyond those, every timeout grows by this much.
 pub const RETRY_MS_PER_SILENT: Millis = 20;
 /// Copies are then ticked only this often in that extra time. Nearly all would ask at every tick, for nothing.

@@ -271,7 +271,8 @@ impl Peers {
     /// The one rule by which timeouts stretch. When hundreds of nodes all lag, the elections and repeats that timeouts
     /// set off would keep them so. A large cluster therefore also allows for what its nodes' loops and disks cost.
     pub fn patience(&self, timeout: Millis) -> Millis {
-        let crowd_ms = (self.thinning() - 1) * (self.round_trip_ms + self.usual_cost_ms);
+        let crowd_ms =
+            (self.thinning().min(MOST_PATIENT_THINNING) - 1) * (self.round_trip_ms + self.usual_cost_ms);
         timeout + ROUND_TRIPS_OF_PATIENCE * (self.round_trip_ms + crowd_ms) + self.congestion_ms()
     }
 
@@ -283,7 +284,8 @@ impl Peers {
 
     /// Stands in for the round trips that never end, and for the notes that queue behind thousands of others.
     pub fn congestion_ms(&self) -> Millis {
-        self.silent_count.saturating_sub(MOST_SILENT_IN_CALM) * RETRY_MS_PER_SILENT
+        let most_silent = MOST_SILENT_IN_CALM.max(self.partners.len() as u64 / SILENT_PART_IN_CALM);
+        self.silent_count.saturating_sub(most_silent) * RETRY_MS_PER_SILENT
             + self.busy_copies.saturating_sub(MOST_BUSY_IN_CALM) / BUSY_COPIES_PER_MS
     }
 
@@ -472,6 +474,16 @@ mod tests {
             peers.patience(400)
         };
         assert_eq!([patience(30, 60), patience(450, 1), patience(450, 60)], [400, 412, 1120]);
+        assert_eq!(patience(1_000, 60), 1120, "two such waits must fit in a request's time");
+    }
+
+    #[test]
+    fn two_lost_racks_of_thirty_stretch_no_timeout_among_a_thousand_nodes() {
+        let mut peers = Peers::new(ProcessId(0));
+        (1..1_000).for_each(|node| peers.add_partner(ProcessId(node)));
+        (1..=68).for_each(|node| peers.lose(ProcessId(node), 0));
+        peers.tick(0);
+        assert_eq!(peers.patience(200), 200);
     }
 
     #[test]
