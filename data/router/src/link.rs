@@ -211,10 +211,7 @@ impl Links {
     }
 
     pub fn gap_ms(&self) -> Millis {
-        static PART: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| {
-            std::env::var("GAP_PART").ok().and_then(|it| it.parse().ok()).unwrap_or(0)
-        });
-        MAX_GAP_MS.min((self.usual_read_us / 1_000).checked_div(*PART).unwrap_or(0))
+        MAX_GAP_MS.min(self.usual_read_us / 1_000 / GAP_PART)
     }
 
     pub fn tick(&mut self, node: ProcessId, tick: u32) -> Check {

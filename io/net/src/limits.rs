@@ -38,6 +38,8 @@ pub const TURNS: Gathering = Gathering {
 pub const ROUNDS_WINDOW: Duration = Duration::from_millis(16);
 pub const ROUNDS_READ_EVERY: Duration = Duration::from_micros(500);
 pub const FEW_LINKS: u32 = 11;
+/// A write waits for up to seven rounds, and must still take under 10 ms.
+pub const ROUND: Duration = Duration::from_micros(750);
 /// A link with this much to send gains nothing by waiting for more.
 pub const GATHERED_BYTES: usize = 16 << 10;
 /// A sleep overruns by this much, so a shorter one is skipped.

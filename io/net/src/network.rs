@@ -46,7 +46,6 @@ pub struct Network {
     reads: u32,
     gap: Duration,
     rounds: Rounds,
-    round: Duration,
     /// When the last two waits began that left no event behind, the earlier first.
     waited_ms: [Millis; 2],
     next_tick: Millis,
@@ -80,7 +79,6 @@ impl Network {
             reads: 0,
             gap: Duration::ZERO,
             rounds: Rounds::new(Instant::now()),
-            round: Duration::from_micros(trial(if own.is_some() { "NODE_US" } else { "ROUTER_US" })),
             waited_ms: [now().steady_ms; 2],
             next_tick: 0,
             next_sweep: 0,
@@ -229,7 +227,7 @@ impl Network {
         let mut wait = max_wait.min(Duration::from_millis(until_tick));
         // A wake-up and a system call each cost more than the request that they bring, so a busy loop lets some gather.
         self.gap = TURNS.gap(self.gap, std::mem::take(&mut self.reads));
-        let gap = if self.rounds.are_on(ended) { self.round.max(self.gap) } else { self.gap };
+        let gap = if self.rounds.are_on(ended) { ROUND.max(self.gap) } else { self.gap };
         let pause = (self.began + gap).saturating_duration_since(ended).min(wait);
         if pause >= LEAST_PAUSE {
             std::thread::sleep(pause);
@@ -273,10 +271,6 @@ impl Drop for Network {
         self.links.gap_ms = 0;
         self.links.write();
     }
-}
-
-fn trial(name: &str) -> u64 {
-    std::env::var(name).ok().and_then(|it| it.parse().ok()).unwrap_or(0)
 }
 
 fn bind(address: SocketAddr, registry: &Registry) -> io::Result<TcpListener> {
