@@ -88,12 +88,6 @@ pub const LARGE_BYTES: usize = 64 << 10;
 /// nobody foresaw needs no second attempt.
 pub const SPARE_REPLY_BYTES: usize = 4 << 20;
 
-/// Packets to a node may be this part of a read's usual time apart. The most leaves a follower's opinion in time.
-pub const GAP_PART: u64 = 4;
-pub const MAX_GAP_MS: Millis = OPINION_MS - 6;
-/// The usual time follows a change of 20 ms within a thousand reads.
-pub const MEDIAN_STEP_US: u64 = 20;
-
 /// Silence is counted in ticks rather than by the clock, so that a paused router blames no one.
 pub const PING_TICKS: u32 = ticks(60);
 pub const DOWN_TICKS: u32 = ticks(280);

@@ -175,8 +175,6 @@ pub struct Links {
     all: Vec<Link>,
     /// Tracks the median of the silences that nodes have broken, so that a few slow nodes do not move it.
     usual_silent_ticks: u32,
-    /// Tracks the median time that a read has taken, likewise.
-    usual_read_us: u64,
 }
 
 impl Links {
@@ -201,17 +199,6 @@ impl Links {
             let usual = self.usual_silent_ticks;
             self.usual_silent_ticks = ticks.clamp(usual.saturating_sub(1), usual + 1);
         }
-    }
-
-    #[inline]
-    pub fn note_read(&mut self, took_ms: Millis) {
-        let usual = self.usual_read_us;
-        self.usual_read_us =
-            (1_000 * took_ms).clamp(usual.saturating_sub(MEDIAN_STEP_US), usual + MEDIAN_STEP_US);
-    }
-
-    pub fn gap_ms(&self) -> Millis {
-        MAX_GAP_MS.min(self.usual_read_us / 1_000 / GAP_PART)
     }
 
     pub fn tick(&mut self, node: ProcessId, tick: u32) -> Check {

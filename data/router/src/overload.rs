@@ -31,12 +31,6 @@ impl Router {
         })
     }
 
-    /// How long a packet to a node may wait for more requests. That is a small part of what a read takes anyway, so it is
-    /// nothing on a quick network, and grows when packets are what fills the network.
-    pub fn gap_ms(&self) -> Millis {
-        self.links.gap_ms()
-    }
-
     /// Why a new command is refused, if it is. No node may hold more than is still free, and leaderless ranges take
     /// only from the first half. So however many are stuck, there is room left for the healthy.
     #[inline]

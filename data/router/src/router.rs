@@ -338,9 +338,6 @@ impl Router {
             Said::Claim(reply, basis) if was_asked && pending.wanted == Wanted::Claim => {
                 let reply = EncodedReply::copy(reply);
                 self.links[from].note_reply(pending, reply.weight(), now.steady_ms);
-                if pending.tally.claimant().is_none() {
-                    self.links.note_read(now.steady_ms.saturating_sub(pending.sent_ms));
-                }
                 pending.tally.note_claim(from, reply, basis);
                 self.count(now, number);
             }

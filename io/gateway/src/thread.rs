@@ -97,8 +97,6 @@ impl Thread {
             self.dispatcher.submit(now, tag, command)
         });
         self.network.count_reads(std::mem::take(&mut self.shard.unprompted_reads));
-        let gap_ms = if self.network.is_in_rounds() { self.dispatcher.router.gap_ms() } else { 0 };
-        self.network.gather_for(gap_ms);
         if self.network.flush(&mut self.dispatcher).is_err() {
             return false;
         }

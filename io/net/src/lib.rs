@@ -26,7 +26,6 @@ mod links;
 mod network;
 mod observer;
 mod resolver;
-mod rounds;
 mod strangers;
 mod stream;
 mod tls;

@@ -11,9 +11,8 @@ use countersign_types::{Millis, Role};
 /// It doubles whenever a turn has that many.
 pub const EVENTS_PER_TURN: usize = 1024;
 pub const ACCEPTS_PER_TURN: usize = 64;
-/// A step of a handshake costs up to about 150 µs, so a storm of them adds about 2 ms to a turn. After a long turn there
-/// are four for each millisecond of its work, up to the most. Otherwise a router that starts under load would dial for seconds.
-pub const SET_UP_STEPS_PER_TURN: RangeInclusive<usize> = 16..=256;
+/// A step of a handshake costs up to about 150 µs, so a storm of them adds about 2 ms to a turn.
+pub const SET_UP_STEPS_PER_TURN: usize = 16;
 /// The most that one system call reads or writes.
 pub const BURST_BYTES: usize = 128 << 10;
 /// A turn reads one burst from each readable link until it has this much. The other links go first next time.
@@ -34,14 +33,6 @@ pub const TURNS: Gathering = Gathering {
     gap_per_source: Duration::from_micros(64),
     most_gap: Duration::from_millis(1),
 };
-/// A loop turns in [rounds](crate::rounds) after a window with reads this frequent, and more than a few links in use.
-pub const ROUNDS_WINDOW: Duration = Duration::from_millis(16);
-pub const ROUNDS_READ_EVERY: Duration = Duration::from_micros(500);
-pub const FEW_LINKS: u32 = 11;
-/// A write waits for up to seven rounds, and must still take under 10 ms.
-pub const ROUND: Duration = Duration::from_micros(750);
-/// A link with this much to send gains nothing by waiting for more.
-pub const GATHERED_BYTES: usize = 16 << 10;
 /// A sleep overruns by this much, so a shorter one is skipped.
 pub const LEAST_PAUSE: Duration = Duration::from_micros(50);
 /// How often deadlines are looked at.

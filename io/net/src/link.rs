@@ -57,9 +57,6 @@ pub(crate) struct Link {
     /// Whether the link is already listed for reading, and for writing.
     pub listed_to_read: bool,
     pub listed_to_write: bool,
-    /// When it last wrote, by the steady clock, and whether it is listed to write after a gap.
-    pub written_ms: Millis,
-    pub is_gathering: bool,
     pub owes_answer: bool,
     /// Its process may have been succeeded.
     pub wants_probe: bool,
@@ -90,8 +87,6 @@ impl Link {
             incoming: Incoming::default(),
             listed_to_read: false,
             listed_to_write: false,
-            written_ms: 0,
-            is_gathering: false,
             owes_answer: false,
             wants_probe: false,
             counted_bytes: 0,

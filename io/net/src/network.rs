@@ -17,7 +17,6 @@ use socket2::{Domain, Socket, Type};
 use crate::clock::steady_ms_at;
 use crate::limits::*;
 use crate::links::{Input, Links};
-use crate::rounds::Rounds;
 use crate::{LinkError, Lookup, now};
 
 /// The tokens with which other sockets may share the loop, through [`Network::registry`].
@@ -45,7 +44,6 @@ pub struct Network {
     began: Instant,
     reads: u32,
     gap: Duration,
-    rounds: Rounds,
     /// When the last two waits began that left no event behind, the earlier first.
     waited_ms: [Millis; 2],
     next_tick: Millis,
@@ -78,7 +76,6 @@ impl Network {
             began: Instant::now(),
             reads: 0,
             gap: Duration::ZERO,
-            rounds: Rounds::new(Instant::now()),
             waited_ms: [now().steady_ms; 2],
             next_tick: 0,
             next_sweep: 0,
@@ -114,17 +111,6 @@ impl Network {
     /// that waits for each answer, so they should be reads of clients that were still owed one.
     pub fn count_reads(&mut self, reads: u32) {
         self.reads += reads;
-        self.rounds.count_reads(reads);
-    }
-
-    /// Whether the loop is busy with many links, and so turns in rounds.
-    pub fn is_in_rounds(&mut self) -> bool {
-        self.rounds.are_on(self.began)
-    }
-
-    /// Keeps the writes to each link this far apart, so that more messages share a packet.
-    pub fn gather_for(&mut self, gap_ms: Millis) {
-        self.links.gap_ms = gap_ms;
     }
 
     /// This turn's events happened after this time, however long the last turn was or the process was paused.
@@ -162,11 +148,6 @@ impl Network {
         self.links.adopt(machine.charter());
         for event in &self.events {
             self.reads += u32::from(event.is_readable() && event.token().0 < FOREIGN_TOKENS.start);
-            if event.is_readable() && event.token() < WAKER {
-                self.rounds.note_link(event.token().0);
-                // A process that only dials reads nothing but the answers that it has asked for.
-                self.rounds.count_reads(self.own.is_some().into());
-            }
             match event.token() {
                 WAKER => {}
                 LISTENER => self.accepting = true,
@@ -222,13 +203,11 @@ impl Network {
         self.links.end_turn(steady_ms);
         let unsent = !self.to_self.is_empty() || !self.out.messages.is_empty();
         let busy = self.accepting || unsent || self.links.is_busy();
-        let until_tick =
-            if busy { 0 } else { self.next_tick.min(self.links.next_write_ms()).saturating_sub(steady_ms) };
+        let until_tick = if busy { 0 } else { self.next_tick.saturating_sub(steady_ms) };
         let mut wait = max_wait.min(Duration::from_millis(until_tick));
         // A wake-up and a system call each cost more than the request that they bring, so a busy loop lets some gather.
         self.gap = TURNS.gap(self.gap, std::mem::take(&mut self.reads));
-        let gap = if self.rounds.are_on(ended) { ROUND.max(self.gap) } else { self.gap };
-        let pause = (self.began + gap).saturating_duration_since(ended).min(wait);
+        let pause = (self.began + self.gap).saturating_duration_since(ended).min(wait);
         if pause >= LEAST_PAUSE {
             std::thread::sleep(pause);
             wait -= pause;
@@ -268,7 +247,6 @@ impl Network {
 
 impl Drop for Network {
     fn drop(&mut self) {
-        self.links.gap_ms = 0;
         self.links.write();
     }
 }

@@ -596,23 +596,3 @@ fn a_key_is_shared_only_if_its_first_host_is_heard_again_after_a_second_has_used
     let hosts = [[127, 0, 0, 1].into(), [127, 0, 0, 2].into()];
     assert!(node.seen.events.iter().any(|(_, event)| *event == LinkEvent::KeyShared(hosts)));
 }
-
-#[test]
-fn a_link_that_gathers_sends_once_it_has_much_or_its_gap_is_over() {
-    let cluster = Cluster::new();
-    let (mut low, mut high) = connected(&cluster, LOW, HIGH);
-    low.network.gather_for(3_600_000);
-    low.fetch(HIGH, 1);
-    (0..10).for_each(|_| [&mut low, &mut high].into_iter().for_each(Process::turn));
-    assert_eq!(high.numbers(), [0]);
-    low.send_data(HIGH, 2, 20_000);
-    run(&mut low, &mut high, |_, high| high.numbers().len() == 3);
-
-    for (gap_ms, count) in [(0, 4), (20, 5)] {
-        low.network.gather_for(if gap_ms == 0 { 3_600_000 } else { gap_ms });
-        low.fetch(HIGH, 3);
-        low.turn();
-        low.network.gather_for(gap_ms);
-        run(&mut low, &mut high, |_, high| high.numbers().len() == count);
-    }
-}

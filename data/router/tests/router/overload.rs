@@ -7,7 +7,6 @@ use countersign_types::command::{Command, Op};
 use countersign_types::wire::client::{Outcome, Response};
 use countersign_types::{Bytes, Failure, Millis};
 
-use crate::opinions::BASIS;
 use crate::rig::{OK, Rig, done, get, set};
 
 #[test]
@@ -180,17 +179,4 @@ fn nor_is_one_whose_nodes_answer_pings_and_nothing_else() {
     let results = rig.results();
     let others: Vec<_> = results.iter().filter(|(_, result)| *result != Err(Failure::Unavailable)).collect();
     assert_eq!((results.len(), others.len()), (20_000, 0), "{:?}", others[0]);
-}
-
-#[test]
-fn packets_wait_for_more_requests_only_while_reads_are_slow_anyway() {
-    let gaps = [0, 40].map(|took_ms| {
-        let mut rig = Rig::new();
-        (0..3_000).for_each(|key| _ = rig.submit(get(&format!("k{key}"))));
-        let batches = rig.sent();
-        rig.wait(took_ms);
-        batches.iter().for_each(|batch| rig.answer(batch, &Outcome::Claim(OK, *BASIS)));
-        rig.router.gap_ms()
-    });
-    assert_eq!(gaps, [0, 10]);
 }

@@ -9,8 +9,7 @@ mod opening;
 mod rivals;
 mod traffic;
 
-use std::cmp::Reverse;
-use std::collections::{BinaryHeap, VecDeque};
+use std::collections::VecDeque;
 use std::fmt::Display;
 use std::io;
 use std::sync::Arc;
@@ -71,8 +70,6 @@ pub(crate) struct Links {
     steady_ms: Millis,
     /// How long before that the last turn began.
     turn_ms: Millis,
-    /// The part of that which was no wait.
-    worked_ms: Millis,
     warnings: Bucket,
 
     table: Slab<Link>,
@@ -99,9 +96,6 @@ pub(crate) struct Links {
     to_dial: VecDeque<Slot>,
     to_read: VecDeque<Slot>,
     to_write: VecDeque<Slot>,
-    /// The least time between two writes to one link, and the links that wait for its end.
-    pub gap_ms: Millis,
-    gathering: BinaryHeap<Reverse<(Millis, Slot)>>,
     /// Links with something to read, whose keys have spent their shares.
     deferred: Vec<Slot>,
     /// Links whose loss the machine has not yet been told of.
@@ -137,7 +131,6 @@ impl Links {
             now: 0,
             steady_ms: 0,
             turn_ms: 0,
-            worked_ms: 0,
             warnings: Bucket::default(),
             table: Slab::new(),
             routes: HashMap::default(),
@@ -155,8 +148,6 @@ impl Links {
             to_dial: VecDeque::new(),
             to_read: VecDeque::new(),
             to_write: VecDeque::new(),
-            gap_ms: 0,
-            gathering: BinaryHeap::new(),
             deferred: Vec::new(),
             lost: Vec::new(),
             plain: Vec::new(),

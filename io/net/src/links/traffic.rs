@@ -1,6 +1,5 @@
 //! Reading and writing, in bounded and fair shares.
 
-use std::cmp::Reverse;
 use std::time::{Duration, Instant};
 
 use countersign_types::{LinkEvent, Millis, Peer};
@@ -49,8 +48,6 @@ impl Links {
 
     /// Ends the turn for each key, and lists the links whose keys have earned their way back.
     pub fn end_turn(&mut self, steady_ms: Millis) {
-        // A listener's handshakes may be strangers', who get no more of a long turn.
-        self.worked_ms = if self.listens { 0 } else { steady_ms.saturating_sub(self.steady_ms) };
         while let Some(id) = self.readers.pop() {
             self.account(id).read_bytes = 0;
         }
@@ -77,10 +74,8 @@ impl Links {
         }
         // Finishing a handshake comes before starting one, which the peer's own dial may yet make needless.
         // One dial goes ahead regardless, so that strangers cannot keep this process from dialling.
-        let most =
-            (4 * self.worked_ms as usize).clamp(*SET_UP_STEPS_PER_TURN.start(), *SET_UP_STEPS_PER_TURN.end());
-        let steps = self.to_set_up.len().min(most - 1);
-        for step in 0..most {
+        let steps = self.to_set_up.len().min(SET_UP_STEPS_PER_TURN - 1);
+        for step in 0..SET_UP_STEPS_PER_TURN {
             let list = if step < steps { &mut self.to_set_up } else { &mut self.to_dial };
             let Some(slot) = list.pop_front() else { break };
             self.attend(slot, deliver);
@@ -209,33 +204,12 @@ impl Links {
         Ok(bytes)
     }
 
-    /// When the next of the links is due that [gather](crate::Network::gather_for) their messages.
-    pub fn next_write_ms(&self) -> Millis {
-        self.gathering.peek().map_or(Millis::MAX, |&Reverse((due_ms, _))| due_ms)
-    }
-
     /// Sends what is queued. Unless it is more than a burst, each link makes one system call.
     pub fn write(&mut self) {
-        while (self.next_write_ms() <= self.steady_ms || self.gap_ms == 0)
-            && let Some(Reverse((_, slot))) = self.gathering.pop()
-        {
-            if let Some(link) = self.table.get_mut(slot) {
-                link.is_gathering = false;
-                self.list_to_write(slot);
-            }
-        }
         for _ in 0..self.to_write.len() {
             let Some(slot) = self.to_write.pop_front() else { break };
             let Some(link) = self.table.get_mut(slot) else { continue };
             link.listed_to_write = false;
-            let due_ms = link.written_ms + self.gap_ms;
-            if due_ms > self.steady_ms && link.is_open() && link.outgoing.held_bytes() < GATHERED_BYTES {
-                if !std::mem::replace(&mut link.is_gathering, true) {
-                    self.gathering.push(Reverse((due_ms, slot)));
-                }
-                continue;
-            }
-            link.written_ms = self.steady_ms;
             let mut outcome = link.write(self.now);
             for _ in 1..BURSTS_PER_TURN {
                 if outcome.is_err() || !link.can_write() {
