@@ -11,8 +11,9 @@ use countersign_types::{Millis, Role};
 /// It doubles whenever a turn has that many.
 pub const EVENTS_PER_TURN: usize = 1024;
 pub const ACCEPTS_PER_TURN: usize = 64;
-/// A step of a handshake costs up to about 150 µs, so a storm of them adds about 2 ms to a turn.
-pub const SET_UP_STEPS_PER_TURN: usize = 16;
+/// A step of a handshake costs up to about 150 µs, so a storm of them adds about 2 ms to a turn. A process that only
+/// dials takes four for each millisecond of its last turn, or a router that starts under load would dial for seconds.
+pub const SET_UP_STEPS_PER_TURN: RangeInclusive<usize> = 16..=256;
 /// The most that one system call reads or writes.
 pub const BURST_BYTES: usize = 128 << 10;
 /// A turn reads one burst from each readable link until it has this much. The other links go first next time.

@@ -70,6 +70,8 @@ pub(crate) struct Links {
     steady_ms: Millis,
     /// How long before that the last turn began.
     turn_ms: Millis,
+    /// The part of that which was no wait.
+    worked_ms: Millis,
     warnings: Bucket,
 
     table: Slab<Link>,
@@ -131,6 +133,7 @@ impl Links {
             now: 0,
             steady_ms: 0,
             turn_ms: 0,
+            worked_ms: 0,
             warnings: Bucket::default(),
             table: Slab::new(),
             routes: HashMap::default(),

@@ -48,6 +48,8 @@ impl Links {
 
     /// Ends the turn for each key, and lists the links whose keys have earned their way back.
     pub fn end_turn(&mut self, steady_ms: Millis) {
+        // A listener's handshakes may be strangers', who get no more of a long turn.
+        self.worked_ms = if self.listens { 0 } else { steady_ms.saturating_sub(self.steady_ms) };
         while let Some(id) = self.readers.pop() {
             self.account(id).read_bytes = 0;
         }
@@ -74,8 +76,10 @@ impl Links {
         }
         // Finishing a handshake comes before starting one, which the peer's own dial may yet make needless.
         // One dial goes ahead regardless, so that strangers cannot keep this process from dialling.
-        let steps = self.to_set_up.len().min(SET_UP_STEPS_PER_TURN - 1);
-        for step in 0..SET_UP_STEPS_PER_TURN {
+        let most =
+            (4 * self.worked_ms as usize).clamp(*SET_UP_STEPS_PER_TURN.start(), *SET_UP_STEPS_PER_TURN.end());
+        let steps = self.to_set_up.len().min(most - 1);
+        for step in 0..most {
             let list = if step < steps { &mut self.to_set_up } else { &mut self.to_dial };
             let Some(slot) = list.pop_front() else { break };
             self.attend(slot, deliver);
