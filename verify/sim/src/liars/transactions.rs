@@ -47,7 +47,7 @@ pub(super) fn falsified(told: Told) -> Reply {
     Reply::Across(Box::new(match told {
         Told::Granted(rows) if !rows.is_empty() => Told::Granted(Vec::new()),
         Told::Decided { .. } => Told::TooLate { floor: 0 },
-        Told::TooLate { .. } => Told::Decided { values: vec![Value::Ok], shares: Some(Vec::new()) },
+        Told::TooLate { .. } => Told::Decided { values: vec![Value::Ok], read: Some(Vec::new()) },
         Told::Resolved { name, shares } if !shares.is_empty() => Told::Resolved { name, shares: Vec::new() },
         Told::Found(is_found) => Told::Found(!is_found),
         _ => return Reply::Aborted,
