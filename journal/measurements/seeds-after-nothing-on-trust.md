@@ -17,4 +17,4 @@ The aim was 20,000 new seeds. A crowded machine ran 4,800, in two runs, and 3 fa
 | 95201383 | A learner applied an entry that only its leader had. No client saw it | A leader witnesses only its own commits |
 | 95200150 | The liar consented to a removal, and the check had not seen it catch up. It watches only one twin | In `forks` the check counts the liar as caught up |
 
-No long run followed the last two changes. On one later commit, seed 1 of `promises` found that leadership flaps: a sound node was on probation for 7 s, from 0.3 s after a link to it was cut. That was not traced.
+No long run followed the last two changes. On one later commit, seed 1 of `promises` found that leadership flaps: a sound node was on probation for 7 s, from 0.3 s after a link to it was cut. Its cost had risen just before the cut. The check allows for slow reads of the disk, but forgot them at the cut. It now remembers those of the last 10 s, as the node does.

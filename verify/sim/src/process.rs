@@ -64,8 +64,8 @@ pub struct Process {
     pub id: ProcessId,
     pub role: Role,
     pub disk: MemoryDisk,
-    /// Since a node was last isolated.
-    pub has_read_slowly: bool,
+    /// When its last slow read began, unless that was long before a node was isolated.
+    pub read_slowly_at: Option<Micros>,
     pub program: Option<Program>,
     /// Counts its starts.
     pub life: u32,
@@ -90,7 +90,7 @@ impl Process {
             id,
             role,
             disk: MemoryDisk::new(checkpoint_bytes),
-            has_read_slowly: false,
+            read_slowly_at: None,
             program: None,
             life: 0,
             backlog: None,

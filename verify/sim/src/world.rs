@@ -379,7 +379,9 @@ impl<'a> World<'a> {
         for _ in 0..reads {
             // Now and then a read crosses millions of tombstones.
             let longest = if self.random.random_ratio(1, 50) { 300 * MS } else { self.scenario.read_time };
-            self.process_mut(id).has_read_slowly |= longest >= SLOW_READ;
+            if longest >= SLOW_READ {
+                self.process_mut(id).read_slowly_at = Some(self.time);
+            }
             self.schedule_within(longest, id, Work::Read);
         }
         let process = self.process_mut(id);

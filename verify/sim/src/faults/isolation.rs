@@ -28,6 +28,8 @@ const HANDED_OVER_WITHIN: Micros = SECOND;
 /// The time after a change in which the rightful leader's copy may still be behind.
 const CAUGHT_UP_WITHIN: Micros = 3 * SECOND;
 /// Longer than a complaint lasts, with the probation after it.
+/// A node averages its cost over this time, so a slow read from before the cut can put it on probation after it.
+const SLOW_READ_COUNTS_FOR: Micros = 10 * SECOND;
 const WATCHED_FOR: Micros = 9 * SECOND;
 const LOOK_EVERY: Micros = 250 * MS;
 
@@ -54,7 +56,9 @@ impl World<'_> {
         let others = self.cut_off(node, range);
         (self.harm.has_isolated, self.harm.isolated) = (true, Some((node, Micros::MAX)));
         let lives: Vec<_> = self.processes.iter().map(|process| process.life).collect();
-        self.processes.iter_mut().for_each(|process| process.has_read_slowly = false);
+        for process in &mut self.processes {
+            process.read_slowly_at.take_if(|at| *at + SLOW_READ_COUNTS_FOR < self.time);
+        }
         self.resume_load();
         let has_routers = others.iter().any(|&id| self.process(id).role == Role::Router);
         if !has_routers || self.run_until(NOTICED_WITHIN, |world| world.is_missed_by_a_router(node))? {
@@ -199,7 +203,7 @@ impl World<'_> {
     /// Whether the node is on probation, and has a disk that can be the cause.
     fn is_slow(&self, node: ProcessId) -> bool {
         let process = self.process(node);
-        process.has_read_slowly && process.node().is_some_and(|it| it.isolation().on_probation)
+        process.read_slowly_at.is_some() && process.node().is_some_and(|it| it.isolation().on_probation)
     }
 
     /// A move, a split or a merge has elections of its own, and may leave the rightful leader's copy behind. So has the
