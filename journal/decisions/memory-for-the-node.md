@@ -106,3 +106,18 @@ It asked how much the two cheapest changes could gain at best. The same script, 
 
 So a new format for missed entries would not keep to 140, and none was made. Three leaders each begin one such entry whenever they hold no other, and no rule of one node's can stop the other two. It takes entries that are
 sent, logged and applied from one buffer, or in pieces. `large-commands-memory` stays open, and the fault test stays at 256 MiB.
+
+## A fifth look
+
+Optimised builds peaked at 147 to 156 MiB in three runs. A heap profile at the peak had thirteen holders of 7 to 14 MiB each, in the link, the log, the decoded command, the store's buffer, a merge, and the readers that hash and encode replies. No one of them is the cause, so nothing was changed.
+The same method did find [why long keys passed the setting](../bugs/disks/long-keys-memory.md).
+
+## Watched keys
+
+Every copy must keep the same marks, so no node can drop them by itself. An entry that drops them would let a lying leader abort transactions. Refusing `WATCH` at a bound would refuse it for good, since an unwritten mark never goes.
+So they are counted, and the cache of rows gives up as much. Past that cache's size the node still passes its setting, and says `memory-short`. Paging them to the store, as replies are, was not built: every write would have to look at the page.
+
+## The default
+
+It was 1 GiB on any machine. Now the nodes on a machine share half of it, or of the tightest cgroup above them. A node counts the others from the charter's addresses, since counting processes would give the first to start all of it.
+`dev` stays at 1 GiB or less, as a guest on its machine.

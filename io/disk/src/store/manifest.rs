@@ -23,10 +23,30 @@ pub const SPACES: [Space; Space::COUNT] = Space::ALL;
 
 /// A [`Piece`] whose table is not open.
 #[derive(Clone, Serialize, Deserialize)]
+#[serde(from = "Stored", into = "Stored")]
 pub struct Listed {
     pub facts: Facts,
     pub start: Bytes,
     pub end: Bytes,
+}
+
+/// A piece's bounds are stored only where they are not its table's.
+#[derive(Serialize, Deserialize)]
+struct Stored(Facts, Option<Bytes>, Option<Bytes>);
+
+impl From<Listed> for Stored {
+    fn from(Listed { facts, start, end }: Listed) -> Self {
+        let start = Some(start).filter(|start| *start != facts.first);
+        let end = Some(end).filter(|end| end.strip_suffix(&[0]) != Some(&facts.last));
+        Self(facts, start, end)
+    }
+}
+
+impl From<Stored> for Listed {
+    fn from(Stored(facts, start, end): Stored) -> Self {
+        let start = start.unwrap_or_else(|| facts.first.clone());
+        Self { start, end: end.unwrap_or_else(|| successor(&facts.last)), facts }
+    }
 }
 
 impl Listed {
@@ -63,24 +83,32 @@ impl Manifest {
     /// Formats 3 to 5 have no space for locks.
     fn decode_format_3(bytes: &[u8]) -> Result<Self, codec::DecodeError> {
         let ([data, once, meta, past, kept], lost): ([_; 5], _) = codec::decode(bytes)?;
-        Ok(Self { spaces: [data, once, meta, past, kept, Vec::new()], lost })
+        let list = |(facts, start, end)| Listed { facts, start, end };
+        Ok(Self::of_earlier([data, once, meta, past, kept, Vec::new()], list, lost))
     }
 
     /// Formats 1 and 2 have three spaces, and their pieces all end with their tables.
     fn decode_format_2(bytes: &[u8]) -> Result<Self, codec::DecodeError> {
         type Runs = Vec<Vec<(ReleasedFacts, Bytes)>>;
         let ([data, once, meta], lost): ([Runs; 3], _) = codec::decode(bytes)?;
-        let list = |(facts, start): (ReleasedFacts, Bytes)| {
-            let facts = Facts::from(facts);
-            Listed { start, end: successor(&facts.last), facts }
-        };
-        let spaces = [data, once, meta, Vec::new(), Vec::new(), Vec::new()]
-            .map(|runs| runs.into_iter().map(|run| run.into_iter().map(list).collect()).collect());
-        Ok(Self { spaces, lost })
+        let list = |(facts, start): (ReleasedFacts, _)| Stored(facts.into(), Some(start), None).into();
+        Ok(Self::of_earlier([data, once, meta, Vec::new(), Vec::new(), Vec::new()], list, lost))
+    }
+
+    fn of_earlier<T>(
+        spaces: [Vec<Vec<T>>; Space::COUNT],
+        list: fn(T) -> Listed,
+        lost: Vec<(Space, Span)>,
+    ) -> Self {
+        let list_run = |run: Vec<T>| run.into_iter().map(list).collect();
+        Self { spaces: spaces.map(|runs| runs.into_iter().map(list_run).collect()), lost }
     }
 
     pub fn write(&self, folder: &Folder) -> io::Result<()> {
-        folder.replace_checked(FILE, &[MARK, &codec::encode(self)].concat())
+        let mut contents = Vec::with_capacity(MARK.len() + codec::size(self));
+        contents.extend_from_slice(MARK);
+        codec::encode_into(self, &mut contents);
+        folder.replace_checked(FILE, &contents)
     }
 
     pub fn tables(&self) -> impl DoubleEndedIterator<Item = &Facts> {
