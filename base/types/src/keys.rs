@@ -17,6 +17,12 @@ pub fn group(key: &[u8]) -> &[u8] {
     }
 }
 
+/// A key's leading `{tag}`, with its braces.
+#[inline]
+pub fn tag(key: &[u8]) -> Option<&[u8]> {
+    Some(group(key)).filter(|group| matches!(group, [b'{', .., b'}']))
+}
+
 /// The keys of one [`group`].
 pub fn span_of_group(group: &[u8]) -> Span {
     match group {

@@ -59,6 +59,13 @@ pub const BUFFER_SHARE: usize = 4;
 pub const ROW_CACHE_SHARE: usize = 9;
 pub const BLOCK_CACHE_SHARE: usize = 8;
 pub const SHARES: usize = 32;
+/// Filters take their room from both caches. Past the first share they are folded to half their size, and only at the
+/// second any further. Filters and indexes together leave the rows a little.
+pub const USUAL_SIEVES_SHARE: usize = 6;
+pub const MOST_SIEVES_SHARE: usize = 9;
+pub const MOST_TABLES_SHARE: usize = 13;
+/// The filters of this many tables are read between two steps of a merge.
+pub const SIEVES_PER_STEP: usize = 64;
 /// Threads' heaps take about this much whatever the setting, so it comes off first, up to a quarter.
 pub const FIXED_BYTES: usize = 32 << 20;
 pub const MEMORY_MIN_BYTES: usize = 64 << 10;

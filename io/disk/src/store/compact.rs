@@ -20,6 +20,7 @@ use super::plan;
 use super::rest::Rest;
 use super::run::{Run, RunWriter};
 use super::shared::Shared;
+use super::sieves::Sieves;
 use super::sink::sink;
 use super::table::Tables;
 use super::trim::{mend, trim};
@@ -47,8 +48,9 @@ pub fn run(shared: &Shared, stop: &Stop) -> io::Result<()> {
         merged_all_at: threads::now(),
         sampled: None,
     });
+    let mut sieves = Sieves::new(uncached.share_bytes());
     while !stop.is_raised() {
-        let mut idle = true;
+        let mut idle = !sieves.fit(&shared.version(), &uncached);
         for work in &mut work {
             match work.advance(shared, &uncached, stop) {
                 Ok(worked) => idle &= !worked,

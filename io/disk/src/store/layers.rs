@@ -10,6 +10,7 @@ use super::buffer::Buffer;
 use super::deferred::Beneath;
 use super::key::Key;
 use super::merge::{Source, around, merged};
+use super::run::Run;
 use super::shared::View;
 use super::table::{Probe, Tables};
 
@@ -58,7 +59,15 @@ impl Layers<'_> {
         }
         let (runs, may_wait) = (&self.view.version.spaces[space as usize], self.tables.may_wait);
         let runs = move |part: Span| {
-            merged(runs.iter().map(|run| run.scan(self.tables, part.clone(), reverse)), reverse)
+            let tag = Probe::of_tag(&part).filter(|_| space == Space::Data);
+            let may_have = |run: &&Run| {
+                tag.as_ref()
+                    .is_none_or(|tag| run.pieces_in(&part).iter().any(|it| it.table.may_have_tag(&part, tag)))
+            };
+            merged(
+                runs.iter().filter(may_have).map(|run| run.scan(self.tables, part.clone(), reverse)),
+                reverse,
+            )
         };
         let saved = move |part: Span| match &self.view.frozen {
             Some(frozen) => {

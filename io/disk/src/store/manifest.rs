@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::run::{Piece, Run};
 use super::table::{Facts, Probe, ReleasedFacts, Table, Tables, file_name};
 use crate::folder::{DRAFT, Folder, damaged};
+use crate::limits::*;
 
 pub const FILE: &str = "manifest";
 /// Begins a manifest of format 3. Earlier ones begin with a count of runs, which was never this large.
@@ -159,7 +160,7 @@ pub struct Version {
     pub keys: u64,
     /// Of the files that are plain or under an older key.
     pub bytes_to_convert: u64,
-    /// The filters of its `ONCE` ids do not fit in the cache, so each new id takes reads of the disk.
+    /// The filters of its `ONCE` ids outgrow their share even at half their size.
     pub lacks_memory: bool,
 }
 
@@ -171,17 +172,13 @@ impl Version {
     }
 
     pub fn get(&self, tables: &Tables, space: Space, key: &[u8]) -> io::Result<Option<ByteView>> {
-        if space == Space::Data && tables.expects_to_block() {
-            return Err(io::ErrorKind::WouldBlock.into());
-        }
-        let probe = Probe::new(key);
-        for (at, run) in self.spaces[space as usize].iter().enumerate().rev() {
-            // Clients mostly read keys that exist, and mostly send `ONCE` ids that are new.
-            if let Some(newest) = run.get(tables, &probe, at == 0 && space == Space::Data)? {
-                return Ok(newest);
-            }
-        }
-        Ok(None)
+        let (probe, is_data) = (Probe::new(key), space == Space::Data);
+        let mut runs = self.spaces[space as usize].iter().enumerate().rev();
+        // Clients mostly read keys that exist, and mostly send `ONCE` ids that are new.
+        let found =
+            runs.find_map(|(at, run)| run.get(tables, &probe, at == 0 && is_data).transpose()).transpose()?;
+        is_data.then(|| tables.absences.note(found.is_none()));
+        Ok(found.flatten())
     }
 
     pub fn tables(&self) -> impl Iterator<Item = &Arc<Table>> {
@@ -190,8 +187,8 @@ impl Version {
 
     /// Brings the totals up to date.
     pub fn add_up(&mut self, tables: &Tables) {
-        let ids = self.spaces[Space::Once as usize].iter().flat_map(Run::tables).map(|it| it.facts.rows);
-        self.lacks_memory = !tables.can_cache_filters(ids.sum::<u64>() / 3);
+        let ids = self.spaces[Space::Once as usize].iter().flat_map(Run::tables).map(|it| it.filter_bytes);
+        self.lacks_memory = ids.sum::<usize>() / 2 > USUAL_SIEVES_SHARE * tables.share_bytes();
         let facts = || self.tables().map(|table| &table.facts);
         tables.note_stored(facts());
         let keys = facts().filter(|facts| facts.space == Space::Data).map(|facts| facts.rows - facts.deletes);

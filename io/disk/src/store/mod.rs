@@ -36,6 +36,7 @@ mod run;
 mod salvage;
 mod sample;
 mod shared;
+mod sieves;
 mod sink;
 mod table;
 mod trim;
@@ -210,7 +211,8 @@ impl DirStore {
 
     /// A small store has few indexes and filters, and rows get the room that those leave.
     fn room_for_rows(&self) -> usize {
-        ROW_CACHE_SHARE * self.share_bytes + self.shared.tables.unused_cache_bytes()
+        ((ROW_CACHE_SHARE + BLOCK_CACHE_SHARE) * self.share_bytes)
+            .saturating_sub(self.shared.tables.taken_bytes())
     }
 
     /// A key that is too long for a table fails the store.

@@ -3,13 +3,13 @@
 use std::{io, mem};
 
 use countersign_types::disk::Space;
-use countersign_types::{Bytes, codec};
+use countersign_types::{Bytes, codec, keys};
 
 use super::super::sample::Sample;
 use super::block;
 use super::index::{Index, Section};
 use super::output::Output;
-use super::{Entry, Facts, Format, Reader, Table, Tables, file_name, filter};
+use super::{Entry, Facts, Format, Reader, Sieve, Table, Tables, file_name, filter};
 use crate::encryption::{Cipher, Keying};
 
 /// A read of one row steps through half a block's rows, so a smaller row counts as this large.
@@ -53,7 +53,7 @@ pub struct Builder<'a> {
 impl<'a> Builder<'a> {
     pub(super) fn new(tables: &'a Tables, id: u64, space: Space, is_copied: bool) -> io::Result<Self> {
         let keying = Keying::fresh(&tables.folder.disk.keys);
-        let (first, last, format) = (Bytes::new(), Bytes::new(), Format::new(0, keying));
+        let (first, last, format) = (Bytes::new(), Bytes::new(), Format::Tagged { sections_at: 0, keying });
         let cipher = Cipher::of(keying, &tables.folder.disk.keys)?;
         let file = tables.folder.create(&file_name(id))?;
         Ok(Self {
@@ -98,6 +98,10 @@ impl<'a> Builder<'a> {
         }
         block::push_row(&mut self.block, shared, key, entry.value.as_deref());
         self.block_rows += 1;
+        // A listing within one tag then opens only the runs that have it.
+        let is_new = |tag: &&[u8]| self.hashes.is_empty() || !self.last_key.starts_with(tag);
+        let tag = (self.facts.space == Space::Data).then(|| keys::tag(key)).flatten().filter(is_new);
+        self.hashes.extend(tag.map(filter::hash));
         self.hashes.push(filter::hash(key));
         key.clone_into(&mut self.last_key);
         if self.facts.rows == 0 {
@@ -141,6 +145,7 @@ impl<'a> Builder<'a> {
         if !self.blocks.is_empty() {
             self.end_section();
         }
+        let sieve = Sieve::new(1, &Vec::from_iter(self.sections.iter().map(|section| &section.filter)));
         let Self { mut output, mut facts, cipher, .. } = self;
         let write = |Ended { start, rows_end, index, filter }| {
             let mut add = |mut contents: Vec<u8>| {
@@ -151,12 +156,14 @@ impl<'a> Builder<'a> {
             Ok((start, Section { rows_end, index_at, filter_at, filter_end: output.end }))
         };
         let sections = Index::new(&self.sections.into_iter().map(write).collect::<io::Result<Vec<_>>>()?);
-        facts.format = Format::new(output.end, facts.keying());
+        facts.format = Format::Tagged { sections_at: output.end, keying: facts.keying() };
         output.add(&mut codec::encode(&sections), cipher.as_ref(), false)?;
         output.append(&facts.trailer())?;
         facts.file_bytes = output.finish()?.into();
         self.tables.reading_as(&facts, None).file()?;
         facts.last = self.last_key.into();
-        Ok(Table { facts, tombstones: self.tombstones, reader: Reader::Current(sections), cipher })
+        let table = Table::new(facts, self.tombstones, Reader::Current(sections), cipher);
+        table.hold(Some(sieve));
+        Ok(table)
     }
 }

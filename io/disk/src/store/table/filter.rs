@@ -12,13 +12,18 @@ pub fn hash(key: &[u8]) -> u64 {
     xxh3_64(key)
 }
 
-/// The byte and the mask of each of a key's bits. The hash's upper half picks the line.
+/// The hash's upper half picks it.
+fn line(hash: u64, filter_bytes: usize) -> usize {
+    (((hash >> 32) * (filter_bytes / LINE_BYTES) as u64) >> 32) as usize
+}
+
+/// The byte and the mask of each of a key's bits.
 fn bits(hash: u64, filter_bytes: usize) -> impl Iterator<Item = (usize, u8)> {
-    let line = ((hash >> 32) * (filter_bytes / LINE_BYTES) as u64) >> 32;
+    let line = line(hash, filter_bytes);
     let mixed = hash.wrapping_mul(0x9e37_79b9_7f4a_7c15);
     (0..BITS_SET).map(move |number| {
         let bit = (mixed >> (10 + 9 * number)) as usize % (8 * LINE_BYTES);
-        (line as usize * LINE_BYTES + bit / 8, 1 << (bit % 8))
+        (line * LINE_BYTES + bit / 8, 1 << (bit % 8))
     })
 }
 
@@ -34,6 +39,40 @@ pub fn may_hold(filter: &[u8], hash: u64) -> bool {
     bits(hash, filter.len()).all(|(at, mask)| filter[at] & mask != 0)
 }
 
+/// All of one table's filters, in memory. Neighbouring lines may be folded into one, which passes every key that either
+/// did. That needs neither the keys nor another format, and half a filter still stops 24 absent keys of 25.
+pub struct Sieve {
+    pub fold: usize,
+    lines: Vec<[u8; LINE_BYTES]>,
+    /// For each section, its first line here, and the length of its filter in the file.
+    sections: Vec<(u32, u32)>,
+}
+
+impl Sieve {
+    pub fn new(fold: usize, filters: &[impl AsRef<[u8]>]) -> Self {
+        let count = filters.iter().map(|it| it.as_ref().len().div_ceil(fold * LINE_BYTES)).sum();
+        let (mut lines, mut sections) = (Vec::with_capacity(count), Vec::with_capacity(filters.len()));
+        for filter in filters.iter().map(AsRef::as_ref) {
+            sections.push((lines.len() as u32, filter.len() as u32));
+            let join =
+                |all: [u8; LINE_BYTES], line: &[u8; LINE_BYTES]| std::array::from_fn(|at| all[at] | line[at]);
+            lines.extend(
+                filter.as_chunks().0.chunks(fold).map(|some| some.iter().fold([0; LINE_BYTES], join)),
+            );
+        }
+        Self { fold, lines, sections }
+    }
+
+    pub fn may_hold(&self, section: usize, hash: u64) -> bool {
+        let (first, filter_bytes) = self.sections[section];
+        may_hold(&self.lines[first as usize + line(hash, filter_bytes as usize) / self.fold], hash)
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        size_of_val(&self.lines[..])
+    }
+}
+
 #[test]
 fn every_key_passes_and_few_others_do() {
     let hashes: Vec<_> = (0..40_000_u32).map(|number| hash(&number.to_be_bytes())).collect();
@@ -41,4 +80,12 @@ fn every_key_passes_and_few_others_do() {
     let filter = build(held);
     assert!(held.iter().all(|&hash| may_hold(&filter, hash)));
     assert!(others.iter().filter(|&&hash| may_hold(&filter, hash)).count() < others.len() / 200);
+    for (fold, most_percent) in [(1, 1), (2, 5), (3, 17), (4, 34)] {
+        let sieve = Sieve::new(fold, &[&build(others), &filter]);
+        assert!(held.iter().all(|&hash| sieve.may_hold(1, hash)));
+        assert!(
+            others.iter().filter(|&&hash| sieve.may_hold(1, hash)).count()
+                < others.len() * most_percent / 100
+        );
+    }
 }

@@ -8,6 +8,7 @@
 //! filter in memory, and one read of a block. The manifest has the keying too, and the file has it only so that it
 //! can still be read once it has been set aside.
 
+mod absences;
 mod block;
 mod builder;
 mod filter;
@@ -20,12 +21,12 @@ mod warmth;
 use std::io::{self, ErrorKind};
 use std::iter;
 use std::ops::RangeInclusive;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, PoisonError, RwLock, RwLockReadGuard};
 
 use byteview::ByteView;
 use countersign_types::disk::{Space, open_tables};
-use countersign_types::{Bytes, Span};
+use countersign_types::{Bytes, Span, keys};
 use rustix::process::{Resource, getrlimit};
 use serde::{Deserialize, Serialize};
 
@@ -34,8 +35,10 @@ use super::sample::Sample;
 use crate::encryption::{Cipher, Keying};
 use crate::file_system::Access;
 use crate::folder::{Folder, damaged, is_damage};
+use crate::limits::*;
 pub use block::sound_blocks;
 pub use builder::Builder;
+pub use filter::Sieve;
 use index::{Index, Section};
 use reading::Reading;
 pub use released::ReleasedFacts;
@@ -75,6 +78,18 @@ impl<'a> Probe<'a> {
     pub fn new(key: &'a [u8]) -> Self {
         Self { key, filter_hash: filter::hash(key) }
     }
+
+    /// For the tag that all of a span's keys have, if there is one.
+    pub fn of_tag(span: &'a Span) -> Option<Self> {
+        keys::tag(&span.start)
+            .filter(|tag| span.end.as_ref().is_some_and(|end| ends_within(end, tag)))
+            .map(Self::new)
+    }
+}
+
+/// Whether a span's end has the tag, or is the first key after all that do.
+fn ends_within(end: &[u8], tag: &[u8]) -> bool {
+    end.starts_with(tag) || end.strip_suffix(b"~") == tag.strip_suffix(b"}")
 }
 
 /// What the manifest says of a table.
@@ -95,14 +110,14 @@ pub struct Facts {
 #[derive(Clone, Copy, Serialize, Deserialize)]
 enum Format {
     Released(released::Checks),
-    Plain { sections_at: u32 },
-    Encrypted { sections_at: u32, keying: Keying },
-}
-
-impl Format {
-    fn new(sections_at: u32, keying: Option<Keying>) -> Self {
-        keying.map_or(Self::Plain { sections_at }, |keying| Self::Encrypted { sections_at, keying })
-    }
+    Plain {
+        sections_at: u32,
+    },
+    /// In [`Space::Data`] its filters also hold its keys' tags. It is encrypted if it has a keying.
+    Tagged {
+        sections_at: u32,
+        keying: Option<Keying>,
+    },
 }
 
 impl Facts {
@@ -111,7 +126,7 @@ impl Facts {
     }
 
     fn keying(&self) -> Option<Keying> {
-        if let Format::Encrypted { keying, .. } = self.format { Some(keying) } else { None }
+        if let Format::Tagged { keying, .. } = self.format { keying } else { None }
     }
 
     /// What follows its last block.
@@ -126,6 +141,48 @@ pub struct Table {
     pub tombstones: Sample,
     reader: Reader,
     cipher: Option<Cipher>,
+    /// What its filters and its indexes take in the file.
+    pub filter_bytes: usize,
+    index_bytes: usize,
+    /// Without one, its filters are read as they are needed, through the cache.
+    sieve: RwLock<Option<Sieve>>,
+}
+
+impl Table {
+    fn new(facts: Facts, tombstones: Sample, reader: Reader, cipher: Option<Cipher>) -> Self {
+        let sections = if let Reader::Current(sections) = &reader { &sections.places[..] } else { &[] };
+        let filter_bytes = sections.iter().map(|it| (it.filter_end - it.filter_at) as usize).sum();
+        let index_bytes = sections.iter().map(|it| (it.filter_at - it.index_at) as usize).sum();
+        Self { facts, tombstones, reader, cipher, filter_bytes, index_bytes, sieve: RwLock::default() }
+    }
+
+    fn sieve(&self) -> RwLockReadGuard<'_, Option<Sieve>> {
+        self.sieve.read().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    pub fn hold(&self, sieve: Option<Sieve>) {
+        if sieve.is_some() || self.fold().is_some() {
+            *self.sieve.write().unwrap_or_else(PoisonError::into_inner) = sieve;
+        }
+    }
+
+    pub fn fold(&self) -> Option<usize> {
+        self.sieve().as_ref().map(|sieve| sieve.fold)
+    }
+
+    pub fn sieve_bytes(&self) -> usize {
+        self.sieve().as_ref().map_or(0, Sieve::memory_bytes)
+    }
+
+    /// False only if it has no key in `span`, which lies within the `tag`. It reads nothing.
+    pub fn may_have_tag(&self, span: &Span, tag: &Probe) -> bool {
+        let (Reader::Current(sections), Format::Tagged { .. }, Some(sieve), Some(end)) =
+            (&self.reader, self.facts.format, &*self.sieve(), &span.end)
+        else {
+            return true;
+        };
+        (sections.find(&span.start)..=sections.find(end)).any(|at| sieve.may_hold(at, tag.filter_hash))
+    }
 }
 
 enum Reader {
@@ -162,7 +219,9 @@ pub struct Tables {
     next_id: Arc<AtomicU64>,
     /// Of all tables' entries.
     pub stored_bytes: Arc<AtomicU64>,
-    stored_rows: Arc<AtomicU64>,
+    /// The memory that filters and the caches need.
+    taken_bytes: Arc<AtomicU64>,
+    pub absences: Arc<absences::Absences>,
     fills_cache: bool,
     pub may_wait: bool,
     minds_warmth: bool,
@@ -175,7 +234,8 @@ impl Tables {
         Ok(Self {
             next_id: Arc::new(AtomicU64::new(ids.max().unwrap_or(0) + 1)),
             stored_bytes: Arc::default(),
-            stored_rows: Arc::default(),
+            taken_bytes: Arc::default(),
+            absences: Arc::default(),
             folder,
             caches: Arc::new(reading::Caches::new(
                 cache_bytes,
@@ -224,16 +284,29 @@ impl Tables {
     }
 
     pub fn note_stored<'a>(&self, all: impl Iterator<Item = &'a Facts>) {
-        let (bytes, rows) = all.fold((0, 0), |(bytes, rows), facts| (bytes + facts.bytes, rows + facts.rows));
-        self.stored_bytes.store(bytes, Ordering::Relaxed);
-        self.stored_rows.store(rows, Ordering::Relaxed);
+        self.stored_bytes.store(all.map(|facts| facts.bytes).sum(), Ordering::Relaxed);
     }
 
-    /// The part of the cache that twice all the indexes and filters would leave empty.
-    pub fn unused_cache_bytes(&self) -> usize {
-        let blocks = self.stored_bytes.load(Ordering::Relaxed) / BLOCK_BYTES.start();
-        let filter_bytes = self.stored_rows.load(Ordering::Relaxed) * filter::BITS_PER_KEY as u64 / 8;
-        self.caches.bytes().saturating_sub(2 * (blocks * INDEX_BYTES_PER_BLOCK + filter_bytes)) as usize
+    /// Gives the cache of indexes what these tables need, as far as their filters leave room.
+    pub fn share_memory<'a>(&self, all: impl Iterator<Item = &'a Table>) {
+        let (mut sieve_bytes, mut wanted_bytes) = (0, 0);
+        for table in all {
+            sieve_bytes += table.sieve_bytes();
+            // An index is larger once it is decoded, and the cache needs some slack.
+            wanted_bytes +=
+                2 * table.index_bytes + if table.fold().is_none() { table.filter_bytes } else { 0 };
+        }
+        let room_bytes = (MOST_TABLES_SHARE * self.share_bytes()).saturating_sub(sieve_bytes);
+        let taken_bytes = sieve_bytes + self.caches.resize(wanted_bytes.min(room_bytes));
+        self.taken_bytes.store(taken_bytes as u64, Ordering::Relaxed);
+    }
+
+    pub fn share_bytes(&self) -> usize {
+        self.caches.most_bytes / BLOCK_CACHE_SHARE
+    }
+
+    pub fn taken_bytes(&self) -> usize {
+        self.taken_bytes.load(Ordering::Relaxed) as usize
     }
 
     /// The least at which all indexes would take a third of the cache. Older tables may have smaller blocks.
@@ -275,13 +348,19 @@ impl Tables {
                 released::Table::open(self.folder.path(&name), facts, checks, &self.released)
                     .map(Reader::Released)
             }
-            Format::Plain { sections_at } | Format::Encrypted { sections_at, .. } => self
+            Format::Plain { sections_at } | Format::Tagged { sections_at, .. } => self
                 .reading_as(facts, cipher.as_ref())
                 .index(sections_at..facts.file_bytes as u32)
                 .map(Reader::Current),
         };
         let reader = open().map_err(|error| self.suspect(facts.id, error))?;
-        Ok(Table { facts: facts.clone(), tombstones: Sample::default(), reader, cipher })
+        Ok(Table::new(facts.clone(), Sample::default(), reader, cipher))
+    }
+
+    /// It marks no table, whatever the error.
+    pub fn read_sieve(&self, table: &Table, fold: usize) -> io::Result<Sieve> {
+        let Reader::Current(sections) = &table.reader else { return Err(ErrorKind::Unsupported.into()) };
+        Ok(Sieve::new(fold, &self.reading(table).filters(&sections.places)?))
     }
 
     /// Nothing may be reading the table.
@@ -332,7 +411,15 @@ impl Tables {
     ) -> io::Result<Option<Option<ByteView>>> {
         let found = match &table.reader {
             Reader::Current(sections) => {
-                self.reading(table).get(sections, probe.key, use_filter.then_some(probe.filter_hash))
+                let at = sections.find(probe.key);
+                let passes = table.sieve().as_ref().map(|sieve| sieve.may_hold(at, probe.filter_hash));
+                if passes == Some(false) {
+                    return Ok(None);
+                } else if table.facts.space == Space::Data && self.expects_to_block() {
+                    return Err(ErrorKind::WouldBlock.into());
+                }
+                let hash = (use_filter && passes.is_none()).then_some(probe.filter_hash);
+                self.reading(table).get(sections.places[at], probe.key, hash)
             }
             Reader::Released(_) if !self.may_wait => Err(ErrorKind::WouldBlock.into()),
             Reader::Released(file) => file.get(table.facts.space, probe.key),
@@ -366,6 +453,10 @@ impl Tables {
     pub fn about_row_bytes(&self, table: &Table, probe: &Probe) -> Option<usize> {
         let mean_bytes = (table.facts.bytes / table.facts.rows) as usize;
         let Reader::Current(sections) = &table.reader else { return Some(mean_bytes) };
+        if table.sieve().as_ref().is_some_and(|it| !it.may_hold(sections.find(probe.key), probe.filter_hash))
+        {
+            return None;
+        }
         // A large row has a block to itself. Whoever reads the row meets any error again.
         let row_bytes =
             |block: usize| if block > 2 * self.block_bytes() { block } else { block.min(mean_bytes) };
@@ -387,7 +478,7 @@ impl Tables {
         let id = facts.id;
         let entries = match facts.format {
             Format::Released(checks) => released::scan_blocks(&self.folder.path(&file_name(id)), checks),
-            Format::Plain { .. } | Format::Encrypted { .. } => reading::scan_blocks(self, facts.clone()),
+            Format::Plain { .. } | Format::Tagged { .. } => reading::scan_blocks(self, facts.clone()),
         };
         Box::new(entries.map(move |entry| entry.map_err(|error| read_error(id, error))))
     }
@@ -396,7 +487,7 @@ impl Tables {
     pub fn verify(&self, facts: &Facts) -> io::Result<()> {
         let table = self.open(facts)?;
         let verified = match facts.format {
-            Format::Plain { .. } | Format::Encrypted { .. } => self.reading(&table).verify(&facts.trailer()),
+            Format::Plain { .. } | Format::Tagged { .. } => self.reading(&table).verify(&facts.trailer()),
             Format::Released(checks) => released::verify(&self.folder.path(&file_name(facts.id)), checks),
         };
         verified.map_err(|error| read_error(facts.id, error))

@@ -58,8 +58,9 @@ impl quick_cache::Weighter<(u64, u32), Cached> for Weigher {
 type Blocks = Cache<(u64, u32), Cached, Weigher, SeedableRandomState>;
 
 pub struct Caches {
-    /// The cache would take a lock for each of its shards to tell.
-    bytes: u64,
+    pub most_bytes: usize,
+    /// With less, the cache of indexes would turn large ones away.
+    least_bytes: usize,
     blocks: Blocks,
     rows: Blocks,
     files: Cache<u64, Arc<File>, quick_cache::UnitWeighter, SeedableRandomState>,
@@ -80,7 +81,8 @@ impl Caches {
             Cache::with_options(options, Weigher, hasher(), Default::default())
         };
         Self {
-            bytes: (bytes - bytes / ROWS_PART) as u64,
+            most_bytes: bytes,
+            least_bytes: (bytes / 4).min(MOST_SHARDS * LEAST_SHARD_BYTES),
             blocks: blocks(bytes - bytes / ROWS_PART),
             rows: blocks(bytes / ROWS_PART),
             files: Cache::with(
@@ -95,7 +97,14 @@ impl Caches {
     }
 
     pub fn bytes(&self) -> u64 {
-        self.bytes
+        (self.most_bytes - self.most_bytes / ROWS_PART) as u64
+    }
+
+    /// Gives indexes and filters about this much, and returns what the caches may then take in all.
+    pub fn resize(&self, bytes: usize) -> usize {
+        let bytes = bytes.clamp(self.least_bytes, self.bytes() as usize);
+        self.blocks.set_capacity(bytes as u64);
+        bytes + self.most_bytes / ROWS_PART
     }
 
     pub fn close_files(&self) {
@@ -190,6 +199,15 @@ impl<'a> Reading<'a> {
         Ok(filter)
     }
 
+    /// Those of all sections, in one read.
+    pub fn filters(self, sections: &[Section]) -> io::Result<Vec<ByteView>> {
+        let start = sections[0].filter_at;
+        let all = self.read(start..sections[sections.len() - 1].filter_end)?;
+        let filter =
+            |it: &Section| Ok(self.unpack(all.slice((it.filter_at - start) as usize..), it.filter_at)?.0);
+        sections.iter().map(filter).collect()
+    }
+
     /// Where the block lies that would hold a key.
     pub fn locate(self, sections: &Index<Section>, key: &[u8]) -> io::Result<Range<u32>> {
         self.locate_in(sections.places[sections.find(key)], key)
@@ -218,11 +236,10 @@ impl<'a> Reading<'a> {
     /// The filter is asked first if there is a hash for it.
     pub fn get(
         self,
-        sections: &Index<Section>,
+        section: Section,
         key: &[u8],
         hash: Option<u64>,
     ) -> io::Result<Option<Option<ByteView>>> {
-        let section = sections.places[sections.find(key)];
         if let Some(hash) = hash
             && !filter::may_hold(&self.filter_of(section)?, hash)
         {
