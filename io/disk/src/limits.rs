@@ -73,6 +73,8 @@ pub const MEMORY_MIN_BYTES: usize = 64 << 10;
 pub const BUFFER_MAX_BYTES: usize = 1 << 30;
 /// A lookup hands back up to this many of the rows that it has read.
 pub const FOUND_ROWS_MAX: usize = 256;
+/// A listing hands back its tail too, which is kept unless the buffer has this many rows to lay over it.
+pub const TAIL_WRITES_MAX: usize = 64;
 /// All that lookups have yet to hand back takes at most this part of a table's size.
 pub const FOUND_PART: u64 = 4;
 /// A scan reads one block at first, or a walk several, and four times as much each time, up to this.

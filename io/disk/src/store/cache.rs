@@ -168,15 +168,25 @@ impl RowCache {
         slots.filter_map(|slot| self.row(slot)).for_each(|row| prefetch::value(&row[..bytes.min(row.len())]));
     }
 
-    /// The slot is good until the next write.
-    #[inline]
-    pub fn find(&mut self, key: Key<'_>) -> Option<Slot> {
+    /// The key's slot and stamp, even if its span has been deleted since.
+    #[inline(always)]
+    fn locate(&self, key: Key<'_>) -> Option<(Slot, u32)> {
         let slot = Slot(self.slots[self.position(key.hash)?]);
         let row = self.row(slot)?;
         let [stamp, _, its_key] = header(row);
-        if its_key != key_word(key) || row[HEADER_BYTES..][..key.bytes.len()] != *key.bytes {
-            return None;
-        }
+        (its_key == key_word(key) && row[HEADER_BYTES..][..key.bytes.len()] == *key.bytes)
+            .then_some((slot, stamp))
+    }
+
+    /// For a space in which no span is [erased](Self::erase). It does not count as a use of the row.
+    pub fn peek(&self, key: Key<'_>) -> Option<&[u8]> {
+        self.value(self.locate(key)?.0)?
+    }
+
+    /// The slot is good until the next write.
+    #[inline]
+    pub fn find(&mut self, key: Key<'_>) -> Option<Slot> {
+        let (slot, stamp) = self.locate(key)?;
         let is_fresh = u64::from(stamp) == self.erased.now() && slot.place() >= self.young;
         if is_fresh { Some(slot) } else { self.renew(key, slot, stamp) }
     }

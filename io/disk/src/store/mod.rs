@@ -39,6 +39,7 @@ mod shared;
 mod sieves;
 mod sink;
 mod table;
+mod tails;
 mod trim;
 mod unreadable;
 
@@ -72,6 +73,7 @@ use readers::{Found, Readers, Subject, Unwanted};
 use shared::{Commit, Frozen, Retired, Shared, View};
 use table::Tables;
 pub use table::sound_blocks;
+use tails::{Gathered, Tails};
 
 pub const FOLDER: &str = "store";
 
@@ -102,6 +104,7 @@ pub struct DirStore {
     /// When the buffer took its first write of a client's key.
     written_at: Option<Instant>,
     cache: RowCache,
+    tails: Tails,
     /// The old values that the buffer owes, and how those stand to the disk's room.
     owed: (u64, Pressure),
     share_bytes: usize,
@@ -173,6 +176,7 @@ impl DirStore {
             deletes: 0,
             written_at: None,
             cache,
+            tails: Tails::default(),
             owed: (0, Pressure::Low),
             share_bytes,
             checkpoints: 0,
@@ -233,7 +237,10 @@ impl DirStore {
     fn file_some_puts(&mut self) {
         let puts = self.buffer.rows.unfiled().filter(|(key, _)| RowCache::takes(key.space));
         self.cache.prefetch(puts.clone().map(|(key, _)| key.hash), usize::MAX);
-        puts.for_each(|(key, value)| self.cache.update(key, value));
+        for (key, value) in puts {
+            self.cache.update(key, value);
+            self.tails.note_write(&mut self.cache, key, value);
+        }
         self.buffer.rows.file();
     }
 
@@ -243,9 +250,26 @@ impl DirStore {
     }
 
     /// Caches the rows that a job has read, or what has been written in their place since.
-    fn admit(&mut self, Found { checkpoints, rows }: Found) {
-        if checkpoints == Some(self.checkpoints) && !rows.is_empty() {
+    fn admit(&mut self, Found { checkpoints, rows, tail }: Found) {
+        if checkpoints == Some(self.checkpoints) && (!rows.is_empty() || tail.is_some()) {
             self.file_puts();
+            if let Some((_, tail)) = tail.filter(|(epoch, _)| *epoch == self.tails.epoch)
+                && let Ok(newer) = self
+                    .buffer
+                    .scan((Space::Data, &tail.span, true), false)
+                    .take(TAIL_WRITES_MAX)
+                    .collect::<io::Result<Vec<_>>>()
+                && newer.len() < TAIL_WRITES_MAX
+            {
+                self.tails.keep(&mut self.cache, &tail);
+                for row in newer {
+                    self.tails.note_write(
+                        &mut self.cache,
+                        Key::new(Space::Data, &row.key),
+                        row.value.as_deref(),
+                    );
+                }
+            }
             for Effect { space, key, value } in rows {
                 let key = Key::new(space, &key);
                 if !self.buffer.deferred.holds(key) {
@@ -347,7 +371,16 @@ impl Store for DirStore {
         visit: Visit<'_>,
     ) -> Result<bool, DiskError> {
         self.file_puts();
-        Ok(self.read(false, |layers| layers.scan(space, span, reverse, visit))?.is_some())
+        let Some(mut listing) = Gathered::of(space, span, reverse) else {
+            return Ok(self.read(false, |layers| layers.scan(space, span, reverse, visit))?.is_some());
+        };
+        let Some(rest) = self.tails.list(&mut self.cache, &mut listing, visit) else { return Ok(true) };
+        let pass: Visit = &mut |key, value| listing.pass(key, value, visit);
+        let is_warm = self.read(false, |layers| layers.scan(space, &rest, reverse, pass))?.is_some();
+        if let Some(tail) = listing.finish().filter(|_| is_warm) {
+            self.tails.keep(&mut self.cache, &tail);
+        }
+        Ok(is_warm)
     }
 
     fn prefetch(&mut self, keys: &mut dyn Iterator<Item = &[u8]>) {
@@ -358,6 +391,7 @@ impl Store for DirStore {
     fn forget_cached(&mut self, space: Space, span: &Span) {
         if !span.is_empty() {
             self.cache.erase(space, span);
+            (space == Space::Data).then(|| self.tails.clear());
         }
     }
 
@@ -376,7 +410,8 @@ impl Store for DirStore {
         let shared = self.last_moment.upgrade().filter(|it| it.buffer.bytes() == self.buffer.bytes());
         let moment = shared.unwrap_or_else(|| Arc::new(self.moment()));
         self.last_moment = Arc::downgrade(&moment);
-        let subject = Subject::Present { moment, checkpoints: self.checkpoints };
+        let subject =
+            Subject::Present { moment, checkpoints: self.checkpoints, tails_epoch: self.tails.epoch };
         self.readers.spawn(queue, subject, job);
     }
 
@@ -466,6 +501,9 @@ impl Store for DirStore {
             self.cache.prefetch(some.iter().map(|key| key.hash), 0);
             some.iter().for_each(|key| self.cache.forget(*key));
         }
+        for (key, (_, value)) in keys.iter().zip(rows) {
+            self.tails.note_write(&mut self.cache, *key, Some(value));
+        }
         self.buffer.put_copied(space, span, keys.into_iter().zip(rows.iter().map(|(_, value)| &value[..])));
     }
 
@@ -476,7 +514,7 @@ impl Store for DirStore {
         self.file_puts();
         self.frees_space = true;
         self.buffer.erase(space, span);
-        self.cache.erase(space, span);
+        self.forget_cached(space, span);
     }
 
     fn checkpoint(&mut self) -> u64 {

@@ -19,6 +19,7 @@ use super::key::{KEY_MAX_BYTES, Key};
 use super::layers::Layers;
 use super::moment::{Held, Moment};
 use super::shared::Shared;
+use super::tails::Gathered;
 use crate::limits::*;
 use crate::queue::WorkQueue;
 use crate::threads::lock;
@@ -50,6 +51,7 @@ pub enum Subject {
     Present {
         moment: Arc<Moment>,
         checkpoints: u64,
+        tails_epoch: u64,
     },
     Held(Arc<Mutex<Held>>),
 }
@@ -71,6 +73,14 @@ pub struct Found {
     /// `None` for a frozen view, whose rows may be of any age.
     pub checkpoints: Option<u64>,
     pub rows: Vec<Effect>,
+    /// With the epoch of tails in which the job was given.
+    pub tail: Option<(u64, Gathered)>,
+}
+
+impl Found {
+    fn bytes(&self) -> usize {
+        self.rows.iter().map(weight).chain(self.tail.iter().map(|(_, tail)| tail.bytes())).sum()
+    }
 }
 
 /// The result of a job that only fills the caches.
@@ -195,7 +205,7 @@ impl Readers {
     }
 
     fn hand_over(&self, finished: Vec<Finished>) -> Vec<Finished> {
-        let bytes = finished.iter().flat_map(|(_, found)| &found.rows).map(weight).sum();
+        let bytes = finished.iter().map(|(_, found)| found.bytes()).sum();
         self.results.found_bytes.fetch_sub(bytes, Ordering::Relaxed);
         finished
     }
@@ -229,9 +239,11 @@ fn run(
     while let Some(Batch { tasks: mut rest, mut missed }) = tasks.take() {
         while let Some(Task { job, subject }) = rest.pop_front() {
             pulse.begin_or_end_job();
-            let (moment, checkpoints) = match subject {
-                Subject::Present { moment, checkpoints } => (moment, Some(checkpoints)),
-                Subject::Held(held) => (Arc::new(lock(&held).moment()), None),
+            let (moment, checkpoints, tails_epoch) = match subject {
+                Subject::Present { moment, checkpoints, tails_epoch } => {
+                    (moment, Some(checkpoints), tails_epoch)
+                }
+                Subject::Held(held) => (Arc::new(lock(&held).moment()), None, 0),
             };
             let layers = Layers { buffer: &moment.buffer, view: &moment.view, tables };
             for (space, key) in missed.drain(..) {
@@ -246,13 +258,24 @@ fn run(
             };
             let (found, room) =
                 (Vec::new(), (&results.found_bytes, (shared.table_bytes / FOUND_PART) as usize));
-            let mut reader =
-                Reader { layers, queue, found, room, gets: 0, tombstones: 0, hand_on, pulse, stop };
+            let mut reader = Reader {
+                layers,
+                queue,
+                found,
+                tail: None,
+                room,
+                gets: 0,
+                tombstones: 0,
+                hand_on,
+                pulse,
+                stop,
+            };
             let result = job(&mut reader);
             if reader.tombstones >= MANY_TOMBSTONES {
                 shared.met_tombstones.store(true, Ordering::Relaxed);
             }
-            let found = Found { checkpoints, rows: reader.found };
+            let found =
+                Found { checkpoints, rows: reader.found, tail: reader.tail.map(|tail| (tails_epoch, tail)) };
             drop(moment);
             pulse.begin_or_end_job();
             let mut finished = lock(&results.finished);
@@ -272,6 +295,7 @@ struct Reader<'a> {
     layers: Layers<'a>,
     queue: Queue,
     found: Vec<Effect>,
+    tail: Option<Gathered>,
     /// What all jobs have found, and the most that they may.
     room: (&'a AtomicUsize, usize),
     gets: usize,
@@ -282,6 +306,12 @@ struct Reader<'a> {
 }
 
 impl Reader<'_> {
+    fn takes_room(&self, more_bytes: usize) -> bool {
+        let (bytes, most_bytes) = self.room;
+        let with_more = |bytes| Some(bytes + more_bytes).filter(|&bytes| bytes <= most_bytes);
+        bytes.fetch_update(Ordering::Relaxed, Ordering::Relaxed, with_more).is_ok()
+    }
+
     fn checked<T>(&self, result: io::Result<T>) -> Result<T, DiskError> {
         if self.stop.is_raised() {
             return Err(DiskError::Failed("the store is closing".into()));
@@ -303,10 +333,8 @@ impl Rows for Reader<'_> {
         let value =
             self.checked(self.layers.get(Key::new(space, key)))?.as_deref().map(Bytes::copy_from_slice);
         if self.queue == Queue::Lookup && RowCache::takes(space) && self.found.len() < FOUND_ROWS_MAX {
-            let (row, (bytes, most_bytes)) =
-                (Effect { space, key: key.into(), value: value.clone() }, self.room);
-            let with_row = |bytes| Some(bytes + weight(&row)).filter(|&bytes| bytes <= most_bytes);
-            if bytes.fetch_update(Ordering::Relaxed, Ordering::Relaxed, with_row).is_ok() {
+            let row = Effect { space, key: key.into(), value: value.clone() };
+            if self.takes_room(weight(&row)) {
                 self.found.push(row);
             }
         }
@@ -316,6 +344,8 @@ impl Rows for Reader<'_> {
     fn scan(&mut self, space: Space, span: &Span, reverse: bool, visit: Visit<'_>) -> Result<(), DiskError> {
         (self.hand_on)();
         let mut bytes = 0;
+        let mut listing =
+            Gathered::of(space, span, reverse).filter(|_| self.queue == Queue::Lookup && self.tail.is_none());
         let scanned = self.layers.scan(space, span, reverse, &mut |key, value| {
             self.tombstones += usize::from(value.is_none());
             bytes += key.len() + value.map_or(0, <[u8]>::len);
@@ -323,8 +353,16 @@ impl Rows for Reader<'_> {
                 bytes = 0;
                 self.pulse.beat();
             }
-            !self.stop.is_raised() && visit(key, value)
+            match &mut listing {
+                _ if self.stop.is_raised() => false,
+                Some(listing) => listing.pass(key, value, visit),
+                None => visit(key, value),
+            }
         });
-        self.checked(scanned)
+        self.checked(scanned)?;
+        if let Some(tail) = listing.and_then(Gathered::finish).filter(|tail| self.takes_room(tail.bytes())) {
+            self.tail = Some(tail);
+        }
+        Ok(())
     }
 }
