@@ -24,19 +24,19 @@ pub struct Layers<'a> {
 impl Layers<'_> {
     /// The value may keep a whole chunk or block alive.
     pub fn get(self, key: Key<'_>) -> io::Result<Option<ByteView>> {
-        match self.buffer.get(key) {
-            Some(value) => Ok(value),
-            None => self.buffer.deferred.get(key, |key| self.saved(key)),
-        }
+        self.get_over(key, |key| self.in_runs(key))
+    }
+
+    pub fn get_over(self, key: Key<'_>, in_runs: impl Beneath + Copy) -> io::Result<Option<ByteView>> {
+        get_through(self.buffer, key, |key| self.saved(key, in_runs))
     }
 
     /// A row as it was at the last call for a checkpoint.
-    fn saved(self, key: Key<'_>) -> io::Result<Option<ByteView>> {
-        let Some(frozen) = &self.view.frozen else { return self.in_runs(key) };
-        match frozen.buffer.get(key) {
-            Some(value) => Ok(value),
-            None => frozen.buffer.deferred.get(key, |key| self.in_runs(key)),
-        }
+    fn saved(self, key: Key<'_>, in_runs: impl Beneath + Copy) -> io::Result<Option<ByteView>> {
+        self.view
+            .frozen
+            .as_ref()
+            .map_or_else(|| in_runs(key), |frozen| get_through(&frozen.buffer, key, in_runs))
     }
 
     /// About what that row takes.
@@ -49,7 +49,7 @@ impl Layers<'_> {
         pieces.find_map(|piece| self.tables.about_row_bytes(&piece.table, &probe)).unwrap_or(0)
     }
 
-    fn in_runs(self, key: Key<'_>) -> io::Result<Option<ByteView>> {
+    pub fn in_runs(self, key: Key<'_>) -> io::Result<Option<ByteView>> {
         self.view.version.get(self.tables, key.space, key.bytes)
     }
 
@@ -75,13 +75,23 @@ impl Layers<'_> {
             }
             None => runs(part),
         };
-        for entry in over(self.buffer, (space, span, reverse), may_wait, saved, |key| self.saved(key)) {
+        for entry in over(self.buffer, (space, span, reverse), may_wait, saved, |key| {
+            self.saved(key, |key| self.in_runs(key))
+        }) {
             let entry = entry?;
             if !visit(entry.key(), entry.value.as_deref()) {
                 break;
             }
         }
         Ok(())
+    }
+}
+
+#[inline]
+fn get_through(buffer: &Buffer, key: Key<'_>, beneath: impl Beneath) -> io::Result<Option<ByteView>> {
+    match buffer.get(key) {
+        Some(value) => Ok(value),
+        None => buffer.deferred.get(key, beneath),
     }
 }
 

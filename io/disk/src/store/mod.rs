@@ -31,6 +31,7 @@ mod order;
 pub mod peek;
 mod plan;
 mod readers;
+mod recent;
 mod rest;
 mod run;
 mod salvage;

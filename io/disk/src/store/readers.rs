@@ -18,6 +18,7 @@ use super::cache::RowCache;
 use super::key::{KEY_MAX_BYTES, Key};
 use super::layers::Layers;
 use super::moment::{Held, Moment};
+use super::recent::Recent;
 use super::shared::Shared;
 use super::tails::Gathered;
 use crate::limits::*;
@@ -236,6 +237,7 @@ fn run(
         super::lower_priority();
     }
     let (unwaiting, unfinished) = (&tables.unwaiting(), &results.unfinished[queue as usize]);
+    let recent = &Recent::default();
     while let Some(Batch { tasks: mut rest, mut missed }) = tasks.take() {
         while let Some(Task { job, subject }) = rest.pop_front() {
             pulse.begin_or_end_job();
@@ -247,8 +249,8 @@ fn run(
             };
             let layers = Layers { buffer: &moment.buffer, view: &moment.view, tables };
             for (space, key) in missed.drain(..) {
-                // This starts the disk. The job makes the read again, and meets any error itself.
-                _ = Layers { tables: unwaiting, ..layers }.get(Key::new(space, &key));
+                // This finds the row or starts the disk. The job meets any error itself.
+                _ = recent.get(Layers { tables: unwaiting, ..layers }, Key::new(space, &key));
             }
             let hand_on = &mut || {
                 if !rest.is_empty() {
@@ -260,6 +262,7 @@ fn run(
                 (Vec::new(), (&results.found_bytes, (shared.table_bytes / FOUND_PART) as usize));
             let mut reader = Reader {
                 layers,
+                recent,
                 queue,
                 found,
                 tail: None,
@@ -293,6 +296,7 @@ fn run(
 
 struct Reader<'a> {
     layers: Layers<'a>,
+    recent: &'a Recent,
     queue: Queue,
     found: Vec<Effect>,
     tail: Option<Gathered>,
@@ -330,8 +334,10 @@ impl Rows for Reader<'_> {
         if self.gets > SHORT_LOOKUP_ROWS {
             (self.hand_on)();
         }
-        let value =
-            self.checked(self.layers.get(Key::new(space, key)))?.as_deref().map(Bytes::copy_from_slice);
+        let value = self
+            .checked(self.recent.get(self.layers, Key::new(space, key)))?
+            .as_deref()
+            .map(Bytes::copy_from_slice);
         if self.queue == Queue::Lookup && RowCache::takes(space) && self.found.len() < FOUND_ROWS_MAX {
             let row = Effect { space, key: key.into(), value: value.clone() };
             if self.takes_room(weight(&row)) {
