@@ -116,7 +116,9 @@ pub const TIER_RATIO: u64 = 3;
 pub const TIGHT_PART: u64 = 6;
 pub const LOOSE_PART: u64 = 2;
 pub const LOOSE_FOR: Duration = Duration::from_secs(60);
-/// This many of the oldest run's rows are looked up in the newer ones, at most this often, to see how much is hidden.
+/// Samples may miss some of what is dead, so this part is enough for the tight bound to hold.
+pub const SHOWN_PART: u64 = 8;
+/// This many rows are looked up in the runs that are newer than their own, at most this often, to see how much is hidden.
 pub const HIDDEN_SAMPLES: u64 = 128;
 pub const SAMPLE_EVERY: Duration = Duration::from_secs(5);
 /// With this part dead the store may be past its target, so a long merge stops resting.

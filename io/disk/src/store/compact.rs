@@ -120,7 +120,7 @@ impl Work {
         let may_merge_all = self.merges.first().is_none_or(|merge| merge.runs.start > 0);
         let is_stale = |it: &Sampled| it.run_bytes != bytes && threads::since(it.at) >= SAMPLE_EVERY;
         if may_merge_all && bytes[0] >= floor_bytes && self.sampled.as_ref().is_none_or(is_stale) {
-            let hidden_bytes = hidden_bytes(uncached, oldest, newer)?;
+            let hidden_bytes = hidden_bytes(uncached, runs)?;
             self.sampled = Some(Sampled { run_bytes: bytes.clone(), at: threads::now(), hidden_bytes });
         }
         let hidden_bytes = self.sampled.as_ref().map_or(0, |it| it.hidden_bytes);
@@ -132,7 +132,7 @@ impl Work {
             (self.space != Space::Kept || has_deletes(newer))
                 && plan::should_merge_all(
                     &bytes,
-                    deleted_bytes,
+                    (deleted_bytes, hidden_bytes),
                     floor_bytes,
                     threads::since(self.merged_all_at),
                 )
@@ -147,7 +147,7 @@ impl Work {
             plan::choose_tier(&bytes, free, floor_bytes)
         };
         // Each checkpoint saves the busy copies anew, with their unapplied entries. Those can be far larger than the
-        // oldest run, which is the only one that is sampled.
+        // oldest run, and a small one is not sampled.
         let is_replaced = |first: usize| {
             self.space == Space::Meta && bytes[first..bytes.len() - 1].iter().sum::<u64>() >= floor_bytes
         };

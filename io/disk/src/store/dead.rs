@@ -1,4 +1,4 @@
-//! Estimates how much of the oldest run the newer ones have made dead.
+//! Estimates how much of the older runs the newer ones have made dead.
 
 use std::io;
 
@@ -6,17 +6,20 @@ use super::run::Run;
 use super::table::{Probe, Tables};
 use crate::limits::*;
 
-/// What they have deleted or replaced, however small their own rows are. It reads evenly spaced rows of the oldest, so
+/// What they have deleted or replaced, however small their own rows are. It reads evenly spaced rows of all runs, so
 /// that each is chosen by its size.
-pub fn hidden_bytes(uncached: &Tables, oldest: &Run, newer: &[Run]) -> io::Result<u64> {
-    let stride = oldest.bytes().div_ceil(HIDDEN_SAMPLES);
+pub fn hidden_bytes(uncached: &Tables, runs: &[Run]) -> io::Result<u64> {
+    let stride = runs.iter().map(Run::bytes).sum::<u64>().div_ceil(HIDDEN_SAMPLES);
     let (mut offset, mut hidden) = (stride / 2, 0);
-    for table in oldest.tables() {
+    for (at, table) in
+        runs.iter().enumerate().flat_map(|(at, run)| run.tables().map(move |table| (at, table)))
+    {
         while offset < table.facts.bytes {
             let key = uncached.key_at(table, offset as f64 / table.facts.bytes as f64)?;
-            if let Some(key) = key.filter(|key| oldest.piece_around(key).is_some()) {
+            if let Some(key) = key.filter(|key| runs[at].piece_around(key).is_some()) {
                 let probe = Probe::new(&key);
-                let found = newer.iter().find_map(|run| run.get(uncached, &probe, false).transpose());
+                let found =
+                    runs[at + 1..].iter().find_map(|run| run.get(uncached, &probe, false).transpose());
                 hidden += found.transpose()?.map_or(0, |_| stride);
             }
             offset += stride;
@@ -26,7 +29,7 @@ pub fn hidden_bytes(uncached: &Tables, oldest: &Run, newer: &[Run]) -> io::Resul
     Ok(hidden)
 }
 
-/// What they have deleted, from samples of their tombstones. It reads nothing.
+/// What they have deleted of the oldest, from samples of their tombstones. It reads nothing.
 pub fn deleted_bytes(oldest: &Run, newer: &[Run]) -> u64 {
     let (mut rows, mut unsampled) = (vec![0; oldest.0.len()], 0);
     for piece in newer.iter().flat_map(|run| &run.0) {

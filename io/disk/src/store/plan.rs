@@ -11,14 +11,17 @@ use crate::limits::*;
 
 /// Whether to merge every run into the oldest. Any newer byte may replace an old one, and `deleted_bytes` of
 /// the oldest lie under tombstones. Less than `floor_bytes` is not worth a merge.
+///
+/// A ledger's new records replace nothing. So the tight bound holds only for what samples have shown to be hidden.
 pub fn should_merge_all(
     run_bytes: &[u64],
-    deleted_bytes: u64,
+    (deleted_bytes, hidden_bytes): (u64, u64),
     floor_bytes: u64,
     since_last: Duration,
 ) -> bool {
     let Some((oldest, newer)) = run_bytes.split_first() else { return false };
-    let part = if since_last < LOOSE_FOR { LOOSE_PART } else { TIGHT_PART };
+    let is_tight = since_last >= LOOSE_FOR && deleted_bytes.max(hidden_bytes) >= oldest / SHOWN_PART;
+    let part = if is_tight { TIGHT_PART } else { LOOSE_PART };
     newer.iter().sum::<u64>() + deleted_bytes >= (oldest / part).max(floor_bytes)
 }
 
@@ -51,10 +54,11 @@ mod tests {
     #[test]
     fn dead_rows_wait_only_while_they_are_few_or_the_last_merge_is_recent() {
         for (newer, deleted) in [(2000, 0), (200, 1600)] {
-            assert!(should_merge_all(&[9000, newer], deleted, 1, LOOSE_FOR));
-            assert!(!should_merge_all(&[9000, newer], deleted, 1, Duration::ZERO));
-            assert!(!should_merge_all(&[9000, newer / 2], deleted / 2, 1, LOOSE_FOR));
-            assert!(should_merge_all(&[9000, newer * 3], deleted * 3, 1, Duration::ZERO));
+            assert!(should_merge_all(&[9000, newer], (deleted, newer), 1, LOOSE_FOR));
+            assert!(!should_merge_all(&[9000, newer], (0, 0), 1, LOOSE_FOR));
+            assert!(!should_merge_all(&[9000, newer], (deleted, newer), 1, Duration::ZERO));
+            assert!(!should_merge_all(&[9000, newer / 2], (deleted / 2, newer / 2), 1, LOOSE_FOR));
+            assert!(should_merge_all(&[9000, newer * 3], (deleted * 3, 0), 1, Duration::ZERO));
         }
     }
 
