@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::encryption::{Encryption, WrongDiskKey};
 use crate::starts::StartId;
-use crate::{Bytes, Span};
+use crate::{Bytes, Millis, Span, codec};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum DiskError {
@@ -152,6 +152,12 @@ pub mod old_value {
     }
 }
 
+/// A value of [`Space::Once`] begins with its date.
+#[inline]
+pub fn is_dated_before(mut value: &[u8], before_ms: Millis) -> bool {
+    codec::take::<Millis>(&mut value).is_some_and(|date_ms| date_ms < before_ms)
+}
+
 /// Receives a key and its value, and returns whether to go on. `None` is a tombstone: a deleted key that the
 /// store has yet to forget. Copies of the same data differ in their tombstones, and may hold millions in a row.
 pub type Visit<'a> = &'a mut dyn FnMut(&[u8], Option<&[u8]>) -> bool;
@@ -285,6 +291,10 @@ pub trait Store: Rows {
     /// Deletes every key in `span`, at a cost that does not depend on how many there are. Once a checkpoint holds
     /// that, nothing is left of them for a scan to cross, and their space is freed.
     fn delete_span(&mut self, space: Space, span: &Span);
+
+    /// Deletes the rows of [`Space::Once`] in `span` that are [dated before](is_dated_before) this time, at a cost that
+    /// does not depend on how many there are. Scans may meet them as tombstones.
+    fn delete_older(&mut self, span: &Span, before_ms: Millis);
 
     /// Starts to make the present state durable, and returns a number that grows with each call. Not
     /// called again until that one is durable.

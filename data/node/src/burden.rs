@@ -130,7 +130,7 @@ impl Burden {
     pub fn admits(&mut self, entry: &Payload, bytes: usize) -> bool {
         let (rows, bytes, signatures) = match entry {
             Payload::Work(Work { claim, job, .. }) => {
-                let signatures = if matches!(job, Job::ExpireBy(_)) { 2 } else { 0 };
+                let signatures = if matches!(job, Job::ExpireBy(_) | Job::EndIds(_)) { 2 } else { 0 };
                 (claim.rows as usize, bytes.max(claim.bytes as usize), signatures)
             }
             Payload::Other(action) => match &**action {

@@ -295,6 +295,21 @@ impl Store for MemoryStore {
         store.erased.push((space, span.clone()));
     }
 
+    fn delete_older(&mut self, span: &Span, before_ms: countersign_types::Millis) {
+        if span.is_empty() {
+            return;
+        }
+        self.count(Space::Once, 1, false);
+        let store = &mut self.0.state().image.store;
+        let is_old = |_: &Bytes, value: &mut Option<Bytes>| {
+            value.as_ref().is_some_and(|value| countersign_types::disk::is_dated_before(value, before_ms))
+        };
+        for (key, _) in Arc::make_mut(&mut store.live[Space::Once as usize]).extract_if(bounds(span), is_old)
+        {
+            store.changes.insert((Space::Once, key), None);
+        }
+    }
+
     fn checkpoint(&mut self) -> u64 {
         let store = &mut self.0.state().image.store;
         assert!(!store.pending(), "the last checkpoint is not durable yet");

@@ -109,6 +109,8 @@ pub enum Job {
     RepeatAt(crate::Bytes),
     /// Opens the snapshot that this proof leads to from the range's last change.
     OpenBy(Box<crate::moment::Proof>),
+    /// Deletes every `ONCE` id that is older than both the life that it states and what the permit covers.
+    EndIds(Box<Permit>),
 }
 
 impl Job {

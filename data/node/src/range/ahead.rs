@@ -12,13 +12,13 @@ use countersign_kv::locks::rows::lock_key;
 use countersign_raft::{Index, Position, Term};
 use countersign_types::clock::Elapsed;
 use countersign_types::command::{Command, Effect, Op, Reply};
-use countersign_types::disk::{DiskError, Rows, Space, Visit};
+use countersign_types::disk::{DiskError, Rows, Space, Visit, is_dated_before};
 use countersign_types::dispute::DisputeStep;
 use countersign_types::marks::Marks;
 use countersign_types::sessions::{self, Sessions, Ticket};
 use countersign_types::transaction::{Name, Resolved, Told};
 use countersign_types::wire::replica::{Inspection, Job, LongRead, Summary, Written};
-use countersign_types::{Bytes, Span, prefetch};
+use countersign_types::{Bytes, Millis, Span, prefetch};
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
 use smallvec::SmallVec;
@@ -51,6 +51,8 @@ pub enum Outcome {
     Query(Arc<LongRead>),
     Dispute(Arc<DisputeStep>),
     Doubt(Term),
+    /// Deletes the range's `ONCE` ids from before this time.
+    EndIds(Millis),
     Tick {
         elapsed: Elapsed,
         is_leap: bool,
@@ -144,6 +146,8 @@ pub struct Ahead {
     overwrites: VecDeque<[(Index, u32); 2]>,
     /// The spans of clients' keys that entries delete, oldest first.
     purges: Vec<(Index, Span)>,
+    /// The times before which entries delete ids, oldest first.
+    cutoffs: Vec<(Index, Millis)>,
     /// The highest number and floor of each session among the writes.
     sessions: SmallVec<[Ticket; 2]>,
     /// What it will take to remember their replies.
@@ -200,6 +204,12 @@ impl Ahead {
             return Some(&None);
         }
         Some(&self.effect(place?)?.value)
+    }
+
+    /// Whether an entry deletes this id, which is the newest under its key.
+    fn ends_id(&self, key: &[u8], value: &[u8]) -> bool {
+        let is_later = |index| self.find(Space::Once, key).is_none_or(|place| place.index < index);
+        self.cutoffs.iter().any(|&(index, before_ms)| is_dated_before(value, before_ms) && is_later(index))
     }
 
     /// What it has worked out for this entry, if that is a write and is among these.
@@ -259,6 +269,9 @@ impl Ahead {
         if outcome.is_change() {
             (self.changed_at, self.is_still) = (index, false);
         }
+        if let Outcome::EndIds(before_ms) = outcome {
+            self.cutoffs.push((index, before_ms));
+        }
         if matches!(outcome, Outcome::Dispute(_) | Outcome::Tick { .. }) {
             self.dispute_at = index;
         }
@@ -305,6 +318,9 @@ impl Ahead {
             self.outcomes.shrink_to(KEPT_PLACES);
             self.sessions.clear();
             (self.hashes, self.has_locks) = (0, false);
+        }
+        if matches!(outcome, Outcome::EndIds(_)) {
+            self.cutoffs.remove(0);
         }
         while self.overwrites.pop_front_if(|[(newer, _), _]| *newer <= index).is_some() {}
         if self.overwrites.is_empty() {
@@ -442,10 +458,11 @@ pub struct Newest<'a>(pub &'a Ahead, pub &'a mut dyn Rows);
 
 impl Rows for Newest<'_> {
     fn get(&mut self, space: Space, key: &[u8]) -> Result<Option<Bytes>, DiskError> {
-        match self.0.get(space, key) {
-            Some(value) => Ok(value.clone()),
-            None => self.1.get(space, key),
-        }
+        let value = match self.0.get(space, key) {
+            Some(value) => value.clone(),
+            None => self.1.get(space, key)?,
+        };
+        Ok(value.filter(|value| space != Space::Once || !self.0.ends_id(key, value)))
     }
 
     fn scan(&mut self, space: Space, span: &Span, reverse: bool, visit: Visit<'_>) -> Result<(), DiskError> {

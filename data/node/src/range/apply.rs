@@ -73,6 +73,12 @@ impl State {
                         return applied;
                     }
                 }
+                Outcome::EndIds(before_ms) => {
+                    changes::store(Change::EndIds(before_ms), summary, store);
+                    // As after a purge, the range measures itself again if its size matters.
+                    (summary.written_bytes, self.has_deleted) =
+                        (summary.written_bytes.saturating_add(1), true);
+                }
                 Outcome::Inspect(inspection) => summary.clock.follow(inspection.clock_ms),
                 Outcome::Query(query) => return Some(Applied::Query(query)),
                 Outcome::Dispute(step) => return Some(Applied::Dispute(step)),

@@ -5,14 +5,16 @@
 //! gets rows that never come this way: see [`inherit`](super::inherit).
 
 use countersign_kv as kv;
-use countersign_types::Span;
 use countersign_types::command::Effect;
 use countersign_types::disk::{Space, Store};
 use countersign_types::wire::replica::Summary;
+use countersign_types::{Millis, Span};
 
 pub enum Change<'a> {
     /// A client's write or the range's own upkeep. A purge also deletes a span of clients' keys.
     Write { effects: &'a [Effect], purged: Option<&'a Span> },
+    /// The `ONCE` ids from before this time expire.
+    EndIds(Millis),
     /// A disputed row, as operators have decided it.
     Ruling(Effect),
 }
@@ -25,6 +27,7 @@ pub fn store(change: Change, summary: &mut Summary, store: &mut dyn Store) {
             kv::store(effects, (&shape.span, keeping), store);
             purged.into_iter().for_each(|span| store.delete_span(Space::Data, span));
         }
+        Change::EndIds(before_ms) => store.delete_older(&kv::span_in(Space::Once, &shape.span), before_ms),
         // The old value is not kept, so that the ruling also corrects the snapshots that share the row.
         Change::Ruling(row) => {
             let keeping = if row.space == Space::Past { keeping } else { &mut None };

@@ -137,6 +137,9 @@ impl Checker {
                     deleted = purge::deleted(&work.job, &copy.raft.members().as_of(index).span, reply);
                     stated.map_or(Outcome::Nothing, |written| outcome(&work.job, written))
                 }
+                Payload::Work(ref work) if let Job::EndIds(permit) = &work.job => {
+                    expiry::cutoff(permit, work.clock, &copy.summary)
+                }
                 // Its leader went by all that it had applied.
                 Payload::Work(work) if work.former.is_some() && copy.applied() < committed_before => {
                     self.waits_for = committed_before;
@@ -338,7 +341,7 @@ pub fn work_out(
             *effects = past::confirm(work.rows(), bounds, clock, newest)?;
             None
         }
-        Job::Set | Job::Import | Job::Repeat | Job::RepeatAt(_) | Job::OpenBy(_) => None,
+        Job::Set | Job::Import | Job::Repeat | Job::RepeatAt(_) | Job::OpenBy(_) | Job::EndIds(_) => None,
     };
     // Its leader should have had it wait. It has no effect here, and gets no confirmation.
     Ok(if matches!(reply, Some(Reply::Locked(_))) { None } else { reply })

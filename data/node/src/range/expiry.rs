@@ -2,6 +2,9 @@
 //!
 //! Ids lie in the order of their keys, so it makes passes over all of them. A pass always runs to the end,
 //! and outruns the writers: only the reading of ids that are older than the pass and still live is paced.
+//!
+//! When a pass meets an expired id, one entry ends all that are as old. Only in a range with keys that a restore has
+//! closed does it list them, since the ids of those keys must stay.
 
 use countersign_kv::once::{self, Kept};
 use countersign_kv::snapshot::List;
@@ -12,9 +15,10 @@ use countersign_types::command::Effect;
 use countersign_types::disk::{DiskError, Queue, Rows, Space};
 use countersign_types::order::Seat;
 use countersign_types::restore::Closed;
-use countersign_types::wire::replica::{Body, Cursor};
+use countersign_types::wire::replica::{Body, Cursor, Summary};
 use countersign_types::{Bytes, Millis, Signature};
 
+use super::ahead::Outcome;
 use super::state::State;
 use crate::action::{Action, Actions};
 use crate::env::Env;
@@ -41,6 +45,19 @@ pub fn confirm(
     Ok(effects)
 }
 
+/// What an entry that ends ids comes to. Its leader may end fewer than the permit covers, but no more.
+pub fn cutoff(permit: &Permit, stated: Clock, summary: &Summary) -> Outcome {
+    let before_ms = stated.now_ms.saturating_sub(stated.once_ms).min(permit.outlived.before_ms);
+    if summary.closed.is_empty() { Outcome::EndIds(before_ms) } else { Outcome::Nothing }
+}
+
+/// What a leader is to log.
+pub enum Due {
+    /// These changes, once it has [confirmed](confirm) them.
+    Listed(Vec<Effect>),
+    AllBefore(Millis),
+}
+
 /// All times are on the range's clock.
 #[derive(Default)]
 pub struct Expiry {
@@ -58,6 +75,8 @@ pub struct Expiry {
 /// What one piece holds.
 pub struct Expired {
     ids: Vec<Effect>,
+    /// It has met an id from before this time, and is read again once all those have been deleted.
+    cutoff_ms: Option<Millis>,
     next: Option<Cursor>,
     changed_at: Index,
     /// The bytes that were neither due nor new.
@@ -66,7 +85,7 @@ pub struct Expired {
 
 impl Expired {
     pub fn is_empty(&self) -> bool {
-        self.ids.is_empty()
+        self.ids.is_empty() && self.cutoff_ms.is_none()
     }
 }
 
@@ -139,10 +158,15 @@ impl Expiry {
             // A backup reads the ids of its moment, and no old value is kept for one that expires.
             let backed_up = List::load(&bounds, rows)?.backed_up_at().map(|ms| lives.outlived_back_at(ms));
             let before_ms = lives.outlived_at(present.now_ms).min(permit.outlived.before_ms);
-            let clock = present.ending(before_ms.min(backed_up.unwrap_or(Millis::MAX)));
-            let (mut ids, mut free_bytes) = (Vec::new(), 0);
+            let before_ms = before_ms.min(backed_up.unwrap_or(Millis::MAX));
+            let (clock, mut ids, mut free_bytes, mut cutoff_ms) =
+                (present.ending(before_ms), Vec::new(), 0, None);
             let walked = walk::piece(rows, &bounds, &from, Size::Stored(WALK_BYTES), |space, key, value| {
                 let due = once::upkeep(key, value, &closed, clock).filter(|_| space == Space::Once);
+                if closed.is_empty() && due.as_ref().is_some_and(|due| due.value.is_none()) {
+                    (ids, cutoff_ms) = (Vec::new(), Some(before_ms));
+                    return false;
+                }
                 let is_new = |kept: Kept| kept.since_ms > began_ms && kept.since_ms != once::UNDATED;
                 if due.is_some() || Kept::decode(value).is_some_and(is_new) {
                     free_bytes += walk::item_bytes(key, value);
@@ -152,12 +176,12 @@ impl Expiry {
             })?;
             // The leader looks them up again when it logs them, and must not wait for the disk then.
             ids.iter().try_for_each(|id| rows.get(id.space, &id.key).map(drop))?;
-            let next = walked.next.filter(|next| next.space == Space::Once);
-            Ok(Expired { ids, next, changed_at, paced_bytes: walked.bytes - free_bytes })
+            let next = cutoff_ms.map_or(walked.next, |_| Some(from)).filter(|next| next.space == Space::Once);
+            Ok(Expired { ids, cutoff_ms, next, changed_at, paced_bytes: walked.bytes - free_bytes })
         }))
     }
 
-    /// Returns what to [`confirm`] and log as the next entry, if anything. Unless it `may_log`, the piece is read again.
+    /// Returns what to log as the next entry, if anything. Unless it `may_log`, the piece is read again.
     pub fn finish(
         &mut self,
         copy: &State,
@@ -165,21 +189,21 @@ impl Expiry {
         may_log: bool,
         env: &Env,
         out: &mut Actions,
-    ) -> Option<(Vec<Effect>, Permit)> {
+    ) -> Option<(Due, Permit)> {
         out.push(Action::Refund(Duty::Expire, WALK_BYTES.saturating_sub(expired.paced_bytes) as u64));
         let permit = self.permit_for(copy, env)?;
         let is_valid = may_log && copy.may_log_upkeep(env) && self.changed_at == expired.changed_at;
         if is_valid {
-            self.next = expired.next;
+            self.next = expired.next.take();
         }
         if self.next.is_some() {
             out.need(Duty::Expire);
         }
         expired.ids.retain(|id| kv::owns(&copy.shape().span, id));
-        (is_valid && !expired.ids.is_empty()).then(|| {
+        (is_valid && !expired.is_empty()).then(|| {
             self.changed_at = copy.raft.log().last().index + 1;
             env.budgets.charge(Class::Upkeep, expired.ids.len() * WRITE_WORK);
-            (expired.ids, permit)
+            (expired.cutoff_ms.map_or(Due::Listed(expired.ids), Due::AllBefore), permit)
         })
     }
 }

@@ -375,9 +375,14 @@ impl Writes {
     ) {
         self.note_keys(copy, Some(effects.iter().map(|effect| &effect.key)));
         let (authors, seal) = Default::default();
+        let cutoff = if let Job::EndIds(permit) = &job {
+            Some(super::expiry::cutoff(permit, clock, &copy.summary))
+        } else {
+            None
+        };
         let run = Run { authors, meaning: kv::MEANING, once_ms: clock.once_ms, job, seal };
         let written = Written { client: None, clock_ms: clock.now_ms, effects };
         copy.propose(&Action::Run(&written, run), out);
-        copy.note_worked_out(ahead::Outcome::Write(written));
+        copy.note_worked_out(cutoff.unwrap_or(ahead::Outcome::Write(written)));
     }
 }

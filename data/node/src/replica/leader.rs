@@ -18,7 +18,7 @@ use crate::merge;
 use crate::range::ahead::Newest;
 use crate::range::call::Call;
 use crate::range::evaluate;
-use crate::range::expiry::{self, Expired, Expiry};
+use crate::range::expiry::{self, Due, Expired, Expiry};
 use crate::range::gate::{self, Service};
 use crate::range::opening::Opener;
 use crate::range::past::{self, Sweeper, Swept};
@@ -277,6 +277,13 @@ impl Leader {
         let Turn { env, store, out, .. } = turn;
         let found = self.expiry.finish(copy, expired, may_log, env, out);
         let Some((found, permit)) = found.filter(|_| !self.disputes.is_any(copy)) else { return };
+        let found = match found {
+            Due::Listed(found) => found,
+            Due::AllBefore(before_ms) => {
+                let clock = clock::now(copy, env).ending(before_ms);
+                return self.writes.log_upkeep(copy, Job::EndIds(permit.into()), clock, Vec::new(), out);
+            }
+        };
         let clock = clock::now(copy, env).ending(permit.outlived.before_ms);
         let confirm = |newest: &mut Newest| expiry::confirm(&found, &copy.summary.closed, clock, newest);
         match evaluate::on_newest(&copy.ahead, *store, (Class::Upkeep, usize::MAX, true), env, confirm) {

@@ -228,6 +228,10 @@ impl Store for WithLocks {
         self.store.fetch_ahead(job)
     }
 
+    fn delete_older(&mut self, span: &Span, before_ms: countersign_types::Millis) {
+        self.store.delete_older(span, before_ms)
+    }
+
     fn spill(&mut self) -> Result<(), DiskError> {
         self.store.spill()
     }

@@ -87,7 +87,7 @@ pub fn countersign(
 #[inline]
 pub fn check(shape: &Shape, work: &Work, env: &Env) -> Result<(), Flaw> {
     match &work.job {
-        Job::ExpireBy(permit) => {
+        Job::ExpireBy(permit) | Job::EndIds(permit) => {
             let Permit { outlived, charter, signatures } = **permit;
             let is_here = (outlived.range, outlived.version) == (shape.range, shape.version);
             if is_here {

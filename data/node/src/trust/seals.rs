@@ -87,7 +87,7 @@ pub fn check(
     let command = match (&work.job, work.ticket, work.rows()) {
         _ if work.meaning != kv::MEANING => return Err(Flaw::Newer),
         (Job::Repeat | Job::RepeatAt(_), Some(_), [])
-        | (Job::Expire | Job::ExpireBy(_) | Job::Sweep, None, _) => return Ok(()),
+        | (Job::Expire | Job::ExpireBy(_) | Job::EndIds(_) | Job::Sweep, None, _) => return Ok(()),
         (Job::OpenBy(proof), None, _) if proof.path.len() <= MAX_PATH => return Ok(()),
         (Job::Open(_), None, _) => return Err(Flaw::Old),
         (Job::Read(read, ..), None, []) => return check_route(shape, read.route()),

@@ -346,13 +346,15 @@ fn an_id_is_deleted_only_by_a_permit_that_two_voters_signed_and_that_covers_it()
         (Outlived { version: 9, ..sound }, [1, 2], false),
         (Outlived { range: RangeId(1), ..sound }, [1, 2], false),
     ] {
-        let mut rig = Rig::ticking();
-        rig.pass(0, HOUR_MS);
-        rig.pay();
-        rig.pass(HOUR_MS, 80 * HOUR_MS);
-        let signatures = signers.map(|at| rig.signature(rig.shape.voters[at].node, outlived));
-        let job = Job::ExpireBy(Permit { outlived, charter: 0, signatures }.into());
-        assert_eq!(rig.expires_by(job, 1), is_deleted, "{outlived:?} {signers:?}");
+        for job in [Job::ExpireBy, Job::EndIds] {
+            let mut rig = Rig::ticking();
+            rig.pass(0, HOUR_MS);
+            rig.pay();
+            rig.pass(HOUR_MS, 80 * HOUR_MS);
+            let signatures = signers.map(|at| rig.signature(rig.shape.voters[at].node, outlived));
+            let job = job(Permit { outlived, charter: 0, signatures }.into());
+            assert_eq!(rig.expires_by(job, 1), is_deleted, "{outlived:?} {signers:?}");
+        }
     }
 }
 

@@ -4,11 +4,12 @@
 
 use byteview::ByteView;
 use countersign_types::disk::Space;
-use countersign_types::{Bytes, Span};
+use countersign_types::{Bytes, Millis, Span};
 use imbl::OrdMap;
 
+use super::cutoffs::Cutoffs;
 use super::deferred::Deferred;
-use super::erased::Erased;
+use super::erased::{Erased, Stamp};
 use super::key::Key;
 use super::log::Log;
 use super::merge::{Source, or_failed};
@@ -23,6 +24,7 @@ const CUT_PER_SPAN: usize = 8;
 pub struct Buffer {
     pub rows: Log,
     pub erased: Erased,
+    pub cutoffs: Cutoffs,
     pub deferred: Deferred,
     /// The spans that were copied here in bulk, by their starts, with their ends and their rows' weights.
     copied: OrdMap<(Space, Bytes), (Option<Bytes>, usize)>,
@@ -49,7 +51,13 @@ impl Buffer {
     /// A buffer that reads alike within these spans, and has no other row. No span may be empty.
     pub fn within(&self, spans: &[(Space, Span)]) -> Self {
         let [rows, notes] = [&self.rows, &self.deferred.notes].map(|log| log.within(spans.iter()));
-        Self { rows, deferred: Deferred { notes }, erased: self.erased.clone(), ..Self::default() }
+        Self {
+            rows,
+            deferred: Deferred { notes },
+            erased: self.erased.clone(),
+            cutoffs: self.cutoffs.clone(),
+            ..Self::default()
+        }
     }
 
     /// The span must not be empty.
@@ -57,6 +65,20 @@ impl Buffer {
         self.span_bytes += weight(span);
         self.owed_bytes += CUT_PER_SPAN * weight(span);
         self.erased.add(space, span);
+    }
+
+    /// The span must not be empty.
+    pub fn cut_off(&mut self, span: &Span, before_ms: Millis) {
+        self.span_bytes += weight(span);
+        self.cutoffs.add(span, self.erased.advance(), before_ms);
+    }
+
+    #[inline]
+    fn spare(&self, space: Space, (Entry { key, value }, stamp): (Entry, Stamp)) -> Entry {
+        Entry {
+            value: if space == Space::Once { self.cutoffs.spare(&key, stamp, value) } else { value },
+            key,
+        }
     }
 
     pub fn put_copied<'a>(
@@ -83,7 +105,7 @@ impl Buffer {
         let found = self.rows.get(key).map(|place| self.rows.entry(place));
         match self.erased.hides(key.space, key.bytes, found.as_ref().map_or(0, |(_, stamp)| *stamp)) {
             true => Some(None),
-            false => found.map(|(entry, _)| entry.value),
+            false => found.map(|row| self.spare(key.space, row).value),
         }
     }
 
@@ -94,7 +116,7 @@ impl Buffer {
             (entry, stamp) if self.erased.hides(space, entry.key(), stamp) => {
                 Ok(Entry { value: None, ..entry })
             }
-            (entry, _) => Ok(entry),
+            row => Ok(self.spare(space, row)),
         };
         or_failed(self.rows.scan(what, may_wait).map(|places| places.map(unless_erased)))
     }

@@ -53,7 +53,8 @@ pub fn run(shared: &Shared, compactor: &Thread, stop: &Stop) -> io::Result<()> {
 
 /// A crash before the commit leaves only orphans, and the store as it was at the checkpoint before.
 pub fn write(shared: &Shared, frozen: &Frozen, kind: Commit, stop: &Stop) -> io::Result<()> {
-    let write_space = |space| shared.reserve.persist(stop, || write_run(shared, frozen, space));
+    let sweep = shared.version().cutoffs.latest + u64::from(frozen.buffer.cutoffs.latest > 0);
+    let write_space = |space| shared.reserve.persist(stop, || write_run(shared, frozen, space, sweep));
     let runs = SPACES.into_iter().map(write_space).collect::<io::Result<Vec<_>>>()?;
     let erased = SPACES.map(|space| frozen.buffer.erased.within(space, &Span::default()));
     let _reshaping = erased.iter().any(|spans| !spans.is_empty()).then(|| shared.reshape());
@@ -65,6 +66,7 @@ pub fn write(shared: &Shared, frozen: &Frozen, kind: Commit, stop: &Stop) -> io:
         for (runs, run) in version.spaces.iter_mut().zip(runs).filter(|(_, run)| !run.0.is_empty()) {
             runs.push(run);
         }
+        version.cutoffs.absorb(&frozen.buffer.cutoffs, sweep, &erased[Space::Once as usize]);
         if frozen.settles_damage {
             version.lost.clear();
         }
@@ -72,11 +74,12 @@ pub fn write(shared: &Shared, frozen: &Frozen, kind: Commit, stop: &Stop) -> io:
 }
 
 /// A long stretch of copied rows gets tables of its own, so that they can [sink](super::sink).
-fn write_run(shared: &Shared, frozen: &Frozen, space: Space) -> io::Result<Run> {
+fn write_run(shared: &Shared, frozen: &Frozen, space: Space, sweep: u64) -> io::Result<Run> {
     let stretches = frozen.buffer.stretches(space, shared.least_table_bytes() as usize);
     let mut cuts =
         stretches.iter().flat_map(|span| [Some(&span.start), span.end.as_ref()]).flatten().peekable();
     let mut writer = RunWriter::new(&shared.tables, space, shared.table_bytes);
+    writer.sweep = sweep;
     let mut rest = Rest::new();
     let version = (space == Space::Past).then(|| shared.version());
     let owed = version.as_ref().map(|version| {

@@ -84,9 +84,10 @@ struct Work {
     sampled: Option<Sampled>,
 }
 
-/// How much of the oldest run was hidden, when the runs were of these sizes.
+/// How much was hidden, when the runs were of these sizes and had this last cut-off.
 struct Sampled {
     run_bytes: Vec<u64>,
+    sweep: u64,
     at: Instant,
     hidden_bytes: u64,
 }
@@ -114,14 +115,21 @@ impl Work {
     fn plan_merge(&mut self, shared: &Shared, uncached: &Tables) -> io::Result<()> {
         let version = shared.version();
         let runs = &version.spaces[self.space as usize][..self.seen_runs];
-        let Some((oldest, newer @ [_, ..])) = runs.split_first() else { return Ok(()) };
+        // Cut-offs can leave even a single run of ids mostly dead.
+        let sweep = if self.space == Space::Once { version.cutoffs.latest } else { 0 };
+        let Some((oldest, newer)) = runs.split_first().filter(|_| runs.len() > 1 || sweep > 0) else {
+            return Ok(());
+        };
         let free = self.merges.last().map_or(0, |merge| merge.runs.end);
         let (bytes, floor_bytes) = (runs.iter().map(Run::bytes).collect::<Vec<_>>(), shared.floor_bytes());
         let may_merge_all = self.merges.first().is_none_or(|merge| merge.runs.start > 0);
-        let is_stale = |it: &Sampled| it.run_bytes != bytes && threads::since(it.at) >= SAMPLE_EVERY;
+        let is_stale = |it: &Sampled| {
+            (it.run_bytes != bytes || it.sweep != sweep) && threads::since(it.at) >= SAMPLE_EVERY
+        };
         if may_merge_all && bytes[0] >= floor_bytes && self.sampled.as_ref().is_none_or(is_stale) {
             let hidden_bytes = hidden_bytes(uncached, runs)?;
-            self.sampled = Some(Sampled { run_bytes: bytes.clone(), at: threads::now(), hidden_bytes });
+            self.sampled =
+                Some(Sampled { run_bytes: bytes.clone(), sweep, at: threads::now(), hidden_bytes });
         }
         let hidden_bytes = self.sampled.as_ref().map_or(0, |it| it.hidden_bytes);
         let frees_enough = || {
@@ -224,6 +232,7 @@ fn merge_slice(
     let mut merged = Merged::new(sources, false)?;
     let mut upcoming: Vec<_> = runs.iter().map(|run| run.count_before(&merge.next)).collect();
     let mut writer = RunWriter::new(&shared.tables, space, shared.table_bytes);
+    writer.sweep = version.cutoffs.latest;
     let room_bytes = shared.reserve.room_for_merge(version.bytes, merge.frees_space || has_deletes(runs))?;
     let step_bytes = shared.table_bytes.min(room_bytes / ROOM_PER_STEP).max(1);
     let (mut rows, mut rest) = (0, Rest::new());
@@ -247,6 +256,7 @@ fn merge_slice(
         if *key == *facts.first
             && piece.is_whole()
             && !facts.is_outdated()
+            && facts.sweep() >= piece.cutoffs.latest
             && facts.bytes >= shared.table_bytes / 4
             && !(drops_deletes && facts.deletes > 0)
             && merged.heads().all(|(other, head)| other == source || *head >= *piece.end)

@@ -2,11 +2,14 @@
 
 use std::io;
 
+use countersign_types::disk::Space;
+
 use super::run::Run;
 use super::table::{Probe, Tables};
 use crate::limits::*;
 
-/// What they have deleted or replaced, however small their own rows are. It reads evenly spaced rows of all runs, so
+/// What they have deleted or replaced, however small their own rows are, and ids that are cut off.
+/// It reads evenly spaced rows of all runs, so
 /// that each is chosen by its size.
 pub fn hidden_bytes(uncached: &Tables, runs: &[Run]) -> io::Result<u64> {
     let stride = runs.iter().map(Run::bytes).sum::<u64>().div_ceil(HIDDEN_SAMPLES);
@@ -20,7 +23,10 @@ pub fn hidden_bytes(uncached: &Tables, runs: &[Run]) -> io::Result<u64> {
                 let probe = Probe::new(&key);
                 let found =
                     runs[at + 1..].iter().find_map(|run| run.get(uncached, &probe, false).transpose());
-                hidden += found.transpose()?.map_or(0, |_| stride);
+                let is_cut_off = || Ok::<_, io::Error>(runs[at].get(uncached, &probe, false)? == Some(None));
+                if found.transpose()?.is_some() || table.facts.space == Space::Once && is_cut_off()? {
+                    hidden += stride;
+                }
             }
             offset += stride;
         }

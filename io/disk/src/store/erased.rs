@@ -28,6 +28,12 @@ impl Erased {
         self.now
     }
 
+    /// Sets the rows that come from now on apart from the earlier ones.
+    pub fn advance(&mut self) -> Stamp {
+        self.now += 1;
+        self.now
+    }
+
     pub fn edge_count(&self) -> usize {
         self.edges.iter().map(OrdMap::len).sum()
     }

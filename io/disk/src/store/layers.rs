@@ -91,6 +91,7 @@ impl Layers<'_> {
 fn get_through(buffer: &Buffer, key: Key<'_>, beneath: impl Beneath) -> io::Result<Option<ByteView>> {
     match buffer.get(key) {
         Some(value) => Ok(value),
+        None if key.space == Space::Once => Ok(buffer.cutoffs.spare(key.bytes, 0, beneath(key)?)),
         None => buffer.deferred.get(key, beneath),
     }
 }
@@ -105,6 +106,7 @@ fn over<'a>(
 ) -> Source<'a> {
     let beneath = move |part: Span| match buffer.deferred.scan((space, &part, reverse), may_wait, get) {
         Some(owed) => merged([beneath(part), owed], reverse),
+        None if space == Space::Once => buffer.cutoffs.sift(beneath(part), 0),
         None => beneath(part),
     };
     let beneath = around(span, buffer.erased.within(space, span), reverse, beneath);

@@ -11,6 +11,7 @@ use countersign_types::keys::successor;
 use countersign_types::{Bytes, Span, codec};
 use serde::{Deserialize, Serialize};
 
+use super::cutoffs::Cutoffs;
 use super::run::{Piece, Run};
 use super::table::{Facts, Probe, ReleasedFacts, Table, Tables, file_name};
 use crate::folder::{DRAFT, Folder, damaged};
@@ -68,6 +69,7 @@ pub struct Manifest {
     pub spaces: [Vec<Vec<Listed>>; Space::COUNT],
     /// Spans lost to damage, until the node has made its own record of them.
     pub lost: Vec<(Space, Span)>,
+    pub cutoffs: Cutoffs,
 }
 
 impl Manifest {
@@ -102,7 +104,7 @@ impl Manifest {
         lost: Vec<(Space, Span)>,
     ) -> Self {
         let list_run = |run: Vec<T>| run.into_iter().map(list).collect();
-        Self { spaces: spaces.map(|runs| runs.into_iter().map(list_run).collect()), lost }
+        Self { spaces: spaces.map(|runs| runs.into_iter().map(list_run).collect()), lost, ..Self::default() }
     }
 
     pub fn write(&self, folder: &Folder) -> io::Result<()> {
@@ -134,9 +136,10 @@ impl Manifest {
                 btree_map::Entry::Occupied(table) => Arc::clone(table.get()),
                 btree_map::Entry::Vacant(place) => place.insert(Arc::new(tables.open(facts)?)).clone(),
             };
-            Ok(Piece { table, start: start.clone(), end: end.clone() })
+            Ok(Piece { table, start: start.clone(), end: end.clone(), cutoffs: Cutoffs::default() })
         };
-        let mut version = Version { lost: self.lost.clone(), ..Version::default() };
+        let mut version =
+            Version { lost: self.lost.clone(), cutoffs: self.cutoffs.clone(), ..Version::default() };
         for (runs, listed) in version.spaces.iter_mut().zip(&self.spaces) {
             for run in listed.iter().filter(|run| !run.is_empty()) {
                 runs.push(Run(run.iter().map(&mut open).collect::<io::Result<_>>()?));
@@ -152,6 +155,7 @@ impl Manifest {
 pub struct Version {
     pub spaces: [Vec<Run>; Space::COUNT],
     pub lost: Vec<(Space, Span)>,
+    pub cutoffs: Cutoffs,
     /// Of all its files.
     pub bytes: u64,
     /// Of the entries outside [`Space::Kept`], before compression.
@@ -168,7 +172,11 @@ impl Version {
     pub fn manifest(&self) -> Manifest {
         let list =
             |runs: &Vec<Run>| runs.iter().map(|run| run.0.iter().map(Listed::from).collect()).collect();
-        Manifest { spaces: self.spaces.each_ref().map(list), lost: self.lost.clone() }
+        Manifest {
+            spaces: self.spaces.each_ref().map(list),
+            lost: self.lost.clone(),
+            cutoffs: self.cutoffs.clone(),
+        }
     }
 
     pub fn get(&self, tables: &Tables, space: Space, key: &[u8]) -> io::Result<Option<ByteView>> {
@@ -185,8 +193,10 @@ impl Version {
         self.spaces.iter().flatten().flat_map(Run::tables)
     }
 
-    /// Brings the totals up to date.
+    /// Brings the totals and the pieces' cut-offs up to date.
     pub fn add_up(&mut self, tables: &Tables) {
+        let pieces = self.spaces[Space::Once as usize].iter_mut().flat_map(|run| &mut run.0);
+        pieces.for_each(|piece| piece.cutoffs = self.cutoffs.clone());
         let ids = self.spaces[Space::Once as usize].iter().flat_map(Run::tables).map(|it| it.filter_bytes);
         self.lacks_memory = ids.sum::<usize>() / 2 > USUAL_SIEVES_SHARE * tables.share_bytes();
         let facts = || self.tables().map(|table| &table.facts);

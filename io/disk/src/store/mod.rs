@@ -15,6 +15,7 @@ mod cache;
 mod checkpoint;
 mod compact;
 mod convert;
+mod cutoffs;
 mod dead;
 mod deferred;
 mod erased;
@@ -55,7 +56,7 @@ use countersign_types::disk::{
     self, AtHand, DiskError, Job, Pressure, Queue, Rows, Space, Store, Usage, Visit, old_value,
 };
 use countersign_types::encryption::Encryption;
-use countersign_types::{Bytes, Span};
+use countersign_types::{Bytes, Millis, Span};
 use smallvec::SmallVec;
 
 use crate::folder::Folder;
@@ -196,6 +197,16 @@ impl DirStore {
     #[cfg(test)]
     pub(crate) fn buffered_bytes(&self) -> usize {
         self.buffer.bytes()
+    }
+
+    #[cfg(test)]
+    pub(crate) fn sieve_bytes(&self) -> usize {
+        self.shared.version().tables().map(|table| table.sieve_bytes()).sum()
+    }
+
+    #[cfg(test)]
+    pub(crate) fn forget_blocks(&self) {
+        self.shared.tables.forget_blocks();
     }
 
     #[cfg(test)]
@@ -468,7 +479,14 @@ impl Store for DirStore {
         match self.buffer.get(past) {
             None if !self.buffer.deferred.holds(past) => {
                 self.cache.forget(past);
-                let buffered = self.buffer.get(row);
+                // A note is settled from the runs, which know nothing of this buffer's cut-offs. Whoever writes an id
+                // has just looked it up, so this does not wait for the disk.
+                let is_cut_off = space == Space::Once && self.buffer.cutoffs.latest > 0;
+                let buffered = match is_cut_off.then(|| self.read(true, |layers| layers.get(row))) {
+                    None => self.buffer.get(row),
+                    Some(Ok(value)) => value,
+                    Some(Err(error)) => return drop(self.shared.failure.set(error)),
+                };
                 if buffered.is_none() {
                     let view = &lock(&self.shared.view);
                     let layers = Layers { buffer: &self.buffer, view, tables: &self.unwaiting };
@@ -516,6 +534,13 @@ impl Store for DirStore {
         self.frees_space = true;
         self.buffer.erase(space, span);
         self.forget_cached(space, span);
+    }
+
+    fn delete_older(&mut self, span: &Span, before_ms: Millis) {
+        if !span.is_empty() {
+            self.frees_space = true;
+            self.buffer.cut_off(span, before_ms);
+        }
     }
 
     fn checkpoint(&mut self) -> u64 {

@@ -9,6 +9,7 @@ use countersign_types::disk::Space;
 use countersign_types::keys::successor;
 use countersign_types::{Bytes, Span};
 
+use super::cutoffs::Cutoffs;
 use super::merge::Source;
 use super::table::{Builder, Entry, Probe, Table, Tables};
 
@@ -19,11 +20,18 @@ pub struct Piece {
     pub table: Arc<Table>,
     pub start: Bytes,
     pub end: Bytes,
+    /// Its version's, if it holds ids.
+    pub cutoffs: Cutoffs,
 }
 
 impl Piece {
     pub fn whole(table: Table) -> Self {
-        Self { start: table.facts.first.clone(), end: successor(&table.facts.last), table: Arc::new(table) }
+        Self {
+            start: table.facts.first.clone(),
+            end: successor(&table.facts.last),
+            table: Arc::new(table),
+            cutoffs: Cutoffs::default(),
+        }
     }
 
     pub fn is_whole(&self) -> bool {
@@ -94,7 +102,8 @@ impl Run {
             return Ok(None);
         };
         let about_rows = self.0.len() as u64 * piece.table.facts.rows;
-        tables.get(&piece.table, probe, !likely || tables.can_cache_filters(about_rows))
+        let found = tables.get(&piece.table, probe, !likely || tables.can_cache_filters(about_rows))?;
+        Ok(found.map(|value| piece.cutoffs.spare(probe.key, piece.table.facts.sweep(), value)))
     }
 
     pub fn pieces_in(&self, span: &Span) -> &[Piece] {
@@ -104,7 +113,11 @@ impl Run {
 
     pub fn scan<'a>(&'a self, tables: &'a Tables, span: Span, reverse: bool) -> Source<'a> {
         let pieces = if span.is_empty() { &[] } else { self.pieces_in(&span) }.iter();
-        let scan = move |piece: &'a Piece| tables.scan(&piece.table, piece.clip(&span), reverse);
+        let scan = move |piece: &'a Piece| {
+            piece
+                .cutoffs
+                .sift(tables.scan(&piece.table, piece.clip(&span), reverse), piece.table.facts.sweep())
+        };
         if reverse { Box::new(pieces.rev().flat_map(scan)) } else { Box::new(pieces.flat_map(scan)) }
     }
 }
@@ -121,6 +134,8 @@ pub struct RunWriter<'a> {
     pub written_bytes: u64,
     /// Whether the rows that it is given now were copied from another node.
     pub is_copied: bool,
+    /// The [cut-offs](super::cutoffs) through this one have been applied to those rows.
+    pub sweep: u64,
 }
 
 impl<'a> RunWriter<'a> {
@@ -134,6 +149,7 @@ impl<'a> RunWriter<'a> {
             run: Run::default(),
             written_bytes: 0,
             is_copied: false,
+            sweep: 0,
         }
     }
 
@@ -167,7 +183,7 @@ impl<'a> RunWriter<'a> {
 
     pub fn end_table(&mut self) -> io::Result<()> {
         if let Some(builder) = self.building.take() {
-            self.run.0.push(Piece::whole(builder.finish()?));
+            self.run.0.push(Piece::whole(builder.finish(self.sweep)?));
         }
         Ok(())
     }

@@ -122,6 +122,7 @@ fn rewrite(
             lost.extend(Some(gap).filter(|gap| !gap.is_empty()));
         }
         let mut writer = RunWriter::new(tables, listed.facts.space, u64::MAX);
+        writer.sweep = listed.facts.sweep();
         let span = listed.span();
         for entry in entries {
             if span.contains(entry.key()) && !without.contains(entry.key()) {

@@ -21,6 +21,8 @@ const MOST_BYTES: usize = 16 << 10;
 /// A tail with fewer rows keeps its lowest when it gets another.
 const LEAST_ROWS: usize = 16;
 
+type Pair<'a> = [&'a [u8]; 2];
+
 /// The cache takes no row of this space, so tails have it to themselves.
 fn key_of(tag: &[u8]) -> Key<'_> {
     Key::new(Space::Kept, tag)
@@ -107,7 +109,7 @@ impl Tails {
     fn open<'a>(
         &self,
         stored: &'a [u8],
-    ) -> Option<([&'a [u8]; 2], impl Iterator<Item = [&'a [u8]; 2]> + Clone + use<'a>)> {
+    ) -> Option<(Pair<'a>, impl Iterator<Item = Pair<'a>> + Clone + use<'a>)> {
         let mut pairs = pairs(stored.strip_prefix(&self.epoch.to_le_bytes())?);
         Some((pairs.next()?, pairs))
     }

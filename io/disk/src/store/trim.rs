@@ -132,6 +132,7 @@ fn rewrite(shared: &Shared, uncached: &Tables, space: Space, run: &Run, id: u64)
             writer.adopt(piece.clone())?;
             continue;
         }
+        writer.sweep = piece.table.facts.sweep();
         for entry in uncached.scan(&piece.table, piece.span(), false) {
             writer.add(entry?)?;
             rest.take_if_due(writer.written_bytes, || shared.is_awaited(space));

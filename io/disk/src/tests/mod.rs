@@ -10,6 +10,7 @@ mod plain;
 mod sample;
 mod store_bounds;
 mod store_faults;
+mod store_ledger;
 mod store_memory;
 mod store_model;
 mod store_space;

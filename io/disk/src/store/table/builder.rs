@@ -53,7 +53,8 @@ pub struct Builder<'a> {
 impl<'a> Builder<'a> {
     pub(super) fn new(tables: &'a Tables, id: u64, space: Space, is_copied: bool) -> io::Result<Self> {
         let keying = Keying::fresh(&tables.folder.disk.keys);
-        let (first, last, format) = (Bytes::new(), Bytes::new(), Format::Tagged { sections_at: 0, keying });
+        let (first, last, format) =
+            (Bytes::new(), Bytes::new(), Format::Tagged { sections_at: 0, keying, sweep: 0 });
         let cipher = Cipher::of(keying, &tables.folder.disk.keys)?;
         let file = tables.folder.create(&file_name(id))?;
         Ok(Self {
@@ -140,7 +141,7 @@ impl<'a> Builder<'a> {
     }
 
     /// Makes the file's contents durable. It must have an entry.
-    pub fn finish(mut self) -> io::Result<Table> {
+    pub fn finish(mut self, sweep: u64) -> io::Result<Table> {
         self.end_block()?;
         if !self.blocks.is_empty() {
             self.end_section();
@@ -156,7 +157,7 @@ impl<'a> Builder<'a> {
             Ok((start, Section { rows_end, index_at, filter_at, filter_end: output.end }))
         };
         let sections = Index::new(&self.sections.into_iter().map(write).collect::<io::Result<Vec<_>>>()?);
-        facts.format = Format::Tagged { sections_at: output.end, keying: facts.keying() };
+        facts.format = Format::Tagged { sections_at: output.end, keying: facts.keying(), sweep };
         output.add(&mut codec::encode(&sections), cipher.as_ref(), false)?;
         output.append(&facts.trailer())?;
         facts.file_bytes = output.finish()?.into();

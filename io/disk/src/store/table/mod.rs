@@ -117,12 +117,18 @@ enum Format {
     Tagged {
         sections_at: u32,
         keying: Option<Keying>,
+        sweep: u64,
     },
 }
 
 impl Facts {
     pub fn is_outdated(&self) -> bool {
         matches!(self.format, Format::Released(_))
+    }
+
+    /// Only [cut-offs](super::cutoffs) after this one apply to its rows.
+    pub fn sweep(&self) -> u64 {
+        if let Format::Tagged { sweep, .. } = self.format { sweep } else { 0 }
     }
 
     fn keying(&self) -> Option<Keying> {
@@ -378,6 +384,11 @@ impl Tables {
     pub fn remove_file(&self, id: u64) {
         self.caches.close_file(id);
         self.folder.remove(&file_name(id)).ok();
+    }
+
+    #[cfg(test)]
+    pub fn forget_blocks(&self) {
+        self.caches.forget_rows();
     }
 
     pub fn close_files(&self) {

@@ -107,6 +107,11 @@ impl Caches {
         bytes + self.most_bytes / ROWS_PART
     }
 
+    #[cfg(test)]
+    pub fn forget_rows(&self) {
+        self.rows.clear();
+    }
+
     pub fn close_files(&self) {
         self.files.clear();
     }
