@@ -1,0 +1,24 @@
+# Ending ids by a date
+
+> **Storage.** One entry ends all of a range's expired `ONCE` ids. The store hides them, and merges drop them.
+
+**Problem.** Once ids began to expire, the nodes' CPU for a posting rose from 129 µs to between 154 and 188. A cluster is in that state from its fourth day.
+The leader listed each id in the log, every copy looked it up again in a cold block, and each wrote a tombstone.
+
+| Option | Verdict |
+|---|---|
+| Remember the last block between those lookups | A pass finds about four ids in a block, so a quarter of the lookups stays, and all the tombstones |
+| Tables by time, dropped whole | A lookup would ask many more filters. Each range has its own clock, so no table of a node has one age |
+| A cut-off in the range's summary | Digests, comparisons, images, backups, surveys and snapshots would each have to apply it, and splits, merges and rebuilds to carry it. One that forgot would make copies differ |
+| **A cut-off in the store** | **Chosen.** `delete_older` means exactly "delete these rows now", so nothing above the store can tell it from tombstones |
+
+Only the last was built. The simulator's store deletes the rows one by one, and is the model that the real one is tested against.
+
+**Later rows must survive.** An image, or a neighbour with another clock, can bring an id whose date lies before an earlier cut-off. So a cut-off hides only what was written before it. Each table notes the last cut-off that was applied to its rows.
+A first design compared the tables' numbers, but a merge that runs beside a checkpoint gets a higher number without having seen that checkpoint's cut-offs.
+
+**A snapshot's old value** is only noted at a write, and read from the runs at the checkpoint. That would have brought an expired id back, on some copies only. While the buffer holds a cut-off, an id's old value is read at once.
+
+**A lying leader** gains nothing. The entry carries the same permit of two voters, and every copy takes the earlier of the permit's time and the leader's. The leader could already list any id that the permit covered.
+
+**What stays.** The leader still makes its passes, which date a restore's ids and show when anything is due. A range with keys that a restore has closed still lists its ids. Space comes back when samples show enough of the ids to be hidden, even in a store that takes no writes.
