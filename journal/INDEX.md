@@ -18,6 +18,7 @@
 - [Injecting faults into real processes](decisions/injecting-faults.md). A preloaded library, which needs no privileges.
 - [A model check that keeps the accounts](decisions/model-with-accounts.md). Raft's exhaustive model forgets what guards against a liar. A second, small one runs three whole copies through every order of a few writes and faults.
 - [What the model of one history found](decisions/modelling-one-history.md). An exhaustive search beside a liar, through moves and splits. It found why honest copies could stall, and four ways to fork with one failure.
+- [Checking one order for all tags](decisions/one-order-for-all-tags.md). The simulator looks for a cycle, and the judge of real processes for an order. Snapshots and reads each get their own.
 - [A second adversary](decisions/second-adversary.md). Attacks that were written without sight of the drills.
 - [Simulated outages, new keys, and what "whole" means](decisions/simulated-outages.md). Timed probes the moment that a range is called whole, and one definition of that. **Not met:** 121 of 100,000 seeds fail.
 - [What the simulator found](decisions/simulator.md). Storms with calms between them, and the bugs that they found. **Later reversed in part.** Its hand-written models and kept seeds are gone.
@@ -85,6 +86,7 @@
 - [Stalls under ordinary traffic](decisions/pauses.md). Huge pages, elections after splits, and the row cache.
 - [A flood of repairs](decisions/repair-flood.md). Spreading the starts of moves. **Later reversed in part.** Nodes that share a machine no longer take turns.
 - [Separate cores for busy loops](decisions/separate-cores.md). A busy loop claims a core.
+- [Snapshots of very many ranges](decisions/snapshots-of-many-ranges.md). Nodes wait for the driver as long as the cluster's size needs, and the driver's window goes by the cluster's usual delay. No gain in time has been shown.
 - [Where the time went, and the designs that lost](decisions/speed.md). Where the time went, and the designs that lost. **Later reversed in part.** The router now asks a follower about each read, where the leader used to.
 - [A new copy's image is streamed](decisions/streamed-images.md). One voter sends each piece and another its hash, so each reads the range once. The targets for CPU and for clients' latency are missed.
 - [The cost of an operation on a node](decisions/the-cost-of-an-operation.md). Sorted arrays, inline keys, and why the node is not three times as fast.
@@ -181,6 +183,7 @@
 - [Trying to break one history](measurements/checking-one-history.md). Someone who did not write the protocol read it, staged what looked weak, and recorded clients under faults. Six faults were found, two of which lose writes, and none of them by the recorded runs.
 - [Checking time without service](measurements/checking-service.md). Trials of second losses, restarts and restores, judged from clients' records.
 - [Checking the tests that changed with one history](measurements/checking-the-tests-of-one-history.md). Few edits made a test looser. Unchanged tests lost more: 14 planted bugs that the last release caught had come to pass. A forking liar's seed also showed a real bug.
+- [A restore of cold data](measurements/cold-restore.md)
 - [What one history costs in speed](measurements/cost-of-one-history.md). The realistic peak fell by 28%, with encryption and read leases included. The target was a tenth at most.
 - [What the fixes cost in speed](measurements/cost-of-the-fixes.md). Peaks and lone writes, before and after the fixes.
 - [Do the tests of 0.2.0's faults fail on 0.2.0?](measurements/faults-of-0.2.0.md). Each fault's test, run against the release that had it.
