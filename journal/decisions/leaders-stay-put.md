@@ -15,4 +15,4 @@ A node is unsettled for ten minutes after a second probation, and twice as long 
 
 We first began at two minutes. In the scenario of the failing path, leaders then still moved in six of ten minutes. A node that leads nothing gives routers no cause to complain, so it finds out that it is still unwell only by leading again. The wait therefore has to start long.
 
-**Not shown.** One machine has no slow hosts: 210 nodes there had 0 and 3 elections in the 3 s before a fault, and none in the 19 s after its repair, without this change. So only separate machines can confirm the cause. Each node that goes on probation for the first time still costs its 400 elections.
+**Not shown.** One machine has no slow hosts: 210 nodes there had no election in the 19 s after a repair, without this change. So only separate machines can confirm the cause. Each node that goes on probation for the first time still costs its 400 elections.

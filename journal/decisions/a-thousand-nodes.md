@@ -1,0 +1,41 @@
+# Toward a thousand nodes
+
+> **Speed and scale.** What reading found for 1,000 nodes and a million ranges, a rack's loss among 210 nodes, and the questions that only separate machines can answer.
+
+## 210 nodes on one machine
+
+One history had never run at this size. `NODES=210 scripts/rack-loss` ran on a quiet 32-core AMD EPYC guest, with 84,000 ranges and 20,000 operations a second. No answer was wrong.
+
+| Build, and where its data lay | Failed | Slowest request | p99 before, and in the repair | 8,400 repairs |
+|---|---|---|---|---|
+| `e75b8b9b`, on one disk | 0 | 1.44 s | 9 and 733 ms | 18.7 s |
+| `e75b8b9b`, in memory | 0 | 1.34 s | 7 and 187 ms | 12.3 s |
+
+Two things surprised us. The start had about 40,000 elections beyond one for each range. And the run on disk ended with an alert against the honest coordinator, of a kind that a pause can raise. Neither is traced.
+
+## What reading found
+
+A lost node now holds up every range with a copy on it, until both other voters have missed it. So the time that this takes matters more than it did.
+
+| Found | Done |
+|---|---|
+| Timeouts grow by the peers' lag times the cluster's size. At 1,000 nodes a lag of 60 ms made each wait 2.1 s, and a failover has two in a row | They stop growing at about 450 nodes: 1.1 s |
+| A router told one voter that its leader was lost. In a large cluster the other began to miss it only at the election | It tells both |
+| "Two racks" of silent nodes was the number 32, beyond which timeouts stretch. At 1,000 nodes that is under one rack | It grows with the cluster |
+| A router took 16 steps of handshakes in a turn. Under load its turns take 50 ms, so 450 links would take about 4 s, and it would complain of nodes that it had yet to dial. That may be why cold routers failed requests | Handshakes get a share of a long turn |
+
+The first three have tests, but none of the four has been timed by itself, and the last has not been reproduced.
+We also thought of dialling every node at a router's start. But a node that starts later would then be taken for down and complained of, and go on probation.
+
+Left as they are: a range remembers 256 routers' threads, which is enough for 3 million a second at 25,000 each. A snapshot of a million ranges may take 87 s. Routine pings reach each peer every 200 s, so only traffic and the approvers find a failure.
+
+## Questions for separate machines
+
+[`scripts/full-size`](../../scripts/full-size/README.md) runs them. It was rehearsed with 16 nodes on one host, all but its profile and its count of packets. Its probe of the bare network is now in Python, so it may read a little higher than before.
+
+1. **Does a rack's loss fail no request, and take under 2 s, at 1.5 million a second?** Each wait stretches by 16 round trips and 12 times the nodes' usual cost. One machine has no such round trips.
+2. **Are there under 100 elections in 20 s?** [The cause](leaders-stay-put.md) is inferred, and needs hosts of unequal speed. Compare the count of slow nodes with the elections.
+3. **Do routers that restart under 800,000 a second fail nothing?** Run `step restart`, and a load at once.
+4. **What do promises and leases add?** [We expect](cold-links.md) 0.4 to 0.7 packets an operation. A lease lasts 150 ms and is renewed at 75, so with longer round trips reads will wait for leases. Look at `reads_asked_again` and `reads_through_log`.
+5. **Does a gap on each link help where tunnels are the limit?** One trial there said yes, and ours on one machine said no. Compare routers of `ad76a304` with those of the commit after it.
+6. **How often does a slow host sit out?** Each time counts as a failure of its copies, and tells all its peers.
