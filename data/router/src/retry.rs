@@ -6,7 +6,7 @@ use countersign_types::wire::client::Wanted;
 use countersign_types::{Failure, Now, ProcessId, RangeId};
 
 use crate::Router;
-use crate::leaders::{Candidates, candidates};
+use crate::leaders::candidates;
 use crate::limits::{MAX_HOPS, RESEND, REST_MS};
 use crate::offers::Welcome;
 use crate::queue::Size;
@@ -34,12 +34,9 @@ impl Router {
     fn choose_anew(&mut self, range: RangeId) -> Option<ProcessId> {
         let map = self.chain.map();
         let node = self.leaders.rotate(map, range, |node| !self.links[node].down)?;
-        // An idle range has no other reason to look at its leader. Each voter must miss it for itself, so all are told at
-        // once, and do not wait one after another.
-        let (down, up): (Candidates, Candidates) =
-            candidates(map, range).into_iter().partition(|&it| self.links[it].down);
-        for down in down {
-            up.iter().for_each(|&voter| _ = self.hints.entry((voter, down)).or_default());
+        // An idle range has no other reason to look at its leader.
+        for down in candidates(map, range).into_iter().filter(|&other| self.links[other].down) {
+            self.hints.entry((node, down)).or_default();
         }
         Some(node)
     }

@@ -9,13 +9,13 @@ use crate::rig::{OK, Rig, done, set};
 #[test]
 fn a_silent_node_is_given_up_once_for_all_its_ranges() {
     let mut rig = Rig::new();
-    let [dead, next, last] = rig.voters("k");
+    let [dead, next, _] = rig.voters("k");
     rig.silent.push(dead);
     rig.submit(set("k"));
     let (_, number) = rig.only_request();
     rig.wait(280);
     assert_eq!(rig.only_request(), (next, number));
-    assert_eq!(rig.hints, [(next.min(last), dead), (next.max(last), dead)]);
+    assert_eq!(rig.hints, [(next, dead)]);
 
     let keys = rig.keys_led_by(|node| node == dead);
     assert!(keys.len() > 1);
