@@ -75,8 +75,10 @@
 
 ## Decisions: speed and scale
 
+- [Toward a thousand nodes](decisions/a-thousand-nodes.md). What reading found for 1,000 nodes and a million ranges, a rack's loss among 210 nodes, and the questions that only separate machines can answer.
 - [Moves start as fast as earlier ones end](decisions/a-window-of-moves.md). Each leader has a window of starting moves, in place of a share of a fixed rate.
 - [Storing a write's bytes once](decisions/bytes-stored-once.md). It would save 1 to 2 µs of a write's 21, so it is not built. What a write of 8 µs needs instead.
+- [Cold links: rounds and gaps, tried again](decisions/cold-links.md). Neither turning in rounds nor a gap on each link raised the rate within 10 ms on 30 nodes, so both were taken out. Both targets are missed.
 - [A replay fetches its rows ahead](decisions/cold-restarts.md). Reading threads run ahead of the replay, and a node whose writes wait for the disk keeps a shorter log.
 - [Congestion that feeds itself](decisions/congestion.md). Retries that do not feed on themselves.
 - [Fewer partners for each node](decisions/fewer-partners.md). No cells: they raise the peak, but not the rate within 10 ms.

@@ -20,11 +20,11 @@ A lost node now holds up every range with a copy on it, until both other voters 
 | Found | Done |
 |---|---|
 | Timeouts grow by the peers' lag times the cluster's size. At 1,000 nodes a lag of 60 ms made each wait 2.1 s, and a failover has two in a row | They stop growing at about 450 nodes: 1.1 s |
-| A router told one voter that its leader was lost. In a large cluster the other began to miss it only at the election | It tells both |
+| A router told one voter that its leader was lost. In a large cluster the other began to miss it only at the election | **Left.** Telling both (`db1b416f`) made a scenario too slow, in which a voter restarts beside a lost one. We took it back, and have not traced why |
 | "Two racks" of silent nodes was the number 32, beyond which timeouts stretch. At 1,000 nodes that is under one rack | It grows with the cluster |
 | A router took 16 steps of handshakes in a turn. Under load its turns take 50 ms, so 450 links would take about 4 s, and it would complain of nodes that it had yet to dial. That may be why cold routers failed requests | Handshakes get a share of a long turn |
 
-The first three have tests, but none of the four has been timed by itself, and the last has not been reproduced.
+The two changes of timeouts have tests. No change has been timed by itself, and the last row has no test and was not reproduced.
 We also thought of dialling every node at a router's start. But a node that starts later would then be taken for down and complained of, and go on probation.
 
 Left as they are: a range remembers 256 routers' threads, which is enough for 3 million a second at 25,000 each. A snapshot of a million ranges may take 87 s. Routine pings reach each peer every 200 s, so only traffic and the approvers find a failure.
