@@ -185,6 +185,7 @@
 - [Trying to break one history](measurements/checking-one-history.md). Someone who did not write the protocol read it, staged what looked weak, and recorded clients under faults. Six faults were found, two of which lose writes, and none of them by the recorded runs.
 - [Checking time without service](measurements/checking-service.md). Trials of second losses, restarts and restores, judged from clients' records.
 - [Checking the tests that changed with one history](measurements/checking-the-tests-of-one-history.md). Few edits made a test looser. Unchanged tests lost more: 14 planted bugs that the last release caught had come to pass. A forking liar's seed also showed a real bug.
+- [Checking the tests that changed with transactions and scale](measurements/checking-the-tests-of-transactions-and-scale.md). No edit hides a lost write. One check was weakened where the manual still promises more: snapshots and reads need not fit one order. Several others are looser than their reasons require.
 - [A restore of cold data](measurements/cold-restore.md)
 - [What one history costs in speed](measurements/cost-of-one-history.md). The realistic peak fell by 28%, with encryption and read leases included. The target was a tenth at most.
 - [What the fixes cost in speed](measurements/cost-of-the-fixes.md). Peaks and lone writes, before and after the fixes.
