@@ -138,7 +138,7 @@ impl Checker {
                     stated.map_or(Outcome::Nothing, |written| outcome(&work.job, written))
                 }
                 Payload::Work(ref work) if let Job::EndIds(permit) = &work.job => {
-                    expiry::cutoff(permit, work.clock, &copy.summary)
+                    expiry::cutoff(permit, work.clock, copy)
                 }
                 // Its leader went by all that it had applied.
                 Payload::Work(work) if work.former.is_some() && copy.applied() < committed_before => {

@@ -15,7 +15,7 @@ use countersign_types::command::Effect;
 use countersign_types::disk::{DiskError, Queue, Rows, Space};
 use countersign_types::order::Seat;
 use countersign_types::restore::Closed;
-use countersign_types::wire::replica::{Body, Cursor, Summary};
+use countersign_types::wire::replica::{Body, Cursor};
 use countersign_types::{Bytes, Millis, Signature};
 
 use super::ahead::Outcome;
@@ -45,10 +45,10 @@ pub fn confirm(
     Ok(effects)
 }
 
-/// What an entry that ends ids comes to. Its leader may end fewer than the permit covers, but no more.
-pub fn cutoff(permit: &Permit, stated: Clock, summary: &Summary) -> Outcome {
+/// What an entry that ends ids comes to, as the copy's next. Its leader may end fewer than the permit covers, but no more.
+pub fn cutoff(permit: &Permit, stated: Clock, copy: &State) -> Outcome {
     let before_ms = stated.now_ms.saturating_sub(stated.once_ms).min(permit.outlived.before_ms);
-    if summary.closed.is_empty() { Outcome::EndIds(before_ms) } else { Outcome::Nothing }
+    if copy.has_closed_keys() { Outcome::Nothing } else { Outcome::EndIds(before_ms) }
 }
 
 /// What a leader is to log.

@@ -44,7 +44,7 @@ pub fn mark(copy: &mut State) -> Option<Digest> {
 /// The snapshot that a proof opens as the copy's next entry. None opens while keys are closed, since one that held part
 /// of a restore could be read after the restore has ended.
 fn opened_by(proof: &Proof, copy: &State) -> Option<SnapshotId> {
-    copy.summary.closed.is_empty().then(|| proof.id(copy.last_change()))
+    (!copy.has_closed_keys()).then(|| proof.id(copy.last_change()))
 }
 
 /// For the entry that a copy is about to work out: puts the snapshot's id in the place of its proof.

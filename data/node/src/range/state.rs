@@ -260,6 +260,13 @@ impl State {
             "a leader builds on all the entries in its log"
         );
     }
+
+    /// Whether a restore has closed any key of the range, as of the next entry to be worked out. A split before that
+    /// entry may give the closed keys away, and copies must agree whether or not they have applied it.
+    pub fn has_closed_keys(&self) -> bool {
+        let bounds = &self.raft.members().as_of(self.ahead.through.index + 1).span;
+        self.summary.closed.iter().any(|closed| closed.span.overlaps(bounds))
+    }
 }
 
 /// The node stops at this. When it starts again, it takes the entry from its disk or from another copy.

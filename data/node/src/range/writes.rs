@@ -376,7 +376,7 @@ impl Writes {
         self.note_keys(copy, Some(effects.iter().map(|effect| &effect.key)));
         let (authors, seal) = Default::default();
         let cutoff = if let Job::EndIds(permit) = &job {
-            Some(super::expiry::cutoff(permit, clock, &copy.summary))
+            Some(super::expiry::cutoff(permit, clock, copy))
         } else {
             None
         };

@@ -2,6 +2,7 @@
 
 use countersign_kv::backup::undated;
 use countersign_types::command::{Command, Export, Item, Op, Reply, Value, Write};
+use countersign_types::disk::Space;
 use countersign_types::restore::{Restore, RestoreStep, Stage};
 use countersign_types::snapshot::{
     LEASE_MS, MAX_OPEN, Manage, Managed, Owner, Phase, RangeStep, Refusal, SnapshotId,
@@ -88,6 +89,34 @@ fn a_slow_backup_reads_the_ids_of_its_moment_and_holds_back_no_older_ones() {
     cluster.ask(0, Command::Snapshots(Manage::Drop(first).into())).unwrap();
     cluster.run(2 * LIFE_MS);
     assert_eq!(ids(&mut cluster, Some(second)), ["last"]);
+    assert!(cluster.reported.is_empty(), "{:?}", cluster.reported);
+}
+
+#[test]
+fn a_copy_that_gets_a_split_and_the_end_of_ids_together_ends_them_as_the_others_did() {
+    let mut cluster = keeping_ids_for(LIFE_MS);
+    pay(&mut cluster, "{a}", "id");
+    let (restore, span) = (Restore::default().into(), Span::prefixed(b"{z}"));
+    let close = RestoreStep::Advance { restore, span, from: vec![None], to: Some(Stage::Checking) };
+    cluster.ask(0, Command::Restore(close.into())).unwrap();
+    let behind = cluster.voters().into_iter().find(|&node| node != leader(&cluster)).unwrap();
+    // A pass begins, and waits for its permit. No tick may follow the split, since a copy applies all before a tick.
+    let asks = |sent: &Sent, is_it: fn(&Body) -> bool| {
+        let Message::Replica(ReplicaMessage::Notes { notes, .. }) = &sent.message else { return false };
+        notes.iter().any(|note| is_it(&note.body))
+    };
+    cluster.lose(move |sent| asks(sent, |body| matches!(body, Body::AskOutlived(_))));
+    // After a split, copies allow for one tick of the first charter's size.
+    cluster.run(2 * LIFE_MS + 72 * 3_600_000 / 64);
+    let is_withheld = |body: &Body| matches!(body, Body::AskOutlived(_) | Body::AskElapsed(_));
+    cluster.lose(move |sent| sent.touches(behind) || asks(sent, is_withheld));
+    cluster.split("{m}");
+    cluster.lose(move |sent| sent.touches(behind) || asks(sent, |body| matches!(body, Body::AskElapsed(_))));
+    let has_ended = |cluster: &Cluster, node| cluster.disk(node).contents(Space::Once).is_empty();
+    cluster.run_until("the id's end", |it| it.voters().into_iter().any(|node| has_ended(it, node)));
+    cluster.heal();
+    cluster.run(LIFE_MS / 4);
+    assert!(has_ended(&cluster, behind));
     assert!(cluster.reported.is_empty(), "{:?}", cluster.reported);
 }
 
