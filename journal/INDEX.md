@@ -184,6 +184,7 @@
 - [Checking encryption at rest, and the fixes that came with it](measurements/checking-encryption-and-the-fixes.md). Encryption held under kills, full disks and bad key files, with three gaps. Two of the fixes had holes, and two changed tests were looser.
 - [Trying to break one history](measurements/checking-one-history.md). Someone who did not write the protocol read it, staged what looked weak, and recorded clients under faults. Six faults were found, two of which lose writes, and none of them by the recorded runs.
 - [Checking time without service](measurements/checking-service.md). Trials of second losses, restarts and restores, judged from clients' records.
+- [Checking the aged store, expiry by cut-off, and streamed images](measurements/checking-the-aged-store.md). Reading found no lost data and no id that ends early. It found one way for honest copies to differ: a split during an unfinished restore. Nothing was run.
 - [Checking the tests that changed with one history](measurements/checking-the-tests-of-one-history.md). Few edits made a test looser. Unchanged tests lost more: 14 planted bugs that the last release caught had come to pass. A forking liar's seed also showed a real bug.
 - [Checking the tests that changed with transactions and scale](measurements/checking-the-tests-of-transactions-and-scale.md). No edit hides a lost write. One check was weakened where the manual still promises more: snapshots and reads need not fit one order. Several others are looser than their reasons require.
 - [A restore of cold data](measurements/cold-restore.md)
