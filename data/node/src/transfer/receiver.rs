@@ -159,7 +159,8 @@ impl Receiver {
     }
 
     /// Turns to another holder if this one is slow or silent. Returns whether the transfer goes on.
-    pub fn tick(&mut self, env: &Env, out: &mut Actions) -> bool {
+    /// Unless it `can_begin_anew`, the copy gains nothing by giving up a stream, and waits for its holders.
+    pub fn tick(&mut self, can_begin_anew: bool, env: &Env, out: &mut Actions) -> bool {
         let Some(source) = self.sources.last().filter(|_| !self.is_broken()) else {
             return self.cursor.is_none();
         };
@@ -169,7 +170,7 @@ impl Receiver {
         if asked.start < asked.end && self.cursor.is_some() && env.now() - *since >= wait_ms {
             (asked.end, *waited_ms) = (asked.start, *waited_ms + wait_ms);
             (*doublings, *is_slow) = ((*doublings + u32::from(is_heard)).min(MOST_DOUBLINGS), false);
-            *delays += 1;
+            *delays += u32::from(can_begin_anew);
             self.sources.rotate_left(1);
             if let Some(start) = self.cursor.as_ref().filter(|_| self.is_streamed) {
                 let body = || Body::PieceStart(self.nonce, asked.start, start.clone().into());

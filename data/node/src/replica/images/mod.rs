@@ -216,7 +216,7 @@ impl Images {
             Stage::Asking(_) => self.decide(copy, turn),
             Stage::Pulling(round, receiver) => {
                 round.ask(env, turn.out);
-                if !receiver.tick(env, turn.out) {
+                if !receiver.tick(Round::could_succeed(copy, false, env), env, turn.out) {
                     self.fail(copy, turn);
                 }
                 self.report_stall(copy, turn);
