@@ -520,6 +520,7 @@
 - [A move never ended beside a third voter that was stalled or full](bugs/repair/move-waits-for-stalled-voter.md)
 - [A node erased its disk at a rotation of its key, while a range needed it](bugs/repair/new-voter-erases-itself.md)
 - [The cluster's own pace of repair had every leader blamed](bugs/repair/paced-repair-blames-leaders.md)
+- [A paused holder made a copy begin its image again](bugs/repair/paused-holder-ends-stream.md)
 - [A range stopped for good in or after a move](bugs/repair/range-stops-after-move.md)
 - [A repair over a slow link sent its data six times](bugs/repair/repair-slow-link.md)
 - [A drained node could not erase its data with the current charter file](bugs/repair/retired-node-keeps-data.md)
