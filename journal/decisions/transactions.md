@@ -138,7 +138,7 @@ So a key may now be named by many `ADD`s of one transaction. Its lock holds thei
 | Lend a hot key to the home, so that all transactions of that home share its lock | It would give exact balances of two hot accounts at the full rate. But the home must keep the borrowed value until no `Decide` with an older one can come, and no simple rule says when that is. It was not built |
 | Take locks one at a time, in order | It ends deadlocks, but a batch has dozens of warm keys, and each would cost a round |
 
-Pipelines made a second crowd. Each connection's batch of 128 payments named the same busy customers, so every two batches were in deadlock. Now a batch locks its hottest key first and alone. An attempt that holds nothing has no other resolved. A batch that loses all the same comes back in halves.
+Pipelines made a second crowd. Each connection's batch of 128 payments named the same busy customers, so every two batches were in deadlock. Now a batch locks its hottest key first and alone. An attempt that holds nothing has no other resolved. A batch that loses all the same comes back in parts.
 
 ### The router works out the shares
 
