@@ -98,7 +98,7 @@
 ## Decisions: storage
 
 - [The store's share of a turn](decisions/a-lighter-store.md). A buffer that is sorted only for a scan, and cold lookups in batches. **Not met:** a read's budget, and the rate of cold data.
-- [The store under an aged ledger](decisions/an-aged-ledger.md). Filters stay in memory and fold when it is short, they hold tags too, and a tag's last rows are cached.
+- [The store under an aged ledger](decisions/an-aged-ledger.md). Filters stay in memory and fold when it is short, they hold tags too, and a tag's last rows are cached. **Not met:** the targets for aged payments and for postings.
 - [Data larger than memory: the allocator, and reads from the disk](decisions/cold-reads.md). Memory that was not counted, and reads from the disk. **Later reversed in part.** Short turns replaced its way of leaving the loop.
 - [Ending ids by a date](decisions/cutting-off-ids.md). One entry ends all of a range's expired `ONCE` ids. The store hides them, and merges drop them.
 - [Encryption at rest](decisions/encryption-at-rest.md). AES-256-GCM under a key of each file's own, converted in place, with no keyring. **Not shown:** that it costs at most 3%.

@@ -1,6 +1,6 @@
 # The store under an aged ledger
 
-> **Storage.** Filters stay in memory and fold when it is short, they hold tags too, and a tag's last rows are cached.
+> **Storage.** Filters stay in memory and fold when it is short, they hold tags too, and a tag's last rows are cached. **Not met:** the targets for aged payments and for postings.
 
 **Problem.** With the page cache really limited, payments fell from 59,000 a second to 28,900 in ten minutes, and were still falling. Postings fell from 38,500 to 12,500 when memory was halved to 256 MiB.
 Every earlier figure came from 8 s on a fresh cluster. `scripts/aged-data` repeats both.
@@ -18,7 +18,7 @@ Of the payments load, 47% are postings, 23% holds, 20% reads of a balance and 10
 | A cold row in a reading thread | Up to three unpackings of its block | One |
 | A new record's share of merges into the oldest run | Seven writes | Three, with the same bound on runs |
 
-None of that follows from the tree's shape, so the shape stays, and no table has to be rewritten.
+We judged that none of that follows from the tree's shape, so the shape stays, and no table has to be rewritten.
 
 ## Filters
 
@@ -61,4 +61,24 @@ A first pair ran side by side on a crowded machine, on three cores each, with 19
 | Before | 88 | 141 | 100, 25 | 1.63 |
 | All of the above, with an hour's other changes | 86 | 104 | 73, 16 | 0.68 |
 
-The filters' own misses in memory are now the largest item in the loop. Asking for all runs' lines at once is the next step, and was not tried.
+There, the filters' own misses in memory were the largest item in the loop. Asking for all runs' lines at once is the next step, and was not tried.
+
+### The full set-up
+
+**One run each, side by side, not in turns.** Five clusters shared one disk on a quiet 32-core machine, with five cores each. The builds had thin LTO. The new one encrypts and has all the round's other changes, and `5afc9e75` does neither.
+
+| | `5afc9e75` | Now | Target |
+|---|---|---|---|
+| Payments, thousands a second: first 8 s, and minutes 1, 5 and 10 | 47.0, 47.1, 33.7, 27.1 | 46.3, 47.3, 37.7, 31.6 | 47 in minute 10 |
+| Minute 10 against the first 8 s | 58% | **68%, and still falling** | 80%, and level |
+| Write p99 in minute 10, ms | 217 | 146 | |
+| Nodes' µs then: loops, readers, merges | 74, 54, 21 | 63, 38, 18 | |
+| Read calls for an operation then | 3.4 | 1.9 | |
+| Postings a second after 16.5 million ids, with 512, 256 and 128 MiB | Cut off by the run's time limit | 20,000, **12,300** and 4,200 | 30,000 with 256 |
+| Operations within 10 ms on 20 times memory | Cut off | Cut off | 40,000 |
+
+The small pair had promised far more, because its data never left the page cache. **Postings show no gain.** The figures of the problem, from another machine whose disk had less to do, were 38,500, 12,500 and 5,600, so a loss is not ruled out.
+With 256 MiB a posting still made ten read calls over its three copies. So the guess that filters were the whole cause was wrong, or the cure is. Three suspects are untested: the million balances no longer fit in the row cache, which filters have made smaller; indexes have less room too; and an id that passes a folded filter reads an index and a block, and then again on the loop.
+In payments each read call costs a reading thread about 40 µs, which no profile has explained.
+
+**No change was measured by itself.** The runs with the switches were skipped for lack of time. The cold runs were given 210 s each, which was too little.

@@ -25,3 +25,14 @@ A first design compared the tables' numbers, but a merge that runs beside a chec
 Opening a snapshot had the same flaw. Both now go by the range's bounds at the entry. It was found by reading. A scenario for the ids ends in `copy-diverged` without the fix. The snapshot has no test of its own.
 
 **What stays.** The leader still makes its passes, which date a restore's ids and show when anything is due. A range with keys that a restore has closed still lists its ids. Space comes back when samples show enough of the ids to be hidden, even in a store that takes no writes.
+
+## Results
+
+`scripts/aged-data expiry`: 15,000 postings a second, in eight parts of 30 s, with ids expiring from the fifth. One run each, one after the other, beside four other clusters on the same disk.
+
+| | Nodes' µs for a posting | Write p99, ms |
+|---|---|---|
+| `5afc9e75` | 171, 177, 181, 175, then 192, 207, 195, 218 | 13 to 36, then 362 to 4,063 |
+| Now | 130, 142, 142, 146, then 151, 155, 152, 152 | 24 to 29, then 32 to 38 |
+
+Against the fourth part, expiry adds 3 to 6%, from 10 to 25%. The target was 5%. Some of that is the store's growth, and no control was run to say how much.
