@@ -95,11 +95,7 @@ impl Scenario {
                 missed_bytes: pick(random, &[0, 4 << 10, u64::MAX, u64::MAX]),
                 piece_bytes: pick(random, &[128, 1 << 10, 64 << 10]),
                 turn_work: pick(random, &[8, 8, 512, 2048]),
-                early_members: if cluster.0[0].is_multiple_of(2) {
-                    0
-                } else {
-                    Options::default().early_members
-                },
+                early_members: if cluster.0[0].is_multiple_of(4) { 0 } else { u64::MAX },
             },
             checkpoint_bytes: pick(random, &[1 << 10, 8 << 10, 1 << 20]),
             latency: pick(random, &[MS / 2, 2 * MS, 15 * MS]),

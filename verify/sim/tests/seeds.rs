@@ -64,6 +64,7 @@ fn a_node_that_forks_and_lies_in_votes_loses_no_write_while_another_fails() {
         "false health",
         "false promise",
         "no answer",
+        "false early entries",
     ];
     for what in
         lies.map(|lie| format!("lie: {lie}")).iter().map(String::as_str).chain(["faults beside a liar"])

@@ -5,6 +5,7 @@
 
 mod approver;
 mod coordinator;
+mod early;
 mod elections;
 mod garble;
 mod node;

@@ -59,6 +59,8 @@ pub enum Lie {
     FalsePromise,
     /// It keeps back its promises and answers.
     Silence,
+    /// It calls entries synced or committed that its disk lacks, or sends others early than it logs.
+    FalseSync,
 }
 
 #[derive(Default)]
@@ -126,7 +128,7 @@ impl World<'_> {
 
     fn begin_forking(&mut self, liar: ProcessId) -> Verdict {
         use Lie::*;
-        let more = [Twins, FalseVote, Denial, FalseRefusal, FalseHealth, FalsePromise]
+        let more = [Twins, FalseVote, Denial, FalseRefusal, FalseHealth, FalsePromise, FalseSync]
             .into_iter()
             .filter(|_| self.random.random_ratio(3, 5));
         self.lies.node.tells.extend(more);
@@ -386,6 +388,9 @@ impl World<'_> {
             Body::Digest(mut digest) if self.tells(Lie::FalseWitness, "lie: false witness") => {
                 digest.hash = Hash(self.random.random());
                 vec![Body::Digest(digest)]
+            }
+            Body::Raft(RaftMessage::Early(slice)) => {
+                self.twist_early(slice).into_iter().map(Body::Raft).collect()
             }
             Body::Raft(message) => {
                 let message = self.twist_raft(&note, message);

@@ -14,6 +14,9 @@ use std::ops::Range;
 
 use range::{Cast, EARLY_SEEDS, Event, STUCK};
 
+/// Three voters stay stopped in these, after both honest copies have restarted.
+const STUCK_SEEDS: [u64; 2] = [4_294_971_492, 4_294_972_717];
+
 fn outcome(cast: Cast, seed: u64, events: &[(Event, u64)], is_traced: bool) -> Result<u64, String> {
     std::panic::catch_unwind(|| range::run(cast, seed, events, is_traced)).unwrap_or(Err("a panic".into()))
 }
@@ -66,7 +69,8 @@ fn three_voters_keep_one_history_beside_a_liar_and_go_on_after_it() {
 
 #[test]
 fn copies_that_get_entries_early_keep_one_history_beside_a_liar() {
-    run(Cast::Three, EARLY_SEEDS..EARLY_SEEDS + 10_000);
+    let stuck = run(Cast::Three, EARLY_SEEDS..EARLY_SEEDS + 10_000);
+    assert!(stuck.len() <= STUCK_SEEDS.len(), "{}", stuck.join("\n"));
     run(Cast::Move, EARLY_SEEDS..EARLY_SEEDS + 2_000);
 }
 
@@ -91,4 +95,12 @@ fn a_move_keeps_one_history_beside_a_liar() {
 fn known_issue_a_move_goes_on_once_the_liar_is_revoked() {
     let stuck = run(Cast::Move, 0..500);
     assert!(stuck.is_empty(), "{}", stuck.join("\n"));
+}
+
+#[test]
+#[should_panic(expected = "the range commits nothing once the liar is revoked")]
+fn known_issue_three_voters_go_on_once_the_liar_is_revoked() {
+    for seed in STUCK_SEEDS {
+        outcome(Cast::Three, seed, &range::plan(seed), false).unwrap();
+    }
 }
