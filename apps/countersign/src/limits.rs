@@ -83,6 +83,8 @@ pub const MAX_WEIGHT_RATIO: u32 = 5;
 pub const RACKS_IN_A_PATTERN: usize = 3;
 /// A rack is suspect if the usual one is more than this many times as large.
 pub const MAX_SIZE_RATIO: usize = 3;
+/// Three sites hold equal parts of the data, so one that is this many times lighter than another is likely mistyped.
+pub const MAX_SITE_RATIO: u64 = 2;
 /// Routers check passwords with a fast hash, so a short one could be found from a leaked file.
 pub const MIN_PASSWORD_BYTES: usize = 16;
 pub const MAX_PASSWORD_BYTES: usize = 1 << 10;

@@ -71,6 +71,11 @@ pub fn say_table<const N: usize>(heading: [&str; N], rows: impl IntoIterator<Ite
     }
 }
 
+/// A rack, after its site if it has one.
+pub fn place(site: Option<&str>, rack: &str) -> String {
+    site.map_or(rack.to_owned(), |site| format!("{site}/{rack}"))
+}
+
 /// The word that JSON uses for a variant without fields, such as a role or a kind of alert.
 pub fn word(variant: &impl Serialize) -> String {
     serde_json::to_value(variant).ok().as_ref().and_then(|json| json.as_str()).unwrap_or_default().to_owned()

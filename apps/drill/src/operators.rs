@@ -20,7 +20,7 @@ const SUBMIT_EVERY: Duration = Duration::from_secs(1);
 
 /// The charter with the next number, and whatever else `edit` changes.
 pub fn next_charter(charter: &Charter, edit: impl FnOnce(&mut Charter)) -> Charter {
-    let mut next = Charter { number: charter.number + 1, ..charter.clone() };
+    let mut next = charter.successor();
     edit(&mut next);
     next
 }

@@ -1,6 +1,7 @@
-//! What nodes put on record for auditors: uses of the keys that can destroy, read or decide data in bulk.
+//! What is put on record for auditors. Nodes record uses of the keys that can destroy, read or decide data in bulk. Each
+//! copy that takes part does so, so one node cannot hide it. Routers record what only they know: their users.
 //!
-//! No act holds a value or the name of a row. Each copy that takes part records it, so one node cannot hide it.
+//! No act holds a value, the name of a row, or anything that is derived from a password.
 
 use std::collections::BTreeSet;
 
@@ -27,6 +28,14 @@ pub enum ActKind {
     Settlement { id: Hash, signers: Vec<PublicKey>, rows: u32 },
     /// Purges or reads with this key that came faster than the log takes them.
     Unlisted { by: ProcessId, count: u64 },
+    /// The router has no memory of what it has recorded, as at its first start. So many `User` acts list all its users.
+    Users { count: u32 },
+    /// A user's rights from now on, in words. `None` if the user has been removed.
+    User { name: String, rights: Option<String>, is_new: bool, has_new_password: bool },
+    /// A user has asked the router for a purge.
+    AskedPurge { user: String, span: Span },
+    /// That user's purges which came faster than the log takes them.
+    AskedPurges { user: String, count: u64 },
 }
 
 impl Act {
@@ -52,6 +61,11 @@ impl Act {
             (Unlisted { by, count }, Unlisted { by: sender, count: more }) if by == sender => {
                 *count = count.saturating_add(*more)
             }
+            (AskedPurges { user, count }, AskedPurges { user: asker, count: more }) if user == asker => {
+                *count = count.saturating_add(*more)
+            }
+            // Only one process records each of these, so one that is alike is a second act.
+            (Users { .. } | User { .. } | AskedPurge { .. }, _) => return false,
             (own, other) if own == other => {}
             _ => return false,
         }
@@ -60,7 +74,7 @@ impl Act {
     }
 }
 
-/// Some of a node's acts. The log takes it if its number follows that of the node's last.
+/// Some of a process's acts. The log takes it if its number follows that of the process's last.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Record {
     pub number: u32,

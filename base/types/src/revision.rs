@@ -1,6 +1,6 @@
 //! A charter as its difference from the one before.
 //!
-//! Operators sign whole charters, which at 450 nodes take 35 KB each, and whoever checks a certificate needs
+//! The log holds whole charters, which at 450 nodes take 35 KB each, and whoever checks a certificate needs
 //! all since the genesis. But most amendments change one rack or one limit. So that is what is kept and sent,
 //! and the whole is put together again for as long as it takes to check the signatures.
 
@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::block::{Epoch, Head, Succession};
 use crate::charter::{Endorsed, Limits};
-use crate::{Charter, Member, Millis, PublicKey, Signature};
+use crate::{Charter, Hash, Member, Millis, PublicKey, Signature};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Revision {
@@ -46,6 +46,11 @@ impl Revision {
 
     pub fn number(&self) -> u32 {
         self.outline.number
+    }
+
+    /// The id of the [change](crate::charter::Change) that operators signed, unless they signed the charter whole.
+    pub fn change_id(&self) -> Option<Hash> {
+        self.outline.recent.last().filter(|_| !self.is_epoch()).map(|it| it.mark)
     }
 
     pub fn is_epoch(&self) -> bool {

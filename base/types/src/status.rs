@@ -40,6 +40,8 @@ pub struct Status<Keys = Span> {
     pub without_majority: u64,
     /// Ranges with two voters in one rack.
     pub short_of_racks: u64,
+    /// Ranges that the loss of one site would stop. 0 if nodes have no sites.
+    pub short_of_sites: u64,
     pub min_voters: u32,
     pub moves_open: u64,
     pub moves_done: u64,
@@ -120,6 +122,7 @@ pub enum NodeState {
 pub struct NodeStatus {
     pub name: String,
     pub rack: String,
+    pub site: Option<String>,
     pub state: NodeState,
     /// Voting copies, by the map.
     pub copies: u32,

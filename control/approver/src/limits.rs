@@ -179,3 +179,5 @@ pub const SLOW_SYNC_MS: Millis = 100;
 pub const SLOW_PAUSED_PERCENT: u64 = 20;
 /// and that is this many times the median node's figure. When all are slow, none is the one to look at.
 pub const SLOW_FACTOR: u64 = 4;
+/// The nodes of a site that loses its power or its network are all found silent within this time of one another.
+pub const SITE_FAILS_WITHIN_MS: Millis = 30_000;

@@ -147,6 +147,7 @@ impl View<'_> {
             let healthy = voters.iter().filter(|seat| copies.is_ready(seat.node, range)).count();
             status.min_voters = status.min_voters.min(voters.len() as u32);
             status.short_of_racks += u64::from(map.shares_a_rack(range));
+            status.short_of_sites += u64::from(map.depends_on_a_site(range));
             if !copies.is_whole(range) || degraded.binary_search(&range).is_ok() {
                 short.push((self.has_majority(now, range, &copies), healthy, range));
             }
@@ -274,6 +275,7 @@ impl View<'_> {
             NodeStatus {
                 name: member.name.clone(),
                 rack: member.rack.clone(),
+                site: charter.site(id).map(str::to_owned),
                 state: match member.standing {
                     _ if map.is_dead(id) => NodeState::Dead,
                     _ if !is_healthy => NodeState::Suspect,

@@ -43,9 +43,22 @@ impl Testifier {
         let (dead, living): (Vec<_>, Vec<_>) = watch.suspects().iter().partition(|&&node| map.is_dead(node));
         let is_silent = |&node: &_| watch.is_silent(now, node, map.charter()) && !watch.is_held(now, node);
         let heard = dead.into_iter().filter(|&node| watch.is_healthy(now, node));
+        let mut silent: Vec<_> = living.into_iter().filter(is_silent).collect();
+        // The nodes of a lost site become overdue at different moments, and the first would be declared dead as if they
+        // had failed alone. So they are named together.
+        for site in map.charter().sites.values() {
+            let Some(&node) = silent.iter().find(|node| site.contains(node)) else { continue };
+            let is_overdue = |node| silent.contains(&node) || map.is_dead(node) || watch.is_held(now, node);
+            if map.is_site_down(node, |node| watch.suspects().contains(&node))
+                && !map.is_site_down(node, is_overdue)
+            {
+                silent
+                    .retain(|&node| !site.contains(&node) || watch.is_long_silent(now, node, map.charter()));
+            }
+        }
         let testimony = Testimony {
             time_ms,
-            silent: living.into_iter().filter(is_silent).map(|node| map.incarnation(node)).collect(),
+            silent: silent.into_iter().map(|node| map.incarnation(node)).collect(),
             heard: heard.map(|node| map.incarnation(node)).collect(),
             idle: (is_idle || self.convicted == Some((map.coordinator(), map.term()))).then(|| map.term()),
         };

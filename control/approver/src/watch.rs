@@ -10,7 +10,7 @@ use countersign_types::starts::StartId;
 use countersign_types::wire::health::{DiskMark, Heartbeat, MAX_COPIES_LISTED, MAX_CUT_OFF, NodeStats};
 use countersign_types::{Charter, Height, Millis, Now, Peer, ProcessId, Role, Signed};
 
-use crate::limits::{DOWN_MS, HEARD_MS, MAX_HOT, SUSPECT_MS};
+use crate::limits::{DOWN_MS, HEARD_MS, MAX_HOT, SITE_FAILS_WITHIN_MS, SUSPECT_MS};
 
 #[derive(Default)]
 pub struct NodeWatch {
@@ -233,6 +233,12 @@ impl Watch {
     /// R9: neither this approver nor most of the nodes that it hears have heard the node for the charter's time.
     pub fn is_silent(&self, now: Now, id: ProcessId, charter: &Charter) -> bool {
         self.is_unheard_for(now, id, charter.limits.dead_after_ms)
+    }
+
+    /// Whether testimony against the node has waited long enough for the rest of its site, which may never fall silent.
+    pub fn is_long_silent(&self, now: Now, id: ProcessId, charter: &Charter) -> bool {
+        self.node(id)
+            .is_some_and(|node| node.silent_ms(now) >= charter.limits.dead_after_ms + SITE_FAILS_WITHIN_MS)
     }
 
     /// The nodes that are down by the same test, though perhaps not for long enough to be dead.

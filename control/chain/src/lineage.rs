@@ -138,13 +138,28 @@ impl Lineage {
         let rival_end = || {
             let (next, end) = (other.later.range(today.saturating_add(1)..).next(), other.newest.number);
             let number = next.map_or(end, |(&number, _)| number);
-            let is_signed = || {
-                let step = other.successions().find(|step| step.charter().number == number);
-                step.is_some_and(|step| self.endorses(&step))
-            };
-            (!is_shared(end.min(today)) && !is_signed()).then_some(end.min(today))
+            (!is_shared(end.min(today)) && !self.has_signed(other, number)).then_some(end.min(today))
         };
         rival_epoch.or_else(rival_end).map_or(Ok(()), |rival| Err(SuccessionError::Rival { rival, today }))
+    }
+
+    /// Whether today's operators answer for all of a charter in another line. Their signatures on a change say nothing of
+    /// the charter under it, which removed operators may have made. So that must be one of this line's, or theirs too.
+    fn has_signed(&self, other: &Self, number: u32) -> bool {
+        let (mut was, mut is_theirs) = (Charter::clone(&other.first), false);
+        for step in other.successions().take_while(|step| step.charter().number <= number) {
+            is_theirs = match &step {
+                Succession::Amendment(amendment) if amendment.value.is_change() => {
+                    (is_theirs || self.holds(&was))
+                        && amendment
+                            .change(&was)
+                            .is_some_and(|it| it.is_endorsed(&self.cluster, &self.newest))
+                }
+                _ => self.endorses(&step),
+            };
+            was = step.charter().clone();
+        }
+        is_theirs
     }
 
     /// What a charter is, and how it came into force: an epoch's parent is signed with it.
@@ -156,7 +171,7 @@ impl Lineage {
     /// Whether enough of the newest charter's operators signed it.
     fn endorses(&self, step: &Succession) -> bool {
         match step {
-            Succession::Amendment(amendment) => amendment.is_endorsed(&self.cluster, &self.newest),
+            Succession::Amendment(amendment) => amendment.amends(&self.cluster, &self.newest),
             Succession::Epoch(epoch) => epoch.is_endorsed(&self.cluster, &self.newest),
         }
     }
@@ -230,13 +245,18 @@ impl Lineage {
         revisions: impl Iterator<Item = Arc<Revision>>,
     ) -> Result<(), SuccessionError> {
         let mut charter = Charter::clone(&self.first);
+        let mut outcome = Ok(());
         for revision in revisions {
             revision.apply(&mut charter);
-            if revision.number() > self.newest.number {
-                self.admit(revision.succession(charter.clone()))?;
+            if revision.number() > self.newest.number && (outcome.is_ok() || revision.is_epoch()) {
+                outcome = self.admit(revision.succession(charter.clone()));
+                // A change from the other side of a fork cannot be checked here, but the epoch that ends the fork can.
+                if outcome.is_err() && revision.change_id().is_none() {
+                    break;
+                }
             }
         }
-        Ok(())
+        outcome
     }
 
     /// Checks and adds the next charter. An epoch may skip numbers, to pass both branches of a fork.
@@ -266,7 +286,10 @@ impl Lineage {
         } else if !self.holds(step.charter()) {
             let before = std::mem::replace(self, self.origin());
             let older = before.successions().take_while(|other| other.charter().number < number);
-            let newer = before.successions().filter(|other| other.charter().number > number);
+            let mut newer = before.successions().filter(|other| other.charter().number > number).peekable();
+            // A change is endorsed only on the charter that it was applied to.
+            let has_lost_base = newer.peek().is_some_and(|next| next.charter().is_change());
+            let newer = newer.skip_while(|next| has_lost_base && matches!(next, Succession::Amendment(_)));
             older.chain([step]).chain(newer).for_each(|step| self.append(step));
         }
     }
@@ -429,5 +452,76 @@ impl Lineage {
         let signed_high = |signer: &ProcessId| high.certificate.signatures.iter().any(|(id, _)| id == signer);
         let signers = low.certificate.signatures.iter().map(|(signer, _)| *signer);
         (conflict && one_epoch && holds(low) && holds(high)).then(|| signers.filter(signed_high).collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use countersign_testbed::{Testbed, applied, dated_epoch, genesis, key};
+    use countersign_types::charter::Change;
+
+    use super::*;
+
+    fn begin() -> (Testbed, Lineage) {
+        let genesis = genesis(4, 4, 1);
+        (Testbed::from_genesis(&genesis), Lineage::new(&genesis))
+    }
+
+    fn with(lineage: &Lineage, changes: [&Endorsed<Change>; 2]) -> Lineage {
+        let mut lineage = lineage.clone();
+        for change in changes {
+            lineage.admit(Succession::Amendment(applied(change, lineage.newest()))).unwrap();
+        }
+        lineage
+    }
+
+    #[test]
+    fn removed_operators_cannot_put_a_charter_of_their_own_under_a_change_of_todays() {
+        let ((old, mut genuine), (_, mut rival)) = (begin(), begin());
+        let today = key("today");
+        let handover = old.amendment(|it| (it.operators, it.operators_needed) = (vec![today.public()], 1));
+        genuine.admit(Succession::Amendment(handover.clone())).unwrap();
+        let mut change_next = |node: usize| {
+            let mut wanted = genuine.newest().successor();
+            wanted.members[node].weight = 2;
+            let value = Change::draft(genuine.newest(), &wanted).unwrap();
+            let change =
+                Endorsed { signatures: vec![(today.public(), today.sign(&genuine.cluster, &value))], value };
+            genuine.admit(Succession::Amendment(applied(&change, genuine.newest()))).unwrap();
+            change
+        };
+        let [_, change] = [0, 1].map(&mut change_next);
+
+        // It differs from the true charter only in an approver's key. An amendment may list no changes, but an epoch may.
+        let mut forged = genuine.as_of(2);
+        forged.members[4].key = key("thief").public();
+        rival.admit(Succession::Amendment(old.amendment(|_| {}))).unwrap();
+        assert!(rival.admit(Succession::Amendment(old.endorse(forged.clone()))).is_err());
+        rival.admit(Succession::Epoch(old.endorse(dated_epoch(old.head, forged)))).unwrap();
+        rival.admit(Succession::Amendment(applied(&change, rival.newest()))).unwrap();
+        assert!(!genuine.has_signed(&rival, 3) && genuine.check_line(&rival).is_err());
+    }
+
+    #[test]
+    fn an_epoch_ends_a_fork_whose_sides_took_different_changes() {
+        let (keys, first) = begin();
+        let [a, b, c] = [0, 1, 2].map(|node| keys.change(|it| it.members[node].weight = 2));
+        let mut kept = with(&first, [&a, &b]);
+        assert_eq!(kept.check_line(&with(&first, [&b, &a])), Ok(()), "approvers say which the log holds");
+        let epoch = Succession::Epoch(keys.endorse(dated_epoch(keys.head, kept.newest().successor())));
+        kept.admit(epoch.clone()).unwrap();
+
+        let mut discarded = with(&first, [&c, &a]).through(1);
+        assert_eq!(discarded.admit_newer(&kept.through(2).revisions()), Err(SuccessionError::Unendorsed(2)));
+        discarded.admit_newer(&kept.revisions()).unwrap();
+        assert_eq!(discarded.newest(), kept.newest());
+
+        // A liar has shown the epoch after the wrong order. What the process saves once it knows better must still open.
+        let mut misled = with(&first, [&b, &a]);
+        misled.admit(epoch).unwrap();
+        misled.record(kept.successions().next().unwrap());
+        let mut reopened = first.clone();
+        misled.successions().try_for_each(|step| reopened.admit(step)).unwrap();
+        assert_eq!(reopened.newest(), kept.newest());
     }
 }

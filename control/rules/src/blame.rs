@@ -51,6 +51,8 @@ impl SinceHead {
                     .silent_at
                     .is_none_or(|height| height < self.head);
             }
+            // Testimony against the rest of a site may have come since that head.
+            Command::DeclareDead(_) if *refusal == SiteDown => return map.height() == self.head,
             Command::DeclareDead(_) => return self.same_layout && *refusal != NotActive,
             Command::DeleteRange(_) | Command::CreateRange { .. } | Command::Amend(_) => return true,
         };
@@ -80,7 +82,13 @@ impl SinceHead {
         let layout = self.layout.get_or_insert_with(|| Layout::new(&map.charter, was_dead));
         matches!(
             Placement::check_move(Shares { layout, ranges: &map.ranges }, request, map.time_ms()),
-            Err(WrongCopyCount | NoMajority | OtherCopyDown | FalseCause(_) | OutsideWindow | SharedRack)
+            Err(WrongCopyCount
+                | NoMajority
+                | OtherCopyDown
+                | FalseCause(_)
+                | OutsideWindow
+                | SharedRack
+                | SharedSite)
         )
     }
 }

@@ -13,6 +13,8 @@ pub const MAX_STEPS: Version = 8;
 pub const APPROVERS: usize = 4;
 /// Retired members count. The map keeps a counter for each pair of members, 32 MiB at this size.
 pub const MAX_MEMBERS: usize = 4_096;
+/// A member's site is found by looking through all of them.
+pub const MAX_SITES: usize = 16;
 pub const MAX_WEIGHT: u32 = 1_000_000;
 
 /// A rack's 18,000 repairs fit in five batches, and no batch holds up an event loop for long.

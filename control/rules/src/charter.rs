@@ -1,13 +1,13 @@
 //! What makes a charter usable, and what an amendment may change.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use countersign_types::charter::UnknownRules;
+use countersign_types::charter::{UnknownRules, usual_keep_feed_ms};
 use countersign_types::keys::{MAX_KEY_BYTES, group};
 use countersign_types::{Charter, Genesis, Limits, Member, Role, RulesVersion, Standing};
 use serde::{Deserialize, Serialize};
 
-use crate::bounds::{APPROVERS, MAX_MEMBERS, MAX_WEIGHT};
+use crate::bounds::{APPROVERS, MAX_MEMBERS, MAX_SITES, MAX_WEIGHT};
 
 const MAX_NAME_BYTES: usize = 64;
 const MAX_ADDRESS_BYTES: usize = 260;
@@ -21,7 +21,9 @@ pub enum CharterError {
     OperatorQuorum { needed: u8, listed: usize },
     #[error("the charter lists {0} members, retired ones included; the most is {MAX_MEMBERS}")]
     TooManyMembers(usize),
-    #[error("{0:?} is not a usable name or rack: use 1 to {MAX_NAME_BYTES} letters, digits, '.', '_' or '-'")]
+    #[error(
+        "{0:?} is not a usable name, rack or site: use 1 to {MAX_NAME_BYTES} letters, digits, '.', '_' or '-'"
+    )]
     BadName(String),
     #[error("two members, or two operators, are named {0}")]
     DuplicateName(String),
@@ -73,6 +75,16 @@ pub enum CharterError {
     NotANode(String),
     #[error("it was drafted on another charter than the one in force")]
     OtherPredecessor,
+    #[error("node {0} has no site, but other nodes have one; give every node a site, or none")]
+    NoSite(String),
+    #[error("the rack {0} would be in two sites; give each site's racks names of their own")]
+    RackInTwoSites(String),
+    #[error("the site {0} must list at least one member, and none that is unknown or in another site")]
+    BadSite(String),
+    #[error("the charter lists {0} sites; the most is {MAX_SITES}")]
+    TooManySites(usize),
+    #[error("{0} is not a reader, so it cannot be a feeder")]
+    NotAReader(String),
 }
 
 /// Whether a range may begin at `key`. A boundary inside a tag would divide keys that change atomically.
@@ -109,6 +121,7 @@ pub fn check_charter(charter: &Charter) -> Result<(), CharterError> {
     }
     charter.members.iter().try_for_each(check_member)?;
     check_distinct(charter)?;
+    check_fifth_settings(charter)?;
     check_limits(&charter.limits)?;
 
     let approvers = charter.with_role(Role::Approver).count();
@@ -179,6 +192,53 @@ fn check_third_settings(charter: &Charter) -> Result<(), CharterError> {
     }
     let stranger = vouched_starts.keys().find(|&&id| is_not(Role::Node, id));
     stranger.map_or(Ok(()), |&id| Err(CharterError::NotANode(charter.name(id).to_owned())))
+}
+
+fn check_fifth_settings(charter: &Charter) -> Result<(), CharterError> {
+    let Charter { rules, sites, recent, feeders, keep_feed_ms: value, .. } = charter;
+    let has_none =
+        sites.is_empty() && recent.is_empty() && feeders.is_empty() && *value == usual_keep_feed_ms();
+    if *rules < RulesVersion::V5 && !has_none {
+        return Err(CharterError::BeyondRules(*rules));
+    }
+    if let Some(&id) = feeders.iter().find(|&&id| charter.member(id).is_none_or(|it| it.role != Role::Reader))
+    {
+        return Err(CharterError::NotAReader(charter.name(id).to_owned()));
+    }
+    if !(1..=YEAR_MS).contains(value) {
+        return Err(CharterError::BadLimit {
+            name: "keep_feed_ms".into(),
+            value: *value,
+            least: 1,
+            most: YEAR_MS,
+        });
+    }
+    check_sites(charter)
+}
+
+fn check_sites(charter: &Charter) -> Result<(), CharterError> {
+    if charter.sites.len() > MAX_SITES {
+        return Err(CharterError::TooManySites(charter.sites.len()));
+    }
+    let mut placed = BTreeSet::new();
+    for (site, members) in &charter.sites {
+        check_name(site)?;
+        if members.is_empty() || !members.iter().all(|&id| charter.member(id).is_some() && placed.insert(id))
+        {
+            return Err(CharterError::BadSite(site.clone()));
+        }
+    }
+    if !charter.with_role(Role::Node).any(|node| placed.contains(&node)) {
+        return Ok(());
+    }
+    let mut site_of_rack = BTreeMap::new();
+    for (id, node) in charter.serving().filter(|(_, member)| member.role == Role::Node) {
+        let site = charter.site(id).ok_or_else(|| CharterError::NoSite(node.name.clone()))?;
+        if *site_of_rack.entry(&node.rack).or_insert(site) != site {
+            return Err(CharterError::RackInTwoSites(node.rack.clone()));
+        }
+    }
+    Ok(())
 }
 
 fn listens(member: &Member) -> bool {

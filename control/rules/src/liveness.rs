@@ -78,6 +78,15 @@ impl Liveness {
         nodes.into_iter().filter(|&node| self.is_silent(charter, node)).map(|node| self.incarnation(node))
     }
 
+    /// Says of any node whether it is dead or silent. That is quicker than [`Self::is_silent`] for many nodes.
+    pub fn lost(&self) -> impl Fn(ProcessId) -> bool {
+        let lists: Vec<BTreeSet<_>> = self.testimony.values().map(|it| it.silent.iter().collect()).collect();
+        move |node| {
+            let current = self.incarnation(node);
+            self.is_dead(node) || lists.iter().filter(|list| list.contains(&current)).count() >= QUORUM
+        }
+    }
+
     pub fn is_news(&self, approver: ProcessId, testimony: &Testimony) -> bool {
         let nothing = Testimony::default();
         let logged = self.testimony.get(&approver).unwrap_or(&nothing);

@@ -266,6 +266,12 @@ impl Map {
         pairs.any(|(a, b)| self.layout.same_rack(a.node, b.node) && is_sited(a.node) && is_sited(b.node))
     }
 
+    /// Whether the loss of one site would leave the range without a majority.
+    pub fn depends_on_a_site(&self, id: RangeId) -> bool {
+        let nodes: Nodes = self.ranges.get(id).iter().flat_map(|range| range.nodes()).collect();
+        nodes.iter().any(|&node| 2 * self.layout.in_site_of(node, &nodes) >= nodes.len())
+    }
+
     /// The ranges in which the node votes or is the destination of an open move. This scans all ranges.
     pub fn ranges_on(&self, node: ProcessId) -> Vec<RangeId> {
         let all = (0..).map(RangeId).zip(self.ranges.slots());
@@ -491,7 +497,18 @@ impl Map {
         liveness.check_death(&self.charter, self.state.time_ms, named)?;
         let counted = self.layout.dead.iter().filter(|&&node| !liveness.has_died_empty(node)).count();
         let is_exempt = liveness.record(named.node).waived || self.would_die_empty(named.node);
+        let is_site_down = || self.layout.has_sites() && self.is_site_down(named.node, liveness.lost());
+        require(is_exempt || !is_site_down(), Refusal::SiteDown)?;
         require(counted < self.death_limit() || is_exempt, Refusal::TooManyDeaths)
+    }
+
+    /// R9: whether this node's site has lost all its nodes, or more with copies than may be dead. Their copies could
+    /// go only to nodes that are down as well, or to other sites.
+    pub fn is_site_down(&self, node: ProcessId, is_lost: impl Fn(ProcessId) -> bool) -> bool {
+        let nodes = self.layout.site_of(node);
+        let lost = || nodes.iter().copied().filter(|&node| is_lost(node));
+        let holders = lost().filter(|&node| self.copies_on(node) > 0).count();
+        holders > 0 && (lost().count() == nodes.len() || holders > self.death_limit())
     }
 
     /// Such a death moves no copy, as when operators have admitted a node that has not started.

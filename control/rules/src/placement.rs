@@ -7,7 +7,7 @@ use countersign_types::order::{Cause, Seat};
 use countersign_types::{CopyId, Millis, ProcessId, RangeId, RulesVersion, Version};
 use smallvec::SmallVec;
 
-use crate::bounds::{ENDED_HOLD_MS, MAX_PASSED_OVER, MIN_VOTERS};
+use crate::bounds::{ENDED_HOLD_MS, MAX_PASSED_OVER, MAX_VOTERS, MIN_VOTERS};
 use crate::entry::Move;
 use crate::layout::{Condition, Layout, Nodes};
 use crate::ranges::Range;
@@ -108,8 +108,12 @@ impl<'a> Placement<'a> {
         };
         require(cause_holds, Refusal::FalseCause(cause))?;
 
-        // R5 and R6: the destination is in the window, on a fitting rack, and within the caps.
-        let Some(to) = add else { return Ok((placement, false)) };
+        // R5 and R6: the destination is in the window, in a fitting site and rack, and within the caps.
+        let Some(to) = add else {
+            require(remove.is_none_or(|node| placement.can_spare(node)), Refusal::SharedSite)?;
+            return Ok((placement, false));
+        };
+        require(placement.has_room_in_site(to, remove), Refusal::SharedSite)?;
         let choices =
             placement.destinations(remove, cause, |nodes, refusal| require(nodes.contains(&to), refusal));
         let held_at_ms = time_ms.saturating_sub(ENDED_HOLD_MS);
@@ -140,7 +144,7 @@ impl<'a> Placement<'a> {
             narrowed(&nodes, Refusal::NeedlessSkip)?;
         } else {
             narrowed(&self.window, Refusal::OutsideWindow)?;
-            nodes = spread_over_racks(layout, &self.window, &self.healthy, remove);
+            nodes = self.spread(self.window.clone(), remove);
             narrowed(&nodes, Refusal::SharedRack)?;
             nodes = self.within_cap(nodes, is_due);
             narrowed(&nodes, Refusal::OverCap)?;
@@ -160,9 +164,7 @@ impl<'a> Placement<'a> {
     /// lifts no cap: a move that must end rather goes on down the ranking, to the first nodes that have room.
     fn despite_skips(&self, remove: Option<ProcessId>, cause: Cause) -> Nodes {
         let (layout, mut passed) = (self.shares.layout, self.range.skipped());
-        let without = |passed: &[ProcessId]| {
-            spread_over_racks(layout, &layout.window(self.range.seed, passed), &self.healthy, remove)
-        };
+        let without = |passed: &[ProcessId]| self.spread(layout.window(self.range.seed, passed), remove);
         let capped =
             |nodes, may_pass| self.within_pair_cap(self.within_cap(nodes, may_pass), remove, may_pass);
 
@@ -182,7 +184,7 @@ impl<'a> Placement<'a> {
         if nearest.is_empty() && layout.rules >= RulesVersion::V4 {
             return capped(without(&self.range.barred()), true);
         }
-        let crowding = |nodes: &Nodes| nodes.first().map(|&node| layout.on_rack_of(node, &self.healthy));
+        let crowding = |nodes: &Nodes| nodes.first().map(|&node| company(layout, node, &self.healthy));
         let mut next = nearest.clone();
         while passed.len() < MAX_PASSED_OVER && !next.is_empty() && crowding(&next) == crowding(&nearest) {
             left = capped(next.clone(), false);
@@ -209,7 +211,7 @@ impl<'a> Placement<'a> {
         let (mut passed, mut next) = (self.range.skipped(), usual.clone());
         while are_held(&next) && passed.len() < MAX_PASSED_OVER {
             passed.extend(next);
-            next = spread_over_racks(layout, &layout.window(self.range.seed, &passed), &self.healthy, remove);
+            next = self.spread(layout.window(self.range.seed, &passed), remove);
             next = self.within_pair_cap(self.within_cap(next, true), remove, true);
         }
         next
@@ -218,6 +220,24 @@ impl<'a> Placement<'a> {
     fn may_pass_over(&self, node: ProcessId, cause: Cause, time_ms: Millis) -> bool {
         let layout = self.shares.layout;
         layout.rules >= RulesVersion::V5 && cause == Cause::Repair && layout.is_held(node, time_ms)
+    }
+
+    /// R5.
+    fn spread(&self, mut window: Nodes, remove: Option<ProcessId>) -> Nodes {
+        window.retain(|node| self.has_room_in_site(*node, remove));
+        spread_over_racks(self.shares.layout, &window, &self.healthy, remove)
+    }
+
+    /// Failed voters count, since they may come back.
+    fn has_room_in_site(&self, node: ProcessId, remove: Option<ProcessId>) -> bool {
+        let layout = self.shares.layout;
+        !layout.has_sites() || layout.has_room_in_site(node, &Nodes::from_iter(self.range.nodes()), remove)
+    }
+
+    /// R5: a range with too many copies gives up a failed one, or one in a site that has the most.
+    fn can_spare(&self, node: ProcessId) -> bool {
+        let count = |node| self.shares.layout.in_site_of(node, &self.healthy);
+        !self.healthy.contains(&node) || self.healthy.iter().all(|&other| count(other) <= count(node))
     }
 
     fn within_cap(&self, nodes: Nodes, may_pass: bool) -> Nodes {
@@ -241,14 +261,16 @@ impl<'a> Placement<'a> {
         self.healthy.iter().filter(|&&voter| Some(voter) != remove).map(with).max().unwrap_or(0)
     }
 
-    /// Whether a healthy copy is outside the window, or shares its rack although the window has an emptier one.
+    /// Whether a healthy copy is outside the window, or shares its site or rack although the window has an emptier one.
     fn is_stray(&self, node: ProcessId) -> bool {
-        let sharing = |node| self.shares.layout.on_rack_of(node, &self.healthy);
-        let is_emptier = |other: &ProcessId| match self.shares.layout.rules {
-            RulesVersion::V1 => sharing(*other) == 0,
-            _ => sharing(*other) + 1 < sharing(node) && !self.healthy.contains(other),
+        let layout = self.shares.layout;
+        let others: Nodes = self.healthy.iter().copied().filter(|&other| other != node).collect();
+        let sharing = company(layout, node, &others);
+        let is_emptier = |other: &ProcessId| match layout.rules {
+            RulesVersion::V1 => layout.on_rack_of(*other, &self.healthy) == 0,
+            _ => company(layout, *other, &others) < sharing && !self.healthy.contains(other),
         };
-        let crowded = || sharing(node) > 1 && self.window.iter().any(is_emptier);
+        let crowded = || sharing > (0, 0) && self.window.iter().any(is_emptier);
         self.healthy.contains(&node) && (!self.window.contains(&node) || crowded())
     }
 
@@ -299,7 +321,9 @@ impl<'a> Placement<'a> {
             let fullness = |&node: &ProcessId| {
                 (u64::from(self.shares.load(node).planned) << 20) / layout.weight(node).max(1)
             };
-            let worst = misplaced.first().map_or_else(|| range.nodes().max_by_key(fullness), |need| need.1);
+            let worst = misplaced.iter().filter_map(|need| need.1).find(|&node| self.can_spare(node));
+            let worst =
+                worst.or_else(|| range.nodes().filter(|&node| self.can_spare(node)).max_by_key(fullness));
             return vec![(Cause::Resize, worst)];
         }
         if self.healthy.len() < range.voters.len() {
@@ -319,9 +343,14 @@ fn least(mut nodes: Nodes, may_pass: bool, excess: impl Fn(ProcessId) -> u32) ->
     nodes
 }
 
+/// How many of `nodes` stand in the site of `node`, and how many in its rack.
+fn company(layout: &Layout, node: ProcessId, nodes: &[ProcessId]) -> (usize, usize) {
+    (layout.in_site_of(node, nodes), layout.on_rack_of(node, nodes))
+}
+
 /// R5: the nodes of the window that may take a copy.
 ///
-/// They are those on a rack without a healthy copy. If the window has no such rack, they are those on the
+/// In the sites with the fewest copies that stay, they are those on a rack without a healthy copy. If the window has no such rack, they are those on the
 /// rack that the `replaced` copy leaves. If it lacks that too, the copy count comes first: they are those
 /// on the racks with the fewest copies, or under the first rules, any.
 fn spread_over_racks(
@@ -332,8 +361,10 @@ fn spread_over_racks(
 ) -> Nodes {
     let staying: Nodes = healthy.iter().copied().filter(|&voter| Some(voter) != replaced).collect();
     let most = if layout.rules >= RulesVersion::V2 { usize::MAX } else { 1 };
-    let crowding =
-        |node| layout.on_rack_of(node, healthy).min(1) + layout.on_rack_of(node, &staying).min(most);
+    let crowding = |node| {
+        let (in_site, on_rack) = company(layout, node, &staying);
+        in_site * 2 * MAX_VOTERS + layout.on_rack_of(node, healthy).min(1) + on_rack.min(most)
+    };
     // The replaced copy competes too, so that it never moves to a worse rack than its own.
     let mut nodes =
         least(window.iter().copied().filter(|node| !staying.contains(node)).collect(), true, |node| {

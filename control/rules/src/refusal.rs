@@ -155,6 +155,12 @@ pub enum Refusal {
     // Since version 4.
     #[error("operators have not signed this rebuild for the charter that is in force")]
     RebuildOfOtherCharter,
+
+    // Since version 5.
+    #[error("R5: one site would hold too many of the range's copies")]
+    SharedSite,
+    #[error("R9: the node's site is down, so its death needs operators' signatures")]
+    SiteDown,
 }
 
 pub(crate) fn require(holds: bool, refusal: Refusal) -> Result<(), Refusal> {

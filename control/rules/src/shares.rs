@@ -24,13 +24,13 @@ impl Shares<'_> {
 
     /// A percentage of the node's fair share of copies, rounded down. Only active nodes have a share.
     pub fn share(self, node: ProcessId, percent: u64) -> u32 {
-        self.share_among(node, percent, self.layout.total_weight)
+        self.share_among(node, percent, false)
     }
 
     /// The most copies that a node may be given while another has room. Deaths do not raise it, since the node
     /// would keep what it gained when the dead return.
     pub fn cap(self, node: ProcessId) -> u32 {
-        self.share_with_slack(node, CAP_PERCENT, self.layout.total_weight + self.layout.dead_weight)
+        self.share_with_slack(node, CAP_PERCENT, true)
     }
 
     pub fn in_common(self, a: ProcessId, b: ProcessId) -> u32 {
@@ -53,7 +53,7 @@ impl Shares<'_> {
     }
 
     pub(crate) fn is_full(self, node: ProcessId) -> bool {
-        self.load(node).held >= self.share_with_slack(node, FULL_PERCENT, self.layout.total_weight)
+        self.load(node).held >= self.share_with_slack(node, FULL_PERCENT, false)
     }
 
     /// Whether moving a copy leaves `to` no fuller, for its weight, than `from`.
@@ -81,6 +81,11 @@ impl Shares<'_> {
 
     /// A percentage of what chance gives: each of a node's copies has its fellows spread over the other racks.
     fn pair_share(self, a: ProcessId, b: ProcessId, percent: u64) -> u32 {
+        if self.layout.has_sites() {
+            return self
+                .pair_share_across_sites(a, b, percent)
+                .max(self.pair_share_across_sites(b, a, percent));
+        }
         let fellows = |node| u64::from(self.share(node, 100)) * (self.layout.copies as u64 - 1);
         let limit = |a, b| {
             let weight_elsewhere = self.layout.weight_elsewhere(a).max(self.layout.weight(b)).max(1);
@@ -89,13 +94,22 @@ impl Shares<'_> {
         limit(a, b).max(limit(b, a)) as u32
     }
 
-    fn share_with_slack(self, node: ProcessId, percent: u64, total_weight: u64) -> u32 {
-        let among = |percent| self.share_among(node, percent, total_weight);
+    /// The fellows that the copies of `a` have in other sites are spread over all the copies there.
+    fn pair_share_across_sites(self, a: ProcessId, b: ProcessId, percent: u64) -> u32 {
+        let count = self.ranges.routes().len();
+        let (ranges, here) = (count as u128, u128::from(self.layout.pool(a, count, false).0));
+        let all = ranges * self.layout.copies as u128;
+        let fellows = u128::from(self.share(a, 100)) * (all - here.max(ranges)).max(ranges) / ranges;
+        (fellows * u128::from(self.share(b, percent)) / (all - here).max(ranges)) as u32
+    }
+
+    fn share_with_slack(self, node: ProcessId, percent: u64, with_dead: bool) -> u32 {
+        let among = |percent| self.share_among(node, percent, with_dead);
         among(percent).max(among(100) + SLACK_COPIES)
     }
 
-    fn share_among(self, node: ProcessId, percent: u64, total_weight: u64) -> u32 {
-        let copies = (self.ranges.routes().len() * self.layout.copies) as u64;
+    fn share_among(self, node: ProcessId, percent: u64, with_dead: bool) -> u32 {
+        let (copies, total_weight) = self.layout.pool(node, self.ranges.routes().len(), with_dead);
         (copies * self.layout.weight(node) * percent / (100 * total_weight.max(1))) as u32
     }
 }

@@ -21,6 +21,8 @@ pub struct Process {
     pub name: String,
     pub role: Role,
     pub rack: String,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub site: Option<String>,
     pub pid: u32,
     /// Running this starts the process again.
     pub argv: Vec<String>,

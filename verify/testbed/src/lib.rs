@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use countersign_types::beacon::Share;
 use countersign_types::block::{Epoch, Head, QUORUM};
-use countersign_types::charter::Endorsed;
+use countersign_types::charter::{Change, Endorsed};
 use countersign_types::order::{DatedStatements, Ending, Order, Shape, Statement, Statements, Task};
 use countersign_types::{
     Charter, ClusterId, Genesis, Hash, Identity, Limits, Member, Millis, ProcessId, RangeId, Role,
@@ -45,6 +45,14 @@ pub fn dated_epoch(parent: Head, charter: Charter) -> Epoch {
     Epoch { parent, charter: Charter { lapses_ms, ..charter } }
 }
 
+/// The amendment that a signed change makes of `was`.
+pub fn applied(change: &Endorsed<Change>, was: &Charter) -> Endorsed<Charter> {
+    Endorsed {
+        value: change.value.applied_to(was).expect("nothing conflicts"),
+        signatures: change.signatures.clone(),
+    }
+}
+
 pub fn member(name: String, role: Role, rack: String) -> Member {
     let (public, address) = (key(&name).public(), format!("{name}.test:7000"));
     Member { address, rack, ..Member::new(name, role, public) }
@@ -63,6 +71,16 @@ pub fn genesis(nodes: usize, racks: usize, ranges: usize) -> Genesis {
         charter,
         seed: Hash::default(),
         splits: (1..ranges).map(|i| format!("k{i:09}").into()).collect(),
+    }
+}
+
+/// Deals the nodes' racks out to the sites `s0`, `s1` and so on, in the order in which they first appear.
+pub fn give_sites(charter: &mut Charter, sites: usize) {
+    let mut racks = BTreeMap::new();
+    for node in Vec::from_iter(charter.with_role(Role::Node)) {
+        let next = racks.len();
+        let rack = *racks.entry(charter.members[usize::from(node.0)].rack.clone()).or_insert(next);
+        charter.set_site(node, rack.checked_rem(sites).map(|site| format!("s{site}")).as_deref());
     }
 }
 
@@ -210,10 +228,15 @@ impl Testbed {
     }
 
     pub fn amendment(&self, edit: impl FnOnce(&mut Charter)) -> Endorsed<Charter> {
-        let mut charter = Charter::clone(self.map.charter());
-        charter.number += 1;
+        let mut charter = self.map.charter().successor();
         edit(&mut charter);
         self.endorse(charter)
+    }
+
+    /// As [`Self::amendment`], but signed as a difference.
+    pub fn change(&self, edit: impl FnOnce(&mut Charter)) -> Endorsed<Change> {
+        let change = Change::draft(self.map.charter(), &self.amendment(edit).value);
+        self.endorse(change.expect("a change can say that"))
     }
 
     pub fn amend(&mut self, edit: impl FnOnce(&mut Charter)) -> Applied {

@@ -1,5 +1,6 @@
 //! The changes to a charter that operators can ask for by name.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
@@ -33,7 +34,7 @@ pub enum Amendment {
     },
     /// Void processes' keys at once, before they have others. A node is then repaired like any lost one
     Revoke(Selection),
-    /// Change a process's address, rack or weight
+    /// Change a process's address, site, rack or weight
     Edit {
         name: String,
         /// Where other processes reach it
@@ -42,9 +43,18 @@ pub enum Amendment {
         /// Its failure domain
         #[arg(long)]
         rack: Option<String>,
+        /// The site of that rack
+        #[arg(long)]
+        site: Option<String>,
         /// A node's share of copies, relative to other nodes
         #[arg(long)]
         weight: Option<u32>,
+    },
+    /// Put racks in sites, with every process in them. Copies then move until each range is spread over the sites
+    Sites {
+        /// Such as east=r1,r2. A process that has no rack goes by its name. No site before the = takes theirs away
+        #[arg(required = true, value_name = "SITE=RACK,...")]
+        sites: Vec<String>,
     },
     /// Keep nodes from being declared dead during maintenance
     Hold {
@@ -76,6 +86,19 @@ pub enum Amendment {
         /// A router that may no longer. May be repeated
         #[arg(long, value_name = "NAME")]
         remove: Vec<String>,
+    },
+    /// Change which readers' keys may read the feed of changes. Nodes keep a feed only while there is one
+    #[command(hide = true)]
+    Feeders {
+        /// A reader that may. May be repeated
+        #[arg(long, value_name = "NAME")]
+        add: Vec<String>,
+        /// A reader that may no longer. May be repeated
+        #[arg(long, value_name = "NAME")]
+        remove: Vec<String>,
+        /// How long nodes keep what no feeder has archived
+        #[arg(long, value_name = "TIME")]
+        keep: Option<Time>,
     },
     /// Put this release's rules in force. It is refused until every process runs this release, apart from nodes and
     /// approvers that are down. There is no way back
@@ -112,7 +135,9 @@ impl Amendment {
                     .into_iter()
                     .for_each(|id| rotate(&mut next, id, generate_key().public()));
             }
-            Self::Edit { name, address, rack, weight } => {
+            Self::Edit { name, address, rack, site, weight } => {
+                let id = serving(was, name)?;
+                next.set_site(id, site.as_deref().or(was.site(id)));
                 let member = named(&mut next, name)?;
                 ensure!(
                     member.role == Role::Node || weight.is_none(),
@@ -122,6 +147,7 @@ impl Amendment {
                 member.rack = rack.clone().unwrap_or(member.rack.clone());
                 member.weight = weight.unwrap_or(member.weight);
             }
+            Self::Sites { sites } => assign_sites(&mut next, sites)?,
             Self::Hold { nodes, time: Time(time_ms) } => {
                 let until_ms =
                     if *time_ms == 0 { 0 } else { countersign_net::now().unix_ms.saturating_add(*time_ms) };
@@ -147,10 +173,14 @@ impl Amendment {
                 }
                 next.operators_needed = needed.unwrap_or(was.operators_needed);
             }
-            Self::Purgers { add, remove } => change_purgers(&mut next, add, remove)?,
+            Self::Purgers { add, remove } => change_holders(&mut next.purgers, was, add, remove)?,
+            Self::Feeders { add, remove, keep } => {
+                change_holders(&mut next.feeders, was, add, remove)?;
+                next.keep_feed_ms = keep.map_or(was.keep_feed_ms, |time| time.0);
+            }
             Self::Upgrade { purger } => {
                 next.rules = RulesVersion::NEWEST;
-                change_purgers(&mut next, purger, &[])?;
+                change_holders(&mut next.purgers, was, purger, &[])?;
             }
             Self::Acknowledge => {}
         }
@@ -161,12 +191,36 @@ impl Amendment {
     }
 }
 
-fn change_purgers(charter: &mut Charter, add: &[String], remove: &[String]) -> Result<()> {
+fn assign_sites(charter: &mut Charter, sites: &[String]) -> Result<()> {
+    let mut assigned = BTreeSet::new();
+    for text in sites {
+        let (site, racks) =
+            text.split_once('=').with_context(|| format!("write {text:?} as SITE=RACK,RACK"))?;
+        for rack in racks.split(',') {
+            let is_meant = |it: &Member| rack == if it.rack.is_empty() { &it.name } else { &it.rack };
+            let members = Vec::from_iter(charter.serving().filter(|(_, it)| is_meant(it)).map(|(id, _)| id));
+            ensure!(
+                !members.is_empty(),
+                "there is no rack {rack:?}; `countersign charter --fetch` lists them"
+            );
+            ensure!(assigned.insert(rack), "the rack {rack} is given twice");
+            members.into_iter().for_each(|id| charter.set_site(id, Some(site).filter(|it| !it.is_empty())));
+        }
+    }
+    Ok(())
+}
+
+fn change_holders(
+    holders: &mut BTreeSet<ProcessId>,
+    charter: &Charter,
+    add: &[String],
+    remove: &[String],
+) -> Result<()> {
     for name in remove {
-        charter.purgers.remove(&serving(charter, name)?);
+        holders.remove(&serving(charter, name)?);
     }
     for name in add {
-        charter.purgers.insert(serving(charter, name)?);
+        holders.insert(serving(charter, name)?);
     }
     Ok(())
 }

@@ -7,7 +7,7 @@ use serde_json::json;
 
 use super::diff;
 use crate::inspect::{Access, Panel};
-use crate::output::{note, say, say_json, say_table, word};
+use crate::output::{note, place, say, say_json, say_table, word};
 use crate::setup::limits;
 
 #[derive(Debug, clap::Args)]
@@ -69,10 +69,10 @@ pub fn show(charter: &Charter) {
     say("");
     say_table(["LIMIT", "VALUE"], limits::spell(&charter.limits).map(|(name, value)| [name.into(), value]));
     say("");
-    let row = |(_, member): (_, &Member)| {
+    let row = |(id, member): (_, &Member)| {
         let weight = if member.role == Role::Node { member.weight.to_string() } else { String::new() };
         let Member { name, role, standing, rack, address, key, .. } = member.clone();
-        [name, word(&role), word(&standing), rack, address, weight, key.to_string()]
+        [name, word(&role), word(&standing), place(charter.site(id), &rack), address, weight, key.to_string()]
     };
     say_table(["NAME", "ROLE", "STANDING", "RACK", "ADDRESS", "WEIGHT", "KEY"], charter.serving().map(row));
 }

@@ -1,7 +1,7 @@
 //! The difference between two charters, in words. Every field is taken apart by name, so that a new one
 //! cannot be left out of what operators see.
 
-use countersign_types::{Charter, Member, PublicKey};
+use countersign_types::{Charter, Member, ProcessId, PublicKey};
 
 use crate::output::{date, plain, word};
 use crate::setup::limits;
@@ -20,6 +20,10 @@ pub fn between(was: &Charter, next: &Charter) -> Vec<String> {
         vouched_starts,
         follows: _,
         lapses_ms: _,
+        sites: _,
+        recent: _,
+        feeders: _,
+        keep_feed_ms: _,
         extensions: _,
     } = next;
     let mut lines = vec![format!("charter {} -> {number}", was.number)];
@@ -38,6 +42,7 @@ pub fn between(was: &Charter, next: &Charter) -> Vec<String> {
     lines.extend(changes("~", needed(was.operators_needed), needed(*operators_needed)));
     lines.extend(changes("~ limit", limits::spell(&was.limits), limits::spell(limits)));
     lines.extend(changes("~", [("may purge:", purgers(was))], [("may purge:", purgers(next))]));
+    lines.extend(changes("~", feed(was), feed(next)));
     for (node, start) in
         vouched_starts.iter().filter(|(node, start)| was.vouched_starts.get(node) != Some(start))
     {
@@ -55,11 +60,15 @@ pub fn between(was: &Charter, next: &Charter) -> Vec<String> {
             )
         });
     }
-    for (index, member) in members.iter().enumerate() {
+    for (id, member) in (0..=u16::MAX).map(ProcessId).zip(members) {
         let title = format!("{} {}:", word(&member.role), member.name);
-        match was.members.get(index) {
-            Some(before) => lines.extend(changes(&format!("~ {title}"), fields(before), fields(member))),
-            None => lines.push(newcomer(member)),
+        match was.member(id) {
+            Some(before) => lines.extend(changes(
+                &format!("~ {title}"),
+                fields(before, was.site(id)),
+                fields(member, next.site(id)),
+            )),
+            None => lines.push(newcomer(member, next.site(id))),
         }
     }
     lines
@@ -71,8 +80,13 @@ pub fn purgers(charter: &Charter) -> String {
     routers.map(|(_, member)| &member.name[..]).collect::<Vec<_>>().join(" ")
 }
 
-pub fn newcomer(member: &Member) -> String {
-    let given = fields(member).into_iter().filter(|(_, value)| !value.is_empty());
+fn feed(charter: &Charter) -> Fields<2> {
+    let names: Vec<_> = charter.feeders.iter().map(|&id| charter.name(id)).collect();
+    [("feeders:", names.join(" ")), ("keep_feed", limits::Time(charter.keep_feed_ms).to_string())]
+}
+
+pub fn newcomer(member: &Member, site: Option<&str>) -> String {
+    let given = fields(member, site).into_iter().filter(|(_, value)| !value.is_empty());
     let given: Vec<_> = given.map(|(name, value)| format!("{name} {value}")).collect();
     format!("+ {} {}: {}", word(&member.role), member.name, given.join(", "))
 }
@@ -92,13 +106,14 @@ fn changes<const N: usize>(title: &str, was: Fields<N>, next: Fields<N>) -> Vec<
         .collect()
 }
 
-fn fields(member: &Member) -> Fields<7> {
+fn fields(member: &Member, site: Option<&str>) -> Fields<8> {
     let Member { name: _, role: _, standing, key, former_keys, address, rack, weight, maintenance_until_ms } =
         member;
     let former_keys: Vec<_> = former_keys.iter().map(|key| format!("{key:?}")).collect();
     let hold = Some(*maintenance_until_ms).filter(|&until_ms| until_ms > 0);
     [
         ("standing", word(standing)),
+        ("site", plain(site.unwrap_or_default())),
         ("rack", plain(rack)),
         ("address", plain(address)),
         ("weight", weight.to_string()),

@@ -8,7 +8,7 @@ use std::path::PathBuf;
 use anyhow::{Result, ensure};
 use countersign_chain::Ledger;
 use countersign_rules::bounds::DRAW_INTERVAL_MS;
-use countersign_rules::{Entry, Map, OperatorMerge, OperatorSplit, Unpin, Waiver};
+use countersign_rules::{Entry, Map, OperatorMerge, OperatorSplit, Refusal, Unpin, Waiver};
 use countersign_types::command::Route;
 use countersign_types::{Bytes, Charter, PublicKey, RulesVersion};
 
@@ -133,6 +133,14 @@ impl Change {
     fn decisions(&self, base: &Ledger) -> Result<Vec<Entry>> {
         let (map, charter) = (base.map(), base.map().charter());
         Ok(match self {
+            Self::Amend(drain @ Amendment::Drain(nodes)) => {
+                // The nodes of a site that is down cannot hand their copies over, and so must be let die.
+                let lives = nodes.nodes(charter)?.into_iter().map(|node| map.incarnation(node));
+                let nodes: Vec<_> =
+                    lives.filter(|&life| map.check_death(life) == Err(Refusal::SiteDown)).collect();
+                let waiver = (!nodes.is_empty()).then(|| Entry::Waiver(unsigned(Waiver { nodes })));
+                [Entry::Amendment(unsigned(drain.applied_to(charter)?))].into_iter().chain(waiver).collect()
+            }
             Self::Amend(amendment) => vec![Entry::Amendment(unsigned(amendment.applied_to(charter)?))],
             Self::Rotate { name, to, keys } => {
                 let mut keys = keys

@@ -165,6 +165,7 @@ impl Overview {
             under_replicated: high(|status| status.under_replicated)?,
             without_majority: high(|status| status.without_majority)?,
             short_of_racks: high(|status| status.short_of_racks)?,
+            short_of_sites: high(|status| status.short_of_sites)?,
             min_voters: low(|status| status.min_voters.into())? as u32,
             moves_open: high(|status| status.moves_open)?,
             moves_done: low(|status| status.moves_done)?,
@@ -265,13 +266,14 @@ fn nodes(charter: &Charter, accounts: &[&Status]) -> Vec<NodeStatus> {
         NodeState::Suspect => 2,
         NodeState::Dead => 3,
     };
-    let merge = |(_, member): (_, &countersign_types::Member)| {
+    let merge = |(id, member): (_, &countersign_types::Member)| {
         let said = said.get(member.name.as_str())?;
         let age = |node: &NodeStatus| node.age_ms.unwrap_or(Millis::MAX);
         let heartbeat = needed.worst(said, |node| (Reverse(node.leaders), age(node)))?;
         Some(NodeStatus {
             name: member.name.clone(),
             rack: member.rack.clone(),
+            site: charter.site(id).map(str::to_owned),
             state: needed.worst(said, gravity)?.state,
             copies: needed.worst(said, |node| node.copies)?.copies,
             leaders: heartbeat.leaders,

@@ -14,7 +14,7 @@ use serde::Serialize;
 use super::locks::Locks;
 use super::{Access, Overview};
 use crate::limits::*;
-use crate::output::{plain, say, say_json, say_table, word};
+use crate::output::{place, plain, say, say_json, say_table, word};
 
 const UNKNOWN: &str = "unknown";
 
@@ -175,6 +175,10 @@ fn show(overview: &Overview) {
             overview.short_of_racks > 0,
             format!("{} ranges have two copies in one rack", overview.short_of_racks),
         ),
+        (
+            overview.short_of_sites > 0,
+            format!("{} ranges would stop if one site were lost", overview.short_of_sites),
+        ),
         (!silent.is_empty(), format!("not heard lately: {silent}")),
     ];
     let warnings = warnings.iter().filter(|(applies, _)| *applies).map(|(_, text)| ("warning", text));
@@ -196,7 +200,7 @@ fn show(overview: &Overview) {
         let size = |bytes| node.age_ms.map_or(UNKNOWN.to_owned(), |_| ByteSize(bytes).to_string());
         [
             node.name.clone(),
-            node.rack.clone(),
+            place(node.site.as_deref(), &node.rack),
             word(&node.state),
             node.copies.to_string(),
             node.leaders.to_string(),

@@ -12,7 +12,8 @@ use countersign_credentials::{
     CharterFile, create_disk_key, generate_key, random, require_disk_key, save_key, write_private,
 };
 use countersign_gateway::users;
-use countersign_types::{Bytes, Charter, Genesis, Hash, Limits, Member, Role, SecretKey};
+use countersign_rules::bounds::MAX_SITES;
+use countersign_types::{Bytes, Charter, Genesis, Hash, Limits, Member, ProcessId, Role, SecretKey};
 use serde::{Deserialize, Serialize};
 
 use crate::folder::{self, Folder, OBSERVER};
@@ -35,6 +36,9 @@ pub struct Blueprint {
     /// Racks to spread the nodes over
     #[arg(long, default_value_t = 6, value_parser = value_parser!(u16).range(1..))]
     pub racks: u16,
+    /// Sites to spread the racks, coordinators and routers over. Each approver gets a site of its own [default: none]
+    #[arg(long, value_parser = value_parser!(u16).range(1..=MAX_SITES as i64))]
+    pub sites: Option<u16>,
     /// Ranges to start with. They divide the keys of `countersign bench` evenly
     #[arg(long, default_value_t = 64, value_parser = value_parser!(u32).range(1..=4_000_000))]
     pub ranges: u32,
@@ -78,12 +82,18 @@ pub struct Draft {
     pub name: String,
     pub role: Role,
     pub rack: String,
+    pub site: Option<String>,
     pub address: String,
 }
 
 impl Draft {
     /// The member of this role and index, counted from 0, with no address yet.
-    pub fn new(role: Role, index: usize, rack: usize) -> Self {
+    pub fn new(role: Role, index: usize, rack: usize, sites: Option<u16>) -> Self {
+        let site = sites.map(usize::from).map(|sites| match role {
+            Role::Node => rack % sites,
+            Role::Approver => index,
+            _ => index % sites,
+        });
         let (number, rack) = (index + 1, rack + 1);
         let (name, rack) = match role {
             Role::Node => (format!("n{number}"), format!("r{rack}")),
@@ -93,7 +103,7 @@ impl Draft {
             Role::Observer => (OBSERVER.to_owned(), "clients".to_owned()),
             Role::Reader => ("backup".to_owned(), "clients".to_owned()),
         };
-        Self { name, role, rack, address: String::new() }
+        Self { name, role, rack, site: site.map(|site| format!("s{}", site + 1)), address: String::new() }
     }
 }
 
@@ -116,15 +126,21 @@ impl Blueprint {
 
     /// Makes the keys, the users and the charter. The charter comes last, so a folder that has one is whole.
     pub fn create(&self, folder: &Folder, mut drafts: Vec<Draft>) -> Result<CharterFile> {
-        drafts.extend([Role::Observer, Role::Reader].map(|role| Draft::new(role, 0, 0)));
+        ensure!(
+            self.sites.is_none_or(|sites| sites <= self.racks.min(self.nodes)),
+            "each site needs a rack and a node; give fewer --sites, or more --racks and --nodes"
+        );
+        drafts.extend([Role::Observer, Role::Reader].map(|role| Draft::new(role, 0, 0, None)));
+        let sites: Vec<_> = drafts.iter().map(|draft| draft.site.clone()).collect();
         let keys: Vec<_> = drafts.iter().map(|draft| (draft.name.clone(), generate_key())).collect();
         let operators: Vec<_> = (1..=OPERATORS).map(|n| (format!("operator{n}"), generate_key())).collect();
         let members = drafts.into_iter().zip(&keys).map(|(draft, (_, key))| member(draft, key)).collect();
         let signers = operators.iter().map(|(_, key)| key.public()).collect();
-        let charter = Charter {
+        let mut charter = Charter {
             operator_names: operators.iter().map(|(name, key)| (key.public(), name.clone())).collect(),
             ..Charter::new(signers, OPERATORS_NEEDED, members, self.limits()).with_every_router_purging()
         };
+        (0..).zip(&sites).for_each(|(id, site)| charter.set_site(ProcessId(id), site.as_deref()));
         let charters = CharterFile::new(Genesis { charter, seed: Hash(random()), splits: self.splits()? })?;
 
         let root = folder.root().display();
@@ -194,6 +210,6 @@ pub fn spread_key(position: u32) -> String {
     format!("key:{position:08x}")
 }
 
-fn member(Draft { name, role, rack, address }: Draft, key: &SecretKey) -> Member {
+fn member(Draft { name, role, rack, address, .. }: Draft, key: &SecretKey) -> Member {
     Member { address, rack, weight: NODE_WEIGHT, ..Member::new(name, role, key.public()) }
 }

@@ -69,7 +69,7 @@ fn run_in(folder: &Folder, args: &Args) -> Result<()> {
     let (routers, memory) =
         (count(Role::Router), args.settings.memory_bytes(count(Role::Node), DEV_MEMORY_BYTES));
     for (member, listen) in members {
-        supervisor.add(member, listen, memory, &Default::default(), routers)?;
+        supervisor.add((member, charters.lineage.newest()), listen, memory, &Default::default(), routers)?;
     }
     super::adoption::adopt_young_nodes(folder, &charters)?;
     supervisor.start_all()?;
@@ -102,7 +102,7 @@ fn drafts(blueprint: &Blueprint, router_port: u16) -> Result<Vec<Draft>> {
     let mut drafts = Vec::new();
     for (role, count) in blueprint.roles() {
         for index in 0..count {
-            let mut draft = Draft::new(role, index, index % usize::from(blueprint.racks));
+            let mut draft = Draft::new(role, index, index % usize::from(blueprint.racks), blueprint.sites);
             if matches!(role, Role::Node | Role::Approver) {
                 draft.address = free_address(blueprint.base_port, drafts.len(), "--base-port")?.to_string();
             }

@@ -79,7 +79,7 @@ pub fn run(args: Args) -> Result<()> {
             .with_context(|| {
                 format!("{} names {name:?}, which is not a serving process of the charter", path.display())
             })?;
-        supervisor.add(member, *listen, memory, &args.tls, routers)?;
+        supervisor.add((member, charter), *listen, memory, &args.tls, routers)?;
     }
     supervisor.start_all()?;
     say(format_args!(

@@ -8,7 +8,7 @@ use std::process::{Child, Command, Stdio};
 
 use anyhow::{Context, Result, bail, ensure};
 use countersign_credentials::{Manifest, Process, create_disk_key};
-use countersign_types::{Member, Role};
+use countersign_types::{Charter, Member, Role};
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::folder::{self, Folder};
@@ -80,7 +80,7 @@ impl Supervisor {
     /// Lists a process, for [`Self::start_all`] to start. `routers` is how many this machine runs in all.
     pub fn add(
         &mut self,
-        member: &Member,
+        (member, charter): (&Member, &Charter),
         listen: Option<SocketAddr>,
         memory_bytes: usize,
         tls: &TlsArgs,
@@ -121,6 +121,7 @@ impl Supervisor {
             name,
             role,
             rack,
+            site: charter.by_key(&member.key).and_then(|id| charter.site(id)).map(str::to_owned),
             pid: 0,
             argv,
             data_dir,

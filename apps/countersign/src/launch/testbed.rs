@@ -48,7 +48,7 @@ pub fn run(args: Args) -> Result<()> {
     for (role, count) in args.blueprint.roles() {
         for index in 0..count {
             let (host, rack) = args.place(role, index);
-            let mut draft = Draft::new(role, index, rack);
+            let mut draft = Draft::new(role, index, rack, args.blueprint.sites);
             let listen = match role {
                 Role::Node | Role::Approver => {
                     let port = next_port(host, args.blueprint.base_port, "--base-port")?;

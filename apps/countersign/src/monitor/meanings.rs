@@ -201,6 +201,12 @@ pub const SHORT_OF_RACKS: Meaning = Meaning {
     data: (NoMargin, "They have all their copies."),
     next: "Bring a rack back, or add one.",
 };
+pub const SHORT_OF_SITES: Meaning = Meaning {
+    code: "short-of-sites",
+    effect: "They serve, but would stop if that site failed.",
+    next: "Wait for the moves that are due, or `draft undrain` a site, or add one.",
+    ..SHORT_OF_RACKS
+};
 
 pub const NO_LEADER: Meaning = Meaning {
     severity: Warning,

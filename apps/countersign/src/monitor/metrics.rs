@@ -88,6 +88,7 @@ impl Metrics {
             ("ranges_under_replicated", "Ranges short of healthy copies", overview.under_replicated),
             ("ranges_without_majority", "Ranges that cannot serve", overview.without_majority),
             ("ranges_short_of_racks", "Ranges with two voters in one rack", overview.short_of_racks),
+            ("ranges_short_of_sites", "Ranges that one site's loss would stop", overview.short_of_sites),
             ("ranges_failing", "Ranges that have long been failing requests", overview.ranges_failing),
             ("keys", "An estimate of the keys stored", overview.keys),
             ("stored_bytes", "Bytes on the nodes that are heard, in all copies", overview.stored_bytes),

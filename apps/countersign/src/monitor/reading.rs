@@ -278,6 +278,7 @@ fn conditions(overview: &Overview, obstacles: &[&str]) -> Vec<Problem> {
         }),
         ranges(overview.under_replicated, SHORT_OF_COPIES, "Ranges short of healthy copies"),
         ranges(overview.short_of_racks, SHORT_OF_RACKS, "Ranges with two copies in one rack"),
+        ranges(overview.short_of_sites, SHORT_OF_SITES, "Ranges with half their copies or more in one site"),
         named(
             nodes(&|node| !node.unreachable_from.is_empty()),
             NODES_UNREACHABLE,
@@ -375,6 +376,7 @@ mod tests {
             ("router-full", Warning, |it| serving(it).clients = 9),
             ("routers-down", Warning, |it| it.merged.others[0].live = false),
             ("short-of-racks", Warning, |it| it.merged.short_of_racks = 1),
+            ("short-of-sites", Warning, |it| it.merged.short_of_sites = 1),
             ("no-leader", Warning, |it| it.merged.nodes[0].leaders = 0),
             ("drifting", Warning, |it| it.merged.drift = vec!["n1".into()]),
         ];

@@ -77,6 +77,9 @@ pub struct Args {
     /// Its failure domain
     #[arg(long, required_if_eq_any = LISTENERS)]
     rack: Option<String>,
+    /// The site of that rack. A range's copies go to different sites
+    #[arg(long)]
+    site: Option<String>,
     /// Where other processes reach it
     #[arg(long, value_name = "HOST:PORT", required_if_eq_any = LISTENERS)]
     address: Option<String>,
@@ -108,7 +111,9 @@ enum Part {
     Operator,
 }
 
-pub fn run(Args { role, name, key, disk_key, rack, address, weight, may_purge, json }: Args) -> Result<()> {
+pub fn run(
+    Args { role, name, key, disk_key, rack, site, address, weight, may_purge, json }: Args,
+) -> Result<()> {
     let role = match role {
         Part::Node => Some(Role::Node),
         Part::Approver => Some(Role::Approver),
@@ -123,9 +128,10 @@ pub fn run(Args { role, name, key, disk_key, rack, address, weight, may_purge, j
     ensure!(role == Some(Role::Node) || weight.is_none(), "only nodes hold copies; leave out --weight");
     ensure!(role == Some(Role::Router) || !may_purge, "only routers purge; leave out --may-purge");
     ensure!(role.is_some() || rack.is_none(), "an operator is in no rack; leave out --rack");
+    ensure!(role.is_some() || site.is_none(), "an operator is in no site; leave out --site");
     let stores_data = role.is_some_and(|role| role != Role::Observer);
     ensure!(stores_data || disk_key.is_none(), "it has no data folder; leave out --disk-key");
-    [&name].into_iter().chain(&rack).try_for_each(|name| check_name(name))?;
+    [&name].into_iter().chain(&rack).chain(&site).try_for_each(|name| check_name(name))?;
     address.iter().try_for_each(|address| check_address(&name, address))?;
 
     let disk_key = stores_data.then(|| disk_key.unwrap_or_else(|| usual_disk_key(&key, &name)));
@@ -142,7 +148,17 @@ pub fn run(Args { role, name, key, disk_key, rack, address, weight, may_purge, j
     }
     let mut entries = Entries::default();
     match role {
-        Some(role) => entries.members.push(MemberEntry { name, role, rack, address, weight, may_purge, key }),
+        Some(role) => entries.members.push(MemberEntry {
+            name,
+            role,
+            site,
+            rack,
+            address,
+            weight,
+            may_purge,
+            feeds: false,
+            key,
+        }),
         None => entries.operators.push(OperatorEntry { name, key }),
     }
     if json {

@@ -51,17 +51,23 @@ pub struct OperatorEntry {
 pub struct MemberEntry {
     pub name: String,
     pub role: Role,
+    pub site: Option<String>,
     pub rack: Option<String>,
     pub address: Option<String>,
     pub weight: Option<u32>,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub may_purge: bool,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub feeds: bool,
     pub key: PublicKey,
 }
 
 impl MemberEntry {
     fn add_to(&self, charter: &mut Charter) {
-        charter.purgers.extend(self.may_purge.then_some(ProcessId(charter.members.len() as u16)));
+        let id = ProcessId(charter.members.len() as u16);
+        charter.purgers.extend(self.may_purge.then_some(id));
+        charter.feeders.extend(self.feeds.then_some(id));
+        charter.set_site(id, self.site.as_deref());
         charter.members.push(Member {
             address: self.address.clone().unwrap_or_default(),
             rack: self.rack.clone().unwrap_or_default(),

@@ -19,6 +19,20 @@ pub fn racks(charter: &Charter, role: Role) -> BTreeMap<&str, usize> {
     racks
 }
 
+/// The weight of the active nodes in each site that has any.
+pub fn sites(charter: &Charter) -> BTreeMap<&str, u64> {
+    let mut sites = BTreeMap::new();
+    for (id, node) in
+        charter.serving().filter(|(_, it)| it.role == Role::Node && it.standing == Standing::Active)
+    {
+        charter
+            .site(id)
+            .into_iter()
+            .for_each(|site| *sites.entry(site).or_default() += u64::from(node.weight));
+    }
+    sites
+}
+
 pub fn consequences(was: Option<&Charter>, next: &Charter, now_ms: Millis) -> Vec<String> {
     let known = was.map(|was| facts(was, now_ms)).unwrap_or_default();
     facts(next, now_ms).into_iter().filter(|fact| !known.contains(fact)).collect()
@@ -34,6 +48,17 @@ fn facts(charter: &Charter, now_ms: Millis) -> Vec<String> {
         facts.push(format!("the number of {}s is {}", word(&role), charter.with_role(role).count()));
     }
     facts.push(placement(charter));
+    let sites = sites(charter);
+    if sites.len() > 1 {
+        let total = sites.values().sum::<u64>() as f64;
+        let describe = |(site, weight): (&&str, &u64)| {
+            format!("{site} ({:.1}% of the weight)", 100.0 * *weight as f64 / total)
+        };
+        facts.push(format!(
+            "each range is spread over the sites {}",
+            Vec::from_iter(sites.iter().map(describe)).join(", ")
+        ));
+    }
     facts.extend(limits::meanings(&charter.limits));
     facts.extend(holds(charter, now_ms));
     facts

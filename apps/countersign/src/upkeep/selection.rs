@@ -1,4 +1,4 @@
-//! Naming processes on a command line, one by one or by the rack.
+//! Naming processes on a command line, one by one or by the rack or the site.
 
 use std::collections::BTreeSet;
 
@@ -14,16 +14,19 @@ pub struct Selection {
     /// Every storage node of this rack. May be repeated
     #[arg(long = "rack", value_name = "RACK")]
     racks: Vec<String>,
+    /// Every storage node of this site. May be repeated
+    #[arg(long = "site", value_name = "SITE")]
+    sites: Vec<String>,
 }
 
 impl Selection {
     pub fn is_empty(&self) -> bool {
-        self.names.is_empty() && self.racks.is_empty()
+        self.names.is_empty() && self.racks.is_empty() && self.sites.is_empty()
     }
 
     /// Members of any role that are not retired.
     pub fn members(&self, charter: &Charter) -> Result<Vec<ProcessId>> {
-        self.among(&charter.serving().collect::<Vec<_>>())
+        self.among(charter, &charter.serving().collect::<Vec<_>>())
     }
 
     /// Storage nodes that are not retired.
@@ -37,7 +40,7 @@ impl Selection {
         let charter = map.charter();
         let members = Vec::from_iter((0..).map(ProcessId).zip(&charter.members));
         let mut lost = BTreeSet::new();
-        for node in only_nodes(charter, self.among(&members)?)? {
+        for node in only_nodes(charter, self.among(charter, &members)?)? {
             let is_left = |&(id, it): &(ProcessId, &Member)| {
                 it.name == charter.name(node) && charter.role(id).is_none()
             };
@@ -56,22 +59,26 @@ impl Selection {
         Ok(Vec::from_iter(lost))
     }
 
-    fn among(&self, members: &[(ProcessId, &Member)]) -> Result<Vec<ProcessId>> {
-        ensure!(!self.is_empty(), "name some processes, or give --rack RACK");
+    fn among(&self, charter: &Charter, members: &[(ProcessId, &Member)]) -> Result<Vec<ProcessId>> {
+        ensure!(!self.is_empty(), "name some processes, or give --rack RACK or --site SITE");
         let mut chosen = Vec::new();
         for name in &self.names {
             chosen.push(
                 members.iter().rfind(|(_, member)| member.name == *name).with_context(|| unknown(name))?.0,
             );
         }
-        for rack in &self.racks {
+        let racks = self.racks.iter().map(|rack| ("rack", rack));
+        for (kind, name) in racks.chain(self.sites.iter().map(|site| ("site", site))) {
             let before = chosen.len();
+            let is_inside = |id, node: &Member| {
+                if kind == "rack" { node.rack == *name } else { charter.site(id) == Some(name) }
+            };
             let inside =
-                members.iter().filter(|(_, member)| member.role == Role::Node && member.rack == *rack);
+                members.iter().filter(|&&(id, member)| member.role == Role::Node && is_inside(id, member));
             chosen.extend(inside.map(|(id, _)| id));
             ensure!(
                 chosen.len() > before,
-                "no node is in the rack {rack:?}; `countersign status` lists the racks"
+                "no node is in the {kind} {name:?}; `countersign status` lists the {kind}s"
             );
         }
         chosen.sort_unstable();
@@ -110,7 +117,10 @@ fn a_lost_node_can_be_named_although_a_successor_has_its_name() {
             charter.members.push(Member { key: key("successor").public(), ..member.clone() });
         });
         for (names, racks) in [(vec![member.name], vec![]), (vec![], vec![member.rack])] {
-            assert_eq!(Selection { names, racks }.lost_nodes(&bed.map, |_| false).unwrap(), [lost]);
+            assert_eq!(
+                Selection { names, racks, sites: Vec::new() }.lost_nodes(&bed.map, |_| false).unwrap(),
+                [lost]
+            );
         }
     }
 }
@@ -124,7 +134,7 @@ fn a_named_successor_that_has_copies_is_lost_as_soon_as_it_does_not_run() {
     let (retired, successor) = (ProcessId(0), ProcessId(members.len() as u16));
     members.push(Member { key: key("successor").public(), ..members[0].clone() });
     members[0].standing = countersign_types::Standing::Retired;
-    let named = Selection { names: vec![members[0].name.clone()], racks: Vec::new() };
+    let named = Selection { names: vec![members[0].name.clone()], racks: Vec::new(), sites: Vec::new() };
     let map = &Testbed::from_genesis(&genesis).map;
     assert_eq!(named.lost_nodes(map, |_| true).unwrap(), [retired]);
     assert_eq!(named.lost_nodes(map, |_| false).unwrap(), [retired, successor]);
@@ -142,7 +152,7 @@ fn a_rack_with_retired_nodes_does_not_stand_for_those_that_run_there_now() {
         (members[0].name.clone(), members[0].rack.clone(), members[1].rack.clone());
     let map = &Testbed::from_genesis(&genesis).map;
     let lost = |names, rack: &String, runs| {
-        Selection { names, racks: vec![rack.clone()] }.lost_nodes(map, |_| runs).unwrap()
+        Selection { names, racks: vec![rack.clone()], sites: Vec::new() }.lost_nodes(map, |_| runs).unwrap()
     };
     assert_eq!(lost(vec![], &rack, true), [retired]);
     assert_eq!(lost(vec![], &rack, false), [successor, retired]);

@@ -56,7 +56,7 @@ fn a_likely_slip_stops_the_drafter_and_every_signer_until_each_confirms_it() {
     for (change, reason) in [
         ("edit n1 --rack r-2", "looks like r2"),
         ("edit a1 --rack control2", "two approvers share a rack"),
-        ("edit a1 --rack 'control1 '", "not a usable name or rack"),
+        ("edit a1 --rack 'control1 '", "not a usable name, rack or site"),
         ("edit n1 --address 0.0.0.0:7000", "cannot dial"),
         ("edit n1 --address localhost:$((PORT + 2))", "would both listen"),
         ("edit c1 --address 127.0.0.1:1", "give c1 no address"),

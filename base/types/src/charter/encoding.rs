@@ -6,6 +6,7 @@
 //! rules 3, 4  its extensions hold the purgers and the vouched starts, unless both are empty
 //! rules 4     or those two and the hash of the charter that it follows
 //!             or those two, that hash if there is one, and the date at which its epoch lapses
+//! rules 5     or those two, 32 zeros, that hash and that date if it has them, and its own settings unless all are empty
 //! ```
 //!
 //! The first charters had no field for a version of the rules, so it travels in the upper half of the number,
@@ -17,13 +18,23 @@ use serde::de::{Error, SeqAccess, Visitor};
 use serde::ser::SerializeTuple;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use super::{Charter, RulesVersion};
+use super::{Charter, Recent, RulesVersion, usual_keep_feed_ms};
 use crate::{Bytes, Hash, Millis, ProcessId, codec};
 
 /// The part that every charter has, and the part that the first ones lack.
 const PARTS: usize = 2;
 
-type Settings = (BTreeSet<ProcessId>, BTreeMap<ProcessId, u64>, Option<Hash>, Option<Millis>);
+type Settings = (BTreeSet<ProcessId>, BTreeMap<ProcessId, u64>, Option<Hash>, Option<Millis>, Fifth);
+
+/// What the fifth rules add.
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+struct Fifth {
+    sites: BTreeMap<String, BTreeSet<ProcessId>>,
+    recent: Vec<Recent>,
+    feeders: BTreeSet<ProcessId>,
+    /// Unless it is the usual time.
+    keep_feed_ms: Option<Millis>,
+}
 
 /// `None` if there is nothing to write.
 fn write_settings(
@@ -31,7 +42,12 @@ fn write_settings(
     vouched_starts: &BTreeMap<ProcessId, u64>,
     follows: Option<Hash>,
     lapses_ms: Option<Millis>,
+    fifth: &Fifth,
 ) -> Option<Vec<u8>> {
+    // The zeros keep these bytes from being a valid encoding in any of the forms below.
+    if *fifth != Fifth::default() {
+        return Some(codec::encode(&(purgers, vouched_starts, Hash::default(), follows, lapses_ms, fifth)));
+    }
     if let Some(lapses_ms) = lapses_ms {
         return Some(codec::encode(&(purgers, vouched_starts, follows, lapses_ms)));
     }
@@ -44,13 +60,19 @@ fn write_settings(
 
 /// Any bytes but the one encoding of some settings stay extensions, for which the rules refuse the charter.
 fn read_settings(extensions: &[u8]) -> Option<Settings> {
-    let readings: [Result<Settings, _>; 3] = [
-        codec::decode(extensions).map(|(purgers, starts)| (purgers, starts, None, None)),
-        codec::decode(extensions).map(|(purgers, starts, hash)| (purgers, starts, Some(hash), None)),
-        codec::decode(extensions).map(|(purgers, starts, hash, ms)| (purgers, starts, hash, Some(ms))),
+    let readings: [Result<Settings, _>; 4] = [
+        codec::decode(extensions).map(|(purgers, starts)| (purgers, starts, None, None, Fifth::default())),
+        codec::decode(extensions)
+            .map(|(purgers, starts, hash)| (purgers, starts, Some(hash), None, Fifth::default())),
+        codec::decode(extensions)
+            .map(|(purgers, starts, hash, ms)| (purgers, starts, hash, Some(ms), Fifth::default())),
+        codec::decode(extensions)
+            .map(|(purgers, starts, Hash(_), hash, ms, fifth)| (purgers, starts, hash, ms, fifth)),
     ];
-    readings.into_iter().flatten().find(|(purgers, vouched_starts, follows, lapses_ms)| {
-        write_settings(purgers, vouched_starts, *follows, *lapses_ms).is_some_and(|bytes| bytes == extensions)
+    readings.into_iter().flatten().find(|(purgers, vouched_starts, follows, lapses_ms, fifth)| {
+        fifth.keep_feed_ms != Some(usual_keep_feed_ms())
+            && write_settings(purgers, vouched_starts, *follows, *lapses_ms, fifth)
+                .is_some_and(|bytes| bytes == extensions)
     })
 }
 
@@ -71,13 +93,24 @@ impl Serialize for Charter {
             vouched_starts,
             follows,
             lapses_ms,
+            sites,
+            recent,
+            feeders,
+            keep_feed_ms,
             extensions,
         } = self;
         let numbers = u64::from(rules.0.wrapping_sub(1)) << u32::BITS | u64::from(*number);
         let mut parts = to.serialize_tuple(PARTS)?;
         parts.serialize_element(&(numbers, operators, operators_needed, members, limits))?;
         if *rules != RulesVersion::V1 {
-            let settings = write_settings(purgers, vouched_starts, *follows, *lapses_ms).map(Bytes::from);
+            let fifth = Fifth {
+                sites: sites.clone(),
+                recent: recent.clone(),
+                feeders: feeders.clone(),
+                keep_feed_ms: Some(*keep_feed_ms).filter(|&ms| ms != usual_keep_feed_ms()),
+            };
+            let settings =
+                write_settings(purgers, vouched_starts, *follows, *lapses_ms, &fifth).map(Bytes::from);
             parts.serialize_element(&(operator_names, settings.as_ref().unwrap_or(extensions)))?;
         }
         parts.end()
@@ -111,7 +144,7 @@ impl<'de> Visitor<'de> for Parts {
         let has_settings = (RulesVersion::V3..=RulesVersion::NEWEST).contains(&rules);
         let settings = has_settings.then(|| read_settings(&extensions)).flatten();
         let extensions = if settings.is_some() { Bytes::new() } else { extensions };
-        let (purgers, vouched_starts, follows, lapses_ms) = settings.unwrap_or_default();
+        let (purgers, vouched_starts, follows, lapses_ms, fifth) = settings.unwrap_or_default();
         Ok(Charter {
             number,
             rules,
@@ -124,6 +157,10 @@ impl<'de> Visitor<'de> for Parts {
             vouched_starts,
             follows,
             lapses_ms,
+            sites: fifth.sites,
+            recent: fifth.recent,
+            feeders: fifth.feeders,
+            keep_feed_ms: fifth.keep_feed_ms.unwrap_or(usual_keep_feed_ms()),
             extensions,
         })
     }
@@ -168,6 +205,15 @@ mod tests {
         for (follows, date_ms) in [(None, 0), (None, Millis::MAX), (Some(charter().hash()), 1)] {
             let dated = Charter { rules: RulesVersion::V4, follows, lapses_ms: Some(date_ms), ..charter() };
             assert_eq!(codec::decode(&codec::encode(&dated)), Ok(dated));
+        }
+    }
+
+    #[test]
+    fn sites_of_any_length_are_never_read_as_a_hash_or_a_date() {
+        for length in 1..64 {
+            let mut sited = charter();
+            sited.set_site(ProcessId(0), Some(&"s".repeat(length)));
+            assert_eq!(codec::decode(&codec::encode(&sited)), Ok(sited));
         }
     }
 

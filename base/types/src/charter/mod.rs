@@ -1,5 +1,6 @@
 //! What operators sign: who belongs to the cluster, and within which limits it works.
 
+mod change;
 mod encoding;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -7,6 +8,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::change::{Change, Conflict, MAX_RECENT, Part, Recent};
 use crate::{Bytes, ClusterId, Hash, Millis, ProcessId, PublicKey, Signable, Signature};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -161,17 +163,33 @@ pub struct Charter {
     #[serde(default)]
     pub vouched_starts: BTreeMap<ProcessId, u64>,
     /// The [hash](Self::hash) of the charter that the operators who signed this one took to be in force. Their
-    /// signatures count on top of no other. `None` before [`RulesVersion::V4`].
+    /// signatures count on top of no other. After a [`Change`] it is that one's base. `None` before [`RulesVersion::V4`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub follows: Option<Hash>,
     /// In an epoch's charter, the date after which operators' signatures alone no longer put it in force. `None` before
     /// [`RulesVersion::V4`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub lapses_ms: Option<Millis>,
+    /// The members of each site. Either every node has a site, or none has. Empty before [`RulesVersion::V5`].
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub sites: BTreeMap<String, BTreeSet<ProcessId>>,
+    /// The [`Change`]s that led to it, oldest first. Empty if operators signed it whole.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub recent: Vec<Recent>,
+    /// The readers that may read the feed of changes. Nodes keep a feed only if there is one. Empty before [`RulesVersion::V5`].
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub feeders: BTreeSet<ProcessId>,
+    /// How long nodes keep the part of the feed that no feeder has archived.
+    #[serde(default = "usual_keep_feed_ms")]
+    pub keep_feed_ms: Millis,
     /// Rules that this program does not know put their settings here, so that it can still check who signed
     /// such a charter before it stops on account of it.
     #[serde(skip)]
     pub extensions: Bytes,
+}
+
+pub const fn usual_keep_feed_ms() -> Millis {
+    6 * 3_600_000
 }
 
 impl Charter {
@@ -195,12 +213,35 @@ impl Charter {
             vouched_starts,
             follows,
             lapses_ms,
+            sites: BTreeMap::new(),
+            recent: Vec::new(),
+            feeders: BTreeSet::new(),
+            keep_feed_ms: usual_keep_feed_ms(),
             extensions,
         }
     }
 
     pub fn hash(&self) -> Hash {
         Hash::of("lineage", self)
+    }
+
+    /// Whether operators signed a [`Change`] that gives this charter, and not the charter itself.
+    pub fn is_change(&self) -> bool {
+        !self.recent.is_empty()
+    }
+
+    /// The same under the next number, to be edited and signed whole.
+    pub fn successor(&self) -> Self {
+        Self { number: self.number + 1, recent: Vec::new(), ..self.clone() }
+    }
+
+    pub fn site(&self, id: ProcessId) -> Option<&str> {
+        self.sites.iter().find(|(_, members)| members.contains(&id)).map(|(name, _)| name.as_str())
+    }
+
+    pub fn set_site(&mut self, id: ProcessId, site: Option<&str>) {
+        self.sites.retain(|_, members| !members.remove(&id) || !members.is_empty());
+        site.into_iter().for_each(|site| _ = self.sites.entry(site.to_owned()).or_default().insert(id));
     }
 
     /// For an epoch's charter. One with no [date](Self::lapses_ms) is from an earlier release, and may be of any age.
@@ -288,7 +329,7 @@ impl<T: Signable> Endorsed<T> {
     }
 }
 
-/// An amendment is the whole next charter, endorsed by the operators of the one before.
+/// An amendment is the whole next charter, endorsed by the operators of the one before. See [`Endorsed::amends`].
 impl Signable for Charter {
     const PURPOSE: &'static str = "charter";
 }

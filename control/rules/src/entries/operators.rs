@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use countersign_types::block::Epoch;
-use countersign_types::charter::Endorsed;
+use countersign_types::charter::{Change, Endorsed};
 use countersign_types::order::{Order, Seat};
 use countersign_types::{Charter, ProcessId, RangeId, Role, RulesVersion, Signable};
 use smallvec::{SmallVec, smallvec};
@@ -23,24 +23,33 @@ pub fn admit<T: Signable>(
     decision: &Endorsed<T>,
     check: impl Fn(&Map, &T) -> Result<(), Refusal>,
 ) -> Result<(), Refusal> {
-    require(decision.is_endorsed(&map.state.cluster, &map.charter), Refusal::Unendorsed)?;
+    require_endorsed(decision.is_endorsed(&map.state.cluster, &map.charter))?;
     check(map, &decision.value)
+}
+
+fn require_endorsed(is_endorsed: bool) -> Result<(), Refusal> {
+    require(is_endorsed, Refusal::Unendorsed)
 }
 
 pub fn admit_amendment(map: &Map, amendment: &Endorsed<Charter>) -> Result<(), Refusal> {
     let expected = map.charter.number.saturating_add(1);
     require(amendment.value.number >= expected, Refusal::ReplayedAmendment { expected })?;
-    admit(map, amendment, |map, next| {
-        require(next.number <= expected, Refusal::AmendmentTooEarly { expected })?;
-        check_amendment(map, next)
-    })
+    let (next, too_early) = (&amendment.value, Refusal::AmendmentTooEarly { expected });
+    // The signatures on a change can be checked only against the charter before it.
+    require(next.number <= expected || !next.is_change(), too_early.clone())?;
+    require_endorsed(amendment.amends(&map.state.cluster, &map.charter))?;
+    require(next.number <= expected, too_early)?;
+    check_amendment(map, next)
 }
 
 /// Whether `next` could follow the present charter, once it is numbered and signed.
 pub fn check_amendment(map: &Map, next: &Charter) -> Result<(), Refusal> {
     check_succession(&map.charter, next).map_err(Refusal::BadCharter)?;
-    // One that leaves the field as it was names no predecessor.
-    let is_on_top = next.follows == map.charter.follows || next.follows == Some(map.charter.hash());
+    let is_on_top = match next.is_change() {
+        true => Change::between(&map.charter, next).is_some(),
+        // One that leaves the field as it was names no predecessor.
+        false => next.follows == map.charter.follows || next.follows == Some(map.charter.hash()),
+    };
     require(is_on_top, Refusal::BadCharter(crate::CharterError::OtherPredecessor))?;
     for node in map.charter.with_role(Role::Node).filter(|&node| next.role(node).is_none()) {
         let copies = map.load(node).held;

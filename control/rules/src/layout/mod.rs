@@ -4,9 +4,12 @@
 //! cheapest node of each of the `copies + 1` cheapest racks forms the range's *window*. Nobody chooses it,
 //! asking again gives the same answer, and a node that joins or leaves changes only windows that it is in.
 //!
+//! If nodes have [sites](sites), the window takes its racks from one site after another, so that it is spread evenly over them.
+//!
 //! All arithmetic is on integers, since every process must reach the same window on any machine.
 
 mod shortlist;
+mod sites;
 
 use std::collections::BTreeMap;
 
@@ -14,6 +17,7 @@ use countersign_types::{Charter, Hash, Millis, ProcessId, Role, RulesVersion, St
 use smallvec::SmallVec;
 
 use self::shortlist::Shortlist;
+use self::sites::Sites;
 use crate::bounds::DEAD_PERCENT;
 
 /// A few nodes: a window, or a range's voters.
@@ -33,9 +37,10 @@ pub(crate) enum Condition {
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
-struct Site {
+struct Place {
     condition: Condition,
     rack: u16,
+    site: Option<u8>,
     weight: u32,
     held_until_ms: Millis,
 }
@@ -69,8 +74,9 @@ pub(crate) struct Layout {
     /// Of the dead nodes that would be active if they returned.
     pub dead_weight: u64,
     pub dead: Vec<ProcessId>,
-    sites: Vec<Site>,
+    places: Vec<Place>,
     racks: Vec<Rack>,
+    sites: Sites,
     /// `None` in a small cluster, where ranking every node is as quick.
     shortlist: Option<Shortlist>,
 }
@@ -84,8 +90,9 @@ impl Layout {
             total_weight: 0,
             dead_weight: 0,
             dead: Vec::new(),
-            sites: vec![Site::default(); charter.members.len()],
+            places: vec![Place::default(); charter.members.len()],
             racks: Vec::new(),
+            sites: Sites::new(charter, &is_dead),
             shortlist: None,
         };
         let mut rack_numbers = BTreeMap::new();
@@ -95,6 +102,7 @@ impl Layout {
                 layout.racks.len() - 1
             });
             let (rack, weight) = (&mut layout.racks[number], member.weight);
+            let site = layout.sites.number_of(node);
             rack.size += 1;
             let condition = if is_dead(node) {
                 layout.dead.push(node);
@@ -111,19 +119,24 @@ impl Layout {
                 layout.total_weight += u64::from(weight);
                 Condition::Active
             };
-            layout.sites[usize::from(node.0)] =
-                Site { condition, rack: number as u16, weight, held_until_ms: member.maintenance_until_ms };
+            layout.places[usize::from(node.0)] = Place {
+                condition,
+                site,
+                rack: number as u16,
+                weight,
+                held_until_ms: member.maintenance_until_ms,
+            };
         }
         layout.shortlist = Shortlist::new(&layout);
         layout
     }
 
-    fn site(&self, node: ProcessId) -> Site {
-        self.sites.get(usize::from(node.0)).copied().unwrap_or_default()
+    fn place(&self, node: ProcessId) -> Place {
+        self.places.get(usize::from(node.0)).copied().unwrap_or_default()
     }
 
     pub fn condition(&self, node: ProcessId) -> Condition {
-        self.site(node).condition
+        self.place(node).condition
     }
 
     pub fn is_live(&self, node: ProcessId) -> bool {
@@ -131,17 +144,17 @@ impl Layout {
     }
 
     pub fn is_held(&self, node: ProcessId, time_ms: Millis) -> bool {
-        self.site(node).held_until_ms > time_ms
+        self.place(node).held_until_ms > time_ms
     }
 
     /// Zero unless the node is active.
     pub fn weight(&self, node: ProcessId) -> u64 {
-        let site = self.site(node);
-        if site.condition == Condition::Active { site.weight.into() } else { 0 }
+        let place = self.place(node);
+        if place.condition == Condition::Active { place.weight.into() } else { 0 }
     }
 
     pub fn same_rack(&self, a: ProcessId, b: ProcessId) -> bool {
-        self.site(a).rack == self.site(b).rack
+        self.place(a).rack == self.place(b).rack
     }
 
     /// How many of `nodes` stand in the rack of `node`.
@@ -151,14 +164,14 @@ impl Layout {
 
     /// The weight of the active nodes in other racks than this node's.
     pub fn weight_elsewhere(&self, node: ProcessId) -> u64 {
-        self.total_weight - self.racks.get(usize::from(self.site(node).rack)).map_or(0, |rack| rack.weight)
+        self.total_weight - self.racks.get(usize::from(self.place(node).rack)).map_or(0, |rack| rack.weight)
     }
 
     /// R9: two racks' worth of nodes, or a part of all, whichever is more, without the dead that `is_left_out` names.
     pub fn death_limit(&self, is_left_out: impl Fn(ProcessId) -> bool) -> usize {
         let mut sizes: Vec<usize> = self.racks.iter().map(|rack| rack.size).collect();
         for &node in self.dead.iter().filter(|&&node| is_left_out(node)) {
-            sizes[usize::from(self.site(node).rack)] -= 1;
+            sizes[usize::from(self.place(node).rack)] -= 1;
         }
         sizes.sort_unstable();
         sizes.iter().rev().take(2).sum::<usize>().max(sizes.iter().sum::<usize>() * DEAD_PERCENT / 100)
@@ -173,20 +186,26 @@ impl Layout {
     fn rank_all(&self, seed: u64, skipped: &[ProcessId]) -> Nodes {
         let size = self.copies + 1;
         let mut best = SmallVec::<[Rank; 8]>::new();
-        for rank in self.racks.iter().filter_map(|rack| rack.best(seed, skipped)) {
+        let racks = if self.has_sites() { &[] } else { &self.racks[..] };
+        for rank in racks.iter().filter_map(|rack| rack.best(seed, skipped)) {
             if best.len() < size || rank < best[size - 1] {
                 best.insert(best.partition_point(|better| *better < rank), rank);
                 best.truncate(size);
             }
         }
         let mut window: Nodes = best.iter().map(|&(_, _, node)| node).collect();
+        // With sites, each node is chosen in view of those before it.
         // Short of racks, it goes round them again. The first rules take the best nodes left, wherever they stand.
         while window.len() < size {
             let taken: Nodes = window.iter().chain(skipped).copied().collect();
             let round =
                 |node| if self.rules >= RulesVersion::V2 { self.on_rack_of(node, &window) } else { 0 };
             let candidates = self.racks.iter().filter_map(|rack| rack.best(seed, &taken));
-            let Some((_, _, next)) = candidates.min_by_key(|&rank| (round(rank.2), rank)) else { break };
+            let Some((_, _, next)) =
+                candidates.min_by_key(|&rank| (self.in_site_of(rank.2, &window), round(rank.2), rank))
+            else {
+                break;
+            };
             window.push(next);
         }
         window
@@ -194,7 +213,7 @@ impl Layout {
 
     /// The dead nodes that rank above `node`, and so may be what lets it into the window.
     pub fn dead_above(&self, seed: u64, node: ProcessId) -> impl Iterator<Item = ProcessId> {
-        let rank_of = move |node| rank(mix(seed ^ salt(node)), self.site(node).weight, node);
+        let rank_of = move |node| rank(mix(seed ^ salt(node)), self.place(node).weight, node);
         let own = rank_of(node);
         self.dead.iter().copied().filter(move |&dead| rank_of(dead) < own)
     }

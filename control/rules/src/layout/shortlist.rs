@@ -44,17 +44,23 @@ impl Shortlist {
         // A search of its own, so that the loop over nearly all nodes does nothing else.
         while let Some(skipped) = self.bars[next..].iter().position(is_under) {
             let ((salt, _), node) = (self.bars[next + skipped], self.nodes[next + skipped]);
-            candidates.push(rank(mix(seed ^ salt), layout.site(node).weight, node));
+            candidates.push(rank(mix(seed ^ salt), layout.place(node).weight, node));
             next += skipped + 1;
         }
         candidates.sort_unstable();
         let mut window = Nodes::new();
-        for &(_, _, node) in candidates.iter().take_while(|(cost, ..)| *cost < self.least_cost_over_bar) {
-            if !window.iter().any(|&better| layout.same_rack(better, node)) {
-                window.push(node);
+        // Each round takes one node from each site. Without sites, the first takes them all.
+        for round in 0..=layout.copies {
+            for &(_, _, node) in candidates.iter().take_while(|(cost, ..)| *cost < self.least_cost_over_bar) {
+                if layout.on_rack_of(node, &window) == 0 && layout.in_site_of(node, &window) == round {
+                    window.push(node);
+                }
+                if window.len() > layout.copies {
+                    return Some(window);
+                }
             }
-            if window.len() > layout.copies {
-                return Some(window);
+            if window.len() != (round + 1) * layout.sites.usable() {
+                break;
             }
         }
         None
@@ -67,8 +73,11 @@ mod tests {
 
     #[test]
     fn it_gives_the_window_that_ranking_every_node_gives() {
-        for (nodes, racks, heaviest) in [(450, 30, 1), (450, 30, 1_000), (60, 4, 1), (100, 7, 5)] {
+        let plain = [(450, 30, 1, 0), (450, 30, 1_000, 0), (60, 4, 1, 0), (100, 7, 5, 0)];
+        let sited = [(450, 30, 1, 3), (450, 30, 9, 2), (100, 10, 5, 5)];
+        for (nodes, racks, heaviest, sites) in plain.into_iter().chain(sited) {
             let mut charter = countersign_testbed::genesis(nodes, racks, 1).charter;
+            countersign_testbed::give_sites(&mut charter, sites);
             for (number, member) in (0..).zip(&mut charter.members) {
                 member.weight = 1 + (mix(number) % heaviest) as u32;
             }

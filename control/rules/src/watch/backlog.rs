@@ -144,6 +144,14 @@ impl Backlog {
                 reasons.push(format!("silent, but not declared dead: {}; {why}", names.join(", ")));
             }
         }
+        let cut_off = map.silent_nodes().filter(|&life| map.check_death(life) == Err(Refusal::SiteDown));
+        let sites: BTreeSet<_> = cut_off.filter_map(|life| map.charter.site(life.node)).collect();
+        reasons.extend(sites.into_iter().map(|site| {
+            format!(
+                "the site {site} is down, and its copies wait for it; bring it back, or sign `draft drain --site {site}` \
+                 to have them made in the other sites"
+            )
+        }));
         reasons
     }
 }

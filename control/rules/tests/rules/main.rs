@@ -3,6 +3,7 @@
 mod adoption;
 mod batches;
 mod blame;
+mod changes;
 mod charters;
 mod dates;
 mod deaths;
@@ -12,6 +13,7 @@ mod merges;
 mod moves;
 mod operators;
 mod receipts;
+mod sites;
 mod skips;
 mod splits;
 mod steps;

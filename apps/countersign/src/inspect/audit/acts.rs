@@ -1,11 +1,11 @@
-//! Purges, readers' reads and settlements, as the nodes that took part have recorded them.
+//! Purges, readers' reads and settlements, as the nodes that took part have recorded them, and what routers record of their users.
 
 use countersign_chain::Lineage;
 use countersign_types::acts::{Act, ActKind};
 use countersign_types::{Millis, ProcessId, PublicKey};
 
-use super::records::{Deed, Record, operator_name};
-use crate::output::SpanText;
+use super::records::{Deed, Record, USER, operator_name};
+use crate::output::{SpanText, plain};
 
 /// The nodes that take part in one act record it within this time of one another, unless one of them is down.
 const SAME_ACT_MS: Millis = 120_000;
@@ -21,10 +21,24 @@ pub fn describe(act: &Act, witness: ProcessId, lineage: &Lineage) -> (Deed, Vec<
         ActKind::Settlement { signers, .. } => {
             ("settle", signers.iter().map(|key| signer(key, lineage)).collect())
         }
+        ActKind::Users { .. } => ("list-users", name(&witness)),
+        ActKind::User { rights: None, .. } => ("remove-user", name(&witness)),
+        ActKind::User { is_new: true, .. } => ("add-user", name(&witness)),
+        ActKind::User { .. } => ("change-user", name(&witness)),
+        ActKind::AskedPurge { user, .. } | ActKind::AskedPurges { user, .. } => {
+            ("ask-purge", [vec![user_name(user)], name(&witness)].concat())
+        }
     };
     let mut deed = Deed { action, ranges: Vec::new(), nodes: name(&witness), detail: String::new() };
+    if let ActKind::User { name, .. } = &act.kind {
+        deed.nodes.push(user_name(name));
+    }
     fill_in(&mut deed, act);
     (deed, doers)
+}
+
+fn user_name(name: &str) -> String {
+    format!("{USER}{}", plain(name))
 }
 
 /// The operator may have left since.
@@ -46,6 +60,20 @@ fn fill_in(deed: &mut Deed, act: &Act) {
         ActKind::Unlisted { count, .. } => {
             format!("copies took {count} more purges or reads than they could list")
         }
+        ActKind::Users { count } => {
+            format!("its data folder is new, so it lists all its users, and has no others: {count}")
+        }
+        ActKind::User { name, rights: None, .. } => plain(name),
+        ActKind::User { name, rights: Some(rights), is_new, has_new_password } => {
+            let password = if *has_new_password && !is_new { "; new password" } else { "" };
+            plain(&format!("{name}: {rights}{password}"))
+        }
+        ActKind::AskedPurge { user, span } => {
+            format!("{} asked to delete the keys {}", plain(user), SpanText::from(span))
+        }
+        ActKind::AskedPurges { user, count } => {
+            format!("{} asked for {count} more purges than the router could list", plain(user))
+        }
     };
 }
 
@@ -55,6 +83,7 @@ pub fn list(records: &mut Vec<Record>, record: Record) {
         records.iter_mut().rev().take_while(|earlier| record.time_ms - earlier.time_ms <= SAME_ACT_MS);
     for earlier in record.act.is_some().then_some(recent).into_iter().flatten() {
         if let Some((whole, part)) = earlier.act.as_mut().zip(record.act.as_ref())
+            && (earlier.deed.action != "ask-purge" || earlier.proposed_by == record.proposed_by)
             && whole.absorb(part)
         {
             fill_in(&mut earlier.deed, whole);

@@ -19,6 +19,7 @@ use crate::decide::diff;
 use crate::output::{date, say, say_table, word};
 
 pub const OPERATOR: &str = "operator:";
+pub const USER: &str = "user:";
 
 #[derive(Debug, clap::Args)]
 #[command(next_help_heading = "Listing (each of these implies --list)")]
@@ -29,10 +30,10 @@ pub struct Filter {
     /// Only what concerns this range
     #[arg(long, value_name = "NUMBER")]
     range: Option<u32>,
-    /// Only what concerns this process or operator, and what they proposed or signed
+    /// Only what concerns this process, operator or user:NAME, and what they proposed or signed
     #[arg(long, value_name = "NAME")]
     node: Option<String>,
-    /// Only what this coordinator or operator proposed, or this key purged or read
+    /// Only what this coordinator or operator proposed, or this key or user:NAME purged or read
     #[arg(long, value_name = "NAME")]
     proposer: Option<String>,
     /// Only from this time on: a UTC time such as 2027-01-05T12:00:00Z, or an age such as 2h. The replay begins at the last checkpoint before it
@@ -64,12 +65,13 @@ impl Filter {
 
     /// How the member that is asked about was first listed, if that was in the genesis, which is no block.
     pub fn founding(&self, first: &Charter) -> Option<Record> {
-        let member @ Member { name, .. } = first.member(first.by_name(self.node.as_ref()?)?)?;
+        let id = first.by_name(self.node.as_ref()?)?;
+        let member @ Member { name, .. } = first.member(id)?;
         let deed = Deed {
             action: "enrolled",
             ranges: Vec::new(),
             nodes: vec![name.clone()],
-            detail: diff::newcomer(member),
+            detail: diff::newcomer(member, first.site(id)),
         };
         let (proposed_by, signed_by) = Default::default();
         let record = Record {
@@ -299,13 +301,16 @@ impl Names<'_> {
             let changed = (0..)
                 .map(ProcessId)
                 .zip(&next.members)
-                .filter(|&(id, member)| was.member(id) != Some(member));
+                .filter(|&(id, member)| was.member(id) != Some(member) || was.site(id) != next.site(id));
             (self.deed(action, [], changed.map(|(id, _)| id), diff::between(&was, next).join("; ")), was)
         };
         Some(match entry {
             Entry::Amendment(it) => {
                 let (deed, was) = amendment("amend", &it.value);
-                (deed, operators(it, &cluster, &was))
+                match it.change(&was) {
+                    Some(change) => (deed, operators(&change, &cluster, &was)),
+                    None => (deed, operators(it, &cluster, &was)),
+                }
             }
             Entry::Epoch(it) => {
                 let (deed, was) = amendment("epoch", &it.value.charter);

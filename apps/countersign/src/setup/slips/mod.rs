@@ -9,12 +9,13 @@ mod names;
 use std::collections::BTreeSet;
 
 use anyhow::{Result, bail};
+use countersign_types::block::QUORUM;
 use countersign_types::{Charter, Member, Millis, Role};
 use serde::Serialize;
 
 pub use self::addresses::{check_address, check_addresses};
 use super::limits::{self, Time};
-use super::summary::{active, consequences, racks};
+use super::summary::{active, consequences, racks, sites};
 use crate::limits::*;
 use crate::output::{plain, say};
 
@@ -71,6 +72,9 @@ impl Assessment {
         self.slips.extend(weights(was, next));
         self.slips.extend(holds(was, next, now_ms));
         self.slips.extend(was.and_then(|was| shrinkage(was, next)));
+        if was.is_some_and(|was| sites(was).len() > 1) && sites(next).len() < 2 {
+            self.slips.push(Slip::new("sites", "ranges would no longer be spread over sites"));
+        }
         let known = was.map(weaknesses).unwrap_or_default();
         for Weakness { name, stops, reason } in
             weaknesses(next).into_iter().filter(|new| !known.contains(new))
@@ -154,7 +158,46 @@ fn weaknesses(charter: &Charter) -> Vec<Weakness> {
     let alone = if operators > 1 { Stops::Always } else { Stops::AnAmendment };
     let approvers_share = racks(charter, Role::Approver).len() < count(Role::Approver);
     let is_short_of_racks = racks(charter, Role::Node).len() < charter.limits.copies.into();
+    let sites = sites(charter);
+    let has_sites = sites.len() > 1;
+    // A process that names no site may be in any.
+    let left_by_a_site = |role| {
+        let placed: Vec<_> = charter.with_role(role).filter_map(|id| charter.site(id)).collect();
+        placed.iter().map(|lost| placed.iter().filter(|site| *site != lost).count()).min().unwrap_or(0)
+    };
+    let weights = sites.values().min().zip(sites.values().max());
     let checks = [
+        (
+            sites.len() == 2,
+            "sites",
+            Stops::Always,
+            "only two sites would hold copies, so the loss of either stops ranges, and can lose their last writes",
+        ),
+        (
+            weights.is_some_and(|(least, most)| *most > MAX_SITE_RATIO * least),
+            "uneven-sites",
+            Stops::Always,
+            "one site has under half the weight of another, but may have to hold as many copies",
+        ),
+        (
+            has_sites && left_by_a_site(Role::Approver) < QUORUM,
+            "approvers",
+            Stops::AnAmendment,
+            "the loss of one site could stop the approvers, and with them repairs and restarts; give each approver a \
+             site of its own, the fourth one outside those of the nodes",
+        ),
+        (
+            has_sites && left_by_a_site(Role::Coordinator) == 0,
+            "coordinators",
+            Stops::Never,
+            "the loss of one site could leave no coordinator",
+        ),
+        (
+            has_sites && left_by_a_site(Role::Router) == 0,
+            "routers",
+            Stops::Never,
+            "the loss of one site could leave no router",
+        ),
         (needed == 1, "operators", alone, "one operator alone can change anything"),
         (
             needed == operators,

@@ -13,6 +13,10 @@ pub fn find(was: Option<&Charter>, next: &Charter) -> Vec<Slip> {
     let operators = |charter: &Charter| charter.operator_names.values().cloned().collect();
     let mut slips = lookalikes("name", was.map(members), members(next));
     slips.extend(lookalikes("operator", was.map(operators), operators(next)));
+    let sites = |charter: &Charter| {
+        charter.serving().filter_map(|(id, _)| charter.site(id)).map(str::to_owned).collect()
+    };
+    slips.extend(lookalikes("site", was.map(sites), sites(next)));
     for role in [Role::Node, Role::Approver] {
         // A rack that is being drained still has its name.
         let names = |charter: &Charter| {
