@@ -1,4 +1,4 @@
-//! What the commands that speak HTTP share. Nodes, approvers and routers never use it.
+//! What the commands that speak HTTP share. Nodes, approvers and routers use it only to answer probes.
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 

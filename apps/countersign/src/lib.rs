@@ -9,7 +9,7 @@
 //! | [`setup`] | `key`, `disk-key`, `enrol` and `ceremony`: from hosts' keys to the first charter |
 //! | [`decide`] | `draft`, `review`, `sign`, `submit` and `charter`: what only operators can change |
 //! | [`disputes`] | `disputes` and `kept`: the versions that copies hold, or have given up |
-//! | [`upkeep`] | `can-stop` and `wait`: when the next step is safe |
+//! | [`upkeep`] | `can-stop`, `roll` and `wait`: maintenance that fails no request |
 //! | [`monitor`] | `health` and `console`: the page, metrics and the webhook |
 //! | [`backup`] | `backup` and `restore` |
 //! | [`users`] | `user`: who may log in to routers |
@@ -85,6 +85,8 @@ enum Command {
     Submit(decide::submit::Args),
     /// Tell whether processes can be stopped without failing a request
     CanStop(upkeep::can_stop::Args),
+    /// Restart or upgrade every process, a rack at a time, with a command of your own
+    Roll(upkeep::roll::Args),
     /// Show progress until repairs, drains and resizes are done
     Wait(upkeep::wait::Args),
     /// Back up a live cluster to a folder or an S3-compatible store, or verify a backup
@@ -117,6 +119,7 @@ impl Cli {
     pub fn run(self) -> Result<()> {
         // Whatever a command or a library makes may hold data or secrets, so it is for its owner only.
         rustix::process::umask(Mode::RWXG | Mode::RWXO);
+        roles::stop::end_at_signals()?;
         match self.command {
             Command::Dev(args) => launch::dev::run(args),
             Command::Status(args) => inspect::status::run(args),
@@ -138,6 +141,7 @@ impl Cli {
             Command::Sign(args) => decide::sign::run(args),
             Command::Submit(args) => decide::submit::run(args),
             Command::CanStop(args) => upkeep::can_stop::run(args),
+            Command::Roll(args) => upkeep::roll::run(args),
             Command::Wait(args) => upkeep::wait::run(args),
             Command::Backup(command) => command.run(),
             Command::Restore(args) => backup::restore::run(args),

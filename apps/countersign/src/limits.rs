@@ -33,6 +33,16 @@ pub const ROUTER_ANSWERS_WITHIN: Duration = Duration::from_secs(5);
 /// For what is near at hand or about to happen, such as the end of a process.
 pub const LOOK_EVERY: Duration = Duration::from_millis(100);
 
+// Readiness.
+
+pub const READINESS_EVERY: Duration = Duration::from_millis(HEARTBEAT_MS);
+/// A loop that has not turned for this long has failed every request that it had.
+pub const UNREADY_AFTER: Duration = Duration::from_secs(5);
+/// Far longer than any load holds a loop up, since the process may be killed for it.
+pub const HUNG_AFTER: Duration = Duration::from_secs(120);
+/// Connections to the probes' port, which take descriptors that the process's links may need.
+pub const MAX_PROBES: usize = 16;
+
 // An operator's questions.
 
 /// An approver or a node that takes longer counts as down.

@@ -25,6 +25,7 @@ use crate::limits::{HEARD_MS, PAUSE_MS, REVIEW_MS};
 use crate::neglect::Neglect;
 use crate::pool::Pool;
 use crate::quota::Quota;
+use crate::rolls::Rolls;
 use crate::routers::RouterReports;
 use crate::starts::Starts;
 use crate::statements::Senders;
@@ -53,6 +54,7 @@ pub struct Approver {
     overfill: Overfill,
     pairing: Pairing,
     routers: RouterReports,
+    rolls: Rolls,
     progress: Progress,
     alerts: Alerts,
     /// When it last knew that it had replayed the whole log.
@@ -84,6 +86,7 @@ impl Approver {
             overfill: Overfill::default(),
             pairing: Pairing::default(),
             routers: RouterReports::default(),
+            rolls: Rolls::default(),
             progress: Progress::new(now),
             current_ms: None,
             ticked_ms: now.steady_ms,
@@ -179,6 +182,9 @@ impl Approver {
                 self.routers.note(now, from, &report);
                 out.send(from, HealthMessage::KeyCount(self.progress.keys));
             }
+            (_, Message::Health(HealthMessage::Running(running))) => {
+                self.rolls.note_running(now.steady_ms, from.id, running)
+            }
             (Role::Node, Message::Control(Statements(signed))) => {
                 let entry = intake::statements(chain, time_ms, from.id, signed)?;
                 self.offer(now, from.id, entry)?
@@ -268,6 +274,8 @@ impl Approver {
             Question::Alerts { date_ms } => {
                 Answer::Alerts(self.alerts.list(now, date_ms, self.chain.charter()))
             }
+            Question::Roll(request) => Answer::Roll(self.rolls.handle(now.steady_ms, from, request)),
+            Question::Running => Answer::Running(self.rolls.running(now.steady_ms)),
             Question::Ended => Answer::Ended(self.alerts.ended()),
             Question::WithoutRules(rules) => Answer::Members(self.chain.members_without(rules).collect()),
             Question::Locate(key) => Answer::Location(self.view().locate(now, &key)),

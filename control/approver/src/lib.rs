@@ -33,6 +33,7 @@ mod past_votes;
 mod pool;
 mod quota;
 mod recovering;
+mod rolls;
 mod routers;
 mod starts;
 mod statements;

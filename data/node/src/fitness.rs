@@ -27,6 +27,8 @@ pub struct Survey {
     /// A copy that was not ready, or was pulling, has none.
     marks: HashMap<RangeId, Mark, foldhash::fast::FixedState>,
     just_behind: Vec<(RangeId, ProcessId)>,
+    /// Whether all of this node's own copies were ready, and had no more than a passing lag.
+    pub has_caught_up: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -93,7 +95,8 @@ impl Survey {
         self.marks.insert(range, Mark { behind_since, ..mark });
     }
 
-    pub fn finish(&mut self, stats: &mut NodeStats) {
+    pub fn finish(&mut self, me: ProcessId, stats: &mut NodeStats) {
+        self.has_caught_up = stats.unready.is_empty() && stats.behind.iter().all(|&(_, node)| node != me);
         stats.unready.truncate(MAX_COPIES_LISTED);
         stats.behind.truncate(MAX_COPIES_LISTED);
         self.just_behind.truncate(MAX_COPIES_LISTED - stats.behind.len());

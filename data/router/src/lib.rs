@@ -43,6 +43,7 @@ mod queue;
 mod report;
 mod retry;
 mod router;
+mod scouts;
 mod seals;
 mod search;
 mod sharing;

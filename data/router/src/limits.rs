@@ -97,6 +97,8 @@ pub const MAX_DOWN_STRETCH_TICKS: u32 = ticks(720);
 pub const EAGER_TICKS: u32 = ticks(3_000);
 pub const SLOW_PING_TICKS: u32 = ticks(500);
 pub const SLOW_SEARCH_TICKS: u32 = ticks(100);
+/// How many nodes a router pings to see whether it is ready: enough for a few in each of three sites.
+pub const SCOUTS: usize = 9;
 /// How often one node is told that another is unreachable.
 pub const HINT_TICKS: u32 = ticks(200);
 

@@ -19,6 +19,8 @@ pub struct Link {
     pub down: bool,
     /// An opinion from it was late, and it has not been heard since.
     pub is_doubted: bool,
+    /// It has been pinged for the sake of [readiness](crate::Router::scout).
+    pub is_scouted: bool,
     /// By its own account it is slow, or has lately been.
     pub on_probation: bool,
     pub opinions: Option<Opinions>,

@@ -18,8 +18,9 @@ impl Router {
         // A member that may only read has no say in where ranges are led.
         let may_speak = self.chain.charter().role(self.chain.identity().id) == Some(Role::Router);
         let is_due = |ticks: u32| ticks >= COMPLAIN_AFTER_TICKS && ticks.is_multiple_of(COMPLAINT_TICKS);
+        // The thread that accepts clients sends no requests, so what its scouting finds is no reason to move leaders.
         for node in self.links.nodes() {
-            if may_speak && is_due(self.links[node].down_ticks()) {
+            if may_speak && !self.links[node].is_scouted && is_due(self.links[node].down_ticks()) {
                 self.complain(now, node, out);
             }
         }

@@ -1,10 +1,12 @@
 //! A secret key on disk: a file that only its owner may read.
 
 use std::fs;
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use countersign_types::{Hash, SecretKey};
+use rustix::fs::{FsWord, Gid, StatVfsMountFlags, statfs, statvfs};
+use rustix::process::{getegid, geteuid, getgroups};
 
 use crate::FileError;
 use crate::publish::{publish, write_private};
@@ -53,10 +55,19 @@ pub(crate) fn load(path: &Path) -> Result<(SecretKey, bool), FileError> {
     Ok((SecretKey::from_seed(seed.0), noted.is_some()))
 }
 
-/// Refuses a file with a secret key of any kind, if anyone but its owner has access to it.
+/// Refuses a file with a secret key of any kind, if anyone but its owner has access to it. A secret that was handed to
+/// this process may be more widely readable, in the two ways that containers and service managers use.
 pub fn check_private(path: &Path) -> Result<(), FileError> {
     let metadata = fs::metadata(path).map_err(|error| FileError::new(path, error))?;
-    if metadata.is_file() && metadata.permissions().mode() & 0o077 != 0 {
+    let mode = metadata.mode();
+    let is_lent_to_group = || {
+        let group = Gid::from_raw(metadata.gid());
+        let may_write = metadata.uid() == geteuid().as_raw() && mode & 0o200 != 0;
+        mode & 0o037 == 0
+            && !may_write
+            && (group == getegid() || getgroups().is_ok_and(|it| it.contains(&group)))
+    };
+    if metadata.is_file() && mode & 0o077 != 0 && !is_lent_to_group() && !is_mounted_secret(path) {
         return Err(FileError::new(
             path,
             "other users have access to this secret key; run `chmod 600` on it",
@@ -65,8 +76,17 @@ pub fn check_private(path: &Path) -> Result<(), FileError> {
     Ok(())
 }
 
+/// Kubernetes and Docker Swarm put secrets on a read-only file system in memory, which only their container sees.
+fn is_mounted_secret(path: &Path) -> bool {
+    const TMPFS_MAGIC: FsWord = 0x0102_1994;
+    statfs(path).is_ok_and(|it| it.f_type == TMPFS_MAGIC)
+        && statvfs(path).is_ok_and(|it| it.f_flag.contains(StatVfsMountFlags::RDONLY))
+}
+
 #[cfg(test)]
 mod tests {
+    use std::os::unix::fs::PermissionsExt;
+
     use super::*;
 
     #[test]
@@ -79,6 +99,10 @@ mod tests {
         fs::write(&path, format!("\u{feff}{LABEL}{}\r\n", Hash(key.seed()))).unwrap();
         assert_eq!(load_key(&path).unwrap().public(), key.public());
 
+        for (mode, is_private) in [(0o440, true), (0o444, false), (0o460, false)] {
+            fs::set_permissions(&path, fs::Permissions::from_mode(mode)).unwrap();
+            assert_eq!(load_key(&path).is_ok(), is_private, "{mode:o}");
+        }
         fs::set_permissions(&path, fs::Permissions::from_mode(0o640)).unwrap();
         assert!(load_key(&path).unwrap_err().reason.contains("chmod 600"));
         fs::write(&path, key.public().to_string()).unwrap();

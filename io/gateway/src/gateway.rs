@@ -11,7 +11,7 @@ use countersign_net::{FOREIGN_TOKENS, Network, Stream, descriptors};
 use countersign_resp::{Service, User};
 use countersign_router::Router;
 use countersign_types::wire::routers::Serving;
-use countersign_types::{Hash, Millis, Now, Role};
+use countersign_types::{Hash, Millis, Now, Outbox, Role};
 use mio::Token;
 use mio::net::TcpStream;
 
@@ -55,6 +55,7 @@ pub struct Gateway {
     next_sweep_ms: Millis,
     /// The clients that wait to be accepted have connected since then.
     accepting_ms: Millis,
+    reaches_nodes: bool,
 }
 
 impl Gateway {
@@ -94,6 +95,7 @@ impl Gateway {
             stats: Stats::new(address),
             next_sweep_ms: 0,
             accepting_ms: 0,
+            reaches_nodes: false,
         })
     }
 
@@ -103,6 +105,16 @@ impl Gateway {
 
     pub fn router(&self) -> &Router {
         &self.router
+    }
+
+    /// Pings some nodes, and returns whether enough have answered for clients to be sent here.
+    pub fn scout(&mut self) -> bool {
+        self.reaches_nodes = self.router.scout(countersign_net::now(), self.reaches_nodes);
+        self.reaches_nodes
+    }
+
+    pub fn outbox(&mut self) -> &mut Outbox {
+        self.network.outbox()
     }
 
     /// Connections of a user who was removed or changed lose their login.

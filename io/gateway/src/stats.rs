@@ -147,12 +147,13 @@ impl Stats {
 
         let chain = router.chain();
         let sum = |part: fn(&Counters) -> u64| routing.iter().map(|it| part(&it.counters)).sum::<u64>();
-        let down: BTreeSet<_> = routing.iter().flat_map(|it| &it.nodes_down).collect();
+        let down: BTreeSet<_> =
+            routing.iter().flat_map(|it| &it.nodes_down).copied().chain(router.nodes_down()).collect();
         let is_cut_off = chain
             .charter()
             .with_role(Role::Node)
             .all(|node| down.contains(&node) || chain.map().is_dead(node));
-        let down: Vec<_> = down.into_iter().map(|&node| chain.charter().name(node)).collect();
+        let down: Vec<_> = down.into_iter().map(|node| chain.charter().name(node)).collect();
         info.section("Router")
             .field("commands_routed", sum(|it| it.submitted))
             .field("commands_in_flight", routing.iter().map(|it| it.unsettled).sum::<usize>())

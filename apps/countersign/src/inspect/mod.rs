@@ -26,6 +26,7 @@ use countersign_credentials::{CharterFile, Credentials};
 use countersign_types::Role;
 use countersign_types::block::Succession;
 
+pub use self::agreement::Needed;
 pub use self::overview::{ApproverView, NotYetKnown, Overview};
 pub use self::panel::Panel;
 pub use self::sources::Wanted;

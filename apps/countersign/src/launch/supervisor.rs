@@ -14,7 +14,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use crate::folder::{self, Folder};
 use crate::limits::*;
 use crate::output::{note, plain, word};
-use crate::roles::machine::default_memory;
+use crate::roles::machine::{ALONE, default_memory};
 use crate::roles::node::{LEAST_MEMORY, Memory, parse_memory};
 use crate::roles::router::TlsArgs;
 use crate::roles::stop::{StopFile, StopWatcher};
@@ -31,7 +31,7 @@ impl Settings {
     /// For each of this many nodes. By default they take no more than `most_bytes`.
     pub fn memory_bytes(&self, nodes: usize, most_bytes: usize) -> usize {
         // They will share this process's cgroup, even though it is alone there now.
-        let share = || default_memory(1) / nodes.max(1);
+        let share = || default_memory(ALONE) / nodes.max(1);
         self.memory.0.unwrap_or_else(|| share().clamp(LEAST_MEMORY.as_u64() as usize, most_bytes))
     }
 }

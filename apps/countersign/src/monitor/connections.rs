@@ -5,7 +5,7 @@
 
 use std::net::IpAddr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use axum::{Extension, Router};
 use countersign_net::Strangers;
@@ -21,7 +21,6 @@ use tokio_rustls::TlsAcceptor;
 use tower_layer::Layer;
 
 use super::limits::{ACCEPT_PAUSE, IDLE_FOR, LOG_IN_WITHIN, MAX_CONNECTIONS, MAX_REQUEST_BYTES, SAFE_FOR};
-use super::watch::SelfReport;
 
 /// Whether a connection has shown the password. Each request carries its connection's.
 #[derive(Clone, Default)]
@@ -51,7 +50,7 @@ pub async fn serve(
     routes: Router,
     tls: impl Fn() -> Option<Arc<ServerConfig>>,
     spare_descriptors: usize,
-    own: &SelfReport,
+    dropped: &AtomicU64,
 ) -> ! {
     let most = spare_descriptors.clamp(1, MAX_CONNECTIONS);
     let mut open: Vec<Connection> = Vec::new();
@@ -61,7 +60,7 @@ pub async fn serve(
             continue;
         };
         if make_room(&mut open, most).await {
-            own.connections_dropped.fetch_add(1, Ordering::Relaxed);
+            dropped.fetch_add(1, Ordering::Relaxed);
         }
         let (logged_in, has_spoken) = (LoggedIn::default(), Arc::<AtomicBool>::default());
         let task = tokio::spawn(attend(stream, tls(), routes.clone(), has_spoken.clone(), logged_in.clone()));

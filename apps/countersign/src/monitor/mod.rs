@@ -10,7 +10,7 @@
 //! Three threads ask the approvers, and publish what they learn. Requests are answered from that, so the cost to
 //! the cluster does not depend on how many people are looking. Nothing here can change the cluster.
 
-mod connections;
+pub(crate) mod connections;
 mod flapping;
 pub mod health;
 mod history;
@@ -44,6 +44,7 @@ use self::webhook::Webhook;
 use crate::folder::Folder;
 use crate::inspect::Access;
 use crate::output::{say, say_json};
+use crate::roles::readiness::{ProbeArgs, Readiness};
 use crate::roles::router::TlsArgs;
 
 #[derive(Debug, clap::Args)]
@@ -71,6 +72,8 @@ pub struct Args {
     archive: Vec<PathBuf>,
     #[command(flatten)]
     recent: reading::Recent,
+    #[command(flatten)]
+    probes: ProbeArgs,
     /// Print where the console is as JSON
     #[arg(long)]
     json: bool,
@@ -94,9 +97,11 @@ pub fn run(args: Args) -> Result<()> {
             proxy,
             archive,
             recent,
+            probes,
             json,
             access,
         } = args;
+        let readiness = Readiness::start(&probes)?;
         let (status_panel, log_panel) =
             (access.connect()?.with_patience(limits::APPROVER_PATIENCE), access.connect()?);
         let webhook = webhook_file.map(|path| Webhook::load(&path, proxy.as_ref())).transpose()?;
@@ -122,6 +127,13 @@ pub fn run(args: Args) -> Result<()> {
                 password_file.display()
             ));
         }
+        // It is ready whatever state the cluster is in, since an outage is when people need it.
+        tokio::spawn(async move {
+            loop {
+                readiness.set(Ok(()));
+                tokio::time::sleep(crate::limits::READINESS_EVERY).await;
+            }
+        });
         server.serve(feed, replay, spare_descriptors, &own).await
     })
 }

@@ -105,7 +105,7 @@ impl Server {
             routes,
             || self.secrets.borrow().tls.clone().map(|tls| tls.config),
             spare_descriptors,
-            own,
+            &own.connections_dropped,
         )
         .await
     }

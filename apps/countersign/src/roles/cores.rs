@@ -5,6 +5,9 @@
 //! stays on it. A claim is a name in the abstract socket space, which all processes here see and which ends with its
 //! owner. A loop lets go when it is no longer busy, or when something else crowds its core.
 //!
+//! Containers do not see each other's claims. So a loop first tries the core that the kernel last gave it, which is
+//! seldom one that another container's loop keeps busy.
+//!
 //! A loop chooses only among the cores that it may use, and a mask that an operator sets meanwhile stays.
 
 use std::collections::BTreeMap;
@@ -37,8 +40,8 @@ struct Claim {
 }
 
 impl Claim {
-    fn among(allowed: CpuSet) -> Option<Self> {
-        (0..CpuSet::MAX_CPU).filter(|&number| allowed.is_set(number)).find_map(|number| {
+    fn among(allowed: CpuSet, first: usize) -> Option<Self> {
+        (first..CpuSet::MAX_CPU).chain(0..first).filter(|&number| allowed.is_set(number)).find_map(|number| {
             let name = SocketAddr::from_abstract_name(format!("countersign/core/{number}")).ok()?;
             let mut core = CpuSet::new();
             core.set(number);
@@ -98,7 +101,9 @@ fn review(known: &mut BTreeMap<i32, Loop>) {
         let (allowed, before) =
             (it.claim.as_ref().map_or(mask, |claim| claim.allowed), mem::replace(&mut it.times, times));
         let percent = |now: u64, before| now.saturating_sub(before) / (REVIEW_EVERY.as_nanos() as u64 / 100);
-        it.review(percent(times.0, before.0), percent(times.1, before.1), || Claim::among(allowed));
+        it.review(percent(times.0, before.0), percent(times.1, before.1), || {
+            Claim::among(allowed, last_core(thread)?)
+        });
         let wanted = it.claim.as_ref().map_or(allowed, |claim| claim.core);
         if wanted != mask {
             sched_setaffinity(pid, &wanted).ok();
@@ -113,6 +118,12 @@ fn threads() -> Vec<(i32, String)> {
         Some((entry.file_name().to_str()?.parse().ok()?, name.trim_end().into()))
     };
     fs::read_dir("/proc/self/task").into_iter().flatten().flatten().filter_map(named).collect()
+}
+
+fn last_core(thread: i32) -> Option<usize> {
+    let text = fs::read_to_string(format!("/proc/self/task/{thread}/stat")).ok()?;
+    // It is field 39 of proc(5). The second is the thread's name, which may hold spaces.
+    text.rsplit_once(") ")?.1.split(' ').nth(36)?.parse().ok()
 }
 
 fn times(thread: i32) -> Option<(u64, u64)> {
@@ -135,18 +146,29 @@ mod tests {
     #[test]
     fn a_core_has_one_claim_at_a_time() {
         let allowed = only(&[0, 1]);
-        let [first, second] = [allowed; 2].map(|allowed| Claim::among(allowed).unwrap());
+        let [first, second] = [allowed; 2].map(|allowed| Claim::among(allowed, 0).unwrap());
         assert_ne!(first.core, second.core);
-        assert!(Claim::among(allowed).is_none());
+        assert!(Claim::among(allowed, 0).is_none());
         drop(second);
-        assert!(Claim::among(allowed).is_some());
+        assert!(Claim::among(allowed, 0).is_some());
+    }
+
+    #[test]
+    fn a_loop_stays_where_it_last_ran() {
+        let claim = Claim::among(only(&[4, 5]), CpuSet::MAX_CPU - 5).unwrap();
+        assert_eq!(claim.core, only(&[4]));
+        assert!(
+            sched_getaffinity(None)
+                .unwrap()
+                .is_set(last_core(rustix::thread::gettid().as_raw_pid()).unwrap())
+        );
     }
 
     #[test]
     fn a_mask_that_an_operator_sets_ends_the_claim_and_stays() {
         let first = getpid();
         let mask = sched_getaffinity(Some(first)).unwrap();
-        let pinned = Loop { claim: Claim::among(only(&[3])), reviews_without_claim: 1, ..Loop::default() };
+        let pinned = Loop { claim: Claim::among(only(&[3]), 0), reviews_without_claim: 1, ..Loop::default() };
         let mut known = BTreeMap::from([(first.as_raw_pid(), pinned)]);
         review(&mut known);
         assert!(known[&first.as_raw_pid()].claim.is_none());
@@ -157,7 +179,7 @@ mod tests {
     fn a_loop_holds_a_core_while_it_is_busy_and_that_helps() {
         let mut it = Loop::default();
         let mut holds_after = |ran, waited| {
-            it.review(ran, waited, || Claim::among(only(&[2])));
+            it.review(ran, waited, || Claim::among(only(&[2]), 0));
             it.claim.is_some()
         };
         let times = [(10, 30), (90, 0), (60, 10), (25, 0), (10, 0), (60, 10), (50, 50)];

@@ -8,6 +8,7 @@ pub mod machine;
 mod memory;
 pub mod node;
 pub mod ownership;
+pub mod readiness;
 mod retirement;
 pub mod router;
 pub mod stop;
@@ -20,7 +21,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use countersign_approver::Approver;
-use countersign_chain::Start;
+use countersign_chain::{ChainClient, Start};
 use countersign_coordinator::Coordinator;
 use countersign_credentials::Credentials;
 use countersign_disk::{DirFiles, Disk};
@@ -32,6 +33,7 @@ use tracing::level_filters::LevelFilter;
 
 use self::log::Log;
 use self::ownership::FolderArgs;
+use self::readiness::{ProbeArgs, Readiness, STOPPING};
 use self::stop::StopWatcher;
 
 use crate::limits::*;
@@ -52,6 +54,8 @@ pub struct ProcessArgs {
     /// Stop once this file is not empty. `dev` and `host` stop their processes this way
     #[arg(long, value_name = "FILE")]
     pub stop_file: Option<PathBuf>,
+    #[command(flatten)]
+    pub probes: ProbeArgs,
 }
 
 /// What nodes and approvers are started with.
@@ -159,25 +163,43 @@ fn dialling_network(start: &Start) -> Result<Network> {
 }
 
 pub fn run_approver(args: &ListenerArgs) -> Result<()> {
+    let readiness = Readiness::start(&args.process.probes)?;
     let (stop, (start, disk)) = (args.process.watch_for_stop()?, args.process.start(Role::Approver)?);
     let network = args.network(&start, &stop)?;
     let mut approver = Approver::open(start, open_files(&disk, &stop)?, now())?;
-    serve(network, &mut approver, stop)?;
+    serve(network, &mut approver, Approver::chain, stop, readiness)?;
     Ok(approver.save()?)
 }
 
 pub fn run_coordinator(args: &ProcessArgs) -> Result<()> {
+    let readiness = Readiness::start(&args.probes)?;
     let (stop, (start, disk)) = (args.watch_for_stop()?, args.start(Role::Coordinator)?);
     let network = dialling_network(&start)?;
     let mut coordinator = Coordinator::open(start, open_files(&disk, &stop)?)?;
-    serve(network, &mut coordinator, stop)?;
+    serve(network, &mut coordinator, Coordinator::chain, stop, readiness)?;
     coordinator.save();
     Ok(())
 }
 
-fn serve(mut network: Network, machine: &mut impl Machine, mut stop: StopWatcher) -> Result<()> {
+fn serve<M: Machine>(
+    mut network: Network,
+    machine: &mut M,
+    chain: fn(&M) -> &ChainClient,
+    mut stop: StopWatcher,
+    mut readiness: Readiness,
+) -> Result<()> {
     while stop.requested().is_none() {
         network.turn(machine, Duration::MAX, &mut |_, _| {})?;
+        if readiness.is_due() {
+            let chain = chain(machine);
+            let verdict = match (chain.forked(), chain.is_fresh(now())) {
+                (true, _) => Err("the command log has forked"),
+                (_, false) => Err("it is behind in the command log, or too few approvers answer"),
+                _ => Ok(()),
+            };
+            readiness.review(verdict, chain.identity().id, chain.charter(), network.outbox());
+        }
     }
+    readiness.set(STOPPING);
     Ok(())
 }

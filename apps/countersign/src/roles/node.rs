@@ -11,12 +11,13 @@ use countersign_credentials::Credentials;
 use countersign_disk::{Disk, FilePage, Wake};
 use countersign_net::{Network, now};
 use countersign_node::{Disks, Node, OpenError};
-use countersign_types::Role;
 use countersign_types::disk::{DiskError, RunPage};
+use countersign_types::{Machine, Role};
 
 use super::ListenerArgs;
 use super::machine;
 use super::memory::{self, Shares};
+use super::readiness::{Readiness, STARTING, STOPPING};
 use super::retirement::{self, Gate};
 use super::stop::{Stop, StopWatcher};
 use crate::limits::*;
@@ -52,15 +53,18 @@ pub fn parse_memory(text: &str) -> Result<Memory> {
 
 pub fn run(args: &Args) -> Result<()> {
     let mut stop = args.listener.process.watch_for_stop()?;
+    let mut readiness = Readiness::start(&args.listener.process.probes)?;
     let memory_bytes =
-        args.memory.0.unwrap_or_else(|| machine::default_memory(nodes_here(args).unwrap_or(1)));
+        args.memory.0.unwrap_or_else(|| machine::default_memory(nodes_here(args).unwrap_or(machine::ALONE)));
     tracing::info!(memory = %ByteSize::b(memory_bytes as u64), "keeps to its memory");
     memory::tune_allocator(memory_bytes)?;
     super::cores::watch()?;
     let mut salvages = 0;
     loop {
         let started = Instant::now();
-        let Err(error) = run_until_stopped(args, memory_bytes, &mut stop) else { return Ok(()) };
+        let Err(error) = run_until_stopped(args, memory_bytes, &mut stop, &mut readiness) else {
+            return Ok(());
+        };
         salvages = if started.elapsed() < SALVAGE_HELD_AFTER { salvages + 1 } else { 1 };
         let damaged = matches!(error.downcast_ref(), Some(DiskError::Damaged(_)))
             || matches!(error.downcast_ref(), Some(OpenError::Disk(DiskError::Damaged(_))));
@@ -72,14 +76,20 @@ pub fn run(args: &Args) -> Result<()> {
 }
 
 /// What is wrong with its key or its charter is reported when it starts.
-fn nodes_here(args: &Args) -> Option<usize> {
+fn nodes_here(args: &Args) -> Option<machine::Neighbours> {
     let folder = &args.listener.process.folder;
     let start = Credentials::load(&folder.key, &folder.charter).ok()?.start();
     Some(machine::nodes_beside(super::own_entry(&start), &start.charter))
 }
 
 /// One life of the node. Its links end with it, so that peers and routers see a salvage as a restart.
-fn run_until_stopped(args: &Args, memory_bytes: usize, stop: &mut StopWatcher) -> Result<()> {
+fn run_until_stopped(
+    args: &Args,
+    memory_bytes: usize,
+    stop: &mut StopWatcher,
+    readiness: &mut Readiness,
+) -> Result<()> {
+    readiness.set(STARTING);
     let process = &args.listener.process;
     if let Some(credentials) = Credentials::of_retired(&process.folder.key, &process.folder.charter)? {
         // Claiming the folder makes its parts again.
@@ -91,20 +101,24 @@ fn run_until_stopped(args: &Args, memory_bytes: usize, stop: &mut StopWatcher) -
             "it has been retired, and erases nothing: its own disk does not show it drained, so it may hold the last \
              copy of some writes"
         );
-        return erase(args, stop);
+        return erase(args, stop, readiness);
     }
     let (start, disk) = process.start(Role::Node)?;
     let mut network = args.listener.network(&start, stop)?;
     network.limit_memory(memory_bytes / memory::LINK_SHARE);
-    let waker = network.waker();
+    let (me, waker) = (start.identity.id, network.waker());
     // If a wake-up is ever lost, the next tick does its work.
     let mut gate =
         Gate::new(open(args, memory_bytes, start, &disk, Arc::new(move || drop(waker.wake())), stop)?);
     tracing::info!("opened its disk");
     while stop.requested().is_none() && !retirement::may_erase(&gate.node, &network) {
         turn(&mut network, &mut gate)?;
+        if readiness.is_due() {
+            readiness.review(gate.node.readiness(), me, gate.node.charter(), network.outbox());
+        }
     }
 
+    readiness.set(STOPPING);
     gate.node.begin_shutdown();
     let began = Instant::now();
     while stop.requested() == Some(Stop::Gracefully) && !retirement::may_erase(&gate.node, &network) {
@@ -118,7 +132,7 @@ fn run_until_stopped(args: &Args, memory_bytes: usize, stop: &mut StopWatcher) -
     let node = gate.node;
     if retirement::may_erase(&node, &network) {
         drop((network, node));
-        return erase(args, stop);
+        return erase(args, stop, readiness);
     }
 
     drop(network);
@@ -129,11 +143,13 @@ fn run_until_stopped(args: &Args, memory_bytes: usize, stop: &mut StopWatcher) -
     Ok(())
 }
 
-fn erase(args: &Args, stop: &mut StopWatcher) -> Result<()> {
+fn erase(args: &Args, stop: &mut StopWatcher, readiness: &Readiness) -> Result<()> {
     countersign_disk::erase_node(&args.listener.process.folder.data_dir)?;
     tracing::info!("it has been drained and retired, and has erased its log, its store and its map");
     // A supervisor would only start it again.
-    while !stop.is_requested_within(Duration::from_secs(1)) {}
+    while !stop.is_requested_within(READINESS_EVERY) {
+        readiness.set(Err("it has been retired"));
+    }
     Ok(())
 }
 

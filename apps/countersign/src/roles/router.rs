@@ -13,6 +13,7 @@ use countersign_types::Role;
 use signal_hook::consts::SIGHUP;
 
 use super::log::Log;
+use super::readiness::{Readiness, STOPPING};
 use super::stop::SignalFlag;
 use super::{ProcessArgs, dialling_network, open_files};
 
@@ -55,6 +56,7 @@ impl TlsArgs {
 pub fn run(args: &Args, log: Arc<Log>) -> Result<()> {
     super::memory::keep_freed_memory();
     let (mut stop, reload_wanted) = (args.process.watch_for_stop()?, SignalFlag::new(SIGHUP)?);
+    let mut readiness = Readiness::start(&args.process.probes)?;
     let threads = args.threads.map_or_else(|| Config::default_threads(1), usize::from);
     let (users, tls) = (users::load(&args.users)?, args.tls.files());
     let access = AccessLog::new(log, args.log_writes);
@@ -69,7 +71,14 @@ pub fn run(args: &Args, log: Arc<Log>) -> Result<()> {
         if reload_wanted.take() {
             reload(args, &mut gateway);
         }
+        if readiness.is_due() {
+            let (me, charter) =
+                (gateway.router().log().identity().id, gateway.router().log().charter().clone());
+            let verdict = gateway.scout().then_some(()).ok_or("it reaches too few nodes");
+            readiness.review(verdict, me, &charter, gateway.outbox());
+        }
     }
+    readiness.set(STOPPING);
     Ok(gateway.stop()?)
 }
 

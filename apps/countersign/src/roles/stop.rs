@@ -8,8 +8,8 @@
 use std::fs::File;
 use std::io::IsTerminal;
 use std::path::Path;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
@@ -23,6 +23,18 @@ pub enum Stop {
     Gracefully,
     /// SIGINT or the stop file. There may be no one left to hand work to.
     AtOnce,
+}
+
+/// True until the program has a [`StopWatcher`].
+static IS_UNWATCHED: LazyLock<Arc<AtomicBool>> = LazyLock::new(|| Arc::new(true.into()));
+
+/// The kernel drops the signals that a container's first process does not handle. This has them end it as usual.
+pub fn end_at_signals() -> Result<()> {
+    for signal in [SIGTERM, SIGINT].into_iter().filter(|_| std::process::id() == 1) {
+        signal_hook::flag::register_conditional_shutdown(signal, 128 + signal, IS_UNWATCHED.clone())
+            .context("cannot handle signals")?;
+    }
+    Ok(())
 }
 
 /// Becomes true when its signal arrives.
@@ -63,6 +75,7 @@ impl StopWatcher {
         // It comes from a closed terminal, a log rotation or a reload meant for a router, and never means "stop".
         SignalFlag::new(SIGHUP)?;
         let (terminate, interrupt) = (SignalFlag::new(SIGTERM)?, SignalFlag::new(SIGINT)?);
+        IS_UNWATCHED.store(false, Ordering::SeqCst);
         Ok(Self { terminate, interrupt, file, next_look: Instant::now() })
     }
 

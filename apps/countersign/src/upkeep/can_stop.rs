@@ -15,6 +15,7 @@ use countersign_types::status::{NodeState, NodeStatus};
 use countersign_types::{ProcessId, RangeId, Role};
 use serde_json::json;
 
+use super::roll::lease;
 use super::selection::Selection;
 use crate::inspect::{Access, Overview, Panel};
 use crate::limits::*;
@@ -58,9 +59,9 @@ pub fn await_safety(
     let (started, mut reasons) = (Instant::now(), Vec::new());
     loop {
         std::thread::sleep(LISTEN_FOR);
-        panel.catch_up(ledger)?;
         let listened = started.elapsed();
-        let latest = objections(ledger.map(), &Overview::ask(panel)?, listened, stopping);
+        let mut latest = ask_objections(panel, ledger, started, stopping)?;
+        latest.extend(lease::rival(panel)?);
         let is_news = std::mem::replace(&mut reasons, latest) != reasons;
         if reasons.is_empty() || listened >= within.max(ALL_HEARD_WITHIN) {
             return Ok(reasons);
@@ -68,6 +69,18 @@ pub fn await_safety(
             note(format_args!("waiting: {}", reasons.join("; ")));
         }
     }
+}
+
+/// Why the processes cannot be stopped now, counting only on those that have been heard since `started`.
+pub(super) fn ask_objections(
+    panel: &mut Panel,
+    ledger: &mut Ledger,
+    started: Instant,
+    stopping: &[ProcessId],
+) -> Result<Vec<String>> {
+    panel.catch_up(ledger)?;
+    let listened = started.elapsed();
+    Ok(objections(ledger.map(), &Overview::ask(panel)?, listened, stopping))
 }
 
 fn objections(map: &Map, overview: &Overview, listened: Duration, stopping: &[ProcessId]) -> Vec<String> {

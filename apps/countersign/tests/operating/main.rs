@@ -6,8 +6,10 @@ mod deployment;
 mod epochs;
 mod guide;
 mod mistakes;
+mod probes;
 mod rebuilding;
 mod retiring;
+mod rolling;
 mod slips;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -172,7 +174,10 @@ fn a_rolling_restart_and_maintenance_fail_no_request() {
     // A shell that commands are pasted into goes on after a failure. Waiting is cut short, since r2 stays down.
     let (running, upgrade) = (pids(&reader), guide::commands_of("Restart or upgrade every process"));
     let impatient = "set +e; countersign() { command countersign \"${@/2m/1s}\"; }";
-    reader.is_refused(&format!("{impatient}\n{upgrade}"), "not safe to stop");
+    reader.is_refused(
+        &format!("{impatient}\n{upgrade}"),
+        "these do not run (start them, or --skip them): n3 n4",
+    );
     assert_eq!(pids(&reader), running);
     // An operator may end the hold before the nodes have been heard, so the guide's wait comes last here.
     let (ending, wait) = (guide::commands_of("End the maintenance"), "countersign wait --within 2m");

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use super::roll::{LastRoll, RollRequest, Running};
 use crate::beacon::Share;
 use crate::block::{Block, CertifiedBlock, Checkpoint, Head, Vote};
 use crate::order::{DatedStatements, Statements};
@@ -93,6 +94,8 @@ pub enum Question {
     WithoutRules(crate::RulesVersion),
     Checkpoints,
     Ended,
+    Roll(RollRequest),
+    Running,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -121,4 +124,7 @@ pub enum Answer {
     },
     /// For each alert's kind and culprit, whether nothing has been reported since the culprit got a new key.
     Ended(BTreeMap<(Kind, Option<ProcessId>), bool>),
+    Roll(Option<LastRoll>),
+    /// The processes that have lately been heard.
+    Running(BTreeMap<ProcessId, Running>),
 }

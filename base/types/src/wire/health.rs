@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::roll::Running;
 use super::routers::RouterReport;
 use crate::block::Head;
 use crate::disk::Lsn;
@@ -112,6 +113,8 @@ pub enum HealthMessage {
     /// From an operator's program to a node: has a transaction across tags ever stored a value in any of its copies?
     AskTransacted,
     Transacted(bool),
+    /// From each process to every approver, as often as heartbeats. An embedded client sends none.
+    Running(Running),
 }
 
 /// What a node tells a peer, so that each can judge whether to go on without the other.

@@ -13,6 +13,7 @@ pub mod policy;
 mod protocol;
 pub mod raft;
 pub mod replica;
+pub mod roll;
 pub mod routers;
 pub mod transactions;
 pub mod write;

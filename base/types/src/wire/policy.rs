@@ -156,6 +156,7 @@ kinds! {
     Health::Lease:        NODE        => CLIENTS,     MEDIUM;
     Health::AskTransacted: OBSERVERS  => NODE,        SMALL;
     Health::Transacted:   NODE        => OBSERVERS,   SMALL;
+    Health::Running:      FOLLOWERS   => APPROVER,    SMALL;
 
     Transaction::Old:     NODE        => &[Router],   LONG;
     Transaction::InTheWay: NODE       => &[Router],   LONG;

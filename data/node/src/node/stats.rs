@@ -10,6 +10,24 @@ use crate::executor::Executor;
 use crate::transfer::single_source;
 
 impl Node {
+    /// Whether all its copies could stand in for others, as of its last heartbeat, or else why not.
+    pub fn readiness(&self) -> Result<(), &'static str> {
+        let Executor { env, replicas, .. } = &self.executor;
+        let map = env.chain.map();
+        let checks = [
+            (env.is_sound(), "its disk makes no progress"),
+            (env.is_healthy(), "it is cut off from the cluster"),
+            (!env.local.disk_full, "its disk is full"),
+            (map.height() > 0 || env.chain.is_fresh(env.clock), "it has no map yet"),
+            (!map.is_dead(env.me), "it has been declared dead, and is not yet revived"),
+            (
+                self.survey.has_caught_up && (map.copies_on(env.me) == 0 || replicas.all().next().is_some()),
+                "some of its copies are catching up, or have no leader",
+            ),
+        ];
+        checks.into_iter().try_for_each(|(holds, otherwise)| holds.then_some(()).ok_or(otherwise))
+    }
+
     pub(super) fn stats(&mut self) -> NodeStats {
         let mut counted = self.executor.stats().clone();
         let Executor { env, replicas, services, .. } = &self.executor;
@@ -39,7 +57,7 @@ impl Node {
                 estimated_bytes = estimated_bytes.saturating_add(copy.estimated_bytes());
             }
         }
-        self.survey.finish(&mut counted);
+        self.survey.finish(env.me, &mut counted);
         // The copies' estimates count overwrites as growth, and the store knows what all of them come to.
         if estimated_bytes > row_bytes {
             let scaled = u128::from(counted.bytes_to_copy) * u128::from(row_bytes);

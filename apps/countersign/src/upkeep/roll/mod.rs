@@ -1,0 +1,267 @@
+//! `countersign roll`: restarts the cluster a step at a time, through the operators' own command.
+//!
+//! It keeps no record of its progress. A process is done if it has run for less time than the roll has, so any machine
+//! can resume a roll, and a command that restarted nothing is noticed.
+
+pub mod lease;
+mod steps;
+
+use std::collections::BTreeMap;
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use countersign_chain::Ledger;
+use countersign_credentials::random;
+use countersign_credentials::units::parse_time;
+use countersign_net::now;
+use countersign_types::wire::control::{Answer, Question};
+use countersign_types::wire::roll::{Roll, Running};
+use countersign_types::{Member, Millis, ProcessId};
+use serde_json::json;
+
+use self::lease::Lease;
+use self::steps::Step;
+use super::can_stop;
+use super::selection::{self, Selection};
+use crate::inspect::{Access, Needed, Overview, Panel};
+use crate::limits::*;
+use crate::output::{date, note, say, say_json, word};
+use crate::roles::stop::StopWatcher;
+
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    /// A shell command that restarts one process, such as 'ssh $NAME systemctl restart countersign-$ROLE@$NAME'.
+    /// It also gets $RACK, and for a node or an approver $HOST
+    #[arg(long, value_name = "COMMAND", required_unless_present = "dry_run")]
+    exec: Option<String>,
+    #[command(flatten)]
+    only: Selection,
+    /// Leave these processes alone, whether they run or not
+    #[arg(long, value_name = "NAME", num_args = 1..)]
+    skip: Vec<String>,
+    /// Go on with the last roll: leave out what has been restarted since that began
+    #[arg(long)]
+    resume: bool,
+    /// Stop if a step is not safe, or not done, after this long
+    #[arg(long, value_name = "TIME", default_value = "10m", value_parser = parse_time)]
+    within: Duration,
+    /// Only list the steps
+    #[arg(long)]
+    dry_run: bool,
+    /// Print JSON at the end
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    access: Access,
+}
+
+pub fn run(Args { exec, only, skip, resume, within, dry_run, json, access }: Args) -> Result<()> {
+    ensure!(exec.as_ref().is_none_or(|it| !it.trim().is_empty()), "--exec is empty");
+    let mut panel = access.connect()?;
+    let ledger = panel.ledger()?;
+    let charter = ledger.map().charter().clone();
+    let skipped = skip.iter().map(|name| selection::serving(&charter, name)).collect::<Result<Vec<_>>>()?;
+    let processes = steps::ROLES.into_iter().flat_map(|role| charter.with_role(role));
+    let watched = Vec::from_iter(processes.filter(|id| !skipped.contains(id)));
+    let mut chosen = if only.is_empty() { watched.clone() } else { only.members(&charter)? };
+    chosen.retain(|id| !skipped.contains(id));
+    for &id in &chosen {
+        ensure!(watched.contains(&id), "{} is no node, approver, coordinator or router", charter.name(id));
+    }
+
+    let began_ms = if resume { resumed(&mut panel)? } else { now().unix_ms };
+    let roll = Roll { id: u64::from_le_bytes(random()), began_ms };
+    let exec = exec.filter(|_| !dry_run);
+    let lease = exec.as_ref().map(|_| Lease::take(access.connect()?, roll)).transpose()?;
+    let by_rack = Overview::ask(&mut panel)?.short_of_racks == 0;
+    let (age_ms, running) = (now().unix_ms.saturating_sub(began_ms), ask_running(&mut panel)?);
+    chosen.retain(|id| !resume || running.get(id).is_none_or(|it| it.uptime_ms > age_ms));
+    let steps = steps::plan(&charter, &chosen, by_rack)?;
+
+    if let Some((exec, lease)) = exec.zip(lease) {
+        let (stop, restarted) = (StopWatcher::new(None)?.ending_with_terminal()?, BTreeMap::new());
+        let mut roller = Roller { panel, ledger, lease, stop, roll, exec, within, watched, restarted };
+        for (index, step) in steps.iter().enumerate() {
+            let (place, started) =
+                (format!("[{}/{}] {}", index + 1, steps.len(), step.title), Instant::now());
+            roller.take(step, &place).map_err(|error| {
+                anyhow::anyhow!("stopped at {place}: {error:#}. Go on with the same command and --resume")
+            })?;
+            note(format_args!("{place}: ready after {:.1} s", started.elapsed().as_secs_f64()));
+        }
+        panel = roller.panel;
+    }
+    let names = |step: &Step| Vec::from_iter(step.processes.iter().map(|&id| charter.name(id)));
+    let versions = count_versions(&Overview::ask(&mut panel)?);
+    if json {
+        let steps = Vec::from_iter(steps.iter().map(names));
+        say_json(&json!({ "done": !dry_run, "steps": steps, "versions": versions }));
+    } else if dry_run {
+        steps.iter().for_each(|step| say(names(step).join(" ")));
+    } else {
+        let versions =
+            Vec::from_iter(versions.iter().map(|(version, count)| format!("{count} run {version}")));
+        say(format_args!("restarted {} processes; {}", chosen.len(), versions.join(", ")));
+    }
+    Ok(())
+}
+
+fn resumed(panel: &mut Panel) -> Result<Millis> {
+    let last = lease::last(panel)?.context("the approvers remember no roll; begin one without --resume")?;
+    note(format_args!("resuming the roll that began at {}", date(last.roll.began_ms)));
+    Ok(last.roll.began_ms)
+}
+
+struct Roller {
+    panel: Panel,
+    ledger: Ledger,
+    lease: Lease,
+    stop: StopWatcher,
+    roll: Roll,
+    exec: String,
+    within: Duration,
+    /// These must all be ready before and after each step.
+    watched: Vec<ProcessId>,
+    /// When each process that this run has restarted was found ready.
+    restarted: BTreeMap<ProcessId, Instant>,
+}
+
+impl Roller {
+    fn take(&mut self, Step { processes, .. }: &Step, place: &str) -> Result<()> {
+        let began = Instant::now();
+        std::thread::sleep(LISTEN_FOR);
+        self.wait(place, began, |roller| {
+            let mut obstacles = roller.trouble(&[], began)?;
+            obstacles.extend(can_stop::ask_objections(
+                &mut roller.panel,
+                &mut roller.ledger,
+                began,
+                processes,
+            )?);
+            obstacles.extend((!roller.lease.is_held()?).then(|| "the lease has not been renewed".to_owned()));
+            ensure!(roller.stop.requested().is_none(), "it was interrupted");
+            Ok(obstacles)
+        })?;
+
+        note(format_args!("{place}: restarting"));
+        let began = Instant::now();
+        self.execute(processes, began)?;
+        self.wait(place, began, |roller| roller.trouble(processes, began))?;
+        self.restarted.extend(processes.iter().map(|&id| (id, Instant::now())));
+        Ok(())
+    }
+
+    fn wait(
+        &mut self,
+        place: &str,
+        began: Instant,
+        obstacles: impl Fn(&mut Self) -> Result<Vec<String>>,
+    ) -> Result<()> {
+        let mut reported = began;
+        loop {
+            let obstacles = obstacles(self)?.join("; ");
+            if obstacles.is_empty() {
+                return Ok(());
+            }
+            ensure!(began.elapsed() < self.within.max(ALL_HEARD_WITHIN), "{obstacles}");
+            if reported.elapsed() >= PROGRESS_EVERY {
+                reported = Instant::now();
+                note(format_args!("{place}: waiting, as {obstacles}"));
+            }
+            ensure!(!self.stop.is_requested_within(WATCH_EVERY), "it was interrupted");
+        }
+    }
+
+    /// What is wrong with the cluster, given that `restarting` were to start anew after `began`. Fails at once if a
+    /// process that this run has restarted has ended since, as a faulty release would.
+    fn trouble(&mut self, restarting: &[ProcessId], began: Instant) -> Result<Vec<String>> {
+        let failing = Overview::ask(&mut self.panel)?.ranges_failing;
+        let (asked, running) = (Instant::now(), ask_running(&mut self.panel)?);
+        let mut found = BTreeMap::<_, Vec<_>>::new();
+        for id in &self.watched {
+            let (name, running) = (self.panel.charter().name(*id), running.get(id));
+            let uptime = running.map(|it| Duration::from_millis(it.uptime_ms));
+            if let Some((uptime, ready_at)) = uptime.zip(self.restarted.get(id)) {
+                let has_run_since = uptime + ALL_HEARD_WITHIN >= asked - *ready_at;
+                ensure!(has_run_since, "{name} has started again by itself since its restart; see its log");
+            }
+            let state = match running {
+                None => "these do not run (start them, or --skip them)",
+                Some(_) if restarting.contains(id) && uptime > Some(began.elapsed()) => {
+                    "the command has not restarted these"
+                }
+                Some(Running { is_ready: false, .. }) => "these are not ready",
+                Some(_) => continue,
+            };
+            found.entry(state).or_default().push(name);
+        }
+        let found = found.into_iter().map(|(state, names)| format!("{state}: {}", names.join(" ")));
+        Ok(found.chain((failing > 0).then(|| format!("{failing} ranges fail requests"))).collect())
+    }
+
+    /// Runs the command for all the processes at once. An interrupt does not reach it, since it could then leave a
+    /// process stopped.
+    fn execute(&self, processes: &[ProcessId], began: Instant) -> Result<()> {
+        let charter = self.ledger.map().charter();
+        let members = processes.iter().filter_map(|&id| charter.member(id));
+        let children = Vec::from_iter(members.map(|member| (&member.name, self.spawn(member))));
+        let mut failures = Vec::new();
+        for (name, child) in children {
+            if let Err(error) = child.and_then(|child| finish(child, began, self.within)) {
+                failures.push(format!("the command for {name} {error:#}"));
+            }
+        }
+        ensure!(failures.is_empty(), "{}", failures.join("; "));
+        Ok(())
+    }
+
+    fn spawn(&self, Member { name, role, rack, address, .. }: &Member) -> Result<Child> {
+        let host = address.rsplit_once(':').map_or("", |(host, _)| host.trim_matches(['[', ']']));
+        let mut command = Command::new("sh");
+        command
+            .args(["-c", &format!("trap '' INT\n{}", self.exec)])
+            .stdin(Stdio::null())
+            .stdout(std::io::stderr());
+        command.envs([("NAME", &name[..]), ("ROLE", &word(role)), ("RACK", rack), ("HOST", host)]);
+        command.env(lease::OWN_ROLL, self.roll.id.to_string()).spawn().context("cannot start")
+    }
+}
+
+fn finish(mut child: Child, began: Instant, within: Duration) -> Result<()> {
+    loop {
+        if let Some(status) = child.try_wait()? {
+            ensure!(status.success(), "failed, with {status}");
+            return Ok(());
+        }
+        if began.elapsed() >= within {
+            // Left running, it might restart its process in the middle of a later step.
+            child.kill()?;
+            bail!("did not end in time, and was killed; check that nothing that it began still runs");
+        }
+        std::thread::sleep(LOOK_EVERY);
+    }
+}
+
+/// What each running process has told the approvers. A liar can make none seem newer, or ready.
+fn ask_running(panel: &mut Panel) -> Result<BTreeMap<ProcessId, Running>> {
+    let answers = panel.ask_all(Question::Running)?;
+    let lists =
+        answers.values().filter_map(|it| if let Answer::Running(list) = it { Some(list) } else { None });
+    let merge = |(id, _)| {
+        let said = Vec::from_iter(lists.clone().filter_map(|list| list.get(&id)));
+        let uptime_ms = Needed(ENOUGH_APPROVERS).worst(&said, |it| it.uptime_ms)?.uptime_ms;
+        let is_ready = said.iter().filter(|it| it.is_ready).count() >= ENOUGH_APPROVERS;
+        Some((id, Running { uptime_ms, is_ready }))
+    };
+    Ok(panel.charter().serving().filter_map(merge).collect())
+}
+
+fn count_versions(overview: &Overview) -> BTreeMap<String, usize> {
+    let mut counts = BTreeMap::new();
+    let (nodes, others) = (overview.nodes.iter(), overview.others.iter());
+    for version in nodes.flat_map(|it| &it.version).chain(others.flat_map(|it| &it.version)) {
+        *counts.entry(version.clone()).or_default() += 1;
+    }
+    counts
+}
