@@ -36,6 +36,8 @@
 - [One loop per process, and links that own no buffers](decisions/links.md). One loop for each process, and links that own no buffers.
 - [A monitor must be able to say that it does not know](decisions/not-knowing.md). A monitor says when its figures are old.
 - [Operator's commands that one approver cannot mislead](decisions/operator-commands.md). Answers that one approver cannot bend.
+- [Readiness, and containers](decisions/readiness.md). One verdict in each process goes to HTTP, systemd, the log and the approvers. What broke in a container.
+- [Rolling restarts](decisions/rolling-restarts.md). `roll` holds a lease in the approvers' memory, and reads its progress from each process's uptime. So it needs no signature and no file.
 - [Messages that can change under a running cluster](decisions/rolling-upgrades.md). Each link agrees on a protocol.
 - [One round of signatures for every key](decisions/rotating-every-key.md). One round of signatures.
 - [When will the repair be over?](decisions/time-left.md). Forecasting a repair.

@@ -288,6 +288,22 @@ test("made-up views", async (context) => {
     await shows(page, "accused", "The last accusation was at 2027-01-05 12:00:00");
   });
 
+  await context.test("the cards and tables claim no more than is known", async () => {
+    const view = fullSize(0);
+    assert.ok(view.state);
+    const alerts = [{ ...alert(1), accusation: true, reporters: ["a1"] }];
+    const at_risk = [{ ...view.state.at_risk[0], has_majority: false, healthy: ["n1"], behind: ["n1"] }];
+    const state = { ...view.state, alerts, at_risk };
+    makeView = () => ({ ...view, state, problems: [problem("critical", "no-users", "No user is left.")] });
+    await shows(page, "clients", "Some cannot log in");
+    for (const panel of ["accused", "alerts"]) await shows(page, panel, "only the word of a1");
+    await shows(page, "at-risk", "the last copy");
+    assert.doesNotMatch(await page.locator("#at-risk").innerText(), /behind/);
+
+    makeView = () => ({ ...view, current: false, state: null });
+    await page.locator("#trends").waitFor({ state: "hidden" });
+  });
+
   await context.test("hostile text stays text, and absurd numbers break nothing", async () => {
     const markup = `"'></td><img src=x onerror="document.title='broken'"><script>document.title='broken'</script>`;
     const hostile = `${markup}\u202e\u001b[2J${"W".repeat(5000)}`;

@@ -5,9 +5,9 @@ use std::ops::Range;
 
 use anyhow::{Context, Result};
 use countersign_chain::{Auditor, Replayed};
-use countersign_rules::Event;
+use countersign_rules::{Event, Map};
 use countersign_types::order::Ending;
-use countersign_types::{Hash, Height, Millis, RangeId};
+use countersign_types::{Hash, Height, Millis, RangeId, Span};
 use serde::{Deserialize, Serialize};
 
 use super::spool::Spool;
@@ -86,6 +86,8 @@ pub struct History {
     heights: Vec<Height>,
     latest: Option<Block>,
     lines: Spool<Line>,
+    /// For each line, the keys that its ranges then held.
+    spans: Spool<Vec<Span>>,
     /// A range's list begins with those of the ranges that held its keys before it.
     by_range: HashMap<RangeId, Vec<Position>>,
     by_member: HashMap<String, Vec<Position>>,
@@ -103,6 +105,7 @@ impl History {
             latest: None,
             blocks: Spool::new()?,
             lines: Spool::new()?,
+            spans: Spool::new()?,
             by_range: HashMap::new(),
             by_member: HashMap::new(),
             open_orders: HashMap::new(),
@@ -128,14 +131,14 @@ impl History {
         self.latest = Some(block.clone());
         if self.failure.is_none()
             && !records.is_empty()
-            && let Err(error) = self.store(&block, records, &replayed.applied.events)
+            && let Err(error) = self.store(&block, records, &replayed.applied.events, auditor.ledger().map())
         {
             self.failure = Some(format!("the history ends before block {}: {error:#}", block.height));
         }
         block
     }
 
-    fn store(&mut self, block: &Block, records: Vec<Record>, events: &[Event]) -> Result<()> {
+    fn store(&mut self, block: &Block, records: Vec<Record>, events: &[Event], map: &Map) -> Result<()> {
         // A block may close a range's order and approve its next, so receipts look only at earlier blocks.
         let mut approved = Vec::new();
         for record in records {
@@ -151,6 +154,7 @@ impl History {
                     line.approval = Some(Box::new(approval));
                 }
             }
+            self.spans.push(&line.ranges.iter().filter_map(|&range| map.span(range)).collect())?;
             self.push(&line)?;
         }
         self.open_orders.extend(approved);
@@ -192,6 +196,18 @@ impl History {
 
     pub fn of_range(&self, range: RangeId) -> &[Position] {
         self.by_range.get(&range).map_or(&[], Vec::as_slice)
+    }
+
+    /// Leaves out the records from before a merge that concerned only the range's other keys.
+    pub fn of_key(&self, range: RangeId, key: &[u8]) -> Result<Vec<Position>> {
+        let mut positions = Vec::new();
+        for &position in self.of_range(range) {
+            let spans = self.spans.get(position as usize)?.unwrap_or_default();
+            if spans.is_empty() || spans.iter().any(|span| span.contains(key)) {
+                positions.push(position);
+            }
+        }
+        Ok(positions)
     }
 
     pub fn successor(&self, range: RangeId) -> Option<Successor> {

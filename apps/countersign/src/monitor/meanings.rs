@@ -189,7 +189,7 @@ pub const NODES_HELD: Meaning = Meaning {
 pub const SHORT_OF_COPIES: Meaning = Meaning {
     severity: Warning,
     code: "short-of-copies",
-    effect: "Repair runs by itself, from when their nodes are declared dead.",
+    effect: "Those with a majority are repaired by themselves, from when their nodes are declared dead.",
     data: (NoMargin, "Nothing is lost, but a second failure could stop those ranges."),
     next: "Stop no other node until this ends.",
 };

@@ -50,13 +50,17 @@ fn parse(text: &str, is_known: impl Fn(&Query) -> bool) -> Vec<Query> {
     let named = |kind: fn(String) -> Query, text: &str| Some(kind(text.trim().to_owned()));
     let operator = |text: &str| named(Query::Operator, text.trim().trim_start_matches(OPERATOR));
     let (word, rest) = text.trim_start().split_once(' ').unwrap_or_default();
+    let or_key = |name: Option<Query>| match name.as_ref().is_some_and(&is_known) {
+        true => vec![name],
+        false => vec![name, key(text)],
+    };
     let meanings = match word.to_ascii_lowercase().as_str() {
         "key" => vec![key(rest)],
         "range" => vec![range(rest).or(key(text))],
         "block" => vec![block(rest).or(key(text))],
-        "node" | "approver" | "coordinator" | "router" => vec![named(Query::Member, rest)],
-        "operator" => vec![operator(rest)],
-        "rack" => vec![named(Query::Rack, rest)],
+        "node" | "approver" | "coordinator" | "router" => or_key(named(Query::Member, rest)),
+        "operator" => or_key(operator(rest)),
+        "rack" => or_key(named(Query::Rack, rest)),
         _ => {
             let names = [named(Query::Member, text), operator(text), named(Query::Rack, text)];
             // A space that was pasted with a key is far likelier than a key that ends in one.
@@ -145,16 +149,19 @@ pub fn search(Replay { auditor, history, earlier }: &Replay, text: &str, skip: u
     let queries = parse(text, is_known);
     let nothing = |reason| (Subject::Nothing { reason }, Vec::new());
     let newest_first = |positions: &[u32]| positions.iter().rev().copied().collect::<Vec<_>>();
-    let range = |key, range| {
+    let range = |key, range, positions: &[u32]| {
         let (place, successor) = (place(map, range), history.successor(range));
-        (Subject::Range { key, range, place, successor }, newest_first(history.of_range(range)))
+        (Subject::Range { key, range, place, successor }, newest_first(positions))
     };
     let (subject, positions) = match &queries[0] {
         Query::Key(key) if key.len() > MAX_KEY_BYTES => {
             nothing(format!("That key has {} bytes, and the most is {MAX_KEY_BYTES}.", key.len()))
         }
-        Query::Key(key) => range(Some(key.escape_ascii().to_string()), map.route(Route::At(key))),
-        Query::Range(id) if *id < map.next_range_id() => range(None, *id),
+        Query::Key(key) => {
+            let id = map.route(Route::At(key));
+            range(Some(key.escape_ascii().to_string()), id, &history.of_key(id, key)?)
+        }
+        Query::Range(id) if *id < map.next_range_id() => range(None, *id, history.of_range(*id)),
         Query::Range(id) => nothing(format!("There is no range {id}.")),
         Query::Member(name) => match member(map.charter(), name) {
             Some(Member { role, rack, address, standing, .. }) => {
@@ -213,7 +220,7 @@ fn member(charter: &Charter, name: &str) -> Option<Member> {
 }
 
 fn in_rack<'a>(charter: &'a Charter, rack: &'a str) -> impl Iterator<Item = &'a Member> {
-    charter.members.iter().filter(move |member| member.role == Role::Node && member.rack == rack)
+    charter.members.iter().filter(move |member| !rack.is_empty() && member.rack == rack)
 }
 
 pub fn place(map: &Map, range: RangeId) -> Option<Place> {
@@ -248,6 +255,7 @@ mod tests {
         assert_eq!(meanings("r3"), ["rack r3", "key r3"]);
         assert_eq!(meanings("operator:ada"), ["operator ada", "key operator:ada"]);
         assert_eq!(meanings("key n3 "), ["key n3 "]);
+        assert_eq!(meanings("rack mount"), ["rack mount", "key rack mount"]);
         assert_eq!(meanings("range of motion"), ["key range of motion"]);
         assert_eq!(meanings("99999999999999999999999"), ["key 99999999999999999999999"]);
         assert_eq!(meanings(""), ["key "]);

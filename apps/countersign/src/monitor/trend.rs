@@ -24,17 +24,19 @@ pub struct Rates {
 }
 
 impl Rates {
-    /// A counter that has fallen was reset by a restart, and counts as no activity.
-    fn between(old: &NodeStats, new: &NodeStats, seconds: f64) -> Self {
+    /// It goes by the node's clock, since a heartbeat may have waited at a paused approver. A counter that has fallen
+    /// was reset by a restart, and counts as no activity.
+    fn between(old: &NodeStats, new: &NodeStats) -> Option<Self> {
+        let seconds = new.counted_at_ms.checked_sub(old.counted_at_ms).filter(|&ms| ms > 0)? as f64 / 1000.0;
         let rate =
             |counter: fn(&NodeStats) -> u64| counter(new).saturating_sub(counter(old)) as f64 / seconds;
-        Self {
+        Some(Self {
             reads: rate(|stats| stats.reads),
             writes: rate(|stats| stats.writes),
             refused: rate(|stats| stats.refused),
             copied_bytes: rate(|stats| stats.copied_bytes),
             commit_ms: rate(|stats| stats.commit_ms),
-        }
+        })
     }
 
     fn plus(self, other: &Self) -> Self {
@@ -76,8 +78,8 @@ impl Trend {
         let heard = overview.nodes.iter().filter(|node| is_heard(node));
         let counters: BTreeMap<_, _> = heard.map(|node| (node.name.clone(), node.stats.clone())).collect();
         let rates = |(name, new): (&String, _)| {
-            let (then, earlier) = self.window.front()?;
-            Some((name.clone(), Rates::between(earlier.get(name)?, new, (*now - *then).as_secs_f64())))
+            let (_, earlier) = self.window.front()?;
+            Some((name.clone(), Rates::between(earlier.get(name)?, new)?))
         };
         self.by_node = counters.iter().filter_map(rates).collect();
         let rates = self.by_node.values().fold(Rates::default(), Rates::plus);
@@ -103,10 +105,11 @@ mod tests {
 
     #[test]
     fn a_restart_gives_no_rate_and_a_lie_no_overflow() {
-        let stats = |reads| NodeStats { reads, ..NodeStats::default() };
-        assert_eq!(Rates::between(&stats(100), &stats(500), 4.0).reads, 100.0);
-        assert_eq!(Rates::between(&stats(500), &stats(3), 4.0).reads, 0.0);
-        let lie = Rates::between(&stats(0), &stats(u64::MAX), 1.0);
+        let stats = |reads, counted_at_ms| NodeStats { reads, counted_at_ms, ..NodeStats::default() };
+        assert_eq!(Rates::between(&stats(100, 0), &stats(500, 4_000)).unwrap().reads, 100.0);
+        assert_eq!(Rates::between(&stats(500, 0), &stats(3, 4_000)).unwrap().reads, 0.0);
+        assert_eq!(Rates::between(&stats(500, 7), &stats(500, 7)), None, "one heartbeat, seen twice");
+        let lie = Rates::between(&stats(0, 0), &stats(u64::MAX, 1)).unwrap();
         assert!(lie.plus(&lie).reads.is_finite());
     }
 }

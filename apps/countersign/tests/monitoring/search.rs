@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use countersign::inspect::Access;
-use countersign_testkit::{Cluster, Spec, eventually};
+use countersign_testkit::{Cluster, Spec, eventually, spread_key};
 use countersign_types::wire::control::{Answer, Question};
 use serde_json::Value;
 
@@ -111,6 +111,26 @@ fn a_key_leads_to_who_approved_its_move_and_a_block_to_all_of_its_moves() {
     for nothing in ["range+4000000000", "block+0", "block+99999999", "node+n99", &"k".repeat(5_000)] {
         assert_eq!(console.json(&format!("/search.json?q={nothing}"))["subject"]["kind"], "nothing");
     }
+}
+
+#[test]
+fn a_key_keeps_only_its_own_moves_when_its_range_merges() {
+    let cluster = Cluster::start(Spec { nodes: 4, racks: 4, ranges: 16, ..Spec::default() });
+    let console = Console::start(&cluster, &[]);
+    cluster.enact("drain n1");
+    cluster.wait_for_status("n1 is empty", |status| status.node("n1").copies == 0 && status.moves_open == 0);
+    let moves = || {
+        wait_for_log(&console, &cluster);
+        let of_key = |index| {
+            history(&console, &spread_key(index, 16, "")).iter().filter(|it| it["action"] == "moved").count()
+        };
+        Vec::from_iter((0..16).map(of_key))
+    };
+    let before = moves();
+    cluster.enact("merge ! --through ~");
+    cluster.wait_for_status("ranges merge", |status| status.ranges <= 12);
+    assert_eq!(moves(), before);
+    assert_eq!(console.json("/search.json?q=rack+control1")["subject"]["nodes"], Value::from(["a1"]));
 }
 
 #[test]

@@ -199,7 +199,8 @@ pub struct NodeStats {
     pub behind: Vec<(RangeId, ProcessId)>,
     /// How many at the end of that list have trailed only for a moment and with no fault, as is usual under load.
     pub just_behind: u32,
-    /// Counters since the process started.
+    /// Its steady clock as it read the counters below, which run from the start of the process.
+    pub counted_at_ms: Millis,
     pub reads: u64,
     pub writes: u64,
     pub refused: u64,

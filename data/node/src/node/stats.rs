@@ -18,7 +18,7 @@ impl Node {
             (env.is_sound(), "its disk makes no progress"),
             (env.is_healthy(), "it is cut off from the cluster"),
             (!env.local.disk_full, "its disk is full"),
-            (map.height() > 0 || env.chain.is_fresh(env.clock), "it has no map yet"),
+            (map.height() > 0 || env.chain.head_age_ms(env.clock).is_some(), "it has no map yet"),
             (!map.is_dead(env.me), "it has been declared dead, and is not yet revived"),
             (
                 self.survey.has_caught_up && (map.copies_on(env.me) == 0 || replicas.all().next().is_some()),
@@ -70,6 +70,7 @@ impl Node {
         counted.snapshots.truncate(2 * snapshot::MAX_OPEN);
         let (cost, now) = (&self.heartbeats.cost, env.now());
         NodeStats {
+            counted_at_ms: now,
             disk_full: env.local.disk_full,
             keeps_dropped_writes: services.keep.has_pinned(),
             disputed_versions: env.local.versions.all().count() as u32,

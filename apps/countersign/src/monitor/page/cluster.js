@@ -140,8 +140,17 @@ export function atRisk({ at_risk, under_replicated, short_of_racks }, { crowded 
     [
       links("range", [range]),
       has_majority ? tag("warning", "has a majority") : tag("critical", "no majority"),
-      links("node", healthy),
-      span(links("node", unhealthy), behind.length > 0 && span(" ", links("node", behind), " behind")),
+      // Without a majority there is no leader, so every copy that is left counts as behind, though it may lack nothing.
+      has_majority
+        ? links(
+            "node",
+            healthy.filter((name) => !behind.includes(name)),
+          )
+        : span(links("node", healthy), healthy.length === 1 && " (the last copy)"),
+      span(
+        links("node", unhealthy),
+        has_majority && behind.length > 0 && span(" ", links("node", behind), " behind"),
+      ),
       keySpan(keys),
     ],
   ]);

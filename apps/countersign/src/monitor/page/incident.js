@@ -24,10 +24,14 @@ const SERVICE = [
   ["no-majority", "critical", "Some requests fail"],
   ["requests-failing", "critical", "Some requests fail"],
   ["restore-unfinished", "critical", "Some requests fail"],
+  ["restart-unproved", "critical", "Some requests fail"],
+  ["writes-missing", "critical", "Some requests fail"],
+  ["one-source-left", "critical", "Some requests fail"],
   ["keys-locked", "critical", "Some requests fail"],
   ["nodes-full", "critical", "Some writes fail"],
   ["log-failing", "critical", "Some writes may fail"],
   ["certificate-expired", "critical", "Some cannot connect"],
+  ["no-users", "critical", "Some cannot log in"],
   ["router-full", "warning", "Some cannot connect"],
   ["no-leader", "warning", "Some requests wait"],
   ["nodes-slow", "warning", "Served, perhaps slowly"],
@@ -82,6 +86,12 @@ function whoCoordinates({ coordinator, others }, names) {
   return `${scope}${coordinator} has the turn, and each of its commands is still checked.`;
 }
 
+/** A liar can make such an accusation against anyone. @param {Alert} alert */
+const hearsay = ({ accusation, evidence, witness, reporters }) =>
+  accusation &&
+  evidence === "attested" &&
+  `This is only the word of ${reporters.length > 1 ? counted(reporters.length, "reporter") : witness}, and is not proven.`;
+
 /** @param {State} state @returns {Answer} */
 function accused(state) {
   const all = state.alerts;
@@ -104,6 +114,7 @@ function accused(state) {
     "critical",
     verdict,
     quiet(`${latest.advice.summary} ${latest.advice.effect}`),
+    quiet(hearsay(latest)),
     quiet(whoCoordinates(state, names)),
     quiet(names.length > ACCUSED_NAMED && links("node", names)),
   ];
@@ -214,6 +225,7 @@ export function alertLine(alert, nowMs) {
       " ",
       element("b", "", advice.summary),
     ),
+    quiet(hearsay(alert)),
     isUrgent && element("p", "report", alert.detail),
     element("p", "", advice.effect),
     isUrgent && element("p", "", element("b", "", "Next: "), prose(advice.next)),

@@ -46,7 +46,7 @@ function describe(subject, state) {
             links("range", [successor.range]),
             ".",
           )
-        : "Nothing: a split has not made it, or it ended before this history begins.";
+        : "Nothing: no split has made it, an epoch skipped its number, or it ended before this history begins.";
       /** @param {string} name */
       const copy = (name) => {
         const rack = state?.nodes.find((node) => node.name === name)?.rack;
@@ -152,7 +152,7 @@ export function results(
   const lines = records.map((record, at) =>
     recordLine(record, isBlock ? skipped + at : total - skipped - at),
   );
-  const isUnmoved = subject.kind === "range" && total === 0 && !failure;
+  const isUnmoved = subject.kind === "range" && subject.place && total === 0 && !failure;
   return [
     element("h3", "", title),
     quiet(
@@ -162,10 +162,7 @@ export function results(
     element("p", "", ...[doubt, failure].map((text) => text && element("span", "caution", text))),
     element("div", "", body),
     element("div", "scroll", ...(state ? alertsAbout(subject, state) : [])),
-    quiet(
-      isUnmoved &&
-        `No command has concerned it up to block ${count(height)}. It is where the genesis put it.`,
-    ),
+    quiet(isUnmoved && `No command in the log has concerned it up to block ${count(height)}.`),
     total > 0 && heading,
     keyed(`${query} ${skipped}`, element("div", "records scroll", ...lines)),
   ];
