@@ -12,8 +12,7 @@ from dataclasses import replace
 from random import Random
 
 from .clients import GROUPS, Crew, generation, tokens
-from .model import READS
-from .record import LOST, READER, RESTORED, Command, Exchange, Record, error_of, is_unanswered
+from .record import LOST, Command, Exchange, Record, error_of, is_unanswered
 from .session import Session
 
 MARKETS = 2
@@ -122,10 +121,7 @@ def market_of(exchange: Exchange) -> str | None:
 
 
 def as_single_tags(exchanges: Iterator[Exchange]) -> list[list[Exchange]]:
-    """The exchanges of each market, with its keys renamed: once without snapshots, and once without reads.
-
-    A snapshot may hold a write that is still under way, which reads have yet to show.
-    """
+    """The exchanges of each market, with its keys renamed."""
     markets: dict[str, list[Exchange]] = defaultdict(list)
     for each in exchanges:
         if each.command[0] in ("MULTI", "EXEC"):
@@ -134,20 +130,7 @@ def as_single_tags(exchanges: Iterator[Exchange]) -> list[list[Exchange]]:
         elif market := market_of(each):
             renamed = [KEY.sub(r"{\g<market>.\g<born>}\g<group>\g<name>", word) for word in each.command]
             markets[market].append(replace(each, command=renamed))
-    return [
-        list(itertools.filterfalse(is_left_out, market))
-        for market in markets.values()
-        for is_left_out in (_is_of_a_snapshot, _is_a_racing_read)
-    ]
-
-
-def _is_of_a_snapshot(exchange: Exchange) -> bool:
-    return exchange.client.startswith(("auditor", RESTORED))
-
-
-def _is_a_racing_read(exchange: Exchange) -> bool:
-    is_read = exchange.command[0] in READS and not error_of(exchange.reply) and exchange.reply != "QUEUED"
-    return is_read and exchange.client != READER and not _is_of_a_snapshot(exchange)
+    return list(markets.values())
 
 
 def counts(record: Record) -> dict[str, int]:

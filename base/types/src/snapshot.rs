@@ -154,6 +154,8 @@ pub enum CutReply {
     },
     TooSoon,
     Resumed,
+    /// The resume came after the node had given its hold up, so its reads may lack what the snapshot would hold.
+    Lapsed,
 }
 
 /// One range's part in keeping, listing or dropping snapshots. Each may be repeated.

@@ -2,6 +2,9 @@
 //!
 //! No snapshot's exactness rests on the pause: a write that gets through only keeps its range from opening the
 //! snapshot. So the node is free to end a pause, and that is what bounds a driver that is slow, dead or hostile.
+//!
+//! The order of reads does rest on a hold, which keeps copies from [answering outside their logs](crate::range::opening).
+//! A node that gives a hold up therefore refuses its resume.
 
 use countersign_types::Millis;
 use countersign_types::moment::{Digest, MAX_PATH, Proof, Tree};
@@ -9,7 +12,7 @@ use countersign_types::snapshot::{
     CutReply, CutRequest, MAX_OPEN, RANGES_PER_MS, SnapshotId, UNKEPT_LIFE_MS,
 };
 
-use crate::limits::{MAX_PAUSE_MS, REST_PER_PAUSE};
+use crate::limits::{MAX_HOLD_MS, MAX_PAUSE_MS, REST_PER_PAUSE};
 
 struct Cut {
     id: SnapshotId,
@@ -18,8 +21,21 @@ struct Cut {
     since_ms: Millis,
     /// How much longer than usual its driver may take to ask every range.
     extra_ms: Millis,
-    /// The number of its resume, and what leads from the tree's root to the snapshot's id.
-    resumed: Option<(u64, Proof)>,
+    resumed: Option<Resumed>,
+}
+
+struct Resumed {
+    event: u64,
+    /// It leads from the tree's root to the snapshot's id.
+    proof: Proof,
+    snapshot: SnapshotId,
+}
+
+impl Cut {
+    fn is_alive(&self, now_ms: Millis) -> bool {
+        let life_ms = if self.resumed.is_some() { UNKEPT_LIFE_MS + self.extra_ms } else { MAX_HOLD_MS };
+        now_ms < self.since_ms + life_ms
+    }
 }
 
 #[derive(Default)]
@@ -80,11 +96,20 @@ impl Cuts {
         last_change: Digest,
         now_ms: Millis,
     ) -> impl Iterator<Item = Proof> {
-        let is_alive = move |cut: &&Cut| now_ms < cut.since_ms + UNKEPT_LIFE_MS + cut.extra_ms;
-        self.cuts.iter().filter(is_alive).filter_map(move |cut| {
-            let (_, proof) = cut.resumed.as_ref().filter(|(resumed, _)| *resumed > event)?;
-            proof.through(&cut.tree, last_change)
+        self.alive(now_ms).filter_map(move |cut| {
+            cut.resumed.as_ref().filter(|it| it.event > event)?.proof.through(&cut.tree, last_change)
         })
+    }
+
+    /// The snapshots that are being made. One has no id until its resume.
+    #[inline]
+    pub fn under_way(&self, now_ms: Millis) -> impl Iterator<Item = Option<SnapshotId>> {
+        self.alive(now_ms).map(|cut| cut.resumed.as_ref().map(|it| it.snapshot))
+    }
+
+    #[inline]
+    fn alive(&self, now_ms: Millis) -> impl Iterator<Item = &Cut> {
+        self.cuts.iter().filter(move |cut| cut.is_alive(now_ms))
     }
 
     /// Whether a driver is still asking the ranges of a large cluster. Leaders then let their ranges' clocks stand, or a
@@ -110,18 +135,7 @@ impl Cuts {
             }
             CutRequest::Drain => None,
             CutRequest::Hold => Some(self.hold(id, last_changes, now_ms)),
-            CutRequest::Resume { root, proof } => {
-                let is_its =
-                    |cut: &&mut Cut| (cut.id, cut.tree.root()) == (id, root) && cut.resumed.is_none();
-                // Followers would refuse an entry with too long a path, and blame this node.
-                if let Some(cut) =
-                    self.cuts.iter_mut().find(is_its).filter(|_| proof.path.len() <= MAX_PATH / 2)
-                {
-                    self.events += 1;
-                    cut.resumed = Some((self.events, proof));
-                }
-                Some(CutReply::Resumed)
-            }
+            CutRequest::Resume { root, proof } => Some(self.resume(id, root, proof, now_ms)),
             CutRequest::Forget => {
                 self.cuts.retain(|cut| cut.id != id);
                 None
@@ -131,6 +145,19 @@ impl Cuts {
             self.pause.end(now_ms);
         }
         reply
+    }
+
+    fn resume(&mut self, id: SnapshotId, root: Digest, proof: Proof, now_ms: Millis) -> CutReply {
+        let is_its = |cut: &&mut Cut| (cut.id, cut.tree.root()) == (id, root) && cut.is_alive(now_ms);
+        // Followers would refuse an entry with too long a path, and blame this node.
+        let Some(cut) = self.cuts.iter_mut().find(is_its).filter(|_| proof.path.len() <= MAX_PATH / 2) else {
+            return CutReply::Lapsed;
+        };
+        cut.resumed.get_or_insert_with(|| {
+            self.events += 1;
+            Resumed { event: self.events, snapshot: proof.id(root), proof }
+        });
+        CutReply::Resumed
     }
 
     fn hold(&mut self, id: SnapshotId, last_changes: impl FnOnce() -> Tree, now_ms: Millis) -> CutReply {

@@ -387,6 +387,9 @@ pub const ITEM_OVERHEAD_BYTES: usize = 16;
 pub const TOMBSTONE_DISCOUNT: usize = 16;
 /// With the tick that ends it, a snapshot's pause of writes is within a quarter of a second.
 pub const MAX_PAUSE_MS: Millis = 250 - countersign_types::machine::TICK_MS;
+/// Reads go through the log from a snapshot's hold, so a node waits no longer for the resume. A driver that waits out a
+/// silent node takes a fifth of this.
+pub const MAX_HOLD_MS: Millis = 2_000;
 /// After a pause, a node begins no other for this many times as long. So writes run for four fifths of the time.
 pub const REST_PER_PAUSE: Millis = 4;
 /// How often a leader whose range has snapshots sees whether they should go, or have gone.

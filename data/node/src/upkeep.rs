@@ -279,8 +279,9 @@ pub fn cut(executor: &mut Executor, drain: &mut Drain, driver: Peer, id: Snapsho
     let Executor { env, replicas, .. } = executor;
     let (now_ms, may_end_pause) =
         (env.now(), matches!(request, CutRequest::Resume { .. } | CutRequest::Forget));
+    let is_alone = env.local.cuts.under_way(now_ms).next().is_none();
     let last_changes =
-        || replicas.all_mut().filter_map(|replica| opening::mark(&mut replica.state)).collect();
+        || replicas.all_mut().filter_map(|replica| opening::mark(&mut replica.state, is_alone)).collect();
     env.local.cuts.ranges = env.chain.map().range_count();
     let reply = env.local.cuts.handle(id, request.clone(), last_changes, now_ms);
     if let Some(reply) = drain.handle(executor, (driver, id, &request), reply) {

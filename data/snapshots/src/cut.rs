@@ -27,6 +27,8 @@ pub enum Ended {
     TooSoon,
     /// Some nodes drained or held so late that others have let writes through.
     Lapsed,
+    /// A node had given up its hold before its resume. Others may have opened this snapshot.
+    Spoiled(SnapshotId),
 }
 
 pub struct Cut {
@@ -44,7 +46,8 @@ pub struct Cut {
     resend_ms: Millis,
     /// By then every node has rested from its last pause.
     rested_ms: Millis,
-    is_too_soon: bool,
+    /// How a node has ended the attempt.
+    refused: Option<Ended>,
     has_transactions: bool,
 }
 
@@ -65,7 +68,7 @@ impl Cut {
             heard_ms: now_ms,
             resend_ms: now_ms,
             rested_ms: now_ms,
-            is_too_soon: false,
+            refused: None,
             has_transactions: false,
         }
     }
@@ -84,10 +87,14 @@ impl Cut {
                 CutRequest::Resume { root, proof: Proof::default() }
             }
             (Some(CutRequest::Hold), CutReply::TooSoon) => {
-                self.is_too_soon = true;
+                self.refused = Some(Ended::TooSoon);
                 CutRequest::Forget
             }
             (Some(CutRequest::Resume { .. }), CutReply::Resumed) => CutRequest::Forget,
+            (Some(CutRequest::Resume { .. }), CutReply::Lapsed) => {
+                self.refused = Some(Ended::Spoiled(self.snapshot));
+                CutRequest::Forget
+            }
             _ => return,
         };
         self.awaited.remove(&node);
@@ -97,8 +104,8 @@ impl Cut {
 
     /// Asking the ranges takes a large cluster seconds. So while it `has_time`, it wants every node, and wants them soon.
     pub fn advance(&mut self, router: &mut Router, has_time: bool, now_ms: Millis) -> Option<Ended> {
-        if self.is_too_soon {
-            return Some(Ended::TooSoon);
+        if self.refused.is_some() {
+            return self.refused;
         }
         let has_lasted = |round, limit_ms| self.round == round && now_ms >= self.held_ms + limit_ms;
         let is_undrained = has_lasted(Round::Drain, DRAIN_ROUND_MS) && !self.awaited.is_empty();

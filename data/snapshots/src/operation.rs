@@ -3,7 +3,7 @@
 use countersign_router::Router;
 use countersign_types::command::Reply;
 use countersign_types::snapshot::{
-    CutReply, Manage, Managed, Owner, Phase, RANGES_PER_MS, RangeStep, Refusal, SnapshotId,
+    CutReply, Manage, Managed, Owner, Phase, RANGES_PER_MS, RangeStep, Refusal, SnapshotId, UNKEPT_LIFE_MS,
 };
 use countersign_types::{Bytes, Failure, Millis, ProcessId, Span};
 
@@ -42,6 +42,7 @@ pub struct Operation {
     id: SnapshotId,
     /// What nodes know the latest attempt by.
     attempt: SnapshotId,
+    attempted_ms: Millis,
     stage: Stage,
     /// Why the last attempt failed.
     refusal: Option<Refusal>,
@@ -51,7 +52,16 @@ pub struct Operation {
 impl Operation {
     pub fn new(manage: Manage, since_ms: Millis) -> Self {
         let id = if let Manage::Drop(id) = manage { id } else { SnapshotId::default() };
-        Self { manage, since_ms, id, attempt: id, stage: Stage::Idle, refusal: None, is_answered: false }
+        Self {
+            manage,
+            since_ms,
+            id,
+            attempt: id,
+            attempted_ms: since_ms,
+            stage: Stage::Idle,
+            refusal: None,
+            is_answered: false,
+        }
     }
 
     /// What this round asks of the range at the start of `span`.
@@ -96,7 +106,7 @@ impl Operation {
                     if let Some(refusal) = self.refusal.take_if(|it| is_last_attempt || !it.is_transient()) {
                         return self.answer(Managed::Refused(refusal));
                     }
-                    self.attempt = fresh_id(owner);
+                    (self.attempt, self.attempted_ms) = (fresh_id(owner), now_ms);
                     self.stage = Stage::Nodes(Cut::new(self.attempt, router, now_ms));
                 }
                 (Stage::Nodes(cut), Manage::Create { life_ms, .. }) => {
@@ -105,6 +115,11 @@ impl Operation {
                         Some(Ended::Resumed(id)) => {
                             self.id = id;
                             self.ask(Phase::Keep { life_ms });
+                        }
+                        Some(Ended::Spoiled(id)) => {
+                            cut::forget(self.attempt, router);
+                            (self.id, self.stage, self.refusal) =
+                                (id, Stage::Failed, Some(Refusal::Interrupted));
                         }
                         Some(ended @ (Ended::TooSoon | Ended::Lapsed)) => {
                             cut::forget(self.attempt, router);
@@ -138,7 +153,7 @@ impl Operation {
                     };
                 }
                 (Stage::Ranges(_), _) => {
-                    if let Some(managed) = self.end_round(router).filter(|_| !self.is_answered) {
+                    if let Some(managed) = self.end_round(router, now_ms).filter(|_| !self.is_answered) {
                         return self.answer(managed);
                     }
                 }
@@ -159,12 +174,14 @@ impl Operation {
         Next::Answer(managed)
     }
 
-    fn end_round(&mut self, router: &mut Router) -> Option<Managed> {
+    fn end_round(&mut self, router: &mut Router, now_ms: Millis) -> Option<Managed> {
         let Stage::Ranges(round) = std::mem::replace(&mut self.stage, Stage::Idle) else { return None };
         match (self.manage, round.phase) {
             (Manage::Create { .. }, Phase::Keep { .. }) => {
                 cut::forget(self.attempt, router);
-                self.refusal = round.shortfall();
+                // Nodes keep their reads in order with an attempt only for so long.
+                let has_lapsed = now_ms >= self.attempted_ms + UNKEPT_LIFE_MS + extra_ms(router);
+                self.refusal = round.shortfall().or(has_lapsed.then_some(Refusal::Interrupted));
                 if self.refusal.is_some() || self.is_answered {
                     self.stage = Stage::Failed;
                     return None;

@@ -5,8 +5,7 @@
 //! includes: those came before the command that saw it, and all others after.
 //!
 //! Each answer is checked at once against each payer's own sequence, which finds most faults where they happen. At the
-//! end, all payments and reads must fit one [`Order`], and so must all payments and snapshots. Those may be two orders,
-//! since a snapshot holds a write from when it is logged, and a read shows it only once it has committed.
+//! end, all payments, reads and snapshots together must fit one [`Order`].
 
 use std::collections::BTreeMap;
 
@@ -51,17 +50,10 @@ pub struct Payers {
     posted: [[Vec<usize>; LETTERS]; PAYERS],
     /// The payments that have certainly taken effect, by what clients have been told.
     seen: Counts,
-    /// Of the payments with the reads, and with the snapshots. They have the same operations.
-    orders: [Order; 2],
+    order: Order,
     /// What each account has shown to anyone, by the sum of the counts.
     states: [BTreeMap<usize, Counts>; LETTERS],
 }
-
-/// Which of the orders an answer counts in.
-type Among = std::ops::Range<usize>;
-const READS: Among = 0..1;
-const SNAPSHOTS: Among = 1..2;
-const BOTH: Among = 0..2;
 
 pub struct Task {
     operation: Operation,
@@ -133,12 +125,7 @@ impl Payers {
     }
 
     fn begin(&mut self, kind: Kind) -> Task {
-        let [operation, _] = self.orders.each_mut().map(Order::begin);
-        Task { operation, least: self.seen, kind }
-    }
-
-    fn end(&mut self, operation: Operation) {
-        self.orders.iter_mut().for_each(|order| order.end(operation));
+        Task { operation: self.order.begin(), least: self.seen, kind }
     }
 
     fn postings(&self, payer: usize) -> &[Posting] {
@@ -184,8 +171,8 @@ impl Payers {
                 };
                 let (shown, mut least) = (Vec::from_iter(shown.zip(balances).map(after_all)), least);
                 least[payer] = self.sent[payer].len();
-                self.end(operation);
-                self.check((operation, BOTH), &shown, least)?;
+                self.order.end(operation);
+                self.check(operation, &shown, least)?;
                 tally.add("payments across tags", 1);
             }
             (Kind::Read(accounts), Ok(reply)) => {
@@ -195,12 +182,12 @@ impl Payers {
                     "the accounts {accounts:?} were read as {balances:?}"
                 );
                 tally.add("audits across tags", (accounts.len() == LETTERS).into());
-                self.end(operation);
-                self.check((operation, READS), &Vec::from_iter(accounts.into_iter().zip(balances)), least)?
+                self.order.end(operation);
+                self.check(operation, &Vec::from_iter(accounts.into_iter().zip(balances)), least)?
             }
             (Kind::Create, Ok(Reply::Snapshots(managed))) => {
                 let Managed::Created(id, _) = *managed else { return Ok(None) };
-                self.end(operation);
+                self.order.end(operation);
                 return go_on(Kind::ReadAt(id, Vec::new()), Command::One(get(0)).at(Some(id)));
             }
             // Its time is up, or disks have filled.
@@ -212,8 +199,7 @@ impl Payers {
                     return go_on(Kind::ReadAt(id, balances), next);
                 }
                 let shown = Vec::from_iter(balances.into_iter().enumerate());
-                self.check((operation, SNAPSHOTS), &shown, least)
-                    .map_err(|why| format!("in snapshot {id}, {why}"))?;
+                self.check(operation, &shown, least).map_err(|why| format!("in snapshot {id}, {why}"))?;
                 tally.add("snapshots of payments read", 1);
             }
             (_, Err(_)) => {}
@@ -223,18 +209,13 @@ impl Payers {
     }
 
     pub fn check_order(&self) -> Verdict {
-        self.orders.iter().find_map(Order::first_misfit).map_or(Ok(()), |misfit| {
+        self.order.first_misfit().map_or(Ok(()), |misfit| {
             Err(format!("no one order of all payments and reads explains the balances, from {misfit:?} on"))
         })
     }
 
     /// The operation found these balances in these accounts.
-    fn check(
-        &mut self,
-        (operation, among): (Operation, Among),
-        shown: &[(usize, i64)],
-        least: Counts,
-    ) -> Verdict {
+    fn check(&mut self, operation: Operation, shown: &[(usize, i64)], least: Counts) -> Verdict {
         for (payer, sent) in self.sent.iter().enumerate() {
             let (mut fewest, mut most) = (least[payer], sent.len());
             let counts =
@@ -254,10 +235,9 @@ impl Payers {
                 sent.len()
             );
             self.seen[payer] = self.seen[payer].max(fewest);
-            for order in &mut self.orders[among.clone()] {
-                sent[..fewest].last().into_iter().for_each(|it| order.demand(it.operation, operation));
-                sent.get(most).into_iter().for_each(|it| order.demand(operation, it.operation));
-            }
+
+            sent[..fewest].last().into_iter().for_each(|it| self.order.demand(it.operation, operation));
+            sent.get(most).into_iter().for_each(|it| self.order.demand(operation, it.operation));
         }
         shown.iter().try_for_each(|&(account, balance)| self.note_state(account, counts(account, balance)))
     }

@@ -129,6 +129,8 @@ pub struct Ahead {
     pub changed_at: Index,
     /// None has since the node's last [hold](crate::cuts).
     pub is_still: bool,
+    /// The snapshots that entries have lately opened, oldest first.
+    pub opened: Vec<(countersign_types::snapshot::SnapshotId, Index)>,
     /// The last entry that has its effect only as it is applied: a tick, one about a dispute, or one that closes or opens keys.
     pub dispute_at: Index,
     /// As they will be once these are applied.

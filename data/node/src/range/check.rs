@@ -95,7 +95,9 @@ impl Checker {
             }
             let (mut deleted, committed_before) = (None, copy.raft.commit().index.min(index - 1));
             let payload = out.decoded.take(index).map_or_else(|| decode(copy, index, &entry), Ok)?;
-            let outcome = match opening::name(payload, copy) {
+            let payload = opening::name(payload, copy);
+            copy.ahead.note_if_opening(&payload, index);
+            let outcome = match payload {
                 Payload::Other(action) => match *action {
                     // It is applied on its own, since the keys that it brings may turn out not to be here.
                     Entered::Change(change) if change.step == Step::Absorb => {

@@ -38,15 +38,16 @@ impl State {
         let is_worked_out = || !self.has_unchecked() && self.applied() >= self.ahead.dispute_at;
         let may_log = || may_claim() && !self.raft.is_transferring() && is_worked_out();
         let may_log_request = || may_log() && !self.ahead.may_shed(&self.summary.sessions);
+        let may_answer = || self.raft.may_answer() && self.knows_snapshots(env);
         match service {
             // Only an entry of the leader's term shows that the follower's log so far is the leader's.
             Service::Opinion => {
                 self.raft.witnessed_term() == Some(self.ahead.through.term)
                     && !self.latest().is_frozen
                     && (self.is_settled() || keeps_keys())
-                    && self.raft.may_answer()
+                    && may_answer()
             }
-            Service::Claim => may_claim() && self.raft.may_answer(),
+            Service::Claim => may_claim() && may_answer(),
             Service::Entry => may_log_request(),
             Service::Change(pace) => may_log_request() && !holds_changes(self, pace, env),
             Service::Upkeep => may_log() && self.is_settled() && self.raft.hears_majority(env),

@@ -5,28 +5,55 @@
 //! change is one that some node named at its hold. Every copy [checks both](countersign_types::moment). So every write
 //! before the opening entry was sent before the moment, and every write after it is acknowledged after the moment.
 //! That is so whichever copy led at the time, and no clock takes part.
+//!
+//! A snapshot may thus hold a write that has not committed at its moment, and no later read may lack that write. Only the
+//! leader knows of such writes, and it may lie. So from its node's hold a copy answers no read outside the log, until the
+//! opening entry has passed. The reads are logged meanwhile, behind all that the snapshot holds.
 
 use countersign_kv::snapshot::List;
 use countersign_kv::{self as kv};
-use countersign_raft::Environment;
+use countersign_raft::{Environment, Index};
 use countersign_types::Millis;
 use countersign_types::disk::{DiskError, Store};
 use countersign_types::moment::{Digest, Proof};
-use countersign_types::snapshot::SnapshotId;
+use countersign_types::snapshot::{MAX_OPEN, SnapshotId};
 use countersign_types::wire::replica::Job;
 
-use super::ahead::Newest;
-use super::evaluate;
+use super::ahead::{Ahead, Newest};
 use super::payload::{Payload, Work};
 use super::state::State;
 use super::writes::Writes;
+use super::{evaluate, owed};
 use crate::action::Actions;
 use crate::env::Env;
 use crate::limits::*;
 use crate::trust::clock;
 use crate::work::budget::{Blocked, Class};
 
+impl Ahead {
+    fn note_opened(&mut self, id: SnapshotId, index: Index) {
+        self.opened.drain(..self.opened.len().saturating_sub(MAX_OPEN - 1));
+        self.opened.push((id, index));
+    }
+
+    /// For an entry that has been [named](name).
+    #[inline]
+    pub fn note_if_opening(&mut self, payload: &Payload, index: Index) {
+        if let Payload::Work(Work { job: Job::Open(id), .. }) = payload {
+            self.note_opened(*id, index);
+        }
+    }
+}
+
 impl State {
+    /// Whether it [owes](owed) or has applied every write that a snapshot under way can hold.
+    #[inline]
+    pub fn knows_snapshots(&self, env: &Env) -> bool {
+        env.local.cuts.under_way(env.now()).all(|snapshot| {
+            self.ahead.opened.iter().any(|&(id, index)| Some(id) == snapshot && index <= owed::passed(self))
+        })
+    }
+
     /// Among the entries that it has worked out.
     fn last_change(&self) -> Digest {
         let unapplied = Some(self.ahead.changed_at).filter(|&index| index > self.applied());
@@ -35,10 +62,15 @@ impl State {
 }
 
 /// Called for every copy at a hold, and returns its last change. Followers too, since one may be elected before the
-/// snapshot is open.
-pub fn mark(copy: &mut State) -> Option<Digest> {
+/// snapshot is open. But a follower names only a change that has passed, since a leader that missed the hold may answer
+/// reads without any other. `is_alone` says that no other snapshot is under way.
+pub fn mark(copy: &mut State, is_alone: bool) -> Option<Digest> {
+    if is_alone {
+        copy.ahead.opened.clear();
+    }
     copy.ahead.is_still |= copy.is_whole();
-    copy.is_whole().then(|| copy.last_change())
+    let may_name = copy.raft.leads() || copy.ahead.changed_at <= owed::passed(copy);
+    (copy.is_whole() && may_name).then(|| copy.last_change())
 }
 
 /// The snapshot that a proof opens as the copy's next entry. None opens while keys are closed, since one that held part
@@ -93,7 +125,10 @@ impl Opener {
             };
             match evaluate::on_newest(&copy.ahead, store, (Class::Light, usize::MAX, may_wait), env, open)? {
                 Ok(effects) if effects.is_empty() => {}
-                Ok(effects) => writes.log_upkeep(copy, Job::OpenBy(proof.into()), clock, effects, out),
+                Ok(effects) => {
+                    writes.log_upkeep(copy, Job::OpenBy(proof.into()), clock, effects, out);
+                    copy.ahead.note_opened(id, copy.ahead.through.index);
+                }
                 Err(blocked) => return Ok(Err(blocked)),
             }
         }

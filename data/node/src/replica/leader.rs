@@ -146,13 +146,13 @@ impl Leader {
             return Ok(Served::Refused(refusal));
         }
         let route = call.command.route();
-        if !writes {
-            return self.log_read(copy, call, turn).map(Served::Write);
-        }
         if self.opener.is_due(env)
             && let Err(blocked) = self.open_snapshots(copy, call.is_fetched, turn)?
         {
             return Ok(Served::Write(Attempt::Blocked(blocked)));
+        }
+        if !writes {
+            return self.log_read(copy, call, turn).map(Served::Write);
         }
         let Turn { env, store, out, .. } = turn;
         let is_tag_full = self.splits.is_full(route, env) && changes_data;

@@ -35,7 +35,7 @@ pub fn hold(cluster: &mut Cluster) -> Vec<(ProcessId, CutRequest)> {
 }
 
 /// Returns what resumes each node.
-fn hold_only(cluster: &mut Cluster, nodes: &[ProcessId]) -> Vec<(ProcessId, CutRequest)> {
+pub fn hold_only(cluster: &mut Cluster, nodes: &[ProcessId]) -> Vec<(ProcessId, CutRequest)> {
     let holds: Vec<_> = nodes.iter().map(|&node| (node, CutRequest::Hold)).collect();
     let root = |(node, reply)| match reply {
         CutReply::Held { root } => (node, root),

@@ -21,6 +21,7 @@ mod known_issues;
 mod laggards;
 mod merges;
 mod moves;
+mod one_order;
 mod outages;
 mod parting;
 mod proofs;
