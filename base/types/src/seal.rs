@@ -57,6 +57,7 @@ enum Purpose {
     Sealed,
     LongSealed,
     Disclaimer,
+    Challenge,
 }
 
 /// What the seal covers in an entry that release 0.3.0 stored.
@@ -151,22 +152,38 @@ impl Key {
         Tag(hasher.finish().to_le_bytes())
     }
 
-    /// A write's number names its command. A `read` has no seal, so its confirmation must.
-    pub fn confirmation(&self, session: u64, number: u64, read: Option<&Command>, reply: &Reply) -> Tag {
+    /// A write's number names its command. A `read` has no seal, so its confirmation must, and also covers its challenge.
+    pub fn confirmation(
+        &self,
+        Ticket { session, number, floor }: Ticket,
+        read: Option<&Command>,
+        reply: &Reply,
+    ) -> Tag {
         #[derive(Serialize)]
         struct Fixed(#[serde(with = "codec::fixed")] u64);
+        let read = read.map(|command| (Fixed(floor), command));
         shortened(Purpose::Confirmation, &(Fixed(session), Fixed(number), read, reply), |bytes| {
             self.mac(bytes)
         })
     }
 
     /// The same, from their encodings.
-    pub fn confirmation_encoded(&self, session: u64, number: u64, read: Option<&[u8]>, reply: &[u8]) -> Tag {
+    pub fn confirmation_encoded(
+        &self,
+        session: u64,
+        number: u64,
+        read: Option<(u64, &[u8])>,
+        reply: &[u8],
+    ) -> Tag {
         codec::with_buffer(|bytes| {
             bytes.push(Purpose::Confirmation as u8);
             bytes.extend_from_slice([session, number].map(u64::to_le_bytes).as_flattened());
             bytes.push(read.is_some().into());
-            read.into_iter().chain([reply]).for_each(|part| bytes.extend_from_slice(part));
+            if let Some((challenge, command)) = read {
+                bytes.extend_from_slice(&challenge.to_le_bytes());
+                bytes.extend_from_slice(command);
+            }
+            bytes.extend_from_slice(reply);
             shorten(bytes, |bytes| self.mac(bytes))
         })
     }
@@ -177,6 +194,11 @@ impl Key {
         shortened(Purpose::Disclaimer, &(write, serde_bytes::Bytes::new(key), span_ms), |bytes| {
             self.mac(bytes)
         })
+    }
+
+    /// For a session's batch of reads, from a key that only its router has.
+    pub fn challenge(&self, session: u64, batch: u64) -> u64 {
+        u64::from_le_bytes(shortened(Purpose::Challenge, &(session, batch), |bytes| self.mac(bytes)).0)
     }
 
     fn mac(&self, bytes: &[u8]) -> Tag {
@@ -302,11 +324,12 @@ mod tests {
             Subject::set(TICKET, None, b"l", &long),
         ];
         let confirmations = [
-            key.confirmation(1, 5, None, &Reply::Aborted),
-            key.confirmation(2, 5, None, &Reply::Aborted),
-            key.confirmation(1, 6, None, &Reply::Aborted),
-            key.confirmation(1, 5, Some(&get), &Reply::Aborted),
-            key.confirmation(1, 5, None, &Reply::One(Value::Ok)),
+            key.confirmation(TICKET, None, &Reply::Aborted),
+            key.confirmation(Ticket { session: 2, ..TICKET }, None, &Reply::Aborted),
+            key.confirmation(Ticket { number: 6, ..TICKET }, None, &Reply::Aborted),
+            key.confirmation(TICKET, Some(&get), &Reply::Aborted),
+            key.confirmation(Ticket { floor: 3, ..TICKET }, Some(&get), &Reply::Aborted),
+            key.confirmation(TICKET, None, &Reply::One(Value::Ok)),
         ];
         let (hash, longer) = (blake3::hash(&long), [&long[..], &[0]].concat());
         let encodings = [&b""[..], b"\0", &subjects[0].0, &long, &longer, hash.as_bytes()];

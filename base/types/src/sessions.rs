@@ -39,7 +39,7 @@ pub const NUMBER_LEAD_US: u64 = 100 * 365 * 86_400 * 1_000_000;
 pub struct Ticket {
     pub session: u64,
     pub number: u64,
-    /// The session's requests below this are settled.
+    /// The session's requests below this are settled. A read has its batch's challenge here instead.
     pub floor: u64,
 }
 

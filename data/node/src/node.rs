@@ -76,14 +76,14 @@ impl Machine for Node {
                 if env.peers.is_out_of_touch => {}
             (
                 Role::Router | Role::Reader,
-                Message::Client(ClientMessage::Requests { head, session, floor, requests }),
+                Message::Client(ClientMessage::Requests { head, session, challenge, requests }),
             ) => {
                 // The router then asks others first.
                 if env.local.isolation.on_probation {
                     self.heartbeats.pong(from, 0, env, &mut services.outgoing.out);
                 }
                 self.note_head(from, head);
-                self.server.handle(&mut self.executor, from, (session, floor), &requests);
+                self.server.handle(&mut self.executor, from, (session, challenge), &requests);
             }
             (Role::Router | Role::Reader, Message::Client(ClientMessage::Writes { head, writes })) => {
                 self.note_head(from, head);

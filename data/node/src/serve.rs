@@ -94,7 +94,7 @@ impl Server {
         &mut self,
         executor: &mut Executor,
         from: Peer,
-        (session, floor): (u64, u64),
+        (session, challenge): (u64, u64),
         requests: &Packed<Request>,
     ) {
         let is_router = executor.env.role(from.id) == Some(Role::Router);
@@ -103,7 +103,7 @@ impl Server {
         let mut plain = PlainReads::default();
         let mut serve = |executor: &mut Executor, rest: &mut &[u8]| {
             let request = codec::take_within(rest, &mut room, MAX_REQUEST_MEMORY_BYTES);
-            request.map(|request| self.read(executor, (from, session, floor), key, request)).is_some()
+            request.map(|request| self.read(executor, (from, session, challenge), key, request)).is_some()
         };
         for count in 1..=MAX_BATCH_ITEMS {
             let is_over = !(is_router && plain.take(&mut rest) || serve(executor, &mut rest))
@@ -121,7 +121,7 @@ impl Server {
     fn read(
         &mut self,
         executor: &mut Executor,
-        (from, session, floor): (Peer, u64, u64),
+        (from, session, challenge): (Peer, u64, u64),
         key: &Key,
         Request { number, range, reply_room, after, wanted, command }: Request,
     ) {
@@ -139,7 +139,7 @@ impl Server {
             let Some(query) = answer(executor, range, (from, number), &read) else { return };
             left = query;
         }
-        let ticket = Ticket { session, number, floor };
+        let ticket = Ticket { session, number, floor: challenge };
         let call =
             Call { after, ..Call::new(from, ticket, reply_room, wanted, command, &executor.env.budgets) };
         if let Some(call) = self.read_later(executor, range, call, left) {

@@ -60,12 +60,12 @@ impl Router {
         }
     }
 
-    pub(crate) fn send_opinions(&mut self, now: Now, floor: u64, out: &mut Outbox) {
+    pub(crate) fn send_opinions(&mut self, now: Now, out: &mut Outbox) {
         let (head, session) = (self.chain.head(), self.session);
         for node in self.consulted.drain(..) {
             self.leases.renew(node, now.steady_ms);
             if let Some(Opinions { requests, .. }) = self.links[node].opinions.take() {
-                out.send(node, ClientMessage::Requests { head, session, floor, requests });
+                out.send(node, ClientMessage::Requests { head, session, challenge: 0, requests });
             }
         }
     }
@@ -78,6 +78,7 @@ impl Router {
         let (mut requests, mut writes) = (Packed::reused(), Packed::reused());
         let (head, session) = (self.chain.head(), self.session);
         self.links[node].asked_ms.get_or_insert(now.steady_ms);
+        let mut challenge = None;
         let lent = self.links[node].spare_bytes_each();
         while let Some(&(number, _)) = self.links[node][size].waiting.front() {
             let link = &mut self.links[node];
@@ -132,6 +133,10 @@ impl Router {
                     writes.push(&WriteRequest { range, reply_room, passed_over, write });
                 });
             } else {
+                pending.note_challenge(*challenge.get_or_insert_with(|| {
+                    self.challenges += 1;
+                    self.own_key.challenge(session, self.challenges)
+                }));
                 let mut seconds = Candidates::new();
                 if pending.wanted == Wanted::Claim {
                     self.leaders.seconds(map, (range, node), self.ticks, &self.links, &mut seconds);
@@ -156,7 +161,7 @@ impl Router {
                     let opinions = batch.get_or_insert_with(|| Opinions::new(second, &mut self.consulted));
                     opinions.add(&requests.bytes()[start..]);
                     if let Some(Opinions { requests, .. }) = batch.take_if(|it| it.is_full()) {
-                        out.send(second, ClientMessage::Requests { head, session, floor, requests });
+                        out.send(second, ClientMessage::Requests { head, session, challenge: 0, requests });
                     }
                 }
             }
@@ -165,9 +170,9 @@ impl Router {
         if !writes.is_empty() {
             out.send(node, ClientMessage::Writes { head, writes });
         }
-        if !requests.is_empty() {
+        if let Some(challenge) = challenge {
             self.leases.renew(node, now.steady_ms);
-            out.send(node, ClientMessage::Requests { head, session, floor, requests });
+            out.send(node, ClientMessage::Requests { head, session, challenge, requests });
         }
     }
 }

@@ -8,7 +8,7 @@ use countersign_types::command::Reply;
 use countersign_types::disk::{DiskError, Files};
 use countersign_types::encoded::{EncodedCommand, EncodedReply, Said, take_response};
 use countersign_types::rate::Bucket;
-use countersign_types::seal::Keys;
+use countersign_types::seal::{Key, Keys};
 use countersign_types::wire::client::{ClientMessage, Outcome, Wanted};
 use countersign_types::wire::health::HealthMessage;
 use countersign_types::wire::routers::Serving;
@@ -69,6 +69,9 @@ pub struct Router {
     pub(crate) leaders: Leaders,
     pub(crate) leases: Leases,
     pub(crate) keys: Keys,
+    /// What it draws the challenges for its reads from, and how many it has drawn.
+    pub(crate) own_key: Key,
+    pub(crate) challenges: u64,
     /// The charter's number, and the first request that can have been sent under no other.
     pub(crate) charter_since: (u32, u64),
     /// Those of the write that is being sealed.
@@ -116,6 +119,8 @@ impl Router {
         // Every entry names its session, and 56 bits take two bytes fewer there than 64.
         let Hash([a, b, c, d, e, f, g, ..]) = Hash::of("session", &(seed, chain.identity().id, now.unix_ms));
         let mut router = Self {
+            own_key: Key::between(chain.identity(), &chain.identity().key.public()),
+            challenges: 0,
             chain,
             share,
             session: u64::from_le_bytes([a, b, c, d, e, f, g, 0]),
@@ -476,7 +481,7 @@ impl Machine for Router {
             self.flushed = self.table.next_number();
         }
         self.backlog = backlog;
-        self.send_opinions(now, floor, out);
+        self.send_opinions(now, out);
         self.leases.send(self.session, now.steady_ms, out);
         self.chain.followed().map_or(Ok(()), ChainClient::check_disk)
     }

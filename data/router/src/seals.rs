@@ -36,12 +36,15 @@ impl Router {
         let Some(pending) = self.table.get_mut(number) else { return };
         let (identity, charter, command) = (self.chain.identity(), self.chain.charter(), &pending.command);
         let (members, voters) = self.leaders.members(self.chain.map(), pending.range);
-        let read = (!command.writes).then_some(&command[..]);
         let (mut lacking, mut spoiled) = (least_followers(voters), None);
         for &node in members.iter().filter(|&&node| node != leader) {
             let Some((_, tag)) = confirmations.iter().find(|(from, _)| *from == node) else { continue };
             let Some(key) = self.keys.with(node, identity, charter) else { continue };
-            if key.confirmation_encoded(self.session, number, read, &reply) == *tag {
+            let fits = |read| key.confirmation_encoded(self.session, number, read, &reply) == *tag;
+            let mut attempts =
+                pending.challenges.iter().rev().map(|&challenge| Some((challenge, &command[..])));
+            let is_confirmed = if command.writes { fits(None) } else { attempts.any(fits) };
+            if is_confirmed {
                 self.links[node].refresh();
                 lacking -= 1
             } else {

@@ -14,7 +14,8 @@ use smallvec::SmallVec;
 
 use crate::cancel::Cancellation;
 use crate::limits::{
-    HEAVY_WRITE_BYTES, OVERLOAD_WAIT_MS, REQUEST_OVERHEAD_BYTES, SEALED_CHECK_MS, STRAGGLE_MS,
+    HEAVY_WRITE_BYTES, KEPT_CHALLENGES, OVERLOAD_WAIT_MS, REQUEST_OVERHEAD_BYTES, SEALED_CHECK_MS,
+    STRAGGLE_MS,
 };
 use crate::queue::Size;
 use crate::tally::Tally;
@@ -56,6 +57,8 @@ pub struct Pending {
     pub command: EncodedCommand,
     pub wanted: Wanted,
     pub tally: Tally,
+    /// Those of a read's latest attempts, newest last. A leader may have logged any of them.
+    pub challenges: SmallVec<[u64; 2]>,
     /// Whether it is among the reads whose claims wait.
     pub awaits_opinions: bool,
     pub range: RangeId,
@@ -142,6 +145,7 @@ impl Pending {
                 Wanted::Claim
             },
             tally: Tally::default(),
+            challenges: SmallVec::new(),
             awaits_opinions: false,
             range,
             stage: Stage::Parked,
@@ -160,6 +164,14 @@ impl Pending {
             trouble: None,
             command,
         }
+    }
+
+    #[inline]
+    pub fn note_challenge(&mut self, challenge: u64) {
+        if self.challenges.len() == KEPT_CHALLENGES {
+            self.challenges.remove(0);
+        }
+        self.challenges.push(challenge);
     }
 
     pub fn trouble(&self) -> &Trouble {

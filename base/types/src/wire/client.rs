@@ -21,8 +21,10 @@ pub enum ClientMessage {
         head: Head,
         /// Drawn at random when a router starts.
         session: u64,
-        /// Every request of the session below this number is settled, and will not be sent again.
-        floor: u64,
+        /// No node can foresee it, and a logged read's confirmation covers it. Numbers can be foreseen, so without this a
+        /// leader could have a read confirmed before it was sent, and later answer with that old value.
+        #[serde(with = "codec::fixed")]
+        challenge: u64,
         requests: Packed<Request>,
     },
     Writes {

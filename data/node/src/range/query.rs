@@ -240,9 +240,9 @@ pub fn query_logged(copy: &State, logged: Arc<LongRead>, env: &Env) -> Option<Ta
     let read = move |rows: &mut dyn Rows| {
         let reply = kv::read(&logged.command, &bounds, usize::MAX, rows)?;
         let hash = check::hash(Fingerprint::of(Some(&reply), &[]));
-        let confirmation = key.filter(|_| !matches!(reply, Reply::Locked(_))).map(|key| {
-            key.confirmation(logged.ticket.session, logged.ticket.number, Some(&logged.command), &reply)
-        });
+        let confirmation = key
+            .filter(|_| !matches!(reply, Reply::Locked(_)))
+            .map(|key| key.confirmation(logged.ticket, Some(&logged.command), &reply));
         Ok((index, reply, hash, confirmation))
     };
     env.has_room_to_read(queue).then(|| Task::new(queue, read))

@@ -162,7 +162,7 @@ pub fn confirmation(work: &Work, reply: &Reply, env: &Env) -> Option<Tag> {
         Job::Read(read, _, ticket) => (*ticket, Some(read)),
         _ => (work.ticket?, None),
     };
-    Some(env.key_with(work.sender)?.confirmation(ticket.session, ticket.number, read, reply))
+    Some(env.key_with(work.sender)?.confirmation(ticket, read, reply))
 }
 
 /// For a write that this copy is sure never to run, and not to have run since its memory of such writes begins.

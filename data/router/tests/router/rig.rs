@@ -85,12 +85,14 @@ pub struct Rig {
     /// Each node's key for the router.
     pub keys: Vec<Key>,
     /// The requests that have been sent, by number.
-    asked: HashMap<u64, (Ticket, Command)>,
+    pub asked: HashMap<u64, (Ticket, Command)>,
     /// The opinions that may be asked for without a claim, once each. Those that have been given are added.
     pub opined: Vec<(ProcessId, u64)>,
     batches: Vec<Batch>,
     out: Outbox,
     next_tag: u64,
+    /// That of the latest write.
+    floor: u64,
 }
 
 impl Rig {
@@ -143,6 +145,7 @@ impl Rig {
             batches,
             out,
             next_tag: 0,
+            floor: 0,
         }
     }
 
@@ -192,7 +195,7 @@ impl Rig {
     pub fn confirmation(&self, node: ProcessId, number: u64, reply: &Reply) -> (ProcessId, Tag) {
         let (ticket, command) = &self.asked[&number];
         let read = (!command.writes()).then_some(command);
-        (node, self.keys[usize::from(node.0)].confirmation(ticket.session, ticket.number, read, reply))
+        (node, self.keys[usize::from(node.0)].confirmation(*ticket, read, reply))
     }
 
     pub fn disclaimer(&self, node: ProcessId, number: u64) -> (ProcessId, Tag) {
@@ -308,7 +311,7 @@ impl Rig {
                         let sealed = write.open().unwrap();
                         let (ticket @ Ticket { session, number, floor }, command) =
                             (sealed.ticket(), sealed.command);
-                        (batch.session, batch.floor) = (session, floor);
+                        (batch.session, batch.floor, self.floor) = (session, floor, floor);
                         self.asked.insert(number, (ticket, command.clone()));
                         let wanted = passed_over.map_or(Wanted::Agreed, Wanted::AgreedWithout);
                         batch.requests.push(Request { number, range, reply_room, after: 0, wanted, command });
@@ -318,7 +321,7 @@ impl Rig {
                     self.batches.push(batch);
                     has_writes = true;
                 }
-                Message::Client(ClientMessage::Requests { session, floor, requests, .. }) => {
+                Message::Client(ClientMessage::Requests { session, challenge, requests, .. }) => {
                     self.awaited = requests.iter().last().map_or(0, |it| it.after);
                     let (opinions, requests): (Vec<_>, Vec<_>) =
                         requests.iter().partition(|it| it.wanted == Wanted::Opinion);
@@ -328,9 +331,12 @@ impl Rig {
                         "opinions have messages of their own"
                     );
                     assert!(!opinions.is_empty() || !requests.is_empty(), "no message is empty");
-                    assert!(opinions.iter().all(|it| it.number >= floor), "a floor has passed an open read");
+                    assert!(
+                        opinions.iter().all(|it| it.number >= self.floor),
+                        "a floor has passed an open read"
+                    );
                     asked.extend(opinions.into_iter().map(|it| (to, it.number, it.command)));
-                    let ticket = |number| Ticket { session, number, floor };
+                    let ticket = |number| Ticket { session, number, floor: challenge };
                     self.asked.extend(
                         requests.iter().map(|it| (it.number, (ticket(it.number), it.command.clone()))),
                     );
@@ -343,7 +349,13 @@ impl Rig {
                             batch.requests.extend(requests);
                             batch.requests.sort_by_key(|it| it.number);
                         }
-                        None => self.batches.push(Batch { to, session, floor, requests, writes: Vec::new() }),
+                        None => self.batches.push(Batch {
+                            to,
+                            session,
+                            floor: self.floor,
+                            requests,
+                            writes: Vec::new(),
+                        }),
                     }
                 }
                 Message::Client(ClientMessage::Unreachable(down)) => self.hints.push((to, down)),

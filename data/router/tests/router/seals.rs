@@ -7,7 +7,7 @@ use countersign_types::wire::client::{Outcome, Response, Wanted};
 use countersign_types::wire::write::Sealed;
 use countersign_types::{Failure, ProcessId};
 
-use crate::rig::{NODES, OK, Rig, disclaimed, done, set};
+use crate::rig::{NODES, OK, Rig, disclaimed, done, get, set};
 
 const ONE: Reply = Reply::One(Value::Integer(1));
 
@@ -40,6 +40,23 @@ fn a_reply_counts_only_with_another_voters_confirmation_for_it() {
     assert!(!believes(|rig| vec![(voter(rig, 1), OK)]));
     assert!(!believes(|rig| vec![(voter(rig, 0), ONE)]));
     assert!(!believes(|rig| vec![(stranger(rig), ONE)]));
+}
+
+/// A leader can guess a read's number and key. It could then keep an honest follower's confirmation until the value is old.
+#[test]
+fn a_read_takes_no_confirmation_from_before_it_was_sent() {
+    let mut rig = Rig::new();
+    rig.submit(get("a"));
+    let ([leader, second, _], (_, first)) = (rig.voters("a"), rig.only_request());
+    let foreseen = Ticket { number: first + 1, ..rig.asked[&first].0 };
+    let old = rig.keys[usize::from(second.0)].confirmation(foreseen, Some(&get("a")), &ONE);
+    rig.respond(leader, first, done(ONE));
+    assert_eq!(rig.results(), [(0, Ok(ONE))]);
+
+    rig.submit(get("a"));
+    assert_eq!(rig.only_request(), (leader, foreseen.number));
+    rig.respond(leader, foreseen.number, Outcome::Done(ONE, [(second, old)][..].into()));
+    assert_eq!(rig.results(), []);
 }
 
 #[test]

@@ -80,11 +80,11 @@ pub fn volley(cluster: Hash, starts: Between) -> Vec<Message> {
     };
     let (rebuild, unpin) = (decision(7, 500_000), decision(10, 1_000_000));
     let large: [Message; 8] = [
-        ClientMessage::Requests { head, session: 0, floor: 0, requests: vec![swollen].into() }.into(),
+        ClientMessage::Requests { head, session: 0, challenge: 0, requests: vec![swollen].into() }.into(),
         block(vec![tiny_commands.clone()]).into(),
         block(vec![Bytes::new(); 1_000_000]).into(),
         ControlMessage::Query { id: 0, question: Question::Submit(tiny_commands) }.into(),
-        ClientMessage::Requests { head, session: 0, floor: 0, requests: zeros(4 << 20) }.into(),
+        ClientMessage::Requests { head, session: 0, challenge: 0, requests: zeros(4 << 20) }.into(),
         ReplicaMessage::Notes { head, starts, notes: zeros(4 << 20) }.into(),
         rebuild,
         unpin,

@@ -78,7 +78,7 @@ fn vouches(cluster: &mut Cluster, node: ProcessId, wanted: Wanted) -> bool {
     let request =
         Request { wanted, number: 7, range: FIRST, reply_room: 1 << 10, after: 0, command: get(ALICE) };
     let message =
-        ClientMessage::Requests { head, session: 1, floor: 0, requests: vec![request].into() }.into();
+        ClientMessage::Requests { head, session: 1, challenge: 0, requests: vec![request].into() }.into();
     cluster.lost.clear();
     cluster.lose(|_| true);
     cluster.deliver_again(&[Sent { from: Peer { id, guest: 1 }, to: node, message }]);

@@ -107,7 +107,7 @@ fn opinion(cluster: &mut Cluster, follower: ProcessId, command: Command) -> Opin
     let request =
         Request { wanted: Wanted::Opinion, number: 7, range: FIRST, reply_room: 1 << 10, after: 0, command };
     let message =
-        ClientMessage::Requests { head, session: 1, floor: 0, requests: vec![request].into() }.into();
+        ClientMessage::Requests { head, session: 1, challenge: 0, requests: vec![request].into() }.into();
     cluster.lost.clear();
     cluster.lose(|_| true);
     cluster.deliver_again(&[Sent { from: Peer { id, guest: 1 }, to: follower, message }]);
