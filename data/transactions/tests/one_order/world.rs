@@ -8,7 +8,7 @@ use countersign_transactions::{Driver, Ranges, is_across};
 use countersign_types::command::{Command, Mark, Op, Reply, Route};
 use countersign_types::disk::Space;
 use countersign_types::snapshot::SnapshotId;
-use countersign_types::transaction::{Ask, Mode, Resolved, Since, Told};
+use countersign_types::transaction::{Ask, Mode, Name, Resolved, Since, Told};
 use countersign_types::wire::transactions::Hint;
 use countersign_types::{Bytes, Failure, Millis, Now, RangeId, Span, codec, keys};
 use rand::seq::{IndexedRandom, IteratorRandom};
@@ -78,6 +78,8 @@ pub struct World<'a> {
     requests: Vec<(Asker, Command)>,
     results: Vec<(Asker, Result<Reply, Failure>)>,
     calls: Vec<Call>,
+    /// The attempts that have failed to unlock a tag.
+    unfinished: Vec<Name>,
 }
 
 impl<'a> World<'a> {
@@ -96,6 +98,7 @@ impl<'a> World<'a> {
             requests: Vec::new(),
             results: Vec::new(),
             calls: Vec::new(),
+            unfinished: Vec::new(),
         }
     }
 
@@ -204,8 +207,9 @@ impl<'a> World<'a> {
     fn drive(&mut self, driver: usize, input: impl FnOnce(&mut Driver, &mut Mail, Now)) {
         let Some(living) = &mut self.drivers[driver] else { return };
         let now = Now { steady_ms: self.time, unix_ms: self.time + 30 * driver as u64 };
-        let mut mail =
-            Mail { driver, is_doubting: self.random.random_ratio(1, 10), requests: &mut self.requests };
+        // A doubt makes an attempt let go of its locks, which in the calm would hide a deadlock.
+        let is_doubting = self.random.random_ratio(1, 10) && !self.is_calm;
+        let mut mail = Mail { driver, is_doubting, requests: &mut self.requests };
         input(living, &mut mail, now);
         // A turn may bring several results.
         if self.is_calm || self.random.random_ratio(1, 3) {
@@ -270,6 +274,11 @@ impl<'a> World<'a> {
         let (asker, command) = self.requests.swap_remove(at);
         if self.random.random_ratio(1, faults) {
             let is_known = self.random.random();
+            if let Command::Across(step) = &command
+                && let Ask::Finish(finish) = &step.ask
+            {
+                self.unfinished.push(finish.name);
+            }
             self.results.push((asker, Err(if is_known { Failure::Unavailable } else { Failure::Unknown })));
             self.requests
                 .extend((!is_known && self.random.random_ratio(3, 4)).then_some((Asker::Nobody, command)));
@@ -386,6 +395,14 @@ impl<'a> World<'a> {
     }
 
     fn give_hint(&mut self, driver: usize, hint: Hint, is_in_the_way: bool) {
+        let awaits_lock = self.requests.iter().any(|request| {
+            matches!(request, (Asker::Driver(asker, _), Command::Across(step))
+                if *asker == driver && matches!(&step.ask, Ask::Lock(lock) if lock.name == hint.name))
+        });
+        self.note(
+            "a hint of what a driver's own attempt has left",
+            awaits_lock && self.unfinished.contains(&hint.name),
+        );
         self.drive(driver, |it, mail, now| match is_in_the_way {
             true => it.handle_in_the_way(mail, now, hint),
             false => it.handle_old(mail, now, hint),
