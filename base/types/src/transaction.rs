@@ -97,6 +97,8 @@ pub enum Need {
     Nothing,
     /// The row is given with an empty value.
     Presence,
+    /// The row is given with its value's length, in decimal. The command does not change it.
+    Length,
     Value,
 }
 

@@ -45,6 +45,7 @@ impl Part {
     fn read(&self, since: Option<Mark>) -> Command {
         let read = |want: &Want| match want.need {
             Need::Value => Op::Get { key: want.key.clone() },
+            Need::Length => Op::Length { key: want.key.clone() },
             Need::Presence | Need::Nothing => Op::Type { key: want.key.clone() },
         };
         let ops = self.wants.iter().map(read).collect();
@@ -208,8 +209,13 @@ impl Reading {
 
     fn conclude(&mut self) -> Progress {
         self.found.rows.sort_unstable_by(|one, other| one.key.cmp(&other.key));
-        let reply = kv::read(&self.command, &Span::default(), 0, &mut kv::locks::Given(&self.found.rows));
-        self.answer(Ok(reply.expect("the rows are in memory")))
+        let mut rows = kv::locks::Given(&self.found.rows);
+        let mut reply =
+            kv::read(&self.command, &Span::default(), 0, &mut rows).expect("the rows are in memory");
+        if let Reply::Each(values) = &mut reply {
+            rows.correct_lengths(self.command.ops(), values);
+        }
+        self.answer(Ok(reply))
     }
 
     /// A range could not read several tags at once. It may have split, or one of them may be locked.
@@ -233,6 +239,7 @@ impl Found {
         for (want, value) in wants.iter().zip(values) {
             let value = match value {
                 Value::Bytes(value) => value,
+                Value::Integer(length) => length.to_string().into(),
                 Value::Type { is_string: true } => Bytes::new(),
                 Value::Fault(fault) => return Err(fault),
                 _ => continue,

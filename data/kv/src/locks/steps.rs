@@ -1,8 +1,9 @@
 //! What each step does. The caller has found no [conflict](super::conflict), and has checked the step's watches.
 
+use std::cell::LazyCell;
 use std::collections::BTreeMap;
 
-use countersign_types::command::{Effect, Fault, Op, Reply};
+use countersign_types::command::{Effect, Fault, Op, Reply, Value};
 use countersign_types::disk::{DiskError, Rows, Space, Visit};
 use countersign_types::transaction::{Ask, Decide, Finish, Lock, Mode, Name, Need, Share, TagStep, Told};
 use countersign_types::{Bytes, Span, codec};
@@ -11,7 +12,7 @@ use serde::Serialize;
 use super::bounds::{REMEMBERED_ROWS_BYTES, rows_bytes, told_bytes};
 use super::conflict::{share, stops_decision};
 use super::rows::{Held, Holder, holder_key, is_outcome, lock_key, outcome_key};
-use super::wants::tag_of;
+use super::wants::{tag_of, wants};
 use crate::draft::Draft;
 use crate::execute::adjust;
 use crate::limits::{MAX_COMMAND_BYTES, MAX_REPLY_BYTES};
@@ -100,6 +101,7 @@ fn lock(
         let value = match want.need {
             Need::Nothing => None,
             Need::Presence => draft.get(space, key)?.map(|_| Bytes::new()),
+            Need::Length => draft.get(space, key)?.map(|value| value.len().to_string().into()),
             Need::Value => draft.get(space, key)?,
         };
         balances.extend(matches!(held, Held::Add(_)).then(|| balance(value.as_ref())));
@@ -124,7 +126,8 @@ fn decide(
     effects: &mut Vec<Effect>,
 ) -> Result<Told, DiskError> {
     let mut rows = AllTags { home, own, given, read: BTreeMap::new() };
-    let values = execute_all(ops, clock, &mut rows, effects)?;
+    let mut values = execute_all(ops, clock, &mut rows, effects)?;
+    Given(given).correct_lengths(ops, &mut values);
     if *only_repeats && !effects.is_empty() {
         effects.clear();
         return Ok(Told::NoRepeat);
@@ -187,6 +190,22 @@ fn by_tag(changes: Vec<Effect>) -> Vec<Share> {
 
 /// Rows that ranges have given a router, in order. Any other is absent.
 pub struct Given<'a>(pub &'a [Effect]);
+
+impl Given<'_> {
+    /// Takes the `values` that `ops` gave on these rows, and puts in the lengths that were [given](Need::Length) as such.
+    pub fn correct_lengths(&self, ops: &[Op], values: &mut [Value]) {
+        let wants = LazyCell::new(|| wants(ops, &[]));
+        for (op, value) in ops.iter().zip(values) {
+            if let (Op::Length { key }, Value::Integer(length)) = (op, value)
+                && let Some(row) = find(self.0, Space::Data, key)
+                && let Ok(at) = wants.binary_search_by(|it| (it.space, &it.key).cmp(&(Space::Data, key)))
+                && wants[at].need == Need::Length
+            {
+                *length = row.value.as_deref().and_then(parse_integer).unwrap_or(0);
+            }
+        }
+    }
+}
 
 impl Rows for Given<'_> {
     fn get(&mut self, space: Space, key: &[u8]) -> Result<Option<Bytes>, DiskError> {

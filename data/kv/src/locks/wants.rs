@@ -42,8 +42,12 @@ pub fn wants(ops: &[Op], watches: &[(Bytes, Mark)]) -> Vec<Want> {
     wants.dedup_by(|later, first| {
         let is_same = (later.space, &later.key) == (first.space, &first.key);
         if is_same {
-            (first.mode, first.need) =
-                (shared(first.mode, later.mode).unwrap_or(Mode::Write), first.need.max(later.need));
+            first.mode = shared(first.mode, later.mode).unwrap_or(Mode::Write);
+            first.need = match (first.need.min(later.need), first.need.max(later.need), first.mode) {
+                // A length of 0 does not show whether the key exists, and a write changes the length.
+                (Need::Presence, Need::Length, _) | (_, Need::Length, Mode::Write) => Need::Value,
+                (_, most, _) => most,
+            };
         }
         is_same
     });
@@ -72,6 +76,7 @@ fn need(op: &Op, position: usize) -> Need {
         return match op {
             Op::Set { .. } => Need::Nothing,
             Op::Exists { .. } | Op::Type { .. } => Need::Presence,
+            Op::Length { .. } => Need::Length,
             _ => Need::Value,
         };
     };

@@ -185,3 +185,26 @@ fn every_kind_of_change_is_found_whether_or_not_the_copy_was_listing_its_writes(
         assert_eq!(cluster.ask(1, read), Ok(Reply::Aborted));
     }
 }
+
+#[test]
+fn lengths_of_several_tags_do_not_count_their_values_toward_any_limit() {
+    let mut cluster = two_ranges(3);
+    let keys = || (0..10).map(|at| bytes(&format!("{{{}{at}}}", ["a", "y"][at % 2])));
+    for key in keys() {
+        cluster.ask(0, Command::One(Op::Set { key, value: vec![0; 1 << 20].into() })).unwrap();
+    }
+    let mut ops = Vec::from_iter(keys().chain([bytes("none")]).map(|key| Op::Length { key }));
+    let mut values = [vec![Value::Integer(1 << 20); 10], vec![Value::Integer(0)]].concat();
+    for more in [(get(ALICE).ops()[0].clone(), Value::Bytes(bytes("100")))].into_iter().chain([
+        (Op::Length { key: bytes(ALICE) }, Value::Integer(3)),
+        (Op::Length { key: bytes("{b}") }, Value::Integer(0)),
+        (Op::Set { key: bytes(BANK), value: bytes("1") }, Value::Ok),
+        (Op::Set { key: bytes("{c}"), value: bytes("12") }, Value::Ok),
+        (Op::Length { key: bytes("{c}") }, Value::Integer(2)),
+    ]) {
+        ops.push(more.0);
+        values.push(more.1);
+        let reply = cluster.ask(1, Command::Atomic { watches: Vec::new(), ops: ops.clone() });
+        assert_eq!(reply, Ok(Reply::Each(values.clone())));
+    }
+}
