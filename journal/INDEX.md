@@ -266,6 +266,7 @@
 - [Declined postings behind one duplicate failed the pipeline](bugs/clients/declines-after-duplicate-fail-pipeline.md)
 - [Commands of a pipeline were answered late, or refused for their size](bugs/clients/deep-pipeline-late-in-outage.md)
 - [Deep pipelines and large counts ran out of time in a healthy cluster](bugs/clients/deep-pipeline-refused.md)
+- [A range that was down made a busy one forget its replies](bugs/clients/down-range-sheds-replies.md)
 - [One duplicate failed most of an add-only user's pipeline](bugs/clients/duplicate-record-fails-bulk-load.md)
 - [The embedded client refused a burst after a second](bugs/clients/embedded-burst-refused.md)
 - [A repeat that wrote nothing ran without its `WATCH`](bugs/clients/empty-exec-loses-watch.md)

@@ -9,7 +9,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::command::{Reply, Value};
 use crate::disk::{DiskError, Rows, Space};
@@ -19,6 +19,9 @@ use crate::{codec, prefetch};
 const MAX_SESSIONS: usize = 256;
 /// What a range remembers must fit in a node's memory now and then.
 const MAX_REPLY_BYTES: usize = 16 << 20;
+/// When the replies pass that, the oldest go until this much is left. A router that waits for one range cannot tell the
+/// others that its later writes are settled, so most of a busy range's replies are then of no more use.
+const REPLY_BYTES_AFTER_SHEDDING: usize = MAX_REPLY_BYTES / 2;
 /// What a kept reply, and each value in it, costs beyond its encoding.
 const REPLY_OVERHEAD_BYTES: usize = 64;
 const VALUE_OVERHEAD_BYTES: usize = 32;
@@ -72,7 +75,31 @@ struct Session {
     id: u64,
     floor: u64,
     highest: u64,
+    /// In the order of their numbers, so that a write which comes late need not search them all.
+    #[serde(deserialize_with = "sorted")]
     replies: VecDeque<(u64, Reply)>,
+}
+
+/// Earlier releases stored replies in the order of their writes.
+fn sorted<'a, D: Deserializer<'a>>(from: D) -> Result<VecDeque<(u64, Reply)>, D::Error> {
+    let mut replies = Vec::<(u64, Reply)>::deserialize(from)?;
+    replies.sort_by_key(|(number, _)| *number);
+    Ok(replies.into())
+}
+
+impl Session {
+    /// How many replies have this number or a lower one.
+    fn count_through(&self, number: u64) -> usize {
+        self.replies.partition_point(|(other, _)| *other <= number)
+    }
+
+    #[inline]
+    fn add(&mut self, number: u64, reply: Reply) {
+        match self.replies.back().is_none_or(|(last, _)| *last <= number) {
+            true => self.replies.push_back((number, reply)),
+            false => self.replies.insert(self.count_through(number), (number, reply)),
+        }
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -225,7 +252,8 @@ impl Sessions {
         let Some(own) = self.sessions.iter().find(|it| it.id == session && number <= it.highest) else {
             return Ok(Recall::New);
         };
-        let mut found = own.replies.iter().rfind(|it| it.0 == number).cloned();
+        let mut found =
+            own.replies.range(..own.count_through(number)).next_back().filter(|it| it.0 == number).cloned();
         for page in self.pages.iter().rev().filter(|page| page.may_hold(ticket)) {
             if found.is_none() {
                 found = page.read(rows)?.into_iter().rfind(|it| it.0 == number);
@@ -299,7 +327,7 @@ impl Sessions {
         replies.into_iter().all(|((id, number), reply)| {
             let (bytes, fits) = (cost(&reply), !self.may_overflow(cost(&reply)));
             let Some(session) = self.sessions.iter_mut().find(|it| it.id == id && fits) else { return false };
-            session.replies.push_back((number, reply));
+            session.add(number, reply);
             self.reply_bytes += bytes;
             true
         })
@@ -335,7 +363,7 @@ impl Sessions {
             > MAX_REPLY_BYTES
     }
 
-    /// Whether recording writes of these sessions, with replies that [`cost`] this much, could make it drop a session.
+    /// Whether recording writes of these sessions, with replies that [`cost`] this much, could make it drop any.
     pub fn may_shed(&self, writes: &[Ticket], reply_bytes: usize) -> bool {
         let new = || writes.iter().filter(|ticket| self.ids().all(|id| id != ticket.session)).count();
         let room = MAX_SESSIONS.saturating_sub(self.sessions.len());
@@ -396,7 +424,7 @@ impl Sessions {
             self.reply_bytes = self.reply_bytes.saturating_sub(cost(&settled));
         }
         self.reply_bytes = self.reply_bytes.saturating_add(cost(&reply));
-        session.replies.push_back((ticket.number, reply));
+        session.add(ticket.number, reply);
         if session.replies.capacity() > 8 * session.replies.len() + 32 {
             session.replies.shrink_to(2 * session.replies.len());
         }
@@ -431,7 +459,7 @@ impl Sessions {
         self.sessions.len() > MAX_SESSIONS || (self.pages.is_empty() && self.reply_bytes > MAX_REPLY_BYTES)
     }
 
-    /// Drops what is settled, and then the oldest sessions until the rest fits.
+    /// Drops what is settled, and then the oldest sessions and replies until the rest fits.
     fn tidy(&mut self) -> Shed {
         for Session { floor, replies, .. } in &mut self.sessions {
             let mut sorted: Vec<_> = replies.drain(..).rev().filter(|(number, _)| number >= floor).collect();
@@ -443,7 +471,7 @@ impl Sessions {
         let bytes = |session: &Session| session.replies.iter().map(|(_, reply)| cost(reply)).sum::<usize>();
         self.reply_bytes = self.sessions.iter().map(bytes).sum();
         let mut shed = Shed::new();
-        while self.is_overfull()
+        while self.sessions.len() > MAX_SESSIONS
             && let Some(oldest) = (0..self.sessions.len()).min_by_key(|&at| self.sessions[at].highest)
         {
             let session = self.sessions.swap_remove(oldest);
@@ -452,6 +480,20 @@ impl Sessions {
             let paged = self.pages.extract_if(.., |page| page.session == session.id).map(|page| page.numbers);
             let numbers = session.replies.iter().map(|&(number, _)| (number, number)).chain(paged);
             shed.extend(numbers.map(|numbers| (session.id, numbers)));
+        }
+        let is_overfull = self.is_overfull();
+        while is_overfull
+            && let Some(oldest) =
+                self.sessions.iter_mut().filter(|it| !it.replies.is_empty()).min_by_key(|it| it.replies[0].0)
+            && let Some((number, reply)) = oldest.replies.pop_front_if(|(_, reply)| {
+                self.reply_bytes > MAX_REPLY_BYTES.min(REPLY_BYTES_AFTER_SHEDDING + cost(reply))
+            })
+        {
+            oldest.floor = number.saturating_add(1);
+            // A copy that restarts has only this to tell it which writes it may have run and forgotten.
+            self.floor = self.floor.max(oldest.floor);
+            self.reply_bytes -= cost(&reply);
+            shed.push((oldest.id, (number, number)));
         }
         shed
     }

@@ -96,7 +96,7 @@ fn replies_with_many_empty_values_stay_within_one_message() {
 }
 
 #[test]
-fn paging_changes_no_answer_even_where_sessions_are_dropped_for_their_size() {
+fn paging_changes_no_answer_even_where_replies_are_dropped_for_their_size() {
     let (mut plain, mut paged, mut pages) = (Sessions::default(), Sessions::default(), Pages::default());
     let mut has_dropped = false;
     for step in 0..400_u64 {
@@ -124,7 +124,7 @@ fn paging_changes_no_answer_even_where_sessions_are_dropped_for_their_size() {
         }
         let retry = ticket(step % 3, 100 + step.saturating_sub(step % 11), 0);
         assert!(paged.recall(retry, &mut pages) == Ok(recall(&plain, retry)));
-        has_dropped |= step > 3 && plain.ids().count() < 3;
+        has_dropped |= plain.floor() > 0;
     }
     assert!(has_dropped);
 }
@@ -148,4 +148,23 @@ fn the_latest_reply_with_a_number_is_the_one_that_is_recalled_and_compared_howev
         assert_eq!(sessions.recall(write, &mut pages), Ok(Recall::Applied(right)));
         assert_eq!(sessions.whole(&mut pages), Ok(sound), "{paged_after:?}");
     }
+}
+
+#[test]
+fn replies_that_an_earlier_release_stored_out_of_order_are_recalled() {
+    let reply = |number: u64| Reply::One(Value::Integer(number as i64));
+    let replies = Vec::from([9, 3, 7, 5].map(|number| (number, reply(number))));
+    let stored = codec::encode(&(vec![(1_u64, 0_u64, 9_u64, replies)], 0_u64, 0_usize));
+    let sessions = codec::decode(&stored).unwrap();
+    for number in [3, 5, 7, 9] {
+        assert_eq!(recall(&sessions, ticket(1, number, 0)), Recall::Applied(reply(number)));
+        assert_eq!(recall(&sessions, ticket(1, number - 1, 0)), Recall::New);
+    }
+}
+
+#[test]
+fn the_floor_of_unlisted_sessions_lies_above_every_reply_that_was_dropped() {
+    let (mut sessions, large) = (Sessions::default(), Reply::One(Value::Bytes(vec![0; 1 << 20].into())));
+    let shed = (0..20).flat_map(|number| sessions.record(ticket(1, number, 0), large.clone()));
+    assert_eq!(shed.map(|(_, (_, last))| last + 1).max(), Some(sessions.floor()));
 }
