@@ -16,6 +16,7 @@ import sys
 import time
 from collections import Counter
 from collections.abc import Callable
+from datetime import datetime
 from pathlib import Path
 from typing import Any
 
@@ -71,7 +72,9 @@ def machine(work: Path) -> None:
         devices = [
             line.replace(":", " ").split() for line in Path("/proc/net/dev").read_text().splitlines()[2:]
         ]
+        tcp = (line.split() for line in Path("/proc/net/snmp").read_text().splitlines() if line[:4] == "Tcp:")
         record: Json = {
+            "resent": int(dict(zip(*tcp, strict=True))["RetransSegs"]),
             "cpu": [int(ticks) for ticks in Path("/proc/stat").read_text().split()[1:9]],
             "packets": {row[0]: int(row[10]) for row in devices},
         }
@@ -121,7 +124,8 @@ def status(work: Path, program: str, bed: str) -> None:
             nodes = answer["nodes"]
             record = {field: answer[field] for field in STATUS_FIELDS.split()}
             record |= Counter(node["state"] for node in nodes)
-            record["slow"] = sum(bool(node["slow"]) for node in nodes)
+            record["slow_nodes"] = {node["name"]: node["slow"] for node in nodes if node["slow"]}
+            record["slow"] = len(record["slow_nodes"])
             record["elections"] = {
                 node["name"]: node["stats"]["elections"] for node in nodes if node["stats"]
             }
@@ -142,18 +146,22 @@ def trial(work: Path, name: str) -> None:
 
 
 def logs(work: Path) -> None:
-    """How often each message is in the logs since the last time, with one example."""
+    """How often each message is in the logs since the last time, with one example. Also each peer left out."""
     for path in (work / "state/logs").glob("*.log"):
         lines, mark = path.read_text().splitlines(), path.with_suffix(".seen")
-        counts, examples = Counter[str](), {}
+        counts, examples, outs = Counter[str](), {}, []
         for line in lines[int(mark.read_text()) if mark.exists() else 0 :]:
             message = line[:60]
             with contextlib.suppress(ValueError, KeyError, TypeError):
-                message = "{level} {message:.60}".format(**json.loads(line))
+                event = json.loads(line)
+                message = "{level} {message:.60}".format(**event)
+                if event["message"] == "it goes on without a peer":
+                    outs.append((int(datetime.fromisoformat(event["timestamp"]).timestamp()), event["peer"]))
             counts[message] += 1
             examples[message] = line[:400]
         for message, count in counts.items():
             append(work, "logs", {"message": message, "count": count, "example": examples[message]})
+        append(work, "outs", {"node": path.stem, "outs": outs})
         mark.write_text(str(len(lines)))
 
 

@@ -11,7 +11,7 @@ from pathlib import Path
 
 from sample import STEP, Json
 
-KINDS = ("machine", "network", "status", "trial", "logs")
+KINDS = ("machine", "network", "status", "trial", "logs", "outs")
 
 
 class Run:
@@ -92,6 +92,8 @@ def print_states(run: Run, start: float, end: float) -> None:
         before, after = answers[0]["elections"], answers[-1]["elections"]
         elections = sum(after[node] - before[node] for node in before.keys() & after.keys())
         print(f"  {elections} elections; at most", {field: value for field, value in most.items() if value})
+    outs = Counter(peer for each in run.all("outs") for at, peer in each["outs"] if start <= at <= end)
+    print(f"  {len(outs)} nodes were left out, {outs.total()} times in all", dict(outs.most_common(4)) or "")
 
 
 def loads(run: Run) -> None:
@@ -127,10 +129,23 @@ def seconds(run: Run) -> None:
             )
 
 
+def routers(run: Run) -> None:
+    """Each second: what all routers together have counted, and the bare network from their machines."""
+    counts, trips = defaultdict[int, Counter[str]](Counter), defaultdict(list)
+    for name, records in run.records["machine"].items():
+        if samples := [each for each in records if each.get("router")]:
+            for before, after in itertools.pairwise(samples):
+                counts[int(before["t"])] += Counter(after["router"]) - Counter(before["router"])
+            for probe in run.records["network"][name]:
+                trips[int(probe["t"])].append(probe)
+    for at, counted in sorted(counts.items()):
+        print(at, quantiles_ms(trips[at], "trips"), *(f"{field}={count}" for field, count in counted.items()))
+
+
 def status(run: Run) -> None:
     """Each answer of `countersign status`, which shows a repair's progress."""
     for answer in run.all("status"):
-        shown = answer | {"elections": sum(answer.get("elections", {}).values())}
+        shown = answer | {"elections": sum(answer.get("elections", {}).values()), "slow_nodes": None}
         print(*(f"{field}={value}" for field, value in shown.items() if value))
 
 
@@ -145,7 +160,7 @@ def logs(run: Run) -> None:
 
 
 def main() -> None:
-    views = {view.__name__: view for view in (loads, seconds, status, logs)}
+    views = {view.__name__: view for view in (loads, seconds, routers, status, logs)}
     epilog = "\n".join(f"{name}: {view.__doc__}" for name, view in views.items())
     parser = argparse.ArgumentParser(
         description=__doc__, epilog=epilog, formatter_class=argparse.RawDescriptionHelpFormatter
