@@ -201,12 +201,13 @@ impl Approver {
                     self.offer(now, from.id, entry)?
                 }
             }
-            (Role::Coordinator, Message::Control(WantHints)) => {
+            (Role::Coordinator, Message::Control(WantHints(asked_ms))) => {
                 let charter = chain.map().charter();
                 let suspects =
                     charter.with_role(Role::Node).filter(|&node| !self.watch.is_healthy(now, node));
                 let (suspects, members) = (suspects.collect(), charter.members.len() as u16);
-                out.send(from, ControlMessage::Hints(Hints { suspects, members }));
+                let last_batch = self.pool.last_batch(from.id).max(chain.map().last_batch(from.id));
+                out.send(from, ControlMessage::Hints(Hints { suspects, members, asked_ms, last_batch }));
             }
             (Role::Observer | Role::Reader, Message::Control(Query { id, question })) => {
                 let answer = Box::new(self.answer(now, from.id, question));
@@ -363,7 +364,7 @@ impl Approver {
             self.starts.ask(now.steady_ms, me, chain.charter(), out);
         }
         self.progress.sample(now, chain.map(), &self.watch);
-        self.pool.expire(now.steady_ms);
+        self.pool.expire(now.steady_ms, self.clock.elapsed_ms(now));
         for guilty in self.batches.review(now, chain) {
             self.testifier.convict(guilty, chain.map());
         }

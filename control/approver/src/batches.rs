@@ -3,6 +3,7 @@
 //! An attacker can keep its batch out of the log: by a number that is taken or out of reach, by a head that is
 //! about to lapse, by replacing it, or by sending it while there is no quorum. So a batch waits here until a block
 //! holds it, and otherwise leaves only through [`Waiting::report`]. That judges it alone, at the head that it names.
+//! Only a faultless batch that a stalled log has left waiting is let go in silence.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -61,6 +62,14 @@ impl Waiting {
     /// Whether this approver is catching up, so that the batch may be in a block which it has yet to see.
     fn may_be_logged_ahead(&self, now: Now, chain: &ChainClient) -> bool {
         !chain.is_fresh(now) && chain.head().height > self.since_height
+    }
+
+    /// Whether the batch was legal, timely and next in turn, and the log has all but stood still since it came.
+    fn is_held_up_by_log(&self, chain: &ChainClient) -> bool {
+        let is_harmless = self.is_judged && self.charges.is_empty() && !self.is_empty && !self.is_outdated;
+        is_harmless
+            && self.number == chain.map().last_batch(self.signer) + 1
+            && chain.head().height <= self.since_height + 1
     }
 
     /// Whether the log lacks its head, although the others have confirmed this chain well after the batch came.
@@ -306,7 +315,8 @@ impl Batches {
                 true => has_waited(batch, UNLOGGED_MS) && !batch.may_be_logged_ahead(now, chain),
                 false => has_waited(batch, if can_judge(batch, chain) { UNLOGGED_MS } else { STUCK_MS }),
             };
-            for batch in waiting.extract_if(.., is_due).collect::<Vec<_>>() {
+            let due = waiting.extract_if(.., is_due).filter(|batch| !batch.is_held_up_by_log(chain));
+            for batch in due.collect::<Vec<_>>() {
                 let why = match chain.has_replayed(batch.head) {
                     true => NEVER_LOGGED.to_owned(),
                     false => format!("names a block {} that is not in this log", batch.head.height),

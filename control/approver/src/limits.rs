@@ -122,7 +122,7 @@ pub const BUSY_MOVES: u64 = 6_000;
 /// But only the log's own slowness keeps its turn past this, from a death to the last repair. The standby needs the rest
 /// of 15 s.
 pub const MAX_REPAIR_WAIT_MS: Millis = 12_000;
-/// The longest that counts as the log's time for one batch. After it an honest coordinator plans again.
+/// The longest that counts as the log's time for one batch.
 pub const MAX_LOGGING_MS: Millis = 2_000;
 /// Once a repair has waited this long under any coordinator, any legal node will do, in case approvers are wrong.
 pub const ANY_DESTINATION_MS: Millis = 30_000;

@@ -59,6 +59,10 @@ pub fn is_early(refusal: &Refusal) -> bool {
     matches!(refusal, Refusal::UnknownHead | Refusal::WrongBatchNumber { .. })
 }
 
+fn number(entry: &Entry) -> Option<u64> {
+    if let Entry::Batch(batch) = entry { Some(batch.value.number) } else { None }
+}
+
 impl Pool {
     /// The caller has checked the entry's signatures. A batch replaces the sender's of the same number.
     pub fn add(&mut self, now_ms: Millis, from: ProcessId, entry: Entry) {
@@ -67,8 +71,6 @@ impl Pool {
         if queue.iter().any(|waiting| waiting.encoded == encoded) {
             return;
         }
-        let number =
-            |entry: &Entry| if let Entry::Batch(batch) = entry { Some(batch.value.number) } else { None };
         queue.retain(|waiting| match (&waiting.entry, &entry) {
             (Entry::Testimony(_), Entry::Testimony(_)) => false,
             (old, new) => number(new).is_none() || number(old) != number(new),
@@ -82,6 +84,11 @@ impl Pool {
         }
     }
 
+    /// The number of the last batch that waits for this coordinator, or 0.
+    pub fn last_batch(&self, coordinator: ProcessId) -> u64 {
+        self.queues.get(&(Class::Batch, coordinator)).and_then(|it| number(&it.back()?.entry)).unwrap_or(0)
+    }
+
     /// Must follow every change of the head.
     pub fn remove_logged<'a>(&mut self, logged: impl Iterator<Item = &'a Bytes>) {
         let logged: BTreeSet<&Bytes> = logged.collect();
@@ -89,8 +96,9 @@ impl Pool {
         self.has_work = None;
     }
 
-    pub fn expire(&mut self, now_ms: Millis) {
-        self.retain(|waiting| now_ms < waiting.since_ms + POOLED_MS);
+    /// The log has not grown for `still_ms`. That time does not count for a batch, which is sent only once.
+    pub fn expire(&mut self, now_ms: Millis, still_ms: Millis) {
+        self.retain(|it| now_ms < it.since_ms + POOLED_MS + number(&it.entry).map_or(0, |_| still_ms));
     }
 
     pub fn remove_if(&mut self, mut is_unwanted: impl FnMut(&Entry) -> bool) {

@@ -33,7 +33,16 @@ pub struct Coordinator {
 
 struct InFlight {
     number: u64,
-    replan_at_ms: Millis,
+    sent_ms: Millis,
+}
+
+impl InFlight {
+    /// Whether two approvers, and so an honest one, lacked the batch well after it was sent. While they hold it or do not
+    /// answer, the log is only slow, and they would report a second batch of that number.
+    fn is_lost<'a>(&self, hints: impl Iterator<Item = &'a Hints>) -> bool {
+        let is_late = |hints: &&Hints| hints.asked_ms + HINTS_MS >= self.sent_ms + REPLAN_MS;
+        hints.filter(is_late).filter(|hints| hints.last_batch < self.number).count() >= 2
+    }
 }
 
 impl Coordinator {
@@ -89,7 +98,8 @@ impl Coordinator {
             self.patient_until_ms = now.steady_ms + PATIENCE_MS;
         }
         let judged = map.last_batch(self.chain.identity().id);
-        self.in_flight.take_if(|batch| batch.number <= judged || batch.replan_at_ms <= now.steady_ms);
+        let hints = self.hints.values().map(|(_, hints)| hints);
+        self.in_flight.take_if(|batch| batch.number <= judged || batch.is_lost(hints));
     }
 
     fn propose(&mut self, now: Now, out: &mut Outbox) -> Option<InFlight> {
@@ -114,7 +124,7 @@ impl Coordinator {
         let number = self.chain.map().last_batch(identity.id) + 1;
         let batch = identity.sign(Batch { cluster: identity.cluster, number, head, commands });
         self.chain.tell_approvers(ControlMessage::Batch { batch: codec::encode(&batch).into(), head }, out);
-        Some(InFlight { number, replan_at_ms: now.steady_ms + REPLAN_MS })
+        Some(InFlight { number, sent_ms: now.steady_ms })
     }
 }
 
@@ -151,7 +161,7 @@ impl Machine for Coordinator {
         self.catch_up(now);
         if now.steady_ms >= self.hints_at_ms {
             self.hints_at_ms = now.steady_ms + HINTS_MS;
-            self.chain.tell_approvers(ControlMessage::WantHints, out);
+            self.chain.tell_approvers(ControlMessage::WantHints(now.steady_ms), out);
         }
         if !self.is_active() || !self.chain.is_fresh(now) || self.chain.forked() {
             return;

@@ -2,7 +2,7 @@
 
 use countersign_types::Millis;
 
-/// A batch is sent once, so that approvers can report any repeat. One with no verdict after this long is planned
+/// A batch is sent once, so that approvers can report any repeat. One that they lack after this long is planned
 /// afresh.
 pub const REPLAN_MS: Millis = 2_000;
 /// The pause after a plan that found nothing to propose, unless a block comes first.

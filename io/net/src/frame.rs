@@ -357,8 +357,8 @@ mod tests {
     #[test]
     fn a_false_label_gains_nothing() {
         let (label, unknown) = (MessageKind::Piece, MessageKind::ALL.len() as u8);
-        assert_eq!(verdict(label as u8, ControlMessage::WantHints).0, Err(Breach::Mislabelled(label)));
-        assert_eq!(verdict(unknown, ControlMessage::WantHints).0, Err(Breach::UnknownKind(unknown)));
+        assert_eq!(verdict(label as u8, ControlMessage::WantHints(0)).0, Err(Breach::Mislabelled(label)));
+        assert_eq!(verdict(unknown, ControlMessage::WantHints(0)).0, Err(Breach::UnknownKind(unknown)));
     }
 
     #[test]

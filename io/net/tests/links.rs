@@ -401,7 +401,7 @@ fn a_key_gets_one_share_of_the_time_however_many_links_it_has() {
 fn the_machine_learns_each_peers_build_and_what_was_refused() {
     let cluster = Cluster::new();
     let (mut router, mut node) = connected(&cluster, ROUTER, LOW);
-    router.network.outbox().send(LOW, ControlMessage::WantHints);
+    router.network.outbox().send(LOW, ControlMessage::WantHints(0));
     router.ping(LOW, 1);
     run(&mut router, &mut node, |_, node| node.numbers() == [0, 1]);
     assert_eq!(router.seen.events, [(LOW.into(), LinkEvent::Opened(Build::THIS))]);

@@ -121,7 +121,7 @@ fn volley(identity: &Identity) -> Vec<Message> {
     vec![
         ControlMessage::Batch { batch: vec![0xff; RUBBISH_BYTES].into(), head }.into(),
         ControlMessage::Query { id: 0, question: Question::Status }.into(),
-        ControlMessage::WantHints.into(),
+        ControlMessage::WantHints(0).into(),
         ChainMessage::Poll { nonce: 0, head, charter: 0, subscribe: true }.into(),
         ChainMessage::Fetch { after: 0 }.into(),
         ChainMessage::FetchMap { height: 0, offset: 0 }.into(),

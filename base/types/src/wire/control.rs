@@ -25,7 +25,7 @@ pub enum ControlMessage {
         head: Head,
     },
     /// From a coordinator, a few times a second.
-    WantHints,
+    WantHints(Millis),
     Hints(Hints),
     /// From an observer to one approver, which echoes `id`.
     Query {
@@ -65,6 +65,10 @@ pub struct Hints {
     pub suspects: Vec<ProcessId>,
     /// How many members it knows of. It says nothing for a node that has been admitted since.
     pub members: u16,
+    /// The time that the coordinator gave when it asked, by its own clock.
+    pub asked_ms: Millis,
+    /// The number of that coordinator's last batch that is in the log, or waits here for a block.
+    pub last_batch: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -314,7 +314,7 @@ fn no_flood_of_small_questions_is_answered_in_full() {
     let mut cluster = Cluster::running(1);
     let (a0, c0, head) = (cluster.approvers[0], cluster.coordinators[0], cluster.ledger().head());
     for id in 0..20_000 {
-        cluster.send(cluster.coordinators[1], a0, ControlMessage::WantHints);
+        cluster.send(cluster.coordinators[1], a0, ControlMessage::WantHints(0));
         cluster.send(cluster.observer, a0, ControlMessage::Query { id, question: Question::Status });
         cluster.send(c0, a0, ChainMessage::Poll { nonce: id, head, charter: 0, subscribe: false });
     }

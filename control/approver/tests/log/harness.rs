@@ -50,6 +50,8 @@ pub struct Cluster {
 
     /// Directions in which nothing arrives.
     pub cut: BTreeSet<(ProcessId, ProcessId)>,
+    /// Until when each process does nothing. Its messages wait for it.
+    pub stalled: BTreeMap<ProcessId, Millis>,
     pub loss: f64,
     pub max_delay_ms: Millis,
     in_flight: BTreeMap<(Millis, u64), (ProcessId, ProcessId, Vec<u8>)>,
@@ -93,6 +95,7 @@ impl Cluster {
             skews_ms: BTreeMap::new(),
             random: Xoshiro256PlusPlus::seed_from_u64(seed),
             cut: BTreeSet::new(),
+            stalled: BTreeMap::new(),
             loss: 0.0,
             max_delay_ms: 1,
             in_flight: BTreeMap::new(),
@@ -163,6 +166,11 @@ impl Cluster {
 
     /// Gives a process one message, or else a tick.
     fn step(&mut self, id: ProcessId, input: Option<(ProcessId, Message)>) {
+        if let Some(&until_ms) = self.stalled.get(&id).filter(|until_ms| self.now_ms < **until_ms) {
+            self.sent += 1;
+            let waiting = input.map(|(from, it)| ((until_ms, self.sent), (from, id, codec::encode(&it))));
+            return self.in_flight.extend(waiting);
+        }
         let (now, mut out) = (self.now(id), Outbox::default());
         let machine: Option<&mut dyn Machine> = match self.processes.get_mut(&id) {
             Some(Process::Approver(approver)) => Some(&mut **approver),

@@ -173,3 +173,26 @@ fn a_coordinator_that_orders_repairs_as_fast_as_it_can_is_not_dismissed() {
     assert!(cluster.map().orders().len() > 14 * 1_500);
     assert_eq!(cluster.alert(Kind::CoordinatorIdle, Some("c0")), None, "an honest coordinator was dismissed");
 }
+
+#[test]
+fn approvers_whose_disks_stall_in_a_repair_do_not_blame_the_coordinator() {
+    for (stalled, stall_ms) in [(2, 3_000), (4, 3_000), (2, 8_000), (4, 8_000), (2, 12_000), (4, 12_000)] {
+        let mut cluster = Cluster::new(6, 6, 12_000, 1);
+        let processes = [&cluster.approvers[..], &cluster.coordinators, &cluster.routers[..1]].concat();
+        processes.into_iter().for_each(|id| cluster.start(id));
+        cluster.within(6_000, "a first block", |cluster| cluster.map().height() > 0);
+        cluster.carries_out_orders = false;
+        cluster.lose_node(N0);
+        cluster.within(20_000, "first repair", |cluster| cluster.map().orders().len() > 0);
+        let until_ms = cluster.now_ms + stall_ms;
+        cluster.stalled = cluster.approvers[..stalled].iter().map(|&id| (id, until_ms)).collect();
+        let is_ordered = |it: &Cluster| it.map().orders().len() == it.map().degraded().len();
+        cluster.run(stall_ms - 100);
+        assert!(!is_ordered(&cluster));
+        cluster.run(8_000);
+        assert!(is_ordered(&cluster));
+        for kind in [Kind::LateBatch, Kind::CoordinatorIdle] {
+            assert_eq!(cluster.alert(kind, Some("c0")), None, "{stalled} stalled for {stall_ms} ms");
+        }
+    }
+}
