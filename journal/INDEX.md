@@ -361,6 +361,7 @@
 - [Ordinary restarts raised `late-statement` against honest nodes](bugs/command-log/restart-raises-late-statement.md)
 - [Restarts amid purges had a node accused of `flood`](bugs/command-log/restarts-during-purges-flood.md)
 - [With the approvers down, a router that started got no map](bugs/command-log/router-needs-nodes-at-one-block.md)
+- [A stalled log got an honest coordinator reported](bugs/command-log/stalled-log-blames-coordinator.md)
 - [Three approvers on empty disks began the log again, and `audit` passed it](bugs/command-log/three-empty-approvers-restart-log.md)
 - [Three approvers on old disks forked the log](bugs/command-log/three-old-approvers-fork-log.md)
 - [After a fork, `audit --verify` called a true export a violation](bugs/command-log/true-export-fails-after-fork.md)

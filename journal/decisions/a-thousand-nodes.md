@@ -10,8 +10,15 @@ One history had never run at this size. `NODES=210 scripts/rack-loss` ran on a q
 |---|---|---|---|---|
 | `e75b8b9b`, on one disk | 0 | 1.44 s | 9 and 733 ms | 18.7 s |
 | `e75b8b9b`, in memory | 0 | 1.34 s | 7 and 187 ms | 12.3 s |
+| `da730e4e`, with [a window of moves](a-window-of-moves.md), in memory | 0 | 1.37 s | 7 and 313 ms | 5.9 s |
+| `da730e4e`, on one disk | **6,558** | 11.7 s | 2,015 and 9,372 ms | 28.5 s |
 
-Two things surprised us. The start had about 40,000 elections beyond one for each range. And the run on disk ended with an alert against the honest coordinator, of a kind that a pause can raise. Neither is traced.
+In the last run the host was crowded: its guest waited 842 s for cores, and p99 was 2 s before any fault. In the repair everything stood still for about 10 s, and we infer that the one disk stalled. One run cannot say how much of that is the faster repair's doing.
+
+**The start has about 38,000 elections beyond one for each range.** We took that for a fault of size, but the share barely grows: 25% with 6 nodes, 42% with 36, and 44 to 47% with 210. Two nodes work together only once each has recorded the other's start, and pairs do so in no particular order.
+A range elects a leader as soon as any two of its voters have met. One time in three those lack the voter that should lead, which then takes over. All but a few hundred of these elections are over within seconds, and none followed under load. Waiting for the third voter would slow every start, so we left it.
+
+Both runs on disk ended with an alert against the honest coordinator. [That is mended](../bugs/command-log/stalled-log-blames-coordinator.md).
 
 ## What reading found
 
@@ -37,5 +44,8 @@ Left as they are: a range remembers 256 routers' threads, which is enough for 3 
 2. **Are there under 100 elections in 20 s?** [The cause](leaders-stay-put.md) is inferred, and needs hosts of unequal speed. Compare the count of slow nodes with the elections.
 3. **Do routers that restart under 800,000 a second fail nothing?** Run `step restart`, and a load at once.
 4. **What do promises and leases add?** [We expect](cold-links.md) 0.4 to 0.7 packets an operation. A lease lasts 150 ms and is renewed at 75, so with longer round trips reads will wait for leases. Look at `reads_asked_again` and `reads_through_log`.
-5. **Does a gap on each link help where tunnels are the limit?** One trial there said yes, and ours on one machine said no. Compare routers of `ad76a304` with those of the commit after it.
+5. **Does a gap on each link help where tunnels are the limit?** One trial there said yes, and ours on one machine said no. Switch between no gap and a gap of one round trip, on routers alone and on nodes too, every few seconds under one load.
 6. **How often does a slow host sit out?** Each time counts as a failure of its copies, and tells all its peers.
+7. **Do 18,000 repairs take under 20 s?** The window's pace depends on round trips.
+8. **Does a snapshot take under 5 s?** On one machine the nodes' cores limit it. With 450 nodes the driver's window should.
+9. **Can 100,000 transfers a second be a part of the load?** Each holds its locks for three writes, which take a hundred times as long here as on one machine.

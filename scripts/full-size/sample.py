@@ -146,7 +146,7 @@ def trial(work: Path, name: str) -> None:
 
 
 def logs(work: Path) -> None:
-    """How often each message is in the logs since the last time, with one example. Also each peer left out."""
+    """How often each message is in the logs since the last time, with one example, and who was left out."""
     for path in (work / "state/logs").glob("*.log"):
         lines, mark = path.read_text().splitlines(), path.with_suffix(".seen")
         counts, examples, outs = Counter[str](), {}, []
