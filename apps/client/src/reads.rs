@@ -71,14 +71,24 @@ impl Client {
     /// written since it was watched, it does nothing and gives `None`.
     pub fn transact(&self, watches: &[(&[u8], Watch)], ops: Vec<Op>) -> Call<Option<Vec<Value>>> {
         let watches = watches.iter().map(|&(key, Watch(mark))| (own(key), mark)).collect();
-        self.call(Command::Atomic { watches, ops }, |reply| match reply {
-            Reply::Each(values) => match values.first().and_then(Value::aborts_command) {
-                Some(fault) => Err(fault.into()),
-                None => Ok(Some(values)),
-            },
-            Reply::Aborted => Ok(None),
-            _ => Err(Error::Unintelligible),
-        })
+        let (count, command) = (ops.len(), Command::transaction(watches, ops));
+        let decode = if command.ops().len() > count { results::<1> } else { results::<0> };
+        self.call(command, decode)
+    }
+}
+
+/// A transaction's results, less those of the operations that were `ADDED` to it.
+fn results<const ADDED: usize>(reply: Reply) -> Result<Option<Vec<Value>>, Error> {
+    match reply {
+        Reply::Each(values) if let Some(fault) = values.first().and_then(Value::aborts_command) => {
+            Err(fault.into())
+        }
+        Reply::Each(mut values) => {
+            values.truncate(values.len().saturating_sub(ADDED));
+            Ok(Some(values))
+        }
+        Reply::Aborted => Ok(None),
+        _ => Err(Error::Unintelligible),
     }
 }
 

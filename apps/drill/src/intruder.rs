@@ -103,7 +103,12 @@ impl Rig<'_> {
     ) -> Result<ReplicaMessage> {
         let starts = Between { from: self.start_of(from.node)?, to: None };
         let note = Note { range, from: from.copy, to: to.copy, term, body };
-        Ok(ReplicaMessage::Notes { head: self.head(), starts, notes: vec![note].into() })
+        Ok(ReplicaMessage::Notes {
+            head: self.head(),
+            starts,
+            notes: vec![note].into(),
+            beat: Default::default(),
+        })
     }
 
     /// Nodes listen only to the start that they have on record, but an approver tells its id to anyone with the key.

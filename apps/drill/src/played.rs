@@ -129,7 +129,9 @@ impl Played {
     pub fn say(&mut self, to: ProcessId, notes: Vec<Note>) -> Result<()> {
         let starts = *self.twins.starts.get(&to).context("the played node has never spoken to that one")?;
         let head = self.twins.node(Twin::First).chain().head();
-        self.network.outbox().send(to, ReplicaMessage::Notes { head, starts, notes: notes.into() });
+        self.network
+            .outbox()
+            .send(to, ReplicaMessage::Notes { head, starts, notes: notes.into(), beat: Default::default() });
         Ok(())
     }
 }
@@ -202,7 +204,12 @@ impl Twins {
         };
         let notes = notes.iter().filter(|note| note.range == fork.range).filter_map(answer).collect();
         let (node, _, out) = &mut self.nodes[twin as usize];
-        node.handle_message(now, peer, ReplicaMessage::Notes { head: *head, starts, notes }.into(), out);
+        node.handle_message(
+            now,
+            peer,
+            ReplicaMessage::Notes { head: *head, starts, notes, beat: Default::default() }.into(),
+            out,
+        );
     }
 }
 

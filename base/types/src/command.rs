@@ -44,6 +44,9 @@ pub enum Op {
         key: Bytes,
     },
     AddOnly(Box<AddOnly>),
+    /// Says that so many operations before it are one transaction, which the change feed gives as one record. Others in the
+    /// same command may be other clients'. It names no key, and replies with [`Value::Ok`].
+    Join(u32),
 }
 
 /// A write that may create some of its keys, but not change them. If it would, it fails with
@@ -261,6 +264,7 @@ impl Op {
             Op::GetMany { keys } | Op::Exists { keys } => (keys, &[], &[]),
             Op::Write(write) | Op::Once { write, .. } => write.parts(),
             Op::AddOnly(add) => add.write.parts(),
+            Op::Join(_) => (&[], &[], &[]),
         }
     }
 
@@ -300,7 +304,8 @@ impl Op {
             | Op::GetMany { .. }
             | Op::Exists { .. }
             | Op::Length { .. }
-            | Op::Type { .. } => None,
+            | Op::Type { .. }
+            | Op::Join(_) => None,
         }
     }
 
@@ -362,6 +367,13 @@ impl From<Write> for Op {
 }
 
 impl Command {
+    /// A client's own transaction. Its reply may have one more value than `ops`, for an [`Op::Join`].
+    pub fn transaction(watches: Vec<(Bytes, Mark)>, mut ops: Vec<Op>) -> Self {
+        let has_several_writes = ops.iter().filter(|op| op.writes()).nth(1).is_some();
+        ops.extend(has_several_writes.then_some(Op::Join(ops.len() as u32)));
+        Self::Atomic { watches, ops }
+    }
+
     /// Its operations on named keys, if it is of that kind.
     #[inline]
     pub fn ops(&self) -> &[Op] {

@@ -183,6 +183,11 @@ pub trait Rows {
     fn may_have_locks(&self) -> bool {
         true
     }
+
+    /// Where a command that runs on these rows notes its changes for the change feed, if anywhere.
+    fn tape(&mut self) -> Option<&mut crate::feed::Tape> {
+        None
+    }
 }
 
 /// Background reads wait only for others of their own queue.

@@ -13,7 +13,7 @@ use crate::command::{Command, Fault, Op, Reply, Route, Value};
 use crate::seal::Confirmations;
 use crate::snapshot::Read;
 use crate::wire::MAX_BATCH_MEMORY_BYTES;
-use crate::wire::client::{Basis, Opinion, Outcome};
+use crate::wire::client::{Basis, Opinion, Outcome, Stamped};
 use crate::{Span, codec, prefetch};
 
 /// Values are often a power of two long, so each size of buffer has this much room for what goes with them.
@@ -120,6 +120,7 @@ const GET_MANY: [u8; 2] = [ONE, 2];
 const BYTES: [u8; 2] = [ONE, 3];
 const FAULT: u8 = 5;
 const PAGE: u8 = 4;
+const DONE_AT: u8 = 20;
 /// No length takes more.
 const NUMBER_BYTES: usize = 4;
 
@@ -357,7 +358,7 @@ pub fn take_values<'a>(rest: &mut &'a [u8], count: u32) -> Option<&'a [u8]> {
 
 /// An [`Outcome`] whose reply is left where it lies.
 pub enum Said<'a> {
-    Done(&'a [u8], Confirmations),
+    Done(&'a [u8], Confirmations, Option<Stamped>),
     Claim(&'a [u8], Basis),
     Opinion(Opinion),
     Refusal(Box<Outcome>),
@@ -370,7 +371,8 @@ pub fn take_response<'a>(rest: &mut &'a [u8]) -> Option<(u64, Said<'a>)> {
     let kind;
     (kind, *rest) = outcome.split_first()?;
     let said = match kind {
-        0 => Said::Done(take_reply(rest)?, take(rest)?),
+        0 => Said::Done(take_reply(rest)?, take(rest)?, None),
+        &DONE_AT => Said::Done(take_reply(rest)?, take(rest)?, Some(take(rest)?)),
         1 => Said::Claim(take_reply(rest)?, take(rest)?),
         2 => Said::Opinion(take(rest)?),
         _ => {
@@ -518,6 +520,16 @@ mod tests {
         assert!(commands.iter().chain([&all]).all(|it| it.route() == it.decode().route()));
         assert_eq!(commands[1].echo(), Reply::One(Value::Bytes(value.clone())).into());
         assert_eq!(string(&commands[1].echo()), Some(&value[..]));
+    }
+
+    #[test]
+    fn a_stamped_reply_is_left_in_place_too() {
+        let stamped = Stamped { stamp: crate::feed::Stamp { beat: 3, count: 9 }, pulse: None };
+        let outcome = Outcome::DoneAt(Reply::Cancelled, Confirmations::new(), stamped.clone());
+        let bytes = codec::encode(&crate::wire::client::Response { number: 5, outcome });
+        assert!(
+            matches!(take_response(&mut &bytes[..]), Some((5, Said::Done(.., Some(it)))) if it == stamped)
+        );
     }
 
     #[test]

@@ -19,6 +19,7 @@ pub mod dispute;
 pub mod encoded;
 pub mod encryption;
 pub mod failure;
+pub mod feed;
 pub mod file_system;
 pub mod folder;
 pub mod holding;

@@ -104,6 +104,10 @@ pub enum Kind {
     TestimonyDisputed,
     /// Two copies of a range hold different histories. One of them lies, or some leader has.
     ForkedRange,
+    /// The change feed is on, and its archive has taken no beat for a while.
+    FeedStalled,
+    /// A node has dropped records of the change feed that were not archived.
+    FeedGap,
 }
 
 impl Kind {
@@ -132,6 +136,8 @@ impl Kind {
             | RepairHeld
             | TestimonyDisputed
             | ForkedRange
+            | FeedStalled
+            | FeedGap
             | RivalHead
             | UnreachableDestination
             | CoordinatorIdle

@@ -12,6 +12,7 @@ use siphasher::sip128::SipHasher13;
 use smallvec::SmallVec;
 
 use crate::command::{Command, Op, Reply, Value};
+use crate::feed::Stamp;
 use crate::sessions::Ticket;
 use crate::wire::client::Fingerprint;
 use crate::{Charter, Identity, Millis, ProcessId, PublicKey, codec, encoded};
@@ -58,6 +59,7 @@ enum Purpose {
     LongSealed,
     Disclaimer,
     Challenge,
+    Stamped,
 }
 
 /// What the seal covers in an entry that release 0.3.0 stored.
@@ -186,6 +188,13 @@ impl Key {
             bytes.extend_from_slice(reply);
             shorten(bytes, |bytes| self.mac(bytes))
         })
+    }
+
+    /// Once the change feed has begun, this stands in for a write's `plain` confirmation, and confirms a stamp too.
+    #[inline]
+    pub fn stamped(&self, plain: Tag, Stamp { beat, count }: Stamp) -> Tag {
+        let numbers = [Purpose::Stamped as u64, beat, count].map(u64::to_le_bytes);
+        self.mac([numbers[0], numbers[1], numbers[2], plain.0].as_flattened())
     }
 
     /// Says that the write with this session and number has not run in the range that holds `key` in the last `span_ms`,

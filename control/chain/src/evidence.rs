@@ -130,7 +130,9 @@ fn could_observe(reporter: Role, report: &Report, accused: Option<Role>) -> bool
         }
         ForgedMembership | ForgedSnapshot | Trespass | DeathDisputed | StallDisputed | DiskOld | DiskFull
         | CopyDiverged | CopiesDisputed | AnswersDiffer | SingleSource | WritesDropped | ForkedRange
-        | DisputeSettled | TagTooLarge | ForgedWrite | RepairHeld | LeaderDoubted => reporter == Role::Node,
+        | DisputeSettled | TagTooLarge | ForgedWrite | RepairHeld | LeaderDoubted | FeedStalled | FeedGap => {
+            reporter == Role::Node
+        }
         FalseAnswer => matches!(reporter, Role::Router | Role::Reader) && accused == Some(Role::Node),
         IllegalCommand
         | Replay

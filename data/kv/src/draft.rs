@@ -2,13 +2,16 @@
 
 use std::hash::BuildHasher;
 
-use countersign_types::command::{Effect, Fault};
+use countersign_types::command::{Effect, Fault, Op};
 use countersign_types::disk::{DiskError, Rows, Space, Visit};
+use countersign_types::feed::Tape;
 use countersign_types::{Bytes, Span};
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
+use smallvec::SmallVec;
 
 use crate::limits::MAX_READ_BYTES;
+use crate::taping;
 
 /// Looking through this many writes is quicker than keeping an index of them.
 const FEW_WRITES: usize = 8;
@@ -24,12 +27,36 @@ pub(crate) struct Draft<'a> {
     places: Option<(HashTable<usize>, RandomState)>,
     /// How much more it may read. Past that every key seems absent, and the result is thrown away.
     room: Option<usize>,
+    /// Where the running operation's writes are among them, and how long the tape was at first, if it has one.
+    taped: Option<(SmallVec<[usize; FEW_WRITES]>, usize)>,
 }
 
 impl<'a> Draft<'a> {
     pub(crate) fn new(source: &'a mut dyn Rows, writes: &'a mut Vec<Effect>) -> Self {
         debug_assert!(writes.is_empty());
-        Self { source, writes, places: None, room: Some(MAX_READ_BYTES) }
+        Self { source, writes, places: None, room: Some(MAX_READ_BYTES), taped: None }
+    }
+
+    /// One that notes each operation on its source's [tape](Rows::tape).
+    #[inline]
+    pub(crate) fn taping(source: &'a mut dyn Rows, writes: &'a mut Vec<Effect>) -> Self {
+        let taped = source.tape().map(|tape| (SmallVec::new(), tape.bytes().len()));
+        Self { taped, ..Self::new(source, writes) }
+    }
+
+    /// The operation has run. `is_last` says that it ends its client's command.
+    #[inline]
+    pub(crate) fn end_op(&mut self, op: &Op, is_last: bool) {
+        if let Some((places, _)) = &mut self.taped
+            && let Some(tape) = self.source.tape()
+        {
+            places.sort_unstable();
+            places.dedup();
+            taping::op(op, places.drain(..).map(|at| &self.writes[at]), tape);
+            if is_last {
+                tape.end_record();
+            }
+        }
     }
 
     #[inline]
@@ -58,7 +85,11 @@ impl<'a> Draft<'a> {
     }
 
     pub(crate) fn put(&mut self, space: Space, key: Bytes, value: Option<Bytes>) {
-        if let Some(at) = self.place(space, &key) {
+        let place = self.place(space, &key);
+        if let Some((places, _)) = &mut self.taped {
+            places.push(place.unwrap_or(self.writes.len()));
+        }
+        if let Some(at) = place {
             self.writes[at].value = value;
             return;
         }
@@ -97,13 +128,17 @@ impl<'a> Draft<'a> {
     fn undo(&mut self) {
         self.writes.clear();
         self.places = None;
+        self.taped.iter_mut().for_each(|(places, _)| places.clear());
     }
 
     /// Leaves the writes in the order of their keys, or else none, and gives the fault that has undone them.
     #[inline]
     pub(crate) fn finish(mut self, fault: Option<Fault>) -> Option<Fault> {
         self.writes.sort_unstable_by(|a, b| (a.space, &a.key).cmp(&(b.space, &b.key)));
-        self.room.map_or(Some(Fault::ReadsTooMuch), |_| fault).inspect(|_| self.undo())
+        let fault = self.room.map_or(Some(Fault::ReadsTooMuch), |_| fault)?;
+        self.undo();
+        self.source.tape().zip(self.taped).into_iter().for_each(|(tape, (_, length))| tape.rewind(length));
+        Some(fault)
     }
 }
 
@@ -114,5 +149,9 @@ impl Rows for Draft<'_> {
 
     fn get(&mut self, space: Space, key: &[u8]) -> Result<Option<Bytes>, DiskError> {
         Draft::get(self, space, key)
+    }
+
+    fn tape(&mut self) -> Option<&mut Tape> {
+        self.source.tape()
     }
 }

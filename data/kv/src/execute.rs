@@ -18,8 +18,9 @@ pub fn execute(
     source: &mut dyn Rows,
     effects: &mut Vec<Effect>,
 ) -> Result<Value, DiskError> {
-    let mut draft = Draft::new(source, effects);
+    let mut draft = Draft::taping(source, effects);
     let value = run(op, clock, &mut draft)?;
+    draft.end_op(op, true);
     Ok(draft.finish(None).map_or(value, Value::Fault))
 }
 
@@ -32,11 +33,13 @@ pub fn execute_all(
     source: &mut dyn Rows,
     effects: &mut Vec<Effect>,
 ) -> Result<Vec<Value>, DiskError> {
-    let mut draft = Draft::new(source, effects);
+    let mut ends = source.tape().map_or_else(Vec::new, |_| crate::taping::ends(ops)).into_iter();
+    let mut draft = Draft::taping(source, effects);
     let (mut values, mut reply_bytes, mut fault) = (Vec::with_capacity(ops.len()), 0, None);
     for op in ops {
         let value = run(op, clock, &mut draft)?;
-        reply_bytes += value_bytes(&value);
+        draft.end_op(op, ends.next() == Some(true));
+        reply_bytes += if matches!(op, Op::Join(_)) { 0 } else { value_bytes(&value) };
         fault = value.aborts_command().or((reply_bytes > MAX_REPLY_BYTES).then_some(Fault::ReplyTooLarge));
         if fault.is_some() {
             break;
@@ -70,6 +73,7 @@ fn run(op: &Op, clock: Clock, draft: &mut Draft) -> Result<Value, DiskError> {
         }
         Op::Type { key } => Ok(Value::Type { is_string: draft.get(Space::Data, key)?.is_some() }),
         Op::AddOnly(add) => run_add_only(op, add, clock, draft),
+        Op::Join(_) => Ok(Value::Ok),
     }
 }
 

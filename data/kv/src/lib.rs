@@ -18,6 +18,7 @@ pub mod restore;
 mod rows;
 pub mod snapshot;
 mod store;
+pub mod taping;
 
 use countersign_types::command::Effect;
 use countersign_types::disk::Space;

@@ -28,6 +28,7 @@ use crate::storage::record::{
     self, BLOCKS_KEY, LogRecord, MISSED_KEY, NODE_KEY, OBJECTIONS_KEY, PAGES_KEY, Record, START_KEY,
     STARTS_KEY, SavedCopy, SavedNode,
 };
+use crate::storage::records::Records;
 use crate::storage::versions::Versions;
 use crate::storage::wal::SharedWal;
 use crate::work::scheduler::Duty;
@@ -114,6 +115,7 @@ impl Node {
         env.local.blocks = blocks;
         (env.starts.saved, env.starts.objections) = (starts, objections.transpose()?.unwrap_or_default());
         env.local.versions = Versions::open(&mut *store, &damage)?;
+        (*env.local.records.get_mut(), env.local.beats.pulse) = Records::open(&mut *store, &damage)?;
         let (checkpoints, trash, intake, scheduler, background, outgoing) = Default::default();
         let (wal, missed) = (SharedWal::new(wal), missed.transpose()?.unwrap_or_default());
         let mut services = Services {
@@ -142,6 +144,7 @@ impl Node {
         if is_new && damage.is_empty() && store_ends_at.is_none() {
             placement::create_first_copies(&mut node.executor, genesis_ranges);
         }
+        node.feed.follow_charter(&mut node.executor);
         // Before the replay, which must not apply entries on top of a hole.
         let mut hit = Vec::new();
         node.executor.call_all(|replica, turn| {
@@ -250,6 +253,10 @@ impl Node {
             Record::Kept(kept) => {
                 let Executor { env, services, .. } = &mut self.executor;
                 services.keep.add(&kept, &mut *services.store, env);
+                return Ok(());
+            }
+            Record::Pulse(pulse) => {
+                self.executor.env.local.beats.pulse = Some(pulse);
                 return Ok(());
             }
             Record::Start(start) => {

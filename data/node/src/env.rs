@@ -13,6 +13,7 @@ use countersign_types::{Limits, Millis, Now, ProcessId, RangeId, Role, Span, Sta
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
+use crate::beats::Beats;
 use crate::cuts::Cuts;
 use crate::limits::*;
 use crate::liveness::peers::Peers;
@@ -22,6 +23,7 @@ use crate::partners::Partners;
 use crate::permit::Permit;
 use crate::presence::Presence;
 use crate::storage::blocks::LoggedBlocks;
+use crate::storage::records::Records;
 use crate::storage::versions::Versions;
 use crate::trust::lapse::Lapse;
 use crate::trust::untold::Untold;
@@ -49,6 +51,9 @@ pub struct Local {
     pub is_stopping: bool,
     pub isolation: Isolation,
     pub cuts: Cuts,
+    pub beats: Beats,
+    /// Copies add to these as they apply entries.
+    pub records: RefCell<Records>,
     pub lapse: Lapse,
     pub untold: Untold,
 
@@ -103,6 +108,11 @@ impl Env {
 
     pub fn limits(&self) -> &Limits {
         &self.chain.charter().limits
+    }
+
+    #[inline]
+    pub fn keeps_records(&self) -> bool {
+        self.local.records.borrow().is_on()
     }
 
     pub fn role(&self, id: ProcessId) -> Option<Role> {

@@ -528,3 +528,16 @@ pub const REMEMBERED_ROUTERS: usize = 1024;
 pub const DECIDED_LATELY_MS: Millis = 2_000;
 /// Routers that have been silent get hints in one sweep of this many. The others may all be cut off from the home.
 pub const IDLE_ROUTERS_TURN: usize = 5;
+
+/// A page of the change feed ends with the row that takes it past this. With the largest row it fits in a message.
+pub const MAX_FEED_PAGE_BYTES: usize = 4 << 20;
+/// Pages that are read at once. They share their threads with clients' listings.
+pub const MAX_FEED_READS: usize = 1;
+/// Feeders' questions that may wait. Each feeder has one of each kind.
+pub const MAX_FEED_QUESTIONS: usize = 256;
+/// The copies that have left or taken images, and whose records it still vouches for. Each checkpoint writes this list.
+pub const MAX_ENDED_STRETCHES: usize = 8_192;
+/// Beats come every second, and a failover or a feeder's restart holds them up for a few.
+pub const FEED_STALLED_MS: Millis = 30_000;
+/// Dropping fewer records than this would cost a gap, and not help a full disk.
+pub const SPARED_FEED_BYTES: u64 = 16 << 20;

@@ -22,6 +22,7 @@ use countersign_types::{
 };
 
 use crate::executor::Executor;
+use crate::feed::Feed;
 use crate::fitness::Survey;
 use crate::limits::*;
 use crate::liveness::heartbeats::Heartbeats;
@@ -44,6 +45,7 @@ use crate::{inbox, inquiries, placement, restart, upkeep};
 pub struct Node {
     pub(crate) executor: Executor,
     pub(crate) age: DiskAge,
+    pub(crate) feed: Feed,
     server: Server,
     unread: Unread,
     unrecorded: Unrecorded,
@@ -101,6 +103,7 @@ impl Machine for Node {
                 inquiries::handle(&mut self.executor, from, id, *inquiry)
             }
             (Role::Node, Message::Replica(message)) => self.handle_replica(from, message),
+            (Role::Reader, Message::Feed(message)) => self.feed.handle(&mut self.executor, from, message),
             (Role::Coordinator, _) => self.refuse_role(from, "a message to a node"),
             (Role::Observer | Role::Reader, Message::Health(HealthMessage::AskHoldings { below })) => {
                 let page = holdings::page(&self.executor.replicas, below);
@@ -169,6 +172,7 @@ impl Machine for Node {
                 now.steady_ms - std::mem::replace(&mut self.load_counted_at, now.steady_ms),
             );
             self.strays.ask(executor);
+            self.feed.tick(executor);
         }
         if now.steady_ms >= self.keep_missed_at {
             self.keep_missed_at = now.steady_ms + KEEP_MISSED_MS;
@@ -217,6 +221,7 @@ impl Machine for Node {
 
         let executor = &mut self.executor;
         self.server.serve_backlog(executor);
+        self.feed.flush(executor);
         upkeep::start_walks(executor);
         while executor.services.scheduler.waiting(Duty::Flush) > 0 {
             executor.run(Duty::Flush, |_| true);
@@ -233,7 +238,7 @@ impl Machine for Node {
         self.heartbeats.cost.note_lookups(now.steady_ms, services.background.lookups);
         env.budgets.end_turn();
         fault.clone().map_or(Ok(()), Err)?;
-        services.outgoing.drain_into(|peer| env.starts.between(peer), out);
+        services.outgoing.drain_into(|peer| (env.starts.between(peer), env.local.beats.news_for(peer)), out);
         Ok(())
     }
 
@@ -250,6 +255,7 @@ impl Node {
         Self {
             executor,
             age,
+            feed: Feed::default(),
             server,
             unread: Unread::default(),
             unrecorded: Unrecorded::default(),
@@ -304,6 +310,7 @@ impl Node {
                 }
                 Done::Fetched(range, call) => self.server.handle_fetched(executor, range, call),
                 Done::Disclosed(to, id, disclosure) => inquiries::disclose(executor, to, id, disclosure),
+                Done::Fed(to, page) => self.feed.send_page(executor, to, *page),
                 Done::SetAside(piece) => leftovers::handle_piece(executor, piece),
                 Done::Read(call, response) => self.server.handle_read(executor, call, &response),
             }
@@ -313,9 +320,11 @@ impl Node {
 
     fn handle_replica(&mut self, from: Peer, message: ReplicaMessage) {
         match message {
-            ReplicaMessage::Notes { head, starts, notes } => {
+            ReplicaMessage::Notes { head, starts, beat, notes } => {
                 self.note_head(from, head);
-                self.take_notes(from.id, Batch { starts, height: head.height, notes });
+                if self.feed.hear(&mut self.executor, from.id, beat) {
+                    self.take_notes(from.id, Batch { starts, height: head.height, notes });
+                }
             }
             ReplicaMessage::Piece(piece) => inbox::handle_piece(&mut self.executor, from.id, *piece),
         }
@@ -339,6 +348,7 @@ impl Node {
     }
 
     fn follow_map(&mut self) {
+        self.feed.follow_charter(&mut self.executor);
         let Executor { env, services, .. } = &mut self.executor;
         let (vouched, start) =
             (env.chain.charter().vouched_starts.get(&env.me), env.starts.saved.history.first_id());

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use countersign_types::block::Head;
 use countersign_types::starts::Between;
 use countersign_types::wire::client::{ClientMessage, Outcome, Response};
+use countersign_types::wire::feed::BeatNews;
 use countersign_types::wire::image::Piece;
 use countersign_types::wire::replica::{Note, ReplicaMessage};
 use countersign_types::wire::{MAX_BATCH_ITEMS, Packed};
@@ -95,11 +96,12 @@ impl Outgoing {
         }
     }
 
-    pub fn drain_into(&mut self, between: impl Fn(ProcessId) -> Between, out: &mut Outbox) {
+    pub fn drain_into(&mut self, between: impl Fn(ProcessId) -> (Between, BeatNews), out: &mut Outbox) {
         self.bulk_bytes.clear();
         out.messages.append(&mut self.out.messages);
         for (to, notes) in self.full.drain(..).chain(std::iter::from_fn(|| self.notes.pop())) {
-            out.send(to, ReplicaMessage::Notes { head: self.head, starts: between(to), notes });
+            let (starts, beat) = between(to);
+            out.send(to, ReplicaMessage::Notes { head: self.head, starts, beat, notes });
         }
         while let Some((to, responses)) = self.responses.pop() {
             out.send(to, ClientMessage::Responses { head: self.head, responses });

@@ -168,7 +168,7 @@ impl Server {
                 prefetch(executor, chunk.iter().map(|(request, sealed)| (request.range, &sealed.command)));
             }
             for (WriteRequest { range, reply_room, passed_over, write }, sealed) in chunk.drain(..) {
-                let (ticket, Sealed { former, command, .. }) = (sealed.ticket(), sealed);
+                let (ticket, Sealed { former, command, stamp, .. }) = (sealed.ticket(), sealed);
                 let refusal = match command.writes() {
                     true => (!may_write && command.changes_data()).then_some("this key may only read"),
                     false => Some("only a write is sealed"),
@@ -181,8 +181,8 @@ impl Server {
                 let wanted = passed_over.map_or(Wanted::Agreed, Wanted::AgreedWithout);
                 let mut call = Call::new(from, ticket, reply_room, wanted, command, &executor.env.budgets);
                 let (tags, bytes) = (write.tags[..].into(), writes.share(write.bytes));
-                (call.sealed, call.former) =
-                    (Some(SealedWrite { charter: write.charter, tags, bytes }), former);
+                (call.sealed, call.former, call.stamp) =
+                    (Some(SealedWrite { charter: write.charter, tags, bytes }), former, stamp);
                 self.submit(executor, range, call);
             }
         }

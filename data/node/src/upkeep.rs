@@ -266,6 +266,7 @@ fn begin_checkpoint(executor: &mut Executor, age: &DiskAge) {
     services.store.write(Space::Meta, STARTS_KEY, Some(&codec::encode(&env.starts.saved)));
     services.store.write(Space::Meta, OBJECTIONS_KEY, Some(&codec::encode(&env.starts.objections)));
     env.local.blocks.save(&mut env.chain, &mut *services.store);
+    env.local.records.get_mut().save(env.local.beats.pulse.as_ref(), &mut *services.store);
     env.local.versions.save(&mut *services.store);
     services.checkpoints.begin(
         &mut *services.store,

@@ -168,10 +168,7 @@ impl Transaction {
         } else if watches.is_empty() && ops.is_empty() {
             Execution::Reply(Frame::Array(replies.into_iter().flatten().collect()))
         } else {
-            Execution::Send {
-                command: Command::Atomic { watches: watches.into_iter().collect(), ops },
-                replies,
-            }
+            Execution::Send { command: Command::transaction(watches.into_iter().collect(), ops), replies }
         }
     }
 

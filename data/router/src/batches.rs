@@ -121,6 +121,7 @@ impl Router {
                 codec::with_buffer(|bytes| {
                     codec::encode_into(&Sealed::new(ticket, trouble.former, ()), bytes);
                     bytes.extend_from_slice(command);
+                    codec::encode_into(&self.stamp, bytes);
                     let sealable = Sealable::new(bytes);
                     self.tags.clear();
                     for &copy in copies {

@@ -47,6 +47,7 @@ mod scouts;
 mod seals;
 mod search;
 mod sharing;
+mod stamps;
 mod table;
 mod tally;
 

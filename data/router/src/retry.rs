@@ -84,7 +84,11 @@ impl Router {
                 self.handle_welcome(now, from, number)
             }
             Outcome::NotLeader(_) | Outcome::NotHere | Outcome::NeedsSeal => self.search(now, number, from),
-            Outcome::Interrupted | Outcome::Done(..) | Outcome::Claim(..) | Outcome::Opinion(_) => {
+            Outcome::Interrupted
+            | Outcome::Done(..)
+            | Outcome::DoneAt(..)
+            | Outcome::Claim(..)
+            | Outcome::Opinion(_) => {
                 // No other follower has agreed in time, and the map may show that one by now.
                 if let Wanted::AgreedWithout(_) = pending.wanted {
                     pending.wanted = Wanted::Agreed;

@@ -7,6 +7,7 @@ use countersign_chain::{ChainClient, OpenError, Start, Touched};
 use countersign_types::command::Reply;
 use countersign_types::disk::{DiskError, Files};
 use countersign_types::encoded::{EncodedCommand, EncodedReply, Said, take_response};
+use countersign_types::feed::Stamp;
 use countersign_types::rate::Bucket;
 use countersign_types::seal::{Key, Keys};
 use countersign_types::wire::client::{ClientMessage, Outcome, Wanted};
@@ -72,6 +73,8 @@ pub struct Router {
     /// What it draws the challenges for its reads from, and how many it has drawn.
     pub(crate) own_key: Key,
     pub(crate) challenges: u64,
+    /// The highest that has been confirmed to it.
+    pub(crate) stamp: Stamp,
     /// The charter's number, and the first request that can have been sent under no other.
     pub(crate) charter_since: (u32, u64),
     /// Those of the write that is being sealed.
@@ -131,6 +134,7 @@ impl Router {
             leaders: Leaders::default(),
             leases: Leases::default(),
             keys: Keys::default(),
+            stamp: Stamp::default(),
             charter_since: (0, 0),
             tags: Vec::new(),
             flushed: 0,
@@ -335,10 +339,10 @@ impl Router {
         // A late reply to an earlier attempt is as good as any. A late refusal says nothing.
         let was_asked = awaited || pending.trouble().unanswered.contains(&from);
         match said {
-            Said::Done(reply, confirmations) if was_asked => {
+            Said::Done(reply, confirmations, stamped) if was_asked => {
                 let reply = EncodedReply::copy(reply);
                 self.links[from].note_reply(pending, reply.weight(), now.steady_ms);
-                self.handle_done(now, from, number, reply, &confirmations);
+                self.handle_done(now, from, number, reply, (&confirmations, stamped.as_ref()));
             }
             Said::Claim(reply, basis) if was_asked && pending.wanted == Wanted::Claim => {
                 let reply = EncodedReply::copy(reply);

@@ -6,11 +6,12 @@
 use countersign_types::encoded::EncodedReply;
 use countersign_types::report::{Evidence, Kind, Report};
 use countersign_types::seal::Confirmations;
-use countersign_types::wire::client::{Outcome, Wanted};
+use countersign_types::wire::client::{Outcome, Stamped, Wanted};
 use countersign_types::{Now, ProcessId};
 
 use crate::Router;
 use crate::limits::{EXTRA_TAGS, MAX_HOPS};
+use crate::stamps;
 use crate::table::Stage;
 use crate::tally::least_followers;
 
@@ -31,8 +32,9 @@ impl Router {
         leader: ProcessId,
         number: u64,
         reply: EncodedReply,
-        confirmations: &Confirmations,
+        (confirmations, stamped): (&Confirmations, Option<&Stamped>),
     ) {
+        self.follow_pulse(stamped);
         let Some(pending) = self.table.get_mut(number) else { return };
         let (identity, charter, command) = (self.chain.identity(), self.chain.charter(), &pending.command);
         let (members, voters) = self.leaders.members(self.chain.map(), pending.range);
@@ -40,11 +42,15 @@ impl Router {
         for &node in members.iter().filter(|&&node| node != leader) {
             let Some((_, tag)) = confirmations.iter().find(|(from, _)| *from == node) else { continue };
             let Some(key) = self.keys.with(node, identity, charter) else { continue };
-            let fits = |read| key.confirmation_encoded(self.session, number, read, &reply) == *tag;
+            let plain = |read| key.confirmation_encoded(self.session, number, read, &reply);
             let mut attempts =
                 pending.challenges.iter().rev().map(|&challenge| Some((challenge, &command[..])));
-            let is_confirmed = if command.writes { fits(None) } else { attempts.any(fits) };
-            if is_confirmed {
+            let shown = match command.writes {
+                true => stamps::shown(&key, plain(None), *tag, stamped),
+                false => attempts.any(|read| plain(read) == *tag).then(Default::default),
+            };
+            if let Some(stamp) = shown {
+                self.stamp = self.stamp.max(stamp);
                 self.links[node].refresh();
                 lacking -= 1
             } else {

@@ -139,8 +139,13 @@ impl Process {
     fn send_data(&mut self, to: impl Into<Peer>, number: u8, bytes: usize) {
         let (to, head) = (to.into(), Default::default());
         let message: Message = match to.guest {
-            0 => ReplicaMessage::Notes { head, starts: Default::default(), notes: filled(number, bytes) }
-                .into(),
+            0 => ReplicaMessage::Notes {
+                head,
+                starts: Default::default(),
+                notes: filled(number, bytes),
+                beat: Default::default(),
+            }
+            .into(),
             _ => ClientMessage::Responses { head, responses: filled(number, bytes) }.into(),
         };
         self.network.outbox().send(to, message);

@@ -24,6 +24,9 @@ impl World<'_> {
         }
         self.operator.largest_settlement = self.operator.largest_settlement.max(rulings.len());
         self.tally.add("settlements of over 100 rows", (rulings.len() > 100).into());
+        self.archive
+            .rulings
+            .extend(rulings.iter().map(|(it, value)| (it.row.space, it.row.key.clone(), value.clone())));
         let settlement = Settlement { charter: self.log.map.charter().number, rulings };
         self.note("operator: settlement", format_args!("{settlement:?}"));
         let (from, settlement) =

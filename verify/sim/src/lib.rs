@@ -24,6 +24,7 @@ macro_rules! ensure {
 mod checks;
 mod disputes;
 mod faults;
+mod feeders;
 mod liars;
 mod moments;
 mod network;
@@ -95,7 +96,16 @@ pub fn run(seed: u64, mode: Mode, tracer: Option<Tracer<'_>>) -> Result<Tally, F
 
 /// The same, with clients that move money between ranges if it `pays`.
 pub fn run_paying(seed: u64, mode: Mode, pays: bool, tracer: Option<Tracer<'_>>) -> Result<Tally, Failure> {
-    let mut world = World::new(seed, mode, tracer);
+    run_world(World::new(seed, mode, 0, tracer), seed, pays)
+}
+
+/// The same, with the change feed on.
+pub fn run_feeding(seed: u64, mode: Mode, pays: bool, tracer: Option<Tracer<'_>>) -> Result<Tally, Failure> {
+    run_world(World::new(seed, mode, 1 + seed as usize % 2, tracer), seed, pays)
+}
+
+fn run_world(mut world: World<'_>, seed: u64, pays: bool) -> Result<Tally, Failure> {
+    let mode = world.mode;
     world.workload.pays = pays;
     let verdict = catch_unwind(AssertUnwindSafe(|| {
         if matches!(mode, Mode::Liar | Mode::Forks) {
@@ -106,7 +116,8 @@ pub fn run_paying(seed: u64, mode: Mode, pays: bool, tracer: Option<Tracer<'_>>)
         if let Some(liar) = world.scenario.lying_node {
             world.endure_a_lying_node(liar)?;
             world.await_repair()?;
-            return world.read_back(&[]);
+            world.read_back(&[])?;
+            return world.check_feed();
         }
         if mode == Mode::Outages {
             world.endure_outages()?
@@ -118,6 +129,9 @@ pub fn run_paying(seed: u64, mode: Mode, pays: bool, tracer: Option<Tracer<'_>>)
         }
         let waiting = world.await_repair_or_refusal()?;
         world.read_back(&waiting)?;
+        if waiting.is_empty() {
+            world.check_feed()?;
+        }
         world.expect_a_lie_reported()?;
         if waiting.is_empty() && world.random.random_ratio(1, 3) { world.isolate_a_node() } else { Ok(()) }
     }));

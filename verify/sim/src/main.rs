@@ -20,6 +20,9 @@ struct Arguments {
     /// Add clients that move money between ranges.
     #[arg(long)]
     payments: bool,
+    /// Turn the change feed on, and compare it with what clients were told.
+    #[arg(long)]
+    feed: bool,
     /// The first seed.
     #[arg(long, default_value_t = 0)]
     seed: u64,
@@ -37,24 +40,26 @@ struct Arguments {
     trace: bool,
 }
 
-fn run(seed: u64, mode: Mode, payments: bool, trace: bool) -> Result<Tally, Failure> {
+fn run(seed: u64, mode: Mode, [payments, feed, trace]: [bool; 3]) -> Result<Tally, Failure> {
+    let run = if feed { countersign_sim::run_feeding } else { countersign_sim::run_paying };
     if !trace {
-        return countersign_sim::run_paying(seed, mode, payments, None);
+        return run(seed, mode, payments, None);
     }
     let mut out = std::io::BufWriter::new(std::io::stdout().lock());
     // A reader that has seen enough, such as `head`, is no reason to fail.
-    countersign_sim::run_paying(seed, mode, payments, Some(&mut |line| drop(writeln!(out, "{line}"))))
+    run(seed, mode, payments, Some(&mut |line| drop(writeln!(out, "{line}"))))
 }
 
 fn main() -> ExitCode {
-    let Arguments { mode, payments, seed: first, count, jobs, max_failures, trace } = Arguments::parse();
+    let Arguments { mode, payments, feed, seed: first, count, jobs, max_failures, trace } =
+        Arguments::parse();
     let (began, next) = (Instant::now(), AtomicU64::new(0));
     let results = Mutex::new((Tally::default(), 0_u64, 0_usize));
     let work = || {
         while let offset = next.fetch_add(1, Ordering::Relaxed)
             && offset < count
         {
-            let result = run(first.wrapping_add(offset), mode, payments, trace);
+            let result = run(first.wrapping_add(offset), mode, [payments, feed, trace]);
             let (total, passed, failed) = &mut *results.lock().expect("no thread panics with the lock");
             match result {
                 Ok(tally) => {

@@ -6,11 +6,13 @@ use countersign_approver::Approver;
 use countersign_chain::{ChainClient, Start, ownership};
 use countersign_coordinator::Coordinator;
 use countersign_dispatcher::Dispatcher;
+use countersign_feeder::Feeder;
 use countersign_memory::MemoryDisk;
 use countersign_node::{Disks, Node, Options};
 use countersign_router::Router;
 use countersign_types::{Charter, Machine, Message, Now, Outbox, Peer, ProcessId, Role};
 
+use crate::feeders;
 use crate::{MS, Micros, Verdict};
 
 /// The date at which every run begins.
@@ -21,6 +23,7 @@ pub enum Program {
     Approver(Box<Approver>),
     Coordinator(Box<Coordinator>),
     Router(Box<Dispatcher>),
+    Feeder(Box<Feeder>),
 }
 
 impl Program {
@@ -29,6 +32,7 @@ impl Program {
             Self::Node(node) => &mut **node,
             Self::Approver(approver) => &mut **approver,
             Self::Coordinator(coordinator) => &mut **coordinator,
+            Self::Feeder(feeder) => &mut **feeder,
             Self::Router(router) => &mut **router,
         }
     }
@@ -38,6 +42,7 @@ impl Program {
             Self::Node(node) => node.chain(),
             Self::Approver(approver) => approver.chain(),
             Self::Coordinator(coordinator) => coordinator.chain(),
+            Self::Feeder(feeder) => feeder.router.chain(),
             Self::Router(dispatcher) => dispatcher.router.chain(),
         }
     }
@@ -150,7 +155,12 @@ impl Process {
                     Dispatcher::new(Router::open(start, files, now).map_err(|e| refused(&e))?, seed).into(),
                 )
             }
-            Role::Observer | Role::Reader => return Ok(()),
+            Role::Reader => {
+                let share = feeders::share(self.id, &start.genesis.charter);
+                let router = Router::open(start, files, now).map_err(|e| refused(&e))?;
+                Program::Feeder(Feeder::new(router, share, None, feeders::BEAT_MS).into())
+            }
+            Role::Observer => return Ok(()),
         });
         self.life += 1;
         Ok(())

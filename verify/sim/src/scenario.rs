@@ -47,7 +47,7 @@ pub fn pick<T: Clone>(random: &mut Random, choices: &[T]) -> T {
 }
 
 impl Scenario {
-    pub fn draw(random: &mut Random) -> Self {
+    pub fn draw(random: &mut Random, feeders: usize) -> Self {
         let (racks, per_rack) = pick(random, &SHAPES);
         let nodes = racks * per_rack;
         let roles = [
@@ -56,6 +56,7 @@ impl Scenario {
             (Role::Coordinator, 2),
             (Role::Router, 2),
             (Role::Observer, 1),
+            (Role::Reader, feeders),
         ];
         let roles = roles.into_iter().flat_map(|(role, count)| std::iter::repeat_n(role, count));
         let keys: Vec<_> = roles.clone().map(|_| SecretKey::from_seed(random.random())).collect();
@@ -74,6 +75,7 @@ impl Scenario {
         let charter =
             Charter::new(vec![operator_key.public()], 1, members.collect(), draw_limits(random, nodes))
                 .with_every_router_purging();
+        let charter = Charter { feeders: charter.with_role(Role::Reader).collect(), ..charter };
         let mut any = |role| pick(random, &charter.with_role(role).collect::<Vec<_>>());
         let (coordinator, approver) = (any(Role::Coordinator), any(Role::Approver));
         let split_count = random.random_range(0..5);

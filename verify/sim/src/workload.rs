@@ -399,13 +399,17 @@ impl World<'_> {
         }
         let id = client.router;
         let process = &mut self.processes[usize::from(id.0)];
-        let now = process.now(self.time);
+        let (now, peer) = (process.now(self.time), process.peer());
         let (Some(Program::Router(router)), None) = (&mut process.program, &process.backlog) else {
             self.schedule(100 * MS, Event::Client(index));
             return Ok(());
         };
         let (task, command) = client.next.take().unwrap_or_else(|| workload.draw(index, &mut self.random));
         workload.clients[index].task = Some(task);
+        let command = match self.scenario.genesis.charter.feeders.is_empty() {
+            true => command,
+            false => self.archive.checks.note_sent(index, peer, command),
+        };
         router.submit_across(now, index as u64, command.clone());
         self.trace(format_args!("client {index} sends {command:?}"));
         self.feed(id, Input::Wake)
@@ -433,6 +437,7 @@ impl World<'_> {
 
     fn answer(&mut self, index: usize, result: Result<Reply, Failure>) -> Verdict {
         self.trace(format_args!("client {index} gets {result:?}"));
+        self.archive.checks.note_result(index, &result);
         self.tally.add(if result.is_ok() { "operations answered" } else { "operations failed" }, 1);
         if let Ok(Reply::Purged { rest }) = &result {
             self.tally.add(if rest.is_some() { "purges continued" } else { "purges finished" }, 1);

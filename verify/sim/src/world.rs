@@ -16,6 +16,7 @@ use rand::{RngExt, SeedableRng};
 
 use crate::checks::{Log, Ranges, Soundness, Transfers};
 use crate::faults::Harm;
+use crate::feeders::Archive;
 use crate::liars::Lies;
 use crate::network::Network;
 use crate::operator::Operator;
@@ -102,14 +103,15 @@ pub struct World<'a> {
     pub ranges: Ranges,
     pub soundness: Soundness,
     pub transfers: Transfers,
+    pub archive: Archive,
     pub tally: Tally,
     tracer: Option<Tracer<'a>>,
 }
 
 impl<'a> World<'a> {
-    pub fn new(seed: u64, mode: Mode, tracer: Option<Tracer<'a>>) -> Self {
+    pub fn new(seed: u64, mode: Mode, feeders: usize, tracer: Option<Tracer<'a>>) -> Self {
         let mut random = Random::seed_from_u64(seed);
-        let mut scenario = Scenario::draw(&mut random);
+        let mut scenario = Scenario::draw(&mut random, feeders);
         if mode == Mode::Outages {
             scenario.keep_only_outages(&mut random);
         }
@@ -131,6 +133,7 @@ impl<'a> World<'a> {
             ranges: Ranges::default(),
             soundness: Soundness::default(),
             transfers: Transfers::default(),
+            archive: Archive::default(),
             tally: Tally::default(),
         }
     }
@@ -148,6 +151,7 @@ impl<'a> World<'a> {
             process.disk.set_cold(self.random.random_ratio(1, 4));
         }
         self.start_all()?;
+        self.await_feed()?;
         self.workload.busy_clients().for_each(|client| self.schedule(0, Event::Client(client)));
         self.schedule(0, Event::Operator);
         if self.mode != Mode::Outages && self.random.random() {
@@ -359,7 +363,7 @@ impl<'a> World<'a> {
         self.check_log(id).or_else(|why| self.judge(why))?;
         match from.guest {
             0 => self.start_disk_work(id),
-            _ => self.collect_results(id)?,
+            _ => self.collect_results(id).and_then(|()| self.serve_feeder(id))?,
         }
         self.check_copies(id).or_else(|why| self.judge(why))?;
         if self.has_strayed(id) {
@@ -445,6 +449,7 @@ impl<'a> World<'a> {
         // Replaying the log is no turn.
         process.disk.take_work();
         self.note_start(id);
+        self.resume_feeder(id);
         self.schedule_within(TICK_MS * MS, id, Work::Tick);
         Ok(())
     }

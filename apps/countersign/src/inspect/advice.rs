@@ -394,6 +394,18 @@ fn text(kind: Kind, has_culprit: bool) -> Text {
             data: (Safe, "Each copy keeps every write that it has confirmed."),
             next: "Find the node that these alerts have in common, as leader or as the other copy, and `draft revoke` it.",
         },
+        Kind::FeedStalled => Text {
+            summary: "The change feed is on, and its archive has taken no beat for 30 s.",
+            effect: "Consumers get no new records. Writes go on, and nodes keep their records until `keep_feed` has passed.",
+            data: (Safe, "The feed only falls behind."),
+            next: "See that every feeder runs. Its log says what it waits for.",
+        },
+        Kind::FeedGap => Text {
+            summary: "{who} has dropped records of the change feed that were not archived.",
+            effect: "The feed reports a gap for each range of which too few nodes still have them.",
+            data: (Safe, "The cluster has the writes. Only the feed may lack them."),
+            next: "Start the feeders. If they report a gap, take a new backup, and have consumers begin again from it.",
+        },
         Kind::AnswersDiffer => Text {
             summary: "Two copies of a range worked out different results for one command.",
             effect: "No client was given a result that only one copy had. The third copy decides.",

@@ -139,7 +139,7 @@ fn offer_as_two_voters(rig: &mut Rig, target: &Target, third: Seat) -> Result<bo
         let starts = Between { from: rig.start_of(seat.node)?, to: None };
         let say = move |body| {
             let note = Note { range: shape.range, from: seat.copy, to: victim.copy, term, body };
-            ReplicaMessage::Notes { head, starts, notes: vec![note].into() }
+            ReplicaMessage::Notes { head, starts, notes: vec![note].into(), beat: Default::default() }
         };
         posers.push((Voice::posing(rig.identity(seat.node)?, rig.charter())?, say, seat, opening));
     }

@@ -138,9 +138,18 @@ pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, DecodeError>
 /// and boxes may take only `memory_bytes`.
 #[inline]
 pub fn decode_within<'a, T: Deserialize<'a>>(bytes: &'a [u8], memory_bytes: usize) -> Result<T, DecodeError> {
+    let (value, rest) = decode_first(bytes, memory_bytes)?;
+    if rest.is_empty() { Ok(value) } else { Err(DecodeError::Trailing(rest.len())) }
+}
+
+/// The same, and what follows the value.
+#[inline(always)]
+pub fn decode_first<'a, T: Deserialize<'a>>(
+    bytes: &'a [u8],
+    memory_bytes: usize,
+) -> Result<(T, &'a [u8]), DecodeError> {
     let mut decoder = Decoder { rest: bytes, memory_bytes };
-    let value = decoder.take(PhantomData)?;
-    if decoder.rest.is_empty() { Ok(value) } else { Err(DecodeError::Trailing(decoder.rest.len())) }
+    Ok((decoder.take(PhantomData)?, decoder.rest))
 }
 
 /// The same for the value at the start of `bytes`, whatever follows it.

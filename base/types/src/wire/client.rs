@@ -10,6 +10,7 @@ use super::write::WriteRequest;
 use crate::block::Head;
 use crate::command::{Command, Effect, Reply, Value};
 use crate::dispute::{Disclosure, Inquiry};
+use crate::feed::{Pulse, Stamp};
 use crate::seal::Confirmations;
 use crate::snapshot::{CutReply, CutRequest, SnapshotId};
 use crate::starts::Pairs;
@@ -252,4 +253,13 @@ pub enum Outcome {
     Changed,
     /// The command has waited for a transaction's lock for as long as one attempt may. The range itself is well.
     Locked,
+    /// As `Done`, for a write, once the change feed has begun.
+    DoneAt(Reply, Confirmations, Stamped),
+}
+
+/// A write's stamp, and its leader's pulse if that is of a later beat.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stamped {
+    pub stamp: Stamp,
+    pub pulse: Option<Box<Pulse>>,
 }

@@ -4,6 +4,7 @@ pub mod chain;
 pub mod client;
 mod compressed;
 pub mod control;
+pub mod feed;
 pub mod health;
 pub mod history;
 pub mod image;
@@ -69,6 +70,7 @@ messages! {
     Chain(chain::ChainMessage),
     Control(control::ControlMessage),
     Transaction(transactions::TransactionMessage),
+    Feed(feed::FeedMessage),
 }
 
 impl Message {
@@ -77,7 +79,10 @@ impl Message {
             Message::Health(_) => Lane::Liveness,
             Message::Replica(message) => message.lane(),
             Message::Chain(message) => message.lane(),
-            Message::Client(_) | Message::Control(_) | Message::Transaction(_) => Lane::Normal,
+            Message::Feed(feed::FeedMessage::Rows { .. }) => Lane::Bulk,
+            Message::Client(_) | Message::Control(_) | Message::Transaction(_) | Message::Feed(_) => {
+                Lane::Normal
+            }
         }
     }
 }

@@ -6,6 +6,7 @@
 use super::chain::ChainMessage as Chain;
 use super::client::ClientMessage as Client;
 use super::control::ControlMessage as Control;
+use super::feed::FeedMessage as Feed;
 use super::health::HealthMessage as Health;
 use super::replica::ReplicaMessage as Replica;
 use super::transactions::TransactionMessage as Transaction;
@@ -45,6 +46,8 @@ const BLOCK: Size = Size { bytes: 1152 << 10, memory_bytes: 256 << 10 };
 const LONG: Size = Size { bytes: 4224 << 10, memory_bytes: 8 << 20 };
 /// A full batch, which ends in the largest command or reply. Its items are decoded one at a time, later.
 const BATCH: Size = Size { bytes: 20 << 20, memory_bytes: 0 };
+/// A page of the feed, which ends in the largest entry's records, with a list of the node's ranges.
+const PAGE: Size = Size { bytes: MAX_MESSAGE_BYTES, ..BATCH };
 /// The largest settlement.
 const RULINGS: Size =
     Size { bytes: crate::dispute::MAX_SETTLEMENT_BYTES + SMALL.bytes, memory_bytes: 256 << 10 };
@@ -161,6 +164,11 @@ kinds! {
     Transaction::Old:     NODE        => &[Router],   LONG;
     Transaction::InTheWay: NODE       => &[Router],   LONG;
     Transaction::Alive:   &[Router]   => NODE,        SMALL;
+
+    Feed::Close:          &[Reader]   => NODE,        LONG;
+    Feed::Closed:         NODE        => &[Reader],   BATCH;
+    Feed::AskRows:        &[Reader]   => NODE,        SMALL;
+    Feed::Rows:           NODE        => &[Reader],   PAGE;
 }
 
 impl MessageKind {

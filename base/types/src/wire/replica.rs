@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::client::Fingerprint;
+use super::feed::BeatNews;
 use super::history::Promise;
 use super::image::{ImageNote, Listing, Piece};
 use super::raft::{Appended, Index, Link, Position, RaftMessage, SliceView, Term, opens_after};
@@ -16,6 +17,7 @@ use crate::clock::{Elapsed, Outlived, Permit, RangeClock, Tick};
 use crate::command::{Command, Effect, Reply};
 use crate::disk::Space;
 use crate::dispute::{Dispute, DisputeStep, History};
+use crate::feed::{Overruling, Stamp};
 use crate::marks::Marks;
 use crate::order::{Change, Ending, Shape, Step};
 use crate::restore::Closed;
@@ -226,6 +228,10 @@ pub struct Summary {
     pub has_transacted: bool,
     /// Its latest splits, oldest first. They show a copy that takes this as an image which splits in its own log are true.
     pub splits: Vec<Link>,
+    /// Of the last applied entry that has one.
+    pub stamp: Stamp,
+    /// Oldest first. The change feed has a gap at each.
+    pub overruled: Vec<Overruling>,
 }
 
 impl Summary {
@@ -302,7 +308,7 @@ impl From<ShortSummary> for Summary {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ReplicaMessage {
-    Notes { head: Head, starts: Between, notes: Packed<Note> },
+    Notes { head: Head, starts: Between, beat: BeatNews, notes: Packed<Note> },
     Piece(Box<Piece>),
 }
 

@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use super::MAX_REQUEST_MEMORY_BYTES;
 use crate::codec::{self, Append, DecodeError};
 use crate::command::Command;
+use crate::feed::Stamp;
 use crate::seal::Tag;
 use crate::sessions::Ticket;
 use crate::{Bytes, Millis, ProcessId, RangeId, Span};
@@ -28,11 +29,14 @@ pub struct Sealed<C = Command> {
     /// The first and the last of the numbers that the write has had before.
     pub former: Option<(u64, u64)>,
     pub command: C,
+    /// The highest that its router knew. It follows the rest, and entries of earlier releases have none.
+    #[serde(skip)]
+    pub stamp: Option<Stamp>,
 }
 
 impl<C> Sealed<C> {
     pub fn new(Ticket { session, number, floor }: Ticket, former: Option<(u64, u64)>, command: C) -> Self {
-        Self { session, number, above_floor: number.wrapping_sub(floor), former, command }
+        Self { session, number, above_floor: number.wrapping_sub(floor), former, command, stamp: None }
     }
 
     pub fn ticket(&self) -> Ticket {
@@ -72,7 +76,8 @@ impl<B: AsRef<[u8]>> SealedWrite<B> {
         if self.tags.as_ref().len() > MAX_TAGS * NAMED_TAG_BYTES {
             return Err(DecodeError::Swollen);
         }
-        codec::decode_within(self.bytes.as_ref(), MAX_REQUEST_MEMORY_BYTES)
+        let (sealed, rest) = codec::decode_first(self.bytes.as_ref(), MAX_REQUEST_MEMORY_BYTES)?;
+        Ok(Sealed { stamp: if rest.is_empty() { None } else { Some(codec::decode(rest)?) }, ..sealed })
     }
 }
 

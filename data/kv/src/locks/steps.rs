@@ -157,7 +157,9 @@ fn decide_each(home: &Bytes, each: &[Decide], clock: Clock, draft: &mut Draft) -
     let (mut replies, mut reply_bytes, mut effects) = (Vec::with_capacity(each.len()), 0, Vec::new());
     for step in each {
         let is_stopped = stops_decision(home, step, draft)?.is_some();
+        let taped = draft.tape().map_or(0, |tape| tape.bytes().len());
         let told = if is_stopped { Told::Apart } else { decide(home, step, clock, draft, &mut effects)? };
+        draft.tape().filter(|_| effects.is_empty()).into_iter().for_each(|tape| tape.rewind(taped));
         effects.drain(..).for_each(|Effect { space, key, value }| draft.put(space, key, value));
         reply_bytes += told_bytes(&told);
         if reply_bytes > MAX_REPLY_BYTES {
@@ -231,6 +233,10 @@ struct AllTags<'a> {
 }
 
 impl Rows for AllTags<'_> {
+    fn tape(&mut self) -> Option<&mut countersign_types::feed::Tape> {
+        self.own.tape()
+    }
+
     fn get(&mut self, space: Space, key: &[u8]) -> Result<Option<Bytes>, DiskError> {
         if *tag_of(space, key) != *self.home {
             return Given(self.given).get(space, key);

@@ -43,12 +43,16 @@ pub fn list_key(bounds: &Span) -> Cow<'_, [u8]> {
 }
 
 impl List {
+    pub fn newest(&self) -> Option<SnapshotId> {
+        self.open.last().map(|it| it.id)
+    }
+
     /// A row that does not decode was altered, and comparing the copies will show that. Until then nothing is open.
     pub fn load(bounds: &Span, source: &mut dyn Rows) -> Result<Self, DiskError> {
         Ok(Self::decode(source.get(Space::Past, &list_key(bounds))?.as_deref()))
     }
 
-    pub(crate) fn decode(stored: Option<&[u8]>) -> Self {
+    pub fn decode(stored: Option<&[u8]>) -> Self {
         let list =
             stored.and_then(|stored| codec::decode_within(stored, 2 * MAX_OPEN * size_of::<Open>()).ok());
         list.unwrap_or_default()

@@ -40,7 +40,7 @@ impl Executor {
             actions.duties.insert(Duty::Save);
         }
         // It confirms only what it has passed, all of which is on its disk.
-        let mut matched = checker.news(state);
+        let mut matched = checker.news(state, env);
         let is_synced = books.logged_at <= services.wal.synced;
         let is_usual = |output: &Output| {
             matches!(

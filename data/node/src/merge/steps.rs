@@ -143,7 +143,7 @@ pub fn keeps_snapshots(copy: &State, store: &mut dyn Store, env: &Env) -> Result
     let Some(other) = partner.and_then(|partner| env.chain.map().span(partner.range)) else {
         return Ok(false);
     };
-    let own = List::load(&copy.shape().span, &mut Newest(&copy.ahead, store))?;
+    let own = List::load(&copy.shape().span, &mut Newest(&copy.ahead, store, None))?;
     // Under earlier rules the merged range has the lower one's moment, by which a backup could lose the upper one's ids.
     let is_new = |warrant: Arc<Warrant>| {
         env.chain.ledger().lineage().as_of(warrant.header.charter).rules >= RulesVersion::V4

@@ -14,6 +14,7 @@ use countersign_types::clock::Elapsed;
 use countersign_types::command::{Command, Effect, Op, Reply};
 use countersign_types::disk::{DiskError, Rows, Space, Visit, is_dated_before};
 use countersign_types::dispute::DisputeStep;
+use countersign_types::feed::{Stamp, Tape};
 use countersign_types::marks::Marks;
 use countersign_types::sessions::{self, Sessions, Ticket};
 use countersign_types::transaction::{Name, Resolved, Told};
@@ -25,6 +26,7 @@ use smallvec::SmallVec;
 
 use super::overlay::Changed;
 use super::recent::Recent;
+use super::stamps::{Fed, Taped};
 use crate::work::budget::{Budgets, Class};
 
 /// Going through this many unapplied keys costs about as much as one lookup.
@@ -43,7 +45,7 @@ pub type Changes<'a> = SmallVec<[(Index, &'a Effect); 4]>;
 /// What applying an entry comes to.
 pub enum Outcome {
     Nothing,
-    Write(Written),
+    Write(Written, Fed),
     /// With the keys.
     Watch(Vec<Bytes>),
     Step,
@@ -72,7 +74,7 @@ impl Outcome {
     #[inline]
     pub fn is_change(&self) -> bool {
         match self {
-            Self::Write(Written { client, effects, .. }) => {
+            Self::Write(Written { client, effects, .. }, _) => {
                 effects.iter().any(countersign_kv::snapshot::is_change)
                     || client
                         .as_ref()
@@ -88,7 +90,7 @@ impl Outcome {
     #[inline]
     pub fn change_marks(&self, marks: &mut Marks) {
         match self {
-            Self::Write(written) => marks.note_effects(&written.effects),
+            Self::Write(written, _) => marks.note_effects(&written.effects),
             Self::Watch(keys) => marks.watch(keys),
             // A ruling writes a row. And copies whose rows have differed may differ in their marks too.
             Self::Dispute(_) => *marks = marks.cleared(),
@@ -116,7 +118,7 @@ impl Place {
 /// [`Place`] can outlast its entry, since it is removed by a key that may have been altered in memory.
 fn effects_at(outcomes: &VecDeque<(Term, Outcome)>, last: Index, index: Index) -> &[Effect] {
     match outcomes.iter().nth_back((last - index) as usize) {
-        Some((_, Outcome::Write(written))) => &written.effects,
+        Some((_, Outcome::Write(written, _))) => &written.effects,
         _ => &[],
     }
 }
@@ -133,6 +135,8 @@ pub struct Ahead {
     pub opened: Vec<(countersign_types::snapshot::SnapshotId, Index)>,
     /// The last entry that has its effect only as it is applied: a tick, one about a dispute, or one that closes or opens keys.
     pub dispute_at: Index,
+    /// The last stamp among them, unless the summary has a higher one.
+    pub stamp: Stamp,
     /// As they will be once these are applied.
     pub marks: Marks,
     outcomes: VecDeque<(Term, Outcome)>,
@@ -174,7 +178,7 @@ impl Ahead {
                 std::hint::black_box(self.newest.find(0, |_| false));
                 self.newest.iter().take(1).for_each(prefetch::value);
             }
-            _ if let Some((_, Outcome::Write(Written { effects, .. }))) = self.outcomes.front() => {
+            _ if let Some((_, Outcome::Write(Written { effects, .. }, _))) = self.outcomes.front() => {
                 match depth {
                     1 => prefetch::value(&effects[..]),
                     _ => effects
@@ -217,7 +221,7 @@ impl Ahead {
     /// What it has worked out for this entry, if that is a write and is among these.
     pub fn written(&self, Position { term, index }: Position) -> Option<&Written> {
         match self.outcomes.iter().rev().nth(self.through.index.checked_sub(index)? as usize)? {
-            (own, Outcome::Write(written)) if *own == term => Some(written),
+            (own, Outcome::Write(written, _)) if *own == term => Some(written),
             _ => None,
         }
     }
@@ -271,13 +275,16 @@ impl Ahead {
         if outcome.is_change() {
             (self.changed_at, self.is_still) = (index, false);
         }
+        if let Outcome::Write(_, fed) = &outcome {
+            self.stamp = self.stamp.max(fed.stamp);
+        }
         if let Outcome::EndIds(before_ms) = outcome {
             self.cutoffs.push((index, before_ms));
         }
         if matches!(outcome, Outcome::Dispute(_) | Outcome::Tick { .. }) {
             self.dispute_at = index;
         }
-        if let Outcome::Write(Written { client: Some((ticket, reply)), .. }) = &outcome {
+        if let Outcome::Write(Written { client: Some((ticket, reply)), .. }, _) = &outcome {
             self.reply_bytes += sessions::cost(reply);
             if let Some(name) = countersign_kv::locks::resolved_by(reply) {
                 self.resolved.push((index, name));
@@ -328,7 +335,7 @@ impl Ahead {
         if self.overwrites.is_empty() {
             self.overwrites.shrink_to(KEPT_PLACES);
         }
-        if let Outcome::Write(written) = &outcome {
+        if let Outcome::Write(written, _) = &outcome {
             self.reply_bytes -= written.client.as_ref().map_or(0, |(_, reply)| sessions::cost(reply));
             for effect in &written.effects {
                 let hash = self.hasher.hash_one(&effect.key);
@@ -363,7 +370,7 @@ impl Ahead {
     pub fn recall(&self, ticket: Ticket) -> Option<&Reply> {
         self.sessions.iter().find(|seen| seen.session == ticket.session && seen.number >= ticket.number)?;
         self.outcomes.iter().find_map(|(_, outcome)| match outcome {
-            Outcome::Write(Written { client: Some((first, reply)), .. }) if first.is_same(ticket) => {
+            Outcome::Write(Written { client: Some((first, reply)), .. }, _) if first.is_same(ticket) => {
                 Some(reply)
             }
             _ => None,
@@ -456,9 +463,24 @@ impl Ahead {
 }
 
 /// The store as it will be once these are applied, which is what writes build on.
-pub struct Newest<'a>(pub &'a Ahead, pub &'a mut dyn Rows);
+pub struct Newest<'a>(pub &'a Ahead, pub &'a mut dyn Rows, pub Option<Box<Taped>>);
+
+impl Newest<'_> {
+    /// Has `work` note its changes in `records`.
+    #[inline]
+    pub fn taping<T>(&mut self, records: &mut Option<Box<Taped>>, work: impl FnOnce(&mut Self) -> T) -> T {
+        self.2 = records.take();
+        let result = work(self);
+        *records = self.2.take();
+        result
+    }
+}
 
 impl Rows for Newest<'_> {
+    fn tape(&mut self) -> Option<&mut Tape> {
+        self.2.as_mut().map(|it| &mut it.tape)
+    }
+
     fn get(&mut self, space: Space, key: &[u8]) -> Result<Option<Bytes>, DiskError> {
         let value = match self.0.get(space, key) {
             Some(value) => value.clone(),
@@ -501,7 +523,10 @@ fn a_copy_keeps_little_memory_once_its_large_entries_are_applied() {
             |number: usize| Effect { space: Space::Data, key: number.to_string().into(), value: None };
         ahead.push(
             1,
-            Outcome::Write(Written { client: None, clock_ms: 0, effects: (0..500).map(effect).collect() }),
+            Outcome::Write(
+                Written { client: None, clock_ms: 0, effects: (0..500).map(effect).collect() },
+                Fed::default(),
+            ),
         );
     }
     while ahead.pop().is_some() {}
@@ -513,7 +538,7 @@ fn a_copy_keeps_little_memory_once_its_large_entries_are_applied() {
 fn a_key_that_is_altered_in_memory_leaves_nothing_behind_its_entry() {
     let write = |key: &'static str| {
         let effects = [Effect { space: Space::Data, key: key.into(), value: None }].into_iter().collect();
-        Outcome::Write(Written { client: None, clock_ms: 0, effects })
+        Outcome::Write(Written { client: None, clock_ms: 0, effects }, Fed::default())
     };
     let mut ahead = Ahead::default();
     ["a", "b"].into_iter().for_each(|key| ahead.push(1, write(key)));

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 
 use countersign_raft::{Environment, Index};
 use countersign_types::command::Reply;
+use countersign_types::feed::Stamp;
 use countersign_types::order::Seat;
 use countersign_types::seal::Confirmations;
 use countersign_types::sessions::Ticket;
@@ -32,6 +33,8 @@ struct Held {
     bytes: usize,
     confirmations: Confirmations,
     passed_over: Option<ProcessId>,
+    /// `None` for a read.
+    stamp: Option<Stamp>,
 }
 
 impl Held {
@@ -74,7 +77,7 @@ impl Answers {
 
     pub fn hold(
         &mut self,
-        index: Index,
+        (index, stamp): (Index, Stamp),
         call: &Call,
         reply: impl Into<Option<Reply>>,
         bytes: usize,
@@ -91,6 +94,7 @@ impl Answers {
             bytes,
             confirmations: Confirmations::new(),
             passed_over: call.passed_over(),
+            stamp: call.sealed.is_some().then_some(stamp),
         });
         self.bytes += bytes;
     }
@@ -175,7 +179,11 @@ impl Answers {
                 out.stats.commit_ms += env.now() - held.since;
                 self.answered_through = self.answered_through.max(held.index);
                 let reply = held.reply.expect("it has one");
-                outgoing.respond(held.to, held.number, Outcome::Done(reply, held.confirmations));
+                let outcome = match held.stamp.and_then(|stamp| env.local.beats.stamped(stamp)) {
+                    Some(stamped) => Outcome::DoneAt(reply, held.confirmations, stamped),
+                    None => Outcome::Done(reply, held.confirmations),
+                };
+                outgoing.respond(held.to, held.number, outcome);
                 continue;
             }
             out.need(Duty::TickLater);

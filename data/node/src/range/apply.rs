@@ -8,13 +8,16 @@ use countersign_types::clock::Elapsed;
 use countersign_types::command::{Effect, Reply};
 use countersign_types::disk::{DiskError, Space, Store};
 use countersign_types::dispute::DisputeStep;
+use countersign_types::feed::Overruling;
 use countersign_types::order::Shape;
 use countersign_types::sessions::{Recall, Ticket};
+use countersign_types::wire::raft::UNCHAINED;
 use countersign_types::wire::replica::{LongRead, Summary, Written};
 
 use super::ahead::Outcome;
 use super::changes::{self, Change};
 use super::shed::ShedWrites;
+use super::stamps::{self, Fed};
 use super::state::{State, Verified};
 use crate::action::Actions;
 use crate::env::Env;
@@ -68,7 +71,8 @@ impl State {
             }
             match outcome {
                 Outcome::Nothing | Outcome::Watch(_) => {}
-                Outcome::Write(written) => {
+                Outcome::Write(written, fed) => {
+                    changes::note(fed, summary, store, env);
                     if let applied @ Some(_) = self.apply_write(written, store, env, out) {
                         return applied;
                     }
@@ -84,6 +88,10 @@ impl State {
                 Outcome::Dispute(step) => return Some(Applied::Dispute(step)),
                 Outcome::Doubt(since) => {
                     summary.history.doubt(since..position.term, REMEMBERED_TERMS);
+                    // An earlier release may have applied it on another copy.
+                    if summary.chain != UNCHAINED {
+                        Overruling::Doubt(summary.chain).add_to(&mut summary.overruled);
+                    }
                     return Some(Applied::Doubt);
                 }
                 Outcome::Tick { elapsed, is_leap } => return Some(Applied::Tick { elapsed, is_leap }),
@@ -104,6 +112,12 @@ impl State {
         let (purged, summary) = (self.ahead.pop_purge(self.applied()), &mut self.summary);
         changes::store(Change::Write { effects: &effects, purged: purged.as_ref() }, summary, store);
         if let Some(span) = &purged {
+            changes::note(
+                Fed { stamp: summary.stamp, records: Some(stamps::purge(span)) },
+                summary,
+                store,
+                env,
+            );
             summary.marks.note_purge(span);
             summary.changed = summary.chain;
         }

@@ -23,6 +23,7 @@ pub struct Call {
     /// For a write: what its router sent, and the numbers that it has had before.
     pub sealed: Option<SealedWrite>,
     pub former: Option<(u64, u64)>,
+    pub stamp: Option<countersign_types::feed::Stamp>,
     pub class: Class,
     /// It has counted towards its range's load.
     pub is_counted: bool,
@@ -64,6 +65,7 @@ impl Call {
             command,
             sealed: None,
             former: None,
+            stamp: None,
             class,
             is_counted: false,
             is_fetched: false,

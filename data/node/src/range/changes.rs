@@ -10,6 +10,9 @@ use countersign_types::disk::{Space, Store};
 use countersign_types::wire::replica::Summary;
 use countersign_types::{Millis, Span};
 
+use super::stamps::Fed;
+use crate::env::Env;
+
 pub enum Change<'a> {
     /// A client's write or the range's own upkeep. A purge also deletes a span of clients' keys.
     Write { effects: &'a [Effect], purged: Option<&'a Span> },
@@ -33,5 +36,19 @@ pub fn store(change: Change, summary: &mut Summary, store: &mut dyn Store) {
             let keeping = if row.space == Space::Past { keeping } else { &mut None };
             kv::store(&[row], (&shape.span, keeping), store);
         }
+    }
+}
+
+/// Gives the range the entry's stamp, and the change feed its records.
+#[inline]
+pub fn note(Fed { stamp, records }: Fed, summary: &mut Summary, store: &mut dyn Store, env: &Env) {
+    summary.stamp = summary.stamp.max(stamp);
+    if let Some(it) = records.filter(|it| !it.tape.bytes().is_empty()) {
+        env.local.records.borrow_mut().file(
+            env.local.beats.open(),
+            (stamp, &it.home),
+            it.tape.bytes(),
+            store,
+        );
     }
 }

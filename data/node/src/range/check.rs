@@ -7,20 +7,23 @@ use countersign_kv as kv;
 use countersign_raft::{Entry, Environment, Index, Position};
 use countersign_types::command::{Command, Effect, Reply, Route};
 use countersign_types::disk::{DiskError, Queue, Space, Store};
+use countersign_types::feed::Stamp;
 use countersign_types::order::{Seat, Step};
 use countersign_types::report::{Kind, Report};
+use countersign_types::seal::Tag;
 use countersign_types::sessions::Recall;
 use countersign_types::wire::image::ImageNote;
 use countersign_types::wire::replica::{
     Action as Entered, Body, Job, Matched, Summary, Written, confirmed_index, spell_confirmation,
 };
-use countersign_types::{Hash, Millis, Span};
+use countersign_types::{Hash, Millis, ProcessId, Span};
 use serde::Serialize;
 use smallvec::SmallVec;
 
 use super::ahead::{Ahead, Newest, Outcome};
 use super::payload::{Payload, Work};
 use super::purge::{self, Listed};
+use super::stamps::{self, Fed};
 use super::state::{State, altered};
 use super::{evaluate, expiry, opening, past};
 use crate::action::{Action, Actions};
@@ -53,6 +56,8 @@ pub struct Checker {
     matched_after: Index,
     told: Index,
     confirmations: Confirmations,
+    /// The writes among those, each with its router and its stamp, once the change feed has begun.
+    unstamped: Vec<(Index, ProcessId, Stamp)>,
     /// A leader that lies can make it dissent at will, so it drops its cached rows for that no sooner than this.
     forgets_at: Millis,
 }
@@ -74,6 +79,7 @@ impl Checker {
             (self.fetched_through, self.is_fetch_void) = (Position::default(), self.is_fetching);
             copy.ahead = Ahead::after(&copy.summary);
             (self.waits_for, self.listed, self.confirmations) = (0, None, SmallVec::new());
+            self.unstamped.clear();
             (self.matched_after, self.told) = (copy.applied(), copy.applied());
         }
         // Before a restart it may have dissented.
@@ -128,7 +134,7 @@ impl Checker {
                         Outcome::Nothing
                     }
                     Entered::Doubt(since) => Outcome::Doubt(since),
-                    Entered::Write(written) => Outcome::Write(written),
+                    Entered::Write(written) => Outcome::Write(written, Fed::default()),
                     _ => Outcome::Nothing,
                 },
                 // The rows that it would read are newer than the entry, or this program cannot work it out.
@@ -137,7 +143,10 @@ impl Checker {
                     let stated = work.stated.map(|it| it.0);
                     let reply = stated.as_ref().and_then(|it| it.client.as_ref()).map(|(_, reply)| reply);
                     deleted = purge::deleted(&work.job, &copy.raft.members().as_of(index).span, reply);
-                    stated.map_or(Outcome::Nothing, |written| outcome(&work.job, written))
+                    let nothing = || Written { client: None, clock_ms: 0, effects: Vec::new() };
+                    let fed = Fed { stamp: copy.next_stamp(work.stamp), records: None };
+                    let written = stated.or(work.stamp.map(|_| nothing()));
+                    written.map_or(Outcome::Nothing, |written| outcome(&work.job, written, fed))
                 }
                 Payload::Work(ref work) if let Job::EndIds(permit) = &work.job => {
                     expiry::cutoff(permit, work.clock, copy)
@@ -169,13 +178,21 @@ impl Checker {
                     let listed = self.listed.take().filter(|_| purge::piece_of(&work.job).is_some());
                     let piece = listed.as_ref().and_then(|listed| listed.piece(copy.range()));
                     let mut effects = out.spare.take();
+                    let mut records = work.job.command().and_then(|it| stamps::blank(it, env));
                     let work_out = |newest: &mut Newest| {
-                        work_out(&copy.summary, work, (bounds, piece), newest, &mut effects, &mut deleted)
+                        newest.taping(&mut records, |newest| {
+                            work_out(&copy.summary, work, (bounds, piece), newest, &mut effects, &mut deleted)
+                        })
                     };
                     let Ok(reply) = evaluate::on_newest(&copy.ahead, store, limits, env, work_out)? else {
                         fetch = Some(index);
                         break;
                     };
+                    let records = match work.job {
+                        Job::Open(_) => stamps::opening(&effects, bounds),
+                        _ => stamps::filled(records, &effects),
+                    };
+                    let fed = Fed { stamp: copy.next_stamp(work.stamp), records };
                     let own = work.claim_of(reply.as_ref(), &effects);
                     if own != work.claim {
                         self.matched_after = index;
@@ -194,6 +211,9 @@ impl Checker {
                         self.confirmations.extend(
                             seals::confirmation(work, reply, env).map(|tag| spell_confirmation(index, tag)),
                         );
+                        if work.ticket.is_some() && env.local.beats.pulse.is_some() {
+                            self.unstamped.push((index, work.sender, fed.stamp.max(copy.newest_stamp())));
+                        }
                     }
                     // Later entries are judged by the keys that it closes or opens.
                     if reply.as_ref().and_then(kv::restore::changed_by).is_some() {
@@ -202,11 +222,12 @@ impl Checker {
                     outcome(
                         &work.job,
                         Written { client: work.ticket.zip(reply), clock_ms: work.clock.now_ms, effects },
+                        fed,
                     )
                 }
             };
             let (rows, ticket) = match &outcome {
-                Outcome::Write(it) => (it.effects.len(), it.client.as_ref().map(|(ticket, _)| *ticket)),
+                Outcome::Write(it, _) => (it.effects.len(), it.client.as_ref().map(|(ticket, _)| *ticket)),
                 _ => (0, None),
             };
             let searched = ticket.map_or(0, |ticket| copy.ahead.search_work(ticket));
@@ -247,7 +268,7 @@ impl Checker {
 
     /// What it has yet to tell its leader of the entries that it has both worked out and passed.
     #[inline]
-    pub fn news(&mut self, copy: &State) -> Option<(Seat, Matched<Confirmations>)> {
+    pub fn news(&mut self, copy: &State, env: &Env) -> Option<(Seat, Matched<Confirmations>)> {
         if copy.raft.leads() || copy.ahead.through.index <= self.told {
             return None;
         }
@@ -258,6 +279,9 @@ impl Checker {
             && copy.raft.may_answer();
         let leader = copy.raft.known_leader().filter(|_| is_news)?;
         let passed = self.confirmations.partition_point(|it| confirmed_index(it) <= through);
+        if !self.unstamped.is_empty() {
+            self.stamp_confirmations(through, env);
+        }
         let confirmations = match passed == self.confirmations.len() {
             true => std::mem::take(&mut self.confirmations),
             false => self.confirmations.drain(..passed).collect(),
@@ -267,6 +291,19 @@ impl Checker {
         (after < through || passed > 0)
             .then_some((leader, Matched { after, through, appended: None, confirmations }))
     }
+
+    /// It does this only as they leave. A beat that the node has closed meanwhile may have been cut without them.
+    fn stamp_confirmations(&mut self, through: Index, env: &Env) {
+        let (count, open) = (self.unstamped.partition_point(|it| it.0 <= through), env.local.beats.open());
+        for (index, router, stamp) in self.unstamped.drain(..count) {
+            let at = self.confirmations.binary_search_by_key(&index, confirmed_index);
+            let Some((at, key)) = at.ok().zip(env.key_with(router)) else { continue };
+            let plain = Tag(self.confirmations[at].as_chunks().0[1]);
+            self.confirmations[at] =
+                spell_confirmation(index, key.stamped(plain, stamp.max(Stamp::start_of(open))));
+        }
+        self.unstamped.shrink_to(super::ahead::KEPT_PLACES.max(2 * count));
+    }
 }
 
 pub fn decode(copy: &State, index: Index, entry: &Entry<&[u8]>) -> Result<Payload, DiskError> {
@@ -274,11 +311,11 @@ pub fn decode(copy: &State, index: Index, entry: &Entry<&[u8]>) -> Result<Payloa
     payload.flatten().ok_or_else(|| altered(copy.range(), index))
 }
 
-fn outcome(job: &Job, written: Written) -> Outcome {
+fn outcome(job: &Job, written: Written, fed: Fed) -> Outcome {
     if matches!(job, Job::Read(..)) || job.is_repeat() {
         Outcome::of_reply(job)
     } else {
-        Outcome::Write(written)
+        Outcome::Write(written, fed)
     }
 }
 

@@ -64,7 +64,7 @@ pub fn on_newest<T>(
     read: impl FnOnce(&mut Newest) -> Result<T, DiskError>,
 ) -> Result<Result<T, Blocked>, DiskError> {
     let mut rows = Metered::new(store, work_max, is_fetched);
-    let result = read(&mut Newest(ahead, &mut rows));
+    let result = read(&mut Newest(ahead, &mut rows, None));
     env.budgets.charge(class, rows.work);
     rows.blocked.map_or_else(|| result.map(Ok), |blocked| Ok(Err(blocked)))
 }

@@ -11,6 +11,7 @@ use countersign_types::block::Warrant;
 use countersign_types::clock::RangeClock;
 use countersign_types::disk::{DiskError, Space, Store};
 use countersign_types::dispute::History;
+use countersign_types::feed::Overruling;
 use countersign_types::holding::Holding;
 use countersign_types::marks::Marks;
 use countersign_types::order::{Seat, Shape};
@@ -68,6 +69,8 @@ pub fn split(parent: &mut State, shape: Shape, store: &mut dyn Store, env: &Env,
         chain: own.chain,
         marks: own.marks.clone(),
         changed: own.changed,
+        stamp: own.stamp,
+        overruled: own.overruled.clone(),
         splits: Vec::new(),
     };
     if let Some(step) = own.steps.last() {
@@ -129,6 +132,8 @@ pub fn merge(
         has_transacted,
         absorbed,
         marks,
+        stamp,
+        overruled,
         // These are about the upper range's log, which ends.
         applied: _,
         chain: _,
@@ -150,6 +155,8 @@ pub fn merge(
     summary.absorbed.retain(|own| !absorbed.contains(own));
     summary.absorbed.extend(absorbed.iter().cloned().chain(doubted));
     summary.absorbed.drain(..summary.absorbed.len().saturating_sub(REMEMBERED_MERGES));
+    summary.stamp = summary.stamp.max(*stamp);
+    overruled.iter().for_each(|it| it.add_to(&mut summary.overruled));
     summary.resolved.absorb(resolved);
     summary.has_transacted |= has_transacted;
     summary.disputes.extend_from_slice(disputes);
@@ -190,7 +197,11 @@ pub fn rebuild(
     let (span, mut closed_keys) = (shape.span.clone(), Vec::new());
     // No node can have named this at a hold from before the rebuild.
     let changed = Hash::of("rebuilt", &shape);
+    let stamp = old.iter().map(|it| it.newest_stamp()).max().unwrap_or_default();
+    env.local.records.borrow_mut().begin(&span, stamp);
     let mut summary = Summary {
+        stamp,
+        overruled: vec![Overruling::Rebuild(shape.range)],
         applied,
         shape,
         steps: Vec::new(),
@@ -245,6 +256,11 @@ pub fn rebuild(
 
 /// The copy begins to take an image, whose summary replaces its own whole.
 pub fn image(copy: &mut State, imaged: Summary, is_checked: bool, env: &Env, out: &mut Actions) {
+    let mut records = env.local.records.borrow_mut();
+    if copy.owns_keys() {
+        records.end(env.local.beats.open(), &copy.shape().span, copy.summary.stamp);
+    }
+    records.begin(&imaged.shape.span, imaged.stamp);
     let State {
         raft,
         summary,

@@ -21,6 +21,7 @@ pub mod purge;
 pub mod query;
 mod recent;
 pub mod shed;
+pub mod stamps;
 pub mod state;
 pub mod tail;
 pub mod watch;

@@ -4,6 +4,7 @@ use countersign_kv::{self as kv, Clock};
 use countersign_types::codec::{self, DecodeError};
 use countersign_types::command::{Command, Effect, Op, Reply, Value};
 use countersign_types::disk::Space;
+use countersign_types::feed::Stamp;
 use countersign_types::seal::Seal;
 use countersign_types::sessions::Ticket;
 use countersign_types::wire::client::Fingerprint;
@@ -30,6 +31,8 @@ pub struct Work {
     pub sender: ProcessId,
     pub charter: u32,
     pub former: Option<(u64, u64)>,
+    /// What its own stamp must follow. Only routers' writes and the openings of snapshots have one.
+    pub stamp: Option<Stamp>,
     pub claim: Claim,
     /// The leader's whole result. Upkeep lists its rows so, and 0.3.0 logged every write with it, and with such a seal.
     pub stated: Option<Box<(Written, Seal)>>,
@@ -75,7 +78,18 @@ impl Payload {
             (_, command) => Job::Write(command),
         };
         let clock = Clock { now_ms: clock_ms, once_ms, slack_ms: 0 };
-        let work = Work { job, ticket, meaning, clock, sender, charter, former, claim, stated: None };
+        let work = Work {
+            job,
+            ticket,
+            meaning,
+            clock,
+            sender,
+            charter,
+            former,
+            stamp: sealed.stamp,
+            claim,
+            stated: None,
+        };
         Ok((Self::Work(work), Some(write)))
     }
 
@@ -112,6 +126,7 @@ impl Work {
             (Clock { now_ms: written.clock_ms, once_ms, slack_ms: 0 }, &seal);
         let (sender, charter, former) = (*sender, *charter, *former);
         Self {
+            stamp: matches!(job, Job::OpenBy(_)).then(Stamp::default),
             job,
             ticket,
             meaning,

@@ -9,6 +9,7 @@ use countersign_types::Millis;
 use countersign_types::clock::RangeClock;
 use countersign_types::command::Route;
 use countersign_types::disk::DiskError;
+use countersign_types::feed::Stamp;
 use countersign_types::order::{Order, Seat, Shape};
 use countersign_types::report::{Kind, Report};
 use countersign_types::sessions::Ticket;
@@ -105,6 +106,18 @@ impl State {
 
     pub fn applied(&self) -> Index {
         self.summary.applied.index
+    }
+
+    /// Among the entries that it has worked out.
+    #[inline]
+    pub fn newest_stamp(&self) -> Stamp {
+        self.ahead.stamp.max(self.summary.stamp)
+    }
+
+    /// For the next entry, which must also follow the stamp that it was `sealed` with. One that has none gets none.
+    #[inline]
+    pub fn next_stamp(&self, sealed: Option<Stamp>) -> Stamp {
+        sealed.map_or_else(Stamp::default, |sealed| sealed.after(self.newest_stamp()))
     }
 
     pub fn is_whole(&self) -> bool {

@@ -32,7 +32,7 @@ const UNTRACED: &str = "may have lost, or may still hold (check before you apply
 #[derive(Default)]
 pub struct Tail {
     /// It has recovered without some voter, with an entry of this term committed, and has yet to see that in the log.
-    doubts_since: Option<Term>,
+    pub doubts_since: Option<Term>,
     /// The term that it last led, and the last entry that it may have answered for.
     answered: Position,
     dropped: Option<Box<Dropped>>,

@@ -18,6 +18,7 @@ use super::answers::Answers;
 use super::call::{Call, needs_room};
 use super::evaluate;
 use super::payload;
+use super::stamps::{self, Fed, Taped};
 use super::state::State;
 use super::watch::{self, Watched};
 use crate::action::Actions;
@@ -166,7 +167,7 @@ impl Writes {
                 Watched::Unchanged => {}
                 Watched::Unfinished => return Ok(Attempt::Blocked(Blocked::Costly)),
                 Watched::MayHaveChanged => {
-                    self.log_write(copy, call, (Decision::Abort, Reply::Aborted, Vec::new()), env, out);
+                    self.log_write(copy, call, (Decision::Abort, Reply::Aborted, Vec::new(), None), env, out);
                     return Ok(Attempt::Logged);
                 }
             }
@@ -195,7 +196,7 @@ impl Writes {
             ForgottenWrite { sender: call.from.id, ticket: call.ticket, key: Bytes::copy_from_slice(key) };
         let (index, bytes) = copy.propose(&Action::Disclaim(write.into()), out);
         copy.note_worked_out(ahead::Outcome::Nothing);
-        self.answers.hold(index, call, None, memory::entry_weight(bytes, 0), env);
+        self.answers.hold((index, copy.newest_stamp()), call, None, memory::entry_weight(bytes, 0), env);
         env.budgets.charge(call.class, bytes_work(bytes));
         Attempt::Logged
     }
@@ -225,9 +226,12 @@ impl Writes {
         let work_max =
             if call.class == Class::Light { env.budgets.step_work(Class::Light) } else { usize::MAX };
         let (clock, bounds, mut effects) = (clock::now(copy, env), &copy.latest().span, out.spare.take());
-        let limits = (call.class, work_max, call.is_fetched);
+        let (limits, mut records) =
+            ((call.class, work_max, call.is_fetched), stamps::blank(&call.command, env));
         let reply = match evaluate::on_newest(&copy.ahead, store, limits, env, |newest| {
-            evaluate::command(&call.command, (bounds, &copy.summary), clock, newest, &mut effects)
+            newest.taping(&mut records, |newest| {
+                evaluate::command(&call.command, (bounds, &copy.summary), clock, newest, &mut effects)
+            })
         })? {
             Ok(Reply::Locked(lock)) => return Ok(Attempt::Locked(lock)),
             Ok(reply) => reply,
@@ -243,7 +247,7 @@ impl Writes {
         }
         if call.sealed.is_some() {
             out.stats.writes += u64::from(!call.cancels());
-            self.log_write(copy, call, (Decision::Run, reply, effects), env, out);
+            self.log_write(copy, call, (Decision::Run, reply, effects, records), env, out);
         } else {
             out.stats.reads += 1;
             let job = Job::Read(call.command.clone(), Fingerprint::of(Some(&reply), &[]), call.ticket);
@@ -279,7 +283,7 @@ impl Writes {
         let decision = piece.map_or(Decision::Run, |piece| of_piece(piece.span.clone().into()));
         self.awaited = piece.map(|_| copy.raft.log().last().index).filter(|&index| index > copy.applied());
         out.stats.writes += 1;
-        self.log_write(copy, call, (decision, reply, effects), env, out);
+        self.log_write(copy, call, (decision, reply, effects, None), env, out);
         deleted.into_iter().for_each(|span| copy.ahead.push_purge(span));
         Ok(Attempt::Logged)
     }
@@ -297,7 +301,7 @@ impl Writes {
         &mut self,
         copy: &mut State,
         call: &Call,
-        (decision, reply, effects): (Decision, Reply, Vec<Effect>),
+        (decision, reply, effects, records): (Decision, Reply, Vec<Effect>, Option<Box<Taped>>),
         env: &Env,
         out: &mut Actions,
     ) {
@@ -314,10 +318,11 @@ impl Writes {
         let logged =
             Logged { meaning: kv::MEANING, clock_ms, once_ms, decision, claim, sender: call.from.id, write };
         let (index, bytes) = copy.propose_encoded(&(<Logged>::KIND, logged), out);
+        let fed = Fed { stamp: copy.next_stamp(call.stamp), records: stamps::filled(records, &effects) };
         let written = Written { client: Some((call.ticket, reply.clone())), clock_ms, effects };
-        copy.note_worked_out(ahead::Outcome::Write(written));
+        copy.note_worked_out(ahead::Outcome::Write(written, fed));
         let bytes = bytes.max(claim.bytes as usize);
-        self.answers.hold(index, call, reply, memory::entry_weight(bytes, rows), env);
+        self.answers.hold((index, copy.newest_stamp()), call, reply, memory::entry_weight(bytes, rows), env);
         env.budgets.charge(call.class, rows * WRITE_WORK + bytes_work(bytes));
     }
 
@@ -338,7 +343,13 @@ impl Writes {
         let written = Written { client, clock_ms: clock.now_ms, effects: Vec::new() };
         let (index, bytes) = copy.propose(&Action::Run(&written, run), out);
         copy.note_worked_out(outcome);
-        self.answers.hold(index, call, reply, memory::entry_weight(bytes, 0) + reply_bytes, env);
+        self.answers.hold(
+            (index, copy.newest_stamp()),
+            call,
+            reply,
+            memory::entry_weight(bytes, 0) + reply_bytes,
+            env,
+        );
         env.budgets.charge(call.class, bytes_work(bytes));
     }
 
@@ -380,9 +391,16 @@ impl Writes {
         } else {
             None
         };
+        let fed = match job {
+            Job::OpenBy(_) => Fed {
+                stamp: copy.next_stamp(Some(Default::default())),
+                records: stamps::opening(&effects, &copy.latest().span),
+            },
+            _ => Fed::default(),
+        };
         let run = Run { authors, meaning: kv::MEANING, once_ms: clock.once_ms, job, seal };
         let written = Written { client: None, clock_ms: clock.now_ms, effects };
         copy.propose(&Action::Run(&written, run), out);
-        copy.note_worked_out(cutoff.unwrap_or(ahead::Outcome::Write(written)));
+        copy.note_worked_out(cutoff.unwrap_or(ahead::Outcome::Write(written, fed)));
     }
 }

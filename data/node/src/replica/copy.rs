@@ -127,6 +127,10 @@ impl Replica {
         }
     }
 
+    pub fn has_unlogged_doubt(&self) -> bool {
+        self.tail.doubts_since.is_some()
+    }
+
     pub fn is_dismissed(&self) -> bool {
         self.removal.is_confirmed()
     }

@@ -6,6 +6,7 @@ use countersign_raft::Environment;
 use countersign_types::command::Effect;
 use countersign_types::dispute::DisputeStep;
 use countersign_types::order::Seat;
+use countersign_types::wire::raft::UNCHAINED;
 use countersign_types::wire::replica::{Body, Cursor, Digest, LongRead};
 
 use super::leader::Leader;
@@ -14,6 +15,7 @@ use crate::range::changes::{self, Change};
 use crate::range::disputed;
 use crate::range::query::{self, Queried};
 use crate::range::shed::ShedWrites;
+use crate::range::stamps::{self, Fed};
 use crate::range::state::State;
 use crate::scrub::comparison::Comparison;
 use crate::work::budget::{Class, WRITE_WORK};
@@ -89,8 +91,19 @@ impl Scrubbing<'_> {
             turn.spawn(Some(disputed::turned_down(some.to_vec())), Finished::TurnedDown);
         }
         turn.env.budgets.charge(Class::Apply, rulings.len() * WRITE_WORK);
-        for (Cursor { space, key }, value) in rulings {
-            changes::store(Change::Ruling(Effect { space, key, value }), &mut copy.summary, turn.store);
+        let rows = Vec::from_iter(rulings.into_iter().map(|(Cursor { space, key }, value)| Effect {
+            space,
+            key,
+            value,
+        }));
+        // An earlier release may have applied it on another copy, and gave it no stamp.
+        if !rows.is_empty() && copy.summary.chain != UNCHAINED {
+            let (stamp, records) =
+                (copy.summary.stamp.after(Default::default()), stamps::rulings(&rows, &copy.shape().span));
+            changes::note(Fed { stamp, records: Some(records) }, &mut copy.summary, turn.store, turn.env);
+        }
+        for row in rows {
+            changes::store(Change::Ruling(row), &mut copy.summary, turn.store);
         }
         turn.out.need(Duty::Tick);
         if let Some(leader) = leader {

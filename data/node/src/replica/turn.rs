@@ -74,6 +74,8 @@ pub enum Done {
     /// For whom, and the inquiry's id.
     Disclosed(Peer, u64, Disclosure),
     SetAside(aside::Piece),
+    /// A page of the change feed, and its feeder.
+    Fed(Peer, Box<countersign_types::wire::feed::FeedMessage>),
 }
 
 /// A leader's term, and the entry at which it last absorbed a range. What it read before that is void.

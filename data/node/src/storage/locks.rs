@@ -81,6 +81,10 @@ impl WithLocks {
 
 #[deny(clippy::missing_trait_methods)]
 impl Rows for WithLocks {
+    fn tape(&mut self) -> Option<&mut countersign_types::feed::Tape> {
+        None
+    }
+
     fn get(&mut self, space: Space, key: &[u8]) -> Result<Option<Bytes>, DiskError> {
         if space == Space::Locks { Ok(self.lock_row(key)) } else { self.store.get(space, key) }
     }

@@ -9,6 +9,7 @@ pub mod locks;
 pub mod missed;
 pub mod pages;
 pub mod record;
+pub mod records;
 pub mod trash;
 pub mod versions;
 pub mod wal;

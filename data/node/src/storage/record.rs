@@ -84,6 +84,8 @@ pub enum Record<E = Vec<Entry>> {
     Objections(Objections),
     /// An encoded list of the command log's blocks.
     Blocks(Bytes),
+    /// The node has closed the change feed's beats before this one.
+    Pulse(countersign_types::feed::Pulse),
 }
 
 /// What is known about the age of this disk.
@@ -115,6 +117,7 @@ pub struct SavedNode {
 }
 
 #[derive(Debug, Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "nearly every copy is the large one")]
 pub enum SavedCopy<'a> {
     Unsealed(UnsealedCopy),
     Gone(Tombstone),

@@ -96,7 +96,7 @@ impl Drain {
 
 fn leads_an_outcome(Executor { replicas, services, .. }: &mut Executor) -> Result<bool, DiskError> {
     for copy in replicas.all().map(|replica| &replica.state).filter(|copy| copy.raft.leads()) {
-        if has_outcome(&copy.shape().span, &mut Newest(&copy.ahead, &mut *services.store))? {
+        if has_outcome(&copy.shape().span, &mut Newest(&copy.ahead, &mut *services.store, None))? {
             return Ok(true);
         }
     }

@@ -116,7 +116,12 @@ fn agree(message: &Message, promises: bool) -> Option<ReplicaMessage> {
         Some(Note { range, from: to, to: from, term, body: Body::Raft(reply) })
     };
     let notes: Packed<Note> = notes.iter().filter_map(reply).collect();
-    (!notes.is_empty()).then(|| ReplicaMessage::Notes { head: *head, starts: Between::default(), notes })
+    (!notes.is_empty()).then(|| ReplicaMessage::Notes {
+        head: *head,
+        starts: Between::default(),
+        notes,
+        beat: Default::default(),
+    })
 }
 
 impl Rig {
@@ -227,7 +232,12 @@ impl Rig {
         let notes = bodies.into_iter().map(note).collect();
         self.send(
             from.node,
-            ReplicaMessage::Notes { head: self.node.chain().head(), starts: Between::default(), notes },
+            ReplicaMessage::Notes {
+                head: self.node.chain().head(),
+                starts: Between::default(),
+                notes,
+                beat: Default::default(),
+            },
         )
     }
 

@@ -204,7 +204,8 @@ fn an_unchecked_copy_gets_over_a_false_verdict_without_the_third_voter() {
     let (from, to, term, index) = (source.copy, own.copy, own.term, own.last.index);
     let notes = vec![Note { range: FIRST, from, to, term, body: Body::Diverged { index } }].into();
     let starts = Between { from: cluster.start_id(leader), to: None };
-    let message = ReplicaMessage::Notes { head: Default::default(), starts, notes }.into();
+    let message =
+        ReplicaMessage::Notes { head: Default::default(), starts, notes, beat: Default::default() }.into();
     cluster.deliver_again(&[Sent { from: leader.into(), to: laggard, message }]);
     cluster.run_until("it had compared itself", |it| it.copy(laggard, FIRST).unwrap().imaged_at >= index);
     assert!(cluster.copy(laggard, FIRST).is_some_and(|copy| copy.consistent && !copy.checked));

@@ -2,6 +2,7 @@
 
 use countersign_types::codec;
 use countersign_types::command::{Command, Op, Reply, Value, Write};
+use countersign_types::feed::Stamp;
 use countersign_types::sessions::Ticket;
 use countersign_types::wire::client::{Outcome, Response, Wanted};
 use countersign_types::wire::write::Sealed;
@@ -80,7 +81,7 @@ fn a_write_is_sealed_for_every_voter_and_for_a_copy_that_the_map_lacks() {
     rig.respond(leader, number, Outcome::NeedsTag(stranger(&rig)));
     let [batch] = &rig.sent()[..] else { panic!("it asks again") };
     let ticket = Ticket { session: batch.session, number, floor: batch.floor };
-    let bytes = codec::encode(&Sealed::new(ticket, None, set("a")));
+    let bytes = codec::encode(&(Sealed::new(ticket, None, set("a")), Stamp::default()));
     assert_eq!(batch.writes[0].bytes, bytes);
     for node in rig.voters("a").into_iter().chain([stranger(&rig)]) {
         let tag = rig.keys[usize::from(node.0)].seal(&bytes);

@@ -97,8 +97,15 @@ fn endure(tactic: impl Fn((Term, Position)) -> Vec<Body>) -> (Vec<String>, u64) 
         bodies.push(Body::Raft(RaftMessage::AskStatus { nonce: 0 }));
         let note = |body| Note { range: shape.range, from: own.copy, to: victim.copy, term, body };
         let notes = bodies.drain(..).map(note).collect();
-        link.outbox()
-            .send(victim.node, ReplicaMessage::Notes { head: Head::default(), starts: listener.2, notes });
+        link.outbox().send(
+            victim.node,
+            ReplicaMessage::Notes {
+                head: Head::default(),
+                starts: listener.2,
+                notes,
+                beat: Default::default(),
+            },
+        );
         let sent = Instant::now();
         while listener.1.is_none() && sent.elapsed() < Duration::from_secs(1) {
             link.turn(&mut listener, Duration::from_millis(1), &mut |_, _| {}).unwrap();

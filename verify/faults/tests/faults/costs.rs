@@ -85,7 +85,7 @@ pub fn volley(cluster: Hash, starts: Between) -> Vec<Message> {
         block(vec![Bytes::new(); 1_000_000]).into(),
         ControlMessage::Query { id: 0, question: Question::Submit(tiny_commands) }.into(),
         ClientMessage::Requests { head, session: 0, challenge: 0, requests: zeros(4 << 20) }.into(),
-        ReplicaMessage::Notes { head, starts, notes: zeros(4 << 20) }.into(),
+        ReplicaMessage::Notes { head, starts, notes: zeros(4 << 20), beat: Default::default() }.into(),
         rebuild,
         unpin,
     ];

@@ -40,7 +40,8 @@ impl Target {
         let ([own, victim], term) = (self.seats, self.at.0);
         let note = |body| Note { range: RangeId(0), from: own.copy, to: victim.copy, term, body };
         let notes = bodies.into_iter().map(note).collect();
-        ReplicaMessage::Notes { head: Head::default(), starts: self.starts, notes }.into()
+        ReplicaMessage::Notes { head: Head::default(), starts: self.starts, notes, beat: Default::default() }
+            .into()
     }
 }
 
@@ -126,7 +127,15 @@ fn whatever_a_node_sends_another_the_honest_nodes_never_go_on_without_each_other
         }),
         ("the dearest of each kind", GUESTS, &|it| volley(first.identity.cluster, it.starts)),
         ("huge batches", GUESTS, &|it| {
-            vec![ReplicaMessage::Notes { head, starts: it.starts, notes: zeros(19 << 20) }.into()]
+            vec![
+                ReplicaMessage::Notes {
+                    head,
+                    starts: it.starts,
+                    notes: zeros(19 << 20),
+                    beat: Default::default(),
+                }
+                .into(),
+            ]
         }),
         ("requests for signatures", GUESTS, &|it| vec![it.notes(vec![consent.clone(); 8_000]); 4]),
         ("requests for the log", 1, &|it| {

@@ -3,6 +3,7 @@
 //! The checks keep their own record of what has happened, and restate the rules rather than call them, so
 //! that a rule that is broken or left out cannot vouch for itself.
 
+mod feed;
 mod log;
 mod ranges;
 mod settled;
@@ -10,6 +11,7 @@ mod soundness;
 mod transfers;
 mod turns;
 
+pub use feed::Feed;
 pub use log::Log;
 pub use ranges::Ranges;
 pub use soundness::Soundness;

@@ -24,7 +24,8 @@ impl World<'_> {
 
     pub(super) fn forge_note(&mut self, liar: ProcessId, to: ProcessId, note: Note) {
         let Some(&(head, starts)) = self.lies.envelopes.0.get(&to) else { return };
-        let message = ReplicaMessage::Notes { head, starts, notes: vec![note].into() };
+        let message =
+            ReplicaMessage::Notes { head, starts, notes: vec![note].into(), beat: Default::default() };
         self.send(liar.into(), to.into(), message.into());
     }
 

@@ -7,6 +7,7 @@ mod approver;
 mod coordinator;
 mod early;
 mod elections;
+mod feed;
 mod garble;
 mod node;
 mod promises;

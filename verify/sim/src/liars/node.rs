@@ -243,6 +243,11 @@ impl World<'_> {
         tells
     }
 
+    /// For a lie that it tells beside any other.
+    pub(super) fn tells_any(&mut self, what: &'static str) -> bool {
+        self.lies.node.tells.first().copied().is_some_and(|lie| self.tells(lie, what))
+    }
+
     /// For a lie that would stop every range if it were told each time.
     fn tells_seldom(&mut self, lie: Lie, what: &'static str) -> bool {
         self.lies.node.tells.contains(&lie) && self.random.random_ratio(1, 4) && self.tells(lie, what)
@@ -273,10 +278,10 @@ impl World<'_> {
                     responses.iter().map(|response| self.twist_response(liar, response)).collect();
                 ClientMessage::Responses { head, responses }.into()
             }
-            Message::Replica(ReplicaMessage::Notes { head, starts, notes }) => {
+            Message::Replica(ReplicaMessage::Notes { head, starts, notes, beat }) => {
                 self.keep_envelope(to.id, head, starts);
                 let notes = notes.iter().flat_map(|note| self.twist_note(note)).collect();
-                ReplicaMessage::Notes { head, starts, notes }.into()
+                ReplicaMessage::Notes { head, starts, notes, beat }.into()
             }
             Message::Replica(ReplicaMessage::Piece(mut piece))
                 if self.tells(Lie::Usurpation, "lie: false piece") =>
@@ -284,6 +289,7 @@ impl World<'_> {
                 piece.items.clear();
                 ReplicaMessage::Piece(piece).into()
             }
+            Message::Feed(message) => self.twist_feed(message)?.into(),
             Message::Health(message) => self.twist_health(message).into(),
             other => other,
         };
@@ -308,6 +314,19 @@ impl World<'_> {
             _ => Reply::Aborted,
         };
         let outcome = match outcome {
+            Outcome::DoneAt(reply, confirmations, stamped) => {
+                match self
+                    .twist_response(liar, Response { number, outcome: Outcome::Done(reply, confirmations) })
+                    .outcome
+                {
+                    Outcome::Done(reply, confirmations)
+                        if let Some(stamped) = self.twist_stamped(stamped) =>
+                    {
+                        Outcome::DoneAt(reply, confirmations, stamped)
+                    }
+                    other => other,
+                }
+            }
             Outcome::Done(Reply::One(Value::Integer(_)), confirmations)
                 if self.tells(Lie::Renumbering, "lie: renumbering") =>
             {

@@ -36,7 +36,8 @@ fn stays_shut_out_although_it_sends(body: Body) {
     let [from, to] = [hung, node].map(|id| cluster.copy(id, FIRST).unwrap().copy);
     let notes = vec![Note { range: FIRST, from, to, term: 0, body }].into();
     let starts = countersign_types::starts::Between { from: cluster.start_id(hung), to: None };
-    let message = ReplicaMessage::Notes { head: Default::default(), starts, notes }.into();
+    let message =
+        ReplicaMessage::Notes { head: Default::default(), starts, notes, beat: Default::default() }.into();
     let answer = [Sent { from: hung.into(), to: node, message }];
     for _ in 0..12 {
         cluster.run(200);

@@ -36,7 +36,9 @@ fn a_lying_voter_cannot_use_up_the_terms() {
         for to in [one, other].into_iter().filter(|&to| to == one || term == Term::MAX) {
             let (copy, body) = (cluster.copy(to, FIRST).unwrap().copy, Body::Raft(RaftMessage::StaleTerm));
             let notes = vec![Note { range: FIRST, from, to: copy, term, body }].into();
-            let message = ReplicaMessage::Notes { head: Default::default(), starts, notes }.into();
+            let message =
+                ReplicaMessage::Notes { head: Default::default(), starts, notes, beat: Default::default() }
+                    .into();
             cluster.deliver_again(&[Sent { from: liar.into(), to, message }]);
         }
     }

@@ -1,0 +1,174 @@
+//! The change feed: its records, their order, and the beats that they come in.
+//!
+//! Every write gets a [`Stamp`] that is higher than those of its range's earlier writes, and of all that its router has had
+//! confirmed. So the order of stamps is one in which the writes could have run one by one. Archives store these encodings.
+
+mod spans;
+mod tape;
+
+use serde::{Deserialize, Serialize};
+
+pub use self::spans::BySpan;
+pub use self::tape::Tape;
+use crate::snapshot::SnapshotId;
+use crate::{Bytes, Charter, ClusterId, Hash, RangeId, Role, Signable, Signed, Span};
+
+/// A beat's number. Numbers grow, but a feeder that starts again may skip some.
+pub type Beat = u64;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Stamp {
+    /// The record comes in this beat or a later one.
+    pub beat: Beat,
+    pub count: u64,
+}
+
+impl Stamp {
+    /// Below every write's stamp of this beat.
+    pub fn start_of(beat: Beat) -> Self {
+        Self { beat, count: 0 }
+    }
+
+    pub fn end_of(beat: Beat) -> Self {
+        Self { beat, count: u64::MAX }
+    }
+
+    /// For a write that follows both.
+    #[inline]
+    pub fn after(self, other: Self) -> Self {
+        let Self { beat, count } = self.max(other);
+        Self { beat, count: count.saturating_add(1) }
+    }
+}
+
+/// What one command or one transaction changed. Replaying all records in order gives the cluster's data.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Record {
+    pub stamp: Stamp,
+    /// A key of the range whose log has the write. For a transaction across tags that is the home's tag.
+    pub home: Bytes,
+    /// Commands that shared an entry have the same stamp and home, and count from 0 here.
+    pub part: u32,
+    /// In order. A transaction of several commands may change a key more than once.
+    pub changes: Vec<Change>,
+}
+
+impl Record {
+    /// A beat's records ascend by this, and no two in a feed have the same.
+    pub fn place(&self) -> (Stamp, &[u8], u32) {
+        (self.stamp, &self.home, self.part)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Change<B = Bytes> {
+    Set {
+        key: B,
+        value: B,
+    },
+    Delete {
+        key: B,
+    },
+    /// An `ADD`. Transactions add to one key side by side, so none knows the balance that it leaves. An absent key counts as 0.
+    Add {
+        key: B,
+        delta: i64,
+    },
+    /// Deletes clients' keys, and leaves the `ONCE` ids. Each range that a `DELRANGE` covers gives its own part.
+    Purge(Span),
+    /// A `ONCE` id, with its value as a backup holds it. Only a restore deletes one here: the expiry of ids makes no record.
+    Once {
+        group: B,
+        id: B,
+        kept: Option<B>,
+    },
+    /// Changes nothing. Of the records whose homes lie in `span`, this backup's snapshot holds just those that came before.
+    Snapshot {
+        id: SnapshotId,
+        span: Span,
+    },
+}
+
+/// Some records whose homes lie in `span` are missing from a beat. Their transactions may have changed keys anywhere.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Gap {
+    pub span: Span,
+    pub reason: GapReason,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum GapReason {
+    #[error("too few nodes still had the records")]
+    NotKept,
+    #[error("the copies gave different records, and no version had a majority")]
+    Differs,
+    #[error("operators let a range go on from copies that may have lacked some of its writes")]
+    Overruled,
+}
+
+/// Names a time at which a range went on from copies that may have lacked some of its writes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Overruling {
+    /// With the range that it made.
+    Rebuild(RangeId),
+    /// With the hash of the log through the entry that says so.
+    Doubt(Hash),
+}
+
+impl Overruling {
+    /// A range remembers this many. A feeder needs to find only one that is new to it.
+    const REMEMBERED: usize = 8;
+
+    pub fn add_to(self, list: &mut Vec<Self>) {
+        list.extend((!list.contains(&self)).then_some(self));
+        list.drain(..list.len().saturating_sub(Self::REMEMBERED));
+    }
+}
+
+/// A feeder's word that a beat has begun, and so that all earlier ones are closed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Begun {
+    pub beat: Beat,
+    /// The number of a charter that has the feeder's key.
+    pub charter: u32,
+    /// Drawn at random when a feeder starts, so that it can tell its own word from that of an earlier run.
+    pub feeder: u64,
+}
+
+impl Signable for Begun {
+    const PURPOSE: &'static str = "beat";
+}
+
+/// It is signed, so that nodes can pass it on, and none can push stamps out of the feeders' reach.
+pub type Pulse = Signed<Begun>;
+
+impl Pulse {
+    /// Each amendment allows 2^32 more beats. So a stolen key cannot use up the numbers of the feeder that replaces it.
+    #[must_use]
+    pub fn is_genuine(&self, cluster: &ClusterId, charter: &Charter) -> bool {
+        self.value.charter <= charter.number
+            && self.value.beat >> u32::BITS <= self.value.charter.into()
+            && charter.member(self.signer).is_some_and(|it| it.role == Role::Reader)
+            && self.was_ever_authentic(cluster, charter)
+    }
+}
+
+/// One feeder's part of the records.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Share {
+    /// From 0.
+    pub index: u32,
+    pub count: u32,
+}
+
+impl Share {
+    pub const WHOLE: Self = Self { index: 0, count: 1 };
+
+    /// It goes by the stamp too, so that even one busy tag is shared evenly.
+    #[inline]
+    pub fn holds(self, stamp: Stamp, home: &[u8]) -> bool {
+        self.count <= 1
+            || xxhash_rust::xxh3::xxh3_64_with_seed(home, stamp.count) % u64::from(self.count)
+                == u64::from(self.index)
+    }
+}

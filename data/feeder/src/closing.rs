@@ -1,0 +1,274 @@
+//! The first feeder closes a beat, and fixes its [`Cut`].
+//!
+//! A node that has closed a beat confirms writes only with a later one, which their routers then seal into all that they
+//! send. So whatever a write of this beat depends on was confirmed before its copies closed. Each voter says how far it
+//! may have confirmed, and the cut reaches at least that far. No write is refused or held for any of this.
+//!
+//! A range whose voters cannot tell, or name more than a majority comes to apply, gets an empty write of the next beat. Once a
+//! majority has applied that, the range has no more of this beat to come, whatever any one copy says.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use countersign_rules::Map;
+use countersign_types::feed::{Beat, Overruling, Pulse, Stamp};
+use countersign_types::wire::Packed;
+use countersign_types::wire::feed::{Close, FeedMessage, Standing};
+use countersign_types::{Bytes, Height, Millis, Now, Outbox, ProcessId, RangeId, Role, Span, Version};
+use smallvec::SmallVec;
+
+use crate::asking::{self, Line, Nodes};
+use crate::cut::Cut;
+use crate::limits::*;
+
+/// Keys of one range of the map, for which the cut is not fixed yet.
+struct Open {
+    span: Span,
+    shape: (RangeId, Version),
+    members: Nodes,
+    /// For each voter, the least that it has called due in that shape.
+    dues: SmallVec<[Option<Stamp>; 3]>,
+    words: Vec<(ProcessId, Standing)>,
+    nudged_ms: Option<Millis>,
+}
+
+#[derive(Default)]
+struct Witness {
+    line: Line,
+    /// It answered while the feeder still waited for all.
+    is_heard: bool,
+    is_down: bool,
+}
+
+pub struct Closing {
+    pulse: Pulse,
+    last: Option<Arc<Cut>>,
+    cut: Cut,
+    charter: u32,
+    begun_ms: Millis,
+    /// It has stopped waiting for nodes that have not answered.
+    has_listened: bool,
+    has_news: bool,
+    witnesses: BTreeMap<ProcessId, Witness>,
+    /// In the order of their keys, by the map of this height.
+    open: Vec<Open>,
+    height: Height,
+}
+
+fn open_ranges(span: &Span, map: &Map) -> impl Iterator<Item = Open> {
+    map.overlapping(span).filter_map(|range| {
+        Some(Open {
+            span: map.span(range)?.intersection(span),
+            shape: (range, map.version(range)?),
+            members: asking::members(map, range),
+            dues: map.voters(range).iter().map(|_| None).collect(),
+            words: Vec::new(),
+            nudged_ms: None,
+        })
+    })
+}
+
+impl Open {
+    /// How far the cut must reach, if every voter that was heard can tell, and those are a majority.
+    fn due(&self, witnesses: &BTreeMap<ProcessId, Witness>) -> Option<Stamp> {
+        let is_heard = |node| witnesses.get(node).is_some_and(|it| it.is_heard);
+        let can_tell =
+            self.members.iter().zip(&self.dues).all(|(node, due)| due.is_some() || !is_heard(node));
+        let told = self.dues.iter().flatten().copied();
+        told.clone().max().filter(|_| can_tell && told.count() > self.dues.len() / 2)
+    }
+
+    /// What a majority says of the keys from `key` on: which history they have, and how far that is applied.
+    fn agreed(&self, key: &[u8], majority: usize) -> Option<(&[Overruling], Stamp)> {
+        let words = || self.words.iter().map(|(_, it)| it).filter(|it| it.span.contains(key));
+        words().find_map(|one| {
+            let alike = words().filter(|it| it.overruled == one.overruled);
+            Some((&one.overruled[..], asking::reached_by(majority, alike.map(|it| it.applied))?))
+        })
+    }
+}
+
+impl Closing {
+    /// Closes the beat before the pulse's.
+    pub fn new(pulse: Pulse, last: Option<Arc<Cut>>, map: &Map, now: Now) -> Self {
+        let (beat, charter) = (pulse.value.beat - 1, map.charter().number);
+        let frontier = last.as_ref().map(|it| it.frontier.clone()).unwrap_or_default();
+        Self {
+            cut: Cut { beat, closed_ms: now.unix_ms, frontier, ..Cut::default() },
+            charter,
+            pulse,
+            last,
+            begun_ms: now.steady_ms,
+            has_listened: false,
+            has_news: false,
+            witnesses: BTreeMap::from_iter(
+                map.charter().with_role(Role::Node).map(|it| (it, <_>::default())),
+            ),
+            open: open_ranges(&Span::default(), map).collect(),
+            height: map.height(),
+        }
+    }
+
+    pub fn pulse(&self) -> &Pulse {
+        &self.pulse
+    }
+
+    pub fn charter(&self) -> u32 {
+        self.charter
+    }
+
+    pub fn handle_link_down(&mut self, node: ProcessId) {
+        self.witnesses.entry(node).and_modify(|it| it.is_down = true);
+    }
+
+    pub fn handle(&mut self, node: ProcessId, nonce: u64, copies: &Packed<Standing>) {
+        let Some(witness) = self.witnesses.get_mut(&node) else { return };
+        if !witness.line.take_answer(nonce) {
+            return;
+        }
+        witness.is_heard |= !self.has_listened;
+        self.has_news = true;
+        // A node's copies ascend. One that named all keys many times over would take the feeder hours.
+        let mut end = Some(Bytes::new());
+        for copy in copies.iter() {
+            if copy.span.is_empty()
+                || std::mem::replace(&mut end, copy.span.end.clone()).is_none_or(|it| it > copy.span.start)
+            {
+                continue;
+            }
+            let overlapping = asking::overlapping(&self.open, |it| &it.span, &copy.span);
+            for open in &mut self.open[overlapping] {
+                let Some(seat) = open.members.iter().position(|it| *it == node) else { continue };
+                let due = copy.due.filter(|it| (it.range, it.version) == open.shape);
+                if let Some((due, least)) = due.zip(open.dues.get_mut(seat)) {
+                    *least = Some(least.map_or(due.stamp, |it| it.min(due.stamp)));
+                }
+                open.words.retain(|(from, it)| *from != node || !it.span.overlaps(&copy.span));
+                if open.words.iter().filter(|(from, _)| *from == node).count() < MAX_WORDS {
+                    open.words.push((node, copy.clone()));
+                }
+            }
+        }
+    }
+
+    /// Fixes what the answers allow, and returns the cut once that is all.
+    pub fn review(&mut self, map: &Map, now: Now) -> Option<Cut> {
+        if !self.has_listened {
+            self.has_listened = now.steady_ms - self.begun_ms >= HEARING_MS
+                || self.witnesses.iter().all(|(&node, it)| it.is_heard || it.is_down || map.is_dead(node));
+        }
+        if !self.has_listened || !std::mem::take(&mut self.has_news) {
+            return None;
+        }
+        let Self { open, witnesses, cut, last, .. } = self;
+        let (end, majority) = (Stamp::end_of(cut.beat), asking::majority(map));
+        // A liar can log a doubt at will. An honest copy has one only on operators' word.
+        let counts = |it: &&Overruling| {
+            matches!(it, Overruling::Rebuild(_)) || !map.charter().vouched_starts.is_empty()
+        };
+        let is_new = |it: &Overruling| last.as_ref().is_some_and(|last| !last.overrulings.contains(it));
+        open.retain(|open| {
+            let due = open.due(witnesses).map_or(end, |due| due.min(end));
+            let parts = asking::divide(&open.span, open.words.iter().map(|(_, it)| &it.span));
+            let agreed = parts.iter().map(|it| open.agreed(&it.start, majority).filter(|it| it.1 >= due));
+            let Some(agreed) = agreed.collect::<Option<SmallVec<[_; 1]>>>() else { return true };
+            for (span, (overruled, applied)) in parts.into_iter().zip(agreed) {
+                cut.overrulings.extend(overruled.iter().filter(counts));
+                if overruled.iter().filter(counts).any(is_new) {
+                    cut.overruled.push(span.clone());
+                }
+                advance(cut, &span, applied.min(end));
+            }
+            false
+        });
+        if !open.is_empty() {
+            return None;
+        }
+        let unheard = witnesses.iter().filter(|(_, it)| !it.is_heard);
+        let heard_at = |node| last.as_ref().map_or(0, |last| last.filed_through(node));
+        cut.unheard = unheard.map(|(&node, _)| (node, heard_at(node))).collect();
+        Some(Cut { fixed_ms: now.unix_ms, ..std::mem::take(cut) })
+    }
+
+    /// Lets a range that has moved or split since the beat began be judged by its present voters.
+    pub fn follow_map(&mut self, map: &Map) {
+        if !self.has_listened || std::mem::replace(&mut self.height, map.height()) == map.height() {
+            return;
+        }
+        for open in std::mem::take(&mut self.open) {
+            let (range, version) = open.shape;
+            match map.version(range) == Some(version) && asking::members(map, range) == open.members {
+                true => self.open.push(open),
+                false => self.open.extend(open_ranges(&open.span, map)),
+            }
+        }
+    }
+
+    /// Asks every node once, and then the members of the ranges that stay open. `archived` is the last cut in the archive,
+    /// and the last beat that has added nothing to it.
+    pub fn ask(
+        &mut self,
+        archived: Option<(&Cut, Beat)>,
+        nonces: &mut u64,
+        now_ms: Millis,
+        out: &mut Outbox,
+    ) {
+        let (rest_ms, has_listened) = (again_ms(now_ms - self.begun_ms), self.has_listened);
+        let is_due = |it: &Witness| {
+            it.line.is_overdue(now_ms)
+                || (it.line.has_rested(rest_ms, now_ms) && (has_listened || !it.is_heard))
+        };
+        let due = self.witnesses.iter().filter(|(_, it)| is_due(it));
+        let mut questions = BTreeMap::from_iter(due.map(|(&node, _)| (node, Vec::new())));
+        for open in self.open.iter().take_while(|_| has_listened) {
+            for node in &open.members {
+                let spans = questions.get_mut(node).filter(|it| it.len() <= MAX_ASKED_SPANS);
+                spans.into_iter().for_each(|it| it.push(open.span.clone()));
+            }
+        }
+        for (node, mut spans) in questions.into_iter().filter(|(_, it)| !has_listened || !it.is_empty()) {
+            if !(1..=MAX_ASKED_SPANS).contains(&spans.len()) {
+                spans = vec![Span::default()];
+            }
+            let nonce = self.witnesses.entry(node).or_default().line.ask(nonces, now_ms);
+            let (release, archived) = archived.map_or((0, 0), |(cut, beat)| (cut.filed_through(node), beat));
+            let pulse = self.pulse.clone();
+            out.send(node, FeedMessage::Close(Close { nonce, pulse, spans, release, archived }.into()));
+        }
+    }
+
+    /// The keys whose ranges must be asked through their logs, apart from those that are `under_way`.
+    pub fn nudges(&mut self, under_way: &BTreeSet<&Bytes>, now_ms: Millis) -> Vec<Bytes> {
+        let (age_ms, mut keys) = (now_ms - self.begun_ms, Vec::new());
+        // No node answers while the feed is off, or if this key is no feeder's.
+        let answered = self.open.iter_mut().filter(|it| !it.words.is_empty());
+        for open in answered.take_while(|_| self.has_listened) {
+            let is_due = match open.nudged_ms {
+                Some(at_ms) => now_ms - at_ms >= RESEND_MS,
+                None => age_ms >= NUDGE_AFTER_MS,
+            };
+            if is_due && under_way.len() + keys.len() < MAX_NUDGES {
+                open.nudged_ms = Some(now_ms);
+                let parts = asking::divide(&open.span, open.words.iter().map(|(_, it)| &it.span));
+                keys.extend(parts.into_iter().map(|it| it.start).filter(|key| !under_way.contains(key)));
+            }
+        }
+        keys
+    }
+
+    pub fn stall(&self, now_ms: Millis) -> Option<String> {
+        let first = self.open.first().filter(|_| now_ms - self.begun_ms >= STALL_MS)?;
+        let (count, key) = (self.open.len(), first.span.start.escape_ascii());
+        Some(format!("{count} of the ranges have no majority that answers, among them the one at \"{key}\""))
+    }
+}
+
+/// Only a history that operators have overruled can go back.
+fn advance(cut: &mut Cut, span: &Span, stamp: Stamp) {
+    let may_go_back = |part: &Span| cut.overruled.iter().any(|it| it.overlaps(part));
+    let parts =
+        cut.frontier.parts(span).filter(|(part, old)| *old < stamp || (*old > stamp && may_go_back(part)));
+    for (part, _) in SmallVec::<[_; 1]>::from_iter(parts) {
+        cut.frontier.set(&part, stamp);
+    }
+}

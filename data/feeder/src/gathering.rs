@@ -1,0 +1,291 @@
+//! Reads one share of a beat from the nodes, and passes on the records that a majority of their copies gives alike.
+//!
+//! Every node sends its rows in order, a page at a time. A row that a node should have, and has passed over, counts as its
+//! word against that row. So a majority can neither add a record nor lose one, and no one waits for the slowest copy.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use countersign_rules::Map;
+use countersign_types::feed::{Gap, GapReason, Record, Share, Tape};
+use countersign_types::wire::Packed;
+use countersign_types::wire::feed::{AskRows, FeedMessage, Place, Row, Stretch};
+use countersign_types::wire::write::InPlace;
+use countersign_types::{Bytes, Millis, Outbox, ProcessId, Role, Span, keys};
+use smallvec::SmallVec;
+
+use crate::asking::{self, Line, Nodes};
+use crate::coverage::Coverage;
+use crate::cut::Cut;
+use crate::limits::*;
+
+/// How far a node has sent its rows.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Reach {
+    Through(Place),
+    End,
+}
+
+pub struct Page {
+    pub tenure: u64,
+    pub stretches: Packed<Stretch>,
+    pub rows: Packed<Row>,
+    pub last: Option<Place>,
+}
+
+#[derive(Default)]
+struct Source {
+    line: Line,
+    /// Where the page that it was last asked for begins, and whether that is a first page.
+    asked: (Place, bool),
+    stream: Option<Stream>,
+    is_down: bool,
+}
+
+struct Stream {
+    tenure: u64,
+    stretches: Vec<Stretch>,
+    reach: Reach,
+}
+
+/// The tapes that nodes have given for one place.
+type Versions = SmallVec<[(Bytes, Nodes); 1]>;
+
+pub struct Gathering {
+    last: Arc<Cut>,
+    pub cut: Arc<Cut>,
+    wanted: Vec<Stretch>,
+    sources: BTreeMap<ProcessId, Source>,
+    /// `None` while it is out of date.
+    coverage: Option<Coverage>,
+    undecided: BTreeMap<Place, Versions>,
+    /// Every place through this one is decided.
+    decided: Place,
+    /// The nodes that have sent no more than this hold the beat up.
+    needed: Reach,
+    /// The keys for which no further page can help, since too few nodes have their records or agree on them.
+    troubled: Vec<Span>,
+    begun_ms: Millis,
+    advanced_ms: Millis,
+    accepts_gaps: bool,
+    pub gaps: Vec<Gap>,
+}
+
+impl Gathering {
+    pub fn new(last: Arc<Cut>, cut: Arc<Cut>, now_ms: Millis) -> Self {
+        let mut wanted = cut.changes(&last);
+        wanted.retain(|it| it.after < it.through);
+        let overruled = |span: &Span| Gap { span: span.clone(), reason: GapReason::Overruled };
+        Self {
+            gaps: cut.overruled.iter().map(overruled).collect(),
+            last,
+            cut,
+            wanted,
+            sources: BTreeMap::new(),
+            coverage: None,
+            undecided: BTreeMap::new(),
+            decided: Place::default(),
+            needed: Reach::Through(Place::default()),
+            troubled: Vec::new(),
+            begun_ms: now_ms,
+            advanced_ms: now_ms,
+            accepts_gaps: false,
+        }
+    }
+
+    pub fn handle_link_down(&mut self, node: ProcessId) {
+        self.sources.entry(node).and_modify(|it| it.is_down = true);
+    }
+
+    pub fn handle(&mut self, node: ProcessId, nonce: u64, Page { tenure, stretches, rows, last }: Page) {
+        let Some(source) = self.sources.get_mut(&node) else { return };
+        if !source.line.take_answer(nonce) {
+            return;
+        }
+        let (reach, (after, is_first)) = (last.map_or(Reach::End, Reach::Through), &source.asked);
+        match &mut source.stream {
+            _ if *is_first => {
+                let stretches = Vec::from_iter(stretches.iter());
+                self.coverage.take_if(|_| source.stream.as_ref().is_none_or(|it| it.stretches != stretches));
+                if source.stream.replace(Stream { tenure, stretches, reach: reach.clone() }).is_some() {
+                    retract(&mut self.undecided, node);
+                }
+            }
+            Some(stream) if stream.tenure == tenure => stream.reach = reach.clone(),
+            _ => {
+                (source.stream, self.coverage) = (None, None);
+                return retract(&mut self.undecided, node);
+            }
+        }
+        let after = after.max(&self.decided);
+        for (Row::<InPlace> { stamp, home, tape }, _) in rows.views() {
+            let place = (stamp, rows.share(home));
+            if place <= *after || matches!(&reach, Reach::Through(last) if place > *last) {
+                continue;
+            }
+            let versions = self.undecided.entry(place).or_default();
+            if !versions.iter().any(|(_, nodes)| nodes.contains(&node)) {
+                match versions.iter_mut().find(|(it, _)| **it == **tape) {
+                    Some((_, nodes)) => nodes.push(node),
+                    None => versions.push((rows.share(tape), Nodes::from_iter([node]))),
+                }
+            }
+        }
+    }
+
+    /// Adds the records that are now certain. Returns whether those were the last.
+    pub fn review(&mut self, map: &Map, now_ms: Millis, records: &mut Vec<Record>) -> bool {
+        let count = self.sources.len();
+        self.sources.retain(|&node, _| map.charter().role(node).is_some());
+        self.coverage.take_if(|_| self.sources.len() != count);
+        if self.wanted.is_empty() || self.awaits_first_pages(now_ms) {
+            return self.wanted.is_empty();
+        }
+        self.accepts_gaps |= self.has_waited_out(map, now_ms);
+        let coverage = self.coverage.take().unwrap_or_else(|| {
+            let streams = self.sources.iter().filter_map(|(&node, it)| Some((node, it.stream.as_ref()?)));
+            Coverage::new(&self.wanted, streams.map(|(node, it)| (node, &it.stretches[..])), map)
+        });
+        let is_reported = |span: &&Span| self.gaps.iter().any(|it| it.span.covers(span));
+        self.troubled = coverage.lacking.iter().filter(|it| !is_reported(it)).cloned().collect();
+        if self.accepts_gaps {
+            std::mem::take(&mut self.troubled)
+                .into_iter()
+                .for_each(|it| report(&mut self.gaps, it, GapReason::NotKept));
+        }
+        let before = self.decided.clone();
+        let is_done = self.troubled.is_empty() && self.decide(&coverage, asking::majority(map), records);
+        if self.decided != before {
+            self.advanced_ms = now_ms;
+        }
+        self.coverage = Some(coverage);
+        is_done
+    }
+
+    /// Working out the coverage is dear, so it is not done for each node that answers.
+    fn awaits_first_pages(&self, now_ms: Millis) -> bool {
+        let is_awaited = |(node, it): (_, &Source)| {
+            it.stream.is_none() && !it.is_down && !self.cut.unheard.contains_key(node)
+        };
+        now_ms - self.begun_ms < HEARING_MS
+            && (self.sources.is_empty() || self.sources.iter().any(is_awaited))
+    }
+
+    fn decide(&mut self, coverage: &Coverage, majority: usize, records: &mut Vec<Record>) -> bool {
+        let reach = |node: &ProcessId| &self.sources[node].stream.as_ref().expect("a witness has one").reach;
+        let of_panel = |nodes: &Nodes| asking::reached_by(majority, nodes.iter().map(reach));
+        // Beyond this, some range may have a record that no node has sent yet.
+        self.needed = coverage.panels.iter().filter_map(of_panel).min().cloned().unwrap_or(Reach::End);
+        while let Some(entry) = self.undecided.first_entry() {
+            let (place @ (stamp, home), here) = (entry.key(), Reach::Through(entry.key().clone()));
+            if here > self.needed {
+                break;
+            }
+            if let Some(witnesses) = coverage.witnesses(*stamp, home).filter(|it| it.len() >= majority) {
+                let votes = |nodes: &Nodes| nodes.iter().filter(|it| witnesses.contains(it)).count();
+                let agreed = entry.get().iter().find(|(_, nodes)| votes(nodes) >= majority);
+                let denies = |node: &&ProcessId| {
+                    *reach(node) >= here && !entry.get().iter().any(|(_, nodes)| nodes.contains(node))
+                };
+                let is_settled = match agreed {
+                    Some((tape, _)) => Tape::read(tape, *stamp, &home.kept(), records).is_some(),
+                    None => witnesses.iter().filter(denies).count() >= majority,
+                };
+                if !is_settled {
+                    let span = Span { start: home.kept(), end: Some(keys::successor(home)) };
+                    let is_sending = |node| *reach(node) < here && !self.sources[node].line.is_silent();
+                    if !self.accepts_gaps || witnesses.iter().any(is_sending) {
+                        self.troubled.extend((!witnesses.iter().any(is_sending)).then_some(span));
+                        self.needed = here;
+                        return false;
+                    }
+                    report(&mut self.gaps, span, GapReason::Differs);
+                }
+            }
+            self.decided = place.clone();
+            entry.remove();
+        }
+        match &self.needed {
+            Reach::Through(place) => self.decided = place.max(&self.decided).clone(),
+            Reach::End => return true,
+        }
+        false
+    }
+
+    /// Whether there is no more hope for the troubled keys. A silent node may have their records, so it is awaited for as long
+    /// as it is a member of their ranges or counts as alive.
+    fn has_waited_out(&self, map: &Map, now_ms: Millis) -> bool {
+        let waited_ms = now_ms - self.advanced_ms;
+        if self.troubled.is_empty() || waited_ms < GAP_AFTER_MS {
+            return false;
+        }
+        let ranges = || self.troubled.iter().flat_map(|span| map.overlapping(span));
+        self.silent().all(|node| {
+            waited_ms >= GAP_BESIDE_DEAD_MS
+                && map.is_dead(node)
+                && !ranges().any(|range| asking::members(map, range).contains(&node))
+        })
+    }
+
+    fn silent(&self) -> impl Iterator<Item = ProcessId> {
+        self.sources
+            .iter()
+            .filter(|(_, it)| it.stream.is_none() || it.line.is_silent())
+            .map(|(&node, _)| node)
+    }
+
+    /// Asks for the next pages. While some keys are troubled it has nodes begin again, since they may have caught up.
+    pub fn ask(&mut self, share: Share, map: &Map, nonces: &mut u64, now_ms: Millis, out: &mut Outbox) {
+        let nodes = || map.charter().with_role(Role::Node);
+        let page_bytes = (PAGES_BYTES / nodes().count().max(1)).clamp(PAGE_BYTES.0, PAGE_BYTES.1) as u32;
+        for node in nodes() {
+            let source = self.sources.entry(node).or_default();
+            let has_rested = source.line.has_rested(again_ms(now_ms - self.advanced_ms), now_ms);
+            source.asked = match source.stream.as_ref().map(|it| &it.reach) {
+                _ if source.line.is_overdue(now_ms) => source.asked.clone(),
+                _ if source.line.is_waiting() => continue,
+                Some(reach @ Reach::Through(last)) if *reach <= self.needed && self.troubled.is_empty() => {
+                    (last.max(&self.decided).clone(), false)
+                }
+                Some(_) if self.troubled.is_empty() => continue,
+                _ if has_rested => (self.decided.clone(), true),
+                _ => continue,
+            };
+            let (nonce, (after, wants_stretches)) = (source.line.ask(nonces, now_ms), source.asked.clone());
+            let (filed_after, through) = (self.last.filed_through(node), self.cut.beat);
+            let ask = AskRows { nonce, share, filed_after, after, through, page_bytes, wants_stretches };
+            out.send(node, FeedMessage::AskRows(ask.into()));
+        }
+    }
+
+    pub fn stall(&self, map: &Map, now_ms: Millis) -> Option<String> {
+        let silent = Vec::from_iter(self.silent().map(|node| map.charter().name(node))).join(", ");
+        let cause = match self.troubled.first() {
+            Some(span) => format!("no majority has the same records for \"{}\"", span.start.escape_ascii()),
+            None => "too few nodes have sent their records".into(),
+        };
+        let detail = if silent.is_empty() { cause } else { format!("{cause}; no answer from {silent}") };
+        (now_ms - self.advanced_ms >= STALL_MS).then_some(detail)
+    }
+}
+
+/// A node that begins again sends its rows again. A liar could otherwise pile up new ones each time.
+fn retract(undecided: &mut BTreeMap<Place, Versions>, node: ProcessId) {
+    undecided.retain(|_, versions| {
+        versions.iter_mut().for_each(|(_, nodes)| nodes.retain(|it| *it != node));
+        versions.retain(|(_, nodes)| !nodes.is_empty());
+        !versions.is_empty()
+    });
+}
+
+/// Gaps that touch are joined, and so are all beyond [`MAX_GAPS`].
+fn report(gaps: &mut Vec<Gap>, span: Span, reason: GapReason) {
+    let is_full = gaps.len() >= MAX_GAPS;
+    match gaps.last_mut().filter(|it| it.reason == reason).map(|it| &mut it.span) {
+        Some(last) if is_full || last.end.as_ref() == Some(&span.start) => {
+            let end = last.end.take().zip(span.end).map(|(one, other)| one.max(other));
+            *last = Span { start: span.start.min(last.start.clone()), end };
+        }
+        _ => gaps.push(Gap { span, reason }),
+    }
+}

@@ -1,0 +1,48 @@
+//! The feeder's bounds, each with its reason.
+
+use countersign_types::Millis;
+
+/// How long a beat waits for a node that does not answer. Leaving one out costs some safety only in a range that also has
+/// a liar and a third copy that is behind. Every beat is later by this much while a node is silent.
+pub const HEARING_MS: Millis = 300;
+/// A node is asked again if its answer takes this long. The wait doubles each time, so that a slow node is not flooded.
+pub const RESEND_MS: Millis = 500;
+pub const MAX_RESEND_MS: Millis = 4_000;
+/// The least time between two questions about the same trouble. Followers mostly need one round trip to catch up.
+pub const AGAIN_MS: Millis = 20;
+/// That time grows with the trouble's age, up to this.
+pub const MAX_AGAIN_MS: Millis = 500;
+/// A range whose copies have not settled by then is asked through its log.
+pub const NUDGE_AFTER_MS: Millis = 150;
+/// Ranges that are asked through their logs at once. It is well within what a router takes on.
+pub const MAX_NUDGES: usize = 2_048;
+/// Beyond this many spans a node is asked for all its copies, so that the question fits in a message.
+pub const MAX_ASKED_SPANS: usize = 256;
+
+/// The pages that all nodes together send at once, and the bounds on one. This is about what a feeder holds in memory.
+pub const PAGES_BYTES: usize = 64 << 20;
+pub const PAGE_BYTES: (usize, usize) = (256 << 10, 4 << 20);
+/// It asks for no pages while this many events wait for its owner.
+pub const MAX_EVENTS: usize = 16;
+/// The first feeder closes no more beats while this many wait to be gathered. Each takes 10 MB at 180,000 ranges.
+pub const MAX_WAITING_CUTS: usize = 8;
+
+/// A gap costs operators a new base backup, so records that seem lost are first awaited for this long: a copy may be
+/// catching up.
+pub const GAP_AFTER_MS: Millis = 10_000;
+/// The same while some node is dead, which may come back with them.
+pub const GAP_BESIDE_DEAD_MS: Millis = 60_000;
+
+/// How long to wait between questions about trouble of this age.
+pub fn again_ms(age_ms: Millis) -> Millis {
+    (age_ms / 4).clamp(AGAIN_MS, MAX_AGAIN_MS)
+}
+
+/// A node's copies that count within one range of the map. An honest node has more only if the map lacks as many splits.
+pub const MAX_WORDS: usize = 32;
+/// A beat that has waited this long says what for.
+pub const STALL_MS: Millis = 2_000;
+/// How many times over a node's stretches may cover all keys. An honest one adds a layer with each image of a range.
+pub const MAX_LAYERS: usize = 16;
+/// A beat lists about this many gaps at most. The last one then grows to cover the rest.
+pub const MAX_GAPS: usize = 64;

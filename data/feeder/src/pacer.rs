@@ -1,0 +1,129 @@
+//! The first feeder begins one beat after another. Clocks only set the pace.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use countersign_router::Router;
+use countersign_types::command::Command;
+use countersign_types::feed::{Beat, Begun, Pulse, Stamp};
+use countersign_types::wire::Packed;
+use countersign_types::wire::feed::Standing;
+use countersign_types::{Bytes, Machine, Millis, Now, Outbox, ProcessId};
+
+use crate::closing::Closing;
+use crate::cut::Cut;
+
+pub struct Pacer {
+    /// Sets its pulses apart from those of earlier runs.
+    run: u64,
+    beat_ms: Millis,
+    next_at_ms: Millis,
+    /// The highest beat that is known to have begun.
+    highest: Beat,
+    /// Whether it has fixed a cut since it started.
+    has_cut: bool,
+    newest: Option<Arc<Cut>>,
+    closing: Option<Closing>,
+    /// The last cut in the archive, and the last beat that has added nothing to it.
+    archived: Option<(Arc<Cut>, Beat)>,
+    /// The keys of the empty writes that are under way, by their tags.
+    nudges: BTreeMap<u64, Bytes>,
+}
+
+impl Pacer {
+    pub fn new(run: u64, last: Option<Arc<Cut>>, beat_ms: Millis) -> Self {
+        Self {
+            run,
+            beat_ms,
+            next_at_ms: 0,
+            highest: last.as_ref().map_or(0, |it| it.beat) + 1,
+            has_cut: false,
+            archived: last.clone().map(|it| (it.clone(), it.beat)),
+            newest: last,
+            closing: None,
+            nudges: BTreeMap::new(),
+        }
+    }
+
+    pub fn go_on_from(&mut self, cut: &Arc<Cut>) {
+        (self.newest, self.closing) = (Some(cut.clone()), None);
+        self.highest = self.highest.max(cut.beat + 1);
+        if let Some((_, beat)) = self.archived.as_mut().filter(|(archived, _)| cut.is_idle_since(archived)) {
+            *beat = cut.beat;
+        }
+    }
+
+    pub fn note_archived(&mut self, cut: &Arc<Cut>) {
+        let beat = self.archived.as_ref().map_or(cut.beat, |(_, beat)| cut.beat.max(*beat));
+        // An idle cut may not be stored, so a feeder must still be able to go on from the older one.
+        let older = self.archived.take().map(|(older, _)| older).filter(|it| cut.is_idle_since(it));
+        self.archived = Some((older.unwrap_or_else(|| cut.clone()), beat));
+    }
+
+    pub fn handle(
+        &mut self,
+        node: ProcessId,
+        (nonce, pulse): (u64, Pulse),
+        copies: &Packed<Standing>,
+        router: &Router,
+    ) {
+        let Some(closing) = &mut self.closing else { return };
+        if pulse != *closing.pulse() {
+            if pulse.value.beat < closing.pulse().value.beat
+                || !pulse.is_genuine(&router.log().identity().cluster, router.charter())
+            {
+                return;
+            }
+            self.highest = self.highest.max(pulse.value.beat);
+            // An earlier feeder has begun beats that the archive lacks. This cut would leave out what was written since.
+            if !self.has_cut {
+                return (self.closing, self.next_at_ms) = (None, 0);
+            }
+        }
+        closing.handle(node, nonce, copies);
+    }
+
+    pub fn handle_link_down(&mut self, node: ProcessId) {
+        self.closing.iter_mut().for_each(|it| it.handle_link_down(node));
+    }
+
+    pub fn review(&mut self, router: &Router, now: Now) -> Option<Arc<Cut>> {
+        // An amendment may revoke a node whose word has counted.
+        self.closing.take_if(|it| it.charter() != router.log().map().charter().number);
+        let cut = self.closing.as_mut()?.review(router.log().map(), now)?;
+        self.has_cut = true;
+        Some(cut.into())
+    }
+
+    pub fn tick(
+        &mut self,
+        has_room: bool,
+        router: &mut Router,
+        nonces: &mut u64,
+        now: Now,
+        out: &mut Outbox,
+    ) {
+        while let Some((tag, _)) = router.poll_encoded() {
+            self.nudges.remove(&tag);
+        }
+        if self.closing.is_none() && has_room && now.steady_ms >= self.next_at_ms {
+            (self.highest, self.next_at_ms) = (self.highest + 1, now.steady_ms + self.beat_ms);
+            let begun = Begun { beat: self.highest, charter: router.charter().number, feeder: self.run };
+            let pulse = router.log().identity().sign(begun);
+            self.closing = Some(Closing::new(pulse, self.newest.clone(), router.log().map(), now));
+        }
+        let Some(closing) = &mut self.closing else { return };
+        closing.follow_map(router.log().map());
+        closing.ask(self.archived.as_ref().map(|(cut, beat)| (&**cut, *beat)), nonces, now.steady_ms, out);
+        for key in closing.nudges(&self.nudges.values().collect(), now.steady_ms) {
+            *nonces = nonces.wrapping_add(1);
+            router.raise_stamp(Stamp::start_of(closing.pulse().value.beat));
+            router.submit(now, *nonces, Command::Cancel { key: key.clone() });
+            self.nudges.insert(*nonces, key);
+        }
+    }
+
+    pub fn stall(&self, now_ms: Millis) -> Option<String> {
+        self.closing.as_ref()?.stall(now_ms)
+    }
+}

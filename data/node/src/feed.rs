@@ -1,0 +1,226 @@
+//! The node's side of the change feed: it closes beats, answers feeders, and bounds the records that it keeps for them.
+//!
+//! No write waits for any of this. Records that no feeder takes are dropped in the end, and the feed then reports a gap.
+
+use std::collections::VecDeque;
+
+use countersign_raft::{Environment, NextTick};
+use countersign_types::disk::Lsn;
+use countersign_types::feed::{Beat, Pulse};
+use countersign_types::report::{Kind, Report};
+use countersign_types::wire::Packed;
+use countersign_types::wire::feed::{AskRows, BeatNews, Close, Due, FeedMessage, Standing};
+use countersign_types::{Millis, Peer, ProcessId};
+
+use crate::env::Env;
+use crate::executor::Executor;
+use crate::limits::*;
+use crate::range::state::State;
+use crate::replica::turn::Done;
+use crate::storage::record::Record;
+
+#[derive(Default)]
+pub struct Feed {
+    /// Where the latest pulse ends in the write-ahead log.
+    logged_at: Lsn,
+    /// The questions that wait for the log to be synced so far, each with the pulse of its time.
+    closing: VecDeque<(Lsn, Pulse, Peer, Box<Close>)>,
+    /// The pages that wait for their turn, and how many are being read.
+    asked: VecDeque<(Peer, Box<AskRows>)>,
+    reading: usize,
+    /// Drawn anew whenever it begins to keep records.
+    tenure: Option<u64>,
+    /// The last beat that a feeder has called archived, and when.
+    archived: Option<(Beat, Millis)>,
+    /// Since when it has kept records that may not be archived.
+    kept_since_ms: Option<Millis>,
+    reports_at_ms: Millis,
+    charter: Option<u32>,
+}
+
+impl Feed {
+    /// Begins or ceases to keep records, as the charter says.
+    pub fn follow_charter(&mut self, Executor { env, replicas, services, .. }: &mut Executor) {
+        let (charter, records) = (env.chain.charter(), env.local.records.get_mut());
+        if self.charter.replace(charter.number) == Some(charter.number) {
+            return;
+        }
+        // After an epoch, a node that joins might be unable to check it.
+        let is_void = |it: &Pulse| {
+            it.value.charter <= charter.number && !it.is_genuine(&env.chain.identity().cluster, charter)
+        };
+        env.local.beats.pulse.take_if(|it| is_void(it));
+        if charter.feeders.is_empty() == records.is_on() && !records.is_newer_than(charter.number) {
+            (self.tenure, self.kept_since_ms) = (None, None);
+            match records.is_on() {
+                true => records.stop(&mut *services.store),
+                false => {
+                    let copies = replicas.all().map(|it| &it.state).filter(|it| it.owns_keys());
+                    records.start(charter.number, copies.map(|it| (&it.shape().span, it.newest_stamp())));
+                }
+            }
+        }
+        self.archived.take_if(|_| !records.is_on());
+    }
+
+    /// Returns whether the notes that came with this may be read. They may not while this node lacks the charter to check their
+    /// pulse. Their sender's head has it fetch that.
+    #[inline]
+    pub fn hear(&mut self, executor: &mut Executor, from: ProcessId, news: BeatNews) -> bool {
+        let env = &mut executor.env;
+        if news.beat == 0 && env.local.beats.pulse.is_none() {
+            return true;
+        }
+        env.local.beats.note_named(from, news.beat);
+        let Some(pulse) = news.pulse.filter(|it| it.value.beat > env.local.beats.open()) else { return true };
+        self.follow_pulse(executor, &pulse);
+        pulse.value.charter <= executor.env.chain.charter().number
+    }
+
+    fn follow_pulse(&mut self, Executor { env, services, .. }: &mut Executor, pulse: &Pulse) {
+        if pulse.value.beat > env.local.beats.open()
+            && pulse.is_genuine(&env.chain.identity().cluster, env.chain.charter())
+        {
+            env.local.beats.pulse = Some(pulse.clone());
+            self.logged_at = services.wal.append(&Record::Pulse(pulse.clone()));
+        }
+    }
+
+    pub fn handle(&mut self, executor: &mut Executor, from: Peer, message: FeedMessage) {
+        match message {
+            _ if !executor.env.chain.charter().feeders.contains(&from.id) => {}
+            FeedMessage::Close(close) => self.close(executor, from, close),
+            FeedMessage::AskRows(ask) => {
+                self.asked.retain(|(earlier, _)| *earlier != from);
+                self.asked.extend((self.asked.len() < MAX_FEED_QUESTIONS).then_some((from, ask)));
+            }
+            FeedMessage::Closed { .. } | FeedMessage::Rows { .. } => {}
+        }
+    }
+
+    fn close(&mut self, executor: &mut Executor, from: Peer, close: Box<Close>) {
+        self.follow_pulse(executor, &close.pulse);
+        let Executor { env, services, .. } = executor;
+        let Some(pulse) = env.local.beats.pulse.clone() else { return };
+        let release = close.release.min(pulse.value.beat - 1);
+        env.local.records.get_mut().release(release, &mut *services.store);
+        if self.archived.is_none_or(|(beat, _)| beat < close.archived) {
+            (self.archived, self.kept_since_ms) =
+                (Some((close.archived.min(pulse.value.beat), env.now())), None);
+        }
+        self.closing.retain(|(.., earlier, _)| *earlier != from);
+        if self.closing.len() < MAX_FEED_QUESTIONS {
+            // The followers of a quiet range would otherwise not apply its last write for a while.
+            let is_untold =
+                |it: &&State| it.raft.leads() && it.raft.next_tick(&executor.env) > NextTick::Never;
+            let ranges =
+                Vec::from_iter(copies(executor, &close).into_iter().filter(is_untold).map(State::range));
+            for range in ranges {
+                executor.call(range, |it, turn| it.state.raft.announce_commit(turn.env, &mut turn.out.raft));
+            }
+            self.closing.push_back((self.logged_at, pulse, from, close));
+        }
+    }
+
+    /// A node that forgot having closed a beat could confirm more writes in it. So it answers only once its log has the pulse.
+    #[inline]
+    pub fn flush(&mut self, executor: &mut Executor) {
+        let synced = executor.services.wal.synced;
+        while let Some((_, pulse, to, close)) = self.closing.pop_front_if(|(lsn, ..)| *lsn <= synced) {
+            let mut listed = Packed::default();
+            copies(executor, &close).into_iter().for_each(|copy| listed.push(&standing(copy)));
+            let (nonce, head) = (close.nonce, executor.env.chain.head());
+            executor
+                .services
+                .outgoing
+                .out
+                .send(to, FeedMessage::Closed { nonce, head, pulse, copies: listed });
+        }
+        while let Some((to, ask)) = self.asked.pop_front_if(|_| self.reading < MAX_FEED_READS) {
+            let (Executor { env, replicas, .. }, nonce) = (&*executor, ask.nonce);
+            let (records, tenure) =
+                (env.local.records.borrow(), *self.tenure.get_or_insert_with(|| env.random()));
+            let copies = || replicas.all().map(|it| &it.state).filter(|it| it.owns_keys());
+            let applied = || copies().map(|it| (&it.shape().span, it.summary.stamp));
+            let stretches = if ask.wants_stretches {
+                records.stretches(ask.filed_after, applied())
+            } else {
+                Packed::default()
+            };
+            let answer = move |(rows, last)| FeedMessage::Rows { nonce, tenure, stretches, rows, last };
+            let task = records.read(ask).map(move |page| Done::Fed(to, answer(page).into()));
+            drop(records);
+            self.reading += 1;
+            executor.spawn(task);
+        }
+    }
+
+    pub fn send_page(&mut self, executor: &mut Executor, to: Peer, page: FeedMessage) {
+        self.reading -= 1;
+        executor.services.outgoing.out.send(to, page);
+    }
+
+    /// How long ago the archive last took a beat, as far as this node knows. `None` while the feed is off.
+    pub fn lag_ms(&self, env: &Env) -> Option<Millis> {
+        self.archived.map(|(_, at_ms)| env.now() - at_ms)
+    }
+
+    /// Called each second.
+    pub fn tick(&mut self, executor: &mut Executor) {
+        let Executor { env, services, .. } = executor;
+        if !env.keeps_records() {
+            return;
+        }
+        self.archived.get_or_insert((0, env.now()));
+        let lag_ms = self.lag_ms(env).unwrap_or(0);
+        if lag_ms >= FEED_STALLED_MS && env.now() >= self.reports_at_ms {
+            self.reports_at_ms = env.now() + FEED_STALLED_MS;
+            let detail = format!("no feeder has archived a beat for {} s", lag_ms / 1000);
+            let report =
+                Report { culprit: None, ..Report::observed(Kind::FeedStalled, env.me, None, detail) };
+            env.chain.report(env.clock, report);
+        }
+        let kept_ms = env.now() - *self.kept_since_ms.get_or_insert(env.now());
+        let bytes = env.local.records.get_mut().bytes();
+        let is_short = || env.local.disk_full || bytes > services.store.usage().free_bytes;
+        let why = match bytes {
+            1.. if kept_ms >= env.chain.charter().keep_feed_ms => "`keep_feed` has passed",
+            SPARED_FEED_BYTES.. if is_short() => "its disk is short of space",
+            _ => return,
+        };
+        let detail = format!("it has dropped {bytes} bytes of records that were not archived, since {why}");
+        env.chain.report(env.clock, Report::observed(Kind::FeedGap, env.me, None, detail));
+        env.local.records.get_mut().stop(&mut *services.store);
+        services.checkpoints.request();
+        self.charter = None;
+        self.follow_charter(executor);
+    }
+}
+
+/// Those that a feeder asks about, in the order of their keys.
+fn copies<'a>(executor: &'a Executor, close: &Close) -> Vec<&'a State> {
+    let asked = close.spans.iter().flat_map(|span| executor.replicas.overlapping(span));
+    let mut copies =
+        Vec::from_iter(asked.take(executor.env.chain.map().range_count() * 2 + close.spans.len()));
+    copies.sort_by_key(|it| &it.shape().span.start);
+    copies.dedup_by_key(|it| it.range());
+    // Its stamps may have gone back, and its log does not show that yet.
+    copies.retain(|it| !executor.replicas.get(it.range()).is_some_and(|it| it.has_unlogged_doubt()));
+    copies
+}
+
+fn standing(copy: &State) -> Standing {
+    let can_tell = copy.raft.is_ready() && copy.raft.may_answer() && !copy.has_unchecked();
+    // The keys of a frozen range may be written in the one that has absorbed it.
+    let due = (can_tell && !copy.latest().is_frozen).then(|| Due {
+        range: copy.range(),
+        version: copy.latest().version,
+        stamp: copy.newest_stamp(),
+    });
+    Standing {
+        span: copy.shape().span.clone(),
+        applied: copy.summary.stamp,
+        overruled: copy.summary.overruled.clone(),
+        due,
+    }
+}

@@ -1,0 +1,68 @@
+//! Gives each entry its stamp, and its records for the change feed. The leader and its followers run this same code.
+//!
+//! Stamps are part of the range's state, and are counted whether or not the feed is on. Records are each node's own.
+
+use countersign_kv::snapshot::List;
+use countersign_kv::taping;
+use countersign_types::command::{Command, Effect, Route};
+use countersign_types::feed::{Change, Stamp, Tape};
+use countersign_types::{Bytes, Span, keys};
+
+use crate::env::Env;
+
+/// What the change feed needs of an entry that has been worked out.
+#[derive(Default)]
+pub struct Fed {
+    /// The default leaves the range's as it is.
+    pub stamp: Stamp,
+    pub records: Option<Box<Taped>>,
+}
+
+pub struct Taped {
+    pub home: Bytes,
+    pub tape: Tape,
+}
+
+/// Where a write that is about to be worked out notes its changes, if the node keeps records.
+#[inline]
+pub fn blank(command: &Command, env: &Env) -> Option<Box<Taped>> {
+    let has_none = || matches!(command, Command::Across(step) if step.decisions().is_empty());
+    if !env.keeps_records() || !command.changes_data() || has_none() {
+        return None;
+    }
+    let Route::At(key) = command.route() else { return None };
+    let tape = Tape::with_capacity(countersign_kv::command_bytes(command));
+    Some(Taped { home: keys::group(key).into(), tape }.into())
+}
+
+/// Ends that, once the write has had these effects. A plain `SET` and a restore's steps have noted nothing themselves.
+#[inline]
+pub fn filled(records: Option<Box<Taped>>, effects: &[Effect]) -> Option<Box<Taped>> {
+    let mut records = records.filter(|_| !effects.is_empty())?;
+    if records.tape.bytes().is_empty() {
+        effects.iter().for_each(|effect| taping::effect(effect, &mut records.tape));
+        records.tape.end_record();
+    }
+    Some(records)
+}
+
+/// The record of an entry that has opened a snapshot with these effects, if that is a backup's.
+pub fn opening(effects: &[Effect], bounds: &Span) -> Option<Box<Taped>> {
+    let id = List::decode(effects.first()?.value.as_deref()).newest().filter(|id| id.is_backups())?;
+    Some(one(bounds, |tape| tape.push(Change::Snapshot { id, span: bounds.clone() })))
+}
+
+pub fn purge(span: &Span) -> Box<Taped> {
+    one(span, |tape| tape.push(Change::Purge(span.clone())))
+}
+
+pub fn rulings(rows: &[Effect], bounds: &Span) -> Box<Taped> {
+    one(bounds, |tape| rows.iter().for_each(|row| taping::effect(row, tape)))
+}
+
+fn one(span: &Span, write: impl FnOnce(&mut Tape)) -> Box<Taped> {
+    let mut tape = Tape::default();
+    write(&mut tape);
+    tape.end_record();
+    Taped { home: span.start.clone(), tape }.into()
+}
