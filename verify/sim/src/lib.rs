@@ -91,22 +91,16 @@ impl std::fmt::Display for Failure {
 
 /// Runs one seed. The same code and seed always give the same events and the same result.
 pub fn run(seed: u64, mode: Mode, tracer: Option<Tracer<'_>>) -> Result<Tally, Failure> {
-    run_paying(seed, mode, false, tracer)
-}
-
-/// The same, with clients that move money between ranges if it `pays`.
-pub fn run_paying(seed: u64, mode: Mode, pays: bool, tracer: Option<Tracer<'_>>) -> Result<Tally, Failure> {
-    run_world(World::new(seed, mode, 0, tracer), seed, pays)
+    run_world(World::new(seed, mode, 0, tracer), seed)
 }
 
 /// The same, with the change feed on.
-pub fn run_feeding(seed: u64, mode: Mode, pays: bool, tracer: Option<Tracer<'_>>) -> Result<Tally, Failure> {
-    run_world(World::new(seed, mode, 1 + seed as usize % 2, tracer), seed, pays)
+pub fn run_feeding(seed: u64, mode: Mode, tracer: Option<Tracer<'_>>) -> Result<Tally, Failure> {
+    run_world(World::new(seed, mode, 1 + seed as usize % 2, tracer), seed)
 }
 
-fn run_world(mut world: World<'_>, seed: u64, pays: bool) -> Result<Tally, Failure> {
+fn run_world(mut world: World<'_>, seed: u64) -> Result<Tally, Failure> {
     let mode = world.mode;
-    world.workload.pays = pays;
     let verdict = catch_unwind(AssertUnwindSafe(|| {
         if matches!(mode, Mode::Liar | Mode::Forks) {
             world.scenario.lying_node =

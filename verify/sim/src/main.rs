@@ -17,9 +17,6 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 struct Arguments {
     #[arg(long, value_enum, default_value_t = Mode::Promises)]
     mode: Mode,
-    /// Add clients that move money between ranges.
-    #[arg(long)]
-    payments: bool,
     /// Turn the change feed on, and compare it with what clients were told.
     #[arg(long)]
     feed: bool,
@@ -40,26 +37,25 @@ struct Arguments {
     trace: bool,
 }
 
-fn run(seed: u64, mode: Mode, [payments, feed, trace]: [bool; 3]) -> Result<Tally, Failure> {
-    let run = if feed { countersign_sim::run_feeding } else { countersign_sim::run_paying };
+fn run(seed: u64, mode: Mode, [feed, trace]: [bool; 2]) -> Result<Tally, Failure> {
+    let run = if feed { countersign_sim::run_feeding } else { countersign_sim::run };
     if !trace {
-        return run(seed, mode, payments, None);
+        return run(seed, mode, None);
     }
     let mut out = std::io::BufWriter::new(std::io::stdout().lock());
     // A reader that has seen enough, such as `head`, is no reason to fail.
-    run(seed, mode, payments, Some(&mut |line| drop(writeln!(out, "{line}"))))
+    run(seed, mode, Some(&mut |line| drop(writeln!(out, "{line}"))))
 }
 
 fn main() -> ExitCode {
-    let Arguments { mode, payments, feed, seed: first, count, jobs, max_failures, trace } =
-        Arguments::parse();
+    let Arguments { mode, feed, seed: first, count, jobs, max_failures, trace } = Arguments::parse();
     let (began, next) = (Instant::now(), AtomicU64::new(0));
     let results = Mutex::new((Tally::default(), 0_u64, 0_usize));
     let work = || {
         while let offset = next.fetch_add(1, Ordering::Relaxed)
             && offset < count
         {
-            let result = run(first.wrapping_add(offset), mode, [payments, feed, trace]);
+            let result = run(first.wrapping_add(offset), mode, [feed, trace]);
             let (total, passed, failed) = &mut *results.lock().expect("no thread panics with the lock");
             match result {
                 Ok(tally) => {

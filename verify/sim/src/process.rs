@@ -151,9 +151,10 @@ impl Process {
             }
             Role::Router => {
                 let seed = start.seed;
-                Program::Router(
-                    Dispatcher::new(Router::open(start, files, now).map_err(|e| refused(&e))?, seed).into(),
-                )
+                let mut dispatcher =
+                    Dispatcher::new(Router::open(start, files, now).map_err(|e| refused(&e))?, seed);
+                dispatcher.is_on_call = true;
+                Program::Router(dispatcher.into())
             }
             Role::Reader => {
                 let share = feeders::share(self.id, &start.genesis.charter);

@@ -8,7 +8,7 @@
 //! | Ledgers | `ONCE ADJUST`, repeated through any router, then and later | Each id applies once, and repeats get its first result |
 //! | Batches | `MSET`, `DEL`, `DELRANGE` and listings, in bulk | A listing has each batch whole or not at all, whatever it crosses |
 //! | The relay | `ONCE ATOMIC` round a ring of counters, and snapshots | See [`moments`](crate::moments) |
-//! | Accounts | `ONCE ATOMIC` and `MGET` across tags, if it is asked for | See [`payers`](crate::payers) |
+//! | Accounts | `ONCE ATOMIC` and `MGET` across tags, and snapshots | See [`payers`](crate::payers) |
 //! | Scratch | `SET`, `DEL` and `DELRANGE` | Nothing here: they grow ranges, and give snapshots deletions to carry |
 
 use std::collections::BTreeSet;
@@ -128,7 +128,6 @@ pub struct Workload {
     purges: Purges,
     moments: Moments,
     payers: Payers,
-    pub pays: bool,
     unique: u64,
     /// Clients finish what they have begun, and begin nothing.
     pub closing: bool,
@@ -149,7 +148,6 @@ impl Workload {
             purges: Purges::default(),
             moments: Moments::default(),
             payers: Payers::default(),
-            pays: false,
             unique: ABSENT,
             closing: false,
             gives_up: false,
@@ -159,7 +157,7 @@ impl Workload {
 
     /// Those that draw their own tasks.
     pub fn busy_clients(&self) -> impl Iterator<Item = usize> + use<> {
-        (0..CLIENTS).chain(FIRST_PAYER..if self.pays { self.clients.len() } else { 0 })
+        (0..CLIENTS).chain(FIRST_PAYER..self.clients.len())
     }
 
     pub fn is_idle(&self) -> bool {
@@ -513,7 +511,7 @@ impl World<'_> {
             self.demand(waiting, |_| (Task::Reconcile(letter), Command::One(ledger)))?;
         }
         self.demand(waiting, |workload| workload.list(false))?;
-        if self.workload.pays && waiting.is_empty() {
+        if waiting.is_empty() {
             let (audited, (task, command)) =
                 (self.tally.count("audits across tags"), self.workload.payers.audit());
             self.demand(waiting, |_| (Task::Payers(task), command))?;

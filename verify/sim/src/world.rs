@@ -314,9 +314,6 @@ impl<'a> World<'a> {
         let channel = |from: Peer| Channel { from: role(from.id), to: role(id), protocol: Protocol::NEWEST };
         let process = &mut self.processes[usize::from(id.0)];
         let (now, out) = (process.now(self.time), &mut process.outbox);
-        if let Some(Program::Router(dispatcher)) = &mut process.program {
-            dispatcher.is_on_call = self.workload.pays;
-        }
         let Some(machine) = process.program.as_mut().map(Program::machine) else { return Ok(()) };
         match input {
             Input::Message(from, message) => match channel(from).check(&message) {

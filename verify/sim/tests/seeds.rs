@@ -7,9 +7,12 @@ use countersign_sim::{Mode, Tally, run};
 use rayon::prelude::*;
 
 fn run_all(mode: Mode, seeds: Range<u64>) -> Tally {
-    let mut total = Tally::default();
+    let (mut total, count) = (Tally::default(), seeds.end - seeds.start);
     for result in seeds.into_par_iter().map(|seed| run(seed, mode, None)).collect::<Vec<_>>() {
         total.merge(&result.unwrap_or_else(|failure| panic!("{failure}")));
+    }
+    for what in ["payments across tags", "audits across tags", "snapshots of payments read"] {
+        assert!(mode == Mode::Fuzz || total.count(what) >= count, "the seeds had few {what}:\n{total}");
     }
     total
 }
@@ -23,6 +26,7 @@ fn the_promises_hold_while_much_goes_wrong() {
         "deaths",
         "images begun",
         "wound: old disk",
+        "altered: a lock or an outcome",
         "isolations endured",
         "new key: node",
         "new key: approver",
@@ -45,9 +49,15 @@ fn they_hold_for_more_seeds_beside_those() {
 #[test]
 fn a_lying_node_forges_nothing_and_gets_no_sound_one_blamed() {
     let total = run_all(Mode::Liar, 0..30);
-    for lie in
-        ["forged write", "replayed writes", "false answer", "false witness", "usurpation", "clock jump"]
-    {
+    for lie in [
+        "forged write",
+        "replayed writes",
+        "false answer",
+        "false witness",
+        "usurpation",
+        "clock jump",
+        "false hint",
+    ] {
         assert!(total.count(&format!("lie: {lie}")) > 0, "no seed had any {lie:?}:\n{total}");
     }
 }
