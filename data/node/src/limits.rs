@@ -231,7 +231,11 @@ pub const COMPLAINT_LAPSE_MS: Millis = 6 * COMPLAINT_MS;
 /// A peer is listed in routers' leases for this long before it is out. That outlasts any earlier lease, unless the router's
 /// clock runs slower than this node's by over a quarter.
 pub const LISTED_MS: Millis = LEASE_MS * 4 / 3;
-/// So many other peers are pinged then. One of them may lie, and another be in the same lost rack.
+/// How many sessions' leases a node keeps track of. With more, it waits for leases to run out.
+pub const MAX_LESSEES: usize = 4096;
+/// How often a closed link is acted on before the next tick. A peer that lies can close its link at will.
+pub const PROMPT_FAILOVERS: Rate = Rate { per_s: 5, burst: 16 };
+/// So many other peers are pinged when one is listed. One of them may lie, and another be in the same lost rack.
 pub const CONTROL_PINGS: usize = 3;
 /// A node that has failed itself puts a silent peer out after this long, even if no approver has missed that peer. It is
 /// longer than a peer takes to dial again and be heard.

@@ -147,7 +147,7 @@ impl Machine for Node {
         env.chain.handle_link_down(now, peer, &mut services.outgoing.out);
         self.server.reminders.lose(peer);
         if peer.guest == 0 && env.role(peer.id) == Some(Role::Node) {
-            env.peers.note_closed_link(peer.id, now.steady_ms);
+            self.heartbeats.note_closed_link(peer.id, env);
         }
     }
 
@@ -202,6 +202,9 @@ impl Machine for Node {
     fn flush(&mut self, now: Now, out: &mut Outbox) -> Result<(), DiskError> {
         self.begin(now);
         let executor = &mut self.executor;
+        if self.heartbeats.hasten_failover(&mut executor.env, &mut executor.services.outgoing.out) {
+            upkeep::tick_copies(executor);
+        }
         if !self.unread.is_empty() {
             self.heartbeats.cost.note_demanding_peer(now.steady_ms);
         }

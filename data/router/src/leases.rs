@@ -6,14 +6,17 @@
 //!
 //! Under load a request for a lease shares a packet with the node's other requests, and no read waits for it. On a link
 //! that has been idle, it goes out with the read.
+//!
+//! Leases keep a killed node's peers from going on without it. So when a node's link closes, the router *waives* them: it
+//! takes every lease as if it listed that node, and tells the others so.
 
 use std::ops::RangeInclusive;
 
 use countersign_types::wire::client::Crew;
-use countersign_types::wire::health::{HealthMessage, LEASE_MEMORY_MS, LEASE_MS, Lease, Listing};
+use countersign_types::wire::health::{HealthMessage, LEASE_MEMORY_MS, LEASE_MS, Lease, Listing, MAX_WAIVED};
 use countersign_types::{Millis, Outbox, ProcessId};
 
-use crate::limits::{LEASE_RENEWAL_MS, LESSOR_MS};
+use crate::limits::{LEASE_RENEWAL_MS, LESSOR_MS, WAIVER_MS};
 
 /// One node's lease, by the router's clock.
 #[derive(Default)]
@@ -26,6 +29,12 @@ struct Held {
     listed: Vec<(ProcessId, Listing, Millis)>,
     /// The reads that wait for the next lease.
     waiting: Vec<u64>,
+    /// Its link has closed since it last gave a lease.
+    has_hung_up: bool,
+    /// Other nodes' leases that were asked for before then count as listing this node.
+    waived_until_ms: Millis,
+    /// When it was asked for this lease.
+    asked_ms: Millis,
 }
 
 impl Held {
@@ -61,6 +70,8 @@ pub struct Leases {
     held: Vec<Held>,
     /// The nodes to ask at the end of this turn.
     due: Vec<ProcessId>,
+    /// The latest of the nodes' `waived_until_ms`.
+    waived_until_ms: Millis,
 }
 
 impl Leases {
@@ -90,10 +101,33 @@ impl Leases {
         }
     }
 
+    pub fn note_closed_link(&mut self, node: ProcessId) {
+        self.held[usize::from(node.0)].has_hung_up = true;
+    }
+
+    /// Waives all leases for `node`, and tells those who may have given one.
+    pub fn waive(&mut self, node: ProcessId, is_in_use: impl Fn(ProcessId) -> bool, now_ms: Millis) {
+        self.waived_until_ms = now_ms + WAIVER_MS;
+        self.held[usize::from(node.0)].waived_until_ms = self.waived_until_ms;
+        self.due.clear();
+        for (other, held) in (0..).map(ProcessId).zip(&mut self.held).filter(|(other, _)| *other != node) {
+            if is_in_use(other) || (held.asked_until_ms > 0 && now_ms < held.asked_until_ms + LEASE_MS) {
+                held.asked_until_ms = now_ms + LEASE_MS;
+                self.due.push(other);
+            }
+        }
+    }
+
     pub fn send(&mut self, session: u64, now_ms: Millis, out: &mut Outbox) {
-        self.due
-            .drain(..)
-            .for_each(|node| out.send(node, HealthMessage::AskLease { session, asked_ms: now_ms }));
+        let mut waived = Vec::new();
+        if now_ms < self.waived_until_ms && !self.due.is_empty() {
+            let nodes =
+                (0..).map(ProcessId).zip(&self.held).filter(|(_, held)| now_ms < held.waived_until_ms);
+            waived.extend(nodes.map(|(node, _)| node).take(MAX_WAIVED));
+        }
+        for node in self.due.drain(..) {
+            out.send(node, HealthMessage::AskLease { session, asked_ms: now_ms, waived: waived.clone() });
+        }
     }
 
     /// Takes a lease, and returns the reads that were waiting for it.
@@ -110,6 +144,7 @@ impl Leases {
         if held.span.as_ref().is_none_or(|span| *span.end() <= last_ms) {
             // The node's clock may run faster than this one by a third.
             let ago = |span_ms: Millis| now_ms.saturating_sub(span_ms / 4 * 3);
+            (held.asked_ms, held.has_hung_up) = (asked_ms.min(now_ms), false);
             held.span = Some(ago(LEASE_MEMORY_MS)..=last_ms);
             held.listed =
                 listed.into_iter().map(|(node, listing, for_ms)| (node, listing, ago(for_ms))).collect();
@@ -121,7 +156,7 @@ impl Leases {
     #[inline]
     pub fn cover(&self, voter: ProcessId, answerers: &Crew, begun_ms: Millis) -> Cover {
         let Some(held) = self.held.get(usize::from(voter.0)) else { return Cover::Doubtful };
-        if held.listed.is_empty() && held.covers(begun_ms) {
+        if held.listed.is_empty() && held.covers(begun_ms) && held.asked_ms >= self.waived_until_ms {
             return Cover::Clear;
         }
         self.cover_by_lists((voter, held), answerers, begun_ms)
@@ -134,7 +169,9 @@ impl Leases {
             let own = &self.held[usize::from(node.0)];
             own.covers(begun_ms) && own.listing(voter, begun_ms) == Some(Listing::Out)
         };
-        let is_told = |node| held.covers(begun_ms) && held.listing(node, begun_ms).is_none();
+        let is_waived = |node: ProcessId| held.asked_ms < self.held[usize::from(node.0)].waived_until_ms;
+        let is_told =
+            |node| held.covers(begun_ms) && !is_waived(node) && held.listing(node, begun_ms).is_none();
         if answerers.nodes().all(|node| is_told(node) || is_without(node)) {
             Cover::Clear
         } else if held.span.as_ref().is_none_or(|span| *span.end() < begun_ms) {
@@ -152,7 +189,8 @@ impl Leases {
 
     /// Whether the node has lately given a lease. One whose disk has stalled is down, and still does.
     pub fn is_giving(&self, node: ProcessId, now_ms: Millis) -> bool {
-        self.held[usize::from(node.0)].span.as_ref().is_some_and(|span| now_ms < *span.end() + LESSOR_MS)
+        let held = &self.held[usize::from(node.0)];
+        !held.has_hung_up && held.span.as_ref().is_some_and(|span| now_ms < *span.end() + LESSOR_MS)
     }
 
     pub fn wait(&mut self, node: ProcessId, number: u64) {

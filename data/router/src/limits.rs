@@ -34,6 +34,8 @@ pub const KEPT_CHALLENGES: usize = 32;
 pub const LEASE_RENEWAL_MS: Millis = LEASE_MS / 2;
 /// Reads wait for the lease of a node that is down, if its last one ended within this time.
 pub const LESSOR_MS: Millis = 1_000;
+/// Leases are waived for a node for this long after its link has closed. By then its peers wait for none.
+pub const WAIVER_MS: Millis = 2 * LEASE_MS;
 /// No honest opinion has more.
 pub const MAX_VERSIONS: usize = 8;
 /// A follower that could give no opinion of a range is not asked about it for this long, unless there is no other.

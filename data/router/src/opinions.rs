@@ -31,6 +31,9 @@ impl Router {
         let (mapped, voters) = self.leaders.members(self.chain.map(), pending.range);
         let Agreement { nodes, named } = match pending.tally.count(voters, fingerprint) {
             Count::Agreed(agreement) => agreement,
+            Count::Open if pending.tally.silent().all(|node| self.links[node].down) => {
+                return self.ask_again(now, number, READ_TRIES);
+            }
             Count::Open => return self.await_opinions(now, number),
             Count::Failed => return self.handle_disagreement(now, number),
         };
@@ -88,6 +91,16 @@ impl Router {
             return self.handle_disagreement(now, number);
         }
         self.await_opinions(now, number);
+    }
+
+    /// No opinion or lease will come from the node, so the reads that wait for those go on.
+    pub(crate) fn handle_closed_link(&mut self, now: Now, node: ProcessId) {
+        self.leases.note_closed_link(node);
+        if !self.links[node].down {
+            self.lose(node);
+            self.leases.waive(node, |other| self.links[other].is_fresh(), now.steady_ms);
+            self.claimed.clone().into_iter().for_each(|(_, number)| self.count(now, number));
+        }
     }
 
     pub(crate) fn handle_lease(&mut self, now: Now, from: ProcessId, lease: Lease) {

@@ -435,7 +435,7 @@ impl Machine for Router {
     fn handle_link_down(&mut self, now: Now, peer: Peer, out: &mut Outbox) {
         self.chain.followed_mut().into_iter().for_each(|chain| chain.handle_link_down(now, peer, out));
         if self.is_node(peer.id) {
-            self.lose(peer.id);
+            self.handle_closed_link(now, peer.id);
         }
     }
 

@@ -19,6 +19,8 @@ pub const HEARTBEAT_MS: Millis = 500;
 pub const COMPLAINT_MS: Millis = 500;
 /// A [`Lease`] covers the reads that begin within this time of the router's asking for it.
 pub const LEASE_MS: Millis = 150;
+/// A router waives its leases for at most so many nodes at once, which is a large rack.
+pub const MAX_WAIVED: usize = 64;
 /// It also covers those that began up to this long before, which is longer than a router usually waits for an answer.
 pub const LEASE_MEMORY_MS: Millis = 8_000;
 /// The most nodes that an [`Isolation`] names.
@@ -105,6 +107,8 @@ pub enum HealthMessage {
     AskLease {
         session: u64,
         asked_ms: Millis,
+        /// The router will take this lease and all earlier ones as if they listed these nodes, whose links have closed.
+        waived: Vec<ProcessId>,
     },
     Lease {
         session: u64,

@@ -9,7 +9,7 @@
 //! - The peer answers pings, but not what a copy here asks of it.
 //!
 //! The peer may still be answering reads. So the node first *lists* it in the leases that it gives routers, until every
-//! earlier lease has run out. It stays listed until it is back, and has been told of all that passed without it.
+//! earlier lease has run out or been [waived](super::lessees). It stays listed until it is back, and has been told of all that passed without it.
 //!
 //! A node that has itself just failed is likely to be out at its peer, and so waits for approvers to miss that peer too.
 
@@ -18,6 +18,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use countersign_types::wire::health::{Fitness, LEASE_MEMORY_MS, Listing, Word};
 use countersign_types::{Millis, ProcessId};
 
+use super::lessees::Lessees;
 use crate::limits::*;
 use crate::trust::untold::Untold;
 
@@ -33,6 +34,8 @@ struct Pair {
     ignores_until: Option<Millis>,
     /// Since when it has been listed because it is out or about to be.
     listed_since: Option<Millis>,
+    /// How many answers this node had had by then.
+    listed_after: u64,
     is_out: bool,
     /// Some copy may have passed entries without it, and have yet to tell it.
     is_owed_news: bool,
@@ -79,8 +82,8 @@ pub struct Alone {
     failed_at: Millis,
     /// The peers that have answered since then.
     met: BTreeSet<ProcessId>,
-    /// When any node or approver last answered.
-    answered_at: Millis,
+    /// How often any node or approver has answered.
+    answers: u64,
     /// The last few peers to have done so.
     answerers: VecDeque<ProcessId>,
     ticked_at: Option<Millis>,
@@ -88,6 +91,7 @@ pub struct Alone {
     paused_until: Millis,
     /// The peers that have been put out or let back, until the caller has told them and their ranges.
     pub changed: BTreeSet<ProcessId>,
+    pub lessees: Lessees,
 }
 
 impl Alone {
@@ -123,7 +127,11 @@ impl Alone {
 
     /// When it first listed a peer, after the last answer that it had from anyone.
     fn unheard_since(&self) -> Option<Millis> {
-        self.pairs.values().filter_map(|pair| pair.listed_since).filter(|&at| at >= self.answered_at).min()
+        self.pairs
+            .values()
+            .filter(|pair| pair.listed_after == self.answers)
+            .filter_map(|pair| pair.listed_since)
+            .min()
     }
 
     /// Keeps a peer listed for as long as any copy has something to tell it.
@@ -140,9 +148,11 @@ impl Alone {
         self.pairs.entry(node).or_default().missed.get_or_insert((now, 0));
     }
 
-    pub fn note_closed_link(&mut self, node: ProcessId) {
+    /// Returns whether that is the first sign of a failure.
+    pub fn note_closed_link(&mut self, node: ProcessId) -> bool {
         let pair = self.pairs.entry(node).or_default();
         pair.closed_links = pair.closed_links.saturating_add(1);
+        pair.closed_links == 1 && !pair.is_out
     }
 
     /// A copy has long had no answer from the peer. It says so again for as long as that lasts.
@@ -150,12 +160,12 @@ impl Alone {
         self.pairs.entry(node).or_default().ignores_until = Some(now + IGNORING_MS);
     }
 
-    pub fn note_approver(&mut self, now: Millis) {
-        self.answered_at = now;
+    pub fn note_approver(&mut self) {
+        self.answers += 1;
     }
 
     pub fn note_answer(&mut self, node: ProcessId, word: Word, now: Millis) {
-        self.answered_at = now;
+        self.answers += 1;
         self.met.insert(node);
         self.answerers.retain(|&other| other != node);
         self.answerers.push_front(node);
@@ -184,6 +194,7 @@ impl Alone {
         }
         // Time in which this node could hear no one is no evidence against a peer.
         let ran_ms = if is_cut_off { 0 } else { gap_ms.min(OWN_PAUSE_MS) };
+        self.lessees.forget_ended(now);
         let (mut back, mut gone) = (Vec::new(), Vec::new());
         self.pairs.retain(|_, pair| !pair.is_usual(now));
         for (&node, pair) in &mut self.pairs {
@@ -210,11 +221,14 @@ impl Alone {
                 back.extend((pair.listed_since.is_some() && pair.missed.is_none()).then_some(node));
                 continue;
             }
-            let listed_since = *pair.listed_since.get_or_insert(now);
-            let is_silent = missed_ms >= patience_ms || (pair.closed_links > 1 && missed_ms > 0);
+            let listed_since = *pair.listed_since.get_or_insert_with(|| {
+                pair.listed_after = self.answers;
+                now
+            });
+            let is_silent = missed_ms >= patience_ms || (pair.closed_links > 1 && pair.missed.is_some());
             let is_confirmed = !may_be_out_there || approvers_miss(node) || waited_ms >= OWN_FAILURE_MS;
-            let may_go_on = self.answered_at > listed_since;
-            let has_leases = now - listed_since < LISTED_MS;
+            let may_go_on = self.answers > pair.listed_after;
+            let has_leases = now - listed_since < LISTED_MS && !self.lessees.have_waived(node, now);
             if !pair.is_out && (sits_out || (is_silent && is_confirmed)) && may_go_on && !has_leases {
                 (pair.is_out, pair.is_owed_news, pair.changed_at) = (true, true, Some(now));
                 gone.push(node);

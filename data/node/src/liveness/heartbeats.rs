@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use countersign_raft::Environment;
 use countersign_types::block::{Head, QUORUM};
+use countersign_types::rate::Bucket;
 use countersign_types::wire::health::{
     DiskMark, Fitness, HEARTBEAT_MS, HealthMessage, Heartbeat, Isolation, Lease, NodeStats, Word,
 };
@@ -32,6 +33,17 @@ pub struct Heartbeats {
     touch: Touch,
     /// This node's own, as its peers were last told, and since when.
     fitness: (Fitness, Millis),
+    failover: Failover,
+}
+
+/// A killed peer's links close at once, and its ranges should not have to wait for ticks.
+#[derive(Default)]
+struct Failover {
+    /// A link has closed since the last turn.
+    is_new: bool,
+    /// Until then it looks at every turn.
+    until: Millis,
+    budget: Bucket,
 }
 
 /// What a message says that concerns the rest of the node.
@@ -45,6 +57,12 @@ pub struct Heard {
 /// Whether operators have put off the node's death, by this node's date.
 pub fn is_held(node: ProcessId, env: &Env) -> bool {
     env.chain.charter().member(node).is_some_and(|it| it.maintenance_until_ms > env.clock.unix_ms)
+}
+
+fn ping(node: ProcessId, env: &Env, out: &mut Outbox) {
+    if node != env.me && env.role(node) == Some(Role::Node) {
+        out.send(node, HealthMessage::Ping { nonce: env.starts.id(), head: env.chain.head() });
+    }
 }
 
 fn note_word(from: ProcessId, mut word: Word, is_healthy: bool, env: &mut Env, out: &mut Outbox) {
@@ -128,7 +146,7 @@ impl Heartbeats {
             (Role::Approver, HealthMessage::HeartbeatAck { nonce, head, your_mark, suspects }) => {
                 if is_own(nonce, env) {
                     self.note_suspects(from.id, suspects, env);
-                    env.peers.alone.note_approver(now);
+                    env.peers.alone.note_approver();
                     self.touch.note_answer(from.id, env);
                 } else if let Some(mark) = &your_mark {
                     check_mark(from.id, mark, env);
@@ -153,7 +171,8 @@ impl Heartbeats {
                 env.peers.hurry(from.id);
                 Some(Heard::default())
             }
-            (Role::Router | Role::Reader, HealthMessage::AskLease { session, asked_ms }) => {
+            (Role::Router | Role::Reader, HealthMessage::AskLease { session, asked_ms, waived }) => {
+                env.peers.alone.lessees.note((from.id, session), asked_ms, &waived, now);
                 env.peers.alone.follow(&env.local.untold, now);
                 let lease = Lease { asked_ms, listed: env.peers.alone.listed(now) };
                 out.send(from, HealthMessage::Lease { session, lease });
@@ -194,8 +213,29 @@ impl Heartbeats {
         fitness == Fitness::Unfit && (env.now() - since >= SIT_OUT_MS || env.peers.partners().all(is_done))
     }
 
-    /// Decides which peers to go on without, and tells those whom this node's word concerns.
-    fn tick_alone(&mut self, env: &mut Env, out: &mut Outbox) {
+    pub fn note_closed_link(&mut self, node: ProcessId, env: &mut Env) {
+        let now = env.now();
+        env.peers.note_closed_link(node, now);
+        if env.peers.alone.note_closed_link(node) && self.failover.budget.take(now, PROMPT_FAILOVERS, 1) {
+            (self.failover.is_new, self.failover.until) = (true, now + LISTED_MS);
+        }
+    }
+
+    /// For every turn. Returns whether a peer has just been put out or let back.
+    #[inline]
+    pub fn hasten_failover(&mut self, env: &mut Env, out: &mut Outbox) -> bool {
+        let has_changed = env.now() < self.failover.until && self.tick_alone(env, out);
+        if std::mem::take(&mut self.failover.is_new) {
+            for node in env.peers.alone.to_ping() {
+                env.peers.alone.note_ping(node, env.clock.steady_ms);
+                ping(node, env, out);
+            }
+        }
+        has_changed
+    }
+
+    /// Decides which peers to go on without, and tells those whom this node's word concerns. Returns whether that has changed.
+    fn tick_alone(&mut self, env: &mut Env, out: &mut Outbox) -> bool {
         let (now, own, patience_ms) = (env.now(), self.own_fitness(env), env.peers.patience(SILENT_AFTER_MS));
         let approvers_miss = &|node| self.accusers(node) >= ENOUGH_APPROVERS;
         let able = if env.is_healthy() { own } else { Fitness::Unfit };
@@ -207,11 +247,13 @@ impl Heartbeats {
             tracing::info!(peer, "{}", if is_out { "it goes on without a peer" } else { "a peer is back" });
         }
         env.peers.changed.extend(&concerned);
+        let has_changed = !concerned.is_empty();
         if self.fitness.0 != own {
             self.fitness = (own, now);
             concerned.extend(env.peers.partners());
         }
         concerned.into_iter().for_each(|node| out.send(node, HealthMessage::NewWord));
+        has_changed
     }
 
     fn note_suspects(&mut self, approver: ProcessId, mut suspects: Vec<ProcessId>, env: &mut Env) {
@@ -238,11 +280,7 @@ impl Heartbeats {
         let unreached_ms = if self.complaints.is_empty() { 0 } else { UNREACHED_COST_MS };
         self.cost.note_tick(env.now(), env.peers.least_round_trip_ms, unreached_ms);
         self.tick_alone(env, out);
-        for node in env.peers.tick(env.clock.steady_ms) {
-            if node != env.me && env.role(node) == Some(Role::Node) {
-                out.send(node, HealthMessage::Ping { nonce: env.starts.id(), head: env.chain.head() });
-            }
-        }
+        env.peers.tick(env.clock.steady_ms).into_iter().for_each(|node| ping(node, env, out));
     }
 
     pub fn is_due(&self, now: Millis) -> bool {

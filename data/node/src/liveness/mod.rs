@@ -3,6 +3,7 @@
 pub mod alone;
 pub mod cost;
 pub mod heartbeats;
+mod lessees;
 pub mod peers;
 mod relapses;
 pub mod starts;

@@ -290,7 +290,6 @@ impl Peers {
     }
 
     pub fn note_closed_link(&mut self, node: ProcessId, now: Millis) {
-        self.alone.note_closed_link(node);
         let state = self.entry(node);
         (state.returned_at, state.has_hung_up) = (None, true);
         self.lose(node, now);

@@ -1,11 +1,12 @@
 //! When a node goes on without a peer, and when it must not.
 
+use countersign_types::command::{Command, Op};
 use countersign_types::machine::TICK_MS;
 use countersign_types::wire::client::ClientMessage;
-use countersign_types::wire::health::HealthMessage;
+use countersign_types::wire::health::{HealthMessage, LEASE_MS};
 use countersign_types::{Message, Millis, Peer, ProcessId, Role};
 
-use crate::cluster::{Cluster, Sent};
+use crate::cluster::{Cluster, Sent, bytes, found};
 
 fn three() -> (Cluster, [ProcessId; 3]) {
     let cluster = Cluster::new(3, 1);
@@ -53,6 +54,40 @@ fn a_refused_link_spares_the_wait_for_silence_and_a_closed_one_does_not() {
         let took_ms = time_to_leave(&mut cluster, b, c);
         assert!(expected_ms.contains(&took_ms), "{took_ms} ms after {closings}");
     }
+}
+
+/// Both routers hold leases as the node is killed. Its peers and the first so many routers see their links close.
+fn kill(cluster: &mut Cluster, victim: ProcessId, routers: usize) {
+    cluster.write("k");
+    for router in 0..2 {
+        assert_eq!(cluster.ask(router, Command::One(Op::Get { key: bytes("k") })), found("k"));
+    }
+    cluster.crash(victim);
+    let peers = cluster.with_role(Role::Node).repeat(2);
+    let told = peers.into_iter().chain(cluster.with_role(Role::Router).into_iter().take(routers));
+    told.for_each(|process| cluster.close_link(process, victim));
+    cluster.deliver_all();
+}
+
+#[test]
+fn a_range_goes_on_without_a_killed_node_before_the_next_tick() {
+    for at in 0..3 {
+        let (mut cluster, voters) = three();
+        kill(&mut cluster, voters[at], 2);
+        cluster.submit(0, Op::Set { key: bytes("k"), value: bytes("later") });
+        cluster.deliver_all();
+        assert!(matches!(cluster.poll_result(0), Some(Ok(_))), "voter {at}");
+        cluster.submit(1, Op::Get { key: bytes("k") });
+        cluster.deliver_all();
+        assert_eq!(cluster.poll_result(1), Some(found("later")));
+    }
+}
+
+#[test]
+fn but_it_waits_out_the_lease_of_a_router_that_may_still_hear_that_node() {
+    let (mut cluster, [_, b, c]) = three();
+    kill(&mut cluster, c, 1);
+    assert!(time_to_leave(&mut cluster, b, c) >= LEASE_MS);
 }
 
 #[test]

@@ -143,3 +143,31 @@ fn a_voter_that_is_unhealthy_still_gives_the_leases_that_spare_reads_the_log() {
     rig.give_lease(last_request_to(&rig, third));
     assert!(is_answered(&mut rig));
 }
+
+#[test]
+fn a_read_stops_waiting_for_a_lease_as_soon_as_its_link_closes() {
+    let (mut rig, [.., third]) = rig();
+    agree(&mut rig);
+    assert!(is_answered(&mut rig));
+    rig.silent.push(third);
+    rig.wait(2 * LEASE_MS);
+    let number = agree(&mut rig);
+    rig.disconnect(third);
+    rig.wait(0);
+    assert_goes_through_the_log(&mut rig, number);
+}
+
+/// The third voter may have gone on without that follower, on the router's word that it would ask.
+#[test]
+fn a_waived_lease_covers_no_answer_of_the_node_whose_link_closed() {
+    let (mut rig, [_, second, third]) = rig();
+    agree(&mut rig);
+    assert!(is_answered(&mut rig));
+    rig.disconnect(second);
+    rig.pong(second, true);
+    let number = agree(&mut rig);
+    rig.opined.push((third, number));
+    assert!(rig.sent().is_empty() && !is_answered(&mut rig));
+    opine(&mut rig, third, number, Some(("100", *BASIS)));
+    assert!(is_answered(&mut rig));
+}

@@ -361,7 +361,7 @@ impl Rig {
                 Message::Client(ClientMessage::Unreachable(down)) => self.hints.push((to, down)),
                 Message::Health(HealthMessage::Unreached { node, .. }) => self.complaints.push((to, node)),
                 Message::Health(HealthMessage::RouterReport(report)) => self.report = *report,
-                Message::Health(HealthMessage::AskLease { session, asked_ms }) => {
+                Message::Health(HealthMessage::AskLease { session, asked_ms, .. }) => {
                     self.lease_requests.push((to, session, asked_ms));
                     if !self.silent.contains(&to) {
                         self.give_lease((to, session, asked_ms));

@@ -19,7 +19,7 @@ fn assert_no_old_read(cluster: &mut Cluster, (node, other): (ProcessId, &mut Hos
     cluster.submit(1, Op::Get { key: bytes("a") });
     let result = loop {
         for sent in std::mem::take(&mut cluster.lost).into_iter().filter(|sent| sent.to == third) {
-            if let Message::Health(HealthMessage::AskLease { session, asked_ms }) = sent.message {
+            if let Message::Health(HealthMessage::AskLease { session, asked_ms, .. }) = sent.message {
                 let lease = Lease { asked_ms, listed: Vec::new() };
                 let message = HealthMessage::Lease { session, lease }.into();
                 cluster.deliver_again(&[Sent { from: third.into(), to: stale, message }]);
