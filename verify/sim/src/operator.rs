@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use countersign_node::CopyView;
 use countersign_rules::{Entry, OperatorSplit, Unpin};
 use countersign_types::charter::Endorsed;
 use countersign_types::command::Route;
@@ -20,7 +21,7 @@ use crate::{MS, Mode, SECOND, Verdict, workload};
 
 #[derive(Default)]
 pub struct Operator {
-    has_emptied_a_liar: bool,
+    emptied_liar: Option<ProcessId>,
     /// The decision that it repeats until it is settled, and the charter that it holds.
     pending: Option<(Bytes, Option<Charter>)>,
     decisions: u64,
@@ -152,7 +153,14 @@ impl World<'_> {
     fn sign_for_single_sources(&mut self) {
         let sound = self.single_sources().filter(|&(.., is_sound)| is_sound);
         // A liar that keeps its key looks like an honest node that has lost its disk, so its claims stand until this.
-        let owing = self.processes.iter().filter(|_| self.operator.has_emptied_a_liar);
+        // Any other range that waits does so by mistake. It is left to wait, and the run then fails.
+        let is_the_liars = |copy: CopyView<'_>| {
+            self.operator.emptied_liar.is_some_and(|liar| self.ranges.has_seated(liar, &copy.shape.span))
+        };
+        let owing = self
+            .processes
+            .iter()
+            .filter(|it| it.node().is_some_and(|node| node.owing_copies().all(is_the_liars)));
         let owing = owing.filter_map(|process| Some((process.id, process.node()?.owing()?.0)));
         let tickets: BTreeMap<_, _> = owing.chain(sound.map(|(node, ticket, _)| (node, ticket))).collect();
         if tickets.iter().any(|(node, it)| self.log.map.charter().vouched_starts.get(node) != Some(it)) {
@@ -227,7 +235,7 @@ impl World<'_> {
             self.note("operator: new disk for a liar", format_args!("{}", node.0));
             self.harm.true_reports.insert((Kind::DiskOld, node));
             self.process(node).disk.wipe();
-            self.operator.has_emptied_a_liar = true;
+            self.operator.emptied_liar = Some(node);
             return self.start(node);
         }
         self.note("operator: liar retired", format_args!("{}", node.0));

@@ -91,6 +91,10 @@ impl Node {
         self.owing.ticket(&self.executor.env)
     }
 
+    pub fn owing_copies(&self) -> impl Iterator<Item = CopyView<'_>> {
+        self.owing.ranges().filter_map(|range| self.copy(range))
+    }
+
     /// Whether it has a version of a disputed row, which may have outlasted its copy.
     pub fn has_disputed_version(&self) -> bool {
         self.executor.env.local.versions.all().next().is_some()

@@ -79,6 +79,10 @@ impl Owing {
         }
     }
 
+    pub fn ranges(&self) -> impl Iterator<Item = RangeId> {
+        self.0.keys().copied()
+    }
+
     /// What operators sign for those that have waited for long, and how many they are.
     pub fn ticket(&self, env: &Env) -> Option<(Ticket, u32)> {
         let is_long = |since_ms: &Millis| env.now() - env.local.started_at - since_ms >= OWING_MS;

@@ -82,6 +82,18 @@ impl Ranges {
         shapes.any(|shape| shape.span.overlaps(keys))
     }
 
+    /// Whether the node has ever had a seat in a range with any of these keys.
+    pub fn has_seated(&self, node: ProcessId, keys: &Span) -> bool {
+        let mut shapes = self.histories.values().flat_map(|history| history.shapes.values());
+        shapes.any(|shape| shape.span.overlaps(keys) && shape.seat_of(node).is_some())
+    }
+
+    /// For a liar's second twin, which may consent to a step although nothing else of it is checked.
+    pub fn note_reached(&mut self, twin: &Node) {
+        twin.copies()
+            .for_each(|view| self.histories.entry(view.shape.range).or_default().note_reached(&view));
+    }
+
     /// The last entry that any copy has applied.
     pub fn applied(&self, range: RangeId) -> Position {
         let last = self.histories.get(&range).and_then(|history| history.committed.last_key_value());
@@ -131,6 +143,13 @@ impl Ranges {
 }
 
 impl History {
+    fn note_reached(&mut self, view: &CopyView<'_>) {
+        if view.ready {
+            let reached = self.reached.entry(view.copy).or_default();
+            *reached = view.shape.version.max(*reached);
+        }
+    }
+
     /// Returns whether the shape is new.
     fn check_shape(&mut self, log: &Log, shape: &Shape) -> Verdict<bool> {
         if let Some(known) = self.shapes.get(&shape.version) {
@@ -219,10 +238,7 @@ impl World<'_> {
                 None => glances.push(glance),
             }
             let history = self.ranges.histories.entry(glance.range).or_default();
-            if view.ready {
-                let reached = history.reached.entry(view.copy).or_default();
-                *reached = glance.version.max(*reached);
-            }
+            history.note_reached(&view);
             if has_strayed {
                 continue;
             }
@@ -302,11 +318,7 @@ impl World<'_> {
             self.check_copies(from)?;
             let history = self.ranges.histories.entry(note.range).or_default();
             let Some(shape) = history.shapes.get(&change.version) else { continue };
-            // Only one of a liar's twins is watched, and the other may have given the consent.
-            let twins = self.scenario.lying_node.filter(|_| self.mode == Mode::Forks);
-            let has_caught_up = |seat: &&Seat| {
-                history.reached.get(&seat.copy) >= Some(&change.version) || twins == Some(seat.node)
-            };
+            let has_caught_up = |seat: &&Seat| history.reached.get(&seat.copy) >= Some(&change.version);
             let caught_up =
                 shape.voters.iter().filter(|&&seat| seat != leaving).filter(has_caught_up).count();
             let majority_of_rest = (shape.voters.len() - 1) / 2 + 1;

@@ -27,9 +27,9 @@ const SETTLED_WITHIN: Micros = 5 * SECOND;
 const HANDED_OVER_WITHIN: Micros = SECOND;
 /// The time after a change in which the rightful leader's copy may still be behind.
 const CAUGHT_UP_WITHIN: Micros = 3 * SECOND;
-/// Longer than a complaint lasts, with the probation after it.
 /// A node averages its cost over this time, so a slow read from before the cut can put it on probation after it.
 const SLOW_READ_COUNTS_FOR: Micros = 10 * SECOND;
+/// Longer than a complaint lasts, with the probation after it.
 const WATCHED_FOR: Micros = 9 * SECOND;
 const LOOK_EVERY: Micros = 250 * MS;
 

@@ -72,6 +72,8 @@ impl World<'_> {
         self.swap_twins();
         self.trace(format_args!("the second twin:"));
         let verdict = act(self);
+        let twin = self.scenario.lying_node.and_then(|liar| self.processes[usize::from(liar.0)].node());
+        twin.into_iter().for_each(|twin| self.ranges.note_reached(twin));
         self.swap_twins();
         verdict
     }
