@@ -90,3 +90,17 @@ fn a_holder_that_sends_no_hashes_does_not_stop_a_move() {
     assert!(!cluster.lost.is_empty());
     cluster.settle();
 }
+
+#[test]
+fn a_copy_keeps_its_image_through_a_pause_of_one_of_only_two_holders() {
+    for place in 0..2 {
+        let mut cluster = with_several_pieces();
+        let (voters, spare) = (cluster.voters(), cluster.spare());
+        cluster.crash(voters[2]);
+        cluster.run_until("it had some rows", |it| rows(it, spare) > 0);
+        cluster.stall(&[voters[place]], 2_600, |it| assert!(rows(it, spare) < 8));
+        cluster.run_until("the copy moved", |it| it.voters().contains(&spare));
+        let is_first = |sent: &&Sent| matches!(&sent.message, Message::Replica(ReplicaMessage::Piece(it)) if it.number == 0);
+        assert_eq!(cluster.history.iter().filter(is_first).count(), 1, "with voter {place} paused");
+    }
+}

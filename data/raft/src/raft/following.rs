@@ -37,7 +37,7 @@ impl<C: Change> Raft<C> {
         }
         self.campaign_at.take_if(|_| is_heard);
         if self.is_busy() {
-            self.state.send(from, RaftMessage::Busy, out);
+            self.say_busy(from, slice.commit, out);
             return None;
         }
         self.state.accounts.leader_commit = self.state.accounts.leader_commit.max(slice.commit);
@@ -61,11 +61,21 @@ impl<C: Change> Raft<C> {
             }
             Fit::TooFar => {
                 self.state.request_image(from, out);
-                self.state.send(from, RaftMessage::Busy, out);
+                self.say_busy(from, slice.commit, out);
             }
         }
         self.review(env, out);
         None
+    }
+
+    /// It still acknowledges what it has promised. Others may have applied that, and they can agree on an image for this copy
+    /// only once the leader has too.
+    #[cold]
+    fn say_busy(&self, leader: Seat, committed: Index, out: &mut Vec<Output>) {
+        if self.matched() > committed && self.recovery.is_done() && !self.state.awaits_save {
+            self.acknowledge(leader, self.matched(), out);
+        }
+        self.state.send(leader, RaftMessage::Busy, out);
     }
 
     /// The term's opening would show the same. But an entry before that may be impossible after this copy's own.

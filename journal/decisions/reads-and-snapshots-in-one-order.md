@@ -1,0 +1,40 @@
+# Reads and snapshots in one order
+
+> **The data path.** From a snapshot's hold until its opening entry has passed, a copy answers reads only through the log. Followers do so too, because the leader may lie.
+
+**Problem.** A snapshot holds a write A from when its leader logs it. A read shows A only once it has passed. So a client could make a write B just after the moment, and then read A's old value. The snapshot has A without B, and the client has seen B without A.
+
+The simulator's payments found it (`liar` 1216), and at first we loosened the checker to one order for reads and another for snapshots. [An independent reading](../measurements/checking-the-tests-of-transactions-and-scale.md) objected.
+It needs no read across tags and no liar: one `SET` and one `GET` will do. Refused conditional writes and `WATCH` were never affected, since they are logged.
+
+**The invariant.** No read that begins after the moment lacks a write that the snapshot holds. The snapshot is then an ordinary read of every range at one instant.
+
+## Options
+
+Only the last was built. The others were rejected by reasoning, so they have no figures.
+
+| Option | Verdict |
+|---|---|
+| The leader answers no read until it has applied what it named at its hold | The reviewer's cure, and enough for honest nodes. A liar can name a write that it has shown to no one, serve old values with an honest follower's backing, and send the write later |
+| A node confirms its hold only once its writes have committed | The same hole |
+| One more round, so that followers name only what has passed | Sound. But the pause would be two round trips and the cluster's slowest commit, and among 180,000 ranges some are always between leaders |
+| A follower that has backed a read objects to the snapshot afterwards | It cannot tell a read just before the leader's hold from one after the moment, so a hot key would spoil every attempt |
+| Reads wait at the followers | Reads would pause, and routers would send them through the log after 30 ms anyway |
+| **No copy answers outside the log from its hold until the opening entry has passed** | Chosen. It is one condition in the gate, adds no round, and a slow range delays only its own reads |
+
+A logged read is safe because a write that the snapshot holds was hashed before the moment, with all the entries before it. That needs a read which no one can log in advance, and asking whether that was so found [a second bug](../bugs/replication/read-confirmed-in-advance.md).
+
+## What follows from it
+
+- **A read opens the snapshot,** as a write does. So after the pause about one read for each range is logged.
+- **A node waits 2 s for its resume.** A dead driver must not send all reads through the log for long. A later resume gets `Lapsed`, and the driver tries again.
+- **A follower names only a change that has passed.** Otherwise, if it alone got the hold, it could later be elected and open the snapshot over a write that the other two had read past.
+
+## Costs and limits
+
+- A range that cannot open the snapshot logs its reads until the driver gives the attempt up, or for 20 s if the driver dies just then. A stolen reader's key can keep that up.
+- A read across tags that meets the pause takes locks, or with a reader's key tries again.
+- A follower that misses the hold, or restarts after it, checks nothing. Beside a lying leader, that is a second failed copy.
+- The cost of logging reads during the pause has not been measured on hundreds of nodes.
+
+The tests are `scenarios/one_order.rs`. The planted bugs `reads-ignore-snapshots` and `followers-ignore-snapshots` are the old code and the first option.
