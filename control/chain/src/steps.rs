@@ -60,6 +60,26 @@ impl ChainClient {
         change: &Arc<Change>,
         own: Option<&Signed<Consent>>,
     ) -> Result<VerifiedStep, StepError> {
+        let pending = self.verify_in_its_time(shape, change, own)?;
+        self.check_replaced_keys(&pending)?;
+        Ok(VerifiedStep { change: change.clone(), next: pending.next })
+    }
+
+    /// For a step that is [outdated](StepError::Outdated) only because keys were replaced before its order ended. The caller
+    /// must know in another way that it is no forgery.
+    pub fn verify_past_step(&self, shape: &Shape, change: &Arc<Change>) -> Option<VerifiedStep> {
+        let is_of_this_map = self.map().version(shape.range).is_some()
+            && !self.ledger().lineage().is_void(&change.warrant.header);
+        let pending = self.verify_in_its_time(shape, change, None).ok().filter(|_| is_of_this_map)?;
+        Some(VerifiedStep { change: change.clone(), next: pending.next })
+    }
+
+    fn verify_in_its_time(
+        &self,
+        shape: &Shape,
+        change: &Change,
+        own: Option<&Signed<Consent>>,
+    ) -> Result<PendingStep, StepError> {
         self.verify_warrant(&change.warrant)?;
         if change.version != shape.version {
             return Err(StepRefusal::WrongVersion.into());
@@ -76,8 +96,7 @@ impl ChainClient {
             }
         }
         pending.check_consents()?;
-        self.check_replaced_keys(&pending)?;
-        Ok(VerifiedStep { change: change.clone(), next: pending.next })
+        Ok(pending)
     }
 
     /// Whoever has keys that were replaced can sign any past. So a step that needs one of them counts only while

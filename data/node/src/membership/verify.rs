@@ -205,6 +205,14 @@ impl EntryCheck<'_> {
                 }
                 // The hash in this copy's acknowledgment will show whether the two logs differ.
                 Err(StepError::Refused(StepRefusal::WrongVersion)) if self.from.is_heir => {}
+                Err(StepError::Outdated)
+                    if let Some(step) = self.env.chain.verify_past_step(shape, change) =>
+                {
+                    if matches!(self.judge_seal(shape, Err(Flaw::Old)), Verdict::Accept) {
+                        return Verdict::Change(Verified(step));
+                    }
+                    self.out.push(Action::Refuse(self.from.node, Excuse::Late.into()));
+                }
                 Err(error) => {
                     let evidence =
                         Evidence::Change { shape: shape.clone(), change: Box::new(Change::clone(change)) };

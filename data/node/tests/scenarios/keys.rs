@@ -234,7 +234,6 @@ fn a_voter_that_has_missed_a_moves_last_step_takes_no_image() {
 }
 
 #[test]
-#[should_panic(expected = "it took an image")]
-fn known_issue_a_voter_takes_no_image_for_a_step_that_replaced_approvers_keys_ordered() {
+fn a_voter_takes_no_image_for_a_step_that_replaced_approvers_keys_ordered() {
     assert!(!a_voter_misses_a_move(2), "it took an image");
 }
