@@ -21,9 +21,13 @@ impl Replay {
     }
 
     /// Whether to tell the voters now that it has come this far.
-    pub fn is_news(&mut self, replayed: Index, now: Millis) -> bool {
+    ///
+    /// Time in which it hears no leader says nothing of its speed, and so does not count.
+    pub fn is_news(&mut self, replayed: Index, is_led: bool, now: Millis) -> bool {
         let is_news = self.told.0 != replayed || now - self.told.1 >= ASK_HOLD_MS;
         if is_news {
+            let unled_ms = if is_led { 0 } else { now - self.told.1.max(self.began_at) };
+            (self.asked_at, self.began_at) = (self.asked_at + unled_ms, self.began_at + unled_ms);
             self.told = (replayed, now);
         }
         is_news
@@ -38,4 +42,14 @@ impl Replay {
             && done > 0
             && u128::from(left) * u128::from(replay_ms) > u128::from(done) * u128::from(all_ms)
     }
+}
+
+#[test]
+fn a_copy_that_was_cut_off_from_its_leader_is_not_taken_for_slow() {
+    let is_slow = |is_led| {
+        let mut replay = Replay::new(100, 0, 500);
+        (500..=60_000).step_by(20).for_each(|now| _ = replay.is_news(110, is_led, now));
+        replay.is_slower_than_an_image(1_000, 60_000)
+    };
+    assert_eq!([true, false].map(is_slow), [true, false]);
 }

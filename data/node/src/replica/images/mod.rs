@@ -222,7 +222,7 @@ impl Images {
                 self.report_stall(copy, turn);
             }
             Stage::Replaying(round, replay) => {
-                if replay.is_news(commit, env.now()) {
+                if replay.is_news(commit, copy.raft.following(env).is_some(), env.now()) {
                     copy.raft.following(env).into_iter().for_each(|leader| round.include(leader));
                     round.release(Some(commit), turn.out);
                 }
