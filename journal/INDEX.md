@@ -139,6 +139,7 @@
 - [One history under a node that lies](decisions/one-history.md). No copy backs an answer until the other voters have promised the same hash, noted it, or been found silent. Why not a notary, and why the leader now syncs before it sends.
 - [Our own Raft, with effects in the log](decisions/own-raft.md). No Raft library; effects in the log. **Later reversed in part.** The log now holds commands, which every copy works out, and the store has views of one moment.
 - [Reads that account for the third copy](decisions/read-leases.md). Owed writes, and leases from the voters that a read does not ask.
+- [Reads and snapshots in one order](decisions/reads-and-snapshots-in-one-order.md). From a snapshot's hold until its opening entry has passed, a copy answers reads only through the log. Followers do so too, because the leader may lie.
 - [Reads in place, from a cache of two visits](decisions/reads-in-place.md). A row cache of two visits, and a short path for plain reads. **Not met:** a read's budget.
 - [The read's path](decisions/reads.md). A follower vouches for each version that its leader may have applied, with one hash for each read.
 - [Rebuilding the node around a Raft crate](decisions/rebuilding-the-node.md). Raft as a crate, and jobs that return actions.
@@ -155,6 +156,7 @@
 - [Tuned builds](decisions/tuned-builds.md). A script compiles the program with a profile of its own run.
 - [Who asks the second copy](decisions/two-copies.md). The router asks both at once, and what that costs.
 - [A node that runs and cannot be reached](decisions/unreachable-nodes.md). Routers complain, and leaders hand over.
+- [Going on at once without a killed node](decisions/waived-leases.md). A router waives its leases for a node whose link closes, and nodes act on that without waiting for a tick. A kill costs a few round trips again, and not 0.75 s.
 - [Repair gives way to clients](decisions/yielding-to-clients.md). Repair slows while requests queue.
 
 ## Decisions: the rules and the command log
@@ -515,12 +517,15 @@
 
 - [A repair skipped its only destination for ten times `dead_after`](bugs/repair/blamed-learner-skipped.md)
 - [A voter behind a slow link never caught up](bugs/repair/catch-up-slow-link.md)
+- [A copy that had been cut off took a second image](bugs/repair/cut-taken-for-slow-replay.md)
 - [A drain never ended beside a node that its peers could not reach](bugs/repair/drain-blocked-beside-cut-node.md)
 - [A drained node that was killed as soon as `wait` ended never erased its data](bugs/repair/drained-node-killed-keeps-data.md)
 - [One waiting range kept an emptied disk from all its others](bugs/repair/emptied-disk-blocked-by-first-range.md)
 - [A retired node's erasure left its map and its reports](bugs/repair/erasure-leaves-small-files.md)
 - [Ordinary work raised alarms](bugs/repair/false-alarms.md)
+- [A voter took an image for a step that it could not check](bugs/repair/image-for-an-outdated-step.md)
 - [A follower replayed writes with large replies at a crawl](bugs/repair/large-replies-slow-catch-up.md)
+- [A move stayed open for good](bugs/repair/move-stays-open.md)
 - [A removal waited for ever for a voter that answered pings](bugs/repair/move-waits-for-partly-cut-voter.md)
 - [A move never ended beside a third voter that was stalled or full](bugs/repair/move-waits-for-stalled-voter.md)
 - [A node erased its disk at a rotation of its key, while a range needed it](bugs/repair/new-voter-erases-itself.md)
@@ -568,6 +573,7 @@
 - [A sound node was replaced for an outage that was not its own](bugs/replication/outage-counts-as-crash-loop.md)
 - [With two approvers down, woken nodes ignored routers for a minute](bugs/replication/paused-nodes-shut-out-routers.md)
 - [A node went on probation after its trouble had ended](bugs/replication/probation-for-a-fading-cost.md)
+- [A lying leader could have a read confirmed before it was sent](bugs/replication/read-confirmed-in-advance.md)
 - [A reboot waited beside a voter whose disk had hung while it was idle](bugs/replication/reboot-beside-idle-hung-disk.md)
 - [Nodes that restarted often never compared their large ranges](bugs/replication/restarts-starve-comparison.md)
 - [Two of three nodes stopped serving while the approvers were down](bugs/replication/returned-node-not-counted.md)

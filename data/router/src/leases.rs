@@ -140,11 +140,12 @@ impl Leases {
         listed.truncate(self.held.len());
         listed.sort_unstable_by_key(|(node, ..)| *node);
         let held = &mut self.held[usize::from(from.0)];
-        let last_ms = asked_ms.min(now_ms) + LEASE_MS - 1;
+        let asked_ms = asked_ms.min(now_ms);
+        let last_ms = asked_ms + LEASE_MS - 1;
         if held.span.as_ref().is_none_or(|span| *span.end() <= last_ms) {
             // The node's clock may run faster than this one by a third.
             let ago = |span_ms: Millis| now_ms.saturating_sub(span_ms / 4 * 3);
-            (held.asked_ms, held.has_hung_up) = (asked_ms.min(now_ms), false);
+            (held.asked_ms, held.has_hung_up) = (asked_ms, false);
             held.span = Some(ago(LEASE_MEMORY_MS)..=last_ms);
             held.listed =
                 listed.into_iter().map(|(node, listing, for_ms)| (node, listing, ago(for_ms))).collect();
