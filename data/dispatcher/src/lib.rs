@@ -89,7 +89,7 @@ impl Dispatcher {
     }
 
     fn give_turns(&mut self, now: Now) {
-        while let Some(turn) = self.wide.next_turn(now.steady_ms) {
+        while let Some(turn) = self.wide.next_turn(now.steady_ms, |tag| self.transactions.is_in_line(tag)) {
             match turn {
                 Turn::Run(submitted) => self.drive(now, submitted),
                 Turn::Refuse(tag) => self.done.push_back((tag, Err(Failure::Overloaded))),

@@ -60,11 +60,12 @@ impl WideWrites {
         !self.waiting.is_empty()
     }
 
-    pub fn next_turn(&mut self, now_ms: Millis) -> Option<Turn> {
+    pub fn next_turn(&mut self, now_ms: Millis, is_in_line: impl Fn(u64) -> bool) -> Option<Turn> {
         let (first, _) = self.waiting.front()?;
         let is_late = now_ms.saturating_sub(first.since_ms) > first.patience_ms / 2;
-        self.running.retain(|it| now_ms < it.until_ms);
-        let has_room = self.running.iter().map(|it| it.width).sum::<usize>() < RUNNING_TAGS;
+        self.running.retain(|it| now_ms < it.until_ms || is_in_line(it.tag));
+        let begun = self.running.iter().filter(|it| !is_in_line(it.tag));
+        let has_room = begun.map(|it| it.width).sum::<usize>() < RUNNING_TAGS;
         let (first, width) = self.waiting.pop_front_if(|_| is_late || has_room)?;
         if is_late {
             return Some(Turn::Refuse(first.tag));
@@ -102,7 +103,7 @@ mod tests {
     }
 
     fn turns(wide: &mut WideWrites, now_ms: Millis) -> Vec<Result<u64, u64>> {
-        let turns = iter::from_fn(|| wide.next_turn(now_ms));
+        let turns = iter::from_fn(|| wide.next_turn(now_ms, |_| false));
         Vec::from_iter(turns.map(|turn| match turn {
             Turn::Run(submitted) => Ok(submitted.tag),
             Turn::Refuse(tag) => Err(tag),

@@ -20,7 +20,7 @@ use countersign_types::wire::transactions::Hint;
 use countersign_types::{Bytes, Failure, Millis, keys};
 
 use crate::call::{Call, Client, send_apart};
-use crate::limits::{CLEARING_PATIENCE_MS, SLOW_BATCH_MS, SLOW_LOCKING_MS, SMALL_BATCH};
+use crate::limits::{CLEARING_PATIENCE_MS, SLOW_BATCH_MS, SLOW_LOCKING_MS};
 use crate::plan::step;
 
 /// What a request is for.
@@ -141,7 +141,7 @@ impl Attempt {
     /// Makes way for an older transaction. Returns false if that needs the home's word.
     pub fn give_way(&mut self, agenda: &mut Agenda) -> bool {
         if let Stage::Locking(_) = self.stage {
-            self.start_over(0, agenda);
+            self.retry(0, agenda);
             return true;
         }
         self.stage != Stage::Deciding && !self.has_failed
@@ -292,7 +292,7 @@ impl Attempt {
         match result {
             Ok(Reply::Aborted) => return self.give_up(Ok(Reply::Aborted), agenda),
             Ok(Reply::Across(told)) => match *told {
-                Told::TooLate { floor } => return self.start_over(floor, agenda),
+                Told::TooLate { floor } => return self.retry(floor, agenda),
                 Told::Apart => return self.decide(false, agenda),
                 Told::NoRepeat => return self.fail(Failure::TagFull, agenda),
                 Told::Refused(_) => {
@@ -374,18 +374,6 @@ impl Attempt {
     fn retry(&mut self, floor: u64, agenda: &mut Agenda) {
         self.finish(Vec::new(), agenda);
         agenda.next.extend(self.call.take().map(|call| Next::Retry(call, floor)));
-    }
-
-    /// For one that has lost to an older transaction. Two batches collide as often as the product of their sizes says, so
-    /// one that has lost comes back in halves.
-    fn start_over(&mut self, floor: u64, agenda: &mut Agenda) {
-        let is_large = |it: &Client| it.is_batch && it.ops > Some(SMALL_BATCH);
-        match self.call.as_ref().is_some_and(|call| call.clients.iter().all(is_large))
-            && floor <= self.name.number
-        {
-            true => self.give_up(Err(send_apart()), agenda),
-            false => self.retry(floor, agenda),
-        }
     }
 
     fn resolve(&mut self, agenda: &mut Agenda) {

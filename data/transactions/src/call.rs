@@ -1,16 +1,18 @@
 //! Clients' commands, which outlast their attempts. Several may run as one transaction.
 
+use std::collections::BTreeSet;
 use std::hash::BuildHasher;
 
 use countersign_kv as kv;
 use countersign_types::command::{Command, Op, Reply, Value};
-use countersign_types::transaction::Since;
+use countersign_types::disk::Space;
+use countersign_types::transaction::{Mode, Since, Want};
 use countersign_types::{Bytes, Failure, Millis, keys};
 use foldhash::fast::FixedState;
 use smallvec::{SmallVec, smallvec};
 
 use crate::heat::Heat;
-use crate::limits::LAST_PARTS;
+use crate::limits::{CROWDED_TAGS, LAST_PARTS};
 use crate::plan::Plan;
 
 /// What is needed to answer one command.
@@ -102,9 +104,22 @@ impl Call {
         self.plan.contended.as_ref().map(|key| FixedState::default().hash_one((&self.plan.home, key)))
     }
 
-    /// How many tags it locks, how many keys it names, and what it counts for against the limit on bytes.
-    pub fn size(&self) -> [usize; 3] {
+    /// If it locks keys of many tags for itself alone: how busy each key is, and its hash.
+    pub fn claims(&self, heat: &Heat) -> impl Iterator<Item = (u16, u64)> {
+        let is_own = |want: &&Want| (want.space, want.mode) == (Space::Data, Mode::Write);
+        let locks = || self.plan.rounds.iter().flatten().map(|(_, lock)| lock.wants.iter());
+        let is_wide = locks().filter_map(|mut wants| wants.find(is_own)).count() >= CROWDED_TAGS;
+        let keys = locks().filter(move |_| is_wide).flatten().filter(is_own);
+        keys.map(|want| (heat.count(want), FixedState::default().hash_one(&want.key)))
+    }
+
+    /// How many tags it adds to these, how many keys and ids it names, and what it counts for against the limit on bytes.
+    pub fn size<'a>(&'a self, tags: &mut BTreeSet<&'a Bytes>) -> [usize; 3] {
         let sum = |of: fn(&Op) -> usize| self.plan.ops().iter().map(of).sum();
-        [self.plan.tags().count() - 1, sum(Op::key_count), sum(kv::op_bytes)]
+        [
+            self.plan.tags().filter(|&tag| tags.insert(tag)).count(),
+            sum(|op| op.key_count() + 1),
+            sum(kv::op_bytes),
+        ]
     }
 }

@@ -257,6 +257,11 @@ impl Driver {
             && self.done.is_empty()
     }
 
+    /// Whether the command with this tag waits for an earlier one, and so costs the cluster nothing yet.
+    pub fn is_in_line(&self, tag: u64) -> bool {
+        self.lines.callers.contains(&tag)
+    }
+
     pub fn counters(&self) -> &Counters {
         &self.counters
     }
@@ -268,7 +273,7 @@ impl Driver {
         };
         // One that needs a range which is down would hold up the others.
         let line = call.line().filter(|_| !call.plan.tags().any(|tag| ranges.is_doubted(tag)));
-        let first = if let Some(line) = line { self.lines.join(line, call) } else { Some(call) };
+        let first = if let Some(line) = line { self.lines.join(line, call, &self.heat) } else { Some(call) };
         self.due.extend(first.map(|call| (call, line)));
         self.begin(ranges, now);
     }
@@ -411,7 +416,7 @@ impl Driver {
             self.counters.retries += 1;
             self.last_number = self.last_number.max(floor.saturating_sub(1));
             self.due.push_back((call, line));
-        } else if let Some(call) = line.and_then(|line| self.lines.advance(line, &self.heat)) {
+        } else if let Some(call) = line.and_then(|line| self.lines.advance(line, &self.heat, now.steady_ms)) {
             self.due.push_back((call, line));
         }
         self.due.extend(apart.map(|call| (call, None)));

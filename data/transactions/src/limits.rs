@@ -20,9 +20,9 @@ pub const SLOW_LOCKING_MS: Millis = 100;
 pub const SLOW_BATCH_MS: Millis = 300;
 /// How often the driver looks for those.
 pub const REVIEW_MS: Millis = 20;
-/// The most tags, keys and bytes of commands that run together. That is some 600 payments, which hold up their home's node
+/// The most tags, keys and bytes of commands that run together. That is some 1,000 payments, which hold up their home's node
 /// for a few milliseconds. Each key may bring an id to lock, and all must stay within the limits on one command.
-pub const TOGETHER: [usize; 3] = [600, 2_000, 512 << 10];
+pub const TOGETHER: [usize; 3] = [countersign_kv::locks::MAX_TAGS, 4_000, 1 << 20];
 /// A command within this size names at most 2,048 keys.
 pub const SMALL_COMMAND_BYTES: usize = 64 << 10;
 
@@ -54,5 +54,3 @@ pub const CROWDED_TAGS: usize = 3;
 /// The most keys and bytes of the transactions that share one entry of their home. Any that has more goes by itself.
 pub const SHARED_ENTRY_KEYS: usize = 200;
 pub const SHARED_ENTRY_BYTES: usize = 48 << 10;
-/// A pipeline's batch of up to this many commands starts again whole, and so keeps its age.
-pub const SMALL_BATCH: usize = 4;

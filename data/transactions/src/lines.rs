@@ -3,50 +3,81 @@
 //! A lock is held for two rounds, so a second busy account could take only a few hundred payments a second one by one. So
 //! while one of a driver's transactions locks a key for some home, the next ones for that key and home wait here. When it
 //! lets go, they run as one transaction. The longer the wait, the more of them share the next lock.
+//!
+//! Commands that each lock many keys, such as pipelines' batches, mostly share a few of them. If they ran side by side, each
+//! would get some of its locks and wait for the others'. So such a command joins the line whose head has any of its keys.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use countersign_types::Millis;
 
 use crate::call::Call;
 use crate::heat::Heat;
 use crate::limits::TOGETHER;
 
-/// A line exists for as long as some attempt is at its head.
+/// It exists for as long as some attempt is at its head.
+#[derive(Default)]
+struct Line {
+    calls: VecDeque<Box<Call>>,
+    /// Those of its head's [claims](Call::claims) that no other line had already.
+    claims: Vec<u64>,
+}
+
 #[derive(Default)]
 pub struct Lines {
-    lines: BTreeMap<u64, VecDeque<Box<Call>>>,
+    lines: BTreeMap<u64, Line>,
+    /// The line that has each claim.
+    claimed: BTreeMap<u64, u64>,
     pub waiting: usize,
+    /// The callers' tags of those.
+    pub callers: BTreeSet<u64>,
 }
 
 impl Lines {
-    /// Returns the call if it is now at the head.
-    pub fn join(&mut self, line: u64, call: Box<Call>) -> Option<Box<Call>> {
-        let Some(calls) = self.lines.get_mut(&line) else {
-            self.lines.insert(line, VecDeque::new());
-            return Some(call);
+    /// Returns the call if it is now at the head of its `own` line.
+    pub fn join(&mut self, own: u64, call: Box<Call>, heat: &Heat) -> Option<Box<Call>> {
+        let met = call.claims(heat).filter_map(|(count, claim)| Some((count, *self.claimed.get(&claim)?)));
+        let Some(line) = self.lines.get_mut(&met.max().map_or(own, |(_, line)| line)) else {
+            return Some(self.lead(own, call, heat));
         };
-        calls.push_back(call);
+        self.callers.insert(call.clients[0].tag);
+        line.calls.push_back(call);
         self.waiting += 1;
         None
     }
 
     /// The attempt at the head has left. Returns the call that takes its place.
-    pub fn advance(&mut self, line: u64, heat: &Heat) -> Option<Box<Call>> {
-        let calls = self.lines.get_mut(&line)?;
+    pub fn advance(&mut self, line: u64, heat: &Heat, now_ms: Millis) -> Option<Box<Call>> {
+        let Line { calls, claims } = self.lines.get_mut(&line)?;
+        claims.drain(..).for_each(|claim| _ = self.claimed.remove(&claim));
+        let Some(home) = calls.front().map(|it| it.plan.home.clone()) else {
+            self.lines.remove(&line);
+            return None;
+        };
         let mut room = TOGETHER;
         let fits = |size: &[usize; 3]| {
             room.iter_mut()
                 .zip(size)
                 .all(|(room, &more)| room.checked_sub(more).map(|left| *room = left).is_some())
         };
-        let count = calls.iter().map(|it| it.size()).take_while(fits).count().max(1);
-        let Some(home) = calls.front().map(|it| it.plan.home.clone()) else {
-            self.lines.remove(&line);
-            return None;
-        };
+        // Those whose time is up are about to be refused, and must not take others with them.
+        let has_time = |call: &Call| call.most_urgent().has_time(now_ms);
+        let alike = calls.iter().take_while(|it| has_time(it) == has_time(&calls[0]));
+        let mut tags = BTreeSet::new();
+        let count = alike.map(|it| it.size(&mut tags)).take_while(fits).count().max(1);
+        calls.range(..count).for_each(|call| _ = self.callers.remove(&call.clients[0].tag));
         self.waiting -= count;
-        if count == 1 {
-            return calls.pop_front();
-        }
-        Some(Call::of(calls.drain(..count).flat_map(|it| it.into_members()).collect(), &home, heat))
+        let next = match count {
+            1 => calls.pop_front()?,
+            _ => Call::of(calls.drain(..count).flat_map(|it| it.into_members()).collect(), &home, heat),
+        };
+        Some(self.lead(line, next, heat))
+    }
+
+    fn lead(&mut self, line: u64, call: Box<Call>, heat: &Heat) -> Box<Call> {
+        let claims = call.claims(heat).map(|(_, claim)| claim);
+        self.lines.entry(line).or_default().claims =
+            claims.filter(|&claim| *self.claimed.entry(claim).or_insert(line) == line).collect();
+        call
     }
 }

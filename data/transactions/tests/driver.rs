@@ -164,3 +164,16 @@ fn a_driver_clears_away_the_lock_that_its_own_unfinished_attempt_has_left() {
     rig.driver.handle_old(&mut rig.asked, NOW, Hint { name: lock.name, home: lock.home, tag: Some(tag) });
     assert!(matches!(rig.asked.0.last(), Some((_, TagStep { ask: Ask::Find { .. }, .. }))));
 }
+
+#[test]
+fn wide_commands_that_share_any_key_with_one_under_way_wait_and_then_run_together() {
+    let mut rig = Rig::default();
+    rig.set(&["a", "b", "c", "x"]);
+    rig.set(&["a", "d", "e", "y"]);
+    rig.set(&["b", "f", "g", "z"]);
+    rig.set(&["h", "i", "j", "w"]);
+    let locked = |steps: Vec<TagStep>| Vec::from_iter(steps.into_iter().map(|step| step.tag[0]));
+    assert_eq!(locked(rig.answer(NOW, Told::Refused(Fault::ReadsTooMuch))), b"abchij");
+    assert_eq!(locked(rig.answer(NOW, Told::Granted(Vec::new()))), b"abdefgz");
+    assert!(matches!(&rig.asked.0[..], [(_, TagStep { ask: Ask::Decide(both), .. })] if both.ops.len() == 2));
+}
