@@ -99,8 +99,6 @@ pub(crate) const MAX_BATCH_BYTES: usize = 1 << 20;
 pub(crate) const MAX_BATCH_TAGS: usize = 512;
 /// Such a batch that is refused leaves again in this many parts. Each refusal may take 300 ms, so halving would be too slow.
 pub(crate) const DIVIDED_INTO: u16 = 8;
-/// Fewer reads across tags take turns. The more tags that a read has, the likelier it is to need locks.
-pub(crate) const MIN_JOINED_READS: usize = 8;
 /// An `MGET`, `EXISTS` or `DEL` across tags runs in parts if its keys add up to more. A transaction's steps name each key twice.
 pub(crate) const MAX_UNDIVIDED_KEY_BYTES: usize = 3 << 20;
 

@@ -18,7 +18,7 @@ use smallvec::{SmallVec, smallvec};
 use super::{Entry, Lanes, Outcome, State};
 use crate::batch::{self, Split};
 use crate::dependencies::Cause;
-use crate::limits::{DIVIDED_INTO, MAX_BATCH_TAGS, MIN_JOINED_READS};
+use crate::limits::{DIVIDED_INTO, MAX_BATCH_TAGS};
 
 type Places = SmallVec<[usize; 8]>;
 
@@ -88,9 +88,6 @@ impl Lanes {
             let is_awaited =
                 |&place: &usize| self[place].seats > 0 && self.with_seats(place).any(|it| self[it].next > 0);
             (places, _) = self.joinable(front, end, ready.filter(is_awaited));
-        }
-        if !self[front].writes() && places.len() < MIN_JOINED_READS {
-            return None;
         }
         let commands = places.iter().map_while(|&place| self[place].command());
         let (sources, command) = batch::of(commands, self.usual_reply_bytes)?;
