@@ -183,16 +183,26 @@ pub enum Command {
     Point {
         keys: Vec<Bytes>,
     },
-    /// Replies as `Atomic` does.
-    Unchanged(Box<Unchanged>),
+    /// Replies with [`Reply::Glimpse`].
+    Look(Box<Look>),
 }
 
-/// Reads of one range, whose keys may have several tags. They give [`Reply::Aborted`] if any key lies in another range, is
-/// locked, or may have been written since a [point](Command::Point).
+/// Reads of one range, whose keys may have several tags. They give [`Reply::Aborted`] if any key lies in another range or is
+/// locked.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Unchanged {
+pub struct Look {
+    /// A [point](Command::Point), or that of an earlier [`Glimpse`].
     pub since: Option<Mark>,
     pub ops: Vec<Op>,
+}
+
+/// What a router makes of the copies' answers to a [`Look`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Glimpse {
+    pub values: Vec<Value>,
+    pub point: Mark,
+    /// Whether any of the keys may have been written since the point that was named.
+    pub has_changed: bool,
 }
 
 /// A request for the next piece of the part of `span` that lies in the range at its start.
@@ -433,7 +443,7 @@ impl Command {
             Command::Purge { span } => Route::At(&span.start),
             Command::Restore(step) => Route::At(step.key()),
             Command::Across(step) => Route::At(&step.tag),
-            Command::Unchanged(read) => Route::At(read.ops.first().map_or(&[], Op::key)),
+            Command::Look(read) => Route::At(read.ops.first().map_or(&[], Op::key)),
         }
     }
 
@@ -461,7 +471,7 @@ impl Command {
             | Command::Export(_)
             | Command::At(_)
             | Command::Point { .. }
-            | Command::Unchanged(_) => false,
+            | Command::Look(_) => false,
         }
     }
 
@@ -577,6 +587,7 @@ pub enum Reply {
     Across(Box<Told>),
     /// The command has had no effect, and must wait for the lock with this key. No client ever gets this.
     Locked(Box<Bytes>),
+    Glimpse(Box<Glimpse>),
 }
 
 const _: () = assert!(size_of::<Reply>() == size_of::<Value>());

@@ -9,7 +9,7 @@ use std::ops::{Deref, DerefMut, Range};
 
 use serde::Deserialize;
 
-use crate::command::{Command, Fault, Op, Reply, Route, Value};
+use crate::command::{Command, Fault, Mark, Op, Reply, Route, Value};
 use crate::seal::Confirmations;
 use crate::snapshot::Read;
 use crate::wire::MAX_BATCH_MEMORY_BYTES;
@@ -121,6 +121,7 @@ const BYTES: [u8; 2] = [ONE, 3];
 const FAULT: u8 = 5;
 const PAGE: u8 = 4;
 const DONE_AT: u8 = 20;
+const GLIMPSE: u8 = 13;
 /// No length takes more.
 const NUMBER_BYTES: usize = 4;
 
@@ -140,7 +141,7 @@ pub enum Form {
     Batch,
     Watch,
     Point,
-    Unchanged,
+    Look,
     Snapshots,
     /// One range's part in those.
     SnapshotStep,
@@ -292,7 +293,7 @@ impl From<Command> for EncodedCommand {
             Command::At(at) if let Read::One(op) = &at.read => (aim, std::slice::from_ref(op)),
             Command::Watch { .. } => (Form::Watch, &[][..]),
             Command::Point { .. } => (Form::Point, &[][..]),
-            Command::Unchanged(read) => (Form::Unchanged, &read.ops[..]),
+            Command::Look(read) => (Form::Look, &read.ops[..]),
             Command::Snapshots(_) => (Form::Snapshots, &[][..]),
             Command::Snapshot(_) => (Form::SnapshotStep, &[][..]),
             _ => (aim, &[][..]),
@@ -449,6 +450,25 @@ impl EncodedReply {
     #[inline]
     pub fn fault(&self) -> Option<Fault> {
         take(&mut self.values()?.1.strip_prefix(&[FAULT])?)
+    }
+
+    /// Makes a [`Reply::Glimpse`] of a [`Reply::Each`].
+    #[inline]
+    pub fn into_glimpse(mut self, point: Mark, has_changed: bool) -> Self {
+        if let Some(kind @ &mut EACH) = self.0.first_mut() {
+            *kind = GLIMPSE;
+            codec::encode_into(&(point, has_changed), &mut *self.0);
+        }
+        self
+    }
+
+    /// The fields of a [`Reply::Glimpse`], with where the encodings of its values lie.
+    #[inline]
+    pub fn glimpse(&self) -> Option<(Range<usize>, Mark, bool)> {
+        let mut rest = self.strip_prefix(&[GLIMPSE])?;
+        let (count, start) = (take(&mut rest)?, self.len() - rest.len());
+        let end = start + take_values(&mut rest, count)?.len();
+        Some((start..end, take(&mut rest)?, take(&mut rest)?))
     }
 
     /// The fields of a [`Reply::Page`].

@@ -135,16 +135,16 @@ impl Dispatcher {
     fn poll_router(&mut self, now: Now) -> Option<(u64, Result<EncodedReply, Failure>)> {
         loop {
             match self.router.poll_encoded()? {
-                (tag, result) if tag >= FIRST_OWN_TAG => self.absorb(now, tag, decode(result)),
+                (tag, result) if tag >= FIRST_OWN_TAG => self.absorb(now, tag, result),
                 callers => return Some(callers),
             }
         }
     }
 
     #[inline(never)]
-    fn absorb(&mut self, now: Now, tag: u64, result: Result<Reply, Failure>) {
+    fn absorb(&mut self, now: Now, tag: u64, result: Result<EncodedReply, Failure>) {
         if Snapshots::owns(tag) {
-            self.snapshots.absorb(&self.router, now, tag, result);
+            self.snapshots.absorb(&self.router, now, tag, decode(result));
         } else {
             self.transactions.absorb(&mut Steps(&mut self.router), now, tag as u32, result);
         }
@@ -152,10 +152,10 @@ impl Dispatcher {
 
     fn poll_drivers(&mut self, now: Now) -> Option<(u64, Result<EncodedReply, Failure>)> {
         self.transactions.advance(&mut Steps(&mut self.router), now);
-        let (tag, result) =
-            self.transactions.poll_done().or_else(|| self.snapshots.poll(&mut self.router, now))?;
-        self.wide.leave(tag);
-        Some((tag, result.map(Into::into)))
+        let done = self.transactions.poll_done().inspect(|(tag, _)| self.wide.leave(*tag));
+        done.or_else(|| {
+            self.snapshots.poll(&mut self.router, now).map(|(tag, result)| (tag, result.map(Into::into)))
+        })
     }
 
     fn handle_hints(&mut self, now: Now, from: Peer, message: TransactionMessage, out: &mut Outbox) {

@@ -76,6 +76,6 @@ pub fn only_deletes(command: &Command) -> bool {
         | Command::Export(_)
         | Command::At(_)
         | Command::Point { .. }
-        | Command::Unchanged(_) => true,
+        | Command::Look(_) => true,
     }
 }

@@ -85,7 +85,7 @@ pub fn read(
             None => Ok(Reply::One(Value::Fault(Fault::NoSnapshot))),
         },
         // These need the log. Copies keep different parts of that, so this is the one reply on which all agree.
-        Command::Point { .. } | Command::Unchanged(_) => Ok(Reply::Aborted),
+        Command::Point { .. } | Command::Look(_) => Ok(Reply::Aborted),
         _ => unreachable!("no other command reads rows"),
     }
 }

@@ -159,7 +159,7 @@ fn any_command_bytes(command: &Command) -> usize {
         Command::Atomic { watches, ops } => {
             watches.iter().map(|(key, _)| item_bytes(key)).chain(ops.iter().map(op_bytes)).sum()
         }
-        Command::Unchanged(read) => read.ops.iter().map(op_bytes).sum(),
+        Command::Look(read) => read.ops.iter().map(op_bytes).sum(),
         Command::Watch { keys } | Command::Point { keys } => keys.iter().map(|key| item_bytes(key)).sum(),
         Command::Cancel { key } => item_bytes(key),
         Command::Page { span, .. } | Command::Purge { span } => {
@@ -185,7 +185,7 @@ pub fn command_keys(command: &Command) -> usize {
         Command::One(op) => op.key_count(),
         Command::Atomic { watches, ops } => watches.len() + ops.iter().map(Op::key_count).sum::<usize>(),
         Command::Watch { keys } | Command::Point { keys } => keys.len(),
-        Command::Unchanged(read) => read.ops.iter().map(Op::key_count).sum(),
+        Command::Look(read) => read.ops.iter().map(Op::key_count).sum(),
         Command::Import { items } => items.len(),
         Command::Restore(step) => step.items().len().max(1),
         Command::Across(step) => locks::step_keys(step),
@@ -224,6 +224,7 @@ fn any_reply_bytes(reply: &Reply) -> usize {
     match reply {
         Reply::One(value) => value_bytes(value),
         Reply::Each(values) => values.iter().map(value_bytes).sum(),
+        Reply::Glimpse(glimpse) => glimpse.values.iter().map(value_bytes).sum(),
         Reply::Aborted | Reply::Mark(_) | Reply::Cancelled => ITEM_OVERHEAD_BYTES,
         Reply::Page { pairs, .. } => {
             pairs.iter().map(|(key, value)| item_bytes(key) + item_bytes(value)).sum()
@@ -258,10 +259,8 @@ fn check_any(command: &Command) -> Result<(), String> {
             check_one_group(watched.chain(ops.iter().flat_map(Op::keys)))
         }
         Command::Watch { keys } if keys.is_empty() => Err("WATCH names no key".into()),
-        Command::Unchanged(read) if read.ops.iter().any(Op::writes) => {
-            Err("only reads can ask for unchanged keys".into())
-        }
-        Command::Unchanged(read) => check_total(read.ops.iter().map(check_op).sum::<Result<_, _>>()?),
+        Command::Look(read) if read.ops.iter().any(Op::writes) => Err("a look must not write".into()),
+        Command::Look(read) => check_total(read.ops.iter().map(check_op).sum::<Result<_, _>>()?),
         Command::Watch { keys } | Command::Point { keys } => {
             keys.iter().try_for_each(|key| check_key(key))?;
             check_total(command_bytes(command)).and_then(|()| check_one_group(keys.iter()))

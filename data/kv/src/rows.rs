@@ -36,9 +36,7 @@ pub fn depends_on(command: &Command, space: Space, key: &[u8]) -> bool {
         _ => once::key_of(op).is_some_and(|id| *id == *key),
     };
     match command {
-        Command::Watch { .. } | Command::Point { .. } | Command::Unchanged(_) | Command::Cancel { .. } => {
-            false
-        }
+        Command::Watch { .. } | Command::Point { .. } | Command::Look(_) | Command::Cancel { .. } => false,
         // A write looks at the list of snapshots, and for its row's old value.
         _ if space == Space::Past => {
             (command.writes() || matches!(command, Command::At(_)))

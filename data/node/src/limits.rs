@@ -512,8 +512,11 @@ pub const LOCK_WAIT_MS: Millis = 300;
 /// by waiting, and stores each at once.
 pub const UNSTORED_LOCKS: usize = 8192;
 pub const FEW_LOCKED_TAGS: usize = 4;
-/// A copy that is read across tags lists this many of its latest writes, in 16 KiB. The busiest make that many in 10 ms.
-pub const RECENT_WRITES: usize = 1024;
+/// The written keys in each of the two generations that a copy lists for reads across tags. The least covers a round trip at a
+/// busy range's pace, and the most a queue of a second, in 1 MiB. Each just fills a table.
+pub const RECENT_KEYS: std::ops::RangeInclusive<usize> = 448..=28_672;
+/// A copy stops listing them once this many generations have filled without such a read.
+pub const UNASKED_GENERATIONS: u32 = 16;
 /// Two transactions may be waiting for each other, and the older then has the younger start again. It first reaches this
 /// age, by which a holder that is only slow has mostly finished.
 pub const PATIENCE_FOR_YOUNGER_MS: Millis = 10;

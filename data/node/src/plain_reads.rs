@@ -18,13 +18,13 @@ use smallvec::SmallVec;
 use crate::executor::Executor;
 use crate::limits::*;
 use crate::range::query;
-use crate::transactions::reads;
+use crate::transactions::reads::News;
 use crate::work::budget::{Class, bytes_work};
 
 /// The first bytes of commands, operations, replies, values and outcomes. The scenarios of reads hold them to the types.
 const ONE: u8 = 0;
 const MANY: u8 = 1;
-const UNCHANGED: u8 = 14;
+const LOOK: u8 = 14;
 const GET: u8 = 0;
 const GET_MANY: u8 = 2;
 const NIL: u8 = 1;
@@ -48,7 +48,7 @@ enum Part {
 struct PlainRead<'a> {
     /// Its command is the number of operations, if it is a transaction.
     request: Request<Option<u8>>,
-    /// For an `Unchanged`, the point that it names, if any.
+    /// For a `Look`, the point that it names, if any.
     since: Option<Option<Mark>>,
     keys: Range<usize>,
     encoding: &'a [u8],
@@ -96,7 +96,7 @@ impl<'a> PlainReads<'a> {
             ONE => None,
             // The first number is that of its watches.
             MANY => Some(*rest.split_off(..2)?.strip_prefix(&[0])?.first()?),
-            UNCHANGED => {
+            LOOK => {
                 *since = Some(codec::take(rest)?);
                 Some(*rest.split_off_first()?)
             }
@@ -136,23 +136,24 @@ impl<'a> PlainReads<'a> {
             let (mut work, is_claim) = (keys.len() + bytes_work(bytes), wanted == Wanted::Claim);
             let fits = work <= work_max && (!is_claim || bytes <= reply_room as usize);
             let replica = replicas.get_mut(range).filter(|_| fits && env.budgets.allows(Class::Plain))?;
-            if let &Some(since) = since {
-                reads::may_read(&mut replica.state, || keys.iter().copied(), since, env).then_some(())?;
-            }
+            let news = match *since {
+                Some(since) => Some(News::of(&mut replica.state, || keys.iter().copied(), since)?),
+                None => None,
+            };
+            let with_news = |basis| news.map_or(basis, |news| news.add_to(basis));
             let basis = replica.read_plainly((wanted, after), keys, work, env, actions)?;
             let duties = std::mem::take(&mut actions.duties);
             services.scheduler.request(range, duties, &mut replica.books.queued, env.now());
             if is_claim {
                 actions.stats.reads += 1;
-                services.outgoing.add_response(to, |out| found.encode_claim(basis, out));
+                services.outgoing.add_response(to, |out| found.encode_claim(with_news(basis), out));
             } else {
                 let changes = replica.state.ahead.writes_to(keys.iter().copied(), MOST_KEYS)?;
                 let changed = changes.iter().map(|(_, effect)| effect.value.as_ref().map_or(0, Bytes::len));
                 work = Some((work + bytes_work(changed.sum())) * (1 + changes.len()))
                     .filter(|&it| it <= work_max)?;
-                let since = since.flatten().map_or(Index::MAX, |it| it.index);
                 let versions = query::versions(&replica.state, &changes, (basis, after))
-                    .filter(|(_, basis)| reads::is_as_of(since, basis));
+                    .map(|(changes, basis)| (changes, with_news(basis)));
                 services.outgoing.add_response(to, |out| found.encode_opinion(versions, key, out));
             }
             env.budgets.charge(Class::Plain, work);
@@ -230,13 +231,13 @@ impl Found<'_> {
 #[test]
 fn a_ranges_part_of_a_read_across_tags_takes_this_path_unless_it_has_no_key() {
     use countersign_types::RangeId;
-    use countersign_types::command::{Command, Op, Unchanged};
+    use countersign_types::command::{Command, Look, Op};
 
     for (since, keys) in
         [(None, &["a", "b"][..]), (Some(Mark { range: RangeId(7), index: 900 }), &["a"]), (None, &[])]
     {
         let ops = keys.iter().map(|&key| Op::Get { key: key.into() }).collect();
-        let command = Command::Unchanged(Unchanged { since, ops }.into());
+        let command = Command::Look(Look { since, ops }.into());
         let request =
             Request { wanted: Wanted::Claim, number: 1, range: RangeId(7), reply_room: 0, after: 0, command };
         let encoded = codec::encode(&request);

@@ -62,7 +62,7 @@ fn respond(executor: &mut Executor, call: &Call, outcome: Outcome) {
         | Outcome::NotLeader(_)
         | Outcome::NeedsTag(_)
         | Outcome::NeedsSeal
-        | Outcome::Changed
+        | Outcome::Unseen
         | Outcome::Locked
         | Outcome::NotHere => outcome,
         refusal => {
@@ -299,10 +299,10 @@ impl Server {
             let left = answer(executor, range, (call.from, call.ticket.number), &call.as_read(&key));
             match left.and_then(|left| self.read_later(executor, range, call, left)) {
                 Some(unfit)
-                    if matches!(unfit.command, Command::Unchanged(_))
+                    if matches!(unfit.command, Command::Look(_))
                         && executor.replicas.state(range).is_some_and(|copy| copy.raft.leads()) =>
                 {
-                    return respond(executor, &unfit, Outcome::Changed);
+                    return respond(executor, &unfit, Outcome::Unseen);
                 }
                 Some(unfit) if unfit.wanted == Wanted::Claim => call = unfit,
                 Some(unfit) => return respond(executor, &unfit, Outcome::NotHere),

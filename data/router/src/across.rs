@@ -12,8 +12,8 @@ use crate::table::Stage;
 
 impl Router {
     /// One node's word is enough, since its reader only has to try again.
-    pub(crate) fn handle_changed(&mut self, now: Now, leader: ProcessId, number: u64) {
-        if self.table.get(number).is_some_and(|pending| pending.command.form == Form::Unchanged) {
+    pub(crate) fn handle_unseen(&mut self, now: Now, leader: ProcessId, number: u64) {
+        if self.table.get(number).is_some_and(|pending| pending.command.form == Form::Look) {
             self.succeed(now, number, leader, Reply::Aborted.into());
         } else {
             self.handle_refusal(now, leader, number, Outcome::Interrupted);

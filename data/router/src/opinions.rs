@@ -6,6 +6,7 @@
 //!
 //! Each voter that has not agreed must also be accounted for by a [lease](crate::leases), or else be asked too.
 
+use countersign_types::command::Reply;
 use countersign_types::encoded::{EncodedReply, Form};
 use countersign_types::wire::client::{Crew, Wanted};
 use countersign_types::wire::health::Lease;
@@ -29,7 +30,7 @@ impl Router {
             Some(self.keys.with(node, identity, charter)?.fingerprint_encoded(reply))
         };
         let (mapped, voters) = self.leaders.members(self.chain.map(), pending.range);
-        let Agreement { nodes, named } = match pending.tally.count(voters, fingerprint) {
+        let Agreement { nodes, named, point, has_changed } = match pending.tally.count(voters, fingerprint) {
             Count::Agreed(agreement) => agreement,
             Count::Open if pending.tally.silent().all(|node| self.links[node].down) => {
                 return self.ask_again(now, number, READ_TRIES);
@@ -52,10 +53,12 @@ impl Router {
                 &nodes,
             );
         }
-        let is_point = pending.command.form == Form::Point;
-        if let Some(reply) =
-            if is_point { pending.tally.claimed_point() } else { pending.tally.take_claimed() }
-        {
+        if let Some(reply) = pending.tally.take_claimed() {
+            let reply = match pending.command.form {
+                Form::Point => Reply::Mark(point).into(),
+                Form::Look => reply.into_glimpse(point, has_changed),
+                _ => reply,
+            };
             self.succeed(now, number, nodes.leader(), reply);
         }
     }

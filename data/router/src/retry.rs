@@ -109,7 +109,7 @@ impl Router {
                 }
                 self.found_leader(now, range, from);
             }
-            Outcome::Changed => self.handle_changed(now, from, number),
+            Outcome::Unseen => self.handle_unseen(now, from, number),
             Outcome::Locked => self.handle_locked(now, from, number),
             Outcome::DiskFull => self.fail(now, from, number, range, Failure::DiskFull),
             Outcome::TagFull => self.fail(now, from, number, range, Failure::TagFull),

@@ -7,7 +7,7 @@
 //! write to the read's keys that it *owes*: one that another copy may have backed. The reply must be at least that new.
 //! What a copy first said it owed holds for the whole read, so that later writes to a hot key cannot starve it.
 
-use countersign_types::command::{Mark, Reply};
+use countersign_types::command::Mark;
 use countersign_types::encoded::EncodedReply;
 use countersign_types::wire::client::{Basis, Crew, Fingerprint, Opinion};
 use countersign_types::wire::raft::{Index, Term};
@@ -45,13 +45,23 @@ pub struct Agreement {
     pub nodes: Crew,
     /// The voters that any of them has named.
     pub named: Crew,
+    /// The earliest that any has named. A liar could name one ahead, and the writes up to there would go unnoticed.
+    pub point: Mark,
+    /// Whether any has said so.
+    pub has_changed: bool,
 }
 
 impl Agreement {
     #[inline]
-    fn with(self, node: ProcessId, crew: Crew) -> Option<Self> {
+    fn with(self, node: ProcessId, &Basis { crew, point, has_changed, .. }: &Basis) -> Option<Self> {
         let named = if crew == self.named { crew } else { crew.nodes().try_fold(self.named, Crew::with)? };
-        Some(Self { nodes: self.nodes.with(node)?, named })
+        let point = Mark { index: self.point.index.min(point), ..self.point };
+        Some(Self {
+            nodes: self.nodes.with(node)?,
+            named,
+            point,
+            has_changed: self.has_changed || has_changed,
+        })
     }
 }
 
@@ -147,13 +157,6 @@ impl Tally {
         self.claim.take().map(|(_, reply, _)| reply)
     }
 
-    /// The reply to a [point](countersign_types::command::Command::Point): the entry as of which the leader has answered.
-    pub fn claimed_point(&self) -> Option<EncodedReply> {
-        self.claim
-            .as_ref()
-            .map(|(.., basis)| Reply::Mark(Mark { range: basis.range, index: basis.index }).into())
-    }
-
     pub fn claimant(&self) -> Option<ProcessId> {
         self.claim.as_ref().map(|(from, ..)| *from)
     }
@@ -194,12 +197,13 @@ impl Tally {
     ) -> Count {
         let Some((leader, reply, claim)) = &self.claim else { return Count::Open };
         let (mut votes, mut followers) = (0_u8, 0);
-        let mut agreement = Agreement { nodes: Crew::of(*leader), named: claim.crew };
+        let (point, has_changed) = (Mark { range: claim.range, index: claim.point }, claim.has_changed);
+        let mut agreement = Agreement { nodes: Crew::of(*leader), named: claim.crew, point, has_changed };
         for (node, said) in self.others() {
             if let Some((fingerprint, basis)) = said.and_then(|it| it.iter().find(|it| covers(&it.1, claim)))
                 && self.is_paid(node, basis)
                 && Some(*fingerprint) == expected(node, reply)
-                && let Some(joined) = agreement.with(node, basis.crew)
+                && let Some(joined) = agreement.with(node, basis)
             {
                 (votes, followers, agreement) = (votes.saturating_add(basis.votes), followers + 1, joined);
             }

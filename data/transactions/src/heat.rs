@@ -9,7 +9,7 @@ use foldhash::fast::FixedState;
 
 use crate::limits::*;
 
-/// About how often each key has lately been written, by this driver's transactions or under its reads.
+/// About how often each key has lately been written by this driver's transactions.
 #[derive(Default)]
 pub struct Heat {
     counts: Vec<u16>,
@@ -27,20 +27,13 @@ fn is_written(want: &&Want) -> bool {
 impl Heat {
     /// Every use counts, so that in a batch of payments the bank stands out from its busiest customers.
     pub fn note<'a>(&mut self, written: impl Iterator<Item = &'a Bytes>) {
-        written.for_each(|key| self.add(key, 1));
+        written.for_each(|key| self.add(key));
     }
 
-    /// One of these keys has changed during a read. Few but hot ones do.
-    pub fn note_changed(&mut self, wants: &[Want]) {
-        if wants.len() <= SUSPECTED_KEYS {
-            wants.iter().for_each(|want| self.add(&want.key, HOT_COUNT));
-        }
-    }
-
-    fn add(&mut self, key: &[u8], writes: u16) {
+    fn add(&mut self, key: &[u8]) {
         self.counts.resize(HEAT_COUNTERS, 0);
-        self.counts[slot(key)] += writes;
-        self.writes += u32::from(writes);
+        self.counts[slot(key)] += 1;
+        self.writes += 1;
         if self.writes >= HEAT_PERIOD {
             self.writes = 0;
             self.counts.iter_mut().for_each(|count| *count /= 2);

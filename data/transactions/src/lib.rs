@@ -15,7 +15,7 @@
 //! - `plan` divides a command into steps, and `heat` chooses its home.
 //! - `attempt` takes the steps of a `call`, which is one command, or several that have met in `lines`.
 //! - `decisions` puts several attempts' commits in one entry.
-//! - `reading` answers a command that only reads, without any of those.
+//! - `reading` answers a command that only reads, without any of those, and `parts` divides it among ranges.
 //! - The `locks` module of the `kv` crate says what each step does in its range.
 
 mod attempt;
@@ -24,13 +24,15 @@ mod decisions;
 mod heat;
 mod limits;
 mod lines;
+mod parts;
 mod plan;
 mod points;
 mod reading;
 
 use std::collections::{BTreeMap, VecDeque};
 
-use countersign_types::command::{Command, Reply};
+use countersign_types::command::Command;
+use countersign_types::encoded::EncodedReply;
 use countersign_types::transaction::{Ask, Name, Since};
 use countersign_types::wire::transactions::Hint;
 use countersign_types::{Bytes, Failure, Millis, Now, RangeId};
@@ -71,6 +73,8 @@ pub struct Counters {
     pub recoveries: u64,
     /// Reads that took locks, since their keys kept changing.
     pub locked_reads: u64,
+    /// The rounds of all reads.
+    pub read_rounds: u64,
 }
 
 /// What waits for a request's result.
@@ -86,8 +90,6 @@ enum Request {
     Decisions {
         attempts: Vec<usize>,
     },
-    /// Later reads may use it.
-    Point,
     /// Nothing does. An outcome that is not forgotten grows old, and its leader names it again.
     Forget,
 }
@@ -115,7 +117,7 @@ pub struct Driver {
     /// The outcomes that each home is to forget, and since when the first has waited.
     finished: (BTreeMap<Bytes, Vec<Name>>, Millis),
     next: Vec<Next>,
-    done: VecDeque<(u64, Result<Reply, Failure>)>,
+    done: VecDeque<(u64, Result<EncodedReply, Failure>)>,
     counters: Counters,
 }
 
@@ -161,9 +163,10 @@ impl Driver {
         if command.writes() || command.ops().is_empty() {
             return self.submit_locking(ranges, now, client, command);
         }
-        match Reading::new(client, command, |key| ranges.range_of(key)) {
+        let point_of = |range| self.points.recent(range, now.steady_ms);
+        match Reading::new(client, command, |key| ranges.range_of(key), point_of) {
             Ok(mut reading) => {
-                let progress = reading.begin(&self.heat, &mut self.points, now.steady_ms);
+                let progress = reading.begin();
                 let place = self.readings.insert(reading);
                 self.read_on(ranges, now, place, Some(progress));
             }
@@ -177,19 +180,18 @@ impl Driver {
         ranges: &mut impl Ranges,
         now: Now,
         request: u32,
-        result: Result<Reply, Failure>,
+        result: Result<EncodedReply, Failure>,
     ) {
-        if let Ok(Reply::Mark(point)) = result {
-            self.points.note(point, now.steady_ms);
-        }
+        let decode = |result: Result<EncodedReply, _>| result?.decode().ok_or(Failure::Unknown);
         match self.requests.remove(request as usize) {
             Request::Step { attempt, purpose } => {
                 let agenda = &mut Agenda { next: &mut self.next, now_ms: now.steady_ms };
-                self.attempts[attempt].absorb(purpose, result, agenda);
+                self.attempts[attempt].absorb(purpose, decode(result), agenda);
                 self.carry_out(ranges, now, attempt);
             }
             Request::Decisions { attempts } => {
-                for (result, attempt) in decisions::results(attempts.len(), result).into_iter().zip(attempts)
+                for (result, attempt) in
+                    decisions::results(attempts.len(), decode(result)).into_iter().zip(attempts)
                 {
                     let agenda = &mut Agenda { next: &mut self.next, now_ms: now.steady_ms };
                     self.attempts[attempt].absorb(Purpose::Decide { may_share: true }, result, agenda);
@@ -197,10 +199,10 @@ impl Driver {
                 }
             }
             Request::Read { reading, part } => {
-                let progress = self.readings[reading].absorb(part, result, &mut self.heat);
+                let progress = self.readings[reading].absorb(part, result, (&mut self.points, now.steady_ms));
                 self.read_on(ranges, now, reading, progress);
             }
-            Request::Point | Request::Forget => {}
+            Request::Forget => {}
         }
     }
 
@@ -243,7 +245,7 @@ impl Driver {
     }
 
     /// The next command's result, and its tag.
-    pub fn poll_done(&mut self) -> Option<(u64, Result<Reply, Failure>)> {
+    pub fn poll_done(&mut self) -> Option<(u64, Result<EncodedReply, Failure>)> {
         self.done.pop_front()
     }
 
@@ -281,26 +283,20 @@ impl Driver {
     fn read_on(&mut self, ranges: &mut impl Ranges, now: Now, place: usize, progress: Option<Progress>) {
         let reading = &mut self.readings[place];
         match progress {
-            Some(Progress::Send(requests)) => {
-                for (part, command) in requests {
-                    let request = self
-                        .requests
-                        .insert(part.map_or(Request::Point, |part| Request::Read { reading: place, part }))
-                        as u32;
-                    ranges.submit(
-                        now,
-                        request,
-                        command,
-                        reading.client.deadline_ms.saturating_sub(now.steady_ms),
-                    );
+            Some(Progress::Send(parts)) => {
+                self.counters.read_rounds += 1;
+                let patience_ms = reading.client.deadline_ms.saturating_sub(now.steady_ms);
+                for part in parts {
+                    let request = self.requests.insert(Request::Read { reading: place, part }) as u32;
+                    ranges.submit(now, request, reading.request(part), patience_ms);
                 }
             }
             Some(Progress::Answer(result)) => self.done.push_back((reading.client.tag, result)),
             Some(Progress::Missed) => {
                 let progress = if !reading.client.has_time(now.steady_ms) {
                     reading.answer(Err(Failure::Contended))
-                } else if reading.misses < READ_TRIES {
-                    reading.begin(&self.heat, &mut self.points, now.steady_ms)
+                } else if !reading.misses.is_multiple_of(READ_TRIES) {
+                    reading.begin()
                 } else if ranges.may_lock() {
                     let Reading { client, command, .. } = self.readings.remove(place);
                     self.counters.locked_reads += 1;
@@ -321,7 +317,7 @@ impl Driver {
         self.reviewed_ms = now.steady_ms;
         self.points.drop_old(now.steady_ms);
         for place in std::mem::take(&mut self.resting) {
-            let progress = self.readings[place].begin(&self.heat, &mut self.points, now.steady_ms);
+            let progress = self.readings[place].begin();
             self.read_on(ranges, now, place, Some(progress));
         }
         let reviewed =
@@ -385,7 +381,7 @@ impl Driver {
                     let request = self.requests.insert(Request::Step { attempt: place, purpose }) as u32;
                     ranges.submit(now, request, command, deadline_ms.saturating_sub(now.steady_ms));
                 }
-                Next::Answer(tag, result) => self.done.push_back((tag, result)),
+                Next::Answer(tag, result) => self.done.push_back((tag, result.map(Into::into))),
                 Next::Retry(call, floor) => retry = Some((call, floor)),
                 Next::Divide(call, marks) => {
                     let (home, mut marks) = (call.plan.home.clone(), marks.into_iter());

@@ -21,14 +21,14 @@ pub const SLOW_BATCH_MS: Millis = 300;
 /// How often the driver looks for those.
 pub const REVIEW_MS: Millis = 20;
 /// The most tags, keys and bytes of commands that run together. That is some 1,000 payments, which hold up their home's node
-/// for a few milliseconds. Each key may bring an id to lock, and all must stay within the limits on one command.
-pub const TOGETHER: [usize; 3] = [countersign_kv::locks::MAX_TAGS, 4_000, 1 << 20];
+/// for a few milliseconds. Each operation may bring an id to lock, and all must stay within the limits on one command.
+pub const TOGETHER: [usize; 3] = [countersign_kv::locks::MAX_TAGS, 4_900, 1 << 20];
 /// A command within this size names at most 2,048 keys.
 pub const SMALL_COMMAND_BYTES: usize = 64 << 10;
 
 /// A read that has found its keys changed this many times takes locks. Two of its tags are then busy at once. A reader's
-/// key cannot lock, and goes on trying once in each review.
-pub const READ_TRIES: u32 = 4;
+/// key cannot lock, and has as many tries again after each review.
+pub const READ_TRIES: u32 = 16;
 
 /// Finished transactions are gathered for this long, so that a busy home logs one `Forget` for many. A snapshot waits
 /// for them, so it is short.
@@ -43,12 +43,12 @@ pub const HOT_COUNT: u16 = 8;
 /// Routers should choose the same home for the same keys, or their transactions wait for each other. So keys whose
 /// counts are within this factor are equally hot.
 pub const HEAT_TOLERANCE: u16 = 4;
-/// A range's point serves further reads for this long, and the next is asked for after the shorter time. The older a point
-/// is, the likelier a key is to have changed since.
+/// A range's point serves further reads for this long. The older a point is, the likelier a key is to have changed since.
 pub const POINT_USED_MS: Millis = 15;
-pub const POINT_RENEWED_MS: Millis = 2;
-/// When one of more keys than this has changed during a read, that says too little about any of them.
-pub const SUSPECTED_KEYS: usize = 4;
+/// A second look at values of up to this size fetches them again, since nodes answer a `GET` quickest.
+pub const READ_TWICE_BYTES: usize = 16 << 10;
+/// After this many looks that a range could not answer, its keys are read tag by tag, and then wait their turn.
+pub const REFUSED_LOOKS: u32 = 2;
 /// A transaction with at least this many hot tags locks the hottest first, and by itself.
 pub const CROWDED_TAGS: usize = 3;
 /// The most keys and bytes of the transactions that share one entry of their home. Any that has more goes by itself.

@@ -6,31 +6,23 @@ use std::collections::BTreeMap;
 use countersign_types::command::Mark;
 use countersign_types::{Millis, RangeId};
 
-use crate::limits::{POINT_RENEWED_MS, POINT_USED_MS};
+use crate::limits::POINT_USED_MS;
 
-struct Known {
-    index: u64,
-    heard_ms: Millis,
-    is_renewing: bool,
-}
-
+/// Each with when it was heard.
 #[derive(Default)]
-pub struct Points(BTreeMap<RangeId, Known>);
+pub struct Points(BTreeMap<RangeId, (u64, Millis)>);
 
 impl Points {
     pub fn note(&mut self, Mark { range, index }: Mark, heard_ms: Millis) {
-        self.0.insert(range, Known { index, heard_ms, is_renewing: false });
+        self.0.insert(range, (index, heard_ms));
     }
 
-    /// A recent one, and whether the caller is to ask for the next.
-    pub fn take(&mut self, range: RangeId, now_ms: Millis) -> Option<(Mark, bool)> {
-        let known = self.0.get_mut(&range).filter(|it| now_ms < it.heard_ms + POINT_USED_MS)?;
-        let is_due =
-            now_ms >= known.heard_ms + POINT_RENEWED_MS && !std::mem::replace(&mut known.is_renewing, true);
-        Some((Mark { range, index: known.index }, is_due))
+    pub fn recent(&self, range: RangeId, now_ms: Millis) -> Option<Mark> {
+        let &(index, heard_ms) = self.0.get(&range)?;
+        (now_ms < heard_ms + POINT_USED_MS).then_some(Mark { range, index })
     }
 
     pub fn drop_old(&mut self, now_ms: Millis) {
-        self.0.retain(|_, it| now_ms < it.heard_ms + POINT_USED_MS);
+        self.0.retain(|_, (_, heard_ms)| now_ms < *heard_ms + POINT_USED_MS);
     }
 }

@@ -1,90 +1,97 @@
 //! Reads the keys of several tags as they were at one moment. It takes no locks, and writes nothing.
 //!
-//! ```text
-//! other ranges:   Point ──┐          ┌──> Unchanged ──> reply
-//! the busiest:            └──> read ─┘
-//! ```
+//! A round looks at all ranges at once. Each gives its values, says whether they have changed since a point in its log that
+//! the router had before the round began, and names a later point.
 //!
-//! Every point comes before the moment, and every `Unchanged` after it. So keys that have not changed since their points
-//! held their values at that moment. One range's keys may change as often as they like, since an ordinary read of them *is*
-//! the moment. While no key is known to be busy, that round is left out, and so is the first if [`Points`] has them all.
+//! | Ranges whose keys have changed | What follows |
+//! |---|---|
+//! | None | All held these values when the round began |
+//! | One | Its own read is the moment, if a second look finds the others still unchanged |
+//! | More | Another round |
+//!
+//! Under load, earlier reads have left [`Points`] for the first round. Otherwise it begins by asking for those.
 
-use std::iter;
+use std::collections::BTreeSet;
 
 use countersign_kv as kv;
-use countersign_types::command::{Command, Effect, Fault, Mark, Op, Reply, Unchanged, Value};
-use countersign_types::transaction::{Need, Want};
-use countersign_types::{Bytes, Failure, Millis, RangeId, Span, keys};
+use countersign_types::command::{Command, Fault, Look, Mark, Op, Reply};
+use countersign_types::encoded::EncodedReply;
+use countersign_types::{Failure, Millis, RangeId, keys};
+use smallvec::SmallVec;
 
 use crate::call::{Client, send_apart};
-use crate::heat::Heat;
+use crate::limits::{READ_TWICE_BYTES, REFUSED_LOOKS};
+use crate::parts::{Division, Values, refusal};
 use crate::points::Points;
 
 /// The keys that the router's map puts in one range, or else those of one tag.
 struct Part {
-    range: RangeId,
-    wants: Vec<Want>,
+    ops: Vec<Op>,
     point: Option<Mark>,
-    /// In how many tries they have changed.
-    changes: u32,
-}
-
-fn tags(wants: &[Want]) -> impl Iterator<Item = &[Want]> {
-    wants.chunk_by(|one, other| keys::group(&one.key) == keys::group(&other.key))
+    values: Option<Values>,
+    has_changed: bool,
+    /// How often its range could not answer a look.
+    refusals: u32,
 }
 
 impl Part {
-    fn new(range: RangeId, wants: Vec<Want>) -> Self {
-        Self { range, wants, point: None, changes: 0 }
+    fn new(ops: Vec<Op>, point: Option<Mark>) -> Self {
+        Self { ops, point, values: None, has_changed: false, refusals: 0 }
+    }
+
+    fn has_one_tag(&self) -> bool {
+        kv::are_one_group(self.ops.iter().map(Op::key))
+    }
+
+    fn bytes(&self) -> usize {
+        self.values.as_ref().map_or(0, |(_, at)| at.len())
     }
 
     fn ask_for_point(&self) -> Command {
-        Command::Point { keys: tags(&self.wants).take(1).flatten().map(|it| it.key.clone()).collect() }
+        let is_of_first_tag = |key: &[u8]| keys::group(key) == keys::group(self.ops[0].key());
+        Command::Point {
+            keys: self.ops.iter().flat_map(Op::keys).filter(|it| is_of_first_tag(it)).cloned().collect(),
+        }
     }
 
-    fn read(&self, since: Option<Mark>) -> Command {
-        let read = |want: &Want| match want.need {
-            Need::Value => Op::Get { key: want.key.clone() },
-            Need::Length => Op::Length { key: want.key.clone() },
-            Need::Presence | Need::Nothing => Op::Type { key: want.key.clone() },
+    fn look(&self) -> Command {
+        let ops = match self.bytes() > READ_TWICE_BYTES {
+            true => vec![Op::Exists { keys: self.ops.iter().flat_map(Op::keys).cloned().collect() }],
+            false => self.ops.clone(),
         };
-        let ops = self.wants.iter().map(read).collect();
-        match since.is_none() && tags(&self.wants).nth(1).is_none() {
-            true => Command::Atomic { watches: Vec::new(), ops },
-            false => Command::Unchanged(Unchanged { since, ops }.into()),
-        }
+        Command::Look(Look { since: self.point, ops }.into())
     }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Round {
     Points,
-    Busiest,
+    All,
+    /// All but the one part that has changed.
     Others,
 }
 
-/// Each with the part that it is for. One that has none asks for a point for later reads.
-type Requests = Vec<(Option<usize>, Command)>;
-
 /// What a reading leaves for its driver to do.
 pub enum Progress {
-    Send(Requests),
-    /// Some keys have changed. It awaits nothing, and can [begin](Reading::begin) again.
+    /// The [requests](Reading::request) of these parts.
+    Send(SmallVec<[usize; 4]>),
+    /// Too many keys have changed. It awaits nothing, and can [begin](Reading::begin) again.
     Missed,
     /// It may still await results, which it ignores.
-    Answer(Result<Reply, Failure>),
+    Answer(Result<EncodedReply, Failure>),
 }
 
 pub struct Reading {
     pub client: Client,
     pub command: Command,
     pub misses: u32,
+    division: Division,
     parts: Vec<Part>,
-    busiest: Option<usize>,
+    /// The part that gets an ordinary read, which waits its turn for a key that is nearly always locked.
+    queuing: Option<usize>,
     round: Round,
     awaited: usize,
-    found: Found,
-    has_missed: bool,
+    bytes: usize,
     has_answered: bool,
 }
 
@@ -94,54 +101,52 @@ impl Reading {
         client: Client,
         command: Command,
         range_of: impl Fn(&[u8]) -> RangeId,
+        point_of: impl Fn(RangeId) -> Option<Mark>,
     ) -> Result<Self, String> {
         kv::check_key_count(kv::command_keys(&command))?;
         kv::check_total(command.ops().iter().map(kv::check_op).sum::<Result<_, _>>()?)?;
-        let (wants, mut parts) = (kv::locks::wants(command.ops(), &[]), Vec::<Part>::new());
-        kv::check_tag_count(tags(&wants).count())?;
-        for tag in tags(&wants) {
-            let range = range_of(&tag[0].key);
-            match parts.last_mut().filter(|part| part.range == range) {
-                Some(part) => part.wants.extend_from_slice(tag),
-                None => parts.push(Part::new(range, tag.to_vec())),
-            }
+        if kv::command_keys(&command) > kv::locks::MAX_TAGS {
+            let tags = command.ops().iter().flat_map(Op::keys).map(|key| keys::group(key));
+            kv::check_tag_count(BTreeSet::from_iter(tags).len())?;
         }
+        let (division, parts) = Division::new(&command, range_of);
         Ok(Self {
+            parts: parts.map(|(range, ops)| Part::new(ops, point_of(range))).collect(),
             client,
             command,
             misses: 0,
-            parts,
-            busiest: None,
+            division,
+            queuing: None,
             round: Round::Points,
             awaited: 0,
-            found: Found::default(),
-            has_missed: false,
+            bytes: 0,
             has_answered: false,
         })
     }
 
-    pub fn begin(&mut self, heat: &Heat, points: &mut Points, now_ms: Millis) -> Progress {
-        let busyness =
-            |part: &Part| (part.changes, part.wants.iter().map(|it| heat.of(it)).max().unwrap_or(0));
-        let busy = self.parts.iter().map(busyness).zip(0..).filter(|(busyness, _)| *busyness > (0, 0));
-        self.busiest = busy.max().map(|(_, at)| at).or((self.parts.len() == 1).then_some(0));
-        (self.found, self.has_missed, self.round) = (Found::default(), false, Round::Points);
-        let mut requests = Requests::new();
-        for (at, part) in self.parts.iter_mut().enumerate().filter(|(at, _)| Some(*at) != self.busiest) {
-            // Keys that change often need the latest point that there is.
-            let may_be_older = self.misses == 0 && busyness(part) == (0, 0);
-            match may_be_older.then(|| points.take(part.range, now_ms)).flatten() {
-                Some((point, is_due)) => {
-                    part.point = Some(point);
-                    requests.extend(is_due.then(|| (None, part.ask_for_point())));
-                }
-                None => {
-                    self.awaited += 1;
-                    requests.push((Some(at), part.ask_for_point()));
-                }
-            }
+    pub fn begin(&mut self) -> Progress {
+        let refused = self.parts.iter().enumerate().filter(|(_, part)| part.refusals >= REFUSED_LOOKS);
+        self.queuing = refused.max_by_key(|(_, part)| part.refusals).map(|(at, _)| at);
+        if self.queuing.is_some_and(|at| !self.parts[at].has_one_tag()) {
+            self.take_tags_apart();
         }
-        if self.awaited == 0 { self.go_on(requests) } else { Progress::Send(requests) }
+        // One part can do without a point. But a point also waits for the lock that has refused a look.
+        let lacking = self.those(|at, part| part.point.is_none() && Some(at) != self.queuing);
+        match lacking[..] {
+            [] => self.look_at_all(),
+            [only] if self.queuing.is_none() && self.parts[only].refusals == 0 => self.look_at_all(),
+            _ => self.send(Round::Points, lacking),
+        }
+    }
+
+    pub fn request(&self, part: usize) -> Command {
+        match self.round {
+            Round::Points => self.parts[part].ask_for_point(),
+            _ if self.queuing == Some(part) => {
+                Command::Atomic { watches: Vec::new(), ops: self.parts[part].ops.clone() }
+            }
+            _ => self.parts[part].look(),
+        }
     }
 
     pub fn has_ended(&self) -> bool {
@@ -150,103 +155,91 @@ impl Reading {
 
     /// Gives up a batch that waits for a range which is down.
     pub fn review(&mut self, is_doubted: impl Fn(&[u8]) -> bool) -> Option<Progress> {
-        let is_down = || self.parts.iter().any(|part| is_doubted(&part.wants[0].key));
+        let is_down = || self.parts.iter().any(|part| is_doubted(part.ops[0].key()));
         (self.client.is_batch && !self.has_answered && is_down()).then(|| self.answer(Err(send_apart())))
     }
 
     pub fn absorb(
         &mut self,
-        part: usize,
-        result: Result<Reply, Failure>,
-        heat: &mut Heat,
+        at: usize,
+        result: Result<EncodedReply, Failure>,
+        (points, now_ms): (&mut Points, Millis),
     ) -> Option<Progress> {
         self.awaited -= 1;
-        let part = &mut self.parts[part];
-        match (self.round, result) {
+        let reply = match result {
             _ if self.has_answered => return None,
-            (_, Err(failure)) => return Some(self.answer(Err(failure))),
-            (Round::Points, Ok(Reply::Mark(point))) => part.point = Some(point),
-            (Round::Busiest | Round::Others, Ok(Reply::Each(values))) if values.len() == part.wants.len() => {
-                if let Err(fault) = self.found.add(&part.wants, values) {
-                    return Some(self.answer(self.client.reply(&mut iter::repeat(Value::Fault(fault)))));
+            Err(failure) => return Some(self.answer(Err(failure))),
+            Ok(reply) => reply,
+        };
+        let part = &mut self.parts[at];
+        if let Some((values, point, has_changed)) = reply.glimpse() {
+            points.note(point, now_ms);
+            // A liar's values may be from before the new point. So only the old one shows that they have lasted.
+            (part.point, part.has_changed) =
+                (if has_changed { Some(point) } else { part.point }, has_changed);
+            part.values.get_or_insert((reply, values));
+        } else if let Some((_, values)) = reply.values().filter(|_| self.queuing == Some(at)) {
+            let values = reply.len() - values.len()..reply.len();
+            (part.values, part.has_changed) = (Some((reply, values)), true);
+        } else {
+            match reply.decode() {
+                Some(Reply::Mark(point)) if self.round == Round::Points => part.point = Some(point),
+                Some(Reply::Aborted) => {
+                    (part.point, part.values, part.refusals) = (None, None, part.refusals + 1)
                 }
+                _ => return Some(self.answer(Err(Failure::Unavailable))),
             }
-            (Round::Busiest, Ok(Reply::Aborted)) => return Some(self.take_tags_apart()),
-            (Round::Others, Ok(Reply::Aborted)) => {
-                heat.note_changed(&part.wants);
-                (part.changes, self.has_missed) = (part.changes + 1, true);
-            }
-            (_, Ok(_)) => return Some(self.answer(Err(Failure::Unavailable))),
         }
-        (self.awaited == 0).then(|| match self.round {
-            Round::Points | Round::Busiest => self.go_on(Requests::new()),
-            Round::Others if self.has_missed => {
-                self.misses += 1;
-                Progress::Missed
-            }
-            Round::Others => self.conclude(),
-        })
+        self.bytes += if self.round == Round::All { part.bytes() } else { 0 };
+        if self.bytes > kv::MAX_REPLY_BYTES {
+            return Some(self.answer(Ok(refusal(&self.command, Fault::ReplyTooLarge))));
+        }
+        (self.awaited == 0).then(|| self.end_round())
     }
 
-    pub fn answer(&mut self, result: Result<Reply, Failure>) -> Progress {
-        (self.found, self.has_answered) = (Found::default(), true);
+    pub fn answer(&mut self, result: Result<EncodedReply, Failure>) -> Progress {
+        (self.parts, self.has_answered) = (Vec::new(), true);
         Progress::Answer(result)
     }
 
-    /// Begins the round after the one that has ended.
-    fn go_on(&mut self, mut requests: Requests) -> Progress {
-        let is_moment = self.round == Round::Points && self.busiest.is_some();
-        self.round = if is_moment { Round::Busiest } else { Round::Others };
-        for (at, part) in
-            self.parts.iter().enumerate().filter(|(at, _)| (Some(*at) == self.busiest) == is_moment)
-        {
-            let since = (!is_moment).then(|| part.point.expect("the first round has given it one"));
-            self.awaited += 1;
-            requests.push((Some(at), part.read(since)));
+    fn end_round(&mut self) -> Progress {
+        let is_whole = self.parts.iter().all(|part| part.values.is_some());
+        match (self.round, self.parts.iter().filter(|part| part.has_changed).count()) {
+            (Round::Points, _) => self.look_at_all(),
+            (Round::All, 1) if is_whole && self.parts.len() > 1 => {
+                self.send(Round::Others, self.those(|_, part| !part.has_changed))
+            }
+            (_, changed) if is_whole && changed <= 1 => {
+                let reply =
+                    self.division.join(&self.command, self.parts.iter().flat_map(|part| &part.values));
+                self.answer(reply.ok_or(Failure::Unavailable))
+            }
+            _ => {
+                self.misses += 1;
+                Progress::Missed
+            }
         }
-        if self.awaited == 0 { self.conclude() } else { Progress::Send(requests) }
     }
 
-    fn conclude(&mut self) -> Progress {
-        self.found.rows.sort_unstable_by(|one, other| one.key.cmp(&other.key));
-        let mut rows = kv::locks::Given(&self.found.rows);
-        let mut reply =
-            kv::read(&self.command, &Span::default(), 0, &mut rows).expect("the rows are in memory");
-        if let Reply::Each(values) = &mut reply {
-            rows.correct_lengths(self.command.ops(), values);
-        }
-        self.answer(Ok(reply))
+    fn look_at_all(&mut self) -> Progress {
+        self.parts.iter_mut().for_each(|part| part.values = None);
+        self.bytes = 0;
+        self.send(Round::All, self.those(|_, _| true))
+    }
+
+    fn those(&self, is_such: impl Fn(usize, &Part) -> bool) -> SmallVec<[usize; 4]> {
+        (0..self.parts.len()).filter(|&at| is_such(at, &self.parts[at])).collect()
+    }
+
+    fn send(&mut self, round: Round, parts: SmallVec<[usize; 4]>) -> Progress {
+        (self.round, self.awaited) = (round, parts.len());
+        Progress::Send(parts)
     }
 
     /// A range could not read several tags at once. It may have split, or one of them may be locked.
-    fn take_tags_apart(&mut self) -> Progress {
-        let apart =
-            |part: &Part| Vec::from_iter(tags(&part.wants).map(|tag| Part::new(part.range, tag.to_vec())));
-        self.parts = self.parts.iter().flat_map(apart).collect();
-        Progress::Missed
-    }
-}
-
-/// The rows that the tags have given. One whose presence is all that matters has an empty value.
-#[derive(Default)]
-struct Found {
-    rows: Vec<Effect>,
-    bytes: usize,
-}
-
-impl Found {
-    fn add(&mut self, wants: &[Want], values: Vec<Value>) -> Result<(), Fault> {
-        for (want, value) in wants.iter().zip(values) {
-            let value = match value {
-                Value::Bytes(value) => value,
-                Value::Integer(length) => length.to_string().into(),
-                Value::Type { is_string: true } => Bytes::new(),
-                Value::Fault(fault) => return Err(fault),
-                _ => continue,
-            };
-            self.bytes += value.len();
-            self.rows.push(Effect { space: want.space, key: want.key.clone(), value: Some(value) });
-        }
-        if self.bytes > kv::MAX_REPLY_BYTES { Err(Fault::ReplyTooLarge) } else { Ok(()) }
+    fn take_tags_apart(&mut self) {
+        let (division, parts) = Division::new(&self.command, keys::group);
+        (self.division, self.queuing) = (division, None);
+        self.parts = parts.map(|(_, ops)| Part::new(ops, None)).collect();
     }
 }

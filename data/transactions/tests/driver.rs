@@ -54,7 +54,7 @@ impl Rig {
     fn answer(&mut self, now: Now, told: Told) -> Vec<TagStep> {
         let (requests, steps): (Vec<_>, _) = std::mem::take(&mut self.asked.0).into_iter().unzip();
         for request in requests {
-            self.driver.absorb(&mut self.asked, now, request, Ok(Reply::Across(told.clone().into())));
+            self.driver.absorb(&mut self.asked, now, request, Ok(Reply::Across(told.clone().into()).into()));
             self.driver.advance(&mut self.asked, now);
         }
         steps
@@ -118,7 +118,7 @@ fn a_command_whose_rows_make_it_too_large_is_refused_and_lets_go() {
     rig.answer(NOW, Told::Granted(keys.into_iter().map(row).collect()));
     assert_eq!(
         rig.driver.poll_done(),
-        Some((0, Ok(Reply::Each(vec![Value::Fault(Fault::ReadsTooMuch); 2]))))
+        Some((0, Ok(Reply::Each(vec![Value::Fault(Fault::ReadsTooMuch); 2]).into())))
     );
     assert!(rig.only_unlocks());
 }

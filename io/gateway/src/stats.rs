@@ -161,6 +161,14 @@ impl Stats {
             .field("reads_asked_again", sum(|it| it.reads_asked_again))
             .field("reads_through_log", sum(|it| it.reads_through_log))
             .field("commands_across_tags", routing.iter().map(|it| it.transactions.commands).sum::<u64>())
+            .field(
+                "reads_across_tags_rounds",
+                routing.iter().map(|it| it.transactions.read_rounds).sum::<u64>(),
+            )
+            .field(
+                "reads_across_tags_locked",
+                routing.iter().map(|it| it.transactions.locked_reads).sum::<u64>(),
+            )
             .field("transactions_restarted", routing.iter().map(|it| it.transactions.retries).sum::<u64>())
             .field("transactions_recovered", routing.iter().map(|it| it.transactions.recoveries).sum::<u64>())
             .field("redirects", sum(|it| it.redirects))

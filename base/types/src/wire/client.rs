@@ -100,6 +100,10 @@ pub struct Basis {
     pub votes: u8,
     /// In a claim, the leader's with each follower. In an opinion, the follower's with its leader.
     pub pairs: Pairs,
+    /// For a [`Command::Point`] or a [`Command::Look`]: the last entry that the copy would show a reader.
+    pub point: Index,
+    /// For a `Look`: whether this reply may rest on a write from after the point that was named.
+    pub has_changed: bool,
 }
 
 /// A [`Basis`] in whole words, which take a fifth of the work of numbers of varying length.
@@ -113,6 +117,8 @@ struct Words(
     #[serde(with = "codec::fixed")] u64,
     #[serde(with = "codec::raw")] [u8; 16],
     #[serde(with = "codec::fixed")] Index,
+    Index,
+    bool,
 );
 
 /// A leader, and then other nodes of its range. In a [`Basis`], those are the ones that the copy accounts for as voters.
@@ -164,16 +170,18 @@ impl Crew {
 
 impl From<Basis> for Words {
     #[inline]
-    fn from(Basis { range, term, version, index, rests_on, owes, crew, votes, pairs }: Basis) -> Self {
+    fn from(
+        Basis { range, term, version, index, rests_on, owes, crew, votes, pairs, point, has_changed }: Basis,
+    ) -> Self {
         let both = u64::from(range.0) << 32 | u64::from(version);
         let crew = std::array::from_fn(|at| crew.0[at / 2].to_le_bytes()[at % 2]);
-        Self(both, term, index, rests_on, votes, pairs.0, crew, owes)
+        Self(both, term, index, rests_on, votes, pairs.0, crew, owes, point, has_changed)
     }
 }
 
 impl From<Words> for Basis {
     #[inline]
-    fn from(Words(both, term, index, rests_on, votes, pairs, crew, owes): Words) -> Self {
+    fn from(Words(both, term, index, rests_on, votes, pairs, crew, owes, point, has_changed): Words) -> Self {
         let pairs = Pairs(pairs);
         Self {
             range: RangeId((both >> 32) as u32),
@@ -185,6 +193,8 @@ impl From<Words> for Basis {
             crew: Crew(std::array::from_fn(|at| u16::from_le_bytes([crew[2 * at], crew[2 * at + 1]]))),
             votes,
             pairs,
+            point,
+            has_changed,
         }
     }
 }
@@ -249,8 +259,8 @@ pub enum Outcome {
     Disclaimed(u64, Confirmations),
     /// The write came with no tags, as an offer, and the leader would take it.
     NeedsSeal,
-    /// The leader cannot show that the keys are [unchanged](Command::Unchanged).
-    Changed,
+    /// The leader cannot answer a [`Command::Look`] now, mostly because a key is locked.
+    Unseen,
     /// The command has waited for a transaction's lock for as long as one attempt may. The range itself is well.
     Locked,
     /// As `Done`, for a write, once the change feed has begun.

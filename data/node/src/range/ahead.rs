@@ -242,12 +242,16 @@ impl Ahead {
             .inspect(|_| self.recent = None)
     }
 
-    /// Whether an entry that has been applied since this one has written any of the keys, if it can tell.
-    pub fn has_written<'k>(&mut self, since: Index, keys: impl Iterator<Item = &'k [u8]>) -> Option<bool> {
-        let mut hashes: SmallVec<[u64; 8]> = keys.map(|key| self.hasher.hash_one(key)).collect();
-        hashes.sort_unstable();
+    /// Whether it is sure that no entry which has been applied since this one has written any of the keys.
+    pub fn is_unwritten_since<'k>(&mut self, since: Index, keys: impl Iterator<Item = &'k [u8]>) -> bool {
+        self.list_writes();
+        let hashes = keys.map(|key| self.hasher.hash_one(key));
+        self.recent.as_mut().is_some_and(|recent| recent.has_none_since(since, hashes))
+    }
+
+    pub fn list_writes(&mut self) {
         let applied = self.through.index - self.outcomes.len() as Index;
-        self.recent.get_or_insert_with(|| Recent::after(applied).into()).has_any_since(since, &hashes)
+        self.recent.get_or_insert_with(|| Recent::after(applied).into());
     }
 
     /// The entry that is being applied has resolved a transaction.
@@ -342,9 +346,7 @@ impl Ahead {
                 if let Ok(place) = self.newest.find_entry(hash, |it| (it.hash, it.index) == (hash, index)) {
                     place.remove();
                 }
-                if let Some(recent) = self.recent.as_mut().filter(|_| effect.space == Space::Data) {
-                    recent.note(index, hash);
-                }
+                self.recent.take_if(|recent| effect.space == Space::Data && !recent.note(index, hash));
             }
         } else if matches!(outcome, Outcome::Step | Outcome::Dispute(_)) {
             // A merge and a ruling change rows without effects, and so does a purge.

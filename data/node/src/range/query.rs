@@ -99,6 +99,8 @@ pub fn basis(copy: &State, index: Index, env: &Env) -> Option<Basis> {
         index,
         rests_on: 0,
         owes: 0,
+        point: 0,
+        has_changed: false,
         crew,
         votes,
         pairs,

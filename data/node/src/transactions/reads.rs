@@ -1,15 +1,15 @@
 //! A copy's part in a read of several tags that takes no locks.
 //!
-//! The router first gets a [point](Command::Point) in each range's log, and then reads the keys if they are
-//! [unchanged](Command::Unchanged) since. Each copy searches its own log, and a follower vouches only for what it has found
-//! itself. So a leader can hide no change. It can falsely report one, which only makes the router try another way.
+//! The router [looks](Command::Look) at each range's keys, and asks whether they have changed since a point in its log. Each
+//! copy lists its own latest writes, and the router takes either one's word for a change. So a liar can hide none. It can falsely
+//! report one, which only makes the router try another way.
 
 use countersign_kv as kv;
 use countersign_raft::Index;
-use countersign_types::command::{Command, Mark, Op, Reply, Unchanged};
+use countersign_types::command::{Command, Look, Mark, Op, Reply};
 use countersign_types::disk::{DiskError, Store};
 use countersign_types::wire::client::{Basis, Outcome, Wanted};
-use countersign_types::{Bytes, keys};
+use countersign_types::keys;
 
 use crate::action::Actions;
 use crate::env::Env;
@@ -17,9 +17,7 @@ use crate::range::gate::Service;
 use crate::range::owed;
 use crate::range::query::{self, Query, Read};
 use crate::range::state::State;
-use crate::range::watch::{self, Watched};
 use crate::replica::copy::Replica;
-use crate::work::budget::Class;
 
 /// As [`Replica::read`], for those two commands as well.
 #[inline]
@@ -31,15 +29,13 @@ pub fn answer(
     out: &mut Actions,
 ) -> Result<Query, DiskError> {
     match read.command {
-        Command::Point { .. } => point(&replica.state, read, store, env),
-        Command::Unchanged(asked) => unchanged(replica, (read, asked), store, env, out),
+        Command::Point { .. } => point(&mut replica.state, read, store, env),
+        Command::Look(asked) => look(replica, (read, asked), store, env, out),
         _ => replica.read(read, store, env, out),
     }
 }
 
-/// The point is the index in the leader's claim. A follower backs it only if it would show that entry to a reader itself.
-/// Otherwise a liar could name a point ahead, and the writes up to there would go unnoticed.
-fn point(copy: &State, read: &Read, store: &mut dyn Store, env: &Env) -> Result<Query, DiskError> {
+fn point(copy: &mut State, read: &Read, store: &mut dyn Store, env: &Env) -> Result<Query, DiskError> {
     let is_claim = read.wanted == Wanted::Claim;
     let may_serve = is_claim == copy.raft.leads()
         && copy.may_serve(if is_claim { Service::Claim } else { Service::Opinion }, env);
@@ -47,76 +43,72 @@ fn point(copy: &State, read: &Read, store: &mut dyn Store, env: &Env) -> Result<
     if !may_serve || (is_claim && kv::locks::conflict(read.command, &copy.shape().span, store)?.is_some()) {
         return Ok(Query::Unfit);
     }
-    let basis = query::basis(copy, owed::reached(copy), env);
+    copy.ahead.list_writes();
+    let basis = query::basis(copy, 0, env).map(|basis| Basis { point: owed::reached(copy), ..basis });
     Ok(basis.map_or(Query::Unfit, |basis| Query::Done(read.testify(Reply::Aborted, basis))))
 }
 
-fn unchanged(
+fn look(
     replica: &mut Replica,
-    (read, Unchanged { since, ops }): (&Read, &Unchanged),
+    (read, Look { since, ops }): (&Read, &Look),
     store: &mut dyn Store,
     env: &Env,
     out: &mut Actions,
 ) -> Result<Query, DiskError> {
-    if !may_read(&mut replica.state, || ops.iter().flat_map(Op::keys).map(|key| &key[..]), *since, env) {
-        return Ok(Query::Unfit);
-    }
-    let (command, since) =
-        (&Command::Atomic { watches: Vec::new(), ops: ops.clone() }, since.map_or(Index::MAX, |it| it.index));
-    Ok(match replica.read(&Read { command, ..*read }, store, env, out)? {
-        Query::Done(outcome) => Query::Done(as_of(since, outcome)),
-        Query::Slow(queue, slow) => {
-            let command = command.clone();
-            Query::Slow(
-                queue,
-                Box::new(move |read, rows| {
-                    Ok(as_of(since, slow(&Read { command: &command, ..*read }, rows)?))
-                }),
-            )
-        }
+    let keys = || ops.iter().flat_map(Op::keys).map(|key| &key[..]);
+    let Some(news) = News::of(&mut replica.state, keys, *since) else { return Ok(Query::Unfit) };
+    let command = Command::Atomic { watches: Vec::new(), ops: ops.clone() };
+    Ok(match replica.read(&Read { command: &command, ..*read }, store, env, out)? {
+        Query::Done(outcome) => Query::Done(news.add_to_all(outcome)),
+        Query::Slow(queue, slow) => Query::Slow(
+            queue,
+            Box::new(
+                move |read, rows| Ok(news.add_to_all(slow(&Read { command: &command, ..*read }, rows)?)),
+            ),
+        ),
         other => other,
     })
 }
 
-/// What a copy must check of an `Unchanged` before it answers as for any read, which goes by the first key.
-#[inline]
-pub fn may_read<'k, K: Iterator<Item = &'k [u8]>>(
-    copy: &mut State,
-    keys: impl Fn() -> K,
-    since: Option<Mark>,
-    env: &Env,
-) -> bool {
-    let is_open = |key: &[u8]| !copy.summary.closed.iter().any(|it| it.span.contains(keys::group(key)));
-    let is_here = keys().all(|key| copy.shape().span.contains(key) && is_open(key));
-    is_here && since.is_none_or(|since| is_still(copy, keys, since, env))
+/// What a copy tells a `Look` beside the values.
+#[derive(Clone, Copy)]
+pub struct News {
+    point: Index,
+    /// The point that was named, unless the copy may have applied a write to the keys since.
+    still_since: Option<Index>,
 }
 
-/// Whether the copy is sure that no entry which it has applied since the point has changed these keys.
-fn is_still<'k, K: Iterator<Item = &'k [u8]>>(
-    copy: &mut State,
-    keys: impl Fn() -> K,
-    since: Mark,
-    env: &Env,
-) -> bool {
-    if since.range == copy.range()
-        && let Some(has_written) = copy.ahead.has_written(since.index, keys())
-    {
-        return !has_written;
+impl News {
+    /// `None` if the copy may not read all these keys. It then answers as for any read, which goes by the first key.
+    #[inline]
+    pub fn of<'k, K: Iterator<Item = &'k [u8]>>(
+        copy: &mut State,
+        keys: impl Fn() -> K,
+        since: Option<Mark>,
+    ) -> Option<Self> {
+        let is_open = |key: &[u8]| !copy.summary.closed.iter().any(|it| it.span.contains(keys::group(key)));
+        keys().all(|key| copy.shape().span.contains(key) && is_open(key)).then_some(())?;
+        copy.ahead.list_writes();
+        let since = since.filter(|it| it.range == copy.range()).map(|it| it.index);
+        let still_since = since.filter(|&since| copy.ahead.is_unwritten_since(since, keys()));
+        Some(Self { point: owed::reached(copy), still_since })
     }
-    let mut watches = Vec::from_iter(keys().map(|key| (Bytes::copy_from_slice(key), since)));
-    let watched = watch::check(copy, (&mut watches, copy.applied()), |_| false, &env.budgets, Class::Heavy);
-    matches!(watched, Watched::Unchanged)
-}
 
-/// A follower also vouches for versions that it has not applied. Those from after the point must go.
-#[inline]
-pub fn is_as_of(since: Index, basis: &Basis) -> bool {
-    basis.rests_on <= since
-}
-
-fn as_of(since: Index, mut outcome: Outcome) -> Outcome {
-    if let Outcome::Opinion(versions) = &mut outcome {
-        versions.retain(|(_, basis)| is_as_of(since, basis));
+    /// A follower also vouches for versions that it has not applied.
+    #[inline]
+    pub fn add_to(self, basis: Basis) -> Basis {
+        let is_still = self.still_since.is_some_and(|since| basis.rests_on <= since);
+        Basis { point: self.point, has_changed: !is_still, ..basis }
     }
-    outcome
+
+    fn add_to_all(self, mut outcome: Outcome) -> Outcome {
+        match &mut outcome {
+            Outcome::Claim(_, basis) => *basis = self.add_to(*basis),
+            Outcome::Opinion(versions) => {
+                versions.iter_mut().for_each(|(_, basis)| *basis = self.add_to(*basis))
+            }
+            _ => {}
+        }
+        outcome
+    }
 }

@@ -2,7 +2,7 @@
 
 use std::sync::LazyLock;
 
-use countersign_types::command::{Reply, Value};
+use countersign_types::command::{Command, Glimpse, Look, Mark, Reply, Value};
 use countersign_types::starts::Pairs;
 use countersign_types::wire::client::{Basis, Crew, Outcome, Wanted};
 use countersign_types::{ProcessId, RangeId};
@@ -20,6 +20,8 @@ pub static BASIS: LazyLock<Basis> = LazyLock::new(|| {
         index: 70,
         rests_on: 0,
         owes: 0,
+        point: 0,
+        has_changed: false,
         crew,
         votes: 2,
         pairs: Pairs(0b101),
@@ -263,4 +265,19 @@ fn what_a_copy_owed_in_an_earlier_term_excuses_nothing() {
     claim(&mut rig, number, Basis { term: 5, ..*BASIS });
     opine(&mut rig, second, number, Some(("100", Basis { term: 5, owes: 71, ..*BASIS })));
     assert_eq!(rig.results(), []);
+}
+
+#[test]
+fn a_look_takes_the_earlier_point_and_either_copys_word_for_a_change() {
+    for said in [[(80, false), (75, true)], [(75, true), (80, false)]] {
+        let [leaders, followers] = said.map(|(point, has_changed)| Basis { point, has_changed, ..*BASIS });
+        let (mut rig, values) = (Rig::new(), vec![Value::Nil]);
+        rig.submit(Command::Look(Look { since: None, ops: get("a").ops().to_vec() }.into()));
+        let (number, second) = asked(&mut rig);
+        let fingerprint = rig.keys[usize::from(second.0)].fingerprint(&Reply::Each(values.clone()));
+        rig.respond(rig.voters("a")[0], number, Outcome::Claim(Reply::Each(values.clone()), leaders));
+        rig.respond(second, number, Outcome::Opinion([(fingerprint, followers)].into()));
+        let glimpse = Glimpse { values, point: Mark { range: BASIS.range, index: 75 }, has_changed: true };
+        assert_eq!(rig.results(), [(0, Ok(Reply::Glimpse(glimpse.into())))]);
+    }
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use countersign_kv::locks::rows::{Holder, Subject, subject};
 use countersign_kv::{self as kv, locks};
 use countersign_transactions::{Driver, Ranges, is_across};
-use countersign_types::command::{Command, Mark, Op, Reply, Route};
+use countersign_types::command::{Command, Glimpse, Mark, Op, Reply, Route};
 use countersign_types::disk::Space;
 use countersign_types::snapshot::SnapshotId;
 use countersign_types::transaction::{Ask, Mode, Name, Resolved, Since, Told};
@@ -216,7 +216,7 @@ impl<'a> World<'a> {
             living.advance(&mut mail, now);
         }
         for (call, result) in Vec::from_iter(std::iter::from_fn(|| living.poll_done())) {
-            self.answer(Asker::Client(call as usize), result);
+            self.answer(Asker::Client(call as usize), result.map(|reply| reply.decode().unwrap()));
         }
     }
 
@@ -245,7 +245,7 @@ impl<'a> World<'a> {
     fn answer(&mut self, asker: Asker, result: Result<Reply, Failure>) {
         match (asker, result) {
             (Asker::Driver(driver, request), result) => {
-                self.drive(driver, |it, mail, now| it.absorb(mail, now, request, result))
+                self.drive(driver, |it, mail, now| it.absorb(mail, now, request, result.map(Into::into)))
             }
             (Asker::Client(call), Ok(mut reply)) => {
                 // A page that ends early has read only so much.
@@ -302,7 +302,7 @@ impl<'a> World<'a> {
                 let index = if self.random.random_ratio(1, 4) { 0 } else { self.time };
                 return is_free.then_some(Reply::Mark(Mark { range: RangeId(0), index }));
             }
-            Command::Unchanged(read) => {
+            Command::Look(read) => {
                 let keys = || read.ops.iter().flat_map(Op::keys);
                 let range = |key: &Bytes| {
                     TAGS.iter().position(|it| it.as_bytes() == keys::group(key)).map(|at| self.range_of[at])
@@ -310,15 +310,17 @@ impl<'a> World<'a> {
                 let is_old = |since: Mark| {
                     since.index == 0 || keys().any(|key| self.written.get(key) > Some(&since.index))
                 };
-                let has_changed =
-                    read.since.is_some_and(is_old) || keys().map(range).min() != keys().map(range).max();
+                let (has_changed, is_one_range) =
+                    (read.since.is_none_or(is_old), keys().map(range).min() == keys().map(range).max());
                 let (reply, _) =
                     self.table.run(&Command::Atomic { watches: Vec::new(), ops: read.ops.clone() });
-                self.note("a key that changed under a read", has_changed);
-                return Some(if has_changed || matches!(reply, Reply::Locked(_)) {
-                    Reply::Aborted
-                } else {
-                    reply
+                self.note("a key that changed under a read", has_changed && read.since.is_some());
+                let point = Mark { range: RangeId(0), index: self.time };
+                return Some(match reply {
+                    Reply::Each(values) if is_one_range => {
+                        Reply::Glimpse(Glimpse { values, point, has_changed }.into())
+                    }
+                    _ => Reply::Aborted,
                 });
             }
             _ => {}

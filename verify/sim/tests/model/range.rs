@@ -348,6 +348,8 @@ impl<const N: usize> State<N> {
                     index: if is_blind(Guard::OpinionsAreNewEnough) { u64::MAX } else { index.into() },
                     rests_on: if is_blind(Guard::OpinionsRestOnCommits) { 0 } else { rests_on.into() },
                     owes: 0,
+                    point: 0,
+                    has_changed: false,
                     crew,
                     votes: if it.is_claim { 2 * (Self::MAJORITY as u8 - 1) } else { 2 },
                     pairs: countersign_types::starts::Pairs(1),

@@ -1,6 +1,6 @@
 //! Reads of several tags, which take no locks.
 
-use countersign_types::command::{Mark, Unchanged};
+use countersign_types::command::{Glimpse, Look, Mark};
 use countersign_types::wire::client::{Opinion, Outcome, Request, Wanted};
 use countersign_types::{Peer, Span};
 
@@ -45,6 +45,11 @@ fn audit_slowly(
         cluster.deliver_again(&held);
     }
     panic!("the read starved");
+}
+
+fn glimpse(cluster: &mut Cluster, look: Command) -> Glimpse {
+    let Ok(Reply::Glimpse(glimpse)) = cluster.ask(1, look) else { panic!("the range did not answer") };
+    *glimpse
 }
 
 fn locked_reads(cluster: &mut Cluster) -> u64 {
@@ -128,9 +133,10 @@ fn no_follower_helps_a_leader_to_hide_a_balance_that_changed_and_came_back() {
         panic!()
     };
     let vouches = |cluster: &mut Cluster, since: Mark| {
-        let unchanged =
-            Command::Unchanged(Unchanged { since: Some(since), ops: get(ALICE).ops().to_vec() }.into());
-        opinion(cluster, follower, unchanged).iter().any(|(_, basis)| basis.owes <= basis.index)
+        let look = Command::Look(Look { since: Some(since), ops: get(ALICE).ops().to_vec() }.into());
+        opinion(cluster, follower, look)
+            .iter()
+            .any(|(_, basis)| basis.owes <= basis.index && !basis.has_changed)
     };
     assert!(vouches(&mut cluster, point));
     assert_eq!(cluster.ask(0, atomic([adjust(ALICE, 5), adjust(ALICE, -5)])), balances([105, 100]));
@@ -151,20 +157,18 @@ fn no_follower_backs_a_point_that_may_never_be_committed() {
     cluster.deliver_all();
     assert_eq!(cluster.copy(follower, FIRST).unwrap().last.index, committed + 1);
     let versions = opinion(&mut cluster, follower, Command::Point { keys: vec![bytes(ALICE)] });
-    assert_eq!(Vec::from_iter(versions.iter().map(|(_, basis)| basis.index)), [committed]);
+    assert_eq!(Vec::from_iter(versions.iter().map(|(_, basis)| basis.point)), [committed]);
 }
 
 #[test]
 fn a_range_reads_several_tags_at_once_only_if_it_holds_them_all() {
     let mut cluster = two_ranges(3);
     let read = |keys: [&str; 2]| {
-        Command::Unchanged(
-            Unchanged { since: None, ops: keys.map(|key| Op::Get { key: bytes(key) }).into() }.into(),
-        )
+        Command::Look(Look { since: None, ops: keys.map(|key| Op::Get { key: bytes(key) }).into() }.into())
     };
     assert_eq!(
-        cluster.ask(1, read([ALICE, "{bob}"])),
-        Ok(Reply::Each(vec![Value::Bytes(bytes("100")), Value::Nil]))
+        glimpse(&mut cluster, read([ALICE, "{bob}"])).values,
+        [Value::Bytes(bytes("100")), Value::Nil]
     );
     assert_eq!(cluster.ask(1, read([ALICE, BANK])), Ok(Reply::Aborted));
 }
@@ -174,15 +178,13 @@ fn every_kind_of_change_is_found_whether_or_not_the_copy_was_listing_its_writes(
     let changes = [atomic([adjust(ALICE, 0)]), pay("1", 0), Command::Purge { span: Span::prefixed(b"{a") }];
     for (change, is_listing) in changes.into_iter().flat_map(|it| [(it.clone(), false), (it, true)]) {
         let mut cluster = two_ranges(3);
-        let Ok(Reply::Mark(point)) = cluster.ask(1, Command::Point { keys: vec![bytes(ALICE)] }) else {
-            panic!()
-        };
-        let read =
-            Command::Unchanged(Unchanged { since: Some(point), ops: get(ALICE).ops().to_vec() }.into());
-        assert!(!is_listing || matches!(cluster.ask(1, read.clone()), Ok(Reply::Each(_))));
+        let point =
+            Mark { range: FIRST, index: cluster.copy(cluster.voters()[0], FIRST).unwrap().last.index };
+        let read = Command::Look(Look { since: Some(point), ops: get(ALICE).ops().to_vec() }.into());
+        assert!(!is_listing || !glimpse(&mut cluster, read.clone()).has_changed);
         cluster.ask(0, change).unwrap();
         cluster.run(1_000);
-        assert_eq!(cluster.ask(1, read), Ok(Reply::Aborted));
+        assert!(glimpse(&mut cluster, read).has_changed);
     }
 }
 
