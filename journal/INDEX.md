@@ -62,7 +62,7 @@
 - [Outcomes in the access log](decisions/outcomes-in-the-access-log.md). Each logged write gets a number, its `ONCE` id, and a second line with its outcome, for which nothing waits.
 - [A pipeline's commands across tags](decisions/pipelines-across-tags.md). A command takes a seat in each tag's lane, and takes along the commands that wait only for it.
 - [Pipelines: one command in flight for each tag, and the rest in a batch](decisions/pipelines.md). One command in flight for each tag, and the rest in a batch.
-- [Reads across tags](decisions/reads-across-tags.md). Ask two copies whether the keys have changed since a point in their logs, and let the busiest tag be the moment.
+- [Reads across tags](decisions/reads-across-tags.md). Ask two copies whether the keys have changed since a point in their logs, and let the one range that has changed be the moment.
 - [A request's path through its router, and its seal](decisions/request-table.md). SipHash stays, a request is encoded once, and why instructions misled. **Not met:** the budgets for a read and a `SET`.
 - [Replies of unknown size](decisions/room-for-replies.md). A window of its own for large values.
 - [When the router refuses work](decisions/router-overload.md). Input waits in its socket.

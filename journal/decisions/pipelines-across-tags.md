@@ -43,7 +43,7 @@ These are simulated times for 2,000 payments between random banks, where each tr
 
 We also thought of allowing one batch in flight for each connection. A stuck batch would then hold up tags that it does not name.
 
-**Reads join only when eight or more are queued.** A read without locks bears one changing tag, so a joined one is likelier to need locks. Eight is a guess: two logged rounds cost about as much as eight reads in turn. Letting reads of one tag overlap would let the second see an older value than the first.
+**Reads first joined only when eight or more were queued.** A read without locks bears one changing tag, so a joined one is likelier to need locks. That fear was too great: joining all of them raised the reads that took locks only from about 5 to 15 in 190,000, so the rule has gone. Letting reads of one tag overlap would let the second see an older value than the first.
 
 **What a batch costs.** Its commands share a fate, so one customer's range could fail the 200 payments ahead of it. The driver therefore hands a batch back if one of its ranges seems down, or if a few of its locks take 300 ms. The session sends it again in eighths, and doubles the size after each success. Halving could use up the 4 s.
 That does not help once `Decide` is sent. If the home's range then fails, the whole batch is `UNKNOWN`. The home is usually the bank, which all of them need anyway.

@@ -1,6 +1,6 @@
 # Reads across tags
 
-> **Routers and commands.** Ask two copies whether the keys have changed since a point in their logs, and let the busiest tag be the moment.
+> **Routers and commands.** Ask two copies whether the keys have changed since a point in their logs, and let the one range that has changed be the moment.
 
 ## The problem
 
@@ -8,7 +8,7 @@
 
 The answer must be of one moment although one copy of any range lies, and a read must not starve beside a key that never stops changing.
 
-## The choice
+## The first design
 
 | Round | To | What it asks |
 |---|---|---|
@@ -31,6 +31,27 @@ I guessed that a search of a few milliseconds of log would be cheap. But it deco
 - **A point serves for 15 ms,** for keys that are not known to be hot. Most reads then have one round.
 - **A copy lists the hashes of its last 1,024 writes,** once it has been asked. The log is searched only where that list does not reach.
 
+## One round
+
+That design still cost the realistic load a quarter of its rate. Zipf makes a third of its accounts warm, so most reads knew of a busy key, and took two or three rounds in a row. A miss threw its round away. The router decoded every value, ran the command on them, and encoded them again.
+
+Now one command, `Look`, always gives the values. Each copy adds whether they have changed since the point that was named, and the last entry that it would show a reader. The router takes **any copy's word for a change, and the earliest point.** So copies need not agree on either, and every look leaves a fresh point for the next read.
+
+| Ranges that have changed | What follows |
+|---|---|
+| None | The reply. The moment is when the round began |
+| One | A second look at the others. The moment is the changed range's own read |
+| More | Another round, and locks after 16 |
+
+No one has to guess which key is busy, so reads no longer use the table of heat. On `realistic` a read takes 1.15 to 1.22 rounds, and 3 to 21 of about 190,000 took locks after eight misses. With 32 misses, two at most did.
+
+A point used to be the index of the leader's claim, which a follower backed only if it had passed that very entry. The two answer at different times, so points were often asked for twice.
+
+### Searching the log collapsed under overload
+
+An offered 200,000 a second was served at 74,000 to 100,000, though the closed loop made 190,000. Queues made points older than the list of 1,024 writes. Each look then decoded the log back to its point, which made the queues longer.
+A copy now keeps two generations of a table from a key's hash to its last entry, and doubles them when a point is too old. If it cannot tell, it says that the keys have changed.
+
 ## Options rejected
 
 | Option | Why not |
@@ -46,5 +67,6 @@ I guessed that a search of a few milliseconds of log would be cheap. But it deco
 
 ## Left open
 
+- Points are kept for each range, so with 180,000 ranges most reads still take two rounds. A point for each node, such as a count of its turns, would make that one.
 - A reader's key gets `TRYAGAINLATER` for two keys that both change every millisecond, and also while a lying follower spoils its opinions in two of the read's ranges. A snapshot serves both cases.
 - A `Point` that has waited for a lock takes one entry, as a `GET` that has waited does.

@@ -138,7 +138,9 @@ So a key may now be named by many `ADD`s of one transaction. Its lock holds thei
 | Lend a hot key to the home, so that all transactions of that home share its lock | It would give exact balances of two hot accounts at the full rate. But the home must keep the borrowed value until no `Decide` with an older one can come, and no simple rule says when that is. It was not built |
 | Take locks one at a time, in order | It ends deadlocks, but a batch has dozens of warm keys, and each would cost a round |
 
-Pipelines made a second crowd. Each connection's batch of 128 payments named the same busy customers, so every two batches were in deadlock. Now a batch locks its hottest key first and alone. An attempt that holds nothing has no other resolved. A batch that loses all the same comes back in parts.
+Pipelines made a second crowd. Each connection's batch of 128 payments named the same busy customers, so every two batches were in deadlock. Now a batch locks its hottest key first and alone. An attempt that holds nothing has no other resolved. A batch that lost all the same came back in parts.
+
+That last rule was the cause of failures. The parts lost their age, and met each other again, so 1% of such payments ran out of time, and 17% on a slow disk. The routers knew of nearly every conflict before they sent it. So a command that locks three tags or more now joins the line of any running one that has one of its keys, whatever its home, and up to 1,000 tags run together. Only one transaction of each router's thread then contends at the nodes, and it starts again whole. On the same slow disk, none failed.
 
 ### The router works out the shares
 

@@ -8,8 +8,8 @@ use countersign_kv as kv;
 use countersign_raft::Index;
 use countersign_types::command::{Command, Look, Mark, Op, Reply};
 use countersign_types::disk::{DiskError, Store};
-use countersign_types::wire::client::{Basis, Outcome, Wanted};
 use countersign_types::keys;
+use countersign_types::wire::client::{Basis, Outcome, Wanted};
 
 use crate::action::Actions;
 use crate::env::Env;
