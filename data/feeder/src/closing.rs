@@ -48,6 +48,7 @@ pub struct Closing {
     begun_ms: Millis,
     /// It has stopped waiting for nodes that have not answered.
     has_listened: bool,
+    listened_ms: Millis,
     has_news: bool,
     witnesses: BTreeMap<ProcessId, Witness>,
     /// In the order of their keys, by the map of this height.
@@ -100,6 +101,7 @@ impl Closing {
             last,
             begun_ms: now.steady_ms,
             has_listened: false,
+            listened_ms: now.steady_ms,
             has_news: false,
             witnesses: BTreeMap::from_iter(
                 map.charter().with_role(Role::Node).map(|it| (it, <_>::default())),
@@ -154,6 +156,7 @@ impl Closing {
     /// Fixes what the answers allow, and returns the cut once that is all.
     pub fn review(&mut self, map: &Map, now: Now) -> Option<Cut> {
         if !self.has_listened {
+            self.listened_ms = now.steady_ms;
             self.has_listened = now.steady_ms - self.begun_ms >= HEARING_MS
                 || self.witnesses.iter().all(|(&node, it)| it.is_heard || it.is_down || map.is_dead(node));
         }
@@ -213,7 +216,7 @@ impl Closing {
         now_ms: Millis,
         out: &mut Outbox,
     ) {
-        let (rest_ms, has_listened) = (again_ms(now_ms - self.begun_ms), self.has_listened);
+        let (rest_ms, has_listened) = (again_ms(now_ms - self.listened_ms), self.has_listened);
         let is_due = |it: &Witness| {
             it.line.is_overdue(now_ms)
                 || (it.line.has_rested(rest_ms, now_ms) && (has_listened || !it.is_heard))
@@ -239,7 +242,7 @@ impl Closing {
 
     /// The keys whose ranges must be asked through their logs, apart from those that are `under_way`.
     pub fn nudges(&mut self, under_way: &BTreeSet<&Bytes>, now_ms: Millis) -> Vec<Bytes> {
-        let (age_ms, mut keys) = (now_ms - self.begun_ms, Vec::new());
+        let (age_ms, mut keys) = (now_ms - self.listened_ms, Vec::new());
         // No node answers while the feed is off, or if this key is no feeder's.
         let answered = self.open.iter_mut().filter(|it| !it.words.is_empty());
         for open in answered.take_while(|_| self.has_listened) {

@@ -2,7 +2,7 @@
 //!
 //! A batch runs atomically and in order. It holds reads or writes, never both: a read beside a write would be worked
 //! out by every copy, and remembered by them for a retry. But a `GET` that follows a plain `SET` of its key needs no
-//! node, and nor does a `SET` that the next one replaces. So any pipeline of those two on one key takes two round trips.
+//! node, and nor does a `SET` that the next one replaces, unless the change feed is on. So any pipeline of those two on one key takes two round trips.
 
 use countersign_kv::{MAX_COMMAND_KEYS, MAX_REPLY_BYTES};
 use countersign_types::Failure;
@@ -37,6 +37,7 @@ pub(crate) enum Split {
 pub(crate) fn of<'a>(
     commands: impl Iterator<Item = &'a EncodedCommand>,
     reply_bytes: usize,
+    keeps_every_write: bool,
 ) -> Option<(Few<Source>, EncodedCommand)> {
     let (mut members, mut sources) = (Few::<&EncodedCommand>::new(), Few::new());
     let (mut bytes, mut keys) = (0, 0);
@@ -59,7 +60,9 @@ pub(crate) fn of<'a>(
         {
             break;
         }
-        if let Some(at) = earlier.filter(|&at| (members[at].form, command.form) == (Form::Set, Form::Set)) {
+        if let Some(at) = earlier.filter(|&at| (members[at].form, command.form) == (Form::Set, Form::Set))
+            && !keeps_every_write
+        {
             sources[at] = Source::Replaced;
         }
         members.push(command);

@@ -164,6 +164,10 @@ impl Shard {
         }
     }
 
+    pub fn set_has_feed(&mut self, has_feed: bool) {
+        self.service.keeps_every_write = has_feed;
+    }
+
     /// Call it once the turn's events are in. The input that they announce has come after `since_ms`, and its time runs
     /// from then, whichever queue it waits in.
     pub fn begin_turn(&mut self, now_ms: Millis, since_ms: Millis) {

@@ -82,7 +82,7 @@ pub struct Host {
 pub struct Cluster {
     /// For nodes that start from now on. Without it they act as in a large cluster, where only an `Append` has entries.
     pub sends_early: bool,
-    genesis: Arc<Genesis>,
+    pub genesis: Arc<Genesis>,
     pub keys: Testbed,
     missed_bytes: u64,
     pub now: Now,

@@ -10,6 +10,7 @@ mod decisions;
 mod disks;
 mod disputes;
 mod epochs;
+mod feed;
 mod forks;
 mod full_disks;
 mod hot_spots;

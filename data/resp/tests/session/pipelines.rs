@@ -60,6 +60,17 @@ fn gets_and_sets_of_one_key_leave_as_the_first_read_and_the_last_write() {
 }
 
 #[test]
+fn with_the_change_feed_on_every_set_of_one_key_leaves() {
+    let mut world = World::new();
+    world.service.keeps_every_write = true;
+    world.send("SET a 1; GET a; SET a 2; SET a 3");
+    let command = world.take_only_command();
+    assert_eq!(command.1.ops(), ["1", "2", "3"].map(|it| Op::Set { key: "a".into(), value: it.into() }));
+    world.complete(command);
+    assert_eq!(world.take_output(), "+OK $1 1 +OK +OK");
+}
+
+#[test]
 fn a_command_with_very_many_groups_runs_a_part_at_a_time_and_is_not_overtaken() {
     let mut world = World::new();
     let keys: String = (0..20_000).map(|at| format!(" k{at}")).collect();

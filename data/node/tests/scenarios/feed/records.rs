@@ -1,0 +1,151 @@
+//! What the records say, and that they outlast whatever happens to their ranges.
+
+use countersign_types::Span;
+use countersign_types::command::{Command, Item, Op, Step, StepKind, Write};
+use countersign_types::disk::Space;
+use countersign_types::snapshot::{Manage, Owner};
+
+use super::*;
+use crate::cluster::{DELETE_AFTER_MS, bytes};
+use crate::disputes;
+
+pub fn set(key: &str, value: &str) -> Op {
+    Op::Set { key: bytes(key), value: bytes(value) }
+}
+
+/// From the first range to the second.
+pub fn payment(id: &str, floor: Option<i64>) -> Op {
+    let steps =
+        [("a", StepKind::Adjust { delta: -5, floor }), ("z", StepKind::Add { delta: 5, floor: None })];
+    let steps = steps.map(|(key, kind)| Step { key: bytes(key), kind }).into();
+    Op::Once { id: bytes(id), write: Write::Steps { steps }.into() }
+}
+
+fn kept_rows(fed: &Fed) -> usize {
+    let rows = |&node| fed.disk(node).contents(Space::Kept).into_keys().filter(|key| key[0] == 0xf0).count();
+    fed.with_role(Role::Node).iter().map(rows).sum()
+}
+
+#[test]
+fn each_command_of_a_joined_pipeline_is_one_record_and_so_is_an_exec_among_them() {
+    let mut fed = Fed::new(3, 1);
+    let add = |floor| Op::from(Write::Adjust { key: bytes("{t}n"), delta: 1, floor, records: Vec::new() });
+    let exec =
+        Command::transaction(Vec::new(), vec![set("{t}a", "2"), Op::Get { key: bytes("{t}a") }, add(None)]);
+    let ops = [&[set("{t}a", "1"), add(None), add(Some(9))], exec.ops(), &[add(None)]].concat();
+    fed.ask(0, Command::Atomic { watches: Vec::new(), ops }).unwrap();
+    assert_eq!(fed.whole(), ["{t}a=1", "{t}n=1", "{t}a=2 {t}n=2", "{t}n=3"]);
+}
+
+#[test]
+fn a_command_that_is_undone_as_a_whole_leaves_no_record() {
+    let mut fed = Fed::new(3, 1);
+    fed.write("{t}b");
+    let write = set("{t}b", "again").into_write().unwrap();
+    let add_only =
+        Op::AddOnly(countersign_types::command::AddOnly { write_once: vec![true], id: None, write }.into());
+    fed.ask(0, Command::transaction(Vec::new(), vec![set("{t}a", "1"), add_only])).unwrap();
+    assert_eq!(fed.whole(), ["{t}b={t}b"]);
+}
+
+#[test]
+fn a_transaction_across_tags_is_one_record_with_its_id_and_a_repeat_is_none() {
+    let mut fed = Fed::new(3, 2);
+    for (router, id, floor) in [(0, "p1", None), (1, "p1", None), (1, "p2", Some(0))] {
+        fed.ask(router, Command::One(payment(id, floor))).unwrap();
+    }
+    assert_eq!(fed.whole(), ["a=-5 z+=5 once p1", "once p2"]);
+}
+
+#[test]
+fn purges_imports_backups_snapshots_and_rulings_have_their_records() {
+    let mut fed = Fed::new(3, 2);
+    fed.write("a");
+    let dispute = disputes::dispute(&mut fed, Space::Data, b"a");
+    let ruling = disputes::ruling(&fed, &dispute, Some("ruled"));
+    disputes::settle(&mut fed, ruling);
+    let items = vec![Item { key: bytes("b"), id: None, value: Some(bytes("loaded")) }];
+    fed.ask(0, Command::Import { items }).unwrap();
+    fed.ask(0, Command::One(Write::Delete { keys: vec![bytes("b")] }.into())).unwrap();
+    fed.ask(0, Command::Purge { span: Span::prefixed(b"a") }).unwrap();
+    assert_eq!(fed.whole(), ["a=a", "a=ruled", "b=loaded", "del b", "purge a"]);
+    for (owner, count) in [(Owner::user("ada"), 0), (Owner::BACKUP, 2)] {
+        fed.ask(0, Command::Snapshots(Manage::Create { life_ms: 60_000, owner }.into())).unwrap();
+        assert_eq!(fed.whole().iter().filter(|it| it.starts_with("snapshot")).count(), count);
+    }
+}
+
+#[test]
+fn a_feeder_that_was_away_for_a_split_a_merge_restarts_and_moves_of_every_copy_misses_nothing() {
+    let (mut fed, mut written) = (Fed::new(4, 1), Vec::new());
+    let mut write = |fed: &mut Fed| {
+        for key in ["a", "z", "z"] {
+            let value = written.len().to_string();
+            fed.set(key, &value);
+            written.push(format!("{key}={value}"));
+        }
+    };
+    for node in fed.voters() {
+        write(&mut fed);
+        fed.move_off(node);
+        fed.settle();
+    }
+    fed.run(2 * DELETE_AFTER_MS);
+    fed.split("m");
+    write(&mut fed);
+    fed.settle();
+    fed.order_merge();
+    fed.run_until("they merged", |it| it.map().range_count() == 1);
+    // This router has seen none of the upper half's stamps.
+    fed.ask(1, Command::One(set("z", "last"))).unwrap();
+    for node in fed.with_role(Role::Node) {
+        fed.restart(node);
+        fed.settle();
+    }
+    written.push("z=last".into());
+    assert_eq!(fed.whole(), written);
+}
+
+#[test]
+fn a_beat_of_many_pages_comes_in_order_though_a_node_restarts_in_the_middle() {
+    let mut fed = Fed::new(3, 2);
+    let keys = Vec::from_iter((0..60).map(|at| format!("{}{at}", ["a", "z"][at % 2])));
+    keys.iter().for_each(|key| fed.set(key, &"v".repeat(256 << 10)));
+    while fed.gathered.is_empty() {
+        fed.feed_for(TICK_MS);
+    }
+    assert!(fed.records.is_empty() && fed.gathered.len() < 30, "it hands out a long beat in pieces");
+    let [restarted, silent, _] = fed.voters();
+    fed.twist = Box::new(move |sent| Some(sent).filter(|it| !it.touches(silent)));
+    fed.restart(restarted);
+    assert_eq!(fed.whole(), Vec::from_iter(keys.iter().map(|key| format!("{key}={}", "v".repeat(16)))));
+}
+
+#[test]
+fn nodes_keep_records_only_while_the_feed_is_on_and_until_they_are_archived() {
+    let mut cluster = Cluster::new(3, 1);
+    cluster.write("before");
+    let mut fed = Fed::turn_on(cluster);
+    fed.write("during");
+    fed.run(1_000);
+    assert_eq!((kept_rows(&fed), fed.whole()), (3, vec!["during=during".to_owned()]));
+    fed.feed_for(2 * BEAT_MS);
+    assert_eq!(kept_rows(&fed), 0);
+    fed.write("unread");
+    fed.amend(|charter| charter.feeders.clear());
+    fed.run(2_000);
+    fed.write("after");
+    assert_eq!(kept_rows(&fed), 0);
+}
+
+#[test]
+fn beats_add_no_entry_to_a_range_though_one_of_its_nodes_is_down() {
+    let mut fed = Fed::new(3, 1);
+    let [_, follower, _] = fed.voters();
+    fed.crash(follower);
+    fed.write("k");
+    assert_eq!(fed.whole(), ["k=k"]);
+    fed.feed_for(2_000);
+    assert_eq!(fed.feeder.router.counters().submitted, 0);
+    assert_eq!(Vec::from_iter(fed.last.as_ref().unwrap().unheard()), [follower]);
+}
