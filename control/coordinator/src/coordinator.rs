@@ -40,7 +40,7 @@ impl InFlight {
     /// Whether two approvers, and so an honest one, lacked the batch well after it was sent. While they hold it or do not
     /// answer, the log is only slow, and they would report a second batch of that number.
     fn is_lost<'a>(&self, hints: impl Iterator<Item = &'a Hints>) -> bool {
-        let is_late = |hints: &&Hints| hints.asked_ms + HINTS_MS >= self.sent_ms + REPLAN_MS;
+        let is_late = |hints: &&Hints| hints.asked_ms.saturating_add(HINTS_MS) >= self.sent_ms + REPLAN_MS;
         hints.filter(is_late).filter(|hints| hints.last_batch < self.number).count() >= 2
     }
 }

@@ -51,11 +51,6 @@ impl Line {
     }
 }
 
-/// How many copies must say the same.
-pub fn majority(map: &Map) -> usize {
-    usize::from(map.charter().limits.copies) / 2 + 1
-}
-
 /// The range's voters by the map, and then any node that it is moving to.
 pub fn members(map: &Map, range: RangeId) -> Nodes {
     let arriving =

@@ -95,7 +95,7 @@ impl Closing {
         let (beat, charter) = (pulse.value.beat - 1, map.charter().number);
         let frontier = last.as_ref().map(|it| it.frontier.clone()).unwrap_or_default();
         Self {
-            cut: Cut { beat, closed_ms: now.unix_ms, frontier, ..Cut::default() },
+            cut: Cut { beat, closed_ms: now.unix_ms, frontier, majority: usize::MAX, ..Cut::default() },
             charter,
             pulse,
             last,
@@ -164,13 +164,15 @@ impl Closing {
             return None;
         }
         let Self { open, witnesses, cut, last, .. } = self;
-        let (end, majority) = (Stamp::end_of(cut.beat), asking::majority(map));
+        let end = Stamp::end_of(cut.beat);
         // A liar can log a doubt at will. An honest copy has one only on operators' word.
         let counts = |it: &&Overruling| {
             matches!(it, Overruling::Rebuild(_)) || !map.charter().vouched_starts.is_empty()
         };
         let is_new = |it: &Overruling| last.as_ref().is_some_and(|last| !last.overrulings.contains(it));
         open.retain(|open| {
+            let majority = open.dues.len() / 2 + 1;
+            cut.majority = cut.majority.min(majority);
             let due = open.due(witnesses).map_or(end, |due| due.min(end));
             let parts = asking::divide(&open.span, open.words.iter().map(|(_, it)| &it.span));
             let agreed = parts.iter().map(|it| open.agreed(&it.start, majority).filter(|it| it.1 >= due));

@@ -21,6 +21,7 @@ struct Part {
 
 #[derive(Default)]
 pub struct Coverage {
+    pub majority: usize,
     /// In the order of their keys.
     parts: Vec<Part>,
     /// Each set of witnesses that is a majority.
@@ -33,6 +34,7 @@ impl Coverage {
     pub fn new<'a>(
         wanted: &[Stretch],
         kept: impl Iterator<Item = (ProcessId, &'a [Stretch])>,
+        majority: usize,
         map: &Map,
     ) -> Self {
         let mut offers = vec![SmallVec::<[(ProcessId, &Stretch); 3]>::new(); wanted.len()];
@@ -45,7 +47,7 @@ impl Coverage {
                 );
             }
         }
-        let mut coverage = Self::default();
+        let mut coverage = Self { majority, ..Self::default() };
         for (wanted, offers) in wanted.iter().zip(offers) {
             for span in asking::divide(&wanted.span, offers.iter().map(|(_, it)| &it.span)) {
                 let here = offers.iter().copied().filter(|(_, it)| it.span.contains(&span.start));
@@ -67,8 +69,7 @@ impl Coverage {
         ends.push(through);
         ends.sort_unstable();
         ends.dedup();
-        let (majority, members) =
-            (asking::majority(map), asking::members(map, map.route(Route::At(&span.start))));
+        let (majority, members) = (self.majority, asking::members(map, map.route(Route::At(&span.start))));
         let cell = |end: Stamp| {
             let holding = offers.iter().filter(|(_, it)| it.after < end && end <= it.through);
             let mut nodes = Nodes::from_iter(holding.map(|(node, _)| *node));

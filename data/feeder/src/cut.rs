@@ -17,6 +17,8 @@ pub struct Cut {
     pub fixed_ms: Millis,
     /// For each home, the last stamp within the cut.
     pub(crate) frontier: BySpan<Stamp>,
+    /// A majority of the range with the fewest voters. Ranges take a while to follow a change of the charter's `copies`.
+    pub(crate) majority: usize,
     /// The nodes that were not heard, each with the last beat at which it was.
     pub(crate) unheard: BTreeMap<ProcessId, Beat>,
     /// Those that the ranges remember. Each has had its gap.

@@ -144,7 +144,12 @@ impl Gathering {
         self.accepts_gaps |= self.has_waited_out(map, now_ms);
         let coverage = self.coverage.take().unwrap_or_else(|| {
             let streams = self.sources.iter().filter_map(|(&node, it)| Some((node, it.stream.as_ref()?)));
-            Coverage::new(&self.wanted, streams.map(|(node, it)| (node, &it.stretches[..])), map)
+            Coverage::new(
+                &self.wanted,
+                streams.map(|(node, it)| (node, &it.stretches[..])),
+                self.last.majority.min(self.cut.majority),
+                map,
+            )
         });
         let is_reported = |span: &&Span| self.gaps.iter().any(|it| it.span.covers(span));
         self.troubled = coverage.lacking.iter().filter(|it| !is_reported(it)).cloned().collect();
@@ -154,7 +159,7 @@ impl Gathering {
                 .for_each(|it| report(&mut self.gaps, it, GapReason::NotKept));
         }
         let before = self.decided.clone();
-        let is_done = self.troubled.is_empty() && self.decide(&coverage, asking::majority(map), records);
+        let is_done = self.troubled.is_empty() && self.decide(&coverage, records);
         if self.decided != before {
             self.advanced_ms = now_ms;
         }
@@ -171,7 +176,8 @@ impl Gathering {
             && (self.sources.is_empty() || self.sources.iter().any(is_awaited))
     }
 
-    fn decide(&mut self, coverage: &Coverage, majority: usize, records: &mut Vec<Record>) -> bool {
+    fn decide(&mut self, coverage: &Coverage, records: &mut Vec<Record>) -> bool {
+        let majority = coverage.majority;
         let reach = |node: &ProcessId| &self.sources[node].stream.as_ref().expect("a witness has one").reach;
         let of_panel = |nodes: &Nodes| asking::reached_by(majority, nodes.iter().map(reach));
         // Beyond this, some range may have a record that no node has sent yet.

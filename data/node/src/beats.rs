@@ -29,7 +29,7 @@ impl Beats {
     pub fn news_for(&self, peer: ProcessId) -> BeatNews {
         let is_news =
             |it: &&Pulse| self.named.get(usize::from(peer.0)).is_none_or(|&named| named < it.value.beat);
-        BeatNews { beat: self.open(), pulse: self.pulse.as_ref().filter(is_news).cloned().map(Box::new) }
+        BeatNews { beat: self.open(), pulse: self.pulse.as_ref().filter(is_news).cloned() }
     }
 
     /// What a leader adds to its reply for an entry with this stamp.

@@ -102,6 +102,6 @@ impl World<'_> {
         let feeders = self.scenario.genesis.charter.feeders.clone();
         let stalls =
             Vec::from_iter(feeders.into_iter().map(|id| self.feeder(id).and_then(|it| it.0.stall())));
-        Err(format!("the feed has stalled: {stalls:?}"))
+        self.judge(format!("the feed has stalled: {stalls:?}"))
     }
 }

@@ -5,8 +5,7 @@ use rayon::prelude::*;
 
 /// A seed with a gap is checked less, so most must have none.
 fn run_all(mode: Mode, seeds: u64) -> Tally {
-    let results =
-        Vec::from_par_iter((0..seeds).into_par_iter().map(|seed| run_feeding(seed, mode, true, None)));
+    let results = Vec::from_par_iter((0..seeds).into_par_iter().map(|seed| run_feeding(seed, mode, None)));
     let mut total = Tally::default();
     results.into_iter().for_each(|it| total.merge(&it.unwrap_or_else(|failure| panic!("{failure}"))));
     assert!(total.count("feed: seeds with no gap") > seeds / 2, "{total}");

@@ -13,7 +13,7 @@ pub struct BeatNews {
     /// The sender's open beat, or 0 if it has seen none.
     pub beat: Beat,
     /// Left out once the receiver has named that beat.
-    pub pulse: Option<Box<Pulse>>,
+    pub pulse: Option<Pulse>,
 }
 
 /// A node echoes each `nonce`.
@@ -31,7 +31,9 @@ pub enum FeedMessage {
     /// `rows` are all that were asked for through `last`, or all of them if there is no `last`. `tenure` changes when the
     /// node starts or drops records, which voids the `stretches` that it has named.
     Rows {
+        #[serde(with = "crate::codec::fixed")]
         nonce: u64,
+        #[serde(with = "crate::codec::fixed")]
         tenure: u64,
         stretches: Packed<Stretch>,
         rows: Packed<Row>,
@@ -101,4 +103,14 @@ pub struct Row<B = Bytes> {
     pub home: B,
     /// A [`Tape`](crate::feed::Tape).
     pub tape: B,
+}
+
+#[test]
+fn a_batch_of_notes_decodes_with_its_pulse_though_it_may_take_no_memory() {
+    let begun = crate::feed::Begun { beat: 1, charter: 0, feeder: 0 };
+    let pulse = Pulse { signer: Default::default(), value: begun, signature: crate::Signature([0; 64]) };
+    let ((head, starts, notes), beat) = (Default::default(), BeatNews { beat: 1, pulse: Some(pulse) });
+    let message = super::Message::from(super::replica::ReplicaMessage::Notes { head, starts, beat, notes });
+    let bytes = crate::codec::encode(&message);
+    crate::codec::decode_within::<super::Message>(&bytes, message.kind().max_memory_bytes()).unwrap();
 }

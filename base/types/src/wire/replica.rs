@@ -307,6 +307,7 @@ impl From<ShortSummary> for Summary {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "nearly every message is the large one")]
 pub enum ReplicaMessage {
     Notes { head: Head, starts: Between, beat: BeatNews, notes: Packed<Note> },
     Piece(Box<Piece>),

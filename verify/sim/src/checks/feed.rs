@@ -285,7 +285,8 @@ impl World<'_> {
     }
 
     fn may_have_lost_records(&self) -> bool {
-        self.scenario.lying_node.is_some() || self.tally.has_any("wound") || self.tally.has_any("alter")
+        self.scenario.lying_node.is_some()
+            || ["wound", "alter", "fault: hours pass"].iter().any(|it| self.tally.has_any(it))
     }
 
     /// Whether operators have signed this value for a disputed row.
