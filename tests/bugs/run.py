@@ -15,7 +15,10 @@ from pathlib import Path
 HERE = Path(__file__).resolve().parent
 ROOT = HERE.parent.parent
 LOGS = ROOT / "target" / "bugs"
-OPEN = {line for line in (HERE / "open.txt").read_text().splitlines() if line and not line.startswith("#")}
+OPEN, SHORT = (
+    {line for line in (HERE / name).read_text().splitlines() if line and not line.startswith("#")}
+    for name in ("open.txt", "short.txt")
+)
 # CI waits for the open ones. One of the others waits out a period of 20 minutes.
 MOST_SECONDS, MOST_SECONDS_IF_OPEN = 2000, 300
 
@@ -50,11 +53,12 @@ def main() -> None:
     group = parser.add_mutually_exclusive_group()
     group.add_argument("--open", action="store_true", help="only those of known issues")
     group.add_argument("--fixed", action="store_true", help="only those of bugs that are fixed")
+    group.add_argument("--short", action="store_true", help="only those that short.txt lists")
     parser.add_argument("--jobs", type=int, default=4, help="how many run at once")
     options = parser.parse_args()
-    if unknown := {*options.names, *OPEN} - scripts:
+    if unknown := {*options.names, *OPEN, *SHORT} - scripts:
         sys.exit(f"error: there is no script called {' or '.join(sorted(unknown))}")
-    names = set(options.names) or scripts
+    names = set(options.names) or (SHORT if options.short else scripts)
     names = names & OPEN if options.open else names - OPEN if options.fixed else names
     LOGS.mkdir(parents=True, exist_ok=True)
     with ThreadPoolExecutor(options.jobs) as pool:
