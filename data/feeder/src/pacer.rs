@@ -22,6 +22,8 @@ pub struct Pacer {
     highest: Beat,
     /// Whether it has fixed a cut since it started.
     has_cut: bool,
+    /// Another feeder has begun a beat after the one that is being closed, so recent writes may lie beyond its cut.
+    is_outrun: bool,
     newest: Option<Arc<Cut>>,
     closing: Option<Closing>,
     /// The last cut in the archive, and the last beat that has added nothing to it.
@@ -38,6 +40,7 @@ impl Pacer {
             next_at_ms: 0,
             highest: last.as_ref().map_or(0, |it| it.beat) + 1,
             has_cut: false,
+            is_outrun: false,
             archived: last.clone().map(|it| (it.clone(), it.beat)),
             newest: last,
             closing: None,
@@ -79,6 +82,7 @@ impl Pacer {
             if !self.has_cut {
                 return (self.closing, self.next_at_ms) = (None, 0);
             }
+            self.is_outrun = true;
         }
         closing.handle(node, nonce, copies);
     }
@@ -90,7 +94,10 @@ impl Pacer {
     pub fn review(&mut self, router: &Router, now: Now) -> Option<Arc<Cut>> {
         // An amendment may revoke a node whose word has counted.
         self.closing.take_if(|it| it.charter() != router.log().map().charter().number);
-        let cut = self.closing.as_mut()?.review(router.log().map(), now)?;
+        let mut cut = self.closing.as_mut()?.review(router.log().map(), now)?;
+        if std::mem::take(&mut self.is_outrun) {
+            cut.closed_ms = self.newest.as_ref().map_or(0, |it| it.closed_ms);
+        }
         self.has_cut = true;
         Some(cut.into())
     }
