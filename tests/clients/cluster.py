@@ -84,9 +84,10 @@ class Cluster:
     def send_signal(self, name: str, number: int) -> None:
         os.kill(self._processes[name]["pid"], number)
 
-    def restart(self, name: str) -> None:
+    def restart(self, name: str, *more_arguments: str) -> None:
+        argv = [*self._processes[name]["argv"], *more_arguments]
         with (self.folder / f"{name}.restarted.log").open("ab") as log:
-            self._restarted.append(subprocess.Popen(self._processes[name]["argv"], stdout=log, stderr=log))
+            self._restarted.append(subprocess.Popen(argv, stdout=log, stderr=log))
         self._processes[name]["pid"] = self._restarted[-1].pid
 
     def close(self) -> None:

@@ -11,6 +11,7 @@
 //! hosts.toml       which machine runs what, if there are several
 //! cluster.json     the running processes
 //! data/NAME/       each process's data
+//! feed/            the change feed's archive, if there are feeders
 //! logs/NAME.log    each process's log, as JSON lines
 //! ```
 
@@ -72,6 +73,10 @@ impl Folder {
 
     pub fn data(&self, name: &str) -> PathBuf {
         self.0.join("data").join(name)
+    }
+
+    pub fn feed(&self) -> PathBuf {
+        self.0.join("feed")
     }
 
     pub fn logs(&self) -> PathBuf {

@@ -3,7 +3,7 @@
 //!
 //! | Module | Commands |
 //! |---|---|
-//! | [`roles`] | `node`, `approver`, `coordinator` and `router`: one process each |
+//! | [`roles`] | `node`, `approver`, `coordinator`, `router` and `feeder`: one process each |
 //! | [`launch`] | `dev`, `testbed` and `host`: many such processes |
 //! | [`inspect`] | `status`, `alerts`, `locate` and `audit`: questions to the approvers |
 //! | [`setup`] | `key`, `disk-key`, `enrol` and `ceremony`: from hosts' keys to the first charter |
@@ -12,6 +12,7 @@
 //! | [`upkeep`] | `can-stop`, `roll` and `wait`: maintenance that fails no request |
 //! | [`monitor`] | `health` and `console`: the page, metrics and the webhook |
 //! | [`backup`] | `backup` and `restore` |
+//! | [`feed`] | `feed`: the change feed's archive, which feeders write and serve |
 //! | [`users`] | `user`: who may log in to routers |
 
 pub mod backup;
@@ -19,6 +20,7 @@ pub mod decide;
 pub mod disputes;
 mod escapes;
 mod export_file;
+pub mod feed;
 pub mod folder;
 mod http;
 pub mod inspect;
@@ -92,8 +94,11 @@ enum Command {
     /// Back up a live cluster to a folder or an S3-compatible store, or verify a backup
     #[command(subcommand)]
     Backup(backup::Command),
-    /// Load a backup into a new, empty cluster, or a part of one into a cluster in use
+    /// Load a backup into a new, empty cluster, or a part of one into a cluster in use, and go on to a later moment
     Restore(backup::restore::Args),
+    /// Verify or prune the change feed's archive
+    #[command(subcommand)]
+    Feed(feed::Command),
     /// Add, change, remove or list the users who may log in to routers
     User(users::Args),
     /// Load any RESP server, and check every answer
@@ -113,6 +118,8 @@ enum Command {
     Coordinator(roles::ProcessArgs),
     /// Run one router, which serves Redis and Valkey clients
     Router(roles::router::Args),
+    /// Run one feeder, which archives the change feed and answers XREAD
+    Feeder(roles::feeder::Args),
 }
 
 impl Cli {
@@ -145,6 +152,7 @@ impl Cli {
             Command::Wait(args) => upkeep::wait::run(args),
             Command::Backup(command) => command.run(),
             Command::Restore(args) => backup::restore::run(args),
+            Command::Feed(command) => command.run(),
             Command::User(args) => users::run(args),
             Command::Bench(args) => countersign_bench::run(*args),
             Command::Testbed(args) => launch::testbed::run(args),
@@ -154,6 +162,7 @@ impl Cli {
             Command::Approver(args) => args.process.logged(|_| roles::run_approver(&args)),
             Command::Coordinator(args) => args.logged(|_| roles::run_coordinator(&args)),
             Command::Router(args) => args.process.logged(|log| roles::router::run(&args, log)),
+            Command::Feeder(args) => args.process.logged(|log| roles::feeder::run(&args, log)),
         }
     }
 }

@@ -82,8 +82,15 @@ pub fn word(variant: &impl Serialize) -> String {
 }
 
 pub fn date(unix_ms: Millis) -> String {
-    let time = SystemTime::UNIX_EPOCH + Duration::from_millis(unix_ms.min(LAST_PRINTABLE_MS));
-    humantime::format_rfc3339_seconds(time).to_string()
+    humantime::format_rfc3339_seconds(printable(unix_ms)).to_string()
+}
+
+pub fn exact_date(unix_ms: Millis) -> String {
+    humantime::format_rfc3339_millis(printable(unix_ms)).to_string()
+}
+
+fn printable(unix_ms: Millis) -> SystemTime {
+    SystemTime::UNIX_EPOCH + Duration::from_millis(unix_ms.min(LAST_PRINTABLE_MS))
 }
 
 /// A span of binary keys as text, with `\xNN` for bytes that are not printable ASCII.

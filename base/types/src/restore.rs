@@ -1,5 +1,7 @@
 //! Restores: the keys that one closes to clients, and the steps that it asks of each range.
 
+use std::mem::discriminant;
+
 use serde::{Deserialize, Serialize};
 
 use crate::command::Item;
@@ -13,7 +15,7 @@ pub struct RestoreId(pub u128);
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Restore {
     pub id: RestoreId,
-    /// The backup's digest.
+    /// The backup's digest. If the feed is replayed on it, this also covers the beat at which that ends.
     pub backup: Hash,
     /// The keys that are taken from it, and what is put in front of each.
     pub keys: Span,
@@ -33,6 +35,21 @@ pub enum Stage {
     Finishing,
     /// It has been given up, and what it wrote is being erased.
     Erasing,
+    /// The keys hold the backup, and the feed up to so many records of this beat. They may also hold some values, but no
+    /// deltas, of the records that are being replayed.
+    Replaying {
+        beat: u64,
+        records: u64,
+    },
+    /// As `Written`, after a replay. A late copy of a `Load` must not bring back a key that the replay has deleted.
+    Replayed,
+}
+
+impl Stage {
+    /// Whether it is one of these. Any `Replaying` among them stands for all.
+    pub fn is_among(self, stages: impl IntoIterator<Item = Stage>) -> bool {
+        stages.into_iter().any(|stage| discriminant(&stage) == discriminant(&self))
+    }
 }
 
 /// Keys that a restore has closed to clients.
@@ -57,6 +74,22 @@ pub enum RestoreStep {
     /// Takes those keys of `span` that are at one of the stages `from` to the stage `to`, in the range at its start.
     /// `None` stands for keys that are open to clients. It replies with [`Standing`].
     Advance { restore: Box<Restore>, span: Span, from: Vec<Option<Stage>>, to: Option<Stage> },
+    /// Replies with [`Standing`].
+    Replay(Replay),
+}
+
+/// Changes from the feed, for the part of `span` that lies in the range at its start. The range makes them, and takes that
+/// part to the stage `to`, only if all of it is at the stage `from`. So a step that is repeated adds no delta twice.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Replay {
+    pub restore: RestoreId,
+    pub span: Span,
+    pub from: Stage,
+    pub to: Stage,
+    /// Each takes the place of whatever is there. One with no value deletes that.
+    pub items: Vec<Item>,
+    /// Each is added to a key's balance. It is a sum of many, so it wraps around. The stages must differ if there are any.
+    pub deltas: Vec<(Bytes, i64)>,
 }
 
 /// All that is closed in a range after a step.
@@ -74,6 +107,7 @@ impl RestoreStep {
     pub fn key(&self) -> &[u8] {
         match self {
             Self::Advance { span, .. } | Self::ReleasedAdvance { span, .. } => &span.start,
+            Self::Replay(replay) => &replay.span.start,
             Self::Load(_, items) | Self::Erase(_, items) => items.first().map_or(&[], |item| &item.key),
         }
     }
@@ -81,7 +115,7 @@ impl RestoreStep {
     pub fn items(&self) -> &[Item] {
         match self {
             Self::Advance { .. } | Self::ReleasedAdvance { .. } => &[],
-            Self::Load(_, items) | Self::Erase(_, items) => items,
+            Self::Load(_, items) | Self::Erase(_, items) | Self::Replay(Replay { items, .. }) => items,
         }
     }
 }

@@ -60,6 +60,11 @@ fn item(space: Space, key: Bytes, value: Bytes) -> Option<Item> {
     once::parts(&key).map(|(key, id)| Item { key, id: Some(id), value })
 }
 
+/// Where a range stores an item.
+pub(crate) fn row_of(Item { key, id, .. }: &Item) -> (Space, Bytes) {
+    id.as_ref().map_or((Space::Data, key.clone()), |id| (Space::Once, once::key(key, id)))
+}
+
 /// The item as a restore loads it.
 pub fn undated(item: Item) -> Item {
     let Some(kept) = item.id.as_ref().and(item.value.as_deref()).and_then(Kept::decode) else { return item };
@@ -82,9 +87,8 @@ pub(crate) fn import(
     let is_undated = |stored: &Bytes| Kept::decode(stored).is_some_and(|it| it.since_ms == once::UNDATED);
     let as_new =
         |space, value: Option<Bytes>| if space == Space::Once { value.and_then(renew) } else { value };
-    let row = |Item { key, id, value }: &Item| {
-        let (space, key) =
-            id.as_ref().map_or((Space::Data, key.clone()), |id| (Space::Once, once::key(key, id)));
+    let row = |item @ Item { value, .. }: &Item| {
+        let (space, key) = row_of(item);
         let waits = space == Space::Once && value.as_ref().is_some_and(is_undated);
         Effect { space, key, value: if waits { value.clone() } else { as_new(space, value.clone()) } }
     };

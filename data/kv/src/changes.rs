@@ -61,7 +61,7 @@ pub fn only_deletes(command: &Command) -> bool {
         // A backup is most wanted when disks are full, and keeps no old values while nothing is written.
         Command::Snapshot(step) => step.snapshot.is_backups() || !matches!(step.phase, Phase::Keep { .. }),
         Command::Purge { .. } | Command::Cancel { .. } => true,
-        Command::Restore(step) => !matches!(**step, RestoreStep::Load(..)),
+        Command::Restore(step) => !matches!(**step, RestoreStep::Load(..) | RestoreStep::Replay(_)),
         // Locks and outcomes last only moments, and a transaction that has committed must be finished.
         Command::Across(step) => match &step.ask {
             Ask::Lock(lock) => lock.adds_nothing,

@@ -2,7 +2,7 @@
 
 use countersign_types::command::{Command, Condition, Item, Op, Reply, StepKind, Value, Write};
 use countersign_types::keys::{MAX_KEY_BYTES, MAX_VALUE_BYTES, group};
-use countersign_types::restore::RestoreStep;
+use countersign_types::restore::{Replay, RestoreStep};
 use countersign_types::wire::MAX_MESSAGE_BYTES;
 use countersign_types::{Bytes, Span, codec};
 
@@ -172,6 +172,12 @@ fn any_command_bytes(command: &Command) -> usize {
             item_bytes(&step.span.start) + step.span.end.as_ref().map_or(0, Bytes::len)
         }
         Command::Snapshots(_) => ITEM_OVERHEAD_BYTES,
+        Command::Restore(step) if let RestoreStep::Replay(Replay { span, items, deltas, .. }) = &**step => {
+            let keys = deltas.iter().map(|(key, _)| key).chain([&span.start]).chain(&span.end);
+            keys.map(|key| item_bytes(key) + ITEM_OVERHEAD_BYTES)
+                .chain(items.iter().map(backup::weight))
+                .sum()
+        }
         Command::Restore(step) if step.items().is_empty() => codec::size(step),
         Command::Restore(step) => step.items().iter().map(backup::weight).sum(),
         Command::Across(step) => locks::step_bytes(step),
@@ -187,6 +193,9 @@ pub fn command_keys(command: &Command) -> usize {
         Command::Watch { keys } | Command::Point { keys } => keys.len(),
         Command::Look(read) => read.ops.iter().map(Op::key_count).sum(),
         Command::Import { items } => items.len(),
+        Command::Restore(step) if let RestoreStep::Replay(it) = &**step => {
+            (it.items.len() + it.deltas.len()).max(1)
+        }
         Command::Restore(step) => step.items().len().max(1),
         Command::Across(step) => locks::step_keys(step),
         _ => 1,
@@ -284,6 +293,15 @@ fn check_any(command: &Command) -> Result<(), String> {
             }
             RestoreStep::Load(_, items) => check_items(items, true),
             RestoreStep::Erase(_, items) => check_items(items, false),
+            RestoreStep::Replay(it) if it.from == it.to && !it.deltas.is_empty() => {
+                Err("a replay that adds deltas must change the stage, or a repeat would add them again"
+                    .into())
+            }
+            RestoreStep::Replay(Replay { items, deltas, .. }) => {
+                items.iter().try_for_each(check_item)?;
+                deltas.iter().try_for_each(|(key, _)| check_key(key))?;
+                check_total(command_bytes(command))
+            }
         },
         Command::At(at) => match at.command() {
             write if write.writes() => Err("a snapshot can only be read".into()),

@@ -4,15 +4,16 @@
 //! memory, so an ordinary command pays only for seeing that it is empty. The range knows nothing of the order of the
 //! stages: the restore names the ones that it expects, and the range compares and sets.
 
-use countersign_types::command::{Command, Effect, Item, Reply, Route, Value};
+use countersign_types::command::{Command, Effect, Fault, Item, Reply, Route, Value};
 use countersign_types::disk::{DiskError, Rows, Space, old_value};
-use countersign_types::restore::{Closed, Restore, RestoreId, RestoreStep, Stage, Standing};
+use countersign_types::restore::{Closed, Replay, Restore, RestoreId, RestoreStep, Stage, Standing};
 use countersign_types::snapshot::Phase;
 use countersign_types::{Bytes, Span, codec, keys};
 
+use crate::draft::Draft;
 use crate::limits::{MAX_CLOSED_BYTES, PIECE_BYTES};
 use crate::snapshot::{List, versions};
-use crate::{Clock, backup, item_bytes, once};
+use crate::{Clock, backup, item_bytes, parse_integer};
 
 /// Whether the command could see or change a key that is closed.
 #[inline]
@@ -59,6 +60,7 @@ pub fn decide(step: &RestoreStep, closed: &[Closed], bounds: &Span) -> Option<Re
     let after = match step {
         RestoreStep::Load(id, _) if admits(id, [Stage::Writing, Stage::Written]) => return None,
         RestoreStep::Erase(id, _) if admits(id, [Stage::Clearing, Stage::Erasing]) => return None,
+        RestoreStep::Replay(_) => return None,
         RestoreStep::Load(..) | RestoreStep::Erase(..) => None,
         RestoreStep::Advance { restore, span, from, to }
         | RestoreStep::ReleasedAdvance { restore, span, from, to } => {
@@ -98,7 +100,10 @@ fn advance(
     for held in before {
         after.extend(gap(reached, Some(held.span.start.clone())));
         reached = held.span.end.clone();
-        if held.restore.id != restore.id || !from.contains(&Some(held.stage)) || span.is_empty() {
+        if held.restore.id != restore.id
+            || !held.stage.is_among(from.iter().flatten().copied())
+            || span.is_empty()
+        {
             after.push(held.clone());
             continue;
         }
@@ -126,8 +131,60 @@ pub(crate) fn run(
 ) -> Result<Value, DiskError> {
     match step {
         RestoreStep::Load(_, items) => backup::import(items, bounds, clock, source, effects),
+        // Only a rehearsal comes this way, to bring the balances into memory. The step itself needs the list.
+        RestoreStep::Replay(step) => {
+            Ok(change(step, bounds, source, effects)?.map_or(Value::Ok, Value::Fault))
+        }
         _ => erase(step.items(), bounds, source, effects),
     }
+}
+
+/// Runs the one step that changes both rows and the list.
+pub fn replay(
+    step: &Replay,
+    closed: &[Closed],
+    bounds: &Span,
+    source: &mut dyn Rows,
+    effects: &mut Vec<Effect>,
+) -> Result<Reply, DiskError> {
+    let (before, span) = (within(bounds, closed), step.span.intersection(bounds));
+    let is_due =
+        |it: &&Closed| (it.restore.id, it.stage) == (step.restore, step.from) && it.span.covers(&span);
+    let moved = |it: &Closed| advance(&before, &it.restore, &span, &[Some(step.from)], Some(step.to));
+    let after = before.iter().find(is_due).map(moved).filter(|after| codec::size(after) <= MAX_CLOSED_BYTES);
+    if after.is_some()
+        && let Some(fault) = change(step, &span, source, effects)?
+    {
+        return Ok(Reply::One(Value::Fault(fault)));
+    }
+    let (end, has_changed) = (bounds.end.clone(), after.as_ref().is_some_and(|after| *after != before));
+    Ok(Reply::Restore(Box::new(Standing { end, closed: after.unwrap_or(before), has_changed })))
+}
+
+/// Makes all of a replay's changes within `span`, or none.
+fn change(
+    Replay { items, deltas, .. }: &Replay,
+    span: &Span,
+    source: &mut dyn Rows,
+    effects: &mut Vec<Effect>,
+) -> Result<Option<Fault>, DiskError> {
+    let mut draft = Draft::new(source, effects);
+    for item in items.iter().filter(|item| span.contains(&item.key)) {
+        let (space, key) = backup::row_of(item);
+        draft.put(space, key, item.value.clone());
+    }
+    for (key, delta) in deltas.iter().filter(|(key, _)| span.contains(key)) {
+        let Some(sum) = added(draft.get(Space::Data, key)?.as_deref(), *delta) else {
+            return Ok(draft.finish(Some(Fault::NotInteger)));
+        };
+        draft.put(Space::Data, key.clone(), Some(sum));
+    }
+    Ok(draft.finish(None))
+}
+
+/// What a key holds after a replayed delta. `None` if it held no balance.
+pub fn added(held: Option<&[u8]>, delta: i64) -> Option<Bytes> {
+    Some(itoa::Buffer::new().format(held.map_or(Some(0), parse_integer)?.wrapping_add(delta)).into())
 }
 
 /// Storing a deleted id keeps no old value, since ids expire in snapshots too. These have not expired, and a backup
@@ -139,10 +196,10 @@ fn erase(
     effects: &mut Vec<Effect>,
 ) -> Result<Value, DiskError> {
     let (epoch, mut taken, mut bytes) = (List::load(bounds, source)?.keeping(), 0, 0);
-    for Item { key, id, .. } in items.iter().take_while(|item| bounds.contains(&item.key)) {
-        let (space, key) =
-            id.as_ref().map_or((Space::Data, key.clone()), |id| (Space::Once, once::key(key, id)));
-        if let Some(version) = epoch.filter(|_| id.is_some()).map(|epoch| versions::key(space, &key, epoch))
+    for item in items.iter().take_while(|item| bounds.contains(&item.key)) {
+        let (space, key) = backup::row_of(item);
+        if let Some(version) =
+            epoch.filter(|_| item.id.is_some()).map(|epoch| versions::key(space, &key, epoch))
             && source.get(Space::Past, &version)?.is_none()
         {
             let old = old_value::encode(source.get(space, &key)?.as_deref());
@@ -160,7 +217,9 @@ fn erase(
 
 #[cfg(test)]
 mod tests {
+    use countersign_memory::MemoryDisk;
     use countersign_types::command::Op;
+    use countersign_types::disk::Store;
 
     use super::*;
 
@@ -216,6 +275,37 @@ mod tests {
             let id = restore((n / 7 % 2) as u128);
             assert!(!lacks_room(id, &spans[n % 5], stages[n % 3], stages[n / 4 % 3]), "{n}");
         }
+    }
+
+    #[test]
+    fn a_replay_adds_each_delta_once_however_often_it_is_sent_and_wherever_the_range_ends() {
+        let mut store = MemoryDisk::new(usize::MAX).store();
+        store.put(Space::Data, "t".into(), Some("text".into()));
+        let replaying = |beat| Stage::Replaying { beat, records: 0 };
+        let mut closed = vec![Closed { span: span("", ""), restore: restore(1), stage: replaying(1) }];
+        let mut send = |id, keys: Span, from, bounds: Span| {
+            let (from, to) = (replaying(from), replaying(from + 1));
+            let deltas = ["b", "m", "t"].map(|key| (key.into(), 5)).into();
+            let step = Replay { restore: RestoreId(id), span: keys, from, to, items: Vec::new(), deltas };
+            let mut effects = Vec::new();
+            let reply = replay(&step, &closed, &bounds, &mut store, &mut effects).unwrap();
+            if let Some(own) = changed_by(&reply) {
+                let others: Vec<_> =
+                    span("", "").minus(&bounds).flat_map(|it| within(&it, &closed)).collect();
+                closed = within(&span("", ""), others.iter().chain(own));
+            }
+            effects.into_iter().for_each(|it| store.put(it.space, it.key, it.value));
+            [b"b", b"m"].map(|key| store.get(Space::Data, key).unwrap().and_then(|it| parse_integer(&it)))
+        };
+        let (all, keys) = (|| span("", ""), || span("a", "p"));
+        assert_eq!(send(2, keys(), 1, all()), [None, None], "it is another restore's");
+        assert_eq!(send(1, keys(), 2, all()), [None, None], "a beat would be left out");
+        assert_eq!(send(1, all(), 1, all()), [None, None], "one key holds no balance");
+        assert_eq!(send(1, keys(), 1, span("", "k")), [Some(5), None]);
+        assert_eq!(send(1, keys(), 1, all()), [Some(5), None], "the ranges have merged");
+        assert_eq!(send(1, span("k", "p"), 1, all()), [Some(5), Some(5)]);
+        assert_eq!(send(1, keys(), 1, all()), [Some(5), Some(5)], "it is a repeat");
+        assert_eq!(send(1, keys(), 2, all()), [Some(10), Some(10)]);
     }
 
     #[test]

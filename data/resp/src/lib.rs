@@ -11,6 +11,7 @@
 //! - `tags` bounds what one command may name, and `scatter` divides a request that runs in parts.
 //!   `job` makes a reply that is more than a command's result, and
 //!   `listing`, `key_count` and `purge` do so for requests that go from range to range.
+//! - [`feed`] is the connection of a client that reads the change feed.
 //! - `user` says what a user may do, and [`access`] records who did what, with its `outcomes`.
 //!
 //! [`Command`]: countersign_types::command::Command
@@ -20,6 +21,7 @@ mod batch;
 mod counts;
 mod cursors;
 mod dependencies;
+pub mod feed;
 mod frame;
 mod glob;
 mod info;

@@ -13,12 +13,16 @@ pub struct Manifest {
     /// Of the user `default`, if the folder holds it.
     pub password: Option<String>,
     pub routers: Vec<SocketAddr>,
+    /// Where the first feeder answers `XREAD`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub feed: Option<SocketAddr>,
     pub processes: Vec<Process>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Process {
     pub name: String,
+    #[serde(with = "Job")]
     pub role: Role,
     pub rack: String,
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -30,6 +34,19 @@ pub struct Process {
     pub log: PathBuf,
     /// Where it listens. Coordinators do not.
     pub address: Option<SocketAddr>,
+}
+
+/// Names each role by the command that runs it.
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Role", rename_all = "lowercase")]
+enum Job {
+    Node,
+    Approver,
+    Coordinator,
+    Router,
+    Observer,
+    #[serde(rename = "feeder")]
+    Reader,
 }
 
 impl Manifest {

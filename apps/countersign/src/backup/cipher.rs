@@ -18,7 +18,7 @@ fn recipient<R: Recipient + FromStr + Display + 'static>(text: &str) -> Option<(
 }
 
 /// With the text of its public key.
-fn identity(text: &str) -> Option<(String, Box<dyn Identity + Sync>)> {
+fn identity(text: &str) -> Option<(String, Box<dyn Identity + Send + Sync>)> {
     let classic =
         || text.parse().ok().map(|key: x25519::Identity| (key.to_public().to_string(), Box::new(key) as _));
     text.parse()
@@ -60,13 +60,13 @@ impl Recipients {
 
 #[derive(Debug, clap::Args)]
 pub struct IdentityFiles {
-    /// A file from `age-keygen`, which opens an encrypted backup. May be repeated
+    /// A file from `age-keygen`, which opens what is encrypted. May be repeated
     #[arg(long = "identity", value_name = "FILE")]
     identities: Vec<PathBuf>,
 }
 
 #[derive(Default)]
-pub struct Identities(BTreeMap<String, Box<dyn Identity + Sync>>);
+pub struct Identities(BTreeMap<String, Box<dyn Identity + Send + Sync>>);
 
 impl IdentityFiles {
     pub fn load(&self) -> Result<Identities> {

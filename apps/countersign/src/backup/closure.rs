@@ -6,6 +6,8 @@
 //!            └─> open
 //! ```
 //!
+//! A restore to a later moment goes from `Writing` through many `Replaying` to `Replayed`, which counts as `Written`.
+//!
 //! The ranges keep the stages, so any machine can go on after a crash at any point. The first of the keys, the *head*,
 //! decides: it is closed first, takes each turn before the others do, and opens last. One range compares and sets its
 //! stage, so a restore cannot be both finished and given up.
@@ -16,14 +18,18 @@
 use anyhow::{Context, Result, bail, ensure};
 use countersign_client::Error;
 use countersign_types::command::{Command, Item, Reply, Value};
-use countersign_types::restore::Stage::{self, Checking, Clearing, Erasing, Finishing, Writing, Written};
+use countersign_types::restore::Stage::{
+    self, Checking, Clearing, Erasing, Finishing, Replayed, Writing, Written,
+};
 use countersign_types::restore::{Closed, Restore, RestoreId, RestoreStep, Standing};
 use countersign_types::{Span, keys};
 use futures_util::{StreamExt, TryStreamExt, stream};
 
 use super::cluster::Cluster;
 use super::limits::*;
+use super::replay::batch;
 use super::selection::{Selection, whole_tags};
+use super::sequel::LOADED;
 use crate::output::SpanText;
 
 #[derive(Debug, thiserror::Error)]
@@ -31,7 +37,11 @@ use crate::output::SpanText;
 pub struct Overtaken;
 
 /// The stages at which the keys have been found empty, and the restore has been neither finished nor given up.
-const CHANGED: [Stage; 3] = [Clearing, Writing, Written];
+const CHANGED: [Stage; 5] = [Clearing, Writing, Written, LOADED, Replayed];
+/// Those of them at which the keys have been cleared.
+pub const CLEARED: [Stage; 4] = [Writing, Written, LOADED, Replayed];
+const WRITTEN: [Stage; 2] = [Written, Replayed];
+const FINISHED: [Option<Stage>; 3] = [Some(Written), Some(Replayed), Some(Finishing)];
 
 /// What came of giving a restore up.
 pub enum Ending {
@@ -47,7 +57,7 @@ pub enum Ending {
 }
 
 pub struct Closure<'a> {
-    cluster: &'a Cluster,
+    pub cluster: &'a Cluster,
     pub restore: Restore,
     pub selection: Selection,
 }
@@ -55,7 +65,7 @@ pub struct Closure<'a> {
 /// Says which restore this is, and what an operator can do about it.
 pub fn describe(restore: &Restore) -> String {
     format!(
-        "a restore of the keys {} from the backup with the digest {} is unfinished; if it is no longer running, repeat \
+        "a restore of the keys {} with the digest {} is unfinished; if it is no longer running, repeat \
          its command with --resume, or run `countersign restore --give-up`",
         SpanText::from(&Selection::of(restore).target()),
         hex::encode(restore.backup.0)
@@ -123,10 +133,10 @@ impl<'a> Closure<'a> {
         span: &Span,
         check_empty: impl AsyncFn(Span) -> Result<()>,
     ) -> Result<()> {
-        let mut closed = self.advance(span, &[], None).await?;
+        let mut closed = self.look_at(span).await?;
         let unchecked = self.joined(&closed, &[Checking]);
         if !unchecked.is_empty() {
-            ensure!(matches!(self.stage().await?, Some(Writing | Written)), Overtaken);
+            ensure!(self.stage().await?.is_some_and(|stage| stage.is_among(CLEARED)), Overtaken);
             for span in unchecked {
                 check_empty(span).await?;
             }
@@ -141,20 +151,34 @@ impl<'a> Closure<'a> {
         self.send(&items, RestoreStep::Load).await
     }
 
-    pub async fn note_written(&self, span: &Span) -> Result<()> {
-        self.advance(span, &[Some(Writing)], Some(Written)).await.map(drop)
+    pub async fn note_loaded(&self, span: &Span, stage: Stage) -> Result<()> {
+        self.advance(span, &[Some(Writing)], Some(stage)).await.map(drop)
     }
 
     /// The spans that need no more writing, in order, with neighbours joined.
     pub async fn written(&self) -> Result<Vec<Span>> {
-        Ok(self.joined(&self.look().await?, &[Written]))
+        Ok(self.joined(&self.look().await?, &WRITTEN))
+    }
+
+    /// The same for those that still lack some of the backup.
+    pub async fn unloaded(&self) -> Result<Vec<Span>> {
+        Ok(self.joined(&self.look().await?, &[Checking, Clearing, Writing]))
+    }
+
+    /// What is closed within `span`, by any restore, with no entry longer than a range.
+    pub async fn look_at(&self, span: &Span) -> Result<Vec<Closed>> {
+        self.advance(span, &[], None).await
+    }
+
+    pub async fn at_stage(&self, span: &Span, stage: Stage) -> Result<Vec<Span>> {
+        Ok(self.own(self.look_at(span).await?, stage).collect())
     }
 
     /// The restore's remains, in order, if it has any and no process is closing or opening its keys.
     pub async fn remains(&self) -> Result<Option<Vec<Span>>> {
         let (before, closed, after) = (self.stage().await?, self.look().await?, self.stage().await?);
-        let is_at_rest = before == after && matches!(after, None | Some(Clearing | Writing | Written));
-        let spans = self.joined(&closed, &[Checking, Clearing, Writing, Written]);
+        let is_at_rest = before == after && after.is_none_or(|stage| stage.is_among(CHANGED));
+        let spans = self.joined(&closed, &[&[Checking][..], &CHANGED].concat());
         let is_part = !spans.is_empty() && spans != [self.selection.closed()];
         Ok((is_at_rest && is_part).then_some(spans))
     }
@@ -167,13 +191,13 @@ impl<'a> Closure<'a> {
 
     /// Opens the remains to clients. All of them must be written.
     pub async fn open_remains(&self) -> Result<()> {
-        self.open(&[Some(Written)]).await
+        self.open(&WRITTEN.map(Some)).await
     }
 
     /// Opens the keys to clients. All of them must be written.
     pub async fn finish(&self) -> Result<()> {
-        ensure!(self.turn(&[Some(Written)], Some(Finishing)).await? == Some(Finishing), Overtaken);
-        self.open(&[Some(Written), Some(Finishing)]).await
+        ensure!(self.turn(&WRITTEN.map(Some), Some(Finishing)).await? == Some(Finishing), Overtaken);
+        self.open(&FINISHED).await
     }
 
     /// Opens the keys again if nothing has been changed yet, and says whether this call opened the head. A process
@@ -197,7 +221,7 @@ impl<'a> Closure<'a> {
             self.advance(&self.selection.closed(), &[Some(Checking)], Some(Clearing)).await?;
         }
         if self.turn(&CHANGED.map(Some), Some(Erasing)).await? == Some(Finishing) {
-            return self.open(&[Some(Written), Some(Finishing)]).await.map(|()| Ending::Finished);
+            return self.open(&FINISHED).await.map(|()| Ending::Finished);
         }
         let closed = self.advance(&self.selection.closed(), &CHANGED.map(Some), Some(Erasing)).await?;
         let erased = self.joined(&closed, &[Erasing]);
@@ -223,12 +247,14 @@ impl<'a> Closure<'a> {
 
     /// All that is closed among the restore's keys.
     async fn look(&self) -> Result<Vec<Closed>> {
-        self.advance(&self.selection.closed(), &[], None).await
+        self.look_at(&self.selection.closed()).await
     }
 
     /// Its own spans that are at any of these stages, in order, with neighbours joined.
     fn joined(&self, closed: &[Closed], stages: &[Stage]) -> Vec<Span> {
-        let own = closed.iter().filter(|it| it.restore.id == self.restore.id && stages.contains(&it.stage));
+        let own = closed
+            .iter()
+            .filter(|it| it.restore.id == self.restore.id && it.stage.is_among(stages.iter().copied()));
         let mut spans: Vec<_> = own.map(|it| it.span.clone()).collect();
         spans.sort_by(|one, other| one.start.cmp(&other.start));
         spans.dedup_by(|upper, lower| {
@@ -257,7 +283,7 @@ impl<'a> Closure<'a> {
         stream::iter(self.own(closed, stage)).map(Ok).try_for_each_concurrent(ERASURES_AT_ONCE, erase).await
     }
 
-    fn own(&self, closed: Vec<Closed>, stage: Stage) -> impl Iterator<Item = Span> {
+    pub fn own(&self, closed: Vec<Closed>, stage: Stage) -> impl Iterator<Item = Span> {
         closed
             .into_iter()
             .filter(move |it| (it.restore.id, it.stage) == (self.restore.id, stage))
@@ -320,14 +346,7 @@ impl<'a> Closure<'a> {
     /// Sends the items in batches, whatever ranges they fall in.
     async fn send(&self, mut items: &[Item], step: fn(RestoreId, Vec<Item>) -> RestoreStep) -> Result<()> {
         while let Some(first) = items.first() {
-            let mut bytes = 0;
-            let fits = |item: &&Item| {
-                let had_room = bytes < BATCH_BYTES;
-                bytes += countersign_kv::backup::weight(item);
-                had_room
-            };
-            let batch: Vec<_> =
-                items.iter().take(countersign_kv::MAX_COMMAND_KEYS).take_while(fits).cloned().collect();
+            let batch = batch(&mut items.iter().cloned().peekable(), countersign_kv::backup::weight);
             let possible = 1..=batch.len() as i64;
             let reply = self.cluster.insist(Command::Restore(Box::new(step(self.restore.id, batch)))).await;
             match reply.with_context(|| format!("cannot write the key \"{}\"", first.key.escape_ascii()))? {

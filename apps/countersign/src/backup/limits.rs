@@ -66,3 +66,12 @@ pub const CHECKS_AT_ONCE: usize = 128;
 pub const ERASURES_AT_ONCE: usize = 16;
 /// A message names no more spans than this.
 pub const SPANS_NAMED: usize = 8;
+
+// The feed.
+
+/// A replay folds about this much of the feed at a time, in up to ten times as much memory. A restore that is resumed needs the same value.
+pub const STRETCH_BYTES: u64 = 64 << 20;
+/// A backup's marks are sought from this long before it began, since its machine's date may be ahead of the feeder's.
+pub const CLOCKS_DIFFER_MS: u64 = 3_600_000;
+/// Most of a replay's steps are small, so it works on this many times as many ranges as a load does.
+pub const REPLAYS_PER_LOAD: usize = 4;

@@ -7,6 +7,7 @@
 //! | The commands | `create`, `verify`, `restore`, `give_up` |
 //! | Work that is under way | `claim`, `plan`, `agreement`, `closure`, `share`, `threads`, `selection`, `progress`, `overview` |
 //! | What a backup is | `chain`, `manifest`, `first_format`, `origin`, `fingerprints`, `frames`, `cipher` |
+//! | From a backup to a later moment | `sequel`, `fold`, `replay` |
 //! | The two ends | `cluster`, `turns`, `vault` |
 //!
 //! | Object in a backup's place | Holds |
@@ -19,13 +20,14 @@
 
 mod agreement;
 mod chain;
-mod cipher;
+pub(crate) mod cipher;
 mod claim;
 mod closure;
 mod cluster;
 mod create;
 mod fingerprints;
 mod first_format;
+mod fold;
 mod frames;
 mod give_up;
 mod limits;
@@ -34,13 +36,15 @@ mod origin;
 mod overview;
 mod plan;
 mod progress;
+mod replay;
 pub mod restore;
 mod selection;
-mod share;
+pub(crate) mod sequel;
+pub(crate) mod share;
 mod spare;
 mod threads;
 mod turns;
-mod vault;
+pub(crate) mod vault;
 mod verify;
 
 pub use self::cluster::DataAccess;

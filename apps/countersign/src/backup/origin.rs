@@ -38,8 +38,8 @@ impl Origin {
         self.digest.is_some() || self.signed_by.is_some()
     }
 
-    pub fn names_signer(&self) -> bool {
-        self.signed_by.is_some()
+    pub fn signer(&self) -> Option<PublicKey> {
+        self.signed_by
     }
 
     /// Reads the manifest, and checks it against whatever was given.

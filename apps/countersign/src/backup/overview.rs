@@ -1,7 +1,8 @@
-//! What nodes report of unfinished restores and open snapshots.
+//! What nodes report of unfinished restores, open snapshots and the change feed.
 
 use std::time::Duration;
 
+use countersign_types::Millis;
 use countersign_types::snapshot::{self, Listed};
 use countersign_types::status::NodeState;
 use countersign_types::wire::health::NodeStats;
@@ -18,6 +19,13 @@ impl Overview {
     /// The ranges in which a restore has closed some keys.
     pub fn restoring(&self) -> u64 {
         self.heard().map(|stats| u64::from(stats.restoring)).sum()
+    }
+
+    /// The middle of what nodes say, since one that has just started knows of no lag. `None` while the feed is off.
+    pub fn feed_lag_ms(&self) -> Option<Millis> {
+        let mut lags: Vec<_> = self.heard().map(|stats| stats.feed_lag_ms).collect();
+        lags.sort_unstable();
+        *lags.get(lags.len() / 2)?
     }
 
     pub fn snapshots(&self) -> Vec<Listed> {
@@ -38,7 +46,9 @@ impl Overview {
         let restore =
             (ranges > 0).then(|| format!("unfinished in {ranges} ranges, whose keys clients are refused"));
         let snapshots = self.snapshots().into_iter().map(|it| ("snapshot", describe(&it)));
-        restore.map(|text| ("RESTORE", text)).into_iter().chain(snapshots).collect()
+        let feed =
+            self.feed_lag_ms().map(|ms| ("feed", format!("last archived {:.1} s ago", ms as f64 / 1e3)));
+        restore.map(|text| ("RESTORE", text)).into_iter().chain(snapshots).chain(feed).collect()
     }
 }
 

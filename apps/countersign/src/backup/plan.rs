@@ -132,8 +132,7 @@ impl Plan {
     pub async fn remove(&self, vault: &Vault) {
         let drafts = self.drafts(vault).await.unwrap_or_default();
         let names = (0..self.spans.len()).map(completion_name).chain(drafts).chain([PLAN.to_owned()]);
-        let names: Vec<_> = names.map(|name| Ok(name.into())).collect();
-        vault.store.delete_stream(stream::iter(names).boxed()).count().await;
+        _ = vault.delete(names).await;
     }
 }
 

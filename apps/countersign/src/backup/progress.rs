@@ -12,6 +12,8 @@ use crate::output::note;
 pub struct Progress {
     doing: &'static str,
     all_ranges: u64,
+    /// What it calls those.
+    unit: &'static str,
     started: Instant,
     /// The ranges and the bytes so far, and when it last told of them.
     done: Mutex<(u64, u64, Instant)>,
@@ -20,7 +22,15 @@ pub struct Progress {
 impl Progress {
     pub fn new(doing: &'static str, all_ranges: u64) -> Self {
         let started = Instant::now();
-        Self { doing, all_ranges, started, done: Mutex::new((0, 0, started)) }
+        Self { doing, all_ranges, unit: "ranges", started, done: Mutex::new((0, 0, started)) }
+    }
+
+    pub fn of_feed(doing: &'static str, stretches: usize) -> Self {
+        Self { unit: "stretches", ..Self::new(doing, stretches as u64) }
+    }
+
+    pub fn add_stretch(&self, bytes: u64) {
+        self.add(1, bytes);
     }
 
     pub fn add_range(&self) {
@@ -37,8 +47,8 @@ impl Progress {
         if told.elapsed() >= REPORT_EVERY {
             *told = Instant::now();
             let rate = ByteSize((*bytes as f64 / self.started.elapsed().as_secs_f64()) as u64);
-            let Self { doing, all_ranges, .. } = self;
-            note(format_args!("{doing}: {ranges} of {all_ranges} ranges, {} at {rate}/s", ByteSize(*bytes)));
+            let Self { doing, all_ranges, unit, .. } = self;
+            note(format_args!("{doing}: {ranges} of {all_ranges} {unit}, {} at {rate}/s", ByteSize(*bytes)));
         }
     }
 }

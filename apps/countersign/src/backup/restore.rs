@@ -6,7 +6,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytesize::ByteSize;
 use countersign_types::command::Item;
 use countersign_types::restore::{Restore, RestoreId, Stage};
-use countersign_types::{Role, Span, keys};
+use countersign_types::{Hash, Role, Span, keys};
 use futures_util::{StreamExt, TryStreamExt, stream};
 
 use super::chain::Chain;
@@ -17,9 +17,11 @@ use super::limits::*;
 use super::origin::Origin;
 use super::progress::Progress;
 use super::selection::{Selection, SelectionArgs};
+use super::sequel::{LOADED, Sequel, SequelArgs};
 use super::share::Sharing;
 use super::vault::Vault;
-use super::{Common, give_up, threads};
+use super::{Common, give_up, replay, threads};
+use crate::feed::moment;
 use crate::output::{SpanText, note};
 use crate::setup::slips::Allowed;
 
@@ -52,6 +54,8 @@ pub struct Args {
     #[command(flatten)]
     selection: SelectionArgs,
     #[command(flatten)]
+    sequel: SequelArgs,
+    #[command(flatten)]
     allowed: Allowed,
     #[command(flatten)]
     access: DataAccess,
@@ -62,7 +66,8 @@ pub fn run(args: Args) -> Result<()> {
 }
 
 async fn restore(args: Args) -> Result<()> {
-    let Args { from, give_up, origin, identities, sharing, common, selection, allowed, access } = args;
+    let Args { from, give_up, origin, identities, sharing, common, selection, sequel, allowed, access } =
+        args;
     let selection = selection.parse()?;
     let Some(from) = from.filter(|_| !give_up) else {
         return give_up::run(&access.connect(&[Role::Router]).await?, &selection, common.json).await;
@@ -72,21 +77,24 @@ async fn restore(args: Args) -> Result<()> {
         "nothing shows that {from} was not altered; give the --digest that `backup create` printed, or \
          --signed-by the public key that took it"
     );
-    let (identities, vault) = (identities.load()?, Vault::open(&from, &common.s3)?);
+    let (keys, vault) = (identities.load()?, Vault::open(&from, &common.s3)?);
     let newest = origin.load(&vault).await?;
-    let chain = Chain::load(vault, newest, identities).await?;
+    let chain = Chain::load(vault, newest, keys).await?;
     chain.check_identities()?;
+    let sequel = sequel.open(&chain.newest().manifest, origin.signer(), &identities, &common.s3);
+    let sequel = sequel.await.context("nothing was restored")?;
     let cluster = access.connect(&[Role::Router]).await?;
     if selection.is_part_in_place() && sharing.begins() {
         allowed.check(access.tearing(MAY_TEAR)?.as_slice()).context("nothing was restored")?;
         note(format_args!("warning: {MAY_TEAR}"));
     }
-    let job = Job { chain, selection, sharing, cluster, parallel: common.parallel.into() };
+    let job = Job { chain, sequel, selection, sharing, cluster, parallel: common.parallel.into() };
 
     if !job.sharing.is_first() && job.sharing.own(job.parts().collect()).is_empty() {
         job.sharing.show_unfinished(0, common.json);
         return Ok(());
     }
+    job.sequel.iter().for_each(|it| note(format_args!("restoring until {}", moment::describe(it.last()))));
     let (closure, own) = job.prepare().await?;
     let written = job.write(&closure, &own).await;
     if written.as_ref().is_err_and(|error| error.is::<Overtaken>()) {
@@ -100,8 +108,13 @@ async fn restore(args: Args) -> Result<()> {
         ),
     })?;
     let Count { keys, ids, bytes } = count;
-    let written = format!("{keys} keys and {ids} ONCE ids, {}", ByteSize(bytes));
-    let figures = serde_json::json!({ "keys": keys, "ids": ids, "bytes": bytes, "ranges": own.len() });
+    let mut written = format!("{keys} keys and {ids} ONCE ids, {}", ByteSize(bytes));
+    let mut figures = serde_json::json!({ "keys": keys, "ids": ids, "bytes": bytes, "ranges": own.len() });
+    if let Some(last) = job.sequel.as_ref().map(Sequel::last) {
+        written += &format!(", and then the feed's changes until {}", moment::describe(last));
+        figures["until"] =
+            serde_json::json!({ "beat": last.beat, "time_ms": last.fixed_ms, "closed_ms": last.closed_ms });
+    }
     match left {
         Some(left) => job.sharing.show_unfinished(left, common.json),
         None if own.len() == job.parts().count() => {
@@ -132,6 +145,7 @@ impl Count {
 
 struct Job {
     chain: Chain,
+    sequel: Option<Sequel>,
     selection: Selection,
     sharing: Sharing,
     cluster: Cluster,
@@ -139,6 +153,14 @@ struct Job {
 }
 
 impl Job {
+    /// Tells this restore's data from any other's.
+    fn digest(&self) -> Hash {
+        let backup = self.chain.newest().digest;
+        self.sequel
+            .as_ref()
+            .map_or(backup, |it| Hash::of("backup and feed", &(backup, it.last().hash, STRETCH_BYTES)))
+    }
+
     /// The numbers of the parts that hold selected keys.
     fn parts(&self) -> impl Iterator<Item = usize> {
         let parts = self.chain.newest().manifest.parts.iter().enumerate();
@@ -165,13 +187,15 @@ impl Job {
     async fn find(&self) -> Result<Option<Closure<'_>>> {
         let mut found = Closure::find(&self.cluster, &self.selection.closed()).await?;
         let is_other = |it: &&Closure| {
-            self.sharing.begins()
-                || (it.restore.backup, &it.selection) != (self.chain.newest().digest, &self.selection)
+            self.sharing.begins() || (it.restore.backup, &it.selection) != (self.digest(), &self.selection)
         };
         match found.iter().find(is_other) {
             Some(other) if self.sharing.begins() => bail!(closure::describe(&other.restore)),
             Some(other) => {
-                bail!("that is of another backup, or of other keys: {}", closure::describe(&other.restore))
+                bail!(
+                    "that is of another backup, or of other keys or another time: {}",
+                    closure::describe(&other.restore)
+                )
             }
             None => Ok(found.pop()),
         }
@@ -191,12 +215,12 @@ impl Job {
             let is_finishing = closure.stage().await? == Some(Stage::Finishing);
             own = if is_finishing { Vec::new() } else { self.unwritten(closure, own).await? };
         }
-        self.verify(&own).context("nothing was restored")?;
+        self.verify(&own).await.context("nothing was restored")?;
 
         if self.sharing.begins() {
             let id = RestoreId(u128::from_le_bytes(countersign_credentials::random()));
             let Selection { span: keys, under } = self.selection.clone();
-            let restore = Restore { id, backup: self.chain.newest().digest, keys, under };
+            let restore = Restore { id, backup: self.digest(), keys, under };
             closure.insert(Closure::new(&self.cluster, restore)).take().await?;
         }
         let closure = match closure {
@@ -222,10 +246,10 @@ impl Job {
     async fn finish_remains(&self, closure: &Closure<'_>, remains: &[Span]) -> Result<anyhow::Error> {
         let overlaps = |&number: &usize| remains.iter().any(|span| span.overlaps(&self.span_of(number)));
         let parts = self.unwritten(closure, self.parts().filter(overlaps).collect()).await?;
-        self.verify(&parts).context("nothing was restored")?;
+        self.verify(&parts).await.context("nothing was restored")?;
         let spans = closure.writable_remains().await?;
         ensure!(!spans.is_empty(), Overtaken);
-        self.read(&parts, "restoring", Some((closure, &spans)))?;
+        self.fill(closure, &parts, spans.clone()).await?;
         closure.open_remains().await?;
         Ok(anyhow!(
             "only the keys {} were still closed, as after a rebuild, and they are now restored and served; the others \
@@ -235,8 +259,13 @@ impl Job {
     }
 
     /// Reads what this machine is to write. The one that begins also makes sure that there is something to restore.
-    fn verify(&self, own: &[usize]) -> Result<()> {
-        let is_enough = |count: Count| count.keys > 0 || (count.ids > 0 && self.selection.is_everything());
+    async fn verify(&self, own: &[usize]) -> Result<()> {
+        let has_changes = match &self.sequel {
+            Some(sequel) => replay::verify(sequel, &self.selection).await?,
+            None => false,
+        };
+        let is_enough =
+            |count: Count| has_changes || count.keys > 0 || (count.ids > 0 && self.selection.is_everything());
         let read = |parts: &[usize]| self.read(parts, "verifying", None);
         if is_enough(read(own)?) || !self.sharing.begins() {
             return Ok(());
@@ -259,16 +288,16 @@ impl Job {
             Ok((!matches!(stage, Some(Stage::Checking | Stage::Clearing))).then_some(stage))
         };
         match self.sharing.find(is_cleared).await?.flatten() {
-            Some(Stage::Writing | Stage::Written) => {}
+            Some(stage) if stage.is_among(closure::CLEARED) => {}
             Some(Stage::Finishing) => return closure.finish().await.map(|()| (Count::default(), None)),
             Some(_) => bail!("this restore is being given up; end that with `countersign restore --give-up`"),
             None => bail!(Overtaken),
         }
-        let count = self.read(own, "restoring", Some((closure, &[self.selection.closed()])))?;
+        let count = self.fill(closure, own, vec![self.selection.closed()]).await?;
         let left = self.unwritten(closure, self.parts().collect()).await?;
         // Another machine may be opening the keys, so that fewer seem written, or may have opened them all.
         match closure.stage().await? {
-            Some(Stage::Writing | Stage::Written) if !left.is_empty() => {
+            Some(stage) if stage.is_among(closure::CLEARED) && !left.is_empty() => {
                 let share = self.sharing.own(self.parts().collect());
                 let lost = left.iter().filter(|number| share.binary_search(number).is_ok()).count();
                 ensure!(lost == 0, "the cluster has no note of {lost} of the ranges that were written");
@@ -277,6 +306,23 @@ impl Job {
             None if !self.sharing.is_alone() => Ok((count, Some(0))),
             _ => closure.finish().await.map(|()| (count, None)),
         }
+    }
+
+    /// Writes what these parts have within the spans, which are all that the restore has closed.
+    async fn fill(&self, closure: &Closure<'_>, parts: &[usize], spans: Vec<Span>) -> Result<Count> {
+        let (Some(sequel), Some(&first), Some(&last)) = (&self.sequel, parts.first(), parts.last()) else {
+            return self.read(parts, "restoring", Some((closure, &spans)));
+        };
+        // Keys that have gone on from the backup refuse it.
+        let spans = closure.unloaded().await?;
+        let is_unloaded = |&number: &usize| spans.iter().any(|span| span.overlaps(&self.span_of(number)));
+        let count = self.read(
+            &Vec::from_iter(parts.iter().copied().filter(is_unloaded)),
+            "restoring",
+            Some((closure, &spans)),
+        )?;
+        let own = Span { start: self.span_of(first).start, end: self.span_of(last).end };
+        replay::run(sequel, closure, &own, self.parallel * REPLAYS_PER_LOAD).await.map(|()| count)
     }
 
     /// Counts the selected items of these parts, and loads those within the spans if it is given where to.
@@ -307,7 +353,12 @@ impl Job {
             self.chain.read(&self.chain.newest().manifest.parts[number], &progress, &take).await?;
             progress.add_range();
             let Some((closure, _)) = into else { return Ok(()) };
-            closure.note_written(&self.span_of(number)).await
+            closure
+                .note_loaded(
+                    &self.span_of(number),
+                    if self.sequel.is_some() { LOADED } else { Stage::Written },
+                )
+                .await
         };
         threads::for_each(parts, self.parallel, read)?;
         Ok(count.into_inner()?)

@@ -6,6 +6,7 @@ use std::os::unix::ffi::OsStrExt;
 use anyhow::{Result, anyhow, bail, ensure};
 use countersign_gateway::ANY_TAG;
 use countersign_types::command::Item;
+use countersign_types::feed::Change;
 use countersign_types::restore::Restore;
 use countersign_types::{Bytes, Span, keys};
 
@@ -111,6 +112,29 @@ impl Selection {
         let item = Item { key: self.moved(&item.key), ..item };
         countersign_kv::check_item(&item).map_err(|reason| anyhow!("with --under in front, a {reason}"))?;
         Ok(Some(item))
+    }
+
+    /// The same for one of the feed's changes.
+    pub fn change(&self, change: &Change) -> Result<Option<Change>> {
+        let moved = |key: &Bytes, id: Option<&Bytes>, value: Option<&Bytes>| {
+            let item = Item { key: key.clone(), id: id.cloned(), value: value.cloned() };
+            countersign_kv::check_item(&item).map_err(|reason| anyhow!(reason))?;
+            anyhow::Ok(self.apply(item)?.map(|item| item.key))
+        };
+        Ok(match change {
+            Change::Set { key, value } => {
+                moved(key, None, Some(value))?.map(|key| Change::Set { key, value: value.clone() })
+            }
+            Change::Delete { key } => moved(key, None, None)?.map(|key| Change::Delete { key }),
+            &Change::Add { ref key, delta } => moved(key, None, None)?.map(|key| Change::Add { key, delta }),
+            Change::Once { group, id, kept } => {
+                moved(group, Some(id), kept.as_ref())?.map(|_| change.clone())
+            }
+            Change::Purge(span) if span.overlaps(&self.span) => {
+                Some(Change::Purge(Self { span: span.intersection(&self.span), ..self.clone() }.target()))
+            }
+            Change::Purge(_) | Change::Snapshot { .. } => None,
+        })
     }
 
     fn moved(&self, key: &[u8]) -> Bytes {

@@ -20,9 +20,10 @@ pub struct Sharing {
 }
 
 #[derive(Clone, Copy, Debug)]
-struct Share {
-    index: usize,
-    count: usize,
+pub struct Share {
+    /// The first is 1.
+    pub index: usize,
+    pub count: usize,
 }
 
 impl FromStr for Share {

@@ -23,7 +23,7 @@ pub struct Turns {
 impl Turns {
     pub async fn execute(&self, client: &Client, command: Command) -> Result<Reply, Error> {
         let is_batch = match &command {
-            Command::Restore(step) => !step.items().is_empty(),
+            Command::Restore(step) => !step.items().is_empty() || countersign_kv::command_keys(&command) > 1,
             other => matches!(other, Command::At(_) | Command::Export(_)),
         };
         if !is_batch {

@@ -1,4 +1,4 @@
-//! Where a backup is kept: a folder, or a prefix in an S3-compatible store.
+//! Where a backup or the feed's archive is kept: a folder, or a prefix in an S3-compatible store.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::{self, Display};
@@ -9,7 +9,7 @@ use std::time::Instant;
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use futures_util::stream::BoxStream;
-use futures_util::{StreamExt, TryStreamExt};
+use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::aws::{AmazonS3Builder, AwsCredential, Checksum};
 use object_store::client::{HttpClient, HttpConnector, HttpError, HttpErrorKind};
 use object_store::local::LocalFileSystem;
@@ -22,7 +22,7 @@ use reqwest::Url;
 
 use super::limits::*;
 
-#[derive(Clone, Debug, clap::Args)]
+#[derive(Clone, Debug, Default, clap::Args)]
 #[command(next_help_heading = "S3 (credentials come from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY)")]
 pub struct S3 {
     /// The store's address, such as https://s3.eu-west-1.amazonaws.com
@@ -36,6 +36,7 @@ pub struct S3 {
     proxy: Option<Url>,
 }
 
+#[derive(Clone)]
 pub struct Vault {
     pub store: Arc<dyn ObjectStore>,
     place: String,
@@ -55,7 +56,9 @@ impl Vault {
                     Path::new(place).is_dir(),
                     "there is no folder {place}; name one that holds a backup"
                 );
-                Arc::new(LocalFileSystem::new_with_prefix(place)?.with_fsync(true))
+                Arc::new(
+                    LocalFileSystem::new_with_prefix(place)?.with_fsync(true).with_automatic_cleanup(true),
+                )
             }
         };
         Ok(Self { store, place: place.to_owned(), s3: s3.clone() })
@@ -92,7 +95,7 @@ impl Vault {
     /// Reads a whole object, if there is one of this name.
     pub async fn read(&self, name: &str, max_bytes: u64) -> Result<Option<Bytes>> {
         let Some(mut download) = self.download(name).await? else { return Ok(None) };
-        ensure!(download.bytes <= max_bytes, "the {name} of {self} is damaged; use another backup");
+        ensure!(download.bytes <= max_bytes, "{name} of {self} is damaged: it is too long");
         let mut whole = Vec::new();
         while let Some(chunk) = download.next().await? {
             whole.extend_from_slice(&chunk);
@@ -135,6 +138,23 @@ impl Vault {
             Ok(objects.map_ok(|object| (object.location.to_string(), object.size)).try_collect().await?)
         };
         persist(list).await.with_context(|| format!("cannot list {self}"))
+    }
+
+    /// The last parts of the names of a folder's own objects and folders.
+    pub async fn children(&self, folder: &str) -> Result<BTreeSet<String>> {
+        let list = async || Ok(self.store.list_with_delimiter(Some(&folder.into())).await?);
+        let listed = persist(list).await.with_context(|| format!("cannot list {self}"))?;
+        let paths = listed.common_prefixes.iter().chain(listed.objects.iter().map(|object| &object.location));
+        Ok(paths.filter_map(|path| path.filename()).map(str::to_owned).collect())
+    }
+
+    /// One that is gone already counts as deleted.
+    pub async fn delete(&self, names: impl IntoIterator<Item = String>) -> Result<()> {
+        let names: Vec<_> = names.into_iter().map(|name| Ok(name.into())).collect();
+        let results: Vec<_> = self.store.delete_stream(stream::iter(names).boxed()).collect().await;
+        let mut errors = results.into_iter().filter_map(Result::err);
+        let error = errors.find(|error| !matches!(error, object_store::Error::NotFound { .. }));
+        error.map_or(Ok(()), Err).with_context(|| format!("cannot delete from {self}"))
     }
 
     /// Asks for the object by its name, and so knows of one that is not yet listed.

@@ -48,7 +48,7 @@ pub async fn run(Args { place, origin, identities, split_keys, common }: Args) -
         if form == Form::WithKey {
             Spare::check_for_damage(vault, backup).await?;
         }
-        let is_named = origin.names_signer() && backup.digest == chain.newest().digest;
+        let is_named = origin.signer().is_some() && backup.digest == chain.newest().digest;
         unchecked.extend((form == Form::WithoutKey && !is_named).then_some(vault));
     }
     if let Some(path) = split_keys {

@@ -88,7 +88,6 @@ pub enum Amendment {
         remove: Vec<String>,
     },
     /// Change which readers' keys may read the feed of changes. Nodes keep a feed only while there is one
-    #[command(hide = true)]
     Feeders {
         /// A reader that may. May be repeated
         #[arg(long, value_name = "NAME")]

@@ -35,6 +35,7 @@ struct Json<'a> {
     #[serde(flatten)]
     overview: &'a Overview,
     locks: Locks,
+    feed_lag_ms: Option<Millis>,
 }
 
 pub fn run(args: Args) -> Result<()> {
@@ -49,7 +50,7 @@ pub fn run(args: Args) -> Result<()> {
     }
     let overview = answer?;
     if args.json {
-        say_json(&Json { overview: &overview, locks: overview.locks() })
+        say_json(&Json { overview: &overview, locks: overview.locks(), feed_lag_ms: overview.feed_lag_ms() })
     } else {
         show(&overview)
     }

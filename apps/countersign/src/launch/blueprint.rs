@@ -130,6 +130,12 @@ impl Blueprint {
             self.sites.is_none_or(|sites| sites <= self.racks.min(self.nodes)),
             "each site needs a rack and a node; give fewer --sites, or more --racks and --nodes"
         );
+        // A reader that runs as a process is a feeder.
+        let feeders = (0..)
+            .zip(&drafts)
+            .filter(|(_, it)| it.role == Role::Reader)
+            .map(|(id, _)| ProcessId(id))
+            .collect();
         drafts.extend([Role::Observer, Role::Reader].map(|role| Draft::new(role, 0, 0, None)));
         let sites: Vec<_> = drafts.iter().map(|draft| draft.site.clone()).collect();
         let keys: Vec<_> = drafts.iter().map(|draft| (draft.name.clone(), generate_key())).collect();
@@ -138,6 +144,7 @@ impl Blueprint {
         let signers = operators.iter().map(|(_, key)| key.public()).collect();
         let mut charter = Charter {
             operator_names: operators.iter().map(|(name, key)| (key.public(), name.clone())).collect(),
+            feeders,
             ..Charter::new(signers, OPERATORS_NEEDED, members, self.limits()).with_every_router_purging()
         };
         (0..).zip(&sites).for_each(|(id, site)| charter.set_site(ProcessId(id), site.as_deref()));

@@ -1,6 +1,6 @@
 //! `countersign dev`: a whole cluster on loopback, with the same encryption, checks and syncs as any other.
 
-use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::net::{Ipv4Addr, SocketAddr, TcpListener, TcpStream};
 use std::path::PathBuf;
 use std::time::Instant;
 
@@ -12,6 +12,7 @@ use super::blueprint::{APPROVERS, Blueprint, Draft, port_above};
 use super::demo;
 use super::probe::Probe;
 use super::supervisor::{Interrupted, Settings, Supervisor};
+use crate::feed::archive::MANIFESTS;
 use crate::folder::{DEFAULT_DIR, Folder, OBSERVER};
 use crate::inspect::{Overview, Panel};
 use crate::limits::DEV_MEMORY_BYTES;
@@ -33,6 +34,9 @@ pub struct Args {
     demo: bool,
     #[command(flatten)]
     blueprint: Blueprint,
+    /// Feeders, which keep the change feed in DIR/feed. The first answers XREAD on the port after the approvers'
+    #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u8).range(..=64))]
+    feeders: u8,
 }
 
 pub fn run(args: Args) -> Result<()> {
@@ -62,8 +66,14 @@ fn run_in(folder: &Folder, args: &Args) -> Result<()> {
         }
         CharterFile::load(&folder.charter())?
     } else {
-        args.blueprint.create(folder, drafts(&args.blueprint, args.port)?)?
+        args.blueprint.create(folder, drafts(&args.blueprint, args.port, args.feeders)?)?
     };
+    ensure!(
+        args.feeders == 0 || charters.lineage.newest().feeders.len() == usize::from(args.feeders),
+        "the cluster in {} has another number of --feeders; leave that option out to resume it, or choose another --dir for \
+         a new cluster",
+        folder.root().display()
+    );
     let members = local_members(folder, charters.lineage.newest(), args.port)?;
     let count = |role| members.iter().filter(|(member, _)| member.role == role).count();
     let (routers, memory) =
@@ -76,6 +86,7 @@ fn run_in(folder: &Folder, args: &Args) -> Result<()> {
 
     let mut panel = Panel::new(Credentials::with_charters(&folder.key(OBSERVER), charters)?)?;
     let overview = wait_until_ready(&mut supervisor, &mut panel)?;
+    wait_for_feed(&mut supervisor, folder)?;
     let (ranges, nodes, router) = (overview.ranges, overview.nodes.len(), supervisor.manifest.routers[0]);
     say(format_args!("ready: {ranges} ranges on {nodes} nodes, served at {router}"));
     if args.demo {
@@ -83,6 +94,11 @@ fn run_in(folder: &Folder, args: &Args) -> Result<()> {
     }
     let (password, root) = (folder.password(), folder.root());
     say(format_args!("  connect:  REDISCLI_AUTH=$(cat {password:?}) valkey-cli -p {}", router.port()));
+    if let Some(port) = supervisor.manifest.feed.map(|feed| feed.port()) {
+        say(format_args!(
+            "  feed:     REDISCLI_AUTH=$(cat {password:?}) valkey-cli -p {port} XREAD STREAMS feed: 0"
+        ));
+    }
     say(format_args!("  look:     countersign status --dir {root:?}"));
     say(format_args!("  load:     countersign bench --dir {root:?}"));
     say("  stop:     Ctrl-C. The same command resumes with the data whole.");
@@ -91,9 +107,9 @@ fn run_in(folder: &Folder, args: &Args) -> Result<()> {
 }
 
 /// The charter fixes the addresses, so a clash must be found before it is made.
-fn drafts(blueprint: &Blueprint, router_port: u16) -> Result<Vec<Draft>> {
+fn drafts(blueprint: &Blueprint, router_port: u16, feeders: u8) -> Result<Vec<Draft>> {
     let (base, routers) = (usize::from(blueprint.base_port), usize::from(router_port));
-    let listeners = usize::from(blueprint.nodes) + APPROVERS;
+    let listeners = usize::from(blueprint.nodes) + APPROVERS + usize::from(feeders > 0);
     ensure!(
         routers >= base + listeners || routers + usize::from(blueprint.routers) <= base,
         "nodes and approvers take {listeners} ports from --base-port {base} up, which overlap the routers' \
@@ -109,7 +125,11 @@ fn drafts(blueprint: &Blueprint, router_port: u16) -> Result<Vec<Draft>> {
             drafts.push(draft);
         }
     }
-    Ok(drafts)
+    if feeders > 0 {
+        free_address(blueprint.base_port, listeners - 1, "--base-port")?;
+    }
+    let feeder = |number| Draft { name: format!("feeder{number}"), ..Draft::new(Role::Reader, 0, 0, None) };
+    Ok(drafts.into_iter().chain((1..=feeders).map(feeder)).collect())
 }
 
 fn free_address(first: u16, offset: usize, flag: &str) -> Result<SocketAddr> {
@@ -125,7 +145,7 @@ fn local_members<'a>(
     router_port: u16,
 ) -> Result<Vec<(&'a Member, Option<SocketAddr>)>> {
     let (mut members, mut routers) = (Vec::new(), 0);
-    for (_, member) in charter.serving().filter(|(_, member)| folder.key(&member.name).exists()) {
+    for (id, member) in charter.serving().filter(|(_, member)| folder.key(&member.name).exists()) {
         let listen = match member.role {
             Role::Node | Role::Approver => Some(countersign_net::resolve(&member.address)?[0]),
             Role::Router => {
@@ -133,6 +153,12 @@ fn local_members<'a>(
                 Some(free_address(router_port, routers - 1, "--port")?)
             }
             Role::Coordinator => None,
+            Role::Reader if charter.feeders.first() == Some(&id) => {
+                let ports =
+                    charter.members.iter().filter_map(|it| it.address.rsplit_once(':')?.1.parse().ok());
+                Some(free_address(ports.max().unwrap_or(router_port), 1, "--base-port")?)
+            }
+            Role::Reader if charter.feeders.contains(&id) => None,
             Role::Observer | Role::Reader => continue,
         };
         members.push((member, listen));
@@ -164,6 +190,16 @@ pub(super) fn wait_until_ready(supervisor: &mut Supervisor, panel: &mut Panel) -
         }
         std::thread::sleep(LOOK_EVERY);
     }
+}
+
+/// The feed begins with its first beat, and must lack no write that comes after `ready`.
+fn wait_for_feed(supervisor: &mut Supervisor, folder: &Folder) -> Result<()> {
+    let Some(address) = supervisor.manifest.feed else { return Ok(()) };
+    while !folder.feed().join(MANIFESTS).exists() || TcpStream::connect(address).is_err() {
+        supervisor.check()?;
+        std::thread::sleep(LOOK_EVERY);
+    }
+    Ok(())
 }
 
 fn probe_routers(manifest: &Manifest) -> Result<()> {

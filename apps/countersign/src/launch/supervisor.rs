@@ -102,9 +102,14 @@ impl Supervisor {
             paths.push(("--users", self.folder.users()));
             paths.extend(tls.tls_certificate.clone().map(|path| ("--tls-certificate", path)));
             paths.extend(tls.tls_key.clone().map(|path| ("--tls-key", path)));
+        } else if role == Role::Reader {
+            self.manifest.feed = self.manifest.feed.or(listen);
+            paths.push(("--to", self.state.feed()));
+            paths.extend(listen.map(|_| ("--users", self.folder.users())));
         }
 
-        let mut argv = vec![text(&std::env::current_exe()?)?, word(&role)];
+        let command = if role == Role::Reader { "feeder".to_owned() } else { word(&role) };
+        let mut argv = vec![text(&std::env::current_exe()?)?, command];
         for (flag, path) in paths {
             argv.extend([flag.to_owned(), text(&path)?]);
         }
@@ -116,6 +121,8 @@ impl Supervisor {
                 "--threads".to_owned(),
                 countersign_gateway::Config::default_threads(routers).to_string(),
             ]);
+        } else if let Some(index) = charter.feeders.iter().position(|&id| charter.name(id) == name) {
+            argv.extend(["--share".to_owned(), format!("{}/{}", index + 1, charter.feeders.len())]);
         }
         self.manifest.processes.push(Process {
             name,

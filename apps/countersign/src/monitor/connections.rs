@@ -3,7 +3,7 @@
 //! Refusing newcomers at the limit would let idle sockets lock every operator out. So a newcomer is always let in,
 //! and takes the place of one of the [`Strangers`].
 
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
@@ -44,7 +44,12 @@ struct Connection {
     task: JoinHandle<()>,
 }
 
-/// `tls` is asked for each connection, so that a new certificate takes effect at once.
+/// With or without TLS.
+pub trait Socket: AsyncRead + AsyncWrite + Unpin + Send {}
+
+impl<T: AsyncRead + AsyncWrite + Unpin + Send> Socket for T {}
+
+/// Serves HTTP.
 pub async fn serve(
     listener: TcpListener,
     routes: Router,
@@ -52,7 +57,18 @@ pub async fn serve(
     spare_descriptors: usize,
     dropped: &AtomicU64,
 ) -> ! {
-    let most = spare_descriptors.clamp(1, MAX_CONNECTIONS);
+    let converse = move |socket, _, logged_in| converse(socket, routes.clone(), logged_in);
+    accept(listener, converse, tls, spare_descriptors.clamp(1, MAX_CONNECTIONS), dropped).await
+}
+
+/// `tls` is asked for each connection, so that a new certificate takes effect at once.
+pub async fn accept<F: Future<Output = Option<()>> + Send + 'static>(
+    listener: TcpListener,
+    converse: impl Fn(Box<dyn Socket>, SocketAddr, LoggedIn) -> F + Clone + Send + 'static,
+    tls: impl Fn() -> Option<Arc<ServerConfig>>,
+    most: usize,
+    dropped: &AtomicU64,
+) -> ! {
     let mut open: Vec<Connection> = Vec::new();
     loop {
         let Ok((stream, peer)) = listener.accept().await else {
@@ -63,7 +79,9 @@ pub async fn serve(
             dropped.fetch_add(1, Ordering::Relaxed);
         }
         let (logged_in, has_spoken) = (LoggedIn::default(), Arc::<AtomicBool>::default());
-        let task = tokio::spawn(attend(stream, tls(), routes.clone(), has_spoken.clone(), logged_in.clone()));
+        let (converse, own) = (converse.clone(), logged_in.clone());
+        let converse = move |socket| converse(socket, peer, own);
+        let task = tokio::spawn(attend(stream, tls(), converse, has_spoken.clone(), logged_in.clone()));
         open.push(Connection { from: peer.ip(), since: Instant::now(), has_spoken, logged_in, task });
     }
 }
@@ -95,10 +113,10 @@ async fn make_room(open: &mut Vec<Connection>, most: usize) -> bool {
     }
 }
 
-async fn attend(
+async fn attend<F: Future<Output = Option<()>>>(
     stream: TcpStream,
     tls: Option<Arc<ServerConfig>>,
-    routes: Router,
+    converse: impl FnOnce(Box<dyn Socket>) -> F,
     has_spoken: Arc<AtomicBool>,
     logged_in: LoggedIn,
 ) {
@@ -106,10 +124,8 @@ async fn attend(
         stream.peek(&mut [0]).await.ok()?;
         has_spoken.store(true, Ordering::Relaxed);
         match tls {
-            Some(tls) => {
-                converse(TlsAcceptor::from(tls).accept(stream).await.ok()?, routes, &logged_in).await
-            }
-            None => converse(stream, routes, &logged_in).await,
+            Some(tls) => converse(Box::new(TlsAcceptor::from(tls).accept(stream).await.ok()?)).await,
+            None => converse(Box::new(stream)).await,
         }
     });
     if tokio::time::timeout(LOG_IN_WITHIN, &mut conversation).await.is_err() && logged_in.get() {
@@ -118,12 +134,8 @@ async fn attend(
 }
 
 /// A client's faults are its own affair, so they are not reported.
-async fn converse(
-    stream: impl AsyncRead + AsyncWrite + Unpin,
-    routes: Router,
-    logged_in: &LoggedIn,
-) -> Option<()> {
-    let service = TowerToHyperService::new(Extension(logged_in.clone()).layer(routes));
+async fn converse(stream: Box<dyn Socket>, routes: Router, logged_in: LoggedIn) -> Option<()> {
+    let service = TowerToHyperService::new(Extension(logged_in).layer(routes));
     let mut http = http1::Builder::new();
     http.timer(TokioTimer::new()).header_read_timeout(IDLE_FOR);
     http.max_buf_size(MAX_REQUEST_BYTES).max_header_size(MAX_REQUEST_BYTES);

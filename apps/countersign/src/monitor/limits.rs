@@ -77,3 +77,6 @@ pub const FLAPPING_WITHIN: Duration = Duration::from_secs(60);
 pub const WEBHOOK_PROBLEMS_IN_TEXT: usize = 8;
 /// Several times the longest wait between two dials.
 pub const OLD_KEY_QUIET: Duration = Duration::from_secs(30);
+
+/// It outlasts a failover, and a spare feeder's wait before it takes over.
+pub const FEED_BEHIND_MS: u64 = 30_000;

@@ -113,6 +113,14 @@ pub const MEMORY_SHORT: Meaning = Meaning {
     next: "Restart each with a higher `--memory`, or add nodes.",
 };
 
+pub const FEED_BEHIND: Meaning = Meaning {
+    severity: Warning,
+    code: "feed-behind",
+    effect: "Consumers get no new records, and no restore can go past the archive's end.",
+    data: (Safe, "Nodes keep the records until `keep_feed` has passed."),
+    next: "See that every share has a feeder. The first feeder's log says what it waits for.",
+};
+
 pub const SNAPSHOTS_LEFT: Meaning = Meaning {
     severity: Warning,
     code: "snapshots-left",

@@ -103,6 +103,8 @@ impl Metrics {
         ] {
             self.single(name, help, value);
         }
+        let lag = overview.feed_lag_ms().map(|ms| ([], ms as f64 / 1000.0));
+        self.add("feed_lag_seconds", "The time since the change feed's archive took a beat", [], lag);
     }
 
     fn processes(&self, overview: &Overview) {

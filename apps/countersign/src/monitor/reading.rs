@@ -11,7 +11,7 @@ use countersign_types::report::Kind;
 use countersign_types::status::{NodeState, NodeStatus};
 use countersign_types::{Millis, Role};
 
-use super::limits::{CERTIFICATE_WARNING, OLD_KEY_QUIET, STUCK_LOCK_MS};
+use super::limits::{CERTIFICATE_WARNING, FEED_BEHIND_MS, OLD_KEY_QUIET, STUCK_LOCK_MS};
 use super::meanings::*;
 use super::problem::{self, Meaning, Problem, listed};
 use crate::inspect::alerts::{self, Checked};
@@ -271,6 +271,11 @@ fn conditions(overview: &Overview, obstacles: &[&str]) -> Vec<Problem> {
         ),
         when(!obstacles.is_empty(), REPAIR_BLOCKED, "Repair is blocked.")
             .map(|problem| problem.with_detail(obstacles.join("\n"))),
+        overview.feed_lag_ms().filter(|&ms| ms >= FEED_BEHIND_MS).map(|ms| {
+            FEED_BEHIND
+                .found("The change feed is behind.")
+                .with_detail(format!("last archived {} s ago", ms / 1_000))
+        }),
         Some(overview.left_snapshots()).filter(|left| !left.is_empty()).map(|left| {
             SNAPSHOTS_LEFT
                 .found(format!("Snapshots that were left open: {}.", left.len()))

@@ -45,6 +45,7 @@ pub struct State<'a> {
     at_risk: &'a [RangeAtRisk<SpanText>],
     hot: Vec<HotRange<'a>>,
     locks: Locks,
+    feed_lag_ms: Option<u64>,
     alert_count: usize,
     alerts: Vec<Alert<'a>>,
 }
@@ -169,6 +170,7 @@ impl<'a> State<'a> {
             at_risk: first(&overview.at_risk, RANGES_AT_RISK_SHOWN),
             hot: hottest(&overview.nodes),
             locks: overview.locks(),
+            feed_lag_ms: overview.feed_lag_ms(),
             alert_count: alerts.len(),
             alerts: shown,
         }

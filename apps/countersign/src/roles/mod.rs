@@ -3,6 +3,7 @@
 
 mod access;
 mod cores;
+pub mod feeder;
 mod log;
 pub mod machine;
 mod memory;

@@ -93,10 +93,19 @@ impl Bucket {
                 let prefix = query.get("prefix").cloned().unwrap_or_default();
                 let rows = objects.iter().filter(|(name, _)| name.starts_with(&prefix) && is_listed(name));
                 let row = |(name, object): (&String, &Vec<u8>)| {
+                    if let Some((folder, _)) =
+                        name[prefix.len()..].split_once('/').filter(|_| request.asks("delimiter"))
+                    {
+                        return format!(
+                            "<CommonPrefixes><Prefix>{prefix}{folder}/</Prefix></CommonPrefixes>"
+                        );
+                    }
                     let (size, date) = (object.len(), "<LastModified>2027-01-04T00:00:00Z</LastModified>");
                     format!("<Contents><Key>{name}</Key><Size>{size}</Size>{date}</Contents>")
                 };
-                found(format!("<ListBucketResult>{}</ListBucketResult>", rows.map(row).collect::<String>()))
+                let mut rows: Vec<_> = rows.map(row).collect();
+                rows.dedup();
+                found(format!("<ListBucketResult>{}</ListBucketResult>", rows.concat()))
             }
             "GET" if let Some(object) = objects.get(name) => Response::new(200, object.clone()),
             // An upload's chunks are objects of their own, which it numbers from 1.
@@ -168,7 +177,7 @@ impl Bucket {
 }
 
 pub struct Link {
-    endpoint: String,
+    pub endpoint: String,
 }
 
 impl Link {

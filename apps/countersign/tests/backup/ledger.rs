@@ -20,7 +20,7 @@ pub struct Teller {
 pub type Transfers = fn(&mut Teller, &AtomicBool, &AtomicU64);
 
 /// The two tags and the amount of the transfer with this id.
-fn terms(id: u64) -> (String, String, u64) {
+pub fn terms(id: u64) -> (String, String, u64) {
     (tag(id * 7), tag(id * 31 + id / ACCOUNTS + 1), 1 + id % 97)
 }
 
@@ -82,15 +82,16 @@ impl Teller {
         }
     }
 
-    /// A fee goes to one of two busy accounts.
-    pub fn pay(&mut self, id: u64) {
+    /// A fee goes to one of two busy accounts. Returns the payer's and the payee's balances.
+    pub fn pay(&mut self, id: u64) -> Vec<i64> {
         let ((from, to, cents), bank) = (terms(id), tag(id % 2 * ACCOUNTS / 2));
         let payment = format!(
             "ONCE pay{id} ATOMIC ADJUST {from}balance -{cents} SET {from}paid:{id} {cents} ADJUST {to}balance {} \
              ADD {bank}balance 1",
             cents - 1
         );
-        assert!(matches!(self.call(&payment), Reply::Array(_)), "{payment}");
+        let Reply::Array(balances) = self.call(&payment) else { panic!("{payment}") };
+        balances.iter().filter_map(Reply::number).collect()
     }
 
     /// Every key of the ledger. `at` is empty, or `AT token ` with its space.

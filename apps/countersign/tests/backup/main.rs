@@ -1,9 +1,12 @@
 //! Backups of running clusters, and what a restore brings back.
 
 mod bucket;
+mod consumer;
 mod destinations;
 mod exactness;
+mod feed;
 mod ledger;
+mod moments;
 mod obstacles;
 mod one_moment;
 mod options;

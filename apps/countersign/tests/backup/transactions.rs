@@ -47,7 +47,7 @@ fn a_backup_that_begins_as_a_router_dies_balances_and_takes_each_missing_payment
         thread::scope(|scope| {
             for ids in ids.chunks(ids.len().div_ceil(16)) {
                 let mut teller = Teller::new(target.routers(), 0);
-                scope.spawn(move || ids.iter().for_each(|&id| teller.pay(id)));
+                scope.spawn(move || ids.iter().for_each(|&id| _ = teller.pay(id)));
             }
         });
         assert!(Teller::new(target.routers(), 0).list("") == last, "after every payment was sent again");

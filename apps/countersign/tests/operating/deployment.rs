@@ -13,7 +13,7 @@ fn checkout() -> PathBuf {
 
 #[test]
 fn each_unit_has_its_own_user_restarts_for_ever_and_gives_options_that_exist() {
-    for name in ["node@", "approver@", "coordinator@", "router@", "console"] {
+    for name in ["node@", "approver@", "coordinator@", "router@", "feeder@", "console"] {
         let path = checkout().join(format!("deploy/systemd/countersign-{name}.service"));
         let mut unit = fs::read_to_string(path).unwrap().replace("\\\n", " ").replace("$OPTIONS", "");
         for setting in unit.clone().lines().filter_map(|line| line.strip_prefix("Environment=")) {

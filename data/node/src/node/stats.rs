@@ -78,6 +78,7 @@ impl Node {
             owing: self.owing.ticket(env),
             lacks_page: services.wal.page.is_none(),
             lacks_memory,
+            feed_lag_ms: self.feed.lag_ms(env),
             stored_bytes,
             free_bytes,
             encryption: services.store.encryption(),

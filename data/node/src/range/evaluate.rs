@@ -3,6 +3,7 @@
 use countersign_kv::{self as kv, Clock};
 use countersign_types::command::{Command, Effect, Mark, Op, Reply};
 use countersign_types::disk::{DiskError, Rows, Space, Store};
+use countersign_types::restore::RestoreStep;
 use countersign_types::transaction::{Ask, Told};
 use countersign_types::wire::replica::Summary;
 use countersign_types::{Bytes, Span};
@@ -28,6 +29,10 @@ pub fn command(
         && let Some(reply) = kv::restore::decide(step, &summary.closed, bounds)
     {
         unless_locked(reply, rows)
+    } else if let Command::Restore(step) = command
+        && let RestoreStep::Replay(replay) = &**step
+    {
+        kv::restore::replay(replay, &summary.closed, bounds, rows, effects)
     } else if let Command::Watch { keys } = command {
         // Its mark would fall with the `Finish` of a transaction that its client may already have seen commit.
         unless_locked(Reply::Mark(rows.0.marks.next(keys)), rows)

@@ -200,7 +200,7 @@ export function others({ others: processes, coordinator, alerts }) {
 }
 
 /** @param {State} state */
-export function capacity({ nodes, others: processes }) {
+export function capacity({ nodes, others: processes, feed_lag_ms }) {
   const heard = nodes.flatMap((node) => (node.heard ? [{ ...node, ...node.heard }] : []));
   if (heard.length === 0) return [quiet("No node is heard.")];
   const [tightest] = heard.toSorted((a, b) => a.free_bytes - b.free_bytes);
@@ -232,6 +232,7 @@ export function capacity({ nodes, others: processes }) {
       ],
       ["Least free", span(`${bytes(tightest.free_bytes)} on `, links("node", [tightest.name]))],
       ["Copies", `${count(Math.min(...copies))} to ${count(Math.max(...copies))} on a node`],
+      ["Feed archived", feed_lag_ms !== null && `${about(feed_lag_ms / 1000)} s ago`],
       ["Slow nodes", named((node) => node.slow) || "None"],
       ["Drift toward", named((node) => node.drifting) || "None"],
       ["Versions", versions.length > 0 && element("div", "", ...versions)],

@@ -41,6 +41,7 @@ export interface State {
   at_risk: RangeAtRisk[];
   hot: { range: number; leader: string; per_second: number }[];
   locks: { waiting: number; oldest_ms: number; oldest_range: number | null; deciding_range: number | null };
+  feed_lag_ms: number | null;
   alert_count: number;
   alerts: Alert[];
 }

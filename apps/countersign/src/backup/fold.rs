@@ -1,0 +1,130 @@
+//! What many records come to together. A busy balance changes a million times, and a replay writes it once.
+
+use anyhow::{Context, Result};
+use countersign_kv::restore::added;
+use countersign_types::command::Item;
+use countersign_types::feed::{BySpan, Change};
+use countersign_types::{Bytes, Span};
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::ops::Bound::{Excluded, Included, Unbounded};
+use std::ops::RangeBounds;
+
+#[derive(Default)]
+pub struct Fold {
+    /// Of these keys, only those in `keys` are left.
+    purged: BySpan<bool>,
+    keys: BTreeMap<Bytes, Net>,
+    /// By group and id.
+    ids: BTreeMap<(Bytes, Bytes), Option<Bytes>>,
+}
+
+enum Net {
+    Holds(Option<Bytes>),
+    Gains(i64),
+}
+
+fn bounds<K>(span: &Span, key: impl Fn(&Bytes) -> K) -> impl RangeBounds<K> {
+    (Included(key(&span.start)), span.end.as_ref().map_or(Unbounded, |end| Excluded(key(end))))
+}
+
+impl Fold {
+    pub fn apply(&mut self, change: Change) -> Result<()> {
+        match change {
+            Change::Set { key, value } => _ = self.keys.insert(key, Net::Holds(Some(value))),
+            Change::Delete { key } => _ = self.keys.insert(key, Net::Holds(None)),
+            Change::Add { key, delta } => {
+                let net = match self.keys.entry(key) {
+                    Entry::Vacant(entry) if self.purged.at(entry.key()) => entry.insert(Net::Holds(None)),
+                    entry => entry.or_insert(Net::Gains(0)),
+                };
+                match net {
+                    Net::Gains(sum) => *sum = sum.wrapping_add(delta),
+                    Net::Holds(held) => {
+                        *held = Some(
+                            added(held.as_deref(), delta).context("it adds to a key that holds no number")?,
+                        )
+                    }
+                }
+            }
+            Change::Purge(span) if span.is_empty() => {}
+            Change::Purge(span) => {
+                self.keys.extract_if(bounds(&span, Bytes::clone), |_, _| true).for_each(drop);
+                self.purged.set(&span, true);
+            }
+            Change::Once { group, id, kept } => _ = self.ids.insert((group, id), kept),
+            Change::Snapshot { .. } => {}
+        }
+        Ok(())
+    }
+
+    /// The parts of `span` in which a key is gone unless this [has it](Self::has).
+    pub fn purged(&self, span: &Span) -> Vec<Span> {
+        self.purged.parts(span).filter_map(|(part, is_purged)| is_purged.then_some(part)).collect()
+    }
+
+    pub fn has(&self, key: &[u8]) -> bool {
+        self.keys.contains_key(key)
+    }
+
+    /// The keys and ids within `span` that end up the same whatever they held.
+    pub fn items(&self, span: &Span) -> impl Iterator<Item = Item> {
+        let keys = self.keys.range(bounds(span, Bytes::clone)).filter_map(|(key, net)| match net {
+            Net::Holds(value) => Some(Item { key: key.clone(), id: None, value: value.clone() }),
+            Net::Gains(_) => None,
+        });
+        let ids = self.ids.range(bounds(span, |group| (group.clone(), Bytes::new())));
+        let ids = ids.map(|((group, id), kept)| Item {
+            key: group.clone(),
+            id: Some(id.clone()),
+            value: kept.clone(),
+        });
+        keys.chain(ids.map(countersign_kv::backup::undated))
+    }
+
+    /// In the order of their keys.
+    pub fn deltas(&self, span: &Span) -> impl Iterator<Item = (Bytes, i64)> {
+        let keys = self.keys.range(bounds(span, Bytes::clone));
+        keys.filter_map(
+            |(key, net)| if let Net::Gains(delta) = net { Some((key.clone(), *delta)) } else { None },
+        )
+    }
+}
+
+#[test]
+fn it_leaves_what_the_changes_would_one_by_one() {
+    type Data = BTreeMap<Bytes, Bytes>;
+    let add = |data: &mut Data, key: Bytes, delta| {
+        _ = data.insert(key.clone(), added(data.get(&key).map(|it| &it[..]), delta).unwrap())
+    };
+    let (mut plain, mut folded, mut fold, all) = (Data::new(), Data::new(), Fold::default(), Span::default());
+    for round in 0..20_000_u32 {
+        let countersign_types::Hash([kind, key, number, end, ..]) =
+            countersign_types::Hash::of("test", &round);
+        let (key, value) = (Bytes::from(vec![key % 8]), Bytes::from(number.to_string().into_bytes()));
+        let (span, delta) = (
+            Span { start: key.clone(), end: Some(vec![number % 8].into()) },
+            i64::MAX / i64::from(number | 1),
+        );
+        let change = match kind % 8 {
+            0 | 1 => (plain.insert(key.clone(), value.clone()), Change::Set { key, value }).1,
+            2 => (plain.remove(&key), Change::Delete { key }).1,
+            3 => (plain.extract_if(.., |key, _| span.contains(key)).count(), Change::Purge(span)).1,
+            _ => {
+                add(&mut plain, key.clone(), delta);
+                Change::Add { key, delta }
+            }
+        };
+        fold.apply(change).unwrap();
+        if end < 32 {
+            let fold = std::mem::take(&mut fold);
+            folded.retain(|key, _| fold.has(key) || !fold.purged(&all).iter().any(|span| span.contains(key)));
+            for Item { key, value, .. } in fold.items(&all) {
+                folded.remove(&key);
+                folded.extend(value.map(|value| (key, value)));
+            }
+            fold.deltas(&all).for_each(|(key, delta)| add(&mut folded, key, delta));
+            assert_eq!(folded, plain);
+        }
+    }
+}

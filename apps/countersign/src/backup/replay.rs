@@ -1,0 +1,149 @@
+//! Takes closed keys through the feed, one stretch after another.
+//!
+//! Values and deletions can be sent any number of times, so they go first. The deltas go last, and each batch of them also takes
+//! its keys to the next stage. So the ranges alone know how far a replay has come, and any run can go on from there.
+
+use std::iter::Peekable;
+use std::pin::pin;
+
+use anyhow::{Context, Result, bail, ensure};
+use countersign_client::Error;
+use countersign_kv::backup::weight;
+use countersign_kv::restore::within;
+use countersign_kv::{MAX_COMMAND_KEYS, item_bytes};
+use countersign_types::Span;
+use countersign_types::command::{Command, Item, Reply, Value};
+use countersign_types::feed::Change;
+use countersign_types::restore::{Replay, RestoreStep};
+use futures_util::{StreamExt, TryStreamExt, stream};
+
+use super::closure::Closure;
+use super::fold::Fold;
+use super::limits::*;
+use super::progress::Progress;
+use super::selection::Selection;
+use super::sequel::{Reading, Sequel, Stretch};
+use crate::output::SpanText;
+
+/// Takes as many as one command should hold.
+pub fn batch<T>(all: &mut Peekable<impl Iterator<Item = T>>, weight: impl Fn(&T) -> usize) -> Vec<T> {
+    let mut bytes = 0;
+    let next = || all.next_if(|_| bytes < BATCH_BYTES).inspect(|item| bytes += weight(item));
+    std::iter::from_fn(next).take(MAX_COMMAND_KEYS).collect()
+}
+
+/// Reads every record, and says whether any changes a selected key.
+pub async fn verify(sequel: &Sequel, selection: &Selection) -> Result<bool> {
+    let (mut reading, mut has_changes) = (Reading::default(), false);
+    let progress = Progress::of_feed("verifying the feed", sequel.stretches.len());
+    for stretch in &sequel.stretches {
+        sequel
+            .read(stretch, &mut reading, |change| {
+                selection.change(change).map(|it| has_changes |= it.is_some())
+            })
+            .await?;
+        progress.add_stretch(stretch.bytes());
+    }
+    Ok(has_changes)
+}
+
+/// Takes each of the keys in `own` from wherever it is to the sequel's end. They must hold the backup.
+pub async fn run(sequel: &Sequel, closure: &Closure<'_>, own: &Span, at_once: usize) -> Result<()> {
+    let (mut reading, mut closed) = (Reading::default(), closure.look_at(own).await?);
+    let progress = Progress::of_feed("replaying the feed", sequel.stretches.len());
+    let is_own = |change: &Change| match change {
+        Change::Set { key, .. }
+        | Change::Delete { key }
+        | Change::Add { key, .. }
+        | Change::Once { group: key, .. } => own.contains(key),
+        Change::Purge(_) | Change::Snapshot { .. } => true,
+    };
+    for stretch in &sequel.stretches {
+        let (due, mut fold) = (Vec::from_iter(closure.own(closed.clone(), stretch.from)), Fold::default());
+        if !due.is_empty() {
+            let take = |change: &Change| {
+                closure.selection.change(change)?.filter(is_own).map_or(Ok(()), |it| fold.apply(it))
+            };
+            sequel.read(stretch, &mut reading, take).await?;
+            closure.replay(due, stretch, &fold, at_once).await?;
+            closed = closure.look_at(own).await?;
+        } else if !stretch.may_be_skipped() {
+            sequel.read(stretch, &mut reading, |_| Ok(())).await?;
+        }
+        progress.add_stretch(stretch.bytes());
+    }
+    Ok(())
+}
+
+impl Closure<'_> {
+    /// Each of the spans was in one range and due for this stretch when it was last seen.
+    async fn replay(&self, due: Vec<Span>, stretch: &Stretch, fold: &Fold, at_once: usize) -> Result<()> {
+        let replay = async |span: Span| {
+            let mut due = vec![span];
+            // The range may split meanwhile, and another run of this restore may take some of the keys on.
+            while let Some(span) = due.pop() {
+                if !self.try_replay(&span, stretch, fold).await? {
+                    let left = self.at_stage(&span, stretch.from).await?;
+                    ensure!(
+                        left != [span.clone()],
+                        "the range of the keys {} takes no replay",
+                        SpanText::from(&span)
+                    );
+                    due.extend(left);
+                }
+            }
+            Ok(())
+        };
+        stream::iter(due).map(Ok).try_for_each_concurrent(at_once, replay).await
+    }
+
+    /// Returns whether it took all of the span on.
+    async fn try_replay(
+        &self,
+        span: &Span,
+        &Stretch { from, to, .. }: &Stretch,
+        fold: &Fold,
+    ) -> Result<bool> {
+        let step =
+            |span, to, items, deltas| Replay { restore: self.restore.id, span, from, to, items, deltas };
+        let write = async |items: &mut dyn Iterator<Item = Item>| {
+            let mut items = items.peekable();
+            while items.peek().is_some() {
+                if !self.is_taken(step(span.clone(), from, batch(&mut items, weight), Vec::new())).await? {
+                    return anyhow::Ok(false);
+                }
+            }
+            Ok(true)
+        };
+        for purged in fold.purged(span) {
+            let mut pieces = pin!(self.cluster.export(purged, None));
+            while let Some(piece) = pieces.try_next().await? {
+                let gone = piece.items.into_iter().filter(|item| item.id.is_none() && !fold.has(&item.key));
+                if !write(&mut gone.map(|item| Item { value: None, ..item })).await? {
+                    return Ok(false);
+                }
+            }
+        }
+        let (mut is_taken, mut deltas) = (write(&mut fold.items(span)).await?, fold.deltas(span).peekable());
+        let mut next = Some(span.start.clone());
+        while let Some(start) = next.filter(|_| is_taken) {
+            let batch = batch(&mut deltas, |(key, _)| item_bytes(key));
+            next = deltas.peek().map(|(key, _)| key.clone());
+            let end = next.clone().or(span.end.clone());
+            is_taken = self.is_taken(step(Span { start, end }, to, Vec::new(), batch)).await?;
+        }
+        Ok(is_taken)
+    }
+
+    /// Sends the step, and says whether all its keys are then at its stage `to`.
+    async fn is_taken(&self, step: Replay) -> Result<bool> {
+        let (span, to) = (step.span.clone(), step.to);
+        let reply = self.cluster.insist(Command::Restore(Box::new(RestoreStep::Replay(step)))).await;
+        let failed = || format!("cannot replay the feed on the keys {}", SpanText::from(&span));
+        match reply.with_context(failed)? {
+            Reply::Restore(standing) => Ok(self.own(within(&span, &standing.closed), to).eq([span.clone()])),
+            Reply::One(Value::Fault(fault)) => Err(fault).with_context(failed),
+            _ => bail!(Error::Unintelligible),
+        }
+    }
+}

@@ -1,0 +1,234 @@
+//! The part of the feed's archive that takes a backup on to a later moment.
+//!
+//! The backup's snapshot leaves a mark in the feed as it opens in each range. A record is in the backup if it comes before the
+//! mark of its home's range, and is replayed if it comes after. So no clock decides what is replayed.
+//!
+//! The beats are replayed in *stretches*, each of which is folded in memory. The archive alone decides where they end, so every
+//! run of one restore has the same ones. Otherwise a late step of one run could write an older value over another's.
+
+use std::pin::pin;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, bail, ensure};
+use countersign_types::feed::{BySpan, Change};
+use countersign_types::restore::Stage;
+use countersign_types::snapshot::SnapshotId;
+use countersign_types::{PublicKey, Span};
+use futures_util::TryStreamExt;
+
+use super::cipher::IdentityFiles;
+use super::limits::*;
+use super::manifest::Manifest;
+use super::vault::{S3, Vault};
+use crate::feed::archive::{Archive, Stored};
+use crate::feed::moment::{Moment, describe};
+use crate::output::{date, plain};
+
+#[derive(Debug, clap::Args)]
+#[command(next_help_heading = "To a moment after the backup")]
+pub struct SequelArgs {
+    /// Go on to this time, such as 2027-01-08T14:02:00Z, or to beat:NUMBER, or to the archive's `end`
+    #[arg(long, value_name = "TIME", requires = "feed")]
+    until: Option<Moment>,
+    /// The feed's archive: a folder, or s3://BUCKET/PREFIX
+    #[arg(long, value_name = "PLACE", requires = "until")]
+    feed: Option<String>,
+    /// The public key that the first feeder had at that time. May be repeated [default: that of --signed-by]
+    #[arg(long, value_name = "KEY", requires = "feed")]
+    feed_signed_by: Vec<PublicKey>,
+}
+
+pub struct Sequel {
+    archive: Archive,
+    snapshot: SnapshotId,
+    /// There is at least one.
+    pub stretches: Vec<Stretch>,
+}
+
+pub struct Stretch {
+    /// Its first manifest's number, and how many records of that come before it.
+    first: u64,
+    after: u64,
+    /// Its last manifest, and how many records of that come before its end.
+    last: Arc<Stored>,
+    through: u64,
+    has_marks: bool,
+    /// Of the whole of those manifests' records.
+    bytes: u64,
+    /// The stages of a range before and after it.
+    pub from: Stage,
+    pub to: Stage,
+}
+
+/// What one stretch leaves for the reading of the next.
+#[derive(Default)]
+pub struct Reading {
+    /// The homes whose marks have been passed.
+    marks: BySpan<bool>,
+    /// The last manifest's number, and how many of each share's records have been read.
+    position: (u64, Vec<u64>),
+}
+
+impl SequelArgs {
+    /// Reads and checks the manifests, but not yet the records.
+    pub async fn open(
+        self,
+        backup: &Manifest,
+        signer: Option<PublicKey>,
+        identities: &IdentityFiles,
+        s3: &S3,
+    ) -> Result<Option<Sequel>> {
+        let Some((place, until)) = self.feed.zip(self.until) else { return Ok(None) };
+        let signers =
+            if self.feed_signed_by.is_empty() { Vec::from_iter(signer) } else { self.feed_signed_by };
+        ensure!(
+            !signers.is_empty(),
+            "nothing shows that {place} was not altered; give --feed-signed-by the first feeder's public key"
+        );
+        let archive = Archive::new(Vault::open(&place, s3)?, identities.load()?);
+        let [last, proof] = archive.at(until).await?;
+        archive
+            .check_signer(&proof, &signers)
+            .context("give the first feeder's public key as --feed-signed-by")?;
+        ensure!(last.cluster == backup.cluster, "{place} and the backup are of different clusters");
+        let snapshot = backup.terms.as_ref().context("the backup is older than any feed")?.snapshot;
+        Sequel::new(archive, snapshot, backup.started_ms, &last, STRETCH_BYTES).await.map(Some)
+    }
+}
+
+/// From the first manifest that has a mark of the snapshot, through `last`.
+async fn stretches(
+    archive: &Archive,
+    snapshot: SnapshotId,
+    started_ms: u64,
+    last: &Stored,
+    max_bytes: u64,
+) -> Result<Vec<Stretch>> {
+    let [oldest, _] = archive.ends().await?;
+    let early =
+        archive.seek(oldest.number..=last.number, |it| it.fixed_ms + CLOCKS_DIFFER_MS >= started_ms).await?;
+    let (mut manifests, mut stretches) = (pin!(archive.walk(early, last)), Vec::<Stretch>::new());
+    while let Some(last) = manifests.try_next().await? {
+        let has_marks = last.shares.iter().any(|share| share.snapshots.contains(&snapshot));
+        if stretches.is_empty() && !has_marks {
+            continue;
+        } else if let Some(gap) = last.gap() {
+            bail!(
+                "{} has a gap at {}, since {}; give an earlier time, or a later backup",
+                archive.vault,
+                describe(&last),
+                plain(gap)
+            );
+        }
+        let bytes: u64 = last.pieces().map(|piece| piece.plain_bytes).sum();
+        // The beat that follows hours without a feeder takes many stretches.
+        let (parts, beat, records) = (bytes.div_ceil(max_bytes).max(1), last.beat, last.records());
+        for part in 1..=parts.min(records).max(1) {
+            let (last, through) = (last.clone(), (part * records).div_ceil(parts.min(records).max(1)));
+            let to = Stage::Replaying { beat, records: through };
+            match stretches.last_mut() {
+                Some(open) if open.bytes + bytes <= max_bytes => {
+                    *open = Stretch {
+                        last,
+                        through,
+                        has_marks: open.has_marks || has_marks,
+                        bytes: open.bytes + bytes,
+                        to,
+                        ..*open
+                    }
+                }
+                before => {
+                    let (from, after) =
+                        before.map_or((LOADED, 0), |it| (it.to, if part > 1 { it.through } else { 0 }));
+                    stretches.push(Stretch {
+                        first: last.number,
+                        after,
+                        last,
+                        through,
+                        has_marks,
+                        bytes,
+                        from,
+                        to,
+                    });
+                }
+            }
+        }
+    }
+    stretches.last_mut().into_iter().for_each(|last| last.to = Stage::Replayed);
+    Ok(stretches)
+}
+
+/// The stage of keys that hold the backup and nothing more.
+pub const LOADED: Stage = Stage::Replaying { beat: 0, records: 0 };
+
+impl Stretch {
+    /// About how much its records take.
+    pub fn bytes(&self) -> u64 {
+        self.bytes.min(STRETCH_BYTES)
+    }
+
+    /// Whether later ones can be read without it.
+    pub fn may_be_skipped(&self) -> bool {
+        !self.has_marks
+    }
+}
+
+impl Sequel {
+    pub async fn new(
+        archive: Archive,
+        snapshot: SnapshotId,
+        started_ms: u64,
+        last: &Stored,
+        max_bytes: u64,
+    ) -> Result<Self> {
+        let stretches = stretches(&archive, snapshot, started_ms, last, max_bytes).await?;
+        ensure!(
+            !stretches.is_empty(),
+            "{} does not cover the time from the backup of {} to {}: that is before the backup, or the archive begins after it",
+            archive.vault,
+            date(started_ms),
+            describe(last)
+        );
+        Ok(Self { archive, snapshot, stretches })
+    }
+
+    /// The manifest with which it ends.
+    pub fn last(&self) -> &Stored {
+        &self.stretches[self.stretches.len() - 1].last
+    }
+
+    /// Gives `take` each of the stretch's changes that the backup lacks. An error may come after some have been taken.
+    pub async fn read(
+        &self,
+        stretch: &Stretch,
+        Reading { marks, position }: &mut Reading,
+        mut take: impl FnMut(&Change) -> Result<()>,
+    ) -> Result<()> {
+        let mut manifests = pin!(self.archive.walk(stretch.first, &stretch.last));
+        while let Some(manifest) = manifests.try_next().await? {
+            let taken = if position.0 == manifest.number { &position.1[..] } else { &[] };
+            let mut records = self.archive.records(&manifest, taken);
+            let through =
+                if manifest.number == stretch.last.number { stretch.through } else { manifest.records() };
+            for place in taken.iter().sum()..through {
+                let Some(record) = records.next().await?.filter(|_| place >= stretch.after) else { continue };
+                match &record.changes[..] {
+                    [Change::Snapshot { id, span }] if *id == self.snapshot => marks.set(span, true),
+                    changes if marks.at(&record.home) => changes
+                        .iter()
+                        .try_for_each(&mut take)
+                        .with_context(|| format!("cannot replay {}", describe(&manifest)))?,
+                    _ => {}
+                }
+            }
+            *position = (manifest.number, records.taken());
+        }
+        ensure!(
+            stretch.to != Stage::Replayed || marks.parts(&Span::default()).all(|(_, is_passed)| is_passed),
+            "{} does not cover the time from the backup to {}: the backup was only beginning then, or the archive begins after it",
+            self.archive.vault,
+            describe(self.last())
+        );
+        Ok(())
+    }
+}

@@ -1,0 +1,70 @@
+//! Every bound on feeders and their archive, with its reason.
+
+use std::time::Duration;
+
+use countersign_types::Millis;
+
+// The archive.
+
+/// A piece holds about this much before it is compressed. A reader holds one of each share.
+pub const PIECE_BYTES: usize = 2 << 20;
+/// A share that is no larger lies inside its manifest, which saves a file and a round trip for each beat.
+pub const INLINE_BYTES: usize = 32 << 10;
+/// Enough to fill a fast link to a store that takes 100 ms to answer.
+pub const PIECES_IN_FLIGHT: usize = 8;
+/// Room for the pieces of a beat of several terabytes, or for the cut of several million ranges.
+pub const MAX_SIGNED_BYTES: u64 = 256 << 20;
+/// Manifests are small, so reading them is all waiting.
+pub const MANIFESTS_AT_ONCE: usize = 32;
+/// An idle cluster gets a manifest this often, to show that nothing happened. After a write they come sooner.
+pub const MAX_IDLE_MS: Millis = 60_000;
+/// A listing that misses a claim as that is written must not also miss all the older ones as they are deleted.
+pub const CLAIMS_KEPT: usize = 8;
+
+// Feeders.
+
+/// A record waits half a beat on average, and each beat costs the store a few writes.
+pub const BEAT_MS: Millis = 1_000;
+/// While the store is slow, the rest of a beat waits in the nodes.
+pub const EVENTS_QUEUED: usize = 4;
+/// How often feeders that share the work look for each other's objects. A beat waits about this long in all.
+pub const LOOK_AT_WORK_EVERY: Duration = Duration::from_millis(50);
+/// A first feeder that another has displaced takes over again once the archive has stood still for this long.
+pub const TAKE_OVER_AFTER: Duration = Duration::from_secs(10);
+/// After the store has failed.
+pub const START_AGAIN_AFTER: Duration = Duration::from_secs(1);
+/// A feeder that has finished no beat for this long is not ready, and says why in its log.
+pub const STALLED_AFTER: Duration = Duration::from_secs(10);
+
+// Consumers.
+
+/// A feeder that serves consumers looks this often for manifests that another has written.
+pub const LOOK_AT_END_EVERY: Duration = Duration::from_millis(100);
+/// And this often it lists the archive, which may have been pruned past the last manifest that it knows.
+pub const LIST_EVERY: Duration = Duration::from_secs(60);
+/// Decoded records, for a few seconds of a busy cluster. Consumers that keep up share them.
+pub const CACHED_PIECE_BYTES: u64 = 512 << 20;
+pub const CACHED_MANIFESTS: usize = 1_024;
+/// One for each stream of each consumer, which says where in each share its last read ended.
+pub const CACHED_POSITIONS: usize = 16 << 10;
+pub const MAX_CONSUMERS: usize = 1_024;
+/// Each holds a decoded piece of each share, cached or not.
+pub const SCANS_AT_ONCE: usize = 16;
+/// A scan lets others run after this many records, which take about a millisecond.
+pub const RECORDS_PER_TURN: u64 = 2_048;
+/// An `XREAD` that has searched for this long returns at the end of a beat, with that beat's mark at least.
+pub const SEARCH_FOR: Duration = Duration::from_secs(1);
+/// A reply ends with the entry that takes it past this.
+pub const REPLY_BYTES: usize = 32 << 20;
+/// While replies that consumers have yet to take hold this much, new ones are small.
+pub const UNSENT_BYTES: usize = 256 << 20;
+pub const SMALL_REPLY_BYTES: usize = 256 << 10;
+/// A consumer that takes none of its reply for this long is dropped.
+pub const TAKE_REPLY_WITHIN: Duration = Duration::from_secs(60);
+/// What is read from a consumer at a time, and the most that may queue behind a read that waits.
+pub const INPUT_BYTES: usize = 16 << 10;
+
+// Restores.
+
+/// A restore ends with a beat, and so lacks the last second or so before the time that is asked for. It refuses to lack more than this.
+pub const MAX_EARLY_MS: Millis = 10_000;

@@ -1,0 +1,82 @@
+//! What the archive says of one beat. It holds the hash of each piece and of the manifest before, so its signature
+//! stands for all that came earlier.
+
+use countersign_resp::feed::EntryId;
+use countersign_types::snapshot::SnapshotId;
+use countersign_types::{Bytes, Hash, Millis, Signable};
+use serde::{Deserialize, Serialize};
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Manifest {
+    /// Counts the archive's manifests from 0. Beats have gaps between them, since most idle ones get none.
+    pub number: u64,
+    /// Of the stored bytes of the manifest before.
+    pub previous: Hash,
+    /// The id of that one's mark. A consumer that has read it has missed nothing, even if it has been pruned.
+    pub after: EntryId,
+    pub beat: u64,
+    /// Every write that was acknowledged before this is in an earlier manifest.
+    pub opened_ms: Millis,
+    /// Every write that was acknowledged before this is in this manifest or an earlier one.
+    pub closed_ms: Millis,
+    /// No write that was sent after this is.
+    pub fixed_ms: Millis,
+    /// Names the order from which feeders go on, while this is the newest manifest.
+    pub order: Hash,
+    /// The public keys to which the pieces are encrypted.
+    pub recipients: Vec<String>,
+    pub shares: Vec<Share>,
+}
+
+/// One feeder's records of a beat, in order.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Share {
+    pub pieces: Vec<Piece>,
+    /// The backups' snapshots that open among them.
+    pub snapshots: Vec<SnapshotId>,
+    /// Which records are missing and why, in words.
+    pub gaps: Vec<String>,
+}
+
+/// A list of records, compressed with LZ4 and then encrypted.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Piece {
+    pub records: u64,
+    pub plain_bytes: u64,
+    pub stored_bytes: u64,
+    pub hash: Hash,
+    /// `None` if it is an object of its own.
+    pub inline: Option<Bytes>,
+}
+
+impl Signable for Manifest {
+    const PURPOSE: &'static str = "feed-manifest";
+}
+
+impl Manifest {
+    pub fn pieces(&self) -> impl Iterator<Item = &Piece> {
+        self.shares.iter().flat_map(|share| &share.pieces)
+    }
+
+    pub fn records(&self) -> u64 {
+        self.pieces().map(|piece| piece.records).fold(0, u64::saturating_add)
+    }
+
+    /// The id of the entry that follows its records.
+    pub fn mark(&self) -> EntryId {
+        EntryId { beat: self.beat, place: self.records().saturating_add(1) }
+    }
+
+    /// The first reason why it may lack records.
+    pub fn gap(&self) -> Option<&str> {
+        self.shares.iter().flat_map(|share| &share.gaps).next().map(String::as_str)
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.records() == 0 && self.gap().is_none()
+    }
+}
+
+pub fn hash(stored: &[u8]) -> Hash {
+    Hash(blake3::hash(stored).into())
+}

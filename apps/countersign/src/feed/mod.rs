@@ -1,0 +1,50 @@
+//! The change feed's archive: how feeders write it, how consumers read it, and `countersign feed`.
+//!
+//! | Job | Modules |
+//! |---|---|
+//! | What an archive is | `archive`, `manifest`, `pieces`, `signed` |
+//! | Writing it | `writer`, `term`, `work` |
+//! | `XREAD` and `XRANGE` | `server`, `streams` |
+//! | The commands | `verify`, `prune`, `moment` |
+//!
+//! | Object in an archive's place | Holds |
+//! |---|---|
+//! | `beats/NUMBER` | A signed manifest: one beat's times, its pieces' hashes, and the hash of the manifest before |
+//! | `pieces/NUMBER-HASH` | About 2 MiB of one feeder's records, compressed. If encrypted, it is an age file |
+//! | `claims/TERM` | Nothing. The feeder with the highest adds the manifests |
+//! | `work/NUMBER/` | The beat that is being written, and the one from which feeders go on after a restart |
+
+pub(crate) mod archive;
+pub(crate) mod limits;
+pub(crate) mod manifest;
+pub(crate) mod moment;
+mod pieces;
+mod prune;
+pub(crate) mod server;
+pub(crate) mod signed;
+pub(crate) mod streams;
+mod term;
+#[cfg(test)]
+pub(crate) mod tests;
+mod verify;
+mod work;
+pub(crate) mod writer;
+
+use anyhow::Result;
+
+#[derive(Debug, clap::Subcommand)]
+pub enum Command {
+    /// Read the archive and check it, and show the times that it covers. It needs no cluster
+    Verify(verify::Args),
+    /// Delete the archive's oldest beats. Feeders may go on meanwhile
+    Prune(prune::Args),
+}
+
+impl Command {
+    pub fn run(self) -> Result<()> {
+        match self {
+            Command::Verify(args) => crate::http::run(verify::run(args)),
+            Command::Prune(args) => crate::http::run(prune::run(args)),
+        }
+    }
+}

@@ -1,0 +1,57 @@
+//! The form of each of an archive's objects but the pieces: a heading, a value, a feeder's public key and its signature.
+
+use std::sync::RwLock;
+
+use anyhow::{Context, Result, ensure};
+use countersign_types::{ClusterId, PublicKey, SecretKey, Signable, Signature, codec};
+use serde::de::DeserializeOwned;
+
+/// The number is the format of all the archive's objects.
+const HEADING: &[u8] = b"countersign feed 1\n";
+
+#[derive(Clone)]
+pub struct Signer {
+    pub cluster: ClusterId,
+    pub key: SecretKey,
+}
+
+/// An object whose signature is sound, whoever made it.
+pub struct Opened<T> {
+    pub value: T,
+    pub cluster: ClusterId,
+    pub signer: PublicKey,
+}
+
+/// The keys whose objects are believed. With `None` any key's are, which finds damage but not a deliberate change.
+#[derive(Default)]
+pub struct Trusted(RwLock<Option<(ClusterId, Vec<PublicKey>)>>);
+
+impl Signer {
+    pub fn sign<T: Signable>(&self, value: &T) -> Vec<u8> {
+        let (Self { cluster, key }, mut bytes) = (self, HEADING.to_vec());
+        codec::encode_into(&(value, cluster, key.public(), key.sign(cluster, value)), &mut bytes);
+        bytes
+    }
+}
+
+impl Trusted {
+    pub fn set(&self, cluster: ClusterId, keys: Vec<PublicKey>) {
+        *self.0.write().expect("no thread panics with the lock") = Some((cluster, keys));
+    }
+
+    /// An error says what is wrong with "it".
+    pub fn open<T: Signable + DeserializeOwned>(&self, bytes: &[u8]) -> Result<Opened<T>> {
+        let body = bytes.strip_prefix(HEADING).context("it is damaged, or from a newer version")?;
+        let (value, cluster, signer, signature): (T, ClusterId, PublicKey, Signature) =
+            codec::decode(body).context("it is damaged")?;
+        ensure!(signer.verifies(&cluster, &value, &signature), "it is damaged: its signature is wrong");
+        if let Some((own, keys)) = &*self.0.read().expect("no thread panics with the lock") {
+            ensure!(
+                cluster == *own,
+                "it is of the cluster {cluster}; give each cluster an archive of its own"
+            );
+            ensure!(keys.contains(&signer), "it was signed by {signer}, which the charter gives no reader");
+        }
+        Ok(Opened { value, cluster, signer })
+    }
+}

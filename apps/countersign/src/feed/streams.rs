@@ -1,0 +1,236 @@
+//! Answers consumers' queries from the archive. Nothing is kept for a consumer between them, so a slow one costs nothing.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use anyhow::{Result, anyhow};
+use countersign_resp::feed::{Entries, EntryId, Query, Start};
+use quick_cache::sync::Cache;
+use tokio::sync::{Semaphore, watch};
+
+use super::archive::{Archive, End, Stored};
+use super::limits::*;
+use crate::output::exact_date;
+
+pub struct Streams {
+    pub archive: Archive,
+    /// `None` until the feed has begun.
+    pub newest: watch::Sender<Option<Arc<Stored>>>,
+    /// How many of each share's records come up to an entry. Without it, a beat is merged again from its start.
+    positions: Cache<EntryId, Vec<u64>>,
+    scans: Semaphore,
+}
+
+/// Each begins with the word by which clients tell them apart.
+#[derive(Debug, thiserror::Error)]
+pub enum Refusal {
+    #[error(
+        "FEEDGONE the archive does not reach back to that id; to go on without those changes, read from {0}"
+    )]
+    Pruned(EntryId),
+    #[error("FEEDGONE the next changes are not all there ({0}); to go on without those, read from {1}")]
+    Gap(String, EntryId),
+    #[error("ERR that id is not from this feed, which ends at {0}")]
+    Ahead(EntryId),
+    #[error("ERR the reply would be too large; give a COUNT of at most {0}")]
+    TooLarge(usize),
+    #[error("FEEDUNREADABLE {0:#}")]
+    Unreadable(#[from] anyhow::Error),
+}
+
+impl Streams {
+    pub fn new(archive: Archive) -> Self {
+        let (positions, scans) = (Cache::new(CACHED_POSITIONS), Semaphore::new(SCANS_AT_ONCE));
+        Self { archive: archive.with_caches(), newest: watch::Sender::new(None), positions, scans }
+    }
+
+    /// Wakes the consumers that wait, if this manifest is news.
+    pub fn announce(&self, found: Option<Arc<Stored>>) {
+        let number = |it: &Option<Arc<Stored>>| it.as_ref().map(|it| it.number);
+        self.newest
+            .send_if_modified(|known| (number(&found) > number(known)).then(|| *known = found).is_some());
+    }
+
+    /// Finds the manifests that other feeders write. It never ends.
+    pub async fn follow(&self) {
+        let (mut listed, mut was_failing) = (Instant::now(), false);
+        loop {
+            if listed.elapsed() > LIST_EVERY {
+                self.announce(self.archive.end(End::Newest).await.unwrap_or_default());
+                listed = Instant::now();
+            }
+            let failure = self.look_for_newer().await.err();
+            if let Some(error) = failure.as_ref().filter(|_| !was_failing) {
+                tracing::warn!(error = format!("{error:#}"), "cannot read the end of the archive");
+            }
+            was_failing = failure.is_some();
+            tokio::time::sleep(LOOK_AT_END_EVERY).await;
+        }
+    }
+
+    pub async fn look_for_newer(&self) -> Result<Option<Arc<Stored>>> {
+        loop {
+            let known = self.newest.borrow().clone();
+            let found = match &known {
+                Some(known) => self.archive.next(known).await?,
+                None => self.archive.end(End::Newest).await?,
+            };
+            if found.is_none() {
+                return Ok(known);
+            }
+            self.announce(found);
+        }
+    }
+
+    /// Gives `$` and `+` the ids that they stand for now, and refuses an id that this feed has yet to reach: a consumer
+    /// that waited for it would miss all that comes before.
+    async fn anchor(&self, query: &mut Query) -> Result<(), Refusal> {
+        let mark = |newest: &Option<Arc<Stored>>| newest.as_ref().map(|it| it.mark());
+        let is_range = query.is_range();
+        for stream in &mut query.streams {
+            let known = mark(&self.newest.borrow());
+            if stream.start == Start::Beginning
+                || matches!(stream.start, Start::After(id) if Some(id) <= known)
+            {
+                continue;
+            }
+            stream.start = match (stream.start, mark(&self.look_for_newer().await?)) {
+                (Start::After(id), end) if Some(id) > end && !is_range => {
+                    return Err(Refusal::Ahead(end.unwrap_or_default()));
+                }
+                (Start::After(id), _) | (Start::End, Some(id)) => Start::After(id),
+                (Start::Last, Some(end)) => Start::After(end.before()),
+                _ => Start::Beginning,
+            };
+        }
+        Ok(())
+    }
+
+    /// Gives each stream the entries that the archive has for it now.
+    pub async fn fill(
+        &self,
+        query: &mut Query,
+        found: &mut [Entries],
+        max_bytes: usize,
+    ) -> Result<(), Refusal> {
+        self.anchor(query).await?;
+        let known = self.newest.borrow().clone();
+        let Some(newest) = (if known.is_some() { known } else { self.look_for_newer().await? }) else {
+            return Ok(());
+        };
+        let bounds = Bounds {
+            count: query.count,
+            bytes: max_bytes / found.len(),
+            through: query.through.unwrap_or(EntryId::MAX).min(newest.mark()),
+            until: (!query.is_range()).then(|| Instant::now() + SEARCH_FOR),
+        };
+        for (stream, entries) in query.streams.iter().zip(found) {
+            match self.scan(stream.start, &newest, &bounds, entries).await {
+                // The next `XREAD` begins at the trouble, and reports it. But a short `XRANGE` would pass for all there is.
+                Err(_) if !entries.is_empty() && !query.is_range() => {}
+                scanned => scanned?,
+            }
+        }
+        Ok(())
+    }
+
+    async fn scan(
+        &self,
+        start: Start,
+        newest: &Stored,
+        bounds: &Bounds,
+        entries: &mut Entries,
+    ) -> Result<(), Refusal> {
+        let Self { archive, .. } = self;
+        let oldest =
+            async || archive.end(End::Oldest).await?.ok_or_else(|| anyhow!("{} is empty", archive.vault));
+        let (mut manifest, mut after) = match start {
+            Start::After(after) if after >= bounds.through => return Ok(()),
+            Start::After(after) => {
+                let seek = || archive.seek(0..=newest.number, move |it| it.mark() > after);
+                let mut number = seek().await?;
+                if number < newest.number && archive.notice_pruning(number).await? {
+                    number = seek().await?;
+                }
+                (archive.require(number.min(newest.number)).await?, after)
+            }
+            _ => oldest().await.map(|oldest| (oldest.clone(), oldest.after))?,
+        };
+        while after < manifest.after {
+            // The manifest before is missing. If it was not pruned, the search has stumbled on damage.
+            let oldest = oldest().await?;
+            if after < oldest.after {
+                return Err(Refusal::Pruned(oldest.after));
+            }
+            let earlier = oldest.number..=manifest.number.saturating_sub(2);
+            manifest = archive.require(archive.seek(earlier, |it| it.mark() > after).await?).await?;
+        }
+        loop {
+            let first = EntryId { beat: manifest.beat, place: 0 };
+            if let Some(gap) = manifest.gap().filter(|_| after < first && first < bounds.through) {
+                return Err(Refusal::Gap(gap.to_owned(), first));
+            }
+            after = self.scan_beat(&manifest, after.max(first), bounds, entries).await?;
+            if bounds.are_reached(after, entries)? || bounds.until.is_some_and(|until| Instant::now() > until)
+            {
+                return Ok(());
+            }
+            let next = archive.require(manifest.number + 1).await?;
+            archive.check_link(std::mem::replace(&mut manifest, next).hash, &manifest)?;
+        }
+    }
+
+    /// Returns the last id that it has passed.
+    async fn scan_beat(
+        &self,
+        manifest: &Stored,
+        after: EntryId,
+        bounds: &Bounds,
+        entries: &mut Entries,
+    ) -> Result<EntryId, Refusal> {
+        let _turn = self.scans.acquire().await;
+        let taken = if manifest.shares.len() == 1 {
+            vec![after.place]
+        } else {
+            self.positions.get(&after).unwrap_or_default()
+        };
+        let (mut records, mut id) =
+            (self.archive.records(manifest, &taken), EntryId { place: taken.iter().sum(), ..after });
+        loop {
+            if id >= after && !matches!(bounds.are_reached(id, entries), Ok(false)) {
+                self.positions.insert(id, records.taken());
+                return Ok(id);
+            }
+            id.place += 1;
+            match records.next().await? {
+                Some(record) if id > after => entries.offer(id, record),
+                Some(_) => {}
+                None => break,
+            }
+            if id.place % RECORDS_PER_TURN == 0 {
+                tokio::task::yield_now().await;
+            }
+        }
+        entries.mark(id, &exact_date(manifest.closed_ms));
+        Ok(id)
+    }
+}
+
+/// Where one stream's part of a reply ends.
+struct Bounds {
+    count: usize,
+    bytes: usize,
+    through: EntryId,
+    until: Option<Instant>,
+}
+
+impl Bounds {
+    fn are_reached(&self, passed: EntryId, entries: &Entries) -> Result<bool, Refusal> {
+        let are_reached = passed >= self.through || entries.len() >= self.count;
+        if !are_reached && entries.bytes() > self.bytes {
+            Err(Refusal::TooLarge(entries.len()))
+        } else {
+            Ok(are_reached)
+        }
+    }
+}

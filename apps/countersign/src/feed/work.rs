@@ -1,0 +1,89 @@
+//! How feeders share a beat. They have no links to each other, so they leave objects in the archive.
+//!
+//! The first feeder stores an *order*. Each of the others gathers its share of that, and stores a *receipt*. A receipt names
+//! its order by hash, so one from before a restart never passes for part of a later beat. The first feeder then adds the manifest.
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use countersign_feeder::Cut;
+use countersign_types::{Hash, Signable};
+use serde::{Deserialize, Serialize};
+
+use super::archive::{Archive, Stored};
+use super::manifest::Share;
+
+pub const WORK: &str = "work";
+const ORDER: &str = "order-";
+
+#[derive(Serialize, Deserialize)]
+pub struct Order {
+    /// Of the manifest that it is for.
+    pub number: u64,
+    pub cut: Arc<Cut>,
+    /// The cut before, if there are other shares.
+    pub from: Option<Arc<Cut>>,
+    pub shares: u32,
+    /// The others encrypt as the first does, so that none can be left without the option.
+    pub recipients: Vec<String>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Receipt {
+    pub order: Hash,
+    pub index: u32,
+    pub share: Share,
+}
+
+impl Signable for Order {
+    const PURPOSE: &'static str = "feed-order";
+}
+
+impl Signable for Receipt {
+    const PURPOSE: &'static str = "feed-receipt";
+}
+
+pub fn folder(number: u64) -> String {
+    format!("{WORK}/{number}")
+}
+
+pub fn order_name(number: u64, order: Hash) -> String {
+    format!("{}/{ORDER}{}", folder(number), hex::encode(order.0))
+}
+
+pub fn receipt_name(order_name: &str, index: u32) -> String {
+    format!("{order_name}.{index}")
+}
+
+impl Archive {
+    /// Where the newest manifest's beat ends.
+    pub async fn cut_of(&self, newest: &Stored) -> Result<Arc<Cut>> {
+        let name = order_name(newest.number, newest.order);
+        let found = self.read::<Order>(&name).await?.filter(|(_, hash)| *hash == newest.order);
+        Ok(found.with_context(|| format!("{} is damaged: {name} is missing", self.vault))?.0.value.cut)
+    }
+
+    /// The names of a manifest's orders that have no receipt for this share.
+    pub async fn open_orders(&self, number: u64, index: u32) -> Result<Vec<String>> {
+        let names = self.vault.list(&folder(number)).await?;
+        let is_open = |name: &&String| {
+            name.contains(ORDER) && !name.contains('.') && !names.contains(&receipt_name(name, index))
+        };
+        Ok(names.iter().filter(is_open).cloned().collect())
+    }
+
+    pub async fn receipt(&self, number: u64, order: Hash, index: u32) -> Result<Option<Share>> {
+        let name = receipt_name(&order_name(number, order), index);
+        let Some((receipt, _)) = self.read::<Receipt>(&name).await? else { return Ok(None) };
+        ensure!(
+            (receipt.value.order, receipt.value.index) == (order, index),
+            "{name} of {} belongs elsewhere",
+            self.vault
+        );
+        Ok(Some(receipt.value.share))
+    }
+
+    pub async fn clear_work(&self, number: u64) -> Result<()> {
+        self.vault.delete(self.vault.list(&folder(number)).await?).await
+    }
+}

@@ -1,0 +1,305 @@
+//! Takes beats from a [`Feeder`](countersign_feeder::Feeder), and stores them. It has a thread of its own, so that a slow
+//! store never holds up the links to the nodes.
+//!
+//! The archive is its only state. After any trouble it reads that again, and has the feeder start again from there.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::convert::Infallible;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Instant;
+
+use anyhow::{Context, Result, ensure};
+use countersign_credentials::{read_text, write_private};
+use countersign_feeder::{Cut, Event};
+use countersign_resp::feed::EntryId;
+use countersign_types::feed::{self, Gap};
+use countersign_types::{Hash, Millis};
+use tokio::sync::mpsc;
+use tokio::task::JoinHandle;
+
+use super::archive::{Archive, End};
+use super::limits::*;
+use super::manifest::{self, Manifest, Share};
+use super::pieces::Packer;
+use super::signed::Signer;
+use super::streams::Streams;
+use super::term::{Displaced, Term};
+use super::work::{self, Order, Receipt};
+use crate::output::SpanText;
+
+/// What the writer tells the thread that runs the feeder.
+pub enum Note {
+    /// Start again from `last`, and go on until no one takes the events. A feeder that is not the first is to gather `cut`.
+    Start {
+        last: Option<Arc<Cut>>,
+        cut: Option<Arc<Cut>>,
+        events: mpsc::Sender<Event>,
+    },
+    Archived(Arc<Cut>),
+    /// Whether the writer is doing its job.
+    Verdict(Result<(), &'static str>),
+}
+
+pub struct Writer {
+    pub streams: Arc<Streams>,
+    pub signer: Signer,
+    pub share: feed::Share,
+    pub recipients: Vec<String>,
+    /// A file with the number and the hash of the last manifest that this feeder has added.
+    pub reached: PathBuf,
+    pub tell: Box<dyn Fn(Note) + Send>,
+}
+
+/// An order that is on its way to the store.
+struct Posted {
+    hash: Hash,
+    shares: u32,
+    upload: JoinHandle<Result<()>>,
+}
+
+impl Writer {
+    fn archive(&self) -> &Archive {
+        &self.streams.archive
+    }
+
+    /// Refuses an archive that this feeder must not add to.
+    pub async fn check(&self) -> Result<()> {
+        let (archive, newest) = (self.archive(), self.archive().end(End::Newest).await?);
+        let reached =
+            self.reached.exists().then(|| anyhow::Ok(serde_json::from_str(&read_text(&self.reached)?)?));
+        let reached =
+            reached.transpose().with_context(|| format!("cannot use {}", self.reached.display()))?;
+        // Otherwise it would give consumers' ids to other records, and let nodes drop what the real archive lacks.
+        let holds = |(number, hash): (u64, Hash)| {
+            newest.as_ref().is_some_and(|it| it.number > number || it.hash == hash)
+        };
+        ensure!(
+            reached.is_none_or(holds),
+            "{} lacks beats that this feeder has archived; give the right --to, or to begin a new archive, give an empty \
+             place and an empty --data-dir",
+            archive.vault
+        );
+        ensure!(
+            self.share.index > 0
+                || !self.recipients.is_empty()
+                || newest.is_none_or(|it| it.recipients.is_empty()),
+            "{} is encrypted; give --encrypt-to",
+            archive.vault
+        );
+        Ok(())
+    }
+
+    pub async fn run(self) -> ! {
+        loop {
+            let Err(error) = if self.share.index == 0 { self.lead().await } else { self.help().await };
+            if error.is::<Displaced>() {
+                tracing::warn!("{Displaced}; this one takes over if that stops");
+                (self.tell)(Note::Verdict(Ok(())));
+                let mut newest = self.streams.newest.subscribe();
+                let moves =
+                    async { while tokio::time::timeout(TAKE_OVER_AFTER, newest.changed()).await.is_ok() {} };
+                futures_util::future::select(Box::pin(moves), Box::pin(self.streams.follow())).await;
+            } else {
+                tracing::error!(
+                    error = format!("{error:#}"),
+                    "cannot add to the archive, and will try again"
+                );
+                (self.tell)(Note::Verdict(Err("it cannot add to the archive")));
+                tokio::time::sleep(START_AGAIN_AFTER).await;
+            }
+        }
+    }
+
+    fn start(&self, last: Option<Arc<Cut>>, cut: Option<Arc<Cut>>) -> Events {
+        let (events, receiver) = mpsc::channel(EVENTS_QUEUED);
+        (self.tell)(Note::Start { last, cut, events });
+        Events { receiver, cuts: VecDeque::new() }
+    }
+
+    /// The first feeder's part.
+    async fn lead(&self) -> Result<Infallible> {
+        self.check().await?;
+        let streams = self.streams.clone();
+        let (archive, mut term) = (&streams.archive, Term::claim(&streams.archive).await?);
+        let mut last = match &term.newest {
+            Some(newest) => Some(archive.cut_of(newest).await?),
+            None => None,
+        };
+        let (mut events, mut pace) = (self.start(last.clone(), None), IdlePace::default());
+        loop {
+            let (cut, number) = (events.next_cut().await, term.next_number());
+            let from = last.replace(cut.clone()).unwrap_or_else(|| cut.clone());
+            let busy_from = (!cut.is_idle_since(&from)).then_some(&from);
+            let posted = (busy_from.is_some() || pace.is_due()).then(|| self.post(number, busy_from, &cut));
+            let own = events.next_share(Packer::new(&archive.vault, number, &self.recipients)?).await?;
+            let Some(posted) = posted else {
+                ensure!(own.pieces.is_empty() && own.gaps.is_empty(), "an idle beat has records");
+                continue;
+            };
+            let manifest = Manifest {
+                number,
+                previous: term.newest.as_ref().map_or_else(Hash::default, |it| it.hash),
+                after: term.newest.as_ref().map_or(EntryId { beat: cut.beat, place: 0 }, |it| it.mark()),
+                beat: cut.beat,
+                opened_ms: from.closed_ms,
+                closed_ms: cut.closed_ms,
+                fixed_ms: cut.fixed_ms,
+                order: posted.hash,
+                recipients: self.recipients.clone(),
+                shares: self.all_shares(own, posted, &term).await?,
+            };
+            term.add(self.signer.sign(&manifest)).await?;
+            pace.note_manifest(manifest.is_idle());
+            if let Some(gap) = manifest.gap() {
+                tracing::error!(gap, beat = cut.beat, "the feed has a gap; take a backup");
+            }
+            (self.tell)(Note::Archived(cut));
+            streams.announce(term.newest.clone());
+            write_private(
+                &self.reached,
+                &serde_json::to_vec(&term.newest.as_ref().map(|it| (number, it.hash)))?,
+            )?;
+            // `feed prune` deletes what this leaves.
+            let streams = streams.clone();
+            tokio::spawn(async move { streams.archive.clear_work(number.checked_sub(1)?).await.ok() });
+        }
+    }
+
+    /// Without `from` the beat is idle, and the others have nothing to do.
+    fn post(&self, number: u64, from: Option<&Arc<Cut>>, cut: &Arc<Cut>) -> Posted {
+        let (shares, recipients) = (from.map_or(1, |_| self.share.count), self.recipients.clone());
+        let signed = self.signer.sign(&Order {
+            number,
+            cut: cut.clone(),
+            from: from.filter(|_| shares > 1).cloned(),
+            shares,
+            recipients,
+        });
+        let (vault, hash) = (self.archive().vault.clone(), manifest::hash(&signed));
+        let upload = tokio::spawn(async move { vault.write(&work::order_name(number, hash), signed).await });
+        Posted { hash, shares, upload }
+    }
+
+    async fn all_shares(&self, own: Share, posted: Posted, term: &Term<'_>) -> Result<Vec<Share>> {
+        posted.upload.await??;
+        let (mut shares, mut since) = (vec![own], Instant::now());
+        while let Some(index) = (shares.len() as u32..posted.shares).next() {
+            match self.archive().receipt(term.next_number(), posted.hash, index).await? {
+                Some(share) => shares.push(share),
+                None => tokio::time::sleep(LOOK_AT_WORK_EVERY).await,
+            }
+            if since.elapsed() > STALLED_AFTER {
+                since = Instant::now();
+                tracing::warn!("the feed waits for the feeder with --share {}/{}", index + 1, posted.shares);
+                (self.tell)(Note::Verdict(Err("it waits for another feeder's share")));
+                term.check().await?;
+            }
+        }
+        Ok(shares)
+    }
+
+    /// Any other feeder's part.
+    async fn help(&self) -> Result<Infallible> {
+        let (archive, mut passed) = (self.archive(), BTreeSet::new());
+        self.streams.announce(archive.end(End::Newest).await?);
+        loop {
+            let number = self.streams.look_for_newer().await?.map_or(0, |newest| newest.number + 1);
+            let open = BTreeSet::from_iter(archive.open_orders(number, self.share.index).await?);
+            for name in open.difference(&passed) {
+                if let Some((order, hash)) = archive.read::<Order>(name).await?
+                    && self.share.index < order.value.shares
+                {
+                    self.fill(order.value, hash).await?;
+                }
+            }
+            passed = open;
+            (self.tell)(Note::Verdict(Ok(())));
+            tokio::time::sleep(LOOK_AT_WORK_EVERY).await;
+        }
+    }
+
+    async fn fill(&self, Order { number, cut, from, shares, recipients }: Order, order: Hash) -> Result<()> {
+        let (archive, feed::Share { index, count }) = (self.archive(), self.share);
+        if shares != count {
+            tracing::warn!(
+                "an order is for {shares} shares, and this feeder has --share {}/{count}",
+                index + 1
+            );
+            return Ok(());
+        }
+        let share =
+            self.start(from, Some(cut)).next_share(Packer::new(&archive.vault, number, &recipients)?).await?;
+        let name = work::receipt_name(&work::order_name(number, order), index);
+        archive.vault.write(&name, self.signer.sign(&Receipt { order, index, share })).await
+    }
+}
+
+struct Events {
+    receiver: mpsc::Receiver<Event>,
+    /// Those that were fixed while an earlier beat was being gathered.
+    cuts: VecDeque<Arc<Cut>>,
+}
+
+impl Events {
+    async fn next(&mut self) -> Event {
+        match self.receiver.recv().await {
+            Some(event) => event,
+            // The process is ending.
+            None => std::future::pending().await,
+        }
+    }
+
+    async fn next_cut(&mut self) -> Arc<Cut> {
+        match self.cuts.pop_front() {
+            Some(cut) => cut,
+            None if let Event::Cut(cut) = self.next().await => cut,
+            None => unreachable!("a beat's cut comes before its records"),
+        }
+    }
+
+    async fn next_share(&mut self, mut packer: Packer) -> Result<Share> {
+        let describe = |Gap { span, reason }: &Gap| {
+            format!("{reason}, in the range of the keys {}", SpanText::from(span))
+        };
+        loop {
+            match self.next().await {
+                Event::Cut(cut) => self.cuts.push_back(cut),
+                Event::Records(records) => packer.add(&records).await?,
+                Event::End { gaps, .. } => {
+                    gaps.iter().for_each(|gap| tracing::error!(gap = describe(gap), "records are missing"));
+                    return packer.finish(gaps.iter().map(|gap| gap.reason.to_string()).collect()).await;
+                }
+            }
+        }
+    }
+}
+
+/// Says which idle beats get a manifest: the first, and then ever fewer. So a cluster that is lost soon after its last
+/// write can be restored to a time just before that, and one that idles for years fills no disk.
+#[derive(Default)]
+struct IdlePace {
+    skipped: Millis,
+    to_skip: Millis,
+}
+
+impl IdlePace {
+    fn is_due(&mut self) -> bool {
+        self.skipped += 1;
+        self.skipped > self.to_skip
+    }
+
+    fn note_manifest(&mut self, is_idle: bool) {
+        let to_skip = if is_idle { (self.to_skip + 1).min(MAX_IDLE_MS / BEAT_MS) } else { 0 };
+        *self = Self { skipped: 0, to_skip };
+    }
+}
+
+#[test]
+fn an_idle_day_takes_a_manifest_a_minute_and_the_beat_after_a_write_always_has_one() {
+    let mut pace = IdlePace::default();
+    let manifests = (0..86_400).filter(|_| pace.is_due().then(|| pace.note_manifest(true)).is_some()).count();
+    assert!((1_400..1_500).contains(&manifests), "{manifests}");
+    pace.note_manifest(false);
+    assert!(pace.is_due());
+}

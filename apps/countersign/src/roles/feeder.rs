@@ -1,0 +1,193 @@
+//! `countersign feeder`. This thread runs the links to the nodes. The archive's writer has another, and consumers a third.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use countersign_feeder::{Event, Feeder};
+use countersign_gateway::access::AccessLog;
+use countersign_gateway::users;
+use countersign_net::{descriptors, now};
+use countersign_resp::Service;
+use countersign_router::Router;
+use countersign_types::{Charter, ClusterId, Machine, Role, feed};
+use signal_hook::consts::SIGHUP;
+
+use super::log::Log;
+use super::readiness::{Readiness, STOPPING};
+use super::router::TlsArgs;
+use super::stop::SignalFlag;
+use super::{ProcessArgs, dialling_network, open_files};
+use crate::backup::cipher::{IdentityFiles, Recipients};
+use crate::backup::share::Share;
+use crate::backup::vault::{S3, Vault};
+use crate::feed::archive::Archive;
+use crate::feed::limits::BEAT_MS;
+use crate::feed::server::Server;
+use crate::feed::signed::Signer;
+use crate::feed::streams::Streams;
+use crate::feed::writer::{Note, Writer};
+
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    pub process: ProcessArgs,
+    /// The archive: a folder, or s3://BUCKET/PREFIX. All of a cluster's feeders need the same one
+    #[arg(long, value_name = "PLACE")]
+    to: String,
+    /// Gather only this share of the records, such as 2/3. The feed needs a feeder for every share
+    #[arg(long, value_name = "I/N", default_value = "1/1")]
+    share: Share,
+    /// Encrypt to this age public key. If it is repeated, any one of the keys opens the archive. Only the first share's count
+    #[arg(long, value_name = "KEY")]
+    encrypt_to: Vec<String>,
+    /// Answer XREAD and XRANGE here, for all shares. Anything but a loopback address needs TLS
+    #[arg(long, value_name = "IP:PORT", requires = "users")]
+    listen: Option<SocketAddr>,
+    /// The routers' users file. SIGHUP reads it again
+    #[arg(long, value_name = "FILE", requires = "listen")]
+    users: Option<PathBuf>,
+    #[command(flatten)]
+    identities: IdentityFiles,
+    #[command(flatten)]
+    tls: TlsArgs,
+    #[command(flatten)]
+    s3: S3,
+}
+
+pub fn run(args: &Args, log: Arc<Log>) -> Result<()> {
+    let (mut stop, reload_wanted) = (args.process.watch_for_stop()?, SignalFlag::new(SIGHUP)?);
+    let mut readiness = Readiness::start(&args.process.probes)?;
+    let (recipients, identities) = (Recipients::parse(&args.encrypt_to)?.names(), args.identities.load()?);
+    ensure!(
+        args.listen.is_none() || identities.opens(&recipients),
+        "to serve an encrypted archive, give the --identity FILE of one of its --encrypt-to keys"
+    );
+    let (start, disk) = args.process.start(Role::Reader)?;
+    let (me, mut charter, mut network) =
+        (start.identity.clone(), start.charter.clone(), dialling_network(&start)?);
+    let share =
+        feed::Share { index: u32::try_from(args.share.index - 1)?, count: args.share.count.try_into()? };
+    let mut feeder =
+        Feeder::new(Router::open(start, open_files(&disk, &stop)?, now())?, share, None, BEAT_MS);
+    feeder.rest();
+
+    let streams = Arc::new(Streams::new(Archive::new(
+        crate::http::run(async { Vault::create(&args.to, &args.s3) })?,
+        identities,
+    )));
+    trust_readers(&streams, me.cluster, feeder.charter());
+    let ((tell, notes), waker) = (mpsc::channel(), network.waker());
+    let writer = Writer {
+        streams: streams.clone(),
+        signer: Signer { cluster: me.cluster, key: me.key.clone() },
+        share,
+        recipients,
+        reached: args.process.folder.data_dir.join("archived"),
+        tell: Box::new(move |note| _ = (tell.send(note), waker.wake())),
+    };
+    crate::http::run(writer.check())?;
+    let server = serve(args, &streams, feeder.charter(), log)?;
+    let write =
+        move || crate::http::run::<()>(async { writer.run().await }).expect("an event loop can be made");
+    std::thread::Builder::new().name("archive".into()).spawn(write)?;
+
+    let (mut events, mut verdict, mut stall) = (None, Err("it has yet to archive a beat"), None);
+    while stop.requested().is_none() {
+        let is_backed_up = pass_on(&mut feeder, &mut events);
+        network.turn(
+            &mut feeder,
+            if is_backed_up { Duration::from_millis(1) } else { Duration::MAX },
+            &mut |_, _| {},
+        )?;
+        for note in notes.try_iter() {
+            match note {
+                Note::Start { last, cut, events: sender } => {
+                    feeder.start_again(last);
+                    cut.into_iter().for_each(|cut| feeder.gather(cut));
+                    events = Some(sender);
+                }
+                Note::Archived(cut) => {
+                    feeder.archived(&cut);
+                    verdict = Ok(());
+                }
+                Note::Verdict(latest) => verdict = latest,
+            }
+        }
+        if !Arc::ptr_eq(&charter, feeder.charter()) {
+            charter = feeder.charter().clone();
+            trust_readers(&streams, me.cluster, &charter);
+        }
+        if let Some(server) = server.as_ref().filter(|_| reload_wanted.take()) {
+            reload(args, server);
+        }
+        if readiness.is_due() {
+            if let (None, Some(reason)) = (std::mem::replace(&mut stall, feeder.stall()), &stall) {
+                tracing::warn!(reason, "the feed waits for the nodes");
+            }
+            let verdict = match (charter.feeders.contains(&me.id), &stall) {
+                (false, _) => Err("the charter does not list it among the feeders"),
+                (_, Some(_)) => Err("it waits for the nodes"),
+                _ => verdict,
+            };
+            readiness.review(verdict, me.id, &charter, network.outbox());
+        }
+    }
+    readiness.set(STOPPING);
+    Ok(())
+}
+
+/// Gives the writer as many events as it has room for, and returns whether it had too little.
+fn pass_on(feeder: &mut Feeder, events: &mut Option<tokio::sync::mpsc::Sender<Event>>) -> bool {
+    if events.take_if(|events| events.is_closed()).is_some() {
+        feeder.rest();
+    }
+    let Some(events) = events else { return false };
+    while let Ok(room) = events.try_reserve() {
+        let Some(event) = feeder.poll() else { return false };
+        room.send(event);
+    }
+    true
+}
+
+/// Old manifests stay, whatever becomes of their feeders' keys and of their places in the charter.
+fn trust_readers(streams: &Streams, cluster: ClusterId, charter: &Charter) {
+    let readers = charter.members.iter().filter(|member| member.role == Role::Reader);
+    let keys = readers.flat_map(|member| member.former_keys.iter().chain([&member.key]));
+    streams.archive.trusted.set(cluster, keys.copied().collect());
+}
+
+fn serve(
+    args: &Args,
+    streams: &Arc<Streams>,
+    charter: &Charter,
+    log: Arc<Log>,
+) -> Result<Option<Arc<Server>>> {
+    let Some((address, users)) = args.listen.zip(args.users.as_ref()) else { return Ok(None) };
+    let mut service =
+        Service::new(users::load(users)?, u64::from_le_bytes(countersign_credentials::random()));
+    service.access = AccessLog::new(log, false);
+    let tls = args.tls.files().map(|files| files.load()).transpose()?;
+    let server =
+        Server::start(address, streams.clone(), service, tls, descriptors::spare(charter, Role::Reader) / 2)?;
+    tracing::info!(%address, "serving consumers");
+    Ok(Some(server))
+}
+
+/// Each file stands alone: a botched renewal must not keep a removed user in.
+fn reload(args: &Args, server: &Server) {
+    let users =
+        args.users.as_ref().map(|path| users::load(path).map(|users| server.service().set_users(users)));
+    let in_force = server.tls().clone();
+    let tls =
+        args.tls.files().map(|files| files.renew(in_force.as_ref()).map(|tls| *server.tls() = Some(tls)));
+    for (what, result) in [("users file", users), ("certificate", tls)] {
+        match result {
+            Some(Ok(())) => tracing::info!("read its {what} again"),
+            Some(Err(error)) => tracing::error!(%error, "the old {what} stays in force"),
+            None => {}
+        }
+    }
+}
