@@ -5,7 +5,9 @@ use std::fs::{self, File};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
+use countersign_testkit::Cluster;
 use tempfile::TempDir;
 
 const SHIM: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/shim.so"));
@@ -20,6 +22,8 @@ pub enum Field {
     DateOffsetSeconds,
     DeafTo,
     Hits,
+    FarFrom,
+    DelayMicros,
     DataDir,
 }
 
@@ -65,6 +69,16 @@ impl Board {
         );
         self.file.write_all_at(path, offset(slot, Field::DataDir)).expect("the board can be written");
         self.set(slot, Field::Pid, pid.into());
+    }
+
+    /// Lists the cluster's processes, and makes a round trip between any two of its sites take this long.
+    pub fn set_sites_apart(&self, cluster: &Cluster, round_trip: Duration) {
+        for (slot, member) in cluster.members().iter().enumerate() {
+            let far = cluster.members().iter().enumerate().filter(|(_, other)| other.site != member.site);
+            self.enroll(slot, cluster.pid(&member.name), &member.data_dir);
+            self.set(slot, Field::DelayMicros, round_trip.as_micros() as i64 / 2);
+            self.set(slot, Field::FarFrom, far.fold(0, |mask, (slot, _)| mask | 1 << slot));
+        }
     }
 
     pub fn set(&self, slot: usize, field: Field, value: i64) {

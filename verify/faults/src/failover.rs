@@ -15,6 +15,9 @@ pub struct Args {
     /// In six racks, of which one fails at a time
     #[arg(long, default_value_t = 6)]
     nodes: usize,
+    /// Put the racks in three sites with this round trip between them, and fail a whole site at a time
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration, conflicts_with = "while_recovering")]
+    sites_apart: Option<Duration>,
     #[arg(long, default_value_t = 600)]
     ranges: usize,
     /// Load only four keys, so that nearly all ranges are idle
@@ -30,9 +33,11 @@ pub struct Args {
 
 pub fn run(args: &Args) {
     let dead_after = args.dead_after;
-    let spec = Spec { nodes: args.nodes, ranges: args.ranges, routers: 2, dead_after, ..Spec::default() };
+    let mut spec = Spec { nodes: args.nodes, ranges: args.ranges, routers: 2, dead_after, ..Spec::default() };
+    spec.arguments.extend(args.sites_apart.map(|_| "--sites=3".to_owned()));
     let keys = if args.idle { 4 } else { 20_000 };
     let mut rig = Rig::start(spec, LoadSpec { keys, clients: 16, pipeline: 16, ..LoadSpec::default() }, 0);
+    args.sites_apart.into_iter().for_each(|round_trip| rig.set_sites_apart(round_trip));
     let mut lines = Vec::new();
     for &fault in &args.faults {
         let mut times_ms: Vec<_> =
@@ -47,9 +52,15 @@ pub fn run(args: &Args) {
 
 fn measure(rig: &mut Rig, args: &Args, fault: Fault, run: usize) -> u128 {
     let rack = |number: usize| rig.cluster.rack(&format!("r{}", number % rig.cluster.spec().racks + 1));
-    let (victims, neighbours) = (rack(run), rack(run + 1));
+    // The first site has the router through which ranges are tried.
+    let site = args.sites_apart.map(|_| rig.cluster.site(&format!("s{}", 2 + run % 2)));
+    let (victims, neighbours) = (site.unwrap_or_else(|| rack(run)), rack(run + 1));
     rig.cluster.wait_for_status("the victims lead ranges", |status| {
-        victims.iter().all(|victim| status.node(victim).leaders * 5 > status.node(victim).copies)
+        status
+            .nodes
+            .iter()
+            .filter(|node| victims.contains(&node.name))
+            .all(|node| node.leaders * 5 > node.copies)
     });
     // The router is to believe in the present leaders, and the ranges are to be asleep again.
     rig.write_everywhere();

@@ -12,5 +12,6 @@ mod ledger;
 pub mod logs;
 mod rig;
 
+pub use board::Board;
 pub use fault::Fault;
 pub use rig::{Findings, Rig, memory_bytes};

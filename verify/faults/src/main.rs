@@ -1,5 +1,6 @@
 //! The fault tests that run for long or measure time, and so are no part of `cargo test`.
 
+mod distance;
 mod failover;
 mod soak;
 
@@ -12,11 +13,14 @@ enum Command {
     Soak(soak::Args),
     /// Measure how soon after a fault every range takes a write
     Failover(failover::Args),
+    /// Measure what the distance between three sites costs
+    Distance(distance::Args),
 }
 
 fn main() {
     match Command::parse() {
         Command::Soak(args) => soak::run(&args),
         Command::Failover(args) => failover::run(&args),
+        Command::Distance(args) => distance::run(&args),
     }
 }

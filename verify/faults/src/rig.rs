@@ -56,6 +56,10 @@ impl Rig {
         rig
     }
 
+    pub fn set_sites_apart(&self, round_trip: Duration) {
+        self.board.set_sites_apart(&self.cluster, round_trip);
+    }
+
     /// Adds checked transactions across tags to the load.
     pub fn pay_across_tags(&self) {
         self.ledger.pay_across_tags();

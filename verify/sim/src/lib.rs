@@ -70,6 +70,8 @@ pub enum Mode {
     Forks,
     /// Only crashes, power losses, pauses, partitions and outages of hours, with no operator. Ranges must serve in time.
     Outages,
+    /// The same in three sites, of which one at a time is lost.
+    Sites,
     /// As the first, but disks also lose writes while other copies are silent for long.
     Disks,
     /// As the first, but a disk also loses writes after it has shut a voter out, beside a leader whose own disk lags.
@@ -115,6 +117,8 @@ fn run_world(mut world: World<'_>, seed: u64) -> Result<Tally, Failure> {
         }
         if mode == Mode::Outages {
             world.endure_outages()?
+        } else if mode == Mode::Sites {
+            world.lose_sites()?
         } else {
             world.weather_storms()?
         }

@@ -111,7 +111,8 @@ pub struct World<'a> {
 impl<'a> World<'a> {
     pub fn new(seed: u64, mode: Mode, feeders: usize, tracer: Option<Tracer<'a>>) -> Self {
         let mut random = Random::seed_from_u64(seed);
-        let mut scenario = Scenario::draw(&mut random, feeders);
+        let draw = if mode == Mode::Sites { Scenario::draw_for_sites } else { Scenario::draw };
+        let mut scenario = draw(&mut random, feeders);
         if mode == Mode::Outages {
             scenario.keep_only_outages(&mut random);
         }

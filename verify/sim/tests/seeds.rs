@@ -96,6 +96,14 @@ fn ranges_serve_in_time_through_outages_with_no_operator() {
 }
 
 #[test]
+fn ranges_serve_in_time_when_a_site_is_lost() {
+    let total = run_all(Mode::Sites, 0..16);
+    for what in ["sites lost: crash", "sites lost: power loss", "sites lost: partition", "operator: sites"] {
+        assert!(total.count(what) > 0, "no seed had any {what:?}:\n{total}");
+    }
+}
+
+#[test]
 fn no_write_is_lost_with_a_disk_while_its_other_holder_is_silent() {
     let total = run_all(Mode::Disks, 0..40);
     for what in ["wound: last synced moments lost", "new key: replaced host"] {

@@ -7,6 +7,8 @@ pub struct Status {
     pub ranges: u64,
     pub under_replicated: u64,
     pub short_of_racks: u64,
+    #[serde(default)]
+    pub short_of_sites: u64,
     pub min_voters: u64,
     pub moves_open: u64,
     pub moves_done: u64,

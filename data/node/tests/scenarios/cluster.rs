@@ -135,7 +135,7 @@ impl Cluster {
         Self::found(genesis, 0)
     }
 
-    fn found(mut genesis: Genesis, missed_bytes: u64) -> Self {
+    pub fn found(mut genesis: Genesis, missed_bytes: u64) -> Self {
         let others = [("r0", Role::Router), ("r1", Role::Router), ("observer", Role::Observer)];
         let charter = &mut genesis.charter;
         charter.members.extend(others.map(|(name, role)| testbed::member(name.into(), role, String::new())));

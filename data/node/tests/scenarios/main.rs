@@ -33,6 +33,7 @@ mod refusals;
 mod repairs;
 mod replies;
 mod revoked;
+mod sites;
 mod slow_nodes;
 mod sources;
 mod splits;

@@ -23,6 +23,7 @@ mod reading;
 mod restarts;
 mod retirement;
 mod service;
+mod sites;
 mod spare;
 mod upgrades;
 

@@ -10,6 +10,7 @@ mod forgetting;
 mod isolation;
 mod mix_ups;
 mod outages;
+mod sites;
 mod trouble;
 mod wounds;
 

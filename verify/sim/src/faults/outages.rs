@@ -18,12 +18,12 @@ use crate::scenario::{Scenario, pick};
 use crate::world::World;
 use crate::{MS, Micros, Random, SECOND, Verdict};
 
-const FAILOVER: Micros = 2 * SECOND;
+pub(super) const FAILOVER: Micros = 2 * SECOND;
 /// After a storm, the processes also have to find each other, and the log.
 const BACK_WITHIN: Micros = 10 * SECOND;
 const WHOLE_WITHIN: Micros = 120 * SECOND;
 /// `status` can know of no fault that came after the last heartbeat, by a clock that runs slow.
-const HEARD_WITHIN: Micros = HEARTBEAT_MS * MS * 5 / 4;
+pub(super) const HEARD_WITHIN: Micros = HEARTBEAT_MS * MS * 5 / 4;
 /// A node that loses power has a proof only against voters that had failed this much earlier.
 const SHUT_OUT_WITHIN: Micros = 3 * SECOND;
 const LOOK_EVERY: Micros = 50 * MS;
@@ -103,7 +103,7 @@ impl World<'_> {
         words.into_iter().filter(|&(_, approvers)| approvers >= 3).map(|(range, _)| range).collect()
     }
 
-    fn await_whole(&mut self, is_any_enough: bool) -> Verdict<Vec<RangeId>> {
+    pub(super) fn await_whole(&mut self, is_any_enough: bool) -> Verdict<Vec<RangeId>> {
         let deadline = self.time + WHOLE_WITHIN;
         loop {
             let whole = self.ranges_called_whole();

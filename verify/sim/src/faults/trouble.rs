@@ -89,7 +89,7 @@ impl Trouble {
 }
 
 impl World<'_> {
-    fn everyone(&self) -> Vec<ProcessId> {
+    pub(super) fn everyone(&self) -> Vec<ProcessId> {
         self.processes
             .iter()
             .filter(|process| process.role != Role::Observer)

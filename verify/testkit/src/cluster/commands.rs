@@ -49,7 +49,10 @@ impl Cluster {
 
     pub fn try_enact(&self, change: &str) -> Result<(), String> {
         let proposal = format!("../{}", change.replace(' ', "-"));
-        let sign = |operator| format!("sign {proposal} --charter charter --key keys/operator{operator}.key");
+        let allowed = change.find(" --allow ").map_or("", |at| &change[at..]);
+        let sign = |operator| {
+            format!("sign {proposal} --charter charter --key keys/operator{operator}.key{allowed}")
+        };
         let (draft, submit) =
             (format!("draft {change} --dir . --out {proposal}"), format!("submit {proposal} --dir ."));
         for line in [draft, sign(1), sign(2), submit] {

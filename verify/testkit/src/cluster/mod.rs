@@ -57,6 +57,7 @@ pub struct Member {
     pub name: String,
     pub role: String,
     pub rack: Option<String>,
+    pub site: Option<String>,
     pub argv: Vec<String>,
     pub data_dir: PathBuf,
     pub log: PathBuf,
@@ -188,6 +189,11 @@ impl Cluster {
     /// The storage nodes of a rack.
     pub fn rack(&self, rack: &str) -> Vec<String> {
         self.names(|member| member.role == "node" && member.rack.as_deref() == Some(rack))
+    }
+
+    /// Every process of a site.
+    pub fn site(&self, site: &str) -> Vec<String> {
+        self.names(|member| member.site.as_deref() == Some(site))
     }
 
     /// Kills the processes, and clears their pages as a reboot does.

@@ -1,0 +1,66 @@
+//! The loss of a whole site.
+
+use std::collections::BTreeSet;
+
+use countersign_testbed::{genesis, give_sites};
+use countersign_types::command::{Command, Op};
+use countersign_types::machine::TICK_MS;
+use countersign_types::{Millis, ProcessId};
+
+use crate::cluster::{Cluster, DEAD_AFTER_MS, bytes};
+
+fn three_sites(nodes: usize, racks: usize, ranges: usize) -> (Cluster, Vec<ProcessId>) {
+    let mut genesis = genesis(nodes, racks, ranges);
+    give_sites(&mut genesis.charter, 3);
+    let site = genesis.charter.sites["s0"].iter().copied().collect();
+    (Cluster::found(genesis, 0), site)
+}
+
+/// Returns the time until the last range has taken a write.
+fn write_everywhere(cluster: &mut Cluster) -> Millis {
+    let set = |range| Command::One(Op::Set { key: bytes(&format!("k{range:09}")), value: bytes("x") });
+    let (began_ms, mut left) = (cluster.now_ms(), BTreeSet::from_iter(0..cluster.map().range_count() as u64));
+    left.iter().for_each(|&range| cluster.submit_tagged(0, range, set(range)));
+    while !left.is_empty() {
+        assert!(cluster.now_ms() < began_ms + 30_000, "{left:?} take no write");
+        let now = cluster.now;
+        match cluster.dispatcher(0).poll_done(now) {
+            Some((range, Ok(_))) => _ = left.remove(&range),
+            Some((range, Err(_))) => cluster.submit_tagged(0, range, set(range)),
+            None => cluster.run(TICK_MS),
+        }
+        cluster.history.clear();
+    }
+    cluster.now_ms() - began_ms
+}
+
+/// Half of each node's partners fall silent, which must not be taken for congestion.
+#[test]
+fn every_range_of_a_large_cluster_takes_a_write_within_two_seconds_of_a_sites_loss() {
+    let size = |name, usual| std::env::var(name).map_or(usual, |it: String| it.parse().unwrap());
+    let (mut cluster, site) = three_sites(size("NODES", 450), 30, size("RANGES", 3_000));
+    let t = std::time::Instant::now();
+    write_everywhere(&mut cluster);
+    cluster.run(size("WAIT", 0) as u64);
+    site.iter().for_each(|&node| cluster.lose_power(node));
+    let took_ms = write_everywhere(&mut cluster);
+    println!("TOOK {took_ms} {:?}", t.elapsed());
+    assert!(took_ms <= 2_000, "it took {took_ms} ms");
+}
+
+#[test]
+fn a_site_that_fails_node_by_node_has_no_deaths_and_no_moves() {
+    let (mut cluster, site) = three_sites(12, 6, 24);
+    write_everywhere(&mut cluster);
+    for &node in &site {
+        cluster.lose_power(node);
+        cluster.run(400);
+    }
+    cluster.run(3 * DEAD_AFTER_MS);
+    write_everywhere(&mut cluster);
+    let map = cluster.map();
+    assert!(site.iter().all(|&node| map.is_silent(node)), "{}", cluster.describe());
+    assert_eq!((map.orders().len(), map.moves_done(), map.term()), (0, 0, 0));
+    site.iter().for_each(|&node| cluster.start(node));
+    cluster.settle();
+}

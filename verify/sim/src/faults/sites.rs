@@ -1,0 +1,110 @@
+//! Three sites, of which one at a time is lost. No operator helps, and in some seeds the coordinator lies.
+//!
+//! Every range must serve within 2 s, no node of the site may be declared dead, and no copy may leave it.
+
+use std::sync::Arc;
+
+use countersign_types::order::Task;
+use countersign_types::{Charter, ProcessId, Role};
+use rand::RngExt;
+
+use super::outages::{FAILOVER, HEARD_WITHIN};
+use crate::scenario::{Scenario, pick};
+use crate::world::World;
+use crate::{Micros, Mode, Random, SECOND, Verdict};
+
+const SITES: [&str; 3] = ["east", "west", "north"];
+/// A stalled node is skipped for ten times the charter's time, and the moves home come after that.
+const SPREAD_WITHIN: Micros = 120 * SECOND;
+
+/// The first site has two approvers, so its loss stops the log too. Routers stand outside, with their clients.
+fn give_sites(charter: &mut Charter) {
+    for role in [Role::Node, Role::Approver, Role::Coordinator] {
+        for (id, site) in Vec::from_iter(charter.with_role(role)).into_iter().zip(SITES.iter().cycle()) {
+            charter.members[usize::from(id.0)].rack = format!("rack{}", id.0);
+            charter.set_site(id, Some(site));
+        }
+    }
+}
+
+impl Scenario {
+    /// Half of the clusters are founded with sites, and the others adopt them.
+    pub fn draw_for_sites(random: &mut Random, feeders: usize) -> Self {
+        let mut scenario = loop {
+            let scenario = Self::draw(random, feeders);
+            if scenario.with_role(Role::Node).len() >= 6 {
+                break scenario;
+            }
+        };
+        let liar = scenario.lying_coordinator;
+        scenario.keep_only_outages(random);
+        scenario.lying_coordinator = liar;
+        if random.random() {
+            give_sites(&mut Arc::make_mut(&mut scenario.genesis).charter);
+            scenario.identities.iter_mut().for_each(|it| it.cluster = scenario.genesis.cluster());
+        }
+        scenario
+    }
+}
+
+impl World<'_> {
+    pub fn lose_sites(&mut self) -> Verdict {
+        // Between the losses of sites, the faults and the checks are those of plain outages.
+        self.mode = Mode::Outages;
+        if self.log.map.charter().sites.is_empty() {
+            let mut charter = self.next_charter();
+            give_sites(&mut charter);
+            self.note("operator: sites", format_args!(""));
+            self.operator.begin_decision();
+            self.submit_charter(charter);
+        }
+        for _ in 0..self.random.random_range(2..=3) {
+            self.storm()?;
+            self.end_trouble()?;
+            self.run_for(HEARD_WITHIN)?;
+            self.lose_a_site()?;
+        }
+        Ok(())
+    }
+
+    fn lose_a_site(&mut self) -> Verdict {
+        let is_spread = |world: &World| {
+            let map = &world.log.map;
+            let is_well = |range| !map.depends_on_a_site(range) && map.due(range).is_none();
+            world.operator.is_idle() && map.orders().len() == 0 && map.ranges().all(is_well)
+        };
+        ensure!(
+            self.run_until(SPREAD_WITHIN, |world| is_spread(world))?,
+            "ranges do not spread over the sites"
+        );
+        self.await_whole(false)?;
+        let name = pick(&mut self.random, &SITES);
+        let site: Vec<ProcessId> = self.log.map.charter().sites[name].iter().copied().collect();
+        let how = pick(&mut self.random, &["crash", "power loss", "partition"]);
+        self.note(&format!("sites lost: {how}"), format_args!("{name}"));
+        self.harm.expect_deaths(Micros::MAX);
+        match how {
+            "partition" => self.network.cut(&site, &self.everyone(), true, true),
+            _ => site.iter().try_for_each(|&id| self.stop(id, how == "crash"))?,
+        }
+        self.transfers.note_failure();
+        if let Some(lack) = self.probe(|_| true, FAILOVER)? {
+            return Err(format!("W1: 2 s after the site {name} was lost, {lack}"));
+        }
+        let stay = self.random.random_range(0..4 * self.scenario.dead_after());
+        self.run_for(stay)?;
+        let map = &self.log.map;
+        let dead = site.iter().find(|&&node| map.is_dead(node) && map.copies_on(node) > 0);
+        ensure!(dead.is_none(), "R9: {dead:?} of the lost site is declared dead");
+        let leaves = |task: &Task| match task {
+            Task::Move { add: Some(to), remove: Some(from), .. } => {
+                site.contains(&from.node) && !site.contains(&to.node)
+            }
+            _ => false,
+        };
+        ensure!(!map.orders().any(|order| leaves(&order.task)), "R5: a copy is leaving the lost site");
+        self.end_trouble()?;
+        self.harm.expect_deaths(self.time);
+        self.run_for(HEARD_WITHIN)
+    }
+}
