@@ -185,9 +185,9 @@ impl DryRun<'_> {
         self.check_death(named).map(|()| testimony::declare_dead(&mut self.0, named.node))
     }
 
-    /// Puts a charter in force that operators have yet to sign.
-    pub fn try_amendment(&mut self, next: &Charter) -> Result<(), Refusal> {
-        operators::check_amendment(self, next)?;
+    /// Puts a charter in force that operators have yet to sign, as if the `drained` nodes were empty.
+    pub fn try_amendment(&mut self, next: &Charter, drained: &[ProcessId]) -> Result<(), Refusal> {
+        operators::check_amendment(self, next, drained)?;
         self.try_epoch(next)
     }
 

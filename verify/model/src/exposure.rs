@@ -64,7 +64,7 @@ fn ranking(map: &Map) -> impl Iterator<Item = ProcessId> {
     let (mut map, mut charter) = (map.clone(), (**map.charter()).clone());
     let next_window = move || {
         let mut dry_run = map.dry_run();
-        dry_run.try_amendment(&charter).ok()?;
+        dry_run.try_amendment(&charter, &[]).ok()?;
         let window = dry_run.window(VALUABLE);
         window.iter().for_each(|node| charter.members[usize::from(node.0)].standing = Standing::Draining);
         Some(window)

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use countersign_credentials::{generate_key, read_toml};
 use countersign_types::{Charter, Member, ProcessId, PublicKey, Role, RulesVersion, Standing};
 
-use super::rotation::rotate;
+use super::rotation::with_key;
 use crate::setup::inventory::Entries;
 use crate::setup::limits::{LimitChanges, Time};
 use crate::upkeep::selection::{Selection, serving};
@@ -106,7 +106,7 @@ pub enum Amendment {
         #[arg(long, value_name = "NAME")]
         purger: Vec<String>,
     },
-    /// Change nothing, which tells the cluster that operators have seen a drift warning
+    /// Change nothing. That ends a drift warning, and voids every amendment that has been drafted but not submitted
     Acknowledge,
 }
 
@@ -129,10 +129,9 @@ impl Amendment {
             }
             Self::Revoke(processes) => {
                 // No one ever holds these keys' secret halves.
-                processes
-                    .members(was)?
-                    .into_iter()
-                    .for_each(|id| rotate(&mut next, id, generate_key().public()));
+                for at in processes.members(was)?.into_iter().map(|id| usize::from(id.0)) {
+                    next.members[at] = with_key(&was.members[at], generate_key().public());
+                }
             }
             Self::Edit { name, address, rack, site, weight } => {
                 let id = serving(was, name)?;

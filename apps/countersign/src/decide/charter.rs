@@ -8,6 +8,7 @@ use serde_json::json;
 use super::diff;
 use crate::inspect::{Access, Panel};
 use crate::output::{note, place, say, say_json, say_table, word};
+use crate::setup::inventory::Inventory;
 use crate::setup::limits;
 
 #[derive(Debug, clap::Args)]
@@ -18,6 +19,9 @@ pub struct Args {
     /// Print only the names of the members in these roles, for a script to go through
     #[arg(long, value_name = "ROLE", num_args = 1.., value_parser = parse_role, conflicts_with = "json")]
     names: Vec<Role>,
+    /// Print it as an inventory, to edit for `draft apply`
+    #[arg(long, conflicts_with_all = ["json", "names"])]
+    inventory: bool,
     /// Print JSON
     #[arg(long)]
     json: bool,
@@ -29,11 +33,13 @@ fn parse_role(word: &str) -> serde_json::Result<Role> {
     serde_json::from_value(word.into())
 }
 
-pub fn run(Args { fetch, names, json, access }: Args) -> Result<()> {
+pub fn run(Args { fetch, names, inventory, json, access }: Args) -> Result<()> {
     let file = if fetch { fetch_newest(&access)? } else { access.charters()? };
     let (cluster, charter) = (file.lineage.cluster(), file.lineage.newest());
     if !names.is_empty() {
         names.iter().flat_map(|&role| charter.with_role(role)).for_each(|id| say(charter.name(id)));
+    } else if inventory {
+        say(Inventory::text_of(charter));
     } else if json {
         say_json(&json!({ "cluster": cluster, "charter": charter }));
     } else {

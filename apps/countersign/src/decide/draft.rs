@@ -10,12 +10,12 @@ use countersign_chain::Ledger;
 use countersign_rules::bounds::DRAW_INTERVAL_MS;
 use countersign_rules::{Entry, Map, OperatorMerge, OperatorSplit, Refusal, Unpin, Waiver};
 use countersign_types::command::Route;
-use countersign_types::{Bytes, Charter, PublicKey, RulesVersion};
+use countersign_types::{Bytes, Charter, PublicKey, Role, RulesVersion};
 
 use super::amend::Amendment;
-use super::proposal::{Proposal, unsigned};
+use super::proposal::{Proposal, charter_in, unsigned};
 use super::review::Review;
-use super::{epoch, rebuild, retirement, rotation, upgrade};
+use super::{apply, epoch, rebuild, retirement, rotation, upgrade};
 use crate::disputes::settle;
 use crate::export_file::write_new;
 use crate::inspect::{Access, Overview};
@@ -43,6 +43,8 @@ pub struct Args {
 
 #[derive(Debug, clap::Subcommand)]
 enum Change {
+    /// Make the cluster what an inventory describes. Nodes that it leaves out are drained, and then retired
+    Apply { inventory: PathBuf },
     #[command(flatten)]
     Amend(Amendment),
     /// Give a process a new key, or many in steps. An old key opens nothing from then on
@@ -107,7 +109,19 @@ pub fn run(Args { change, out, json, allowed, access }: Args) -> Result<()> {
     };
     upgrade::check(&mut panel, base.map().charter(), &decisions)?;
     findings.slips.extend(retirement::slips(&mut panel, &decisions)?);
-    let mut proposal = Proposal::new(&base, decisions);
+    // Whatever gives up copies counts only on the very charter that its review saw.
+    let map = base.map();
+    let drops_copies = |next: &Charter| {
+        map.charter()
+            .with_role(Role::Node)
+            .any(|it| next.role(it).is_none() && map.is_dead(it) && map.load(it).held > 0)
+    };
+    let whole = match change {
+        Change::Rebuild(_) => true,
+        Change::Apply { .. } => false,
+        _ => decisions.iter().filter_map(charter_in).any(drops_copies),
+    };
+    let mut proposal = Proposal::new(&base, decisions, whole);
     if let Change::Epoch(args) = &change {
         (proposal, findings.slips) = epoch::draft(args, &mut panel, &base)?;
     }
@@ -151,10 +165,12 @@ impl Change {
                 if let Some((name, to)) = name.as_ref().zip(*to) {
                     keys.insert(serving(charter, name)?, to);
                 }
-                let steps = rotation::steps(map, &keys);
-                ensure!(!steps.is_empty(), "that would change nothing; see `countersign charter --fetch`");
-                steps.into_iter().map(|step| Entry::Amendment(unsigned(step))).collect()
+                let wanted = keys
+                    .into_iter()
+                    .filter_map(|(id, key)| Some((id, rotation::with_key(charter.member(id)?, key))));
+                amendments(rotation::steps(map, charter, &wanted.collect()))?
             }
+            Self::Apply { inventory } => amendments(apply::steps(map, inventory)?)?,
             Self::Split { keys } => splits(map, keys)?,
             Self::Settle(_) | Self::Vouch | Self::Rebuild(_) | Self::Epoch(_) => Vec::new(),
             Self::Merge { key, through } => vec![merge(map, key, through.as_ref().unwrap_or(key))?],
@@ -166,6 +182,11 @@ impl Change {
             }
         })
     }
+}
+
+fn amendments(steps: Vec<Charter>) -> Result<Vec<Entry>> {
+    ensure!(!steps.is_empty(), "that would change nothing; see `countersign charter --fetch`");
+    Ok(steps.into_iter().map(|step| Entry::Amendment(unsigned(step))).collect())
 }
 
 /// No start's id or ticket comes twice, so the decision says nothing of any later wait. A charter names one for each

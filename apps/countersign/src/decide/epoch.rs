@@ -123,7 +123,7 @@ impl Beyond {
         let (was, logged) = (self.charters.newest(), base.map().charter());
         // Only the newest rules catch up with a discarded branch, and every program that can link to this one has them.
         let mut next =
-            Charter { number: self.highest_number() + 1, rules: RulesVersion::NEWEST, ..was.clone() };
+            Charter { number: self.highest_number() + 1, rules: RulesVersion::NEWEST, ..was.successor() };
         next.lapses_ms = Some(countersign_net::now().unix_ms.saturating_add(*life_ms));
         next.purgers =
             was.serving().map(|(id, _)| id).filter(|&id| was.may_purge(id)).chain(next.purgers).collect();
@@ -243,7 +243,7 @@ impl Beyond {
 /// the rules.
 pub fn undone(was: &Charter, next: &Charter) -> Option<Slip> {
     let mut kept = Charter { number: was.number, rules: was.rules, follows: was.follows, ..next.clone() };
-    kept.lapses_ms = was.lapses_ms;
+    (kept.lapses_ms, kept.recent) = (was.lapses_ms, was.recent.clone());
     if was.rules < RulesVersion::V3 {
         kept.purgers.clear();
     }

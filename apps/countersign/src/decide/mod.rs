@@ -5,11 +5,13 @@
 //! signer's own program works out what it means.
 
 mod amend;
+mod apply;
 pub mod charter;
 pub mod diff;
 pub mod draft;
 mod epoch;
 mod proposal;
+mod rebase;
 mod rebuild;
 mod retirement;
 mod review;

@@ -9,12 +9,14 @@ use countersign_chain::{Ledger, Lineage};
 use countersign_credentials::{CharterFile, write_private};
 use countersign_rules::{Entry, Rebuild};
 use countersign_types::block::Epoch;
-use countersign_types::charter::Endorsed;
+use countersign_types::charter::{Change, Endorsed};
 use countersign_types::dispute::Settlement;
 use countersign_types::{
     Bytes, Charter, ClusterId, Hash, PublicKey, RulesVersion, SecretKey, Signable, codec,
 };
 use serde::{Deserialize, Serialize};
+
+use super::rebase::rebase;
 
 const HEADING: &[u8] = b"countersign proposal 2\n";
 /// Of 0.2.0 and earlier, whose proposals end before `settlement`.
@@ -57,11 +59,17 @@ fn predecessor(was: &Charter, next: &Charter) -> Option<Hash> {
 }
 
 impl Proposal {
-    pub fn new(base: &Ledger, mut decisions: Vec<Entry>) -> Self {
+    /// Its amendments are signed as [`Change`]s where they can be, unless they are to be signed `whole`.
+    pub fn new(base: &Ledger, mut decisions: Vec<Entry>, whole: bool) -> Self {
         let mut was = &**base.map().charter();
         for decision in &mut decisions {
             if let Entry::Amendment(Endorsed { value: next, .. }) = decision {
-                (next.follows, next.lapses_ms) = (predecessor(was, next), None);
+                (next.follows, next.lapses_ms, next.recent) = (predecessor(was, next), None, Vec::new());
+                if let Some(change) = Change::draft(was, next).filter(|_| !whole) {
+                    *next = change
+                        .applied_to(was)
+                        .expect("a change applies to the charter that it was drafted on");
+                }
                 was = next;
             }
         }
@@ -134,20 +142,16 @@ impl Proposal {
         Ok((proposal, base))
     }
 
-    /// Checks that it builds on the charters that are known to be in force. A signature gives the whole next charter,
+    /// Checks that it builds on the charters that are known to be in force. A signature may give the whole next charter,
     /// and a review shows only how that differs from the one in `base`.
     pub fn check_base(&self, base: &Ledger, known: &Lineage) -> Result<()> {
         let (line, drafted_on, today) = (base.lineage(), base.map().charter(), known.newest());
         known.check_line(line).context(RIVAL)?;
-        for next in self.decisions.iter().filter_map(charter_in).filter(|next| next.number <= today.number) {
-            ensure!(
-                known.holds(next),
-                "the cluster has changed since this was drafted (charter {} is in force); draft it again",
-                today.number
-            );
-        }
+        rebase(&self.decisions, drafted_on, known)?;
         // An epoch may keep another branch than the file's, and its review is also against the file.
-        if let [Entry::Epoch(_)] = &self.decisions[..] {
+        if let [Entry::Epoch(epoch)] = &self.decisions[..] {
+            // No review shows that list, which could let old changes be replayed.
+            ensure!(!epoch.value.charter.is_change(), "an epoch's charter may list no recent changes");
             return Ok(());
         }
         let is_later =
@@ -159,7 +163,10 @@ impl Proposal {
             ensure!(
                 matches!(decision, Entry::Amendment(_))
                     && Some(next.number) == was.number.checked_add(1)
-                    && next.follows == predecessor(was, next),
+                    && match next.is_change() {
+                        true => Change::between(was, next).is_some(),
+                        false => next.follows == predecessor(was, next),
+                    },
                 "its steps do not follow charter {}, on which it was drafted",
                 drafted_on.number
             );
@@ -184,29 +191,38 @@ impl Proposal {
 
     /// `charter` is the one that it would replace.
     pub fn sign(&mut self, key: &SecretKey, charter: &Charter) -> Result<()> {
-        self.endorsements(charter).try_for_each(|(scope, it)| it.map(|it| it.sign(&scope, key)))
+        self.for_each_endorsement(charter, |scope, it| it.sign(scope, key))
     }
 
-    /// Each with what it is signed for. A rebuild is the last decision.
-    fn endorsements(
+    /// Each comes with what it is signed for.
+    fn for_each_endorsement(
         &mut self,
         charter: &Charter,
-    ) -> impl Iterator<Item = (ClusterId, Result<&mut dyn Endorsement>)> {
-        let (cluster, last) = (self.cluster, self.decisions.iter().rev().find_map(charter_in));
-        let of_rebuild = Rebuild::scope(cluster, last.unwrap_or(charter));
-        let scope =
-            move |decision: &Entry| if let Entry::Rebuild(_) = decision { of_rebuild } else { cluster };
-        let settlement = self.settlement.as_mut().map(|it| (cluster, Ok(it as &mut dyn Endorsement)));
-        self.decisions.iter_mut().map(move |it| (scope(it), endorsement(it))).chain(settlement)
+        mut visit: impl FnMut(&ClusterId, &mut dyn Endorsement),
+    ) -> Result<()> {
+        let mut was = charter;
+        for decision in &mut self.decisions {
+            match decision {
+                Entry::Amendment(amendment) if amendment.value.is_change() => {
+                    let mut change = amendment.change(was).context("its steps do not follow each other")?;
+                    visit(&self.cluster, &mut change);
+                    amendment.signatures = change.signatures;
+                }
+                Entry::Rebuild(rebuild) => visit(&Rebuild::scope(self.cluster, was), rebuild),
+                _ => visit(&self.cluster, endorsement(decision)?),
+            }
+            was = charter_in(decision).unwrap_or(was);
+        }
+        self.settlement.iter_mut().for_each(|settlement| visit(&self.cluster, settlement));
+        Ok(())
     }
 
     /// The operators of `charter` who have signed every decision.
     pub fn signers(&mut self, charter: &Charter) -> Result<Vec<PublicKey>> {
         let mut signers = charter.operators.clone();
-        for (scope, endorsement) in self.endorsements(charter) {
-            let endorsement = endorsement?;
-            signers.retain(|operator| endorsement.is_signed_by(&scope, operator));
-        }
+        self.for_each_endorsement(charter, |scope, it| {
+            signers.retain(|operator| it.is_signed_by(scope, operator))
+        })?;
         Ok(signers)
     }
 }

@@ -2,10 +2,10 @@
 
 use anyhow::Result;
 use countersign_chain::Lineage;
-use countersign_rules::Entry;
+use countersign_rules::{Entry, Map};
 use countersign_types::report::Kind;
 use countersign_types::status::{NodeState, NodeStatus};
-use countersign_types::{ProcessId, Role, Standing};
+use countersign_types::{Charter, ProcessId, Role, Standing};
 
 use super::proposal::charter_in;
 use crate::inspect::{Overview, Panel, alerts};
@@ -14,7 +14,7 @@ use crate::setup::slips::Slip;
 /// A node that has been repaired around is empty by the map, but keeps dropped writes, and its versions of disputed
 /// rows. A rebuild or an epoch retires only what is lost.
 pub fn slips(panel: &mut Panel, decisions: &[Entry]) -> Result<Vec<Slip>> {
-    let [decision @ Entry::Amendment(_)] = decisions else { return Ok(Vec::new()) };
+    let [.., decision @ Entry::Amendment(_)] = decisions else { return Ok(Vec::new()) };
     let (was, next) = (panel.charter().clone(), charter_in(decision).expect("an amendment is a charter"));
     let retired = Vec::from_iter(was.with_role(Role::Node).filter(|&node| next.role(node).is_none()));
     if retired.is_empty() {
@@ -37,6 +37,13 @@ pub fn slips(panel: &mut Panel, decisions: &[Entry]) -> Result<Vec<Slip>> {
         slips.extend(awaited(&overview, name));
     }
     Ok(slips)
+}
+
+/// The draining nodes that `next` retires, and that must first be empty.
+pub fn undrained(map: &Map, next: &Charter) -> Vec<ProcessId> {
+    let draining =
+        map.charter().serving().filter(|(_, it)| it.standing == Standing::Draining && next.is_change());
+    draining.map(|(id, _)| id).filter(|&node| next.role(node).is_none() && map.load(node).held > 0).collect()
 }
 
 /// A node goes by the charters that it has seen, and may have missed the end of a drain.

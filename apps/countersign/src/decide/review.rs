@@ -13,6 +13,7 @@ use countersign_types::{Charter, ClusterId, Height, Millis, ProcessId, PublicKey
 use serde::Serialize;
 
 use super::proposal::{Proposal, charter_in};
+use super::retirement::undrained;
 use super::rotation::cut_off;
 use super::{diff, epoch};
 use crate::disputes::settle;
@@ -62,15 +63,30 @@ impl Review {
         };
         review.signer_names = review.signers.iter().map(|key| diff::operator(&charter, key)).collect();
         review.changes.extend(proposal.settlement.iter().flat_map(|it| settle::changes(&it.value)));
+        let (mut drained, mut has_foreseen) = (Vec::new(), false);
         let is_current = charter.number == map.charter().number;
         let mut dry_run = base.dry_run();
         for decision in &proposal.decisions {
             let was = if let Entry::Epoch(_) = decision { &charter } else { dry_run.charter() }.clone();
             match decision {
                 Entry::Amendment(amendment) => {
-                    review.amend(&mut dry_run, &amendment.value)?;
+                    let awaited = undrained(&dry_run, &amendment.value);
+                    if !awaited.is_empty() {
+                        // The map cannot show the drain as done, so it is of no use for the moves from here on.
+                        if !std::mem::replace(&mut has_foreseen, true) {
+                            review.foresee_moves(&dry_run);
+                        }
+                        let names = Vec::from_iter(awaited.iter().map(|&node| was.name(node))).join(" ");
+                        let step = review.steps.len() + 1;
+                        review
+                            .assessment
+                            .consequences
+                            .push(format!("step {step} waits until these are empty: {names}"));
+                    }
+                    review.amend(&mut dry_run, &amendment.value, &awaited)?;
+                    drained.extend(awaited);
                     review.assessment.slips.extend(lost_quorum(&was, &dry_run));
-                    review.assessment.slips.extend(lost_majorities(&was, &dry_run));
+                    review.assessment.slips.extend(lost_majorities(&was, &dry_run, &drained));
                 }
                 Entry::Epoch(epoch) => review.begin_epoch(&mut dry_run, head, &charter, &epoch.value)?,
                 Entry::Waiver(waiver) => review.waive(&dry_run, &waiver.value)?,
@@ -85,15 +101,18 @@ impl Review {
                 .push(cut_off(&was, dry_run.charter()).iter().map(|&id| was.name(id).to_owned()).collect());
         }
         // A map that lacks amendments also lacks the moves that they caused.
-        if is_current && proposal.decisions.iter().any(|decision| charter_in(decision).is_some()) {
+        if is_current
+            && !has_foreseen
+            && proposal.decisions.iter().any(|decision| charter_in(decision).is_some())
+        {
             review.foresee_moves(&dry_run);
         }
         Ok(review)
     }
 
-    fn amend(&mut self, dry_run: &mut DryRun<'_>, next: &Charter) -> Result<()> {
+    fn amend(&mut self, dry_run: &mut DryRun<'_>, next: &Charter, drained: &[ProcessId]) -> Result<()> {
         let was = dry_run.charter().clone();
-        try_amendment(dry_run, next)?;
+        try_amendment(dry_run, next, drained)?;
         self.compare(&was, next)
     }
 
@@ -277,11 +296,15 @@ fn lost_quorum(was: &Charter, map: &Map) -> Option<Slip> {
     (steady.count() < QUORUM).then(|| Slip::new("approvers", reason))
 }
 
-/// Counts the ranges that the amendment takes a voter from, and leaves without a majority.
-fn lost_majorities(was: &Charter, map: &Map) -> Option<Slip> {
+/// Counts the ranges that the amendment takes a voter from, and leaves without a majority. The `drained` nodes will be empty.
+fn lost_majorities(was: &Charter, map: &Map, drained: &[ProcessId]) -> Option<Slip> {
     let retired = was.with_role(Role::Node).filter(|&node| map.charter().role(node).is_none());
-    let taken: BTreeSet<_> = retired.chain(cut_off(was, map.charter())).collect();
-    let is_lost = |node| taken.contains(&node) || map.is_dead(node) || map.charter().role(node).is_none();
+    let taken: BTreeSet<_> =
+        retired.chain(cut_off(was, map.charter())).filter(|it| !drained.contains(it)).collect();
+    let is_lost = |node| {
+        !drained.contains(&node)
+            && (taken.contains(&node) || map.is_dead(node) || map.charter().role(node).is_none())
+    };
     let stops = |range: &RangeId| {
         let voters = map.voters(*range);
         voters.iter().any(|seat| taken.contains(&seat.node))
@@ -291,8 +314,8 @@ fn lost_majorities(was: &Charter, map: &Map) -> Option<Slip> {
     (count > 0).then(|| Slip::new("majority", format!("{count} ranges could not serve without those nodes")))
 }
 
-fn try_amendment(dry_run: &mut DryRun<'_>, next: &Charter) -> Result<()> {
-    match dry_run.try_amendment(next) {
+fn try_amendment(dry_run: &mut DryRun<'_>, next: &Charter, drained: &[ProcessId]) -> Result<()> {
+    match dry_run.try_amendment(next, drained) {
         Err(refusal @ Refusal::StillHoldsCopies { .. }) => {
             bail!("{refusal}, or stop it and wait until `countersign status` shows it dead")
         }

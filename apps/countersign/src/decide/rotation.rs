@@ -10,7 +10,7 @@ use std::path::Path;
 use anyhow::{Context, Result, bail, ensure};
 use countersign_credentials::read_text;
 use countersign_rules::Map;
-use countersign_types::{Charter, ProcessId, PublicKey, Role};
+use countersign_types::{Charter, Member, ProcessId, PublicKey, Role};
 
 use crate::upkeep::selection::serving;
 
@@ -40,14 +40,13 @@ pub fn read_keys(path: &Path, charter: &Charter) -> Result<BTreeMap<ProcessId, P
     Ok(keys)
 }
 
-/// Each step takes one rack of nodes, and one process of each other role. Keys that are in force are left out, so
+/// Each step takes one rack of nodes, and one process of each other role. Members that are as `wanted` are left out, so
 /// the same list finishes a rotation that another amendment interrupted.
-pub fn steps(map: &Map, keys: &BTreeMap<ProcessId, PublicKey>) -> Vec<Charter> {
-    let was = map.charter();
+pub fn steps(map: &Map, was: &Charter, wanted: &BTreeMap<ProcessId, Member>) -> Vec<Charter> {
     let racks_can_stop = !map.ranges().any(|range| map.shares_a_rack(range));
     let mut by_role = BTreeMap::<u8, BTreeMap<&str, Vec<ProcessId>>>::new();
     for (id, member) in
-        was.serving().filter(|(id, member)| keys.get(id).is_some_and(|key| *key != member.key))
+        map.charter().serving().filter(|(id, _)| wanted.get(id).is_some_and(|it| Some(it) != was.member(*id)))
     {
         let group = if member.role == Role::Node && racks_can_stop { &member.rack } else { &member.name };
         by_role.entry(member.role as u8).or_default().entry(group).or_default().push(id);
@@ -55,7 +54,7 @@ pub fn steps(map: &Map, keys: &BTreeMap<ProcessId, PublicKey>) -> Vec<Charter> {
     let mut next = Charter::clone(was);
     let step = |index| {
         for id in by_role.values().filter_map(|groups| groups.values().nth(index)).flatten() {
-            rotate(&mut next, *id, keys[id]);
+            next.members[usize::from(id.0)] = wanted[id].clone();
         }
         next.number += 1;
         next.clone()
@@ -63,9 +62,9 @@ pub fn steps(map: &Map, keys: &BTreeMap<ProcessId, PublicKey>) -> Vec<Charter> {
     (0..by_role.values().map(BTreeMap::len).max().unwrap_or(0)).map(step).collect()
 }
 
-pub fn rotate(charter: &mut Charter, id: ProcessId, to: PublicKey) {
-    let member = &mut charter.members[usize::from(id.0)];
-    member.former_keys.push(std::mem::replace(&mut member.key, to));
+pub fn with_key(member: &Member, key: PublicKey) -> Member {
+    let former_keys = member.former_keys.iter().copied().chain((key != member.key).then_some(member.key));
+    Member { key, former_keys: former_keys.collect(), ..member.clone() }
 }
 
 /// The members that stay, but cannot be reached until they restart with their new key or address.

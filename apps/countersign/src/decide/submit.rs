@@ -5,26 +5,28 @@ use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use countersign_chain::Ledger;
 use countersign_credentials::units::parse_time;
 use countersign_rules::{Entry, Map, Refusal, Waiver, check_operator_merge, check_waiver};
-use countersign_types::codec;
 use countersign_types::command::Route;
 use countersign_types::order::{Order, Task};
 use countersign_types::wire::control::{Answer, Question};
+use countersign_types::{Charter, codec};
 use serde_json::json;
 
 use super::charter::update_file;
 use super::epoch::Beyond;
 use super::proposal::{Proposal, charter_in};
+use super::rebase::rebase;
+use super::review::Review;
 use super::rotation::cut_off;
 use super::{rebuild, retirement, upgrade, waits};
 use crate::disputes::settle;
 use crate::inspect::{Access, Panel};
 use crate::limits::*;
 use crate::output::{note, plain, say, say_json};
-use crate::setup::slips::Allowed;
+use crate::setup::slips::{Allowed, Slip};
 use crate::upkeep::can_stop::await_safety;
 
 #[derive(Debug, clap::Args)]
@@ -74,37 +76,41 @@ pub fn run(Args { proposal: path, within, step, json, allowed, access }: Args) -
     let is_epoch = matches!(proposal.decisions[..], [Entry::Epoch(_)]);
     let mut ledger = panel.ledger().or_else(|error| if is_epoch { Ok(base.clone()) } else { Err(error) })?;
     proposal.check_base(&base, &panel.charters().lineage)?;
+    let as_they_stand = |ledger: &Ledger| match is_epoch {
+        true => Ok(proposal.decisions.clone()),
+        false => rebase(&proposal.decisions, base.map().charter(), ledger.lineage()),
+    };
+    let decisions = as_they_stand(&ledger)?;
     // A process may have gone back to an older program while operators signed.
-    upgrade::check(&mut panel, ledger.map().charter(), &proposal.decisions)?;
-    allowed.check(&rebuild::recheck(&access, &panel, ledger.map(), &proposal.decisions)?)?;
-    let mut slips = retirement::slips(&mut panel, &proposal.decisions)?;
-    // It erases nothing, and a script that has allowed it in `draft` need not do so again.
-    slips.retain(|slip| slip.name != "majority");
-    allowed.check(&slips)?;
-    let pending = proposal.decisions.iter().take_while(|decision| is_in_force(&ledger, decision)).count();
-    if let Some(Entry::Amendment(next)) = proposal.decisions.get(pending) {
+    upgrade::check(&mut panel, ledger.map().charter(), &decisions)?;
+    allowed.check(&rebuild::recheck(&access, &panel, ledger.map(), &decisions)?)?;
+    let is_rebuild = matches!(decisions.last(), Some(Entry::Rebuild(_)));
+    let mut done = decisions.iter().take_while(|decision| is_in_force(&ledger, decision)).count();
+    if let Some(Entry::Amendment(next)) = decisions.get(done) {
+        check_retirements(&mut panel, &decisions[done..=done], is_rebuild, &allowed)?;
         waits::outlast_cut_off_nodes(&mut panel, &ledger, &next.value)?;
     }
-    let (started, was) = (Instant::now(), ledger.map().charter().clone());
-    if pending == last {
+    let (started, was, first) = (Instant::now(), ledger.map().charter().clone(), done);
+    if done == last {
         note("it was in force already");
     }
-    for (number, decision) in (1..).zip(&proposal.decisions).skip(pending) {
-        if let Some(next) = charter_in(decision).filter(|_| number > 1) {
-            // The processes of the step before may not be back yet. They need its charter to start.
-            update_file(&access, &mut panel)?;
-            let (stopping, left) =
-                (cut_off(ledger.map().charter(), next), within.saturating_sub(started.elapsed()));
-            let mut reasons = await_safety(&mut panel, &mut ledger, &stopping, left)?;
-            if started.elapsed() > within {
-                reasons.push("the time of --within has run out".to_owned());
+    while done < last {
+        let (decisions, present) = (as_they_stand(&ledger)?, ledger.map().charter().number);
+        let (decision, number) = (&decisions[done], done + 1);
+        if let Some(next) = charter_in(decision).filter(|_| !is_in_force(&ledger, decision)) {
+            if *decision != proposal.decisions[done] {
+                let slips = new_slips((&proposal.decisions, &base), (&decisions[done..], &ledger));
+                slips.and_then(|slips| allowed.check(&slips)).context("other amendments have come first")?;
             }
-            ensure!(
-                reasons.is_empty(),
-                "step {number} of {steps} must wait: {}; restart the processes of earlier steps with their new keys, \
-                 and submit it again",
-                reasons.join("; ")
-            );
+            if number > 1 {
+                // The processes of the step before may not be back yet. They need its charter to start.
+                update_file(&access, &mut panel)?;
+            }
+            let has_waited = await_turn(&mut panel, &mut ledger, next, number > 1, started + within)
+                .with_context(|| format!("step {number} of {steps} must wait"))?;
+            if has_waited || done > first {
+                check_retirements(&mut panel, &decisions[done..=done], is_rebuild, &allowed)?;
+            }
         }
         match decision {
             _ if is_in_force(&ledger, decision) => {}
@@ -115,8 +121,19 @@ pub fn run(Args { proposal: path, within, step, json, allowed, access }: Args) -
                 announce(&mut panel, decision)?;
                 beyond.drop_rivals(&mut panel, epoch);
             }
-            _ => log(&mut panel, &mut ledger, decision, || started.elapsed() > within)?,
+            _ => {
+                let outcome = log(&mut panel, &mut ledger, decision, || started.elapsed() > within);
+                // Another amendment has taken its number.
+                if outcome.is_err()
+                    && charter_in(decision).is_some()
+                    && ledger.map().charter().number > present
+                {
+                    continue;
+                }
+                outcome?
+            }
         }
+        done += 1;
     }
 
     ensure!(
@@ -136,9 +153,76 @@ pub fn run(Args { proposal: path, within, step, json, allowed, access }: Args) -
         ));
     }
     if proposal.decisions.iter().any(|decision| charter_in(decision).is_some()) {
-        note(format_args!("updated {}; copy it to every host", access.charter_path()?.display()));
+        note(format_args!(
+            "updated {}; a new process needs it, and so does one with a new key or address",
+            access.charter_path()?.display()
+        ));
     }
     Ok(())
+}
+
+/// A rebuild retires only what is lost.
+fn check_retirements(panel: &mut Panel, step: &[Entry], is_rebuild: bool, allowed: &Allowed) -> Result<()> {
+    let mut slips = if is_rebuild { Vec::new() } else { retirement::slips(panel, step)? };
+    // It erases nothing, and a script that has allowed it in `draft` need not do so again.
+    slips.retain(|slip| slip.name != "majority");
+    allowed.check(&slips)
+}
+
+/// Two changes that are each harmless may be a slip together, which no signer has seen.
+fn new_slips(signed: (&[Entry], &Ledger), now: (&[Entry], &Ledger)) -> Result<Vec<Slip>> {
+    let [signed, now] = [signed, now].map(|(decisions, ledger)| {
+        let mut proposal = Proposal::new(ledger, Vec::new(), true);
+        proposal.decisions = decisions.to_vec();
+        Review::of(&mut proposal, &mut ledger.clone()).map(|review| review.assessment.slips)
+    });
+    let (signed, mut now) = (signed?, now?);
+    now.retain(|slip| signed.iter().all(|seen| seen.name != slip.name));
+    Ok(now)
+}
+
+/// Waits until the nodes that `next` retires have been drained, and after an earlier step, until the cluster can spare
+/// whoever it cuts off. Returns whether there was a drain to wait for.
+fn await_turn(
+    panel: &mut Panel,
+    ledger: &mut Ledger,
+    next: &Charter,
+    follows_a_step: bool,
+    deadline: Instant,
+) -> Result<bool> {
+    let (was, mut told_at) = (ledger.map().charter().clone(), None::<Instant>);
+    while let nodes @ [_, ..] = &retirement::undrained(ledger.map(), next)[..] {
+        let copies: u32 = nodes.iter().map(|&node| ledger.map().load(node).held).sum();
+        let left = format!(
+            "{copies} copies have yet to leave {}",
+            Vec::from_iter(nodes.iter().map(|&it| was.name(it))).join(" ")
+        );
+        ensure!(
+            Instant::now() < deadline,
+            "{left}; start any new nodes, and submit it again with a longer --within"
+        );
+        if told_at.is_none_or(|at| at.elapsed() > PROGRESS_EVERY) {
+            told_at = Some(Instant::now());
+            note(format_args!("waiting: {left}"));
+        }
+        std::thread::sleep(WATCH_EVERY);
+        panel.catch_up(ledger)?;
+    }
+    if follows_a_step {
+        let retired = was.serving().map(|(id, _)| id).filter(|&id| next.role(id).is_none());
+        let stopping = Vec::from_iter(retired.chain(cut_off(&was, next)));
+        let mut reasons =
+            await_safety(panel, ledger, &stopping, deadline.saturating_duration_since(Instant::now()))?;
+        if Instant::now() > deadline {
+            reasons.push("the time of --within has run out".to_owned());
+        }
+        ensure!(
+            reasons.is_empty(),
+            "{}; start the processes of earlier steps, with their new keys if they have any, and submit it again",
+            reasons.join("; ")
+        );
+    }
+    Ok(told_at.is_some())
 }
 
 fn is_in_force(ledger: &Ledger, decision: &Entry) -> bool {

@@ -72,7 +72,7 @@ impl Times {
 
     /// A node that holds copies is retired only when it is dead, so it has been silent for `dead_after` already.
     fn for_lost_nodes(&self, map: &Map, next: &Charter) -> Millis {
-        let is_lost = |node| next.role(node).is_none() && map.load(node).held > 0;
+        let is_lost = |node| next.role(node).is_none() && map.load(node).held > 0 && !next.is_change();
         match map.charter().with_role(Role::Node).any(is_lost) {
             true => self.longest_service_ms.saturating_sub(self.shortest_dead_after_ms),
             false => 0,

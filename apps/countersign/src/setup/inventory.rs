@@ -9,24 +9,25 @@ use countersign_rules::{check_genesis, check_name};
 use countersign_types::{Charter, Genesis, Hash, Limits, Member, ProcessId, PublicKey, Role, RulesVersion};
 use serde::{Deserialize, Serialize};
 
-use super::limits::LimitChanges;
+use super::limits::{LimitChanges, spell};
 use super::slips::check_addresses;
 use super::split_keys;
 
 #[derive(Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Inventory {
-    /// Tells apart two clusters that are otherwise alike, so that no signature fits both.
+    /// Tells apart two clusters that are otherwise alike, so that no signature fits both. Only a ceremony needs it.
+    #[serde(default)]
     pub name: String,
-    operators_needed: u8,
+    pub operators_needed: u8,
     /// Relative to the inventory.
     split_keys: Option<PathBuf>,
     #[serde(default)]
-    limits: LimitChanges,
+    pub limits: LimitChanges,
     #[serde(rename = "operator")]
     pub operators: Vec<OperatorEntry>,
     #[serde(rename = "member")]
-    members: Vec<MemberEntry>,
+    pub members: Vec<MemberEntry>,
 }
 
 /// What `enrol` prints. Several such files, joined, are one again.
@@ -63,32 +64,76 @@ pub struct MemberEntry {
 }
 
 impl MemberEntry {
-    fn add_to(&self, charter: &mut Charter) {
-        let id = ProcessId(charter.members.len() as u16);
-        charter.purgers.extend(self.may_purge.then_some(id));
-        charter.feeders.extend(self.feeds.then_some(id));
+    fn of(charter: &Charter, id: ProcessId, member: &Member) -> Self {
+        let given = |text: &String| Some(text.clone()).filter(|it| !it.is_empty());
+        Self {
+            name: member.name.clone(),
+            role: member.role,
+            site: charter.site(id).map(str::to_owned),
+            rack: given(&member.rack),
+            address: given(&member.address),
+            weight: Some(member.weight).filter(|&weight| weight != 1),
+            may_purge: charter.may_purge(id),
+            feeds: charter.feeders.contains(&id),
+            key: member.key,
+        }
+    }
+
+    pub fn add_to(&self, charter: &mut Charter) {
+        let (id, address) =
+            (ProcessId(charter.members.len() as u16), self.address.clone().unwrap_or_default());
+        charter.members.push(Member { address, ..Member::new(self.name.clone(), self.role, self.key) });
+        self.describe(charter, id);
+    }
+
+    /// Gives a member those of the entry's settings that need no restart.
+    pub fn describe(&self, charter: &mut Charter, id: ProcessId) {
+        let member = &mut charter.members[usize::from(id.0)];
+        (member.rack, member.weight) = (self.rack.clone().unwrap_or_default(), self.weight.unwrap_or(1));
         charter.set_site(id, self.site.as_deref());
-        charter.members.push(Member {
-            address: self.address.clone().unwrap_or_default(),
-            rack: self.rack.clone().unwrap_or_default(),
-            weight: self.weight.unwrap_or(1),
-            ..Member::new(self.name.clone(), self.role, self.key)
-        });
+        for (holders, has_right) in
+            [(&mut charter.purgers, self.may_purge), (&mut charter.feeders, self.feeds)]
+        {
+            _ = if has_right { holders.insert(id) } else { holders.remove(&id) };
+        }
     }
 }
 
 impl Inventory {
+    /// The charter of a new cluster. The limits that it leaves out are the `usual` ones.
+    pub fn charter(&self, usual: &Limits) -> Charter {
+        let operators = self.operators.iter().map(|operator| operator.key).collect();
+        let mut charter =
+            Charter::new(operators, self.operators_needed, Vec::new(), self.limits.applied_to(usual));
+        self.members.iter().for_each(|entry| entry.add_to(&mut charter));
+        charter.operator_names = self.operators.iter().map(|it| (it.key, it.name.clone())).collect();
+        charter
+    }
+
+    /// An inventory of the charter. It has no name and no split keys, which only a ceremony needs.
+    pub fn text_of(charter: &Charter) -> String {
+        let line = |(name, value): (&str, String)| match value.parse::<u64>() {
+            Ok(count) => format!("{name} = {count}\n"),
+            Err(_) => format!("{name} = \"{value}\"\n"),
+        };
+        let operator = |(number, &key): (u32, &PublicKey)| OperatorEntry {
+            name: charter.operator_names.get(&key).cloned().unwrap_or(format!("operator{number}")),
+            key,
+        };
+        let entries = Entries {
+            operators: (1..).zip(&charter.operators).map(operator).collect(),
+            members: charter.serving().map(|(id, member)| MemberEntry::of(charter, id, member)).collect(),
+        };
+        let (limits, entries) = (spell(&charter.limits).map(line).concat(), toml::to_string(&entries));
+        let entries = entries.expect("TOML can hold every entry");
+        format!("operators_needed = {}\n\n[limits]\n{limits}\n{entries}", charter.operators_needed)
+    }
+
     /// Returns the inventory, and the checked genesis that it describes, whose seed is still blank.
     pub fn load(path: &Path) -> Result<(Self, Genesis)> {
         let inventory: Self = read_toml(path)?;
-        let mut charter = Charter::new(
-            inventory.operators.iter().map(|operator| operator.key).collect(),
-            inventory.operators_needed,
-            Vec::new(),
-            inventory.limits.applied_to(&Limits::default()),
-        );
-        inventory.members.iter().for_each(|entry| entry.add_to(&mut charter));
-        charter.operator_names = inventory.operators.iter().map(|it| (it.key, it.name.clone())).collect();
+        ensure!(!inventory.name.is_empty(), "{} lacks the cluster's `name`", path.display());
+        let charter = inventory.charter(&Limits::default());
         let beside = |file| path.parent().unwrap_or(path).join(file);
         let splits = inventory.split_keys.as_ref().map(|file| split_keys::read(&beside(file))).transpose()?;
         let genesis = Genesis { charter, seed: Hash::default(), splits: splits.unwrap_or_default() };

@@ -53,7 +53,7 @@ fn a_change_that_is_unsafe_unsigned_or_outdated_is_refused() {
     let reader = Reader::new();
     reader.set_up();
     let sign = "countersign sign first --charter people/ada/charter --key people/ada/key";
-    reader.run("countersign draft drain n1 --out first; countersign draft drain n2 --out second");
+    reader.run("countersign draft drain n1 --out first; countersign draft edit n1 --weight 2 --out second");
     let review = reader.ask("review first --charter people/ada/charter");
     assert_eq!(
         review["changes"],

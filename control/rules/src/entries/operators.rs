@@ -39,11 +39,11 @@ pub fn admit_amendment(map: &Map, amendment: &Endorsed<Charter>) -> Result<(), R
     require(next.number <= expected || !next.is_change(), too_early.clone())?;
     require_endorsed(amendment.amends(&map.state.cluster, &map.charter))?;
     require(next.number <= expected, too_early)?;
-    check_amendment(map, next)
+    check_amendment(map, next, &[])
 }
 
-/// Whether `next` could follow the present charter, once it is numbered and signed.
-pub fn check_amendment(map: &Map, next: &Charter) -> Result<(), Refusal> {
+/// Whether `next` could follow the present charter, once it is numbered and signed, and the `drained` nodes are empty.
+pub fn check_amendment(map: &Map, next: &Charter, drained: &[ProcessId]) -> Result<(), Refusal> {
     check_succession(&map.charter, next).map_err(Refusal::BadCharter)?;
     let is_on_top = match next.is_change() {
         true => Change::between(&map.charter, next).is_some(),
@@ -51,10 +51,15 @@ pub fn check_amendment(map: &Map, next: &Charter) -> Result<(), Refusal> {
         false => next.follows == map.charter.follows || next.follows == Some(map.charter.hash()),
     };
     require(is_on_top, Refusal::BadCharter(crate::CharterError::OtherPredecessor))?;
-    for node in map.charter.with_role(Role::Node).filter(|&node| next.role(node).is_none()) {
+    for node in map
+        .charter
+        .with_role(Role::Node)
+        .filter(|&node| next.role(node).is_none() && !drained.contains(&node))
+    {
         let copies = map.load(node).held;
         let refusal = Refusal::StillHoldsCopies { node: map.charter.name(node).to_owned(), copies };
-        require(copies == 0 || map.is_dead(node), refusal)?;
+        // A change may have been signed to follow a drain, long before the node died.
+        require(copies == 0 || (map.is_dead(node) && !next.is_change()), refusal)?;
     }
     Ok(())
 }

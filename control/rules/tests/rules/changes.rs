@@ -104,3 +104,15 @@ fn what_says_who_may_sign_is_signed_whole_and_voids_earlier_drafts() {
     let old = under(RulesVersion::V4, 6, 3, 1);
     assert_eq!(Change::draft(old.map.charter(), &old.amendment(|it| it.members[1].weight = 2).value), None);
 }
+
+#[test]
+fn a_retirement_that_was_signed_to_follow_a_drain_gives_up_no_copy_of_a_node_that_dies() {
+    let mut log = cluster();
+    change_now(&mut log, |it| it.members[0].standing = Standing::Draining);
+    let retirement = log.change(|it| it.members[0].standing = Standing::Retired);
+    log.kill(&[ProcessId(0)]);
+    let early = Entry::Amendment(applied(&retirement, log.map.charter()));
+    assert!(matches!(rejection(&mut log, early), Refusal::StillHoldsCopies { .. }));
+    settle(&mut log);
+    enact(&mut log, &retirement);
+}

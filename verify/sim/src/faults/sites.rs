@@ -80,12 +80,13 @@ impl World<'_> {
         self.await_whole(false)?;
         let name = pick(&mut self.random, &SITES);
         let site: Vec<ProcessId> = self.log.map.charter().sites[name].iter().copied().collect();
-        let how = pick(&mut self.random, &["crash", "power loss", "partition"]);
-        self.note(&format!("sites lost: {how}"), format_args!("{name}"));
+        let how =
+            pick(&mut self.random, &["sites lost: crash", "sites lost: power loss", "sites lost: partition"]);
+        self.note(how, format_args!("{name}"));
         self.harm.expect_deaths(Micros::MAX);
         match how {
-            "partition" => self.network.cut(&site, &self.everyone(), true, true),
-            _ => site.iter().try_for_each(|&id| self.stop(id, how == "crash"))?,
+            "sites lost: partition" => self.network.cut(&site, &self.everyone(), true, true),
+            _ => site.iter().try_for_each(|&id| self.stop(id, how.ends_with("crash")))?,
         }
         self.transfers.note_failure();
         if let Some(lack) = self.probe(|_| true, FAILOVER)? {
