@@ -38,6 +38,16 @@ pub enum ActKind {
     AskedPurges { user: String, count: u64 },
 }
 
+impl ActKind {
+    /// Only routers record these, and only nodes the others.
+    pub fn is_about_users(&self) -> bool {
+        matches!(
+            self,
+            Self::Users { .. } | Self::User { .. } | Self::AskedPurge { .. } | Self::AskedPurges { .. }
+        )
+    }
+}
+
 impl Act {
     pub fn new(kind: ActKind, range: RangeId) -> Self {
         Self { kind, ranges: [range].into() }

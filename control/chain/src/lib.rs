@@ -11,6 +11,7 @@
 //!
 //! [`Auditor`] and [`check_notice`] do the same checks offline.
 
+mod acts;
 mod audit;
 mod checkpoint;
 mod client;
@@ -28,6 +29,7 @@ mod steps;
 pub mod volumes;
 mod warrants;
 
+pub use acts::Acts;
 pub use audit::{Auditor, Prepared, Violation};
 pub use checkpoint::{Allowance, CheckpointError};
 pub use client::{ChainClient, OpenError, Start, Touched};

@@ -313,19 +313,6 @@ pub const REPAIR_HELD_MS: Millis = 15_000;
 
 // Records for auditors
 
-/// An act is recorded once no part of it has come for this long, or else this long after its first part.
-pub const ACT_ENDED_MS: Millis = 1_000;
-pub const LONG_ACT_MS: Millis = 60_000;
-/// Further acts are only counted, by key, until there is room.
-pub const MAX_WAITING_ACTS: usize = 1_024;
-/// A record is closed at this size, and costs the log a signature and a block besides.
-pub const RECORD_BYTES: usize = 16 << 10;
-pub const RECORD_OVERHEAD_BYTES: usize = 700;
-/// Half of what approvers let a node add to the log beyond real events.
-pub const RECORDS: Rate = Rate { per_s: 32, burst: 256 << 10 };
-/// What a node takes to be left of that once it has lost its account. The other half has room for this a few times.
-pub const RECORD_BYTES_AFTER_LOSS: u64 = RECORDS.burst / 8;
-
 // Images
 
 pub const CONCURRENT_IMAGES: usize = 4;

@@ -190,7 +190,7 @@ impl Machine for Node {
         }
         self.teller.news.extend(std::iter::from_fn(|| executor.next(Tell)));
         let Executor { env, replicas, services, actions, .. } = executor;
-        actions.acts.drain(..).for_each(|act| self.teller.acts.note(act, env));
+        actions.acts.drain(..).for_each(|act| self.teller.acts.note(act, env.clock, &env.chain));
         self.teller.tick(
             replicas,
             |node| self.heartbeats.approvers_hear(node),

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use countersign_chain::Acts;
 use countersign_raft::Environment;
 use countersign_rules::step::Stage;
 use countersign_types::acts::Record;
@@ -10,7 +11,6 @@ use countersign_types::order::{DatedStatements, Order, Statement, Statements, Ta
 use countersign_types::wire::control::ControlMessage;
 use countersign_types::{Millis, Outbox, ProcessId, RangeId, Role, RulesVersion};
 
-use crate::acts::Acts;
 use crate::env::Env;
 use crate::limits::*;
 use crate::liveness::heartbeats::is_held;
@@ -49,7 +49,7 @@ impl Teller {
         env: &mut Env,
         out: &mut Outbox,
     ) {
-        self.acts.save_if_due(env);
+        self.acts.save_if_due(env.clock, env.chain.files());
         self.outlines.remember_discarded_map(env);
         let now = env.now();
         // The log would take what is dated by an old head for a replay. A saved one may be older than the last start's.
@@ -99,7 +99,7 @@ impl Teller {
         let (receipts, others): (Vec<_>, Vec<_>) =
             statements.into_iter().partition(|it| matches!(it, Statement::Finished { .. }));
         let batches = receipts.chunks(STATEMENTS_PER_BATCH).chain(others.chunks(STATEMENTS_PER_BATCH));
-        let record = self.acts.offer(repeats, env).map(|record| (&[][..], Some(record)));
+        let record = self.acts.offer(repeats, env.clock, &env.chain).map(|record| (&[][..], Some(record)));
         for (batch, record) in batches.map(|batch| (batch, None)).chain(record) {
             self.send_at = now + spacing_ms;
             let message = self.sign(batch.to_vec(), record, env);

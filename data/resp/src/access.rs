@@ -79,6 +79,8 @@ pub(crate) enum Awaited {
     /// The log has yet to be given some of its [`Lines`].
     Lots,
     Written(Position),
+    /// Only that the router [saves who asked](crate::Purgers) for the session's last purge, which the others wait for too.
+    Purger,
 }
 
 /// What tells one of a command's lines from the others.

@@ -40,6 +40,7 @@ mod opinions;
 mod outages;
 mod overload;
 mod queue;
+pub mod records;
 mod report;
 mod retry;
 mod router;

@@ -146,3 +146,11 @@ const _: () = assert!(STRAGGLE_MS <= RESEND.first_ms && STRAGGLE_MS <= OVERLOAD_
 // A link queues as much as one message may hold, and drops the rest. The last request may overfill a window.
 const _: () = assert!(2 * WINDOW_BYTES + SPARE_REPLY_BYTES + 2 * MAX_REPLY_BYTES <= MAX_MESSAGE_BYTES);
 const _: () = assert!(WINDOW_BYTES / REQUEST_OVERHEAD_BYTES < MAX_BATCH_ITEMS);
+
+/// The least time between two records for the command log, and the time after which one that it lacks is sent again.
+pub const RECORD_SPACING_MS: Millis = 500;
+pub const RECORD_REPEAT_MS: Millis = 2_000;
+/// With so many acts waiting for the log, further changes to the users are summed up once there is room.
+pub const MAX_WAITING_USERS: usize = 16_384;
+/// Of one user's name or rights.
+pub const MAX_RECORDED_TEXT_BYTES: usize = 16 << 10;

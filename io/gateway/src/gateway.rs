@@ -8,8 +8,9 @@ use std::time::{Duration, Instant};
 
 use countersign_credentials::{FileError, random};
 use countersign_net::{FOREIGN_TOKENS, Network, Stream, descriptors};
-use countersign_resp::{Service, User};
+use countersign_resp::{Purgers, Service, User};
 use countersign_router::Router;
+use countersign_router::records::Records;
 use countersign_types::wire::routers::Serving;
 use countersign_types::{Hash, Millis, Now, Outbox, Role};
 use mio::Token;
@@ -45,6 +46,7 @@ pub struct Gateway {
     max_clients: usize,
     reload_failures: Vec<String>,
     users_digest: Hash,
+    records: Records,
     /// Only for what all its clones share.
     service: Service,
     threads: Vec<Handle>,
@@ -73,8 +75,12 @@ impl Gateway {
         let seed = u64::from_le_bytes(random());
         let threads = threads.clamp(1, MAX_THREADS);
         let users_digest = users::digest(&users);
+        let records = Records::open(&mut router, users::accounts(&users), countersign_net::now());
         let (mut service, gauges) = (Service::new(users, seed), Arc::new(Gauges::new(threads)));
         service.access = access;
+        let waker = network.waker();
+        // If a wake-up is ever lost, the next tick does its work.
+        service.purgers = Some(Arc::new(Purgers::new(move || drop(waker.wake()))));
         let spawn = |number| {
             let sibling = router.sibling(threads, u64::from_le_bytes(random()), countersign_net::now());
             Thread::spawn(number, sibling, service.clone(), gauges.clone())
@@ -87,6 +93,7 @@ impl Gateway {
             max_clients: max_clients(&router, threads),
             reload_failures: Vec::new(),
             users_digest,
+            records,
             network,
             router,
             listener: Some(listener),
@@ -120,6 +127,7 @@ impl Gateway {
     /// Connections of a user who was removed or changed lose their login.
     pub fn set_users(&mut self, users: Vec<User>) {
         self.users_digest = users::digest(&users);
+        self.records.set_users(users::accounts(&users));
         self.tell_all(|| Input::Users(users.clone()));
     }
 
@@ -150,6 +158,7 @@ impl Gateway {
         while self.loads().any(|load| load.clients > 0) && Instant::now() < deadline {
             self.turn()?;
         }
+        self.records.save(&mut self.router);
         self.router.save();
         Ok(())
     }
@@ -168,6 +177,10 @@ impl Gateway {
         if now.steady_ms >= self.next_sweep_ms {
             self.next_sweep_ms = now.steady_ms + SWEEP_EVERY_MS;
             self.sweep(now);
+        }
+        self.records.turn(&mut self.router, now, self.network.outbox());
+        if let Some(purgers) = &self.service.purgers {
+            purgers.save_with(|purges| self.records.note_purges(&mut self.router, purges, now));
         }
         Ok(self.network.flush(&mut self.router)?)
     }

@@ -8,6 +8,7 @@ use std::path::Path;
 
 use countersign_credentials::{FileError, parse_toml, random, read_text, write_private};
 use countersign_resp::{ANY_TAG, DEFAULT_USER, User};
+use countersign_router::records::{Account, Accounts};
 use countersign_types::Hash;
 use serde::{Deserialize, Serialize};
 
@@ -95,6 +96,27 @@ pub fn save(path: &Path, users: &[User]) -> Result<(), FileError> {
 /// The same for two files that give the same users the same passwords' hashes and rights, in whatever order.
 pub fn digest(users: &[User]) -> Hash {
     Hash::of("users", &users.iter().map(|user| Hash::of("user", user)).collect::<BTreeSet<_>>())
+}
+
+/// The users as the command log records them. Every field is taken apart by name, so that no new right goes unrecorded.
+pub(crate) fn accounts(users: &[User]) -> Accounts {
+    let account = |user: &User| {
+        let User { name, salt, password_hash, read_only, prefixes, add_only, write_once, delete_spans } =
+            user;
+        let verbs = match (read_only, add_only) {
+            (true, _) => "read",
+            (false, true) => "read and add",
+            (false, false) => "read and write",
+        };
+        let keys =
+            if prefixes.is_empty() { "every key".to_owned() } else { format!("the keys under {prefixes:?}") };
+        let once =
+            if write_once.is_empty() { String::new() } else { format!(", only add under {write_once:?}") };
+        let rights =
+            format!("may {verbs} {keys}{once}{}", if *delete_spans { ", and delete spans" } else { "" });
+        (name.clone(), Account { rights, password: Hash::of("recorded-password", &(salt, password_hash)) })
+    };
+    users.iter().map(account).collect()
 }
 
 /// A user who may read and write every key. `AUTH` without a name means the user `default`.

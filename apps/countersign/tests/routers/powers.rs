@@ -78,6 +78,54 @@ fn the_audit_shows_each_backup_and_each_purge_though_the_log_was_down_and_the_no
     assert!(purges.iter().all(|it| it["proposed_by"] == json!([ROUTER])));
 }
 
+/// Waits until the audit's last line about users is this, and returns them all.
+fn users_until(cluster: &Cluster, last: &str) -> Vec<String> {
+    eventually("the audit shows it", || {
+        let audit: Value = cluster.ask(&["audit", "--proposer", ROUTER])?;
+        let records = audit["records"].as_array().unwrap().iter().filter(|it| it["action"] != "purge");
+        let lines = Vec::from_iter(
+            records
+                .map(|it| format!("{} {}", it["action"].as_str().unwrap(), it["detail"].as_str().unwrap())),
+        );
+        if lines.last().is_some_and(|it| it == last) { Ok(lines) } else { Err(format!("{lines:#?}")) }
+    })
+}
+
+#[test]
+fn the_audit_shows_each_change_to_the_users_and_who_purged_though_the_log_was_down_and_the_router_killed() {
+    let mut cluster = small_cluster();
+    users_until(&cluster, "add-user default: may read and write every key");
+    let approvers = cluster.with_role("approver");
+    cluster.terminate(&approvers);
+    assert_eq!(purger(&cluster).insist(&["DELRANGE", "a", "z"]), Reply::ok());
+    cluster.kill(&[ROUTER]);
+
+    // The file changes while no router runs.
+    let hashes = std::fs::read_to_string(cluster.dir().join("users.toml")).unwrap();
+    user(&cluster, &["remove", "purger"], "").unwrap();
+    user(&cluster, &["add", "intern", "--read-only", "--prefix", "key:"], "").unwrap();
+    cluster.restart(&[&approvers[..], &[ROUTER.to_owned()]].concat());
+    users_until(&cluster, r#"add-user intern: may read the keys under ["key:"]"#);
+    user(&cluster, &["remove", "intern"], "").unwrap();
+    user(&cluster, &["add", "intern", "--write-once", "log:"], "").unwrap();
+    cluster.reload(&[ROUTER]);
+    let last = r#"change-user intern: may read and write every key, only add under ["log:"]; new password"#;
+    let between = [
+        "add-user purger: may read and write every key, and delete spans",
+        r#"ask-purge purger asked to delete the keys from "a" to "z""#,
+        "remove-user purger",
+        r#"add-user intern: may read the keys under ["key:"]"#,
+        last,
+    ];
+    assert_eq!(users_until(&cluster, last)[2..], between);
+
+    let by_user: Value = cluster.ask(&["audit", "--proposer", "user:purger"]).unwrap();
+    assert_eq!(by_user["records"][0]["proposed_by"], json!(["user:purger", ROUTER]));
+    let audit = cluster.ask::<Value>(&["audit", "--list"]).unwrap().to_string();
+    let secrets = Vec::from_iter(hashes.split('"').filter(|it| it.len() == 64));
+    assert!(secrets.len() == 4 && secrets.iter().all(|it| !audit.contains(it)));
+}
+
 #[test]
 fn a_second_router_with_the_same_key_is_reported_within_ten_seconds_and_a_restart_is_not() {
     let mut cluster = small_cluster();

@@ -142,7 +142,7 @@ kinds! {
 
     Chain::Confirm:       ANYONE      => LISTENERS,   SMALL;
     Chain::Confirmed:     LISTENERS   => ANYONE,      SMALL;
-    Control::DatedStatements: NODE    => APPROVER,    LONG;
+    Control::DatedStatements: DATA_PATH => APPROVER,   LONG;
 
     Health::AskHoldings:  OBSERVERS   => NODE,        MEDIUM;
     Health::Holdings:     NODE        => OBSERVERS,   LONG;

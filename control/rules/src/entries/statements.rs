@@ -77,7 +77,13 @@ pub fn admit_dated(map: &Map, time_ms: Millis, signed: &Signed<DatedStatements>)
         None => statements.iter().any(|statement| counts(map, time_ms, signed.signer, statement)),
     };
     require(is_new, Refusal::NothingNew)?;
-    map.check_signer(signed, Role::Node)
+    // A router may add to the record, but has no say about any range.
+    let is_routers = map.charter.rules >= RulesVersion::V5
+        && statements.is_empty()
+        && map.charter.role(signed.signer) == Some(Role::Router);
+    map.check_signer(signed, if is_routers { Role::Router } else { Role::Node })?;
+    let mut acts = record.iter().flat_map(|record| &record.acts);
+    require(acts.all(|act| act.kind.is_about_users() == is_routers), Refusal::WrongSigner)
 }
 
 /// Whether a vote that stands keeps this one out. A node that could take its word back at will could fill the log.

@@ -13,6 +13,7 @@ mod merges;
 mod moves;
 mod operators;
 mod receipts;
+mod records;
 mod sites;
 mod skips;
 mod splits;

@@ -37,8 +37,8 @@ impl Node {
     /// Ends the node, and records that its disk holds all that it has promised.
     pub fn stop(mut self) -> Stopping {
         let Executor { env, actions, .. } = &mut self.executor;
-        actions.acts.drain(..).for_each(|act| self.teller.acts.note(act, env));
-        self.teller.acts.save(env);
+        actions.acts.drain(..).for_each(|act| self.teller.acts.note(act, env.clock, &env.chain));
+        self.teller.acts.save(env.chain.files());
         restart::note_recoveries(&mut self.executor, true);
         let Executor { env, mut services, fault, .. } = self.executor;
         services

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use countersign_types::Millis;
+use countersign_types::{Millis, Span};
 
 use super::{Admission, Session};
 use crate::access::{Awaited, Line, Lines};
@@ -18,6 +18,8 @@ pub(super) struct Logging {
     held: VecDeque<(u32, Awaited)>,
     /// The last request's, while it waits for [`Session::log_more`]. No other starts meanwhile.
     lines: Option<Box<Lines>>,
+    /// The number of the session's last purge among the router's.
+    last_purge: u64,
     /// Whether the log has taken any of their lines since the last tick, and the last tick at which it had or owed none.
     has_moved: bool,
     moved_ms: Millis,
@@ -31,6 +33,11 @@ pub(super) struct Logging {
 impl Logging {
     pub(super) fn hold(&mut self, number: u32, awaited: Option<Awaited>) {
         self.held.extend(awaited.map(|awaited| (number, awaited)));
+    }
+
+    fn is_over(&self, awaited: Awaited, service: &Service) -> bool {
+        (awaited == Awaited::Purger || service.access.has_written(awaited))
+            && service.purgers.as_ref().is_none_or(|purgers| purgers.has_saved(self.last_purge))
     }
 
     pub(super) fn holds_first(&self, number: u32) -> bool {
@@ -101,6 +108,17 @@ impl Session {
         Ok(())
     }
 
+    /// Holds the purge that is being started until the router has saved who asked for it.
+    pub(super) fn note_purger(&mut self, service: &Service, span: &Span) -> Result<(), Frame> {
+        if let Some(purgers) =
+            service.purgers.as_ref().filter(|_| self.starting.admission != Admission::Refuse)
+        {
+            self.logging.last_purge = purgers.note(&self.login.user()?.name, span);
+            self.starting.unlogged.get_or_insert(Awaited::Purger);
+        }
+        Ok(())
+    }
+
     /// Gives the access log the next lot of lines, if it holds writes for that. Returns whether anything has moved.
     pub fn log_more(&mut self, service: &mut Service) -> bool {
         let Some(lines) = &mut self.logging.lines else { return false };
@@ -111,6 +129,7 @@ impl Session {
         let Some(Ok(awaited)) = lines.is_empty().then(|| lines.flush(&service.access)) else {
             return has_given;
         };
+        let awaited = awaited.or(Some(Awaited::Purger).filter(|&it| !self.logging.is_over(it, service)));
         let own =
             self.logging.held.split_off(self.logging.held.partition_point(|&(_, it)| it != Awaited::Lots));
         for (number, _) in own {
@@ -126,16 +145,17 @@ impl Session {
 
     /// If it holds writes for the access log: whether [`Session::advance`] would let the first go.
     pub fn awaited_lines_are_written(&self, service: &Service) -> Option<bool> {
-        self.logging.held.front().map(|&(_, end)| service.access.has_written(end))
+        self.logging.held.front().map(|&(_, end)| self.logging.is_over(end, service))
     }
 
     /// Lets go of the writes whose lines have been written, and of those that have their replies and will never leave.
     pub(super) fn release_logged(&mut self, service: &Service) {
         self.logging.outcomes.give_lines();
         let oldest = self.lanes.number(self.lanes.answered);
-        let is_due =
-            |&mut (number, end): &mut _| is_before(number, oldest) || service.access.has_written(end);
-        while let Some((number, _)) = self.logging.held.pop_front_if(is_due) {
+        while let Some(&(number, end)) = self.logging.held.front()
+            && (is_before(number, oldest) || self.logging.is_over(end, service))
+        {
+            self.logging.held.pop_front();
             self.logging.has_moved |= !is_before(number, oldest);
             self.lanes.release(number);
         }

@@ -213,6 +213,7 @@ impl Session {
             ends.map(|(event, key)| Line { event, key, write: write.take(), id: None }).into()
         };
         self.log_changes(service, lines).inspect_err(|_| self.starting.unloggable = Some(Vec::new()))?;
+        self.note_purger(service, &span)?;
         Ok(Start::Send(first, Task::Purge(Box::new(Purge::new(span))), true))
     }
 

@@ -5,7 +5,7 @@ use countersign_types::acts::{Act, ActKind};
 use countersign_types::{Millis, ProcessId, PublicKey};
 
 use super::records::{Deed, Record, USER, operator_name};
-use crate::output::{SpanText, plain};
+use crate::output::SpanText;
 
 /// The nodes that take part in one act record it within this time of one another, unless one of them is down.
 const SAME_ACT_MS: Millis = 120_000;
@@ -38,7 +38,7 @@ pub fn describe(act: &Act, witness: ProcessId, lineage: &Lineage) -> (Deed, Vec<
 }
 
 fn user_name(name: &str) -> String {
-    format!("{USER}{}", plain(name))
+    format!("{USER}{name}")
 }
 
 /// The operator may have left since.
@@ -63,16 +63,16 @@ fn fill_in(deed: &mut Deed, act: &Act) {
         ActKind::Users { count } => {
             format!("its data folder is new, so it lists all its users, and has no others: {count}")
         }
-        ActKind::User { name, rights: None, .. } => plain(name),
-        ActKind::User { name, rights: Some(rights), is_new, has_new_password } => {
-            let password = if *has_new_password && !is_new { "; new password" } else { "" };
-            plain(&format!("{name}: {rights}{password}"))
+        ActKind::User { name, rights: None, .. } => name.clone(),
+        ActKind::User { name, rights: Some(rights), has_new_password, .. } => {
+            let password = if *has_new_password { "; new password" } else { "" };
+            format!("{name}: {rights}{password}")
         }
         ActKind::AskedPurge { user, span } => {
-            format!("{} asked to delete the keys {}", plain(user), SpanText::from(span))
+            format!("{user} asked to delete the keys {}", SpanText::from(span))
         }
         ActKind::AskedPurges { user, count } => {
-            format!("{} asked for {count} more purges than the router could list", plain(user))
+            format!("{user} asked for {count} more purges than the router could list")
         }
     };
 }

@@ -1,0 +1,127 @@
+//! Gathers a node's or a router's [acts](countersign_types::acts), and has the log record them.
+//!
+//! They wait in a saved file until the map shows their record, so neither a restart nor an outage of the log loses them.
+
+use countersign_types::acts::{Act, ActKind, MAX_RANGES_LISTED, Record};
+use countersign_types::disk::{DiskError, Files};
+use countersign_types::rate::Bucket;
+use countersign_types::{Millis, Now, RulesVersion, codec};
+use serde::{Deserialize, Serialize};
+
+use crate::limits::*;
+use crate::{ChainClient, Saved};
+
+#[derive(Default, Serialize, Deserialize)]
+struct Unrecorded {
+    /// It is sent again, unchanged, until the map shows it.
+    offered: Option<Record>,
+    waiting: Vec<Waiting>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Waiting {
+    act: Act,
+    /// When its first and its latest part came. After a restart it is due at once.
+    #[serde(skip)]
+    seen: Option<(Millis, Millis)>,
+}
+
+pub struct Acts {
+    unrecorded: Saved<Unrecorded>,
+    /// Like the approvers' account of this process, it runs on the log's time and outlasts restarts.
+    log_space: Saved<Bucket>,
+}
+
+impl Acts {
+    pub fn open(files: &mut dyn Files) -> Self {
+        Self { unrecorded: Saved::open(files, "acts"), log_space: Saved::open(files, "log-space") }
+    }
+
+    pub fn note(&mut self, mut act: Act, clock: Now, chain: &ChainClient) {
+        let (now, waiting) = (clock.steady_ms, &mut self.unrecorded.change().waiting);
+        // The earlier rules have no place for it.
+        if chain.charter().rules < RulesVersion::V3 {
+            return;
+        }
+        loop {
+            if let Some(earlier) = waiting.iter_mut().rev().find_map(|it| it.act.absorb(&act).then_some(it)) {
+                earlier.seen = earlier.seen.map(|(first, _)| (first, now));
+                while earlier.act.ranges.len() > MAX_RANGES_LISTED {
+                    earlier.act.ranges.pop_last();
+                }
+                return;
+            }
+            match act.kind {
+                ActKind::Purge { by, .. } | ActKind::Read { by, .. } if waiting.len() >= MAX_WAITING_ACTS => {
+                    act.kind = ActKind::Unlisted { by, count: 1 }
+                }
+                ActKind::AskedPurge { user, .. } if waiting.len() >= MAX_WAITING_ACTS => {
+                    act.kind = ActKind::AskedPurges { user, count: 1 }
+                }
+                _ => return waiting.push(Waiting { act, seen: Some((now, now)) }),
+            }
+        }
+    }
+
+    pub fn save_if_due(&mut self, clock: Now, files: &mut dyn Files) {
+        self.unrecorded.save_if_due(clock.steady_ms, files);
+        self.log_space.save_if_due(clock.steady_ms, files);
+    }
+
+    pub fn save(&mut self, files: &mut dyn Files) {
+        self.unrecorded.save(files);
+        self.log_space.save(files);
+    }
+
+    /// Waits until the acts are durable.
+    pub fn save_now(&mut self, files: &mut dyn Files) -> Result<(), DiskError> {
+        self.unrecorded.save_now(files)
+    }
+
+    pub fn waiting(&self) -> usize {
+        self.unrecorded.waiting.len()
+    }
+
+    /// The record that the log should take now, if there is a new one or it is time to `repeat` the last.
+    pub fn offer(&mut self, repeat: bool, clock: Now, chain: &ChainClient) -> Option<Record> {
+        let (now, last) = (clock.steady_ms, chain.map().last_record(chain.identity().id));
+        match &self.unrecorded.offered {
+            // An epoch has taken the log back to lower numbers.
+            Some(record) if record.number > last + 1 && chain.is_fresh(clock) => {
+                self.unrecorded.change().offered.iter_mut().for_each(|record| record.number = last + 1);
+                return None;
+            }
+            Some(record) if record.number > last => return repeat.then(|| record.clone()),
+            Some(_) => self.unrecorded.change().offered = None,
+            None => {}
+        }
+        // The log has records that the account knows nothing of, so its file was lost. Approvers still count them.
+        if last > 0 && self.log_space.available(0, RECORDS) == RECORDS.burst {
+            let spent_bytes = RECORDS.burst - RECORD_BYTES_AFTER_LOSS;
+            self.log_space.change().charge(chain.map().time_ms(), RECORDS, spent_bytes);
+        }
+        let is_due = |it: &Waiting| {
+            it.seen.is_none_or(|(first, latest)| now >= (latest + ACT_ENDED_MS).min(first + LONG_ACT_MS))
+        };
+        // A number that came from an old map could be taken for logged.
+        if !self.unrecorded.waiting.iter().any(is_due)
+            || !chain.is_fresh(clock)
+            || self.log_space.available(chain.map().time_ms(), RECORDS) == 0
+        {
+            return None;
+        }
+        let (Unrecorded { offered, waiting }, mut bytes) = (self.unrecorded.change(), 0);
+        let is_taken = |it: &mut Waiting| {
+            let is_taken = bytes < RECORD_BYTES && is_due(it);
+            bytes += if is_taken { codec::size(&it.act) } else { 0 };
+            is_taken
+        };
+        let acts = waiting.extract_if(.., is_taken).map(|it| it.act).collect();
+        self.log_space.change().charge(
+            chain.map().time_ms(),
+            RECORDS,
+            (bytes + RECORD_OVERHEAD_BYTES) as u64,
+        );
+        Some(offered.insert(Record { number: last + 1, acts }).clone())
+    }
+}
