@@ -127,3 +127,5 @@ pub const SHOWN_CHARS: usize = 120;
 
 /// `dev` shares its machine with its user's other work, so its nodes take no more than this unless they are told to.
 pub const DEV_MEMORY_BYTES: usize = 1 << 30;
+/// A process that could not write its own charter file tries again, and warns, this often.
+pub const SAVE_CHARTER_AGAIN_AFTER: Duration = Duration::from_secs(600);

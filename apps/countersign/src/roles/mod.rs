@@ -8,6 +8,7 @@ mod log;
 pub mod machine;
 mod memory;
 pub mod node;
+mod own_charter;
 pub mod ownership;
 pub mod readiness;
 mod retirement;
@@ -33,6 +34,7 @@ use countersign_types::{Machine, Member, Role};
 use tracing::level_filters::LevelFilter;
 
 use self::log::Log;
+use self::own_charter::OwnCharter;
 use self::ownership::FolderArgs;
 use self::readiness::{ProbeArgs, Readiness, STOPPING};
 use self::stop::StopWatcher;
@@ -89,7 +91,7 @@ impl ProcessArgs {
 
     /// Loads the key and the charter, checks that the key is for `role`, and claims the data folder.
     fn start(&self, role: Role) -> Result<(Start, Disk)> {
-        self.start_with(&Credentials::load(&self.folder.key, &self.folder.charter)?, role)
+        self.start_with(&self.folder.credentials()?, role)
     }
 
     fn start_with(&self, credentials: &Credentials, role: Role) -> Result<(Start, Disk)> {
@@ -167,8 +169,9 @@ pub fn run_approver(args: &ListenerArgs) -> Result<()> {
     let readiness = Readiness::start(&args.process.probes)?;
     let (stop, (start, disk)) = (args.process.watch_for_stop()?, args.process.start(Role::Approver)?);
     let network = args.network(&start, &stop)?;
+    let own_charter = OwnCharter::keep(&args.process.folder, &start)?;
     let mut approver = Approver::open(start, open_files(&disk, &stop)?, now())?;
-    serve(network, &mut approver, Approver::chain, stop, readiness)?;
+    serve(network, &mut approver, Approver::chain, stop, readiness, own_charter)?;
     Ok(approver.save()?)
 }
 
@@ -176,8 +179,9 @@ pub fn run_coordinator(args: &ProcessArgs) -> Result<()> {
     let readiness = Readiness::start(&args.probes)?;
     let (stop, (start, disk)) = (args.watch_for_stop()?, args.start(Role::Coordinator)?);
     let network = dialling_network(&start)?;
+    let own_charter = OwnCharter::keep(&args.folder, &start)?;
     let mut coordinator = Coordinator::open(start, open_files(&disk, &stop)?)?;
-    serve(network, &mut coordinator, Coordinator::chain, stop, readiness)?;
+    serve(network, &mut coordinator, Coordinator::chain, stop, readiness, own_charter)?;
     coordinator.save();
     Ok(())
 }
@@ -188,11 +192,13 @@ fn serve<M: Machine>(
     chain: fn(&M) -> &ChainClient,
     mut stop: StopWatcher,
     mut readiness: Readiness,
+    mut own_charter: OwnCharter,
 ) -> Result<()> {
     while stop.requested().is_none() {
         network.turn(machine, Duration::MAX, &mut |_, _| {})?;
         if readiness.is_due() {
             let chain = chain(machine);
+            own_charter.follow(chain);
             let verdict = match (chain.forked(), chain.is_fresh(now())) {
                 (true, _) => Err("the command log has forked"),
                 (_, false) => Err("it is behind in the command log, or too few approvers answer"),

@@ -78,7 +78,7 @@ pub fn run(args: &Args) -> Result<()> {
 /// What is wrong with its key or its charter is reported when it starts.
 fn nodes_here(args: &Args) -> Option<machine::Neighbours> {
     let folder = &args.listener.process.folder;
-    let start = Credentials::load(&folder.key, &folder.charter).ok()?.start();
+    let start = folder.credentials().ok()?.start();
     Some(machine::nodes_beside(super::own_entry(&start), &start.charter))
 }
 
@@ -106,6 +106,7 @@ fn run_until_stopped(
     let (start, disk) = process.start(Role::Node)?;
     let mut network = args.listener.network(&start, stop)?;
     network.limit_memory(memory_bytes / memory::LINK_SHARE);
+    let mut own_charter = super::OwnCharter::keep(&process.folder, &start)?;
     let (me, waker) = (start.identity.id, network.waker());
     // If a wake-up is ever lost, the next tick does its work.
     let mut gate =
@@ -114,6 +115,7 @@ fn run_until_stopped(
     while stop.requested().is_none() && !retirement::may_erase(&gate.node, &network) {
         turn(&mut network, &mut gate)?;
         if readiness.is_due() {
+            own_charter.follow(gate.node.chain());
             readiness.review(gate.node.readiness(), me, gate.node.charter(), network.outbox());
         }
     }

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Result, anyhow, bail, ensure};
 use countersign_chain::Start;
 use countersign_chain::ownership::{self, ClaimError};
-use countersign_credentials::{Credentials, find_disk_keys};
+use countersign_credentials::find_disk_keys;
 use countersign_disk::{DataDir, Disk};
 use countersign_types::disk::DiskError;
 use countersign_types::encryption::DiskKeys;
@@ -24,6 +24,9 @@ pub struct FolderArgs {
     /// The cluster's charter file
     #[arg(long, value_name = "FILE")]
     pub charter: PathBuf,
+    /// Where the process keeps the charters that it learns beyond that file. Keep it off the data disk [default: --key with .charter added]
+    #[arg(long, value_name = "FILE", env = "COUNTERSIGN_OWN_CHARTER")]
+    pub own_charter: Option<PathBuf>,
     /// Where the process keeps its data. It makes the folder if that is missing
     #[arg(long, value_name = "DIR")]
     pub data_dir: PathBuf,
@@ -83,7 +86,7 @@ impl FolderArgs {
 }
 
 pub fn run_adopt(args: FolderArgs) -> Result<()> {
-    let (start, folder) = (Credentials::load(&args.key, &args.charter)?.start(), args.data_dir.display());
+    let (start, folder) = (args.credentials()?.start(), args.data_dir.display());
     ensure!(args.data_dir.is_dir(), "{folder} is not a folder");
     args.take(&start, ownership::adopt)?;
     let (name, cluster) = (start.charter.name(start.identity.id), start.identity.cluster);

@@ -63,6 +63,7 @@ pub fn run(args: &Args, log: Arc<Log>) -> Result<()> {
     let config = Config { listen: args.listen, users, tls, threads, access };
     let (start, disk) = args.process.start(Role::Router)?;
     let network = dialling_network(&start)?;
+    let mut own_charter = super::OwnCharter::keep(&args.process.folder, &start)?;
     let mut gateway = Gateway::bind(config, network, Router::open(start, open_files(&disk, &stop)?, now())?)?;
     tracing::info!(address = %gateway.address(), "serving clients");
     super::cores::watch()?;
@@ -72,6 +73,7 @@ pub fn run(args: &Args, log: Arc<Log>) -> Result<()> {
             reload(args, &mut gateway);
         }
         if readiness.is_due() {
+            own_charter.follow(gateway.router().chain());
             let (me, charter) =
                 (gateway.router().log().identity().id, gateway.router().log().charter().clone());
             let verdict = gateway.scout().then_some(()).ok_or("it reaches too few nodes");
