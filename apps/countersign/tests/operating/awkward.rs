@@ -94,7 +94,8 @@ fn returning_racks_serve_no_router_that_missed_the_rebuild() {
     let lost = LostSpans::of(&reader.ask("status"));
     reader.follow("Rebuild from the surviving copies");
     reader.run("for name in a{1..4} n{1,2,7,8,9,10} router1; do stop $name KILL; done");
-    reader.run("cp old-charter desk/charter; for i in 3 4 5 6; do start node n$i; done; start_router 2");
+    reader
+        .run("cp old-charter desk/charter; for i in 3 4 5 6; do start node n$i; done; start router router2");
 
     let keys: Vec<_> = records().filter(|key| lost.contains(key)).collect();
     let (mut client, started) = (reader.routers().connect(1), Instant::now());
@@ -118,14 +119,14 @@ fn an_epoch_settles_a_fork_on_the_branch_that_operators_choose() {
         stop a2; stop a3; stop a4; cp -a hosts/a2/data a2-data; cp -a hosts/a3/data a3-data; cp desk/charter first
         start approver a2; start approver a3
         countersign draft drain --rack r1 --out kept; enact kept; countersign wait --within 2m
-        stop_all; cp first desk/charter
+        stop_all; cp first desk/charter; rm -f hosts/*/key.charter
 
         for i in 2 3; do rm -r hosts/a$i/data; mv a$i-data hosts/a$i/data; done
         for i in 2 3 4; do start approver a$i; done
         until countersign draft limits --copies 5 --out void; do sleep 1; done; enact void
         cp desk/charter void-charter
 
-        cp first desk/charter; start approver a1; start coordinator c1; start_router 1; start_router 2
+        cp first desk/charter; start approver a1; start coordinator c1; start router router1; start router router2
         for i in $(seq 10); do start node n$i; done"#,
     );
     eventually("the fork is seen", || {

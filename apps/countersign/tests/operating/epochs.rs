@@ -74,7 +74,7 @@ fn lose_all_approvers_but_a_laggard(before_its_return: &str) {
     reader.is_refused(&format!("{DRAFT} --out early"), "--allow silent");
     reader.run(&format!("{DRAFT} --out early --allow silent; sign early"));
     reader.is_refused("countersign submit early", "--allow silent");
-    reader.run("each 'start node' n{1..10}; start_router 1");
+    reader.run("each 'start node' n{1..10}; start router router1");
     eventually("the nodes answer", || says(&reader, DRAFT, "--allow discard"));
     reader.is_refused("countersign submit early", "draft it again");
 

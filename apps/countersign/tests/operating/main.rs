@@ -1,5 +1,6 @@
 //! Follows docs/operate/operating.md word for word, without `dev`, while checked load runs.
 
+mod applying;
 mod auditing;
 mod awkward;
 mod deployment;
@@ -137,9 +138,17 @@ fn the_guide_runs_from_top_to_bottom() {
         (starts() == earlier_starts + 4).then_some(()).ok_or(String::new())
     });
     rebuilt_load.wait_for_writes(5000);
-    reader.run("stop router1; start_router 1; stop n7; start node n7; countersign wait --within 2m");
+    reader.run("stop router1; start router router1; stop n7; start node n7; countersign wait --within 2m");
     rebuilt_load.wait_for_writes(5000);
     assert!(reader.node("n3").is_null());
+
+    rest.follow_to(&reader, "Spread over three sites");
+    assert_eq!(
+        (&reader.node("n11")["site"], &reader.ask("status")["short_of_sites"]),
+        (&"north".into(), &0.into())
+    );
+    rest.follow_to(&reader, "A site is lost");
+    assert_eq!(reader.node("n11")["copies"], 0);
 
     rest.follow_to(&reader, "Take a backup");
     load.finish();
@@ -272,7 +281,7 @@ fn the_guide_stops_and_replaces_nothing_after_a_failure() {
     const STAND_INS: &str = r#"set +e; : >calls
         countersign() {
             echo "countersign $1" >>calls
-            case "$*" in *--names*) echo n1 n2;; *--steps) printf '1 n1\n2 n2\n';; status) echo held off, sign a waiver;; esac
+            case "$*" in *--names*) echo n1 n2;; *--steps) printf '1 n1\n2 n2\n';; status) echo held off, sign a waiver, site north is down;; esac
             if [ $(grep -c ^countersign calls) = $FAILING ]; then echo failed >>calls; return 1; fi
         }
         for harmful in stop mv kill; do eval "$harmful() { echo $harmful >>calls; }"; done
