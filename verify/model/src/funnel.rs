@@ -178,7 +178,7 @@ mod tests {
 
     fn month(rules: u32, pick: Pick, cases: &[Case]) -> Vec<Run> {
         let plan = Plan { days: 16, owned: vec![8], pick, cases: cases.into(), seeds: 1, merge_one_in: None };
-        let rows = run(Size { nodes: 60, racks: 20, ranges: 3_000, seed: 1, rules }, &plan);
+        let rows = run(Size { nodes: 60, racks: 20, sites: 0, ranges: 3_000, seed: 1, rules }, &plan);
         assert_eq!(crate::plot::svg(&rows).matches("<polyline").count(), cases.len());
         rows.into_iter().flat_map(|row| row.runs).collect()
     }

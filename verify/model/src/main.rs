@@ -15,7 +15,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Parser, Subcommand};
-use countersign_testbed::{Testbed, genesis};
+use countersign_testbed::{Testbed, genesis, give_sites};
 use countersign_types::{Genesis, Hash, RulesVersion};
 
 /// The allocator that the servers use, so that memory is measured as they would use it.
@@ -60,6 +60,9 @@ struct Size {
     nodes: usize,
     #[arg(long, global = true, default_value_t = 30)]
     racks: usize,
+    /// 0 for none.
+    #[arg(long, global = true, default_value_t = 0, value_parser = clap::value_parser!(u8).range(0..=6))]
+    sites: u8,
     #[arg(long, global = true, default_value_t = 180_000)]
     ranges: usize,
     /// Decides the windows and the failures.
@@ -74,6 +77,7 @@ impl Size {
     fn genesis(self) -> Genesis {
         let mut genesis = genesis(self.nodes, self.racks, self.ranges);
         (genesis.seed, genesis.charter.rules) = (Hash::of("model", &self.seed), RulesVersion(self.rules));
+        give_sites(&mut genesis.charter, self.sites.into());
         genesis
     }
 
