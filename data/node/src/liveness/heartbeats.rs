@@ -306,6 +306,9 @@ impl Heartbeats {
         }
         self.cost.judge_promises(env.peers.usual_cost_ms);
         env.peers.alone.forget(|node| charter.role(node).is_none());
+        if !env.peers.sites.iter().eq(charter.sites.values()) {
+            env.peers.sites = charter.sites.values().cloned().collect();
+        }
         env.peers.note_the_gone(|node| env.chain.map().is_dead(node), |node| charter.role(node).is_none());
         let cut_off =
             env.peers.find_cut_off(now, |node| charter.role(node).is_some() && self.approvers_hear(node));

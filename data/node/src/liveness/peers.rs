@@ -69,6 +69,8 @@ pub struct Peers {
     /// Includes every node that is wanted, awaited or silent, so that a tick need look at no others.
     watched: BTreeSet<ProcessId>,
     pub alone: Alone,
+    /// The members of each site.
+    pub sites: Vec<BTreeSet<ProcessId>>,
     /// As of the last tick.
     silent_count: u64,
     /// The copies that have asked for the next tick.
@@ -289,6 +291,15 @@ impl Peers {
             + self.busy_copies.saturating_sub(MOST_BUSY_IN_CALM) / BUSY_COPIES_PER_MS
     }
 
+    /// How many more of these nodes are in the worst site than in the next. Congestion is not confined to one site, and the
+    /// nodes of a lost one are never declared dead, so they would stretch every timeout for as long as it is down.
+    fn lost_with_a_site(&self, silent: &[ProcessId]) -> usize {
+        let counts = self.sites.iter().map(|site| silent.iter().filter(|node| site.contains(node)).count());
+        let (worst, next) =
+            counts.fold((0, 0), |(worst, next), count| (count.max(worst), count.min(worst).max(next)));
+        worst - next
+    }
+
     pub fn note_closed_link(&mut self, node: ProcessId, now: Millis) {
         let state = self.entry(node);
         (state.returned_at, state.has_hung_up) = (None, true);
@@ -383,7 +394,8 @@ impl Peers {
         let routine = routine.take_while(|(at, _)| at.is_none() || self.routine_pings.take(now, pace, 1));
         due.extend(routine.map(|&(at, node)| (true, at, node)));
         let is_expected = |node: &ProcessId| self.get(*node).is_some_and(|it| !it.is_dead && !it.is_retired);
-        self.silent_count = self.silent().filter(is_expected).count() as u64;
+        let silent = Vec::from_iter(self.silent().filter(is_expected));
+        self.silent_count = (silent.len() - self.lost_with_a_site(&silent)) as u64;
         // A failover waits for a first probe. The rest take turns.
         due.sort_unstable();
         due.truncate(self.pings.available(now, PINGS) as usize);
@@ -435,6 +447,18 @@ mod tests {
             peers.patience(200)
         };
         assert_eq!([0, 30, 232].map(&mut delay_with), [200, 200, 4_200]);
+    }
+
+    #[test]
+    fn a_lost_site_stretches_no_timeout_but_silence_in_two_sites_does() {
+        let mut peers = Peers::new(ProcessId(0));
+        peers.sites = [0..150, 150..300, 300..450].map(|ids| ids.map(ProcessId).collect()).into();
+        let mut delay_with = |silent: std::ops::Range<u16>| {
+            silent.for_each(|node| peers.lose(ProcessId(node), 0));
+            peers.tick(0);
+            peers.patience(200)
+        };
+        assert_eq!([150..300, 300..416].map(&mut delay_with), [200, 4_200]);
     }
 
     #[test]

@@ -34,17 +34,13 @@ fn write_everywhere(cluster: &mut Cluster) -> Millis {
     cluster.now_ms() - began_ms
 }
 
-/// Half of each node's partners fall silent, which must not be taken for congestion.
+/// Half of each node's partners fall silent at once.
 #[test]
 fn every_range_of_a_large_cluster_takes_a_write_within_two_seconds_of_a_sites_loss() {
-    let size = |name, usual| std::env::var(name).map_or(usual, |it: String| it.parse().unwrap());
-    let (mut cluster, site) = three_sites(size("NODES", 450), 30, size("RANGES", 3_000));
-    let t = std::time::Instant::now();
+    let (mut cluster, site) = three_sites(450, 30, 3_000);
     write_everywhere(&mut cluster);
-    cluster.run(size("WAIT", 0) as u64);
     site.iter().for_each(|&node| cluster.lose_power(node));
     let took_ms = write_everywhere(&mut cluster);
-    println!("TOOK {took_ms} {:?}", t.elapsed());
     assert!(took_ms <= 2_000, "it took {took_ms} ms");
 }
 
