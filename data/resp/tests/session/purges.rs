@@ -1,6 +1,9 @@
 //! `DELRANGE`.
 
-use countersign_types::Failure;
+use std::sync::Arc;
+
+use countersign_resp::Purgers;
+use countersign_types::{Failure, Span};
 
 use crate::world::World;
 
@@ -86,4 +89,17 @@ fn a_long_one_stops_between_two_ranges_and_blames_neither() {
     let reply = world.call_slowly("DELRANGE a z", 1_000);
     assert_eq!(reply, "-PARTIAL DELRANGE ran out of time; go on from \"k30\"");
     world.script("EXISTS a b k3; EXISTS k30 k4 => :0 :2");
+}
+
+#[test]
+fn a_purge_waits_until_the_router_has_saved_its_user() {
+    let (mut world, purgers) = (world(), Arc::new(Purgers::new(|| {})));
+    world.service.purgers = Some(purgers.clone());
+    world.send("DELRANGE a c; GET a");
+    assert!(world.take_commands().is_empty());
+    purgers.save_with(|saved| {
+        assert_eq!(saved, [("purger".into(), Span { start: "a".into(), end: Some("c".into()) })])
+    });
+    assert_eq!(world.session.awaited_lines_are_written(&world.service), Some(true));
+    assert_eq!(world.call("PING"), "+OK $-1 +PONG");
 }

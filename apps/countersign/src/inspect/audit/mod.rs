@@ -161,7 +161,7 @@ pub fn run(args: Args) -> Result<()> {
     };
     args.filter
         .names()
-        .filter(|name| !is_operator(name))
+        .filter(|name| !is_operator(name) && !name.starts_with(records::USER))
         .try_for_each(|name| member_named(map.charter(), name).map(drop))?;
     (summary.records, summary.exposure) = (records, watch.map(|watch| watch.measure(map)).transpose()?);
 
