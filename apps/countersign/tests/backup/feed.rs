@@ -9,7 +9,7 @@ use std::time::SystemTime;
 
 use age::secrecy::ExposeSecret;
 use countersign_credentials::{load_key, write_private};
-use countersign_testkit::{Cluster, Group, Reply, Spec, program};
+use countersign_testkit::{Cluster, Group, Reply, Reservation, Spec, program};
 use serde_json::Value;
 
 use crate::bucket::{Bucket, Response};
@@ -313,4 +313,18 @@ fn the_feed_goes_to_s3_and_back() {
         .map(|it| std::env::var(it).unwrap());
     assert!(endpoint.starts_with("http://127.0.0.1:"), "this test writes only to a local server");
     feed_through_bucket("s3://backups/feed", &endpoint, [&id, &secret], |_| {});
+}
+
+#[test]
+fn the_steps_of_the_feeds_page_work_as_they_are_printed() {
+    let blocks = include_str!("../../../../docs/operate/feed.md").split("```sh\n").skip(1);
+    let script: String = blocks.map(|block| block.split_once("```").unwrap().0).collect();
+    let (ports, scratch, group) = (Reservation::make(), tempfile::tempdir().unwrap(), Group::default());
+    let path =
+        format!("{}:{}", text(program("countersign").parent().unwrap()), std::env::var("PATH").unwrap());
+    let mut shell = Command::new("bash");
+    shell.current_dir(&scratch).envs([("PATH", path), ("PORT", ports.first_port.to_string())]);
+    let ended = group.run(shell.args(["-euxo", "pipefail", "-c", &format!("exec >printed 2>&1\n{script}")]));
+    let printed = fs::read_to_string(scratch.path().join("printed")).unwrap();
+    assert!(ended.status.success() && printed.contains("and then the feed's changes until"), "{printed}");
 }
