@@ -155,7 +155,7 @@ impl Cluster {
             history: Vec::new(),
             lost: Vec::new(),
             slow_logs: BTreeSet::new(),
-            sends_early: false,
+            sends_early: true,
             slow_files: BTreeSet::new(),
             slow_checkpoints: BTreeSet::new(),
             slow_reads: BTreeSet::new(),
@@ -199,11 +199,7 @@ impl Cluster {
                 let mut options = Options {
                     log_bytes: self.log_bytes,
                     missed_bytes: self.missed_bytes,
-                    early_members: if self.sends_early || std::env::var("EARLY").is_ok() {
-                        u64::MAX
-                    } else {
-                        0
-                    },
+                    early_members: if self.sends_early { u64::MAX } else { 0 },
                     ..Options::default()
                 };
                 options.pending_bytes = self.pending_bytes.get(&id).copied().unwrap_or(options.pending_bytes);

@@ -64,7 +64,7 @@ fn a_lying_leader_cannot_have_an_honest_copy_rebuilt() {
     }
     let mut lie = cluster.lost[0].clone();
     let mut slices = cluster.lost.iter().flat_map(bodies).filter_map(|body| match body {
-        Body::Raft(RaftMessage::Append(slice)) => Some(slice),
+        Body::Raft(RaftMessage::Append(slice) | RaftMessage::Early(slice)) => Some(slice),
         _ => None,
     });
     let mut slice = slices.next().unwrap();
@@ -193,12 +193,23 @@ fn a_follower_that_lags_costs_a_round_trip_and_is_not_left_out() {
     assert!(!cluster.history.iter().any(|sent| sent.touches(other) && is_note(sent)));
 }
 
-/// The entry and a reply for each follower, and a promise each way between them.
+fn after_a_write(sends_early: bool) -> Cluster {
+    let mut cluster = Cluster::new(3, 1);
+    cluster.sends_early = sends_early;
+    let voters @ [leader, ..] = cluster.voters();
+    voters.into_iter().for_each(|node| cluster.restart(node));
+    cluster.run_until("its first voter led", |it| it.copy(leader, FIRST).is_some_and(|copy| copy.leads));
+    cluster.run(500);
+    cluster.write("k");
+    cluster.deliver_all();
+    cluster.history.clear();
+    cluster
+}
+
+/// In a large cluster: the entry and a reply for each follower, and a promise each way between them.
 #[test]
 fn a_write_takes_six_notes() {
-    let mut cluster = Cluster::new(3, 1);
-    cluster.write("k");
-    cluster.history.clear();
+    let mut cluster = after_a_write(false);
     cluster.submit(0, Op::Set { key: bytes("k"), value: bytes("again") });
     cluster.deliver_all();
     let notes: usize = cluster.history.iter().map(|sent| bodies(sent).len()).sum();
@@ -208,15 +219,8 @@ fn a_write_takes_six_notes() {
 /// In a small cluster. Until its own sync ends, a crash could take the entry from the leader, so no one may promise it.
 #[test]
 fn followers_sync_a_write_while_its_leader_does_and_say_nothing_until_it_has() {
-    let mut cluster = Cluster::new(3, 1);
-    cluster.sends_early = true;
-    let voters @ [leader, followers @ ..] = cluster.voters();
-    voters.into_iter().for_each(|node| cluster.restart(node));
-    cluster.run_until("its first voter led", |it| it.copy(leader, FIRST).is_some_and(|copy| copy.leads));
-    cluster.run(500);
-    cluster.write("k");
-    cluster.deliver_all();
-    cluster.history.clear();
+    let mut cluster = after_a_write(true);
+    let [leader, followers @ ..] = cluster.voters();
     let notes = |cluster: &Cluster| cluster.history.iter().map(|sent| bodies(sent).len()).sum::<usize>();
 
     cluster.slow_logs.insert(leader);

@@ -21,7 +21,7 @@ fn has_data(sent: &Sent) -> bool {
     let is_data = |it: &Body| {
         matches!(
             it,
-            Body::Raft(RaftMessage::Append(_) | RaftMessage::Differs(_))
+            Body::Raft(RaftMessage::Append(_) | RaftMessage::Early(_) | RaftMessage::Differs(_))
                 | Body::Missed { .. }
                 | Body::Image(_)
         )
@@ -67,7 +67,9 @@ impl Split {
         for sent in &cluster.history {
             let Message::Replica(ReplicaMessage::Notes { notes, .. }) = &sent.message else { continue };
             for note in notes.iter().filter(|note| note.range == FIRST) {
-                let Body::Raft(RaftMessage::Append(slice)) = note.body else { continue };
+                let Body::Raft(RaftMessage::Append(slice) | RaftMessage::Early(slice)) = note.body else {
+                    continue;
+                };
                 log.extend((slice.after.index + 1..).zip(slice.entries.iter().map(|it| it.payload)));
             }
         }
@@ -196,7 +198,9 @@ fn a_leader_is_accused_of_a_step_that_does_not_fit_only_if_it_logged_that_itself
         cluster.drain(victim);
         cluster.run_until("the new copy joined", |it| it.copy(leader, FIRST).unwrap().shape.version == 2);
         let entries = cluster.history.iter().flat_map(bodies).flat_map(|body| match body {
-            Body::Raft(RaftMessage::Append(slice)) => Vec::from_iter(slice.entries.iter()),
+            Body::Raft(RaftMessage::Append(slice) | RaftMessage::Early(slice)) => {
+                Vec::from_iter(slice.entries.iter())
+            }
             _ => Vec::new(),
         });
         let is_second = |it: &Entry| matches!(<Action>::from_payload(&it.payload), Ok(Action::Change(it)) if it.version == 1);

@@ -69,7 +69,22 @@ pub fn deliver_from_start(
 }
 
 fn is_append(note: &Note) -> bool {
-    matches!(note.body, Body::Raft(RaftMessage::Append(_)))
+    matches!(note.body, Body::Raft(RaftMessage::Append(_) | RaftMessage::Early(_)))
+}
+
+/// A copy that has yet to recover ignores early entries, so it is given them as its leader would send them again.
+fn as_synced(sent: &Sent) -> Sent {
+    let mut sent = sent.clone();
+    let synced = |note: Note| match note.body {
+        Body::Raft(RaftMessage::Early(slice)) => {
+            Note { body: Body::Raft(RaftMessage::Append(slice)), ..note }
+        }
+        _ => note,
+    };
+    if let Message::Replica(ReplicaMessage::Notes { notes, .. }) = &mut sent.message {
+        *notes = notes.iter().map(synced).collect();
+    }
+    sent
 }
 
 fn has_append(sent: &Sent) -> bool {
@@ -217,7 +232,8 @@ fn an_old_disk_that_has_learned_of_a_new_voter_is_not_believed_on_its_word() {
     cluster.run(2_000);
     cluster.move_off(leaving);
     cluster.run(2_000);
-    let early = Vec::from_iter(cluster.history.iter().filter(|it| it.to == node && has_append(it)).cloned());
+    let early =
+        Vec::from_iter(cluster.history.iter().filter(|it| it.to == node && has_append(it)).map(as_synced));
     cluster.lose(move |sent| is_health_with(sent, node, &hidden) || sent.touches(new));
     cluster.write("c");
 

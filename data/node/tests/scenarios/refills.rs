@@ -172,7 +172,7 @@ fn a_copy_with_an_image_waits_for_a_holder_to_learn_of_an_entry_that_the_leader_
     cluster.write("k");
     let last = cluster.copy(leader, FIRST).unwrap().last.index;
     let is_notice = move |sent: &Sent| {
-        let is_news = |body: &Body| matches!(body, Body::Raft(RaftMessage::Append(it)) if it.commit > last);
+        let is_news = |body: &Body| matches!(body, Body::Raft(RaftMessage::Append(it) | RaftMessage::Early(it)) if it.commit > last);
         sent.to == holder && bodies(sent).iter().any(is_news)
     };
     cluster.lose(move |sent| is_cut(sent) || is_notice(sent));

@@ -82,7 +82,9 @@ fn with_spoiled_entry(names_charter: u32) -> (Cluster, [ProcessId; 3]) {
         Entry::new(Position { term: entry.term, index }, <Action>::Sealed(logged).to_payload().into())
     };
     lie(&mut cluster, is_entry, |body| {
-        if let Body::Raft(RaftMessage::Append(slice)) = body {
+        if let Body::Raft(RaftMessage::Append(slice) | RaftMessage::Early(slice)) = body
+            && !slice.entries.is_empty()
+        {
             slice.entries = (slice.after.index + 1..).zip(slice.entries.iter()).map(spoil).collect();
         }
     });
@@ -141,7 +143,9 @@ fn routers_pass_the_sessions_that_a_retired_node_has_made_up() {
     cluster.lose(is_entry);
     cluster.submit(1, Op::Set { key: bytes("replaced"), value: bytes("") });
     lie(&mut cluster, is_entry, |body| {
-        if let Body::Raft(RaftMessage::Append(slice)) = body {
+        if let Body::Raft(RaftMessage::Append(slice) | RaftMessage::Early(slice)) = body
+            && !slice.entries.is_empty()
+        {
             let at = Position { index: slice.after.index + 1, ..slice.after };
             slice.entries = vec![Entry::new(at, forget.clone().into())].into();
         }

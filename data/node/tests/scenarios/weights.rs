@@ -19,7 +19,7 @@ fn large_reply() -> Command {
 }
 
 fn is_append(body: &Body) -> bool {
-    matches!(body, Body::Raft(RaftMessage::Append(_)))
+    matches!(body, Body::Raft(RaftMessage::Append(_) | RaftMessage::Early(_)))
 }
 
 /// Its logs have this much memory, and what does not fit is stored.
