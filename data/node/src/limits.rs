@@ -22,8 +22,6 @@ pub struct Options {
     /// In a cluster of up to this many members, leaders send entries while they sync them. That takes a sync off each write's
     /// time, and serves a tenth more. In a larger one the two added notes would mostly travel alone, and packets are what
     /// limits it. See `journal/decisions/early-entries.md`.
-    ///
-    /// It is off, since the tests on real processes have not all been run with it. Make it 24 once they have.
     pub early_members: u64,
 }
 
@@ -35,7 +33,7 @@ impl Default for Options {
             missed_bytes: u64::MAX,
             piece_bytes: 256 << 10,
             turn_work: 2048,
-            early_members: 0,
+            early_members: 24,
         }
     }
 }
