@@ -6,6 +6,8 @@
 
 use std::hash::Hasher;
 
+use polyval::Polyval;
+use polyval::universal_hash::UniversalHash;
 use serde::{Deserialize, Serialize};
 use siphasher::sip::SipHasher24;
 use siphasher::sip128::SipHasher13;
@@ -60,21 +62,22 @@ enum Purpose {
     Disclaimer,
     Challenge,
     Stamped,
+    HashedSealed,
 }
 
 /// What the seal covers in an entry that release 0.3.0 stored.
 pub struct Subject(Vec<u8>);
 
-/// A write's encoding, ready to be sealed for several copies. A long one is hashed once for them all.
-pub enum Sealable<'a> {
+/// Some bytes, or their hash if they are long.
+enum Shortened<'a> {
     Short(&'a [u8]),
     Long(blake3::Hash),
 }
 
-impl<'a> Sealable<'a> {
+impl<'a> Shortened<'a> {
     #[inline]
-    pub fn new(sealed: &'a [u8]) -> Self {
-        if sealed.len() > SHORT_BYTES { Self::Long(blake3::hash(sealed)) } else { Self::Short(sealed) }
+    fn new(bytes: &'a [u8]) -> Self {
+        if bytes.len() > SHORT_BYTES { Self::Long(blake3::hash(bytes)) } else { Self::Short(bytes) }
     }
 }
 
@@ -86,10 +89,10 @@ fn shortened<T>(purpose: Purpose, what: &impl Serialize, take: impl FnOnce(&[u8]
 
 #[inline]
 fn shorten<T>(bytes: &[u8], take: impl FnOnce(&[u8]) -> T) -> T {
-    match Sealable::new(bytes) {
-        Sealable::Short(bytes) => take(bytes),
+    match Shortened::new(bytes) {
+        Shortened::Short(bytes) => take(bytes),
         // No purpose is encoded so.
-        Sealable::Long(hash) => take(&[&[u8::MAX][..], hash.as_bytes()].concat()),
+        Shortened::Long(hash) => take(&[&[u8::MAX][..], hash.as_bytes()].concat()),
     }
 }
 
@@ -123,6 +126,7 @@ impl Subject {
 pub struct Key {
     for_tags: [u8; 16],
     for_opinions: [u8; 16],
+    for_hashing: [u8; 16],
 }
 
 impl Key {
@@ -130,23 +134,41 @@ impl Key {
     pub fn between(identity: &Identity, peer: &PublicKey) -> Self {
         let shared = identity.key.agree(&identity.cluster, peer);
         let half = |from: usize| std::array::from_fn(|at| shared.0[from + at]);
-        Self { for_tags: half(0), for_opinions: half(16) }
+        let for_hashing = blake3::derive_key("countersign polyval key 1", &shared.0).as_chunks().0[0];
+        Self { for_tags: half(0), for_opinions: half(16), for_hashing }
     }
 
     pub fn tag(&self, subject: &Subject) -> Tag {
         self.mac(&subject.0)
     }
 
-    /// For a write's encoding, where it lies.
-    #[inline]
+    /// For a write's encoding. SipHash alone is slow for that many bytes, so it covers only their length and their hash.
     pub fn seal(&self, sealed: &[u8]) -> Tag {
-        self.seal_shared(&Sealable::new(sealed))
+        let head = (Purpose::HashedSealed as u128 | (sealed.len() as u128) << 64).to_le_bytes();
+        self.mac([head, self.hash(sealed)].as_flattened())
     }
 
-    pub fn seal_shared(&self, sealed: &Sealable) -> Tag {
+    /// Whether that is this write's tag. An entry may still have the seal that an earlier release gave it.
+    #[inline]
+    pub fn has_sealed(&self, sealed: &[u8], tag: Tag) -> bool {
+        tag == self.seal(sealed) || tag == self.earlier_seal(sealed)
+    }
+
+    /// POLYVAL, of RFC 8452. Without its key no one can find two strings of one length with the same hash. A hash would
+    /// give the key away, so it may only go into a MAC.
+    #[inline]
+    fn hash(&self, bytes: &[u8]) -> [u8; 16] {
+        let mut hasher = Polyval::new(&self.for_hashing.into());
+        hasher.update_padded(bytes);
+        hasher.finalize().into()
+    }
+
+    #[cold]
+    fn earlier_seal(&self, sealed: &[u8]) -> Tag {
+        let sealed = &Shortened::new(sealed);
         let (purpose, bytes) = match sealed {
-            Sealable::Short(bytes) => (Purpose::Sealed, *bytes),
-            Sealable::Long(hash) => (Purpose::LongSealed, &hash.as_bytes()[..]),
+            Shortened::Short(bytes) => (Purpose::Sealed, *bytes),
+            Shortened::Long(hash) => (Purpose::LongSealed, &hash.as_bytes()[..]),
         };
         let mut hasher = SipHasher24::new_with_key(&self.for_tags);
         hasher.write_u64((purpose as u64).to_le());
@@ -300,6 +322,13 @@ mod tests {
         let tag = key(1, 2, 0).tag(&subject);
         assert_eq!(key(2, 1, 0).tag(&subject), tag);
         assert!([key(1, 3, 0), key(3, 2, 0), key(1, 2, 9)].iter().all(|other| other.tag(&subject) != tag));
+    }
+
+    #[test]
+    fn the_seal_of_an_earlier_release_still_fits_its_write() {
+        let (key, tag) =
+            (Key { for_tags: [1; 16], ..Key::default() }, Tag(0x9049_9183_eea6_f2fd_u64.to_le_bytes()));
+        assert_eq!([b"a write", b"another"].map(|bytes| key.has_sealed(bytes, tag)), [true, false]);
     }
 
     #[test]

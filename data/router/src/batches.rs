@@ -3,7 +3,6 @@
 //! Each is encoded once. A write's bytes are sealed for every copy, and a read's also go to the followers whose opinions
 //! it needs. If there is no one to ask, the read goes through the log.
 
-use countersign_types::seal::Sealable;
 use countersign_types::sessions::Ticket;
 use countersign_types::wire::client::{ClientMessage, Request, Wanted};
 use countersign_types::wire::write::{InPlace, Sealed, SealedWrite, WriteRequest, push_tag};
@@ -122,11 +121,10 @@ impl Router {
                     codec::encode_into(&Sealed::new(ticket, trouble.former, ()), bytes);
                     bytes.extend_from_slice(command);
                     codec::encode_into(&self.stamp, bytes);
-                    let sealable = Sealable::new(bytes);
                     self.tags.clear();
                     for &copy in copies {
                         if let Some(key) = self.keys.with(copy, identity, charter) {
-                            push_tag(&mut self.tags, copy, key.seal_shared(&sealable));
+                            push_tag(&mut self.tags, copy, key.seal(bytes));
                         }
                     }
                     let (charter, tags) = (charter.number, self.tags[..].into());

@@ -106,7 +106,7 @@ pub fn check(
     };
     check_route(shape, command.route())?;
     let fits = |key: &Key| match (&write, work.stated.as_deref().zip(work.ticket)) {
-        (Some(write), _) => write.tag_for(env.me) == Some(key.seal(write.bytes)),
+        (Some(write), _) => write.tag_for(env.me).is_some_and(|tag| key.has_sealed(write.bytes, tag)),
         (_, Some(((_, seal), ticket))) => {
             seal.tag_for(env.me) == Some(key.tag(&Subject::write(ticket, work.former, command)))
         }
