@@ -30,7 +30,7 @@ use crate::storage::record::{
 };
 use crate::storage::records::Records;
 use crate::storage::versions::Versions;
-use crate::storage::wal::SharedWal;
+use crate::storage::wal::{self, SharedWal};
 use crate::work::scheduler::Duty;
 
 pub struct Disks {
@@ -82,12 +82,13 @@ impl Node {
         // The log may be larger than memory, so this first reading keeps only what says how the node starts.
         let (mut records, mut last, mut count, mut store_ends_at) = (Vec::new(), None, 0, None);
         let is_intact = wal.replay(saved.replay_from, &mut |bytes| {
-            let record = codec::decode::<Record>(bytes);
-            store_ends_at = store_ends_at.or(shows_later_store(&record).then_some(count));
-            count += 1;
-            records.extend(
-                last.replace(record).filter(|it| matches!(it, Ok(Record::Starts(_) | Record::Blocks(_)))),
-            );
+            for (record, _) in wal::records(bytes) {
+                store_ends_at = store_ends_at.or(shows_later_store(&record).then_some(count));
+                count += 1;
+                records.extend(
+                    last.replace(record).filter(|it| matches!(it, Ok(Record::Starts(_) | Record::Blocks(_)))),
+                );
+            }
         })?;
         records.extend(last);
         let reread = wal.reread(saved.replay_from);
@@ -160,17 +161,22 @@ impl Node {
             }
         });
         let mut ahead = ReadAhead::default();
-        let mut replay = |at: usize, bytes: &[u8]| match codec::decode(bytes)? {
-            Record::Log(_) | Record::Checked { .. } if store_ends_at.is_some_and(|end| at >= end) => Ok(()),
-            record => {
-                ahead.push(record, bytes.len(), &mut node.executor);
-                ahead.due().try_for_each(|record| node.replay(record, &mut broken, &mut skipped))
-            }
-        };
+        let mut replay =
+            |at: usize, (record, bytes): (Result<Record, codec::DecodeError>, usize)| match record? {
+                Record::Log(_) | Record::Checked { .. } if store_ends_at.is_some_and(|end| at >= end) => {
+                    Ok(())
+                }
+                record => {
+                    ahead.push(record, bytes, &mut node.executor);
+                    ahead.due().try_for_each(|record| node.replay(record, &mut broken, &mut skipped))
+                }
+            };
         let (mut at, mut replayed) = (0, Ok(()));
         reread(&mut |bytes| {
-            if replayed.is_ok() {
-                (replayed, at) = (replay(at, bytes), at + 1);
+            for record in wal::records(bytes) {
+                if replayed.is_ok() {
+                    (replayed, at) = (replay(at, record), at + 1);
+                }
             }
         })?;
         replayed?;

@@ -72,6 +72,8 @@ pub const DECODED_ENTRIES: usize = 1024;
 /// A node keeps this many lists of effects to use again, if they are as short as a usual write makes.
 pub const SPARE_LISTS: usize = 2048;
 pub const SPARE_LIST_EFFECTS: usize = 4;
+/// Records that go into the write-ahead log as one end at this size, while they are still in the processor's cache.
+pub const GATHERED_LOG_BYTES: usize = 32 << 10;
 /// A read of a few dozen keys at most waits with the single lookups.
 pub const SHORT_COMMAND_BYTES: usize = 2 << 10;
 /// A follower gives its opinion of a reply of this size, however little room the router has for it.

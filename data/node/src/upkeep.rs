@@ -250,7 +250,8 @@ fn begin_checkpoint(executor: &mut Executor, age: &DiskAge) {
             replicas.get(range).map(saved::save).or(replicas.gone.get(&range).cloned().map(SavedCopy::Gone));
         services.store.put(Space::Meta, copy_key(range), saved.map(|saved| codec::encode(&saved).into()));
     }
-    let node = SavedNode { replay_from: services.wal.end(), disk: age.state, trash: services.trash.spans() };
+    let node =
+        SavedNode { replay_from: services.wal.close(), disk: age.state, trash: services.trash.spans() };
     services.store.put(Space::Meta, Bytes::copy_from_slice(NODE_KEY), Some(codec::encode(&node).into()));
     services.store.put(
         Space::Meta,

@@ -1,8 +1,11 @@
 //! The write-ahead log that all copies share, and the promises that wait for it. One sync covers every range.
+//!
+//! The copies' records of one turn go into the log end to end as one, since each costs the log a frame and a call of the cipher.
 
 use std::collections::VecDeque;
 
 use countersign_raft::{Link, Log, Term, Unwritten};
+use countersign_types::codec::DecodeError;
 use countersign_types::disk::{DiskError, Lsn, Progress, RunPage, Wal};
 use countersign_types::wire::replica::Note;
 use countersign_types::{CopyId, Millis, ProcessId, RangeId, codec};
@@ -28,8 +31,17 @@ pub struct SharedWal {
     /// The encodings of the notes among those, after the bytes of some that are released.
     promised: Vec<u8>,
     released_bytes: usize,
-    /// Room to encode in, which holds nothing between uses.
-    scratch: Vec<u8>,
+    /// The copies' records that the log has yet to be given.
+    gathered: Vec<u8>,
+}
+
+/// The records that went into the log as one, each with its size. They end with the first that cannot be read.
+pub fn records(mut bytes: &[u8]) -> impl Iterator<Item = (Result<Record, DecodeError>, usize)> {
+    std::iter::from_fn(move || {
+        let all = Some(std::mem::take(&mut bytes)).filter(|all| !all.is_empty())?;
+        let record = codec::decode_first(all, usize::MAX).inspect(|(_, rest)| bytes = rest);
+        Some((record.map(|(record, _)| record), all.len() - bytes.len()))
+    })
 }
 
 impl SharedWal {
@@ -42,16 +54,29 @@ impl SharedWal {
             promises: VecDeque::new(),
             promised: Vec::new(),
             released_bytes: 0,
-            scratch: Vec::new(),
+            gathered: Vec::new(),
         }
     }
 
+    /// All that has been appended is durable once the log is synced this far. It may lie inside a record.
+    #[inline]
     pub fn end(&self) -> Lsn {
+        self.wal.end() + self.gathered.len() as Lsn
+    }
+
+    /// Gives the log what has gathered. Returns its end, from which a replay can start.
+    pub fn close(&mut self) -> Lsn {
+        if !self.gathered.is_empty() {
+            self.wal.append(&self.gathered);
+            self.gathered.clear();
+            self.gathered.shrink_to(BATCH_BYTES);
+        }
         self.wal.end()
     }
 
     /// Returns the position that must be synced for the record to be durable.
     pub fn append(&mut self, record: &Record) -> Lsn {
+        self.close();
         self.wal.append(&codec::encode(record))
     }
 
@@ -59,12 +84,9 @@ impl SharedWal {
     pub fn append_copy(&mut self, range: RangeId, copy: CopyId, unwritten: Unwritten, log: &Log) -> Lsn {
         let Unwritten { term, commit, after, through } = unwritten;
         let head = LogRecord { range, copy, term, commit, first: after + 1, entries: through - after };
-        codec::encode_into(&Record::Log(head), &mut self.scratch);
-        log.encoded(after, through).for_each(|part| self.scratch.extend_from_slice(part));
-        let end = self.wal.append(&self.scratch);
-        self.scratch.clear();
-        self.scratch.shrink_to(BATCH_BYTES);
-        end
+        codec::encode_into(&Record::Log(head), &mut self.gathered);
+        log.encoded(after, through).for_each(|part| self.gathered.extend_from_slice(part));
+        if self.gathered.len() < GATHERED_LOG_BYTES { self.end() } else { self.close() }
     }
 
     /// Keeps a note until all that has been appended is durable.
@@ -113,6 +135,7 @@ impl SharedWal {
 
     /// Starts to sync what has been appended.
     pub fn submit(&mut self, now: Millis) {
+        self.close();
         self.wal.submit();
         if self.end() > self.synced {
             self.waiting_since.get_or_insert(now);
