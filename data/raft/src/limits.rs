@@ -58,7 +58,10 @@ pub const MAX_ANSWERS: usize = 32;
 
 /// A message ends with the bundle of entries that takes it past this size.
 pub const SLICE_BYTES: usize = 512 << 10;
-/// A bundle ends with the entry that takes it past this size, which bounds the work of finding one inside it.
+/// A new bundle has spare room of this part of its log, up to this size.
+pub const BUNDLE_SHARE: usize = 8;
 pub const BUNDLE_BYTES: usize = 32 << 10;
+/// This much of that room is fetched into the processor's cache ahead of the next entry.
+pub const USUAL_ENTRY_BYTES: usize = 384;
 /// What a bundle takes in memory beyond its bytes, with its place in its owner's list of what to trim.
 pub const BUNDLE_OVERHEAD_BYTES: usize = 128;

@@ -1,44 +1,44 @@
 //! One range's recent entries, in memory.
 //!
-//! They are kept encoded, in bundles. A bundle is what one turn appended, and so is usually just what one
-//! message or one record of the write-ahead log carries, and what one commit applies. Applied entries stay until
-//! the owner trims them, for copies that fall behind.
+//! They are kept encoded, end to end in bundles. A long log makes its bundles with room for the entries to come, so that
+//! most need no allocation. Applied entries stay until the owner trims them, for copies that fall behind.
 //!
 //! Each entry has a hash of the whole log through it, which its copy works out for itself.
 
 use std::borrow::Cow;
 use std::collections::VecDeque;
 use std::hash::Hasher;
+use std::ops::Range;
 
 use countersign_types::wire::raft::{Entry, Index, Link, Position, Slice, Term, chain, entries_in};
 use countersign_types::wire::write::InPlace;
 use countersign_types::{Hash, codec, prefetch};
 
-use crate::limits::{BUNDLE_BYTES, BUNDLE_OVERHEAD_BYTES};
+use crate::limits::{BUNDLE_BYTES, BUNDLE_OVERHEAD_BYTES, BUNDLE_SHARE, USUAL_ENTRY_BYTES};
 
 /// Consecutive entries of one term. Each is well formed.
 #[derive(Clone, Debug, PartialEq, Eq)]
 struct Bundle {
-    /// The index just before its first entry.
+    /// The index just before its first entry that has not been trimmed.
     after: Index,
     last: Position,
     bytes: Vec<u8>,
+    most_bytes: usize,
 }
 
 impl Bundle {
     fn weight(&self) -> usize {
-        BUNDLE_OVERHEAD_BYTES + self.bytes.len()
+        BUNDLE_OVERHEAD_BYTES + self.most_bytes
     }
+}
 
-    /// Where the entries after `index` begin.
-    #[inline]
-    fn offset_after(&self, index: Index) -> usize {
-        match index {
-            _ if index <= self.after => 0,
-            _ if index >= self.last.index => self.bytes.len(),
-            _ => entries_in(&self.bytes).take((index - self.after) as usize).map(|(_, it)| it.len()).sum(),
-        }
-    }
+/// What is kept for each entry.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct Mark {
+    /// Of the log before it.
+    hash: Hash,
+    /// Where it begins in its bundle.
+    offset: u32,
 }
 
 #[derive(Clone, Debug, Default, Eq)]
@@ -46,14 +46,11 @@ pub struct Log {
     /// The position just before the first entry. It is applied, and so committed.
     base: Position,
     last: Position,
-    /// The hashes at the base and at each entry but the last, which is kept at hand.
-    hashes: VecDeque<Hash>,
+    marks: VecDeque<Mark>,
     last_hash: Hash,
     /// The entries from this one on are known to be of the last one's term.
     term_began: Index,
     bundles: VecDeque<Bundle>,
-    /// Whether the last bundle may take more entries.
-    open: bool,
     weight: usize,
     cuts: u32,
 }
@@ -89,13 +86,19 @@ impl Log {
 
     /// About the memory that it takes, in bytes.
     pub fn weight(&self) -> usize {
-        self.weight + self.hashes.len() * size_of::<Hash>()
+        self.weight + self.marks.len() * size_of::<Mark>()
     }
 
+    /// Asks for what the next entry needs: first the ends of its lists, and then, `is_deep`, the place of its bytes.
     #[inline]
-    pub(crate) fn prefetch(&self) {
-        self.bundles.back().into_iter().for_each(prefetch::value);
-        self.hashes.back().into_iter().for_each(prefetch::value);
+    pub fn prefetch(&self, is_deep: bool) {
+        match self.bundles.back() {
+            Some(bundle) if is_deep => prefetch::spare(&bundle.bytes, USUAL_ENTRY_BYTES),
+            bundle => {
+                bundle.into_iter().for_each(prefetch::value);
+                prefetch::back(&self.marks);
+            }
+        }
     }
 
     /// Asks for what a [trim](Self::trim) begins with.
@@ -149,7 +152,7 @@ impl Log {
         if index == self.last.index {
             return Some(self.last_hash);
         }
-        self.hashes.get(index.checked_sub(self.base.index)? as usize).copied()
+        Some(self.marks.get(index.checked_sub(self.base.index)? as usize)?.hash)
     }
 
     #[inline]
@@ -183,6 +186,16 @@ impl Log {
         index.min(end.index).max(self.base.index)
     }
 
+    /// Where the bundle has its entries after `index`, as far as `through`.
+    #[inline]
+    fn part(&self, bundle: &Bundle, index: Index, through: Index) -> Range<usize> {
+        let offset_after = |index: Index| match index < bundle.last.index {
+            true => self.marks[(index.max(bundle.after) - self.base.index) as usize].offset as usize,
+            false => bundle.bytes.len(),
+        };
+        offset_after(index)..offset_after(through)
+    }
+
     #[inline]
     pub fn entries_after(&self, index: Index) -> impl Iterator<Item = Entry<&[u8]>> {
         self.encoded(index, self.last.index).flat_map(entries_in).map(|(entry, _)| entry)
@@ -194,15 +207,15 @@ impl Log {
         let bundles = (self.bundles_through(index)..).map_while(|at| self.bundles.get(at));
         bundles
             .take_while(move |bundle| bundle.after.max(index) < through)
-            .map(move |bundle| &bundle.bytes[bundle.offset_after(index)..bundle.offset_after(through)])
+            .map(move |bundle| &bundle.bytes[self.part(bundle, index, through)])
     }
 
     #[cfg(feature = "alterations")]
     pub(crate) fn encoded_mut(&mut self, index: Index) -> Option<&mut [u8]> {
         let at = self.bundles_through(index.checked_sub(1)?);
-        let bundle = self.bundles.get_mut(at).filter(|bundle| bundle.after < index)?;
-        let bytes = bundle.offset_after(index - 1)..bundle.offset_after(index);
-        Some(&mut bundle.bytes[bytes])
+        let bundle = self.bundles.get(at).filter(|bundle| bundle.after < index)?;
+        let part = self.part(bundle, index - 1, index);
+        Some(&mut self.bundles[at].bytes[part])
     }
 
     /// The entries after `index`, or after the base if that is later, and the index of the last of them. They end at
@@ -219,7 +232,7 @@ impl Log {
         let (mut at, mut entries, mut last) = (self.bundles_through(index), Cow::Borrowed(&[][..]), index);
         while let Some(bundle) = self.bundles.get(at).filter(|_| last < through && entries.len() < max_bytes)
         {
-            let part = &bundle.bytes[bundle.offset_after(index)..bundle.offset_after(through)];
+            let part = &bundle.bytes[self.part(bundle, index, through)];
             if entries.is_empty() {
                 entries = part.into()
             } else {
@@ -236,7 +249,7 @@ impl Log {
         (Slice { commit, ..run.with::<InPlace>(run.entries[..].into()).to_slice() }, last)
     }
 
-    /// `following_bytes` of encoded entries are likely to come next, so that a bundle need not grow for them.
+    /// `following_bytes` of encoded entries are likely to come next, so a new bundle has room for them.
     pub(crate) fn push(&mut self, Entry { term, payload, seal }: Entry<&[u8]>, following_bytes: usize) {
         assert!(term >= self.last.term, "terms never fall within a log");
         let after = self.last.index;
@@ -244,35 +257,26 @@ impl Log {
             self.term_began = after + 1;
         }
         self.last = Position { term, index: after + 1 };
-        let has_room = |bundle: &Bundle| bundle.last.term == term && bundle.bytes.len() < BUNDLE_BYTES;
         let head = (term, InPlace::from(payload));
         let bytes = codec::size(&head) + seal.len();
-        if !(self.open && self.bundles.back().is_some_and(has_room)) {
-            self.close();
-            let bytes = Vec::with_capacity(bytes + following_bytes.min(BUNDLE_BYTES));
-            self.bundles.push_back(Bundle { after, last: self.last, bytes });
-            (self.open, self.weight) = (true, self.weight + BUNDLE_OVERHEAD_BYTES);
+        let has_room = |it: &Bundle| it.last.term == term && it.bytes.len() + bytes <= it.most_bytes;
+        if !self.bundles.back().is_some_and(has_room) {
+            // Entries of one range are often of one size.
+            let to_come = (self.weight / BUNDLE_SHARE).min(BUNDLE_BYTES) / bytes * bytes;
+            let most_bytes =
+                bytes + if following_bytes <= BUNDLE_BYTES { to_come.max(following_bytes) } else { to_come };
+            let bytes = Vec::with_capacity(most_bytes);
+            self.weight +=
+                self.bundles.push_back_mut(Bundle { after, last: self.last, bytes, most_bytes }).weight();
         }
-        let bundle = self.bundles.back_mut().expect("a bundle is open");
+        let bundle = self.bundles.back_mut().expect("there is one");
         bundle.last = self.last;
         let start = bundle.bytes.len();
         codec::encode_into(&head, &mut bundle.bytes);
         bundle.bytes.extend_from_slice(&seal);
-        self.hashes.push_back(self.last_hash);
+        prefetch::spare(&bundle.bytes, USUAL_ENTRY_BYTES);
+        self.marks.push_back(Mark { hash: self.last_hash, offset: start as u32 });
         self.last_hash = chain(&self.last_hash, payload, &bundle.bytes[start..]);
-        self.weight += bytes;
-    }
-
-    /// Ends the last bundle, and gives back the room that it had to grow in.
-    #[inline]
-    pub(crate) fn close(&mut self) {
-        if std::mem::take(&mut self.open)
-            && let Some(bundle) = self.bundles.back_mut()
-            && bundle.bytes.len() < bundle.bytes.capacity()
-        {
-            // Shrinking in place would leave the allocator's whole block in use.
-            bundle.bytes = bundle.bytes.clone();
-        }
     }
 
     /// Drops the entries after `index`.
@@ -284,32 +288,29 @@ impl Log {
         while let Some(bundle) = self.bundles.pop_back_if(|bundle| bundle.after >= index) {
             self.weight -= bundle.weight();
         }
-        if let Some(bundle) = self.bundles.back_mut() {
-            self.weight -= bundle.bytes.drain(bundle.offset_after(index)..).len();
+        let Mark { hash, offset } = self.marks[(index - self.base.index) as usize];
+        if let Some(bundle) = self.bundles.back_mut().filter(|bundle| bundle.last.index > index) {
+            bundle.bytes.truncate(offset as usize);
             bundle.last.index = index;
         }
-        self.cuts = self.cuts.wrapping_add(1);
-        self.last_hash = self.hashes[(index - self.base.index) as usize];
-        self.hashes.truncate((index - self.base.index) as usize);
+        (self.cuts, self.last_hash) = (self.cuts.wrapping_add(1), hash);
+        self.marks.truncate((index - self.base.index) as usize);
         self.last = self.bundles.back().map_or(self.base, |bundle| bundle.last);
-        (self.open, self.term_began) = (false, self.last.index);
+        self.term_began = self.last.index;
     }
 
-    /// Drops the entries up to and including `index`.
+    /// Drops the entries up to and including `index`. A bundle is freed with its last entry.
     pub(crate) fn trim(&mut self, index: Index) {
-        self.hashes.drain(..index.min(self.last.index).saturating_sub(self.base.index) as usize);
-        if self.hashes.capacity() > 4 * self.hashes.len() + 8 {
-            self.hashes.shrink_to(2 * self.hashes.len());
+        self.marks.drain(..index.min(self.last.index).saturating_sub(self.base.index) as usize);
+        if self.marks.capacity() > 4 * self.marks.len() + 8 {
+            self.marks.shrink_to(2 * self.marks.len());
         }
         while let Some(bundle) = self.bundles.pop_front_if(|bundle| bundle.last.index <= index) {
             self.base = bundle.last;
             self.weight -= bundle.weight();
         }
         if let Some(bundle) = self.bundles.front_mut().filter(|bundle| bundle.after < index) {
-            let offset = bundle.offset_after(index);
-            (bundle.after, bundle.bytes) = (index, bundle.bytes[offset..].to_vec());
-            self.base = Position { term: bundle.last.term, index };
-            self.weight -= offset;
+            (bundle.after, self.base) = (index, Position { term: bundle.last.term, index });
         }
         if self.bundles.capacity() > 4 * self.bundles.len() + 32 {
             self.bundles.shrink_to(2 * self.bundles.len());
@@ -357,14 +358,11 @@ mod tests {
 
     #[test]
     fn where_bundles_end_changes_no_answer_and_loses_no_weight() {
-        for (bundle_entries, base, last) in [(1, 50, 297), (7, 50, 297), (7, 70, 210), (1000, 141, 142)] {
+        for (following_bytes, base, last) in [(0, 50, 297), (90, 50, 297), (90, 70, 210), (9000, 141, 142)] {
             let mut log = Log::after(Link { at: Position { term: 1, index: 10 }, hash: CHAIN_START });
             for index in 11..=300 {
                 let Entry { term, payload, seal } = entry(index);
-                log.push(Entry { term, payload: &payload, seal }, 9);
-                if index % bundle_entries == 0 {
-                    log.close();
-                }
+                log.push(Entry { term, payload: &payload, seal }, following_bytes);
             }
             log.truncate(last);
             log.trim(base);

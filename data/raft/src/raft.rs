@@ -83,7 +83,6 @@ impl<C: Change> Raft<C> {
                 let change = change(state.members.latest(), entry.payload);
                 state.append(entry, change, 0);
             }
-            state.log.close();
         }
         state.commit_through(commit);
         let last = state.log.last().index;
@@ -156,7 +155,7 @@ impl<C: Change> Raft<C> {
     /// Asks for the memory outside itself that an append or an acknowledgment needs.
     #[inline]
     pub fn prefetch(&self) {
-        self.state.log.prefetch();
+        self.state.log.prefetch(false);
         self.leader().into_iter().for_each(prefetch::value);
     }
 
@@ -420,9 +419,6 @@ impl<C: Change> Raft<C> {
     /// What to write before the latest outputs are carried out.
     #[inline]
     pub fn take_unwritten(&mut self) -> Option<Unwritten> {
-        if !self.leads() {
-            self.state.log.close();
-        }
         self.state.take_unwritten(self.flushed())
     }
 

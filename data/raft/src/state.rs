@@ -330,7 +330,6 @@ impl<C: Change> State<C> {
             }
             index += 1;
         }
-        self.log.close();
         self.heard_commit = self.heard_commit.max(slice.commit.min(index));
         self.held.raise(slice.held.min(index));
         if has_appended && self.accounts.leader != Some(from) {

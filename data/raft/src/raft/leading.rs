@@ -26,7 +26,6 @@ impl<C: Change> Raft<C> {
     /// Releases the entries that have been proposed, so that a turn's entries share a message and a record.
     pub fn flush(&mut self, out: &mut impl Outputs) {
         if let Role::Leader(leader) = &mut self.role {
-            self.state.log.close();
             leader.flush(&self.state, out);
         }
     }
