@@ -17,12 +17,6 @@ fn lines(start: *const u8, bytes: usize) {
     }
 }
 
-/// Only the line in which it begins.
-#[inline(always)]
-pub fn line<T>(value: &T) {
-    lines(std::ptr::from_ref(value).cast(), 1);
-}
-
 #[inline(always)]
 pub fn value<T: ?Sized>(value: &T) {
     lines(std::ptr::from_ref(value).cast(), size_of_val(value));

@@ -163,9 +163,9 @@ impl RowCache {
     /// Asks for the first `bytes` of each row. In these short loops the processor waits for many keys' memory at once.
     #[inline]
     pub fn prefetch(&self, hashes: impl Iterator<Item = u64> + Clone, bytes: usize) {
-        hashes.clone().for_each(|hash| prefetch::line(self.line(hash).1));
+        hashes.clone().for_each(|hash| _ = std::hint::black_box(self.line(hash).1[0]));
         let slots = hashes.filter_map(|hash| self.position(hash)).map(|at| Slot(self.slots[at]));
-        slots.filter_map(|slot| self.row(slot)).for_each(|row| prefetch::value(&row[..bytes.min(row.len())]));
+        slots.filter_map(|slot| self.row(slot)).for_each(|row| prefetch::load(&row[..bytes.min(row.len())]));
     }
 
     /// The key's slot and stamp, even if its span has been deleted since.

@@ -145,7 +145,9 @@ impl Log {
             self.slots = larger;
         }
         let slots = &*self.slots;
-        self.unfiled.iter().for_each(|(hash, _)| prefetch::value(&slots[home(slots, *hash)]));
+        self.unfiled
+            .iter()
+            .for_each(|(hash, _)| _ = std::hint::black_box(slots[home(slots, *hash)].load(Relaxed)));
         for (hash, offset) in self.unfiled.drain(..) {
             let (row, (slot, held)) = (Logged::at(&self.open, offset), find(slots, hash));
             let has_value = if row.space == Space::Data && row.value.is_some() { HAS_VALUE } else { 0 };
