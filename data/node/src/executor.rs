@@ -18,6 +18,7 @@ use crate::env::Env;
 use crate::outgoing::Outgoing;
 use crate::range::call::Call;
 use crate::replica::copy::Replica;
+use crate::replica::prefetch::Use;
 use crate::replica::turn::{Done, Spawned, Turn};
 use crate::replicas::Replicas;
 use crate::storage::checkpoints::Checkpoints;
@@ -151,7 +152,9 @@ impl Executor {
 
     /// The next range whose duty is due, which leaves that queue.
     pub fn next(&mut self, duty: Duty) -> Option<RangeId> {
-        let range = self.services.scheduler.pop(duty)?;
+        let (scheduler, what) = (&mut self.services.scheduler, Use::of(duty));
+        let range = scheduler.pop(duty)?;
+        self.replicas.look_ahead(false, |places| Some((scheduler.peek(duty, places - 1)?, what)));
         self.replicas.get_mut(range).into_iter().for_each(|replica| replica.books.queued.remove(duty));
         Some(range)
     }

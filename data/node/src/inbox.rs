@@ -1,5 +1,7 @@
 //! Hands each message from another node to the copy that it is for, if the sender has any business there.
 
+use std::collections::VecDeque;
+
 use countersign_raft::{Environment, RaftMessage, Status, Term};
 use countersign_types::order::{Order, Seat, Shape, Task};
 use countersign_types::report::{Kind, Report};
@@ -14,6 +16,7 @@ use crate::executor::Executor;
 use crate::limits::*;
 use crate::range::state::State;
 use crate::replica::copy::Replica;
+use crate::replica::prefetch::{DEPTHS, Use};
 use crate::replica::turn::Turn;
 use crate::replicas::Replicas;
 use crate::{merged, placement, unread};
@@ -31,7 +34,7 @@ pub fn handle_notes(
         executor,
         batch.bytes(),
         room,
-        |note| !is_promise(note),
+        |note| use_of(&note.body),
         |executor, note: Note<Usual>, encoded| {
             if !deliver_usual(executor, from, &note) {
                 codec::decode(encoded).into_iter().for_each(|note| handle_note(executor, from, height, note));
@@ -43,7 +46,7 @@ pub fn handle_notes(
         executor,
         rest,
         room,
-        |_| true,
+        |_| Use::Append,
         |executor, note: Note, encoded| {
             let work = unread::work(&note.body);
             if unread::is_oversized(&note, encoded.len()) {
@@ -69,22 +72,21 @@ fn read<'a, B: Deserialize<'a>>(
     executor: &mut Executor,
     mut bytes: &'a [u8],
     room: &mut usize,
-    writes: impl Fn(&Note<B>) -> bool,
+    use_of: impl Fn(&Note<B>) -> Use,
     mut handle: impl FnMut(&mut Executor, Note<B>, &[u8]) -> usize,
 ) -> &'a [u8] {
     let mut notes =
-        codec::take_each::<Note<B>>(bytes, MAX_BATCH_MEMORY_BYTES, usize::MAX).take(MAX_BATCH_ITEMS);
-    let (mut chunk, mut is_last) = (Vec::with_capacity(bytes.len().min(PREFETCHED_ITEMS)), false);
-    while *room > 0 && !is_last {
-        chunk.extend(notes.by_ref().take(PREFETCHED_ITEMS));
-        is_last = chunk.len() < PREFETCHED_ITEMS;
-        executor.replicas.prefetch(chunk.iter().map(|(note, _)| (note.range, writes(note))));
-        for (note, encoded) in chunk.drain(..) {
-            if *room > 0 {
-                let work = handle(executor, note, encoded) + encoded.len() / NOTE_BYTES_PER_WORK;
-                (bytes, *room) = (&bytes[encoded.len()..], room.saturating_sub(work + executor.take_work()));
-            }
-        }
+        codec::take_each::<Note<B>>(bytes, MAX_BATCH_MEMORY_BYTES, usize::MAX).take(MAX_BATCH_ITEMS).fuse();
+    let (mut coming, all_bytes) = (VecDeque::with_capacity(DEPTHS + 1), bytes.len());
+    coming.extend(notes.by_ref().take(DEPTHS));
+    while *room > 0 {
+        notes.next().into_iter().for_each(|note| coming.push_back(note));
+        let described =
+            |places| coming.get(places).map(|(note, _): &(Note<B>, _)| (note.range, use_of(note)));
+        executor.replicas.look_ahead(bytes.len() == all_bytes, described);
+        let Some((note, encoded)) = coming.pop_front() else { break };
+        let work = handle(executor, note, encoded) + encoded.len() / NOTE_BYTES_PER_WORK;
+        (bytes, *room) = (&bytes[encoded.len()..], room.saturating_sub(work + executor.take_work()));
     }
     bytes
 }
@@ -111,6 +113,17 @@ fn deliver_usual(executor: &mut Executor, node: ProcessId, note: &Note<Usual>) -
 /// It usually comes before the copy's own sync, and then changes nothing but a number.
 fn is_promise(note: &Note<Usual>) -> bool {
     matches!(note.body, Usual::Raft(UsualRaft::Promise(_)))
+}
+
+#[inline]
+fn use_of(body: &Usual) -> Use {
+    match body {
+        Usual::Raft(UsualRaft::Append(slice) | UsualRaft::Early(slice)) if !slice.entries.is_empty() => {
+            Use::Append
+        }
+        Usual::Raft(UsualRaft::Appended(_)) | Usual::Matched(_) => Use::Commit,
+        Usual::Raft(_) => Use::Progress,
+    }
 }
 
 fn is_member(copy: &State, sender: Seat) -> bool {

@@ -120,7 +120,7 @@ impl<'a> PlainReads<'a> {
     /// Answers those that it can, and returns where each of the others begins.
     pub fn answer(&mut self, executor: &mut Executor, to: Peer, key: &Key) -> Vec<&'a [u8]> {
         let Executor { env, replicas, services, actions, .. } = executor;
-        replicas.prefetch(self.reads.iter().map(|read| (read.request.range, false)));
+        replicas.prefetch(self.reads.iter().map(|read| read.request.range));
         let (mut at_hand, work_max) = ([None; PREFETCHED_KEYS], env.budgets.step_work(Class::Light));
         services.store.lend(&self.keys, &mut at_hand);
         let mut unfetched = 0;

@@ -10,6 +10,7 @@ use smallvec::SmallVec;
 use crate::limits::*;
 use crate::range::state::State;
 use crate::replica::copy::Replica;
+use crate::replica::prefetch::{DEPTHS, OWN_DEPTHS, Use};
 use crate::storage::record::Tombstone;
 
 /// Its order does not vary between runs. No client chooses its keys.
@@ -36,18 +37,28 @@ impl Replicas {
         self.get(range).map(|replica| &replica.state)
     }
 
-    /// With thousands of copies, each use of one waits for memory several times in turn. In these short loops the
-    /// processor waits for many at once. `true` marks a range that is about to be written.
-    pub fn prefetch(&self, ranges: impl Iterator<Item = (RangeId, bool)>) {
-        let found = ranges.filter_map(|(range, writes)| Some((self.get(range)?, writes)));
-        let replicas: SmallVec<[_; PREFETCHED_ITEMS]> = found.collect();
-        let written = || replicas.iter().filter(|(_, writes)| *writes).map(|(replica, _)| *replica);
-        replicas.iter().for_each(|(replica, _)| prefetch::value(*replica));
-        for (replica, writes) in &replicas {
-            if *writes { replica.prefetch(0) } else { replica.prefetch_for_read() }
-        }
-        written().for_each(|replica| replica.prefetch(1));
-        written().for_each(|replica| replica.prefetch(2));
+    /// For a batch of reads.
+    pub fn prefetch(&self, ranges: impl Iterator<Item = RangeId>) {
+        let replicas: SmallVec<[_; PREFETCHED_ITEMS]> = ranges.filter_map(|range| self.get(range)).collect();
+        replicas.iter().for_each(|replica| prefetch::value(*replica));
+        replicas.iter().for_each(|replica| replica.prefetch_for_read());
+    }
+
+    /// To be called before each of a series of calls. `coming` describes the call that is this many places further on.
+    #[inline]
+    pub fn look_ahead(&self, is_first: bool, coming: impl Fn(usize) -> Option<(RangeId, Use)>) {
+        let least_depth = if self.live.len() <= CACHED_COPIES { OWN_DEPTHS } else { 0 };
+        prefetch::rolling(is_first, DEPTHS - least_depth, |places, depth| {
+            if let Some((range, what)) = coming(places)
+                && (what != Use::Progress || least_depth + depth < OWN_DEPTHS)
+            {
+                self.prefetch_one(range, what, least_depth + depth)
+            }
+        });
+    }
+
+    fn prefetch_one(&self, range: RangeId, what: Use, depth: usize) {
+        self.get(range).into_iter().for_each(|replica| replica.prefetch(what, depth));
     }
 
     pub fn all(&self) -> impl Iterator<Item = &Replica> {

@@ -26,6 +26,7 @@ use crate::range::query::{Query, Read, SlowRead};
 use crate::range::writes::Attempt;
 use crate::range::{evaluate, owed};
 use crate::replica::leader::Served;
+use crate::replica::prefetch::Use;
 use crate::replica::turn::Done;
 use crate::transactions::drain::Drain;
 use crate::transactions::reminders::Reminders;
@@ -165,9 +166,19 @@ impl Server {
                 return;
             }
             if self.light.calls.is_empty() {
-                prefetch(executor, chunk.iter().map(|(request, sealed)| (request.range, &sealed.command)));
+                prefetch_rows(executor, chunk.iter().map(|(_, sealed)| &sealed.command));
             }
-            for (WriteRequest { range, reply_room, passed_over, write }, sealed) in chunk.drain(..) {
+            let mut coming = chunk.drain(..);
+            for served in 0.. {
+                if self.light.calls.is_empty() {
+                    let range =
+                        |places| coming.as_slice().get(places).map(|(it, _): &(WriteRequest<_>, _)| it.range);
+                    executor.replicas.look_ahead(served == 0, |places| Some((range(places)?, Use::Entries)));
+                }
+                let Some((WriteRequest { range, reply_room, passed_over, write }, sealed)) = coming.next()
+                else {
+                    break;
+                };
                 let (ticket, Sealed { former, command, stamp, .. }) = (sealed.ticket(), sealed);
                 let refusal = match command.writes() {
                     true => (!may_write && command.changes_data()).then_some("this key may only read"),
@@ -203,9 +214,14 @@ impl Server {
             for served in 0.. {
                 let calls = &mut self.backlog(class).calls;
                 if class == Class::Light && served % PREFETCHED_ITEMS == 0 {
-                    let next = calls.iter().take(PREFETCHED_ITEMS);
-                    prefetch(executor, next.map(|(range, call)| (*range, &call.command)));
+                    prefetch_rows(
+                        executor,
+                        calls.iter().take(PREFETCHED_ITEMS).map(|(_, call)| &call.command),
+                    );
                 }
+                executor
+                    .replicas
+                    .look_ahead(served == 0, |places| Some((calls.get(places)?.0, Use::Entries)));
                 let Some((hint, call)) = calls.pop_front_if(|_| executor.env.budgets.allows(class)) else {
                     break;
                 };
@@ -431,14 +447,10 @@ fn name(call: &Call) -> (Peer, u64, bool) {
     (call.from, call.ticket.number, call.wanted == Wanted::Opinion)
 }
 
-fn prefetch<'a>(
-    executor: &mut Executor,
-    commands: impl ExactSizeIterator<Item = (RangeId, &'a Command)> + Clone,
-) {
+fn prefetch_rows<'a>(executor: &mut Executor, commands: impl ExactSizeIterator<Item = &'a Command>) {
     if commands.len() > 1 {
-        executor.replicas.prefetch(commands.clone().map(|(range, command)| (range, command.writes())));
         // A plain `SET` reads nothing.
-        let ops = commands.flat_map(|(_, command)| command.ops()).filter(|op| !matches!(op, Op::Set { .. }));
+        let ops = commands.flat_map(Command::ops).filter(|op| !matches!(op, Op::Set { .. }));
         let keys = ops.flat_map(Op::keys).map(|key| &key[..]);
         executor.services.store.prefetch(&mut keys.take(PREFETCHED_KEYS));
     }

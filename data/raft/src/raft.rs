@@ -152,10 +152,9 @@ impl<C: Change> Raft<C> {
         members.set_changed(true);
     }
 
-    /// Asks for the memory outside itself that an append or an acknowledgment needs.
+    /// Asks for the memory outside itself that any message needs.
     #[inline]
     pub fn prefetch(&self) {
-        self.state.log.prefetch(false);
         self.leader().into_iter().for_each(prefetch::value);
     }
 

@@ -17,6 +17,7 @@ use crate::action::{Action, Actions};
 use crate::env::Env;
 use crate::range::state::altered;
 use crate::replica::copy::Replica;
+use crate::replica::prefetch::Use;
 use crate::storage::record::Record;
 use crate::storage::wal::Promise;
 use crate::work::scheduler::Duty;
@@ -134,6 +135,9 @@ impl Executor {
                     self.services.outgoing.add_note(to, |notes| notes.extend_from_slice(note))
                 }
                 Promise::Written(range, copy, (term, link)) => {
+                    let coming =
+                        |places: usize| Some((self.services.wal.peek_released(places - 1)?, Use::Progress));
+                    self.replicas.look_ahead(false, coming);
                     self.ask(range, |replica, turn| {
                         if replica.state.raft.me().copy == copy {
                             replica.call_lightly(turn, |raft, turn| raft.synced(term, link, turn.env, turn));

@@ -168,26 +168,32 @@ impl Ahead {
         Self { through: summary.applied, marks: summary.marks.clone(), ..Self::default() }
     }
 
-    /// Asks for the outcome that is applied next: at `depth` 0 its place, then its effects, and then its values.
+    /// Asks for the place of the next outcome.
     #[inline]
-    pub fn prefetch(&self, depth: usize) {
-        match depth {
-            0 => {
-                prefetch::ends(&self.outcomes);
-                // A small table is loaded by any search of it.
-                std::hint::black_box(self.newest.find(0, |_| false));
-                self.newest.iter().take(1).for_each(prefetch::value);
+    pub fn prefetch_next(&self) {
+        prefetch::ends(&self.outcomes);
+    }
+
+    /// A small table is loaded by any search of it.
+    #[inline]
+    pub fn load_table(&self) {
+        std::hint::black_box(self.newest.find(0, |_| false));
+    }
+
+    /// Asks for the outcome that is applied after this many others: at `depth` 0 its place, then its effects, and then
+    /// their values.
+    #[inline]
+    pub fn prefetch_outcome(&self, places: usize, depth: usize) {
+        match self.outcomes.get(places) {
+            Some(outcome) if depth == 0 => prefetch::value(outcome),
+            Some((_, Outcome::Write(Written { effects, .. }, _))) if depth == 1 => {
+                prefetch::value(&effects[..])
             }
-            _ if let Some((_, Outcome::Write(Written { effects, .. }, _))) = self.outcomes.front() => {
-                match depth {
-                    1 => prefetch::value(&effects[..]),
-                    _ => effects
-                        .iter()
-                        .take(PREFETCHED_EFFECTS)
-                        .flat_map(|it| it.value.as_deref())
-                        .for_each(prefetch::value),
-                }
-            }
+            Some((_, Outcome::Write(Written { effects, .. }, _))) => effects
+                .iter()
+                .take(PREFETCHED_EFFECTS)
+                .flat_map(|it| it.value.as_deref())
+                .for_each(prefetch::value),
             _ => {}
         }
     }

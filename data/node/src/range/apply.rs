@@ -10,6 +10,7 @@ use countersign_types::disk::{DiskError, Space, Store};
 use countersign_types::dispute::DisputeStep;
 use countersign_types::feed::Overruling;
 use countersign_types::order::Shape;
+use countersign_types::prefetch;
 use countersign_types::sessions::{Recall, Ticket};
 use countersign_types::wire::raft::UNCHAINED;
 use countersign_types::wire::replica::{LongRead, Summary, Written};
@@ -50,10 +51,15 @@ impl State {
         env: &Env,
         out: &mut Actions,
     ) -> Option<Applied> {
+        let first = self.applied();
         while self.has_unapplied()
             && self.applied() < stop
             && (env.budgets.allows(Class::Apply) || env.local.is_replaying)
         {
+            let due = (self.raft.commit().index - self.applied()) as usize;
+            prefetch::rolling(self.applied() == first, 3, |places, depth| {
+                (places < due).then(|| self.ahead.prefetch_outcome(places, depth));
+            });
             let (summary, (position, outcome)) = (&mut self.summary, self.ahead.pop()?);
             assert_eq!(position.index, summary.applied.index + 1, "outcomes follow the applied entry");
             summary.chain =

@@ -3,7 +3,7 @@
 use countersign_raft::{Appended, Index, Term};
 use countersign_types::disk::Lsn;
 use countersign_types::order::{Seat, Shape, Statement};
-use countersign_types::{ProcessId, Version, prefetch};
+use countersign_types::{ProcessId, Version};
 
 use super::images::Images;
 use super::leader::Leader;
@@ -209,26 +209,5 @@ impl Replica {
         let applied = self.state.applied();
         self.state.raft.trim(index.min(applied));
         index <= applied || index > self.state.raft.log().last().index
-    }
-
-    /// Asks for what a read needs outside the copy itself.
-    #[inline]
-    pub fn prefetch_for_read(&self) {
-        self.leader.as_deref().into_iter().for_each(prefetch::value);
-    }
-
-    /// Asks for what a write needs outside the copy itself. Each `depth` reads what the one before it has asked for.
-    #[inline]
-    pub fn prefetch(&self, depth: usize) {
-        let (copy, leader) = (&self.state, self.leader.as_deref());
-        copy.ahead.prefetch(depth);
-        if depth == 0 {
-            copy.raft.prefetch();
-            copy.summary.sessions.prefetch(false);
-            leader.map_or_else(|| self.hoard.prefetch(), prefetch::value);
-        } else if depth == 1 {
-            copy.summary.sessions.prefetch(true);
-            leader.into_iter().for_each(|leader| leader.writes.prefetch());
-        }
     }
 }

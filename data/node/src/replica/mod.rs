@@ -8,6 +8,7 @@ pub mod copy;
 mod images;
 pub mod leader;
 mod messages;
+pub mod prefetch;
 mod readers;
 mod replication;
 mod requests;

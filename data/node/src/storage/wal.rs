@@ -117,6 +117,15 @@ impl SharedWal {
         Ok(self.wal.synced()? >= self.end())
     }
 
+    /// The range of the promise that is this many places from the front, if it is released and calls a copy.
+    #[inline]
+    pub fn peek_released(&self, places: usize) -> Option<RangeId> {
+        match *self.promises.get(places)? {
+            (lsn, Promise::Written(range, ..)) if lsn <= self.synced => Some(range),
+            _ => None,
+        }
+    }
+
     #[inline]
     pub fn pop_released(&mut self) -> Option<Promise<&[u8]>> {
         match self.promises.pop_front_if(|(lsn, _)| *lsn <= self.synced) {

@@ -140,6 +140,12 @@ impl Scheduler {
         self.queues[duty as usize].len()
     }
 
+    /// The range that is this many places from the front of the duty's queue.
+    #[inline]
+    pub fn peek(&self, duty: Duty, places: usize) -> Option<RangeId> {
+        Some(self.queues[duty as usize].get(places)?.0)
+    }
+
     /// The next range whose duty is due.
     pub fn pop(&mut self, duty: Duty) -> Option<RangeId> {
         let &(range, since) = self.queues[duty as usize].front()?;
