@@ -114,8 +114,8 @@ impl Place {
     }
 }
 
-/// The effects of the entry at `index`, among outcomes that end at `last`. One that has been applied has none. A
-/// [`Place`] can outlast its entry, since it is removed by a key that may have been altered in memory.
+/// The effects of the entry at `index`, among outcomes that end at `last`. One that has been applied has none, so a
+/// [`Place`] may outlast its entry.
 fn effects_at(outcomes: &VecDeque<(Term, Outcome)>, last: Index, index: Index) -> &[Effect] {
     match outcomes.iter().nth_back((last - index) as usize) {
         Some((_, Outcome::Write(written, _))) => &written.effects,
@@ -141,6 +141,8 @@ pub struct Ahead {
     pub marks: Marks,
     outcomes: VecDeque<(Term, Outcome)>,
     newest: HashTable<Place>,
+    /// How many of those may be of entries that have been applied.
+    stale_places: usize,
     hasher: RandomState,
     /// A bit for each hash that has been among those since it was last empty. It spares most reads a wait for the table.
     hashes: u64,
@@ -347,19 +349,24 @@ impl Ahead {
         }
         if let Outcome::Write(written, _) = &outcome {
             self.reply_bytes -= written.client.as_ref().map_or(0, |(_, reply)| sessions::cost(reply));
-            for effect in &written.effects {
-                let hash = self.hasher.hash_one(&effect.key);
-                if let Ok(place) = self.newest.find_entry(hash, |it| (it.hash, it.index) == (hash, index)) {
-                    place.remove();
-                }
-                self.recent.take_if(|recent| effect.space == Space::Data && !recent.note(index, hash));
+            self.stale_places += written.effects.len();
+            for Effect { space, key, .. } in &written.effects {
+                self.recent.take_if(|it| *space == Space::Data && !it.note(index, self.hasher.hash_one(key)));
             }
         } else if matches!(outcome, Outcome::Step | Outcome::Dispute(_)) {
             // A merge and a ruling change rows without effects, and so does a purge.
             self.recent = None;
         }
-        if self.outcomes.is_empty() && (self.newest.capacity() > KEPT_ROWS || !self.newest.is_empty()) {
-            self.newest = HashTable::new();
+        if self.outcomes.is_empty() {
+            self.newest.clear();
+            if self.newest.capacity() > KEPT_ROWS {
+                self.newest = HashTable::new();
+            }
+            self.stale_places = 0;
+        } else if 4 * self.stale_places > self.newest.capacity() {
+            // One pass over the table costs less than finding each again.
+            self.newest.retain(|place| place.index > index);
+            self.stale_places = 0;
         }
         Some((Position { term, index }, outcome))
     }
@@ -514,7 +521,7 @@ impl Rows for Newest<'_> {
         span: &Span,
         most: usize,
     ) -> Result<Option<Vec<Bytes>>, DiskError> {
-        if self.0.newest.len() > OVERLAY_PER_LISTED_KEY * most {
+        if self.0.newest.len().saturating_sub(self.0.stale_places) > OVERLAY_PER_LISTED_KEY * most {
             return Ok(None);
         }
         let effects = self.0.newest.iter().filter_map(|place| self.0.effect(place));

@@ -142,7 +142,7 @@ impl Answers {
         let (Matched { after, through, .. }, node) = (matched, seat.node);
         let mut at = None;
         for (index, tag) in matched.confirmations() {
-            let at = at.get_or_insert_with(|| self.held.partition_point(|held| held.index < index));
+            let at = at.get_or_insert_with(|| self.place_of(index));
             while let Some(held) = self.held.get_mut(*at).filter(|held| held.index <= index) {
                 if held.index == index && held.passed_over != Some(node) && !held.is_backed_by(node) {
                     held.confirmations.push((node, tag));
@@ -156,6 +156,16 @@ impl Answers {
                 if known.seat == news.seat && known.through > news.through && known.after == news.after => {}
             Some(known) => *known = news,
             None => self.matches.push(news),
+        }
+    }
+
+    /// Of the first reply that is held for this entry or a later one. Usually every entry has one, which spares a search.
+    #[inline]
+    fn place_of(&self, index: Index) -> usize {
+        let guess = self.held.front().map_or(0, |first| index.saturating_sub(first.index)) as usize;
+        match self.held.get(guess) {
+            Some(held) if held.index == index || guess == 0 => guess,
+            _ => self.held.partition_point(|held| held.index < index),
         }
     }
 
