@@ -6,7 +6,7 @@ mod trim;
 
 use std::collections::VecDeque;
 
-use countersign_raft::{Environment, Index};
+use countersign_raft::{Environment, Index, Output, RaftMessage};
 use countersign_types::RangeId;
 use countersign_types::disk::{DiskError, Store};
 use countersign_types::order::Seat;
@@ -69,6 +69,23 @@ pub struct Executor {
     retained: VecDeque<(RangeId, Index)>,
 }
 
+/// What a call of a copy may change without saying so.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Reach {
+    Anything,
+    Memory,
+    Raft,
+}
+
+/// Whether every write leads to such an output.
+#[inline]
+fn is_usual(output: &Output) -> bool {
+    matches!(
+        output,
+        Output::Sync(..) | Output::Send { message: RaftMessage::Appended(_) | RaftMessage::Promise(_), .. }
+    )
+}
+
 #[inline]
 fn recount(env: &mut Env, replica: &mut Replica) {
     let now = replica.footprint();
@@ -105,19 +122,25 @@ impl Executor {
 
     /// Calls one copy, if it is here.
     pub fn call<T>(&mut self, range: RangeId, call: impl FnOnce(&mut Replica, &mut Turn) -> T) -> Option<T> {
-        self.call_inner(range, true, call)
+        self.call_inner(range, Reach::Anything, call)
     }
 
     /// The same, for a request or a question, which usually changes nothing that the node need look at.
     pub fn ask<T>(&mut self, range: RangeId, call: impl FnOnce(&mut Replica, &mut Turn) -> T) -> Option<T> {
-        self.call_inner(range, false, call)
+        self.call_inner(range, Reach::Memory, call)
+    }
+
+    /// The same, for the steps of a write that usually only bring Raft nearer to a commit.
+    #[inline]
+    pub fn nudge(&mut self, range: RangeId, call: impl FnOnce(&mut Replica, &mut Turn)) -> Option<()> {
+        self.call_inner(range, Reach::Raft, |replica, turn| replica.call_lightly(turn, call))
     }
 
     #[inline]
     fn call_inner<T>(
         &mut self,
         range: RangeId,
-        settles: bool,
+        reach: Reach,
         call: impl FnOnce(&mut Replica, &mut Turn) -> T,
     ) -> Option<T> {
         let replica = self.replicas.get_mut(range)?;
@@ -125,15 +148,23 @@ impl Executor {
         let (background, owner) = (&mut self.services.background, (range, replica.state.raft.me().copy));
         let outgoing = &mut self.services.outgoing;
         let mut turn = Turn { env: &self.env, store, out, outgoing, spawned, background, owner };
+        let passed = if reach == Reach::Raft { replica.state.raft.passed() } else { 0 };
         let result = call(replica, &mut turn);
         let out = &mut *turn.out;
-        if settles || std::mem::take(&mut out.has_news) || !out.raft.is_empty() || !out.list.is_empty() {
+        let is_quiet = if reach == Reach::Raft { out.raft.iter().all(is_usual) } else { out.raft.is_empty() };
+        if std::mem::take(&mut out.has_news) || reach == Reach::Anything || !is_quiet || !out.list.is_empty()
+        {
             replica.settle(&mut turn);
+            recount(&mut self.env, replica);
+            self.carry_out(range);
+        } else if reach == Reach::Raft && (!out.raft.is_empty() || replica.may_speak(passed)) {
             self.carry_out(range);
         } else {
             let duties = std::mem::take(&mut out.duties);
             self.services.scheduler.request(range, duties, &mut replica.books.queued, self.env.now());
-            recount(&mut self.env, replica);
+            if reach == Reach::Memory {
+                recount(&mut self.env, replica);
+            }
         }
         Some(result)
     }
@@ -168,6 +199,18 @@ impl Executor {
             }
         }
         self.env.local.has_unapplied = self.services.scheduler.waiting(Duty::Apply) > 0;
+    }
+
+    /// Has the leaders write the entries of this turn, and send them to the followers that take them early.
+    pub fn flush_entries(&mut self) {
+        while let Some(range) = self.next(Duty::Flush) {
+            self.nudge(range, |replica, turn| {
+                replica.state.raft.flush(turn);
+                replica.state.raft.send_early(turn.env, turn);
+                // It must send them again if they are lost.
+                turn.out.need(Duty::TickLater);
+            });
+        }
     }
 
     pub fn spawn(&mut self, task: Task<Done>) {

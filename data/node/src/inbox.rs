@@ -105,12 +105,9 @@ fn deliver_usual(executor: &mut Executor, node: ProcessId, note: &Note<Usual>) -
     });
     let handle =
         |replica: &mut Replica, turn: &mut Turn| replica.handle_usual((sender, note.term), &note.body, turn);
-    is_usual
-        && if is_promise(note) { executor.ask(note.range, handle) } else { executor.call(note.range, handle) }
-            .is_some()
+    is_usual && executor.nudge(note.range, handle).is_some()
 }
 
-/// It usually comes before the copy's own sync, and then changes nothing but a number.
 fn is_promise(note: &Note<Usual>) -> bool {
     matches!(note.body, Usual::Raft(UsualRaft::Promise(_)))
 }

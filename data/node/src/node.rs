@@ -226,9 +226,7 @@ impl Machine for Node {
         self.server.serve_backlog(executor);
         self.feed.flush(executor);
         upkeep::start_walks(executor);
-        while executor.services.scheduler.waiting(Duty::Flush) > 0 {
-            executor.run(Duty::Flush, |_| true);
-        }
+        executor.flush_entries();
         executor.services.wal.submit(now.steady_ms);
         executor.trim_logs();
         upkeep::checkpoint(executor, &self.age)?;

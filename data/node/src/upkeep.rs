@@ -53,14 +53,14 @@ pub fn tick_copies(executor: &mut Executor) {
 pub fn review_copies(executor: &mut Executor) {
     for _ in 0..executor.services.scheduler.waiting(Duty::Review) {
         let Some(range) = executor.next(Duty::Review) else { break };
-        executor.ask(range, |replica, turn| {
-            replica.call_lightly(turn, |raft, turn| {
-                if raft.review_at().is_some_and(|at| at <= turn.env.now()) {
-                    raft.review(turn.env, &mut turn.out.raft);
-                    turn.out.has_news = true;
-                }
-            })
-        });
+        match executor.replicas.state(range).and_then(|copy| copy.raft.review_at()) {
+            Some(at) if at <= executor.env.now() => {
+                executor.call(range, |replica, turn| replica.state.raft.review(turn.env, &mut turn.out.raft))
+            }
+            // It asks for the next review.
+            Some(_) => executor.nudge(range, |_, _| ()),
+            None => None,
+        };
     }
 }
 

@@ -361,7 +361,7 @@ impl<C: Change> Raft<C> {
             Fetched { slice, last } => self.handle_fetched(from, (&slice, last), check, env, out),
 
             Append(slice) => _ = self.append((from, term), &slice.view(), check, env, out),
-            Early(slice) => self.append_early((from, term), &slice.view(), check, out),
+            Early(slice) => self.append_early((from, term), &slice.view(), check, env, out),
             Appended(appended) => return self.appended((from, term), appended, env, out),
             Promise(promise) => return self.promised((from, term), promise, env, out),
             Ask(ask) => self.handle_ask((from, term), &ask, env, out),
@@ -460,6 +460,9 @@ impl<C: Change> Raft<C> {
             {
                 if let Some(link) = state.log.link_at(matched).filter(|_| matched > before) {
                     return self.follower_synced(leader, link, env, out.list());
+                } else if state.accounts.due_at.is_none() {
+                    // Nothing follows from entries that its leader has yet to sync.
+                    return;
                 }
             }
             &mut Role::Follower { leader } => return self.follower_synced(leader, link, env, out.list()),

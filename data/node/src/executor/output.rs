@@ -12,7 +12,7 @@ use countersign_types::wire::replica::{Body, Matched, Note, Usual};
 use countersign_types::{ProcessId, RangeId, codec};
 use serde::Serialize;
 
-use super::{Executor, Services, recount, retain};
+use super::{Executor, Services, is_usual, retain};
 use crate::action::{Action, Actions};
 use crate::env::Env;
 use crate::range::state::altered;
@@ -27,7 +27,6 @@ impl Executor {
     pub(super) fn carry_out(&mut self, range: RangeId) {
         let Self { env, services, actions, .. } = self;
         let replica = self.replicas.get_mut(range).expect("it has just been called");
-        recount(env, replica);
         retain(&mut self.retained, replica);
         let Replica { state, books, checker, .. } = replica;
         let me = state.raft.me();
@@ -43,13 +42,6 @@ impl Executor {
         // It confirms only what it has passed, all of which is on its disk.
         let mut matched = checker.news(state, env);
         let is_synced = books.logged_at <= services.wal.synced;
-        let is_usual = |output: &Output| {
-            matches!(
-                output,
-                Output::Sync(..)
-                    | Output::Send { message: RaftMessage::Appended(_) | RaftMessage::Promise(_), .. }
-            )
-        };
         let note = |to: Seat, term, message| Note {
             range,
             from: me.copy,
@@ -138,9 +130,9 @@ impl Executor {
                     let coming =
                         |places: usize| Some((self.services.wal.peek_released(places - 1)?, Use::Progress));
                     self.replicas.look_ahead(false, coming);
-                    self.ask(range, |replica, turn| {
+                    self.nudge(range, |replica, turn| {
                         if replica.state.raft.me().copy == copy {
-                            replica.call_lightly(turn, |raft, turn| raft.synced(term, link, turn.env, turn));
+                            replica.state.raft.synced(term, link, turn.env, turn);
                         }
                     });
                 }

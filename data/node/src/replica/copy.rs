@@ -63,6 +63,8 @@ pub struct Books {
     pub counted: Footprint,
     /// Its log is in line to be trimmed.
     pub is_retained: bool,
+    /// Some request or job waits for it to change, so every call of it must settle it.
+    pub is_awaited: bool,
     /// The membership whose nodes the node pings.
     pub pinged: Option<Version>,
     /// Its part of the node's list of those that have yet to be told what passed without them.

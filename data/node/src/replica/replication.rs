@@ -1,7 +1,7 @@
 //! A copy's part in replication: it checks the entries that other copies send, and passes them and the answers to Raft.
 
 use countersign_raft::{
-    Entry, Environment, Output, Position, Raft, RaftMessage, Slice, SliceView, Term, Verdict,
+    Entry, Environment, Index, Output, Position, Raft, RaftMessage, Slice, SliceView, Term, Verdict,
 };
 use countersign_types::Hash;
 use countersign_types::dispute::History;
@@ -16,6 +16,7 @@ use crate::limits::*;
 use crate::membership::verify::{EntryCheck, Sender};
 use crate::range::state::Verified;
 use crate::trust::clock;
+use crate::work::scheduler::Duty;
 
 /// How a message's entries come, as in [`Sender`] and [`EntryCheck`].
 #[derive(Default)]
@@ -25,30 +26,47 @@ struct Offered {
 }
 
 impl Replica {
+    /// The call is a [light](Self::call_lightly) one.
     #[inline]
     pub fn handle_usual(&mut self, sender: (Seat, Term), body: &Usual, turn: &mut Turn) {
         match *body {
+            Usual::Raft(UsualRaft::Append(ref slice))
+                if !self.books.is_awaited && self.state.raft.is_word_of_sync(sender, slice) =>
+            {
+                self.state.raft.append(sender, slice, |_, _| Verdict::Refuse, turn.env, &mut turn.out.raft);
+            }
             Usual::Raft(UsualRaft::Append(ref slice)) => self.append(sender, slice, turn),
             Usual::Raft(UsualRaft::Early(ref slice)) => self.append_early(sender, slice, turn),
             Usual::Raft(UsualRaft::Appended(appended)) => {
                 self.state.raft.appended(sender, appended, turn.env, &mut turn.out.raft)
             }
-            Usual::Raft(UsualRaft::Promise(promise)) => self.call_lightly(turn, |raft, turn| {
-                raft.promised(sender, promise, turn.env, &mut turn.out.raft)
-            }),
+            Usual::Raft(UsualRaft::Promise(promise)) => {
+                self.state.raft.promised(sender, promise, turn.env, &mut turn.out.raft)
+            }
             Usual::Matched(ref matched) => self.handle_matched(sender, matched, turn),
         }
     }
 
     /// For an input that often only makes Raft wait for something else. The copy is settled only if more has come of it.
     #[inline]
-    pub fn call_lightly(&mut self, turn: &mut Turn, call: impl FnOnce(&mut Raft<Verified>, &mut Turn)) {
-        let raft = &mut self.state.raft;
-        let standing = |raft: &Raft<Verified>| (raft.term(), raft.commit().index, raft.passed());
-        let before = standing(raft);
-        call(raft, turn);
-        turn.out.has_news |= standing(raft) != before;
-        ask_for_review(raft, turn);
+    pub fn call_lightly(&mut self, turn: &mut Turn, call: impl FnOnce(&mut Self, &mut Turn)) {
+        let standing = |raft: &Raft<Verified>| (raft.term(), raft.commit().index, raft.log().cuts());
+        let before = standing(&self.state.raft);
+        call(self, turn);
+        let has_tick = [self.books.queued, turn.out.duties].iter().any(|it| it.contains(Duty::TickLater));
+        turn.out.has_news |= standing(&self.state.raft) != before
+            || self.books.is_awaited
+            || (self.state.raft.leads() && !has_tick);
+        ask_for_review(&self.state.raft, turn);
+    }
+
+    /// Whether a light call without outputs may have left the node something to do. It had `passed` this far before.
+    #[inline]
+    pub fn may_speak(&self, passed: Index) -> bool {
+        self.state.raft.passed() != passed
+            || self.books.unsent.is_some()
+            || !self.books.untold.is_empty()
+            || self.state.raft.untold().next().is_some()
     }
 
     #[inline]
@@ -65,6 +83,7 @@ impl Replica {
         let is_current = raft.observe_term(term, env) && raft.leads();
         if let Some(leader) = self.leader.as_mut().filter(|_| is_current) {
             leader.writes.answers.note(from, matched);
+            turn.out.has_news |= !leader.writes.answers.is_agreed(self.state.applied());
         }
     }
 
@@ -103,6 +122,7 @@ impl Replica {
     }
 
     pub(super) fn append(&mut self, sender @ (from, term): (Seat, Term), slice: &SliceView, turn: &mut Turn) {
+        turn.out.has_news = true;
         if !self.may_take(sender, slice, turn) {
             return;
         }
@@ -138,9 +158,11 @@ impl Replica {
 
     pub(super) fn append_early(&mut self, sender: (Seat, Term), slice: &SliceView, turn: &mut Turn) {
         if turn.env.sends_early() && self.rest.is_none() && !self.pressure(turn).1 {
-            let offered = Offered { is_author: true, is_swamped: false };
+            turn.out.has_news = true;
+            self.consents.note_request(turn.env);
+            let (env, offered) = (turn.env, Offered { is_author: true, is_swamped: false });
             self.take_entries(sender, slice, offered, turn, |raft, slice, check, out| {
-                raft.append_early(sender, slice, |shape, entry| check.check(shape, entry), out)
+                raft.append_early(sender, slice, |shape, entry| check.check(shape, entry), env, out)
             });
             turn.out.decoded.prefetch(turn.store);
         }

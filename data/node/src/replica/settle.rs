@@ -62,6 +62,7 @@ impl Replica {
         }
         self.hoard.release(self.state.applied(), raft.log());
         self.rest.take_if(|rest| rest.ask(&self.state, &self.hoard, turn));
+        self.books.is_awaited = !self.waiting.is_empty() || self.readers.is_some() || self.rest.is_some();
     }
 
     #[cold]

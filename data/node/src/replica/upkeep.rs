@@ -20,10 +20,6 @@ impl Replica {
         let (env, copy) = (turn.env, &mut self.state);
         match (duty, &mut self.leader) {
             (Duty::Tick | Duty::TickLater | Duty::TickForNotice, _) => self.tick(turn),
-            (Duty::Flush, _) => {
-                copy.raft.flush(turn);
-                copy.raft.send_early(turn.env, turn);
-            }
             (Duty::Apply, _) => {
                 self.check(turn);
                 self.apply(turn);

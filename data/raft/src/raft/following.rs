@@ -97,22 +97,40 @@ impl<C: Change> Raft<C> {
         (from, term): (Seat, Term),
         slice: &SliceView,
         check: impl FnMut(&Shape, &[u8]) -> Verdict<C>,
+        env: &dyn Environment,
         out: &mut Vec<Output>,
     ) {
-        let State { accounts, log, .. } = &self.state;
-        let is_in_step = [term, slice.after.term] == [self.state.term; 2]
-            && self.role == (Role::Follower { leader: Some(from) })
-            && accounts.leader == Some(from)
-            && accounts.matched > 0
-            && log.holds(slice.after);
-        let last = log.last().index;
-        if is_in_step && self.is_ready() && !self.is_busy() && self.promises_early() {
+        let last = self.state.log.last().index;
+        if self.is_in_step((from, term), slice) && self.promises_early() {
+            self.state.accounts.leader_commit = self.state.accounts.leader_commit.max(slice.commit);
             self.state.accept(from, slice, check, out);
             if self.state.log.last().index > last {
                 self.state.accounts.early = self.state.log.last().index;
                 out.push(Output::Sync(term, self.state.log.last_link()));
             }
+            if self.state.heard_commit > self.state.commit.index {
+                self.review(env, out);
+            }
         }
+    }
+
+    /// Whether an `Append` of this slice only says that the leader has synced entries that came early.
+    #[inline]
+    pub fn is_word_of_sync(&self, sender: (Seat, Term), slice: &SliceView) -> bool {
+        slice.entries.is_empty() && slice.after.index > self.matched() && self.is_in_step(sender, slice)
+    }
+
+    /// Whether it is ready, follows the sender already, and has the entry of this term that the slice follows.
+    #[inline]
+    fn is_in_step(&self, (from, term): (Seat, Term), slice: &SliceView) -> bool {
+        let State { accounts, log, .. } = &self.state;
+        [term, slice.after.term] == [self.state.term; 2]
+            && matches!(self.role, Role::Follower { leader } if leader == Some(from))
+            && accounts.leader == Some(from)
+            && accounts.matched > 0
+            && log.holds(slice.after)
+            && self.is_ready()
+            && !self.is_busy()
     }
 
     /// The last entry of the present term that its leader has sent as synced.
