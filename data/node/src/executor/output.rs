@@ -55,7 +55,9 @@ impl Executor {
         if !actions.raft.is_empty() && actions.raft.iter().all(is_usual) {
             for output in actions.raft.drain(..) {
                 match output {
-                    Output::Sync(term, link) => services.wal.hold_written(range, me.copy, (term, link)),
+                    Output::Sync(term, link) => {
+                        books.awaits_sync = services.wal.hold_written(range, me.copy, (term, link))
+                    }
                     Output::Send {
                         to,
                         term,
@@ -130,11 +132,17 @@ impl Executor {
                     let coming =
                         |places: usize| Some((self.services.wal.peek_released(places - 1)?, Use::Progress));
                     self.replicas.look_ahead(false, coming);
-                    self.nudge(range, |replica, turn| {
-                        if replica.state.raft.me().copy == copy {
-                            replica.state.raft.synced(term, link, turn.env, turn);
-                        }
-                    });
+                    // One sync often covers several turns' entries. The copy is told only of the last, so that they share its notes.
+                    let is_due = |Replica { state, books, .. }: &Replica| {
+                        let (end, index) = books.awaits_sync;
+                        state.raft.me().copy == copy
+                            && (end > self.services.wal.synced || index <= link.at.index)
+                    };
+                    if self.replicas.get(range).is_some_and(is_due) {
+                        self.nudge(range, |replica, turn| {
+                            replica.state.raft.synced(term, link, turn.env, turn)
+                        });
+                    }
                 }
             }
         }
@@ -184,7 +192,9 @@ fn carry_out_actions(
             Output::Send { to, term, message, after_sync } => {
                 send(services, to, term, Body::Raft(message), after_sync)
             }
-            Output::Sync(term, link) => services.wal.hold_written(range, me.copy, (term, link)),
+            Output::Sync(term, link) => {
+                books.awaits_sync = services.wal.hold_written(range, me.copy, (term, link))
+            }
             Output::Probe(node) => env.peers.probe(node),
             Output::Unanswered(node) => env.peers.alone.note_unanswered(node, now),
             Output::Suspect(node) => env.peers.suspect(node),

@@ -4,7 +4,7 @@
 
 use std::collections::VecDeque;
 
-use countersign_raft::{Link, Log, Term, Unwritten};
+use countersign_raft::{Index, Link, Log, Term, Unwritten};
 use countersign_types::codec::DecodeError;
 use countersign_types::disk::{DiskError, Lsn, Progress, RunPage, Wal};
 use countersign_types::wire::replica::Note;
@@ -97,8 +97,10 @@ impl SharedWal {
         self.promises.push_back((self.end(), Promise::Note(to, self.promised.len() - before)));
     }
 
-    pub fn hold_written(&mut self, range: RangeId, copy: CopyId, last: (Term, Link)) {
+    /// Returns the position that it waits for, and the entry's index.
+    pub fn hold_written(&mut self, range: RangeId, copy: CopyId, last: (Term, Link)) -> (Lsn, Index) {
         self.promises.push_back((self.end(), Promise::Written(range, copy, last)));
+        (self.end(), last.1.at.index)
     }
 
     /// Learns what is durable. Returns how long that took, if there is more than before.
