@@ -4,6 +4,7 @@
 //! of those. So a usual key lies inside its [`Bytes`], and only longer strings are shared.
 
 use std::borrow::{Borrow, Cow};
+use std::cell::RefCell;
 use std::cmp::Ordering;
 use std::fmt;
 use std::hash::{Hash, Hasher};
@@ -15,6 +16,18 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 /// A UUID as text with a short prefix fits, and the whole takes 48 bytes.
 const INLINE_BYTES: usize = 46;
 
+/// A decoded string of up to this many lines of the processor's cache has a buffer that can be used again.
+const REUSED_LINES: usize = 20;
+const LINE_BYTES: usize = 64;
+/// What a buffer's count of references takes of its first line.
+const COUNT_BYTES: usize = 8;
+/// A thread keeps this much in such buffers of each size.
+const SPARE_BYTES: usize = 128 << 10;
+
+thread_local! {
+    static SPARE: RefCell<[Vec<ByteView>; REUSED_LINES]> = const { RefCell::new([const { Vec::new() }; _]) };
+}
+
 /// A string of bytes that does not change, and is cheap to clone.
 #[derive(Clone)]
 pub struct Bytes(Held);
@@ -23,6 +36,7 @@ pub struct Bytes(Held);
 enum Held {
     Inline { length: u8, bytes: [u8; INLINE_BYTES] },
     Shared(ByteView),
+    Reusable { length: u32, buffer: ByteView },
 }
 
 impl Bytes {
@@ -38,6 +52,35 @@ impl Bytes {
         let mut bytes = [0; INLINE_BYTES];
         bytes[..slice.len()].copy_from_slice(slice);
         Self(Held::Inline { length: slice.len() as u8, bytes })
+    }
+
+    /// The allocator hands out memory that was freed long ago, and filling that waits for main memory. The buffer that was
+    /// last [given back](Self::give_back) is still cached.
+    #[inline]
+    fn decoded(slice: &[u8]) -> Self {
+        let size = (slice.len() + COUNT_BYTES - 1) / LINE_BYTES;
+        if slice.len() <= INLINE_BYTES || size >= REUSED_LINES {
+            return Self::copy_from_slice(slice);
+        }
+        let new = || ByteView::with_size((size + 1) * LINE_BYTES - COUNT_BYTES);
+        let mut buffer = SPARE.with_borrow_mut(|spare| spare[size].pop()).unwrap_or_else(new);
+        buffer.get_mut().expect("no one else has it")[..slice.len()].copy_from_slice(slice);
+        Self(Held::Reusable { length: slice.len() as u32, buffer })
+    }
+
+    /// Drops a string that has just been read, and keeps its buffer for the next that this thread decodes.
+    #[inline]
+    pub fn give_back(self) {
+        if let Held::Reusable { buffer, .. } = self.0
+            && buffer.ref_count() == 1
+        {
+            SPARE.with_borrow_mut(|spare| {
+                let same = &mut spare[buffer.len() / LINE_BYTES];
+                if same.len() * buffer.len() < SPARE_BYTES {
+                    same.push(buffer);
+                }
+            });
+        }
     }
 
     #[inline]
@@ -96,6 +139,7 @@ impl Deref for Bytes {
         match &self.0 {
             Held::Inline { length, bytes } => &bytes[..usize::from(*length).min(INLINE_BYTES)],
             Held::Shared(view) => view,
+            Held::Reusable { length, buffer } => &buffer[..*length as usize],
         }
     }
 }
@@ -201,7 +245,7 @@ impl<'de> Deserialize<'de> for Bytes {
         if from.is_human_readable() {
             return serde_bytes::deserialize(from).map(|bytes: Cow<'de, [u8]>| Self::copy_from_slice(&bytes));
         }
-        <&[u8]>::deserialize(from).map(Self::copy_from_slice)
+        <&[u8]>::deserialize(from).map(Self::decoded)
     }
 }
 
@@ -211,6 +255,20 @@ mod tests {
 
     use super::*;
     use crate::codec;
+
+    #[test]
+    fn a_buffer_is_used_again_only_once_its_last_clone_is_given_back() {
+        let decoded =
+            |byte, length| codec::decode::<Bytes>(&codec::encode(&Bytes::from(vec![byte; length]))).unwrap();
+        let first = decoded(1, 110);
+        let (kept, place) = (first.clone(), first.as_ptr());
+        first.give_back();
+        let second = decoded(2, 100);
+        assert_eq!((&kept[..], &second[..]), (&[1; 110][..], &[2; 100][..]));
+        kept.give_back();
+        let third = decoded(3, 90);
+        assert_eq!((third.as_ptr(), &third[..]), (place, &[3; 90][..]));
+    }
 
     #[test]
     fn short_and_long_strings_behave_as_their_slices_do() {

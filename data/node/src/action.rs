@@ -68,7 +68,7 @@ impl SpareLists {
     #[inline]
     pub fn give(&mut self, mut list: Vec<Effect>) {
         if (1..=SPARE_LIST_EFFECTS).contains(&list.capacity()) && self.0.len() < SPARE_LISTS {
-            list.clear();
+            list.drain(..).filter_map(|effect| effect.value).for_each(Bytes::give_back);
             self.0.push(list);
         }
     }
