@@ -168,6 +168,14 @@ impl RowCache {
         slots.filter_map(|slot| self.row(slot)).for_each(|row| prefetch::load(&row[..bytes.min(row.len())]));
     }
 
+    /// For a series of writes: asks for the slot of the latest, and for the row of an `earlier` one, whose slot has come.
+    #[inline]
+    pub fn prefetch_ahead(&self, hash: u64, earlier: Option<u64>) {
+        prefetch::value(self.line(hash).1);
+        let at = earlier.and_then(|hash| self.position(hash));
+        at.and_then(|at| self.row(Slot(self.slots[at]))).into_iter().for_each(prefetch::value);
+    }
+
     /// The key's slot and stamp, even if its span has been deleted since.
     #[inline(always)]
     fn locate(&self, key: Key<'_>) -> Option<(Slot, u32)> {

@@ -127,6 +127,12 @@ impl Log {
         self.file();
     }
 
+    /// The hash of the row that came this many before the last, unless it is filed.
+    #[inline]
+    pub fn unfiled_hash(&self, before: usize) -> Option<u64> {
+        Some(self.unfiled.iter().nth_back(before)?.0)
+    }
+
     pub fn unfiled(&self) -> impl ExactSizeIterator<Item = (Key<'_>, Option<&[u8]>)> + Clone {
         self.unfiled.iter().map(|&(hash, offset)| {
             let Logged { space, key, value, .. } = Logged::at(&self.open, offset);

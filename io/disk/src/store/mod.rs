@@ -465,7 +465,9 @@ impl Store for DirStore {
         if space == Space::Data {
             self.written_at.get_or_insert_with(threads::now);
         }
-        if self.buffer.rows.push(Key::new(space, key), value, self.buffer.erased.now()) {
+        let key = Key::new(space, key);
+        self.cache.prefetch_ahead(key.hash, self.buffer.rows.unfiled_hash(2));
+        if self.buffer.rows.push(key, value, self.buffer.erased.now()) {
             self.file_puts();
         }
     }
